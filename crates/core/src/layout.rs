@@ -1,0 +1,280 @@
+//! Which node holds what.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, FileId, OpId, PublicKey, Purpose, Result, SecretKey, Signature, StreamId};
+use crate::{codec, fail};
+
+/// An index into [`Layout::nodes`]. Permanent: a replaced machine keeps it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u16);
+
+/// One of 256 equal parts of the files, and of the index of operations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Shard(pub u8);
+
+impl Shard {
+    pub const COUNT: usize = 256;
+
+    pub fn all() -> impl Iterator<Item = Shard> {
+        (0..=u8::MAX).map(Shard)
+    }
+
+    pub fn of_op(op: OpId) -> Self {
+        Self(op.0[0])
+    }
+
+    pub fn of_file(file: FileId) -> Self {
+        Self(file.0.op.0[1].wrapping_add((file.0.index as u8).wrapping_mul(159)))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ShardSet([u64; 4]);
+
+impl ShardSet {
+    pub fn contains(&self, shard: Shard) -> bool {
+        self.0[usize::from(shard.0 / 64)] >> (shard.0 % 64) & 1 == 1
+    }
+
+    pub fn covers(&self, other: &ShardSet) -> bool {
+        self.0.iter().zip(other.0).all(|(own, other)| own & other == other)
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = Shard> {
+        Shard::all().filter(move |&shard| self.contains(shard))
+    }
+}
+
+impl FromIterator<Shard> for ShardSet {
+    fn from_iter<I: IntoIterator<Item = Shard>>(shards: I) -> Self {
+        let mut set = Self::default();
+        shards.into_iter().for_each(|shard| set.0[usize::from(shard.0 / 64)] |= 1 << (shard.0 % 64));
+        set
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Placement {
+    /// A group's seats are in different regions.
+    Global,
+    /// A group's seats are in one region, and its packs are copied to the others afterwards.
+    Regional,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub name: String,
+    pub region: String,
+    /// `host:port`, for clients and other nodes.
+    pub address: String,
+    /// The view shards that it serves. Each region's nodes cover every shard.
+    pub shards: ShardSet,
+}
+
+/// A replica group. A node has a seat in one group at most, for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    pub seats: Vec<NodeId>,
+    /// Nodes that keep the group's saved packs without voting.
+    pub copies: Vec<NodeId>,
+    /// A retired group takes no new operations, and keeps serving what it has.
+    pub retired: bool,
+}
+
+impl Group {
+    pub fn majority(&self) -> usize {
+        self.seats.len() / 2 + 1
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.seats.iter().chain(&self.copies).copied()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub version: u64,
+    pub cluster: ClusterId,
+    /// The encoded genesis operation.
+    pub genesis: Bytes,
+    pub placement: Placement,
+    /// Only ever added to.
+    pub nodes: Vec<NodeInfo>,
+    /// Only ever added to.
+    pub groups: Vec<Group>,
+    /// Streams restored from a backup of another cluster, ascending, each with the group that keeps it.
+    pub adopted: Vec<(StreamId, u16)>,
+}
+
+impl Layout {
+    /// A first layout for nodes given as (name, region, address). Groups get three seats where there are
+    /// enough nodes; nodes left over only serve views.
+    pub fn plan(
+        cluster: ClusterId,
+        genesis: Bytes,
+        placement: Placement,
+        nodes: impl IntoIterator<Item = (String, String, String)>,
+    ) -> Layout {
+        let (groups, adopted) = Default::default();
+        let mut layout =
+            Layout { version: 1, cluster, genesis, placement, nodes: Vec::new(), groups, adopted };
+        layout.add_nodes(nodes);
+        layout.spread_shards();
+        layout
+    }
+
+    /// Adds nodes without shards, and seats them in new groups.
+    pub fn add_nodes(&mut self, nodes: impl IntoIterator<Item = (String, String, String)>) {
+        let (first, shards) = (self.nodes.len(), ShardSet::default());
+        self.nodes.extend(nodes.into_iter().map(|(name, region, address)| NodeInfo {
+            name,
+            region,
+            address,
+            shards,
+        }));
+        let regions: Vec<Vec<NodeId>> =
+            self.regions().iter().map(|name| self.in_region(name).collect()).collect();
+        let fresh = regions.iter().map(|all| all.iter().copied().filter(|id| usize::from(id.0) >= first));
+        let fresh: Vec<Vec<NodeId>> = fresh.map(Iterator::collect).collect();
+        let pools = match self.placement {
+            Placement::Regional => fresh,
+            Placement::Global => {
+                let deepest = fresh.iter().map(Vec::len).max().unwrap_or(0);
+                vec![
+                    (0..deepest)
+                        .flat_map(|row| fresh.iter().filter_map(move |ids| ids.get(row)))
+                        .copied()
+                        .collect(),
+                ]
+            }
+        };
+        for pool in pools.iter().filter(|pool| !pool.is_empty()) {
+            for seats in pool.chunks_exact(pool.len().min(3)) {
+                let unseated = regions.iter().filter(|ids| !ids.iter().any(|id| seats.contains(id)));
+                let copies = unseated.map(|ids| ids[self.groups.len() % ids.len()]).collect();
+                self.groups.push(Group { seats: seats.to_vec(), copies, retired: false });
+            }
+        }
+    }
+
+    /// Gives each region's nodes equal runs of shards.
+    pub fn spread_shards(&mut self) {
+        for region in self.regions() {
+            let ids: Vec<NodeId> = self.in_region(&region).collect();
+            for (rank, id) in ids.iter().enumerate() {
+                let own = |shard: &Shard| usize::from(shard.0) * ids.len() / Shard::COUNT == rank;
+                self.nodes[usize::from(id.0)].shards = Shard::all().filter(own).collect();
+            }
+        }
+    }
+
+    pub fn node(&self, id: NodeId) -> &NodeInfo {
+        &self.nodes[usize::from(id.0)]
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.nodes.len() as u16).map(NodeId)
+    }
+
+    /// In order of first appearance.
+    pub fn regions(&self) -> Vec<String> {
+        let mut seen = BTreeSet::new();
+        self.nodes.iter().filter(|node| seen.insert(&node.region)).map(|node| node.region.clone()).collect()
+    }
+
+    pub fn in_region<'a>(&'a self, region: &'a str) -> impl Iterator<Item = NodeId> + 'a {
+        self.ids().filter(move |&id| self.node(id).region == region)
+    }
+
+    /// The nodes that serve `shard`, in every region.
+    pub fn serving(&self, shard: Shard) -> impl Iterator<Item = NodeId> + '_ {
+        self.ids().filter(move |&id| self.node(id).shards.contains(shard))
+    }
+
+    /// The index of the group in which `node` has a seat.
+    pub fn seat_of(&self, node: NodeId) -> Option<usize> {
+        self.groups.iter().position(|group| group.seats.contains(&node))
+    }
+
+    /// The index of the group that keeps `stream`.
+    pub fn group_of(&self, stream: StreamId) -> Option<usize> {
+        match self.adopted.binary_search_by_key(&stream, |(stream, _)| *stream) {
+            Ok(at) => Some(self.adopted[at].1.into()),
+            Err(_) => self.seat_of(stream.writer()),
+        }
+    }
+
+    /// Whether `node` takes new operations itself.
+    pub fn takes_writes(&self, node: NodeId) -> bool {
+        self.seat_of(node).is_some_and(|group| !self.groups[group].retired)
+    }
+
+    /// Refuses a layout that leaves a shard unserved in some region, or seats a node twice.
+    pub fn check(&self) -> Result<()> {
+        for region in self.regions() {
+            let served: ShardSet =
+                self.in_region(&region).flat_map(|id| self.node(id).shards.iter()).collect();
+            if !Shard::all().all(|shard| served.contains(shard)) {
+                fail!(Invalid, "some view shards have no node in region {region}; give them one");
+            }
+        }
+        let mut seated = BTreeSet::new();
+        let sound = |group: &Group| {
+            !group.seats.is_empty()
+                && group.holders().all(|id| usize::from(id.0) < self.nodes.len())
+                && group.seats.iter().all(|id| seated.insert(*id))
+        };
+        if !self.groups.iter().all(sound)
+            || self.adopted.iter().any(|(_, at)| usize::from(*at) >= self.groups.len())
+        {
+            fail!(Invalid, "each group needs seats, on known nodes that have no other seat");
+        }
+        if self.groups.iter().all(|group| group.retired) {
+            fail!(Invalid, "no group would take writes; add one first");
+        }
+        Ok(())
+    }
+
+    /// Refuses a successor that would strand saved data.
+    pub fn check_follows(&self, old: &Layout) -> Result<()> {
+        self.check()?;
+        let kept =
+            |(old, new): (&Group, &Group)| old.seats == new.seats && new.copies.starts_with(&old.copies);
+        if (self.cluster, &self.genesis, &self.adopted) != (old.cluster, &old.genesis, &old.adopted)
+            || self.nodes.len() < old.nodes.len()
+            || self.groups.len() < old.groups.len()
+            || !old.groups.iter().zip(&self.groups).all(kept)
+        {
+            fail!(Invalid, "a new layout must keep the cluster's nodes, groups and seats");
+        }
+        Ok(())
+    }
+
+    pub fn sign(self, key: &SecretKey) -> SignedLayout {
+        let signature = key.sign(Purpose::Layout, &self.hash().0);
+        SignedLayout { layout: self, key: key.public(), signature }
+    }
+
+    pub fn hash(&self) -> crate::Hash {
+        crate::Hash::of(&codec::encode(self))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedLayout {
+    pub layout: Layout,
+    /// An admin's key.
+    pub key: PublicKey,
+    pub signature: Signature,
+}
+
+impl SignedLayout {
+    pub fn signature_holds(&self) -> bool {
+        self.key.verifies(Purpose::Layout, &self.layout.hash().0, &self.signature)
+    }
+}

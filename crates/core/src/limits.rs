@@ -1,0 +1,23 @@
+//! What admission refuses. Reduction never looks at these.
+
+/// The encoded size of one operation. Larger changes travel as chunks and staged parts.
+pub const OPERATION_BYTES: usize = 8 << 20;
+/// The largest file that is kept as lines. A larger one is a blob: one piece, with one author.
+pub const TEXT_FILE_BYTES: usize = 4 << 20;
+/// The largest blob.
+pub const FILE_BYTES: u64 = 8 << 30;
+pub const PARENTS: usize = 65_536;
+pub const EDITS: usize = 65_536;
+/// Existing files that an operation changes, times its parents: each such file is told every parent.
+pub const FILES_TIMES_PARENTS: usize = 1 << 18;
+/// Gaps spent plus lines copied by one operation.
+pub const SPANNED: u64 = 1 << 24;
+pub const MESSAGE_BYTES: usize = 1 << 20;
+pub const LABELS: usize = 64;
+/// A label's key or value, or the name of an author or tag.
+pub const NAME_BYTES: usize = 1024;
+pub const PATH_BYTES: usize = 4096;
+pub const PATH_PART_BYTES: usize = 255;
+pub const PATH_DEPTH: usize = 256;
+/// One message between a client and a node, or two nodes.
+pub const FRAME_BYTES: usize = 64 << 20;

@@ -1,0 +1,86 @@
+//! What one operation does to one file: the unit that views store and reduction takes.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::Error as _, ser::Error as _};
+
+use crate::edit::{ParentRef, each};
+use crate::{Edit, EditId, FileId, OpId, Signed, TrackKind};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Patch {
+    pub op: OpId,
+    pub author: OpId,
+    pub vouched: Option<String>,
+    pub stamp: u64,
+    /// The operation's parents, ascending. Empty if this creates the file, as no parent can have touched it.
+    pub parents: Vec<OpId>,
+    /// Each with its index in the operation, ascending.
+    pub edits: Vec<(u32, Edit)>,
+}
+
+impl Signed {
+    pub fn patches(&self) -> BTreeMap<FileId, Patch> {
+        let mut patches = BTreeMap::new();
+        for (index, edit) in (0..).zip(self.op.edits()) {
+            let patch = patches.entry(edit.file(EditId { op: self.id, index })).or_insert_with(|| Patch {
+                op: self.id,
+                author: self.op.author,
+                vouched: self.op.vouched.clone(),
+                stamp: self.op.stamp,
+                parents: if matches!(edit, Edit::Create { .. }) {
+                    Vec::new()
+                } else {
+                    self.op.parents.clone()
+                },
+                edits: Vec::new(),
+            });
+            patch.edits.push((index, edit.clone()));
+        }
+        patches
+    }
+}
+
+impl Patch {
+    pub fn touches(&self, track: TrackKind) -> bool {
+        self.edits.iter().any(|(_, edit)| edit.is_on(track))
+    }
+
+    /// The part that the name track needs, without any text.
+    pub fn names_only(&self) -> Patch {
+        let edits = self.edits.iter().filter_map(|(index, edit)| match edit {
+            Edit::Create { entry, .. } => {
+                Some((*index, Edit::Create { entry: entry.clone(), content: None }))
+            }
+            Edit::Name { .. } => Some((*index, edit.clone())),
+            Edit::Content { .. } => None,
+        });
+        Patch {
+            vouched: self.vouched.clone(),
+            parents: self.parents.clone(),
+            edits: edits.collect(),
+            ..*self
+        }
+    }
+}
+
+type Encoded = (OpId, OpId, Option<String>, u64, Vec<OpId>, Vec<(u32, Edit<ParentRef>)>);
+
+impl Serialize for Patch {
+    fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let mut refer = |edit: &EditId| ParentRef::to(edit, &self.parents);
+        let edits = each(&self.edits, |(index, edit)| Ok((*index, edit.convert(&mut refer, &Bytes::clone)?)));
+        let edits = edits.map_err(S::Error::custom)?;
+        (self.op, self.author, &self.vouched, self.stamp, &self.parents, edits).serialize(out)
+    }
+}
+
+impl<'de> Deserialize<'de> for Patch {
+    fn deserialize<D: serde::Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        let (op, author, vouched, stamp, parents, edits) = Encoded::deserialize(input)?;
+        let mut refer = |edit: &ParentRef| edit.resolve(&parents);
+        let edits = each(&edits, |(index, edit)| Ok((*index, edit.convert(&mut refer, &Bytes::clone)?)));
+        Ok(Self { op, author, vouched, stamp, edits: edits.map_err(D::Error::custom)?, parents })
+    }
+}

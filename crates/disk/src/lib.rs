@@ -1,0 +1,62 @@
+//! What a node asks of its disk. [`RealDisk`] is a directory; the simulator has one that loses writes.
+
+mod real;
+
+use std::io;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+pub use real::RealDisk;
+use tokio::runtime::{Handle, RuntimeFlavor};
+
+/// Names are relative, with `/` between their parts. Directories are made as needed.
+pub trait Disk: Send + Sync {
+    /// Opens a file, or creates it. Its name is durable once the file has been synced.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// The whole of a small file, if it exists.
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
+    /// Durably gives a small file new content. After a crash it has the old or the new.
+    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+    /// The names directly in a directory, without its own, ascending. Empty if it does not exist.
+    fn list(&self, directory: &str) -> io::Result<Vec<String>>;
+    /// Removes a file, a table or a whole directory, if it exists.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Opens a table, or creates it.
+    fn table(&self, name: &str) -> io::Result<Arc<dyn Table>>;
+}
+
+/// After a crash, any part of what was written since the last sync may be missing.
+pub trait File: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+    /// Fills `buffer`, or fails.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Makes the writes so far durable. After a failure, nothing is known of them, even if a later sync succeeds.
+    fn sync(&self) -> BoxFuture<'static, io::Result<()>>;
+}
+
+pub type Row = (Vec<u8>, Vec<u8>);
+pub type KeyRange = (Bound<Vec<u8>>, Bound<Vec<u8>>);
+
+/// An ordered map on disk.
+pub trait Table: Send + Sync {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
+    fn range(&self, keys: KeyRange) -> Box<dyn DoubleEndedIterator<Item = io::Result<Row>> + '_>;
+    /// Writes rows, ascending and without repeats: durably, and all or none.
+    fn commit(&self, rows: &mut dyn Iterator<Item = (&[u8], &[u8])>) -> io::Result<()>;
+}
+
+/// Runs slow work off the threads that answer requests. On a single-threaded runtime, as in the
+/// simulator, it runs in place, which keeps a run repeatable.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+        return work();
+    }
+    match tokio::task::spawn_blocking(work).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_shutting_down) => std::future::pending().await,
+    }
+}

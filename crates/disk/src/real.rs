@@ -1,0 +1,158 @@
+//! A directory on this machine.
+
+use std::fs;
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+use futures::future::BoxFuture;
+
+use crate::{Disk, File, KeyRange, Row, Table, blocking};
+
+const TABLE_CACHE_BYTES: u64 = 256 << 20;
+
+pub struct RealDisk {
+    root: PathBuf,
+}
+
+impl RealDisk {
+    pub fn new(root: &Path) -> io::Result<Self> {
+        fs::create_dir_all(root)?;
+        Ok(Self { root: root.canonicalize()? })
+    }
+
+    fn prepare(&self, name: &str) -> io::Result<PathBuf> {
+        let path = self.root.join(name);
+        fs::create_dir_all(path.parent().unwrap_or(&self.root))?;
+        Ok(path)
+    }
+
+    /// The directories whose entries lead to `path`, up to the one that holds the root.
+    fn directories(&self, path: &Path) -> Vec<PathBuf> {
+        let top = self.root.parent().unwrap_or(&self.root);
+        path.ancestors().skip(1).take_while(|above| above.starts_with(top)).map(Path::to_owned).collect()
+    }
+}
+
+fn sync_directories(directories: &[PathBuf]) -> io::Result<()> {
+    directories.iter().try_for_each(|directory| fs::File::open(directory)?.sync_all())
+}
+
+fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+impl Disk for RealDisk {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let path = self.prepare(name)?;
+        let file = fs::File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        let open = OpenFile { file, directories: self.directories(&path), named: AtomicBool::new(false) };
+        Ok(Arc::new(RealFile(Arc::new(open))))
+    }
+
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        unless_missing(fs::read(self.root.join(name)))
+    }
+
+    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let path = self.prepare(name)?;
+        let draft = path.with_added_extension("draft");
+        let mut file = fs::File::create(&draft)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        fs::rename(draft, &path)?;
+        sync_directories(&self.directories(&path))
+    }
+
+    fn list(&self, directory: &str) -> io::Result<Vec<String>> {
+        let entries = unless_missing(fs::read_dir(self.root.join(directory)))?.into_iter().flatten();
+        let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.root.join(name);
+        unless_missing(if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }).map(drop)
+    }
+
+    fn table(&self, name: &str) -> io::Result<Arc<dyn Table>> {
+        let builder = Database::builder(self.prepare(name)?).cache_size(TABLE_CACHE_BYTES).worker_threads(1);
+        let database = builder.open().map_err(io::Error::other)?;
+        let rows = database.keyspace("rows", KeyspaceCreateOptions::default).map_err(io::Error::other)?;
+        Ok(Arc::new(RealTable { rows, _database: database }))
+    }
+}
+
+struct OpenFile {
+    file: fs::File,
+    directories: Vec<PathBuf>,
+    /// Whether the directories that lead to it have been synced.
+    named: AtomicBool,
+}
+
+struct RealFile(Arc<OpenFile>);
+
+impl File for RealFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.0.file.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.file.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.file.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.0.file.set_len(size)
+    }
+
+    fn sync(&self) -> BoxFuture<'static, io::Result<()>> {
+        let open = self.0.clone();
+        Box::pin(blocking(move || {
+            open.file.sync_data()?;
+            if !open.named.load(Ordering::Acquire) {
+                sync_directories(&open.directories)?;
+                open.named.store(true, Ordering::Release);
+            }
+            Ok(())
+        }))
+    }
+}
+
+struct RealTable {
+    rows: Keyspace,
+    _database: Database,
+}
+
+impl Table for RealTable {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.rows.get(key).map_err(io::Error::other)?.map(|value| value.to_vec()))
+    }
+
+    fn range(&self, keys: KeyRange) -> Box<dyn DoubleEndedIterator<Item = io::Result<Row>> + '_> {
+        Box::new(self.rows.range(keys).map(|row| {
+            let (key, value) = row.into_inner().map_err(io::Error::other)?;
+            Ok((key.to_vec(), value.to_vec()))
+        }))
+    }
+
+    /// Sorted rows go straight into a new file of the tree, past its journal and its table in memory.
+    fn commit(&self, rows: &mut dyn Iterator<Item = (&[u8], &[u8])>) -> io::Result<()> {
+        let mut ingestion = self.rows.start_ingestion().map_err(io::Error::other)?;
+        for (key, value) in rows {
+            ingestion.write(key, value).map_err(io::Error::other)?;
+        }
+        ingestion.finish().map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,37 @@
+//! One module for each command. Each has `pub struct Args`, whose doc comment is its help, and
+//! `pub async fn run(args: Args, cx: &Context) -> anyhow::Result<()>`.
+
+use crate::context::Context;
+
+mod completions;
+mod man;
+
+macro_rules! commands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        pub enum Command {
+            $($variant($module::Args),)*
+        }
+
+        impl Command {
+            pub async fn run(self, cx: &Context) -> anyhow::Result<()> {
+                match self {
+                    $(Self::$variant(args) => Box::pin($module::run(args, cx)).await,)*
+                }
+            }
+        }
+    };
+}
+
+// In the order that `--help` lists them.
+commands! {
+    // Working in a repository.
+
+    // Changing its history, and other ways in.
+
+    // Running one.
+
+    // The shell.
+    Completions => completions,
+    Man => man,
+}

@@ -1,0 +1,59 @@
+//! The options that every command takes, and what follows from them.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::Serialize;
+
+use crate::output::{Colour, Out};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options for every command")]
+pub struct Context {
+    /// A node of the repository; several, comma-separated, for failover
+    #[arg(long, global = true, env = "OGV_URL", hide_env_values = true)]
+    pub url: Option<String>,
+    /// The key file to sign with [default: the working copy's, or your own]
+    #[arg(long, global = true, env = "OGV_KEY", value_name = "FILE")]
+    pub key: Option<PathBuf>,
+    /// Print one JSON value on standard output
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// Give up waiting after this long
+    #[arg(long, global = true, env = "OGV_TIMEOUT", value_name = "SECONDS", value_parser = seconds)]
+    pub timeout: Option<Duration>,
+    /// When to use colour; `auto` honours NO_COLOR
+    #[arg(long = "color", global = true, value_name = "WHEN", default_value = "auto")]
+    pub colour: Colour,
+    /// Print long output directly, not through OGV_PAGER or PAGER
+    #[arg(long, global = true)]
+    pub no_pager: bool,
+}
+
+fn seconds(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+impl Context {
+    /// Standard output. Call [`Out::finish`] at the end.
+    pub fn out(&self) -> Out {
+        Out::new(self.colour, false)
+    }
+
+    /// Standard output, through a pager if it is a terminal.
+    pub fn paged(&self) -> Out {
+        Out::new(self.colour, !self.no_pager && !self.json)
+    }
+
+    /// Prints a command's result: `value` with `--json`, and otherwise what `text` writes.
+    pub fn print(&self, value: &impl Serialize, text: impl FnOnce(&mut Out) -> Result<()>) -> Result<()> {
+        let mut out = self.out();
+        if self.json {
+            out.json(value)?
+        } else {
+            text(&mut out)?
+        }
+        out.finish()
+    }
+}

@@ -1,0 +1,199 @@
+//! One file's part of a draft: turns line numbers in a view into the gaps and slots that edits spend.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use ogv_core::{
+    Edit, EditId, Entry, FileView, Hunk, OpId, Piece, Receipt, Rename, Result, SourceIx, Span, TrackKind,
+    fail,
+};
+
+/// Lines `at` of the file become `pieces`.
+pub(crate) struct Replacement {
+    pub at: Range<u32>,
+    pub pieces: Vec<Piece>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct FileDraft {
+    pub edits: Vec<Edit>,
+    /// Every operation that the edits rest on.
+    pub parents: BTreeMap<OpId, Receipt>,
+    /// The first and last of each run of gaps that the edits spend.
+    spent: BTreeMap<u32, u32>,
+    settled: BTreeSet<EditId>,
+}
+
+impl FileDraft {
+    /// An edit of the view, which becomes a parent.
+    pub fn refer(&mut self, view: &FileView, source: SourceIx) -> EditId {
+        let source = view.source(source);
+        self.parents.insert(source.edit.op, source.receipt);
+        source.edit
+    }
+
+    pub fn is_settled(&self, view: &FileView, source: SourceIx) -> bool {
+        self.settled.contains(&view.source(source).edit)
+    }
+
+    /// Whether a hunk at these lines would contend with one that the draft has already.
+    pub fn touches(&self, at: &Range<u32>) -> bool {
+        self.spent.range(..=at.end).next_back().is_some_and(|(_, &last)| last >= at.start)
+    }
+
+    /// Adds one edit to the content. `replacements` are in order, and only touch if they can be joined.
+    /// Returns the makers of the gaps that it spends.
+    pub fn replace(
+        &mut self,
+        view: &FileView,
+        replacements: Vec<Replacement>,
+        settles: &[SourceIx],
+    ) -> Result<BTreeSet<SourceIx>> {
+        let replacements = join_touching(replacements)?;
+        let read = window(view);
+        for Replacement { at, .. } in &replacements {
+            require_within(view, &read, at)?;
+            if self.touches(at) {
+                fail!(Invalid, "two changes to one file touch at line {}; make them one", at.start + 1);
+            }
+        }
+        if self.entry() == Some(&None) {
+            fail!(Invalid, "a file cannot be both deleted and changed; do one or the other");
+        }
+        let (mut hunks, mut makers) = (Vec::new(), BTreeSet::new());
+        let (mut runs, mut first) = (&view.gaps[..], view.first_line);
+        for Replacement { at, pieces } in replacements {
+            let mut spends = Vec::new();
+            while let [run, rest @ ..] = runs {
+                let (from, to) = (at.start.max(first), (at.end + 1).min(first + run.count));
+                if from < to {
+                    makers.insert(run.edit);
+                    let edit = self.refer(view, run.edit);
+                    spends.push(Span { edit, start: run.start + from - first, count: to - from });
+                }
+                if first + run.count > at.end {
+                    break;
+                }
+                (runs, first) = (rest, first + run.count);
+            }
+            self.spent.insert(at.start, at.end);
+            hunks.push(Hunk { spends, lines: pieces });
+        }
+        let (file, settles) = (self.begin(view, TrackKind::Content), self.settle(view, settles));
+        self.edits.push(Edit::Content { file, hunks, settles, keeps: Vec::new() });
+        Ok(makers)
+    }
+
+    /// Drops the quiet copies of `makers`, which would otherwise open as conflicts once those are built on.
+    pub fn drop_copies(&mut self, view: &FileView, makers: &BTreeSet<SourceIx>) {
+        for &(applied, copy) in view.quiet_copies.iter().filter(|(applied, _)| makers.contains(applied)) {
+            self.drop_edit(view, TrackKind::Content, copy, &[applied]);
+        }
+    }
+
+    /// One edit for each, so that a rival drop of one costs none of the others.
+    pub fn drop_edit(&mut self, view: &FileView, track: TrackKind, dropped: SourceIx, keeps: &[SourceIx]) {
+        if self.is_settled(view, dropped) {
+            return;
+        }
+        let (file, settles) = (self.begin(view, track), self.settle(view, &[dropped]));
+        let keeps = keeps.iter().map(|&kept| self.refer(view, kept)).collect();
+        self.edits.push(match track {
+            TrackKind::Content => Edit::Content { file, hunks: Vec::new(), settles, keeps },
+            TrackKind::Name => Edit::Name { file, change: None, settles, keeps },
+        });
+    }
+
+    /// The name that the draft gives the file, if it gives one.
+    pub fn entry(&self) -> Option<&Option<Entry>> {
+        self.edits.iter().find_map(|edit| match edit {
+            Edit::Name { change: Some(rename), .. } => Some(&rename.entry),
+            _ => None,
+        })
+    }
+
+    /// Gives the file a name, or none, in place of any that the draft gave it before.
+    pub fn name(&mut self, view: &FileView, entry: Option<Entry>, settles: &[SourceIx]) -> Result<()> {
+        let mut seen = BTreeSet::new();
+        match &entry {
+            Some(entry) => entry.path.check()?,
+            None if !self.spent.is_empty() => {
+                fail!(Invalid, "a file cannot be both changed and deleted; do one or the other")
+            }
+            None => {
+                require_whole(view)?;
+                seen.extend(view.gaps.iter().map(|run| self.refer(view, run.edit)));
+            }
+        }
+        let (file, mut settles) = (self.begin(view, TrackKind::Name), self.settle(view, settles));
+        self.edits.retain(|edit| match edit {
+            Edit::Name { change: Some(_), settles: earlier, .. } => {
+                settles.extend(earlier);
+                false
+            }
+            _ => true,
+        });
+        let change = Rename { spends: self.refer(view, view.named_by), entry, seen: Vec::from_iter(seen) };
+        self.edits.push(Edit::Name { file, change: Some(change), settles, keeps: Vec::new() });
+        Ok(())
+    }
+
+    /// Rests the draft on the file's creation, and on the deepest edit of the track.
+    fn begin(&mut self, view: &FileView, track: TrackKind) -> EditId {
+        let deepest = if track == TrackKind::Content { view.deepest_content } else { view.deepest_name };
+        self.refer(view, deepest);
+        self.refer(view, 0)
+    }
+
+    /// Sorted, so that two deciders who agree make equal edits, of which one is quiet.
+    fn settle(&mut self, view: &FileView, sources: &[SourceIx]) -> Vec<EditId> {
+        let mut edits: Vec<EditId> = sources.iter().map(|&source| self.refer(view, source)).collect();
+        edits.retain(|&edit| self.settled.insert(edit));
+        edits.sort_unstable();
+        edits
+    }
+}
+
+fn join_touching(replacements: Vec<Replacement>) -> Result<Vec<Replacement>> {
+    let mut joined: Vec<Replacement> = Vec::with_capacity(replacements.len());
+    for next in replacements {
+        match joined.last_mut() {
+            Some(last) if last.at.end > next.at.start => {
+                fail!(Invalid, "two changes overlap at line {}; make them one", next.at.start + 1)
+            }
+            Some(last) if last.at.end == next.at.start => {
+                last.at.end = next.at.end;
+                last.pieces.extend(next.pieces);
+            }
+            _ => joined.push(next),
+        }
+    }
+    Ok(joined)
+}
+
+/// The lines that the view holds.
+pub(crate) fn window(view: &FileView) -> Range<u32> {
+    view.first_line..view.first_line + view.lines.origins.iter().map(|run| run.count).sum::<u32>()
+}
+
+pub(crate) fn require_lines(view: &FileView, at: &Range<u32>) -> Result<()> {
+    require_within(view, &window(view), at)
+}
+
+fn require_within(view: &FileView, read: &Range<u32>, at: &Range<u32>) -> Result<()> {
+    if at.start > at.end || at.end > view.total_lines {
+        fail!(
+            Invalid,
+            "lines {at:?} (from 0) are not in a file of {} lines; read it again",
+            view.total_lines
+        );
+    }
+    if at.start < read.start || at.end > read.end {
+        fail!(Invalid, "this needs lines {at:?} (from 0), and only {read:?} were read; read those first");
+    }
+    Ok(())
+}
+
+pub(crate) fn require_whole(view: &FileView) -> Result<()> {
+    require_lines(view, &(0..view.total_lines))
+}

@@ -1,0 +1,21 @@
+//! The rules for clients. Every interface builds its operations here.
+//!
+//! A [`Draft`] gathers changes and decisions, each made against a [`FileView`](ogv_core::FileView), and
+//! [`Draft::seal`] signs them. Nothing here opens a file or a socket, reads a clock or draws a random number.
+
+mod chunk;
+mod decide;
+mod diff;
+mod draft;
+mod hunks;
+mod line;
+mod merge;
+mod seal;
+mod undo;
+
+pub use chunk::{Chunks, is_binary, is_blob};
+pub use decide::{Decision, Versions, lines_needed, other_files, versions};
+pub use diff::{Change, diff_lines};
+pub use draft::Draft;
+pub use merge::{Grain, merge};
+pub use seal::{About, Outgoing, Sealed, Signer};

@@ -1,0 +1,157 @@
+//! A duplex of whole messages, over a socket or in memory.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use ogv_core::{Result, limits};
+use tokio::sync::{Notify, mpsc};
+
+use crate::frames::{FrameReader, FrameWriter};
+use crate::{TlsStream, closed};
+
+/// The messages that one direction of an in-memory connection holds.
+const QUEUE: usize = 256;
+/// The largest message that a client may send before it has proved a granted key.
+const STRANGER_BYTES: usize = 1024;
+
+pub trait Network: Send + Sync {
+    fn connect(&self, address: &str) -> BoxFuture<'static, Result<Connection>>;
+}
+
+/// Messages arrive whole and in order, until either end is dropped.
+pub struct Connection {
+    /// The same at both ends, and on no other connection: a signature of it cannot be replayed.
+    pub binding: [u8; 32],
+    pub sender: Sender,
+    pub receiver: Receiver,
+}
+
+pub struct Sender(Outlet);
+
+pub struct Receiver {
+    inlet: Inlet,
+    pub(crate) activity: Arc<Activity>,
+    gate: Gate,
+}
+
+/// A socket is driven by whichever task uses it, so a message crosses no queue on its way.
+enum Outlet {
+    Memory(mpsc::Sender<Bytes>),
+    Socket(FrameWriter),
+}
+
+enum Inlet {
+    Memory(mpsc::Receiver<Bytes>),
+    Socket(FrameReader),
+}
+
+/// Signs of life from the other end. Part of a message counts.
+#[derive(Default)]
+pub(crate) struct Activity {
+    count: AtomicU64,
+    pub(crate) noted: Notify,
+}
+
+impl Activity {
+    pub(crate) fn note(&self) {
+        self.count.fetch_add(1, Relaxed);
+        self.noted.notify_one();
+    }
+
+    pub(crate) fn count(&self) -> u64 {
+        self.count.load(Relaxed)
+    }
+}
+
+/// Keeps a client's messages small until it has authenticated.
+#[derive(Clone)]
+pub struct Gate(Arc<AtomicBool>);
+
+impl Gate {
+    /// Lets in messages of the full size.
+    pub fn open(&self) {
+        self.0.store(true, Relaxed);
+    }
+
+    pub(crate) fn limit(&self) -> usize {
+        if self.0.load(Relaxed) { limits::FRAME_BYTES } else { STRANGER_BYTES }
+    }
+}
+
+impl Connection {
+    /// Both ends of a connection in memory.
+    pub fn pair(binding: [u8; 32]) -> (Connection, Connection) {
+        let ((to_a, at_a), (to_b, at_b)) = (mpsc::channel(QUEUE), mpsc::channel(QUEUE));
+        (Self::from_channels(binding, to_b, at_a), Self::from_channels(binding, to_a, at_b))
+    }
+
+    /// One end of a connection whose messages the caller carries.
+    pub fn from_channels(binding: [u8; 32], out: mpsc::Sender<Bytes>, from: mpsc::Receiver<Bytes>) -> Self {
+        Self::new(binding, Outlet::Memory(out), Inlet::Memory(from), true)
+    }
+
+    pub(crate) fn from_socket(binding: [u8; 32], stream: TlsStream, authenticated: bool) -> Self {
+        let (read, write) = tokio::io::split(stream);
+        let (outlet, inlet) =
+            (Outlet::Socket(FrameWriter::new(write)), Inlet::Socket(FrameReader::new(read)));
+        Self::new(binding, outlet, inlet, authenticated)
+    }
+
+    fn new(binding: [u8; 32], outlet: Outlet, inlet: Inlet, authenticated: bool) -> Self {
+        let gate = Gate(Arc::new(authenticated.into()));
+        Self { binding, sender: Sender(outlet), receiver: Receiver { inlet, activity: Arc::default(), gate } }
+    }
+
+    /// To be opened once the other end has proved a granted key.
+    pub fn gate(&self) -> Gate {
+        self.receiver.gate.clone()
+    }
+
+    pub fn split(self) -> (Sender, Receiver) {
+        (self.sender, self.receiver)
+    }
+}
+
+impl Sender {
+    pub async fn send(&mut self, message: Bytes) -> Result<()> {
+        self.feed(&[], message).await?;
+        self.flush().await
+    }
+
+    /// Queues `head` and `body` as one message.
+    pub(crate) async fn feed(&mut self, head: &[u8], body: Bytes) -> Result<()> {
+        match &mut self.0 {
+            Outlet::Socket(writer) => writer.feed(head, &body).await.map_err(|_| closed()),
+            Outlet::Memory(channel) => {
+                let message = if head.is_empty() { body } else { [head, &body].concat().into() };
+                channel.send(message).await.map_err(|_| closed())
+            }
+        }
+    }
+
+    pub(crate) async fn flush(&mut self) -> Result<()> {
+        match &mut self.0 {
+            Outlet::Socket(writer) => writer.flush().await.map_err(|_| closed()),
+            Outlet::Memory(_) => Ok(()),
+        }
+    }
+
+    /// Lets the tasks that are ready add their messages, so that one system call sends them all.
+    pub(crate) async fn gather(&self) {
+        if matches!(self.0, Outlet::Socket(_)) {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+impl Receiver {
+    /// The next message, or `None` once the connection has ended. Cancel-safe.
+    pub async fn recv(&mut self) -> Option<Bytes> {
+        match &mut self.inlet {
+            Inlet::Socket(reader) => reader.next(&self.gate, &self.activity).await,
+            Inlet::Memory(channel) => channel.recv().await.inspect(|_| self.activity.note()),
+        }
+    }
+}

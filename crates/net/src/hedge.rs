@@ -1,0 +1,42 @@
+//! Slow is worse than dead: no call waits for a failure detector.
+
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use ogv_core::{Code, Error, Result};
+
+/// The silence after which a call is also sent elsewhere.
+pub const HEDGE_DELAY: Duration = Duration::from_millis(200);
+
+/// Tries `candidates` in order: the next one at once after a retryable error, or after `delay` of silence,
+/// while earlier attempts go on. The first success or final error wins. If all fail, the error is the
+/// first that says more than `Unavailable`.
+pub async fn hedged<C, T, F>(
+    candidates: impl IntoIterator<Item = C>,
+    delay: Duration,
+    mut attempt: impl FnMut(C) -> F,
+) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    let mut candidates = candidates.into_iter();
+    let mut running = FuturesUnordered::new();
+    let mut failure: Option<Error> = None;
+    loop {
+        let outcome = match candidates.next() {
+            Some(candidate) => {
+                running.push(attempt(candidate));
+                let Ok(outcome) = tokio::time::timeout(delay, running.next()).await else { continue };
+                outcome
+            }
+            None => running.next().await,
+        };
+        match outcome {
+            Some(Err(error)) if error.retryable() => {
+                failure = failure.filter(|earlier| earlier.code != Code::Unavailable).or(Some(error));
+            }
+            Some(outcome) => return outcome,
+            None => return Err(failure.unwrap_or_else(|| crate::unavailable("no node can answer this now"))),
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! How clients and nodes reach each other.
+//!
+//! A [`Network`] makes [`Connection`]s, which carry whole messages. [`Rpc`] and [`serve`] turn one into
+//! concurrent calls, a [`Link`] keeps one alive, and [`hedged`] spreads a call over several. All of that
+//! runs unchanged in the simulator. [`Tls`] and [`Acceptor`] are the real network.
+
+mod certificates;
+mod connection;
+mod frames;
+mod hedge;
+mod link;
+mod rpc;
+mod serve;
+mod shaped;
+mod tls;
+mod url;
+
+pub use certificates::{Authority, Identity, Pin};
+pub use connection::{Connection, Gate, Network, Receiver, Sender};
+pub use hedge::{HEDGE_DELAY, hedged};
+pub use link::Link;
+pub use rpc::Rpc;
+pub use serve::serve;
+pub use shaped::{Condition, Shaped};
+pub use tls::{Accepted, Acceptor, Tls, TlsStream};
+pub use url::Url;
+
+fn unavailable(message: impl Into<String>) -> ogv_core::Error {
+    ogv_core::Error::new(ogv_core::Code::Unavailable, message)
+}
+
+fn closed() -> ogv_core::Error {
+    unavailable("the connection closed; try again")
+}

@@ -1,0 +1,141 @@
+//! A connection to one address that makes and mends itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
+use ogv_core::{Error, Result};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::{Network, Rpc, unavailable};
+
+/// How long calls fail at once after a failure to connect.
+const BACK_OFF: Duration = Duration::from_millis(100);
+/// Attempts to connect overlap, because TCP's own retries are too far apart to notice a heal.
+const REDIAL: Duration = Duration::from_millis(500);
+const DIALS: usize = 10;
+/// How long calls wait for a connection before they start to fail at once.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Connects at the first call. When the connection goes silent, new calls fail at once and a second
+/// connection is tried beside it: whichever shows life first is kept. So a slow peer keeps its calls,
+/// and one that was cut off is back as soon as it can be reached.
+#[derive(Clone)]
+pub struct Link {
+    shared: Arc<Shared>,
+    /// Dropping the last clone stops the task that keeps the connection.
+    keeper: Arc<Mutex<JoinSet<()>>>,
+}
+
+struct Shared {
+    network: Arc<dyn Network>,
+    address: String,
+    state: Mutex<State>,
+    changed: Notify,
+}
+
+enum State {
+    Idle,
+    Connecting,
+    Up(Rpc),
+    Down(Error),
+}
+
+impl Link {
+    pub fn new(network: Arc<dyn Network>, address: impl Into<String>) -> Self {
+        let (address, state, changed) = (address.into(), Mutex::new(State::Idle), Notify::new());
+        Self { shared: Arc::new(Shared { network, address, state, changed }), keeper: Arc::default() }
+    }
+
+    pub fn address(&self) -> &str {
+        &self.shared.address
+    }
+
+    pub async fn call(&self, request: Bytes) -> Result<Bytes> {
+        self.rpc().await?.call(request).await
+    }
+
+    /// The current connection, for callers that keep something for each connection.
+    pub async fn rpc(&self) -> Result<Rpc> {
+        loop {
+            let changed = {
+                let mut state = self.shared.state.lock();
+                match &*state {
+                    State::Up(rpc) => return Ok(rpc.clone()),
+                    State::Down(error) => return Err(error.clone()),
+                    State::Connecting => {}
+                    State::Idle => {
+                        *state = State::Connecting;
+                        let mut keeper = JoinSet::new();
+                        keeper.spawn(self.shared.clone().keep());
+                        *self.keeper.lock() = keeper;
+                    }
+                }
+                self.shared.changed.notified()
+            };
+            changed.await;
+        }
+    }
+}
+
+impl Shared {
+    async fn keep(self: Arc<Self>) {
+        if let Err(error) = self.stay_up().await {
+            self.set(State::Down(error));
+            sleep(BACK_OFF).await;
+        }
+        self.set(State::Idle);
+    }
+
+    /// Runs until the other end closes the connection, or cannot be reached.
+    async fn stay_up(&self) -> Result<()> {
+        let mut dial = std::pin::pin!(self.dial());
+        let mut rpc = match tokio::time::timeout(PATIENCE, &mut dial).await {
+            Ok(dialled) => dialled?,
+            Err(_) => {
+                self.set(State::Down(self.silent()));
+                dial.await?
+            }
+        };
+        loop {
+            self.set(State::Up(rpc.clone()));
+            tokio::select! {
+                biased;
+                () = rpc.closed() => return Ok(()),
+                () = rpc.gone_silent() => self.set(State::Down(self.silent())),
+            }
+            let fresh = tokio::select! {
+                biased;
+                () = rpc.closed() => return Ok(()),
+                () = rpc.heard() => continue,
+                fresh = self.dial() => fresh,
+            };
+            rpc.close();
+            rpc = fresh?;
+        }
+    }
+
+    async fn dial(&self) -> Result<Rpc> {
+        let mut attempts = FuturesUnordered::new();
+        for _ in 0..DIALS {
+            attempts.push(self.network.connect(&self.address));
+            if let Ok(Some(outcome)) = tokio::time::timeout(REDIAL, attempts.next()).await {
+                return outcome.map(Rpc::new);
+            }
+        }
+        Err(self.silent())
+    }
+
+    fn set(&self, state: State) {
+        *self.state.lock() = state;
+        self.changed.notify_waiters();
+    }
+
+    fn silent(&self) -> Error {
+        unavailable(format!("{} does not answer; check that it is running and can be reached", self.address))
+    }
+}

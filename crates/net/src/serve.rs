@@ -1,0 +1,129 @@
+//! The answering end of a connection.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use bytes::{Buf, Bytes};
+use ogv_core::{Result, limits};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
+
+use crate::connection::Activity;
+use crate::rpc::{BODY_BYTES, HEARTBEAT, TICK};
+use crate::{Connection, Receiver, Sender};
+
+/// The bytes of one connection's requests that are running, or whose answers are not yet written.
+const BUDGET: usize = 2 * limits::FRAME_BYTES;
+/// A request is charged at least its share of the budget, which bounds their number to this.
+const REQUESTS: usize = 8192;
+/// A caller that leaves this many bytes of answers unread loses its connection.
+const UNREAD_BYTES: usize = 4 * limits::FRAME_BYTES;
+
+/// An answer, which holds its request's part of the budget until it is written.
+type Answer = (u64, Bytes, Option<OwnedSemaphorePermit>);
+
+struct Shared {
+    budget: Arc<Semaphore>,
+    /// Bounded by the budget.
+    answers: mpsc::UnboundedSender<Answer>,
+    unread: AtomicUsize,
+    wrote: AtomicBool,
+    hang_up: Notify,
+}
+
+/// Answers calls until the connection ends. `handler` is called in the order of arrival, and each of its
+/// futures runs to its end in a task of its own, even if the caller has gone.
+pub async fn serve<F>(connection: Connection, handler: impl Fn(Bytes) -> F)
+where
+    F: Future<Output = Bytes> + Send + 'static,
+{
+    let Connection { sender, receiver, .. } = connection;
+    let (answers, queue) = mpsc::unbounded_channel();
+    let (unread, wrote, hang_up) = Default::default();
+    let shared =
+        Arc::new(Shared { budget: Arc::new(Semaphore::new(BUDGET)), answers, unread, wrote, hang_up });
+    let activity = receiver.activity.clone();
+    tokio::select! {
+        biased;
+        _ = shared.hang_up.notified() => {}
+        _ = write_answers(sender, queue, &shared) => {}
+        _ = beat(&activity, &shared) => {}
+        _ = run_requests(receiver, handler, &shared) => {}
+    }
+}
+
+async fn run_requests<F>(
+    mut receiver: Receiver,
+    handler: impl Fn(Bytes) -> F,
+    shared: &Arc<Shared>,
+) -> Option<()>
+where
+    F: Future<Output = Bytes> + Send + 'static,
+{
+    loop {
+        let mut request = receiver.recv().await?;
+        let number = request.try_get_u64_le().ok()?;
+        let charge = request.len().clamp(BUDGET / REQUESTS, BUDGET) as u32;
+        let permit = shared.budget.clone().acquire_many_owned(charge).await.ok()?;
+        let (work, debt) = (handler(request), Debt { shared: shared.clone(), paid: false });
+        tokio::spawn(async move { debt.pay(number, work.await, permit) });
+    }
+}
+
+/// An answer that is owed. If it cannot be given the connection closes, so that no caller waits for ever.
+struct Debt {
+    shared: Arc<Shared>,
+    paid: bool,
+}
+
+impl Debt {
+    fn pay(mut self, number: u64, answer: Bytes, permit: OwnedSemaphorePermit) {
+        self.paid = answer.len() <= BODY_BYTES
+            && self.shared.unread.fetch_add(answer.len(), Relaxed) <= UNREAD_BYTES
+            && self.shared.answers.send((number, answer, Some(permit))).is_ok();
+    }
+}
+
+impl Drop for Debt {
+    fn drop(&mut self) {
+        if !self.paid {
+            self.shared.hang_up.notify_one();
+        }
+    }
+}
+
+async fn write_answers(
+    mut sender: Sender,
+    mut queue: mpsc::UnboundedReceiver<Answer>,
+    shared: &Shared,
+) -> Result<()> {
+    while let Some(first) = queue.recv().await {
+        sender.gather().await;
+        let ready = std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok()));
+        for (number, body, _permit) in ready {
+            let size = body.len();
+            sender.feed(&number.to_le_bytes(), body).await?;
+            shared.unread.fetch_sub(size, Relaxed);
+        }
+        sender.flush().await?;
+        shared.wrote.store(true, Relaxed);
+    }
+    Ok(())
+}
+
+/// Shows life while a request is arriving or running, so that the caller can tell slow from cut off.
+/// An idle connection sends nothing and sets no timer.
+async fn beat(activity: &Activity, shared: &Shared) {
+    let mut seen = 0;
+    loop {
+        while activity.count() == seen && shared.budget.available_permits() == BUDGET {
+            activity.noted.notified().await;
+        }
+        seen = activity.count();
+        shared.wrote.store(false, Relaxed);
+        tokio::time::sleep(TICK).await;
+        // Its one unread byte keeps heartbeats from piling up behind a write that is stuck.
+        if !shared.wrote.load(Relaxed) && shared.unread.compare_exchange(0, 1, Relaxed, Relaxed).is_ok() {
+            shared.answers.send((HEARTBEAT, Bytes::from_static(&[0]), None)).ok();
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! The real network: TLS 1.3 over TCP. One port serves clients, peers and HTTP, told apart by ALPN.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use ogv_core::{Code, Error, Result, fail};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig};
+use tokio::io::BufReader;
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::certificates::{NODE_NAME, unusable};
+use crate::{Connection, Identity, Network, Pin, unavailable};
+
+const CLIENT: &[u8] = b"ogv/1";
+const PEER: &[u8] = b"ogv-peer/1";
+const BINDING_LABEL: &[u8] = b"EXPORTER-ogv-binding";
+const HANDSHAKE: Duration = Duration::from_secs(10);
+
+/// Buffered, because rustls asks the socket for only 4 KiB at a time.
+pub type TlsStream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
+
+/// Connects to the nodes of one cluster.
+#[derive(Clone)]
+pub struct Tls(TlsConnector);
+
+impl Tls {
+    /// For a client of the cluster with this pin.
+    pub fn client(pin: Pin) -> Self {
+        Self::speaking(CLIENT, trusting(pin).with_no_client_auth())
+    }
+
+    /// For a node, to reach the others.
+    pub fn peer(identity: &Identity) -> Result<Self> {
+        let config =
+            trusting(identity.pin()?).with_client_auth_cert(identity.chain()?, identity.private_key()?);
+        Ok(Self::speaking(PEER, config.map_err(unusable)?))
+    }
+
+    /// For the HTTP API of the cluster with this pin, through [`Tls::stream`]: `h2` or `http/1.1`.
+    pub fn http(pin: Pin, protocol: &str) -> Self {
+        Self::speaking(protocol.as_bytes(), trusting(pin).with_no_client_auth())
+    }
+
+    fn speaking(protocol: &[u8], mut config: ClientConfig) -> Self {
+        config.alpn_protocols = vec![protocol.into()];
+        Self(Arc::new(config).into())
+    }
+
+    pub async fn stream(&self, address: &str) -> Result<TlsStream> {
+        let connecting = async {
+            let name = ServerName::try_from(NODE_NAME).expect("it is a DNS name");
+            self.0.connect(name, prepare(TcpStream::connect(address).await?)?).await
+        };
+        connecting.await.map(TlsStream::Client).map_err(|cause| self.explain(address, cause))
+    }
+
+    fn explain(&self, address: &str, cause: io::Error) -> Error {
+        match cause.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(rustls::Error::InvalidCertificate(_)) => {
+                // To a node, a stranger at a peer's address only means that the peer is not there.
+                let is_peer = self.0.config().alpn_protocols == [PEER];
+                let message = format!(
+                    "the server at {address} is not of the cluster that the pin names; \
+                     if the cluster was made anew, use the URL that it printed"
+                );
+                Error::new(if is_peer { Code::Unavailable } else { Code::Untrusted }, message)
+            }
+            _ => unavailable(format!("cannot connect to {address}: {cause}; check that the node is running")),
+        }
+    }
+}
+
+impl Network for Tls {
+    fn connect(&self, address: &str) -> BoxFuture<'static, Result<Connection>> {
+        let (tls, address) = (self.clone(), address.to_owned());
+        Box::pin(async move { connection(tls.stream(&address).await?, true) })
+    }
+}
+
+/// Who has connected.
+pub enum Accepted {
+    /// Anyone. It has yet to prove a key.
+    Client(Connection),
+    /// It holds a certificate of this cluster.
+    Peer(Connection),
+    Http(Box<TlsStream>),
+}
+
+#[derive(Clone)]
+pub struct Acceptor(TlsAcceptor);
+
+impl Acceptor {
+    pub fn new(identity: &Identity) -> Result<Self> {
+        let roots = Arc::new(roots(identity.root()?).map_err(unusable)?);
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider()).allow_unauthenticated();
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .map_err(unusable)?
+            .with_client_cert_verifier(verifier.build().map_err(unusable)?)
+            .with_single_cert(identity.chain()?, identity.private_key()?)
+            .map_err(unusable)?;
+        config.alpn_protocols = [CLIENT, PEER, b"h2", b"http/1.1"].map(Vec::from).into();
+        Ok(Self(Arc::new(config).into()))
+    }
+
+    /// Shakes hands, for ten seconds at most. Run it in the connection's own task.
+    pub async fn accept(&self, socket: TcpStream) -> Result<Accepted> {
+        let shaking = tokio::time::timeout(HANDSHAKE, self.0.accept(prepare(socket)?));
+        let stream = TlsStream::Server(shaking.await.map_err(io::Error::from)??);
+        let session = stream.get_ref().1;
+        Ok(match session.alpn_protocol() {
+            Some(CLIENT) => Accepted::Client(connection(stream, false)?),
+            Some(PEER) if session.peer_certificates().is_some() => Accepted::Peer(connection(stream, true)?),
+            Some(PEER) => fail!(Untrusted, "a peer connected without a certificate of this cluster"),
+            _ => Accepted::Http(Box::new(stream)),
+        })
+    }
+}
+
+fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    // Frees the idle connections of machines that lost power.
+    let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(60));
+    socket2::SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+    Ok(BufReader::with_capacity(64 << 10, socket))
+}
+
+fn connection(stream: TlsStream, authenticated: bool) -> Result<Connection> {
+    let binding = match &stream {
+        TlsStream::Client(stream) => stream.get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None),
+        TlsStream::Server(stream) => stream.get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None),
+    };
+    Ok(Connection::from_socket(binding.map_err(unusable)?, stream, authenticated))
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
+}
+
+fn roots(authority: CertificateDer<'_>) -> Result<RootCertStore, rustls::Error> {
+    let mut roots = RootCertStore::empty();
+    roots.add(authority).map(|()| roots)
+}
+
+fn trusting(pin: Pin) -> rustls::ConfigBuilder<ClientConfig, rustls::client::WantsClientCert> {
+    let provider = provider();
+    let verifier = Pinned { pin, algorithms: provider.signature_verification_algorithms };
+    ClientConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("ring supports TLS 1.3")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier))
+}
+
+/// The usual check, whose one root is the certificate in the chain that has the pin.
+#[derive(Debug)]
+struct Pinned {
+    pin: Pin,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl ServerCertVerifier for Pinned {
+    fn verify_server_cert(
+        &self,
+        own: &CertificateDer<'_>,
+        chain: &[CertificateDer<'_>],
+        _name: &ServerName<'_>,
+        _ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        let authority = chain.iter().find(|certificate| Pin::of(certificate) == self.pin);
+        let roots = roots(authority.ok_or(CertificateError::UnknownIssuer)?.clone())?;
+        let own = ParsedCertificate::try_from(own)?;
+        rustls::client::verify_server_cert_signed_by_trust_anchor(
+            &own,
+            &roots,
+            &[],
+            now,
+            self.algorithms.all,
+        )?;
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        rustls::crypto::verify_tls13_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<rustls::SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}

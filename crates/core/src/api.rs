@@ -163,6 +163,15 @@ pub struct Page<T> {
     pub more: bool,
 }
 
+impl<T> Page<T> {
+    /// The first `limit` of `items`.
+    pub fn of(mut items: Vec<T>, limit: usize) -> Self {
+        let more = items.len() > limit;
+        items.truncate(limit);
+        Self { items, more }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Welcome {
     pub layout: SignedLayout,

@@ -22,9 +22,18 @@ pub struct Patch {
 
 impl Signed {
     pub fn patches(&self) -> BTreeMap<FileId, Patch> {
+        self.patches_where(|_, _| true)
+    }
+
+    /// The patches that the `wanted` edits make up.
+    pub fn patches_where(&self, wanted: impl Fn(FileId, &Edit) -> bool) -> BTreeMap<FileId, Patch> {
         let mut patches = BTreeMap::new();
         for (index, edit) in (0..).zip(self.op.edits()) {
-            let patch = patches.entry(edit.file(EditId { op: self.id, index })).or_insert_with(|| Patch {
+            let file = edit.file(EditId { op: self.id, index });
+            if !wanted(file, edit) {
+                continue;
+            }
+            let patch = patches.entry(file).or_insert_with(|| Patch {
                 op: self.id,
                 author: self.op.author,
                 vouched: self.op.vouched.clone(),

@@ -1,0 +1,113 @@
+//! Moving the view to a larger cut.
+
+use ogv_core::{Edit, FileId, Patch, Position, Result, TrackKind};
+
+use crate::chain::Stored;
+use crate::feed::{Item, TrackPatch};
+use crate::files::{File, FileIx, Files};
+use crate::rows::Key;
+use crate::{Slice, State, View};
+
+/// A staged patch: its file, its track, and the offset and size of its bytes in the log.
+type Parked = (FileId, TrackKind, u64, usize);
+
+impl View {
+    /// Applies slices, each after those that it rests on. Readers see all of them or none.
+    /// One call at a time. After an error the view answers nothing, and must be opened again.
+    pub fn apply(&self, slices: Vec<Slice>) -> Result<()> {
+        let additions = self.index_additions(&slices)?;
+        let mut state = self.state.write();
+        state.check()?;
+        state.torn = true;
+        self.add_to_index(&mut state.index, additions);
+        for slice in slices {
+            state.timeline.add(slice.position, &slice.rests_on, &self.rows)?;
+            for item in slice.items {
+                self.apply_item(&mut state, slice.position, item)?;
+            }
+        }
+        state.timeline.renew_token();
+        state.torn = false;
+        drop(state);
+        self.log.flush_if_full()
+    }
+
+    fn apply_item(&self, state: &mut State, position: Position, item: Item) -> Result<()> {
+        match item {
+            Item::Patch(TrackPatch { file, track, body }) => {
+                let bytes = body.0.len();
+                self.add_patch(&mut state.files, position, (file, track), Stored::Here(body), bytes)?;
+            }
+            Item::Staged(op, patches) => {
+                let park = |it: &TrackPatch| (it.file, it.track, self.log.append(&it.body), it.body.0.len());
+                self.rows.put(Key::Parked(op), &patches.iter().map(park).collect::<Vec<Parked>>());
+            }
+            Item::Publish(parts) => {
+                for part in parts {
+                    let Some(parked) = self.rows.get::<Vec<Parked>>(Key::Parked(part))? else { continue };
+                    if self.rows.get::<Position>(Key::Published(part))?.is_none() {
+                        self.rows.put(Key::Published(part), &position);
+                    }
+                    for (file, track, offset, bytes) in parked {
+                        self.add_patch(
+                            &mut state.files,
+                            position,
+                            (file, track),
+                            Stored::Parked(offset),
+                            bytes,
+                        )?;
+                    }
+                }
+            }
+            Item::Event(event) => self.catalog.write().record(*event, &self.rows),
+        }
+        Ok(())
+    }
+
+    fn add_patch(
+        &self,
+        files: &mut Files,
+        position: Position,
+        (file, track): (FileId, TrackKind),
+        body: Stored,
+        bytes: usize,
+    ) -> Result<()> {
+        let ix = files.find_or_add(file);
+        let is_first = files.get(ix).chain(track).tail == 0;
+        match track {
+            TrackKind::Content => self.link(&mut files.change(ix).content, position, body, bytes),
+            TrackKind::Name => {
+                let patch = self.patch(&body)?;
+                self.link(&mut files.change(ix).names, position, body, bytes);
+                self.reduce_name(files, ix, &patch, is_first)?;
+            }
+        }
+        let File { names, content, entry, .. } = files.get(ix);
+        if names.patches == 1 && content.patches == 1 && names.head + content.head == 0 && entry.is_some() {
+            // Nothing but its creation, which contends with nothing.
+            files.set_calm(ix, files.get(ix).touched());
+        } else if self.serves(file) && !(is_first && track == TrackKind::Name) {
+            files.unsettle(ix);
+        }
+        Ok(())
+    }
+
+    /// Names are reduced at once, because every look-up by path needs them.
+    fn reduce_name(&self, files: &mut Files, ix: FileIx, patch: &Patch, is_first: bool) -> Result<()> {
+        let entry = match &patch.edits[..] {
+            [(_, Edit::Create { entry, .. })] if is_first => Some(entry.clone()),
+            _ => {
+                let covered = files.get(ix).names;
+                let mut reduced = self.reduce(files.track(ix, TrackKind::Name), &covered)?;
+                if covered.checkpoint_is_due(self.config.checkpoint_patches) {
+                    let prepared = self.prepare_checkpoint(&mut reduced);
+                    self.install(&mut reduced, prepared, &covered, &mut files.change(ix).names);
+                }
+                reduced.track.claim().map(|claim| claim.entry)
+            }
+        };
+        let claimed = patch.edits.iter().filter_map(|(_, edit)| edit.entry());
+        files.rename(ix, entry, claimed.map(|entry| entry.path.clone()));
+        Ok(())
+    }
+}

@@ -1,0 +1,232 @@
+//! A track in the log: a backward chain of patches, and another of checkpoints.
+
+use bytes::Bytes;
+use ogv_core::{FileId, OpId, Patch, Position, Result, TrackKind};
+use ogv_reduce::{Archive, Track};
+use serde::{Deserialize, Serialize};
+
+use crate::feed::PatchBytes;
+use crate::files::FileIx;
+use crate::rows::Key;
+use crate::squeeze::{expand, squeeze};
+use crate::{Moment, View};
+
+/// A checkpoint waits until the patches since the last take this many times its size, which bounds the
+/// disk that checkpoints take.
+const PATCH_BYTES_PER_HEAD_BYTE: u32 = 3;
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Chain {
+    /// The offset of the newest [`Link`], or 0.
+    pub tail: u64,
+    /// The offset of the newest [`Head`], or 0.
+    pub head: u64,
+    /// The patches since that checkpoint, and their bytes.
+    pub patches: u32,
+    bytes: u32,
+    head_bytes: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Link {
+    previous: u64,
+    pub position: Position,
+    pub body: Stored,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Stored {
+    Here(PatchBytes),
+    /// A staged patch was logged when it came, at this offset.
+    Parked(u64),
+}
+
+/// The state of a track after the link at `through`, which is logged at `state`.
+#[derive(Serialize, Deserialize)]
+struct Head {
+    previous: u64,
+    through: u64,
+    state: u64,
+}
+
+/// A reduced track, and how far along its chain that is.
+#[derive(Clone)]
+pub struct Reduced {
+    pub track: Track,
+    pub id: TrackId,
+    pub through: u64,
+    /// The checkpoint that it grew from, and that checkpoint's `through`.
+    pub head: u64,
+    head_through: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct TrackId {
+    pub ix: FileIx,
+    pub file: FileId,
+    pub kind: TrackKind,
+}
+
+/// A checkpoint that is in the log, and not yet in its chain.
+pub struct Prepared {
+    head: u64,
+    bytes: u32,
+    spilled: Vec<(OpId, Vec<u8>)>,
+}
+
+impl Chain {
+    pub fn checkpoint_is_due(&self, least_patches: u32) -> bool {
+        self.patches >= least_patches && self.bytes / PATCH_BYTES_PER_HEAD_BYTE >= self.head_bytes
+    }
+}
+
+impl View {
+    pub(crate) fn link(&self, chain: &mut Chain, position: Position, body: Stored, bytes: usize) {
+        if chain.tail == 0 {
+            chain.head_bytes = bytes as u32;
+        }
+        chain.tail = self.log.append(&Link { previous: chain.tail, position, body });
+        chain.patches = chain.patches.saturating_add(1);
+        chain.bytes = chain.bytes.saturating_add(bytes as u32);
+    }
+
+    /// The links from `tail` back, with their offsets, while those are at least `first`.
+    pub(crate) fn links(&self, tail: u64, first: u64) -> impl Iterator<Item = Result<(u64, Link)>> {
+        let mut next = tail;
+        std::iter::from_fn(move || {
+            let offset = Some(std::mem::take(&mut next)).filter(|&offset| offset >= first.max(1))?;
+            Some(self.log.read(offset).map(|link: Link| {
+                next = link.previous;
+                (offset, link)
+            }))
+        })
+    }
+
+    pub(crate) fn patch(&self, body: &Stored) -> Result<Patch> {
+        match body {
+            Stored::Here(bytes) => bytes.patch(),
+            Stored::Parked(offset) => self.log.read::<PatchBytes>(*offset)?.patch(),
+        }
+    }
+
+    /// Whether every link of `chain` is in `moment`, so that the track is now as it was then.
+    pub(crate) fn is_whole_at(&self, chain: &Chain, moment: &Moment) -> Result<bool> {
+        if chain.tail >= moment.upper {
+            return Ok(false);
+        }
+        for link in self.links(chain.tail, moment.lower) {
+            if !moment.cut.contains(link?.1.position) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The track with every link of `chain`.
+    pub(crate) fn reduce(&self, id: TrackId, chain: &Chain) -> Result<Reduced> {
+        let mut reduced = self.restore(id, chain.head)?;
+        self.advance(&mut reduced, chain.tail, |_| true)?;
+        Ok(reduced)
+    }
+
+    /// The track with those links of `chain` that are in `moment`: from the newest checkpoint inside it,
+    /// up to the oldest checkpoint beyond it.
+    pub(crate) fn reduce_at(&self, id: TrackId, chain: &Chain, moment: &Moment) -> Result<Reduced> {
+        let (mut offset, mut tail) = (chain.head, chain.tail);
+        while offset != 0 {
+            let head: Head = self.log.read(offset)?;
+            if head.through < moment.lower {
+                break;
+            }
+            if head.through >= moment.upper {
+                tail = head.through;
+            }
+            offset = head.previous;
+        }
+        let mut reduced = self.restore(id, offset)?;
+        self.advance(&mut reduced, tail, |position| moment.cut.contains(position))?;
+        Ok(reduced)
+    }
+
+    fn restore(&self, id: TrackId, offset: u64) -> Result<Reduced> {
+        let (track, through) = if offset == 0 {
+            (Track::new(id.file, id.kind), 0)
+        } else {
+            let head: Head = self.log.read(offset)?;
+            (Track::restore(&expand(&self.log.read::<Bytes>(head.state)?)?)?, head.through)
+        };
+        Ok(Reduced { track, id, through, head: offset, head_through: through })
+    }
+
+    /// Adds the wanted links up to `tail`. After an error, `reduced` must be thrown away.
+    pub(crate) fn advance(
+        &self,
+        reduced: &mut Reduced,
+        tail: u64,
+        wanted: impl Fn(Position) -> bool,
+    ) -> Result<()> {
+        let links = self.links(tail, reduced.through + 1);
+        let links = links.filter(|link| link.as_ref().map_or(true, |(_, link)| wanted(link.position)));
+        let archive = self.archive(reduced);
+        for (offset, link) in links.collect::<Result<Vec<_>>>()?.into_iter().rev() {
+            let patch = self.patch(&link.body)?;
+            reduced.track.add(
+                &patch,
+                self.config.receipts.issue(patch.op, link.position),
+                offset,
+                &archive,
+            )?;
+        }
+        reduced.through = tail;
+        Ok(())
+    }
+
+    pub(crate) fn archive(&self, reduced: &Reduced) -> LogArchive<'_> {
+        LogArchive { view: self, id: reduced.id, through: reduced.head_through }
+    }
+
+    /// The slow half of a checkpoint, which needs no lock. `reduced` is unusable until [`View::install`].
+    pub(crate) fn prepare_checkpoint(&self, reduced: &mut Reduced) -> Prepared {
+        let checkpoint = reduced.track.checkpoint();
+        let state = Bytes::from(squeeze(checkpoint.head));
+        let head = Head { previous: reduced.head, through: reduced.through, state: self.log.append(&state) };
+        Prepared { head: self.log.append(&head), bytes: state.len() as u32, spilled: checkpoint.spilled }
+    }
+
+    /// Call with the state locked for writing, so that a commit has all of a checkpoint or none.
+    /// `covered` is the chain as it was when `reduced` had all of it.
+    pub(crate) fn install(
+        &self,
+        reduced: &mut Reduced,
+        prepared: Prepared,
+        covered: &Chain,
+        chain: &mut Chain,
+    ) {
+        let TrackId { ix, kind, .. } = reduced.id;
+        for (op, record) in prepared.spilled {
+            self.rows.put_bytes(Key::Spilled(ix, kind, op, reduced.through), record);
+        }
+        (reduced.head, reduced.head_through) = (prepared.head, reduced.through);
+        (chain.head, chain.head_bytes) = (prepared.head, prepared.bytes);
+        chain.patches -= covered.patches;
+        chain.bytes -= covered.bytes;
+    }
+}
+
+/// What a track had put out of memory as of one checkpoint. Later checkpoints do not change it.
+pub struct LogArchive<'a> {
+    view: &'a View,
+    id: TrackId,
+    through: u64,
+}
+
+impl Archive for LogArchive<'_> {
+    fn spilled(&self, op: OpId) -> Result<Option<Vec<u8>>> {
+        let key = |through| Key::Spilled(self.id.ix, self.id.kind, op, through);
+        if self.through == 0 { Ok(None) } else { self.view.rows.last(key(0), key(self.through)) }
+    }
+
+    fn patch(&self, locator: u64) -> Result<Patch> {
+        self.view.patch(&self.view.log.read::<Link>(locator)?.body)
+    }
+}

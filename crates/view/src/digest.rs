@@ -1,0 +1,117 @@
+//! The digests of a view's shards at a cut, and checks of single files against a full replay.
+
+use ogv_core::{FileId, Leaves, RepoPath, Result, Shard, ShardSet, Sums, fail};
+use ogv_reduce::plain::Replay;
+use serde::{Deserialize, Serialize};
+
+use crate::files::{FileHashes, FileIx, Files};
+use crate::read::Snapshot;
+use crate::{Moment, View};
+
+/// Leaves are swapped in this many at a time, so that packs are applied in between.
+const FILES_PER_LOCK: usize = 64;
+
+/// Sums over the leaves that each file was last given, whichever cut that was for.
+#[derive(Serialize, Deserialize)]
+pub struct Hashed {
+    sums: Sums,
+    checks: Vec<u64>,
+}
+
+/// One node's part of the digests.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartSums {
+    pub shards: ShardSet,
+    pub sums: Sums,
+    /// A short sum of each shard's files, so that regions can be compared however they split the shards.
+    pub checks: Vec<u64>,
+}
+
+impl Default for Hashed {
+    fn default() -> Self {
+        Self { sums: Sums::default(), checks: vec![0; Shard::COUNT] }
+    }
+}
+
+impl Hashed {
+    fn replace(&mut self, file: FileId, old: &Leaves, new: &Leaves) {
+        self.sums.replace_file(old, new);
+        let leaves = [old, new].into_iter().flat_map(|it| [it.tree, it.attribution, it.conflicts]).flatten();
+        for leaf in leaves {
+            self.checks[usize::from(Shard::of_file(file).0)] ^= u64::from_le_bytes(leaf.0.as_chunks().0[0]);
+        }
+    }
+}
+
+impl View {
+    /// Hashes again only the files that may differ from when they were last hashed.
+    pub fn sums(&self, moment: &Moment) -> Result<PartSums> {
+        let _one_at_a_time = self.digesting.lock();
+        let is_hashed = |files: &Files, ix| {
+            let file = files.get(ix);
+            file.touched() < moment.lower
+                && file.hashed.as_ref().is_some_and(|it| it.of == Some(file.touched()))
+        };
+        let stale =
+            self.select(&RepoPath::default(), |files, ix| files.get(ix).shared || !is_hashed(files, ix))?;
+        for some in stale.chunks(FILES_PER_LOCK) {
+            let mut hashed = Vec::new();
+            for &(_, ix) in some {
+                if !self.with_names(moment, |names| {
+                    Ok(is_hashed(names.files, ix) && names.rival(ix)?.is_none())
+                })? {
+                    hashed.push((ix, self.hash(ix, moment)?));
+                }
+            }
+            let state = &mut *self.state.write();
+            for (ix, new) in hashed {
+                let file = state.files.change(ix);
+                let old = file.hashed.as_ref().map(|old| old.leaves).unwrap_or_default();
+                state.hashed.replace(file.id, &old, &new.leaves);
+                file.hashed = Some(Box::new(new));
+            }
+        }
+        let frontier = self.frontier_at(moment)?;
+        let Hashed { sums, checks } = &self.state()?.hashed;
+        let sums = Sums { frontier: frontier.hash, operations: frontier.count, ..sums.clone() };
+        Ok(PartSums { shards: self.config.shards, sums, checks: checks.clone() })
+    }
+
+    fn hash(&self, ix: FileIx, moment: &Moment) -> Result<FileHashes> {
+        self.visit(ix, moment, |seen| {
+            Ok(FileHashes {
+                leaves: seen.state.leaves()?,
+                of: seen.whole.filter(|_| seen.state.rival.is_none()),
+            })
+        })
+    }
+
+    /// Replays one file, picked by `random`, by the plain definition, and fails with `Corrupt` if it
+    /// differs from what readers get. A file with more than `most_patches` is passed over.
+    pub fn check_sample(&self, random: u64, most_patches: usize) -> Result<()> {
+        let moment = self.now()?;
+        let picked = self.with_names(&moment, |names| {
+            let start = (random % u64::from(names.files.len().max(1))) as FileIx;
+            let served = (start..names.files.len()).find(|&ix| self.serves(names.files.get(ix).id));
+            served.map(|ix| Snapshot::take(&names, ix)).transpose()
+        })?;
+        let Some(Snapshot { names, content, rival }) = picked else { return Ok(()) };
+        let mut patches = std::collections::BTreeMap::new();
+        for link in self.links(names.1.tail, 0).chain(self.links(content.1.tail, 0)) {
+            let (_, link) = link?;
+            if moment.cut.contains(link.position) {
+                // A content patch holds the operation's name edits on this file too, so it replaces the name patch.
+                let patch = self.patch(&link.body)?;
+                patches.insert(patch.op, patch);
+            }
+            if patches.len() > most_patches {
+                return Ok(());
+            }
+        }
+        let (file, patches) = (content.0.file, patches.into_values().collect::<Vec<_>>());
+        if Replay::new(file, &patches).leaves(rival.as_ref()) != self.hash(content.0.ix, &moment)?.leaves {
+            fail!(Corrupt, "file {file} differs from a full replay of its patches");
+        }
+        Ok(())
+    }
+}

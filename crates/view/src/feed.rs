@@ -1,0 +1,94 @@
+//! The part of a pack that one view needs. A store cuts it, in the form in which the view logs it.
+
+use bytes::Bytes;
+use ogv_core::{Body, Cut, FileId, OpId, Patch, Position, Result, Shard, ShardSet, Signed, TrackKind, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Event;
+use crate::squeeze::{expand, squeeze};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Slice {
+    pub position: Position,
+    pub rests_on: Cut,
+    /// The operations of the view's shards, each with whether it is staged.
+    pub(crate) operations: Vec<(OpId, bool)>,
+    pub(crate) items: Vec<Item>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Item {
+    Patch(TrackPatch),
+    Staged(OpId, Vec<TrackPatch>),
+    Publish(Vec<OpId>),
+    Event(Box<Event>),
+}
+
+/// Every view gets the patches of name tracks. Content goes to the shard of its file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TrackPatch {
+    pub file: FileId,
+    pub track: TrackKind,
+    pub body: PatchBytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PatchBytes(pub Bytes);
+
+impl PatchBytes {
+    fn new(patch: &Patch) -> Self {
+        Self(squeeze(codec::encode(patch)).into())
+    }
+
+    pub fn patch(&self) -> Result<Patch> {
+        crate::decode(&expand(&self.0)?)
+    }
+}
+
+impl Slice {
+    pub fn new(position: Position, rests_on: Cut, operations: &[Signed], shards: ShardSet) -> Slice {
+        let mut slice = Slice { position, rests_on, operations: Vec::new(), items: Vec::new() };
+        for signed in operations {
+            if shards.contains(Shard::of_op(signed.id)) {
+                slice.operations.push((signed.id, matches!(signed.op.body, Body::Staged(_))));
+            }
+            match &signed.op.body {
+                Body::Edits(_) => slice.items.extend(patches(signed, shards).into_iter().map(Item::Patch)),
+                Body::Staged(_) => slice.items.push(Item::Staged(signed.id, patches(signed, shards))),
+                Body::Publish(parts) => slice.items.push(Item::Publish(parts.clone())),
+                _ => slice.items.extend(Event::of(signed, position).map(Box::new).map(Item::Event)),
+            }
+        }
+        slice
+    }
+
+    /// Roughly the memory that it takes.
+    pub fn weight(&self) -> usize {
+        let of = |patch: &TrackPatch| 80 + patch.body.0.len();
+        let items = self.items.iter().map(|item| match item {
+            Item::Patch(patch) => of(patch),
+            Item::Staged(_, patches) => patches.iter().map(of).sum(),
+            Item::Publish(parts) => 32 * parts.len(),
+            Item::Event(_) => 256,
+        });
+        128 + 16 * self.rests_on.iter().len() + 33 * self.operations.len() + items.sum::<usize>()
+    }
+}
+
+fn patches(signed: &Signed, shards: ShardSet) -> Vec<TrackPatch> {
+    let has_content = |file: FileId| shards.contains(Shard::of_file(file));
+    let mut found = Vec::new();
+    for (file, patch) in signed.patches_where(|file, edit| has_content(file) || edit.is_on(TrackKind::Name)) {
+        if patch.touches(TrackKind::Name) {
+            found.push(TrackPatch {
+                file,
+                track: TrackKind::Name,
+                body: PatchBytes::new(&patch.names_only()),
+            });
+        }
+        if patch.touches(TrackKind::Content) && has_content(file) {
+            found.push(TrackPatch { file, track: TrackKind::Content, body: PatchBytes::new(&patch) });
+        }
+    }
+    found
+}

@@ -1,0 +1,218 @@
+//! The table of files, in memory: where each one's chains end, and every path that each has claimed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
+use std::ops::Bound::{Included, Unbounded};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use hashbrown::HashTable;
+use ogv_core::{Entry, FileId, Leaves, RepoPath, Result, TrackKind};
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::chain::{Chain, TrackId};
+use crate::rows::{Key, Rows};
+
+/// A file's place in this view's table.
+pub type FileIx = u32;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct File {
+    pub id: FileId,
+    pub names: Chain,
+    /// Empty if the file is in another node's shard.
+    pub content: Chain,
+    /// The outcome of the whole name chain.
+    pub entry: Option<Entry>,
+    /// The paths that any of its edits has claimed, besides the one in `entry`.
+    pub other_paths: Box<[RepoPath]>,
+    /// Whether another file has ever claimed one of its paths, or a path beneath one.
+    /// If not, it has no rival at any cut.
+    pub shared: bool,
+    pub hashed: Option<Box<FileHashes>>,
+}
+
+/// The file's part of the running sums.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FileHashes {
+    pub leaves: Leaves,
+    /// [`File::touched`] of the state that was hashed, if that was all of the file and it had no rival.
+    pub of: Option<u64>,
+}
+
+impl File {
+    /// The offset of its newest link.
+    pub fn touched(&self) -> u64 {
+        self.names.tail.max(self.content.tail)
+    }
+
+    pub fn chain(&self, kind: TrackKind) -> &Chain {
+        match kind {
+            TrackKind::Name => &self.names,
+            TrackKind::Content => &self.content,
+        }
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = &RepoPath> {
+        self.entry.iter().map(|entry| &entry.path).chain(&self.other_paths)
+    }
+}
+
+#[derive(Default)]
+struct Slot {
+    file: File,
+    /// [`File::touched`] when the file was last seen without an open conflict.
+    calm_at: AtomicU64,
+    changed: bool,
+    unsettled: bool,
+}
+
+#[derive(Default)]
+pub struct Files {
+    slots: Vec<Slot>,
+    by_id: HashTable<FileIx>,
+    claimants: BTreeMap<RepoPath, SmallVec<[FileIx; 4]>>,
+    /// Since the last commit.
+    changed: Vec<FileIx>,
+    /// Files with patches that have not been reduced, oldest first.
+    unsettled: VecDeque<FileIx>,
+}
+
+impl Files {
+    pub fn load(rows: &Rows) -> Result<Files> {
+        let mut files = Files::default();
+        let mut claims = Vec::new();
+        for file in rows.committed::<File>(Key::File(0), Key::File(FileIx::MAX)) {
+            let file = file?;
+            let ix = files.add(file.id);
+            claims.extend(file.paths().map(|path| (path.clone(), ix)));
+            let calm = file.hashed.as_ref().filter(|hashed| hashed.leaves.conflicts.is_none());
+            let calm_at = calm.and_then(|hashed| hashed.of).unwrap_or(0);
+            files.slots[ix as usize] = Slot { file, calm_at: calm_at.into(), ..Slot::default() };
+        }
+        claims.sort_unstable();
+        let by_path = claims.chunk_by(|a, b| a.0 == b.0);
+        files.claimants =
+            by_path.map(|same| (same[0].0.clone(), same.iter().map(|(_, ix)| *ix).collect())).collect();
+        Ok(files)
+    }
+
+    pub fn len(&self) -> FileIx {
+        self.slots.len() as FileIx
+    }
+
+    pub fn find(&self, id: FileId) -> Option<FileIx> {
+        self.by_id.find(FxBuildHasher.hash_one(id), |&ix| self.get(ix).id == id).copied()
+    }
+
+    pub fn find_or_add(&mut self, id: FileId) -> FileIx {
+        self.find(id).unwrap_or_else(|| self.add(id))
+    }
+
+    fn add(&mut self, id: FileId) -> FileIx {
+        let ix = self.len();
+        self.slots.push(Slot { file: File { id, ..File::default() }, ..Slot::default() });
+        let hash = |&ix: &FileIx| FxBuildHasher.hash_one(self.slots[ix as usize].file.id);
+        self.by_id.insert_unique(hash(&ix), ix, hash);
+        ix
+    }
+
+    pub fn get(&self, ix: FileIx) -> &File {
+        &self.slots[ix as usize].file
+    }
+
+    pub fn track(&self, ix: FileIx, kind: TrackKind) -> TrackId {
+        TrackId { ix, file: self.get(ix).id, kind }
+    }
+
+    /// The next commit saves the change.
+    pub fn change(&mut self, ix: FileIx) -> &mut File {
+        let slot = &mut self.slots[ix as usize];
+        if !std::mem::replace(&mut slot.changed, true) {
+            self.changed.push(ix);
+        }
+        &mut slot.file
+    }
+
+    pub fn take_changed(&mut self) -> Vec<(FileIx, File)> {
+        let take = |ix: FileIx| {
+            let slot = &mut self.slots[ix as usize];
+            slot.changed = false;
+            (ix, slot.file.clone())
+        };
+        std::mem::take(&mut self.changed).into_iter().map(take).collect()
+    }
+
+    /// Records the outcome of a file's name chain, and the paths that its newest patch claims.
+    pub fn rename(&mut self, ix: FileIx, entry: Option<Entry>, claimed: impl Iterator<Item = RepoPath>) {
+        let mut paths: Vec<RepoPath> = self.get(ix).paths().cloned().collect();
+        for path in claimed {
+            if !paths.contains(&path) {
+                self.claim(ix, &path);
+                paths.push(path);
+            }
+        }
+        paths.retain(|path| entry.as_ref().is_none_or(|entry| entry.path != *path));
+        let file = self.change(ix);
+        (file.entry, file.other_paths) = (entry, paths.into());
+    }
+
+    fn claim(&mut self, ix: FileIx, path: &RepoPath) {
+        let above_and_here = path.directories().chain([path.clone()]);
+        let mut shared: Vec<FileIx> =
+            above_and_here.flat_map(|path| self.claimants(&path)).copied().collect();
+        if !self.claimants(path).is_empty() || self.beneath(path).next().is_some() {
+            shared.push(ix);
+        }
+        shared.retain(|&other| !self.get(other).shared);
+        shared.into_iter().for_each(|other| self.change(other).shared = true);
+        self.claimants.entry(path.clone()).or_default().push(ix);
+    }
+
+    /// The files that have ever claimed `path`.
+    pub fn claimants(&self, path: &RepoPath) -> &[FileIx] {
+        self.claimants.get(path).map_or(&[], |files| files)
+    }
+
+    /// The paths ever claimed from `start` on, in byte order.
+    pub fn from(&self, start: &[u8]) -> impl Iterator<Item = (&RepoPath, &[FileIx])> + use<'_> {
+        self.claimants.range::<[u8], _>((Included(start), Unbounded)).map(|(path, files)| (path, &files[..]))
+    }
+
+    /// The paths ever claimed beneath `directory`, in byte order.
+    pub fn beneath(&self, directory: &RepoPath) -> impl Iterator<Item = (&RepoPath, &[FileIx])> + use<'_> {
+        let prefix = prefix_of(directory);
+        self.from(&prefix).take_while(move |(path, _)| path.0.starts_with(&prefix))
+    }
+
+    /// Whether the file, as it is now, is known to have no open conflict but for a rival.
+    pub fn is_calm(&self, ix: FileIx) -> bool {
+        self.slots[ix as usize].calm_at.load(Ordering::Relaxed) == self.get(ix).touched()
+    }
+
+    pub fn set_calm(&self, ix: FileIx, touched: u64) {
+        self.slots[ix as usize].calm_at.fetch_max(touched, Ordering::Relaxed);
+    }
+
+    pub fn unsettle(&mut self, ix: FileIx) {
+        if !std::mem::replace(&mut self.slots[ix as usize].unsettled, true) {
+            self.unsettled.push_back(ix);
+        }
+    }
+
+    pub fn unsettled(&self) -> usize {
+        self.unsettled.len()
+    }
+
+    pub fn take_unsettled(&mut self, most: usize) -> Vec<FileIx> {
+        let taken: Vec<FileIx> = self.unsettled.drain(..most.min(self.unsettled.len())).collect();
+        taken.iter().for_each(|&ix| self.slots[ix as usize].unsettled = false);
+        taken
+    }
+}
+
+/// What every path beneath `directory` starts with.
+pub fn prefix_of(directory: &RepoPath) -> Vec<u8> {
+    if directory.0.is_empty() { Vec::new() } else { [directory.as_bytes(), b"/"].concat() }
+}

@@ -1,0 +1,183 @@
+//! A node's view: everything that it derives from packs, readable at any cut that it has reached.
+//!
+//! Applying a pack only appends each patch to its file's chain in a log. A file is reduced when it is
+//! read, or soon after in the background, under its own lock. So no file can hold up another, and a read
+//! at an old cut is the same walk with some links left out. A view can always be thrown away.
+
+mod apply;
+mod catalog;
+mod chain;
+mod digest;
+mod feed;
+mod files;
+mod index;
+mod log;
+mod names;
+mod read;
+mod rows;
+mod settle;
+mod squeeze;
+mod sweep;
+mod timeline;
+
+use std::sync::Arc;
+
+pub use catalog::Catalog;
+pub use digest::PartSums;
+pub use feed::Slice;
+pub use index::{Located, Standing};
+use ogv_core::{ClusterId, Cut, ReceiptKey, Result, ShardSet, Signed, codec, fail};
+use ogv_disk::{Disk, blocking};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+pub use read::Effort;
+use serde::{Deserialize, Serialize};
+pub use timeline::Moment;
+
+use crate::digest::Hashed;
+use crate::files::Files;
+use crate::index::Index;
+use crate::log::Log;
+use crate::read::Cache;
+use crate::rows::{Key, Rows};
+use crate::timeline::Timeline;
+
+/// A view in another format is rebuilt from the stores.
+pub const FORMAT: (u32, u32) = (1, ogv_reduce::CHECKPOINT_FORMAT);
+
+#[derive(Clone)]
+pub struct Config {
+    pub cluster: ClusterId,
+    pub genesis: Arc<Signed>,
+    pub shards: ShardSet,
+    pub receipts: ReceiptKey,
+    /// For reduced files in memory.
+    pub cache_bytes: u64,
+    /// The fewest patches between two checkpoints of a track.
+    pub checkpoint_patches: u32,
+}
+
+pub struct View {
+    config: Config,
+    log: Log,
+    rows: Rows,
+    state: RwLock<State>,
+    catalog: RwLock<Catalog>,
+    cache: Cache,
+    /// Held while a digest is taken, which moves the running sums to its cut.
+    digesting: Mutex<()>,
+}
+
+/// What moves as one from cut to cut.
+struct State {
+    timeline: Timeline,
+    files: Files,
+    index: Index,
+    hashed: Hashed,
+    /// Set while packs are applied. If it is seen set, that failed half way.
+    torn: bool,
+}
+
+/// Committed with the rows that it describes, after the log is synced up to `log_end`.
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    log_end: u64,
+    timeline: Timeline,
+    index: Index,
+    hashed: Hashed,
+}
+
+impl View {
+    /// Opens the view in `directory` at its last commit, or starts an empty one.
+    pub fn open(disk: &dyn Disk, directory: &str, config: Config) -> Result<View> {
+        let rows = Rows::new(disk.table(&format!("{directory}/table"))?);
+        let manifest = rows.get::<Manifest>(Key::Manifest)?.unwrap_or_else(|| Manifest {
+            log_end: 0,
+            timeline: Timeline::new(config.cluster),
+            index: Index::new(&config),
+            hashed: Hashed::default(),
+        });
+        let Manifest { log_end, timeline, index, hashed } = manifest;
+        Ok(View {
+            log: Log::open(disk.open(&format!("{directory}/log"))?, log_end)?,
+            state: RwLock::new(State { timeline, files: Files::load(&rows)?, index, hashed, torn: false }),
+            catalog: RwLock::new(Catalog::load(&config.genesis, &rows)?),
+            cache: read::new_cache(config.cache_bytes),
+            digesting: Mutex::new(()),
+            rows,
+            config,
+        })
+    }
+
+    /// Makes everything so far survive a restart. One at a time.
+    pub async fn commit(self: &Arc<Self>) -> Result<()> {
+        let view = self.clone();
+        let changed = blocking(move || -> Result<_> {
+            let mut state = view.state.write();
+            state.check()?;
+            view.mark_locked(&mut state)?;
+            let State { timeline, index, hashed, .. } = &*state;
+            let manifest = codec::encode(&(view.log.end(), timeline, index, hashed));
+            view.rows.put_bytes(Key::Manifest, manifest);
+            view.rows.freeze();
+            Ok(state.files.take_changed())
+        });
+        let changed = changed.await?;
+        self.sync().await?;
+        let view = self.clone();
+        blocking(move || {
+            view.rows.commit(changed.iter().map(|(ix, file)| (Key::File(*ix), codec::encode(file))))
+        })
+        .await
+    }
+
+    /// Writes out the log. Doing so often keeps each sync short, so that packs do not wait behind it.
+    pub async fn sync(self: &Arc<Self>) -> Result<()> {
+        let view = self.clone();
+        Ok(blocking(move || view.log.flush()).await?.sync().await?)
+    }
+
+    pub fn shards(&self) -> ShardSet {
+        self.config.shards
+    }
+
+    /// The packs that have been applied.
+    pub fn cut(&self) -> Arc<Cut> {
+        self.state.read().timeline.cut.clone()
+    }
+
+    pub fn catalog(&self) -> RwLockReadGuard<'_, Catalog> {
+        self.catalog.read()
+    }
+
+    pub fn metrics(&self) -> [(&'static str, f64); 6] {
+        let state = self.state.read();
+        [
+            ("view_files", state.files.len() as f64),
+            ("view_operations", state.index.count() as f64),
+            ("view_unsettled_files", state.files.unsettled() as f64),
+            ("view_log_bytes", self.log.end() as f64),
+            ("view_cache_bytes", self.cache.weight() as f64),
+            ("view_cached_files", self.cache.len() as f64),
+        ]
+    }
+
+    fn state(&self) -> Result<RwLockReadGuard<'_, State>> {
+        let state = self.state.read();
+        state.check()?;
+        Ok(state)
+    }
+}
+
+impl State {
+    fn check(&self) -> Result<()> {
+        if self.torn {
+            fail!(Unavailable, "this node's view failed and is being reopened; ask another node");
+        }
+        Ok(())
+    }
+}
+
+/// Decodes what the view itself wrote, so a failure means damage rather than a bad request.
+fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    codec::decode(bytes).or_else(|cause| fail!(Corrupt, "the view is damaged: {cause}"))
+}

@@ -1,0 +1,186 @@
+//! Which file has which path, at any cut. Every view can answer, whatever its shards.
+
+use ogv_core::api::{Listed, Page, Target};
+use ogv_core::{Entry, FileId, RepoPath, Result, TrackKind, fail};
+use ogv_reduce::Claim;
+
+use crate::files::{FileIx, Files, prefix_of};
+use crate::{Moment, View};
+
+/// How many paths a listing looks at before it lets packs be applied.
+const PATHS_PER_LOCK: usize = 512;
+
+pub struct Names<'a> {
+    pub view: &'a View,
+    pub files: &'a Files,
+    pub moment: &'a Moment,
+}
+
+impl Names<'_> {
+    fn claim(&self, ix: FileIx) -> Result<Option<Claim>> {
+        let (id, chain) = (self.files.track(ix, TrackKind::Name), &self.files.get(ix).names);
+        Ok(self.view.reduce_at(id, chain, self.moment)?.track.claim())
+    }
+
+    /// The path that the file claims, whether or not it gets it.
+    fn entry(&self, ix: FileIx) -> Result<Option<Entry>> {
+        let file = self.files.get(ix);
+        if file.names.tail < self.moment.lower {
+            return Ok(file.entry.clone());
+        }
+        Ok(self.claim(ix)?.map(|claim| claim.entry))
+    }
+
+    /// Those of `files` that claim `path`.
+    fn claiming(&self, path: &RepoPath, files: &[FileIx]) -> Result<Vec<(FileIx, Entry)>> {
+        let entries =
+            files.iter().filter_map(|&ix| Some(self.entry(ix).transpose()?.map(|entry| (ix, entry))));
+        entries.filter(|found| found.as_ref().map_or(true, |(_, entry)| entry.path == *path)).collect()
+    }
+
+    /// The files that claim the first claimed path beneath `directory`.
+    fn first_beneath(&self, directory: &RepoPath) -> Result<Vec<(FileIx, Entry)>> {
+        let mut claimed = self.files.beneath(directory).map(|(path, files)| self.claiming(path, files));
+        claimed.find(|found| !found.as_ref().is_ok_and(Vec::is_empty)).unwrap_or(Ok(Vec::new()))
+    }
+
+    fn claims(&self, files: &[(FileIx, Entry)]) -> Result<Vec<Claim>> {
+        files.iter().filter_map(|(ix, _)| self.claim(*ix).transpose()).collect()
+    }
+
+    /// The claim that keeps the file out of the tree.
+    pub fn rival(&self, ix: FileIx) -> Result<Option<Claim>> {
+        if !self.files.get(ix).shared {
+            return Ok(None);
+        }
+        let Some(Entry { path, .. }) = self.entry(ix)? else { return Ok(None) };
+        let (same, beneath) =
+            (self.claiming(&path, self.files.claimants(&path))?, self.first_beneath(&path)?);
+        if same.len() == 1 && beneath.is_empty() {
+            return Ok(None);
+        }
+        let (own, same, beneath) = (self.claim(ix)?, self.claims(&same)?, self.claims(&beneath)?);
+        Ok(own.and_then(|own| ogv_reduce::rival(&own, &same, ogv_reduce::best(&beneath))))
+    }
+
+    /// The file's place in the tree.
+    pub fn place(&self, ix: FileIx) -> Result<Option<Entry>> {
+        Ok(if self.rival(ix)?.is_some() { None } else { self.entry(ix)? })
+    }
+
+    /// Of `files`, which have ever claimed `path`, the one that has it in the tree.
+    fn holder(&self, path: &RepoPath, files: &[FileIx]) -> Result<Option<(FileIx, Entry)>> {
+        let mut claiming = self.claiming(path, files)?;
+        if claiming.iter().any(|(ix, _)| self.files.get(*ix).shared) && !self.first_beneath(path)?.is_empty()
+        {
+            return Ok(None);
+        }
+        if claiming.len() > 1 {
+            let best = ogv_reduce::best(&self.claims(&claiming)?).map(|claim| claim.file);
+            claiming.retain(|(ix, _)| Some(self.files.get(*ix).id) == best);
+        }
+        Ok(claiming.pop())
+    }
+
+    pub fn find(&self, target: &Target) -> Result<FileIx> {
+        match target {
+            Target::File(id) => {
+                self.files.find(*id).map_or_else(|| fail!(NotFound, "there is no file {id}"), Ok)
+            }
+            Target::Path(path) => match self.holder(path, self.files.claimants(path))? {
+                Some((ix, _)) => Ok(ix),
+                None if self.first_beneath(path)?.is_empty() => {
+                    fail!(NotFound, "there is no file {path:?}; `ogv ls` lists what there is")
+                }
+                None => fail!(NotFound, "{path:?} is a directory; name a file in it"),
+            },
+        }
+    }
+
+    /// The file's path, or the last that it had.
+    pub fn last_path(&self, ix: FileIx) -> Result<RepoPath> {
+        if let Some(entry) = self.entry(ix)? {
+            return Ok(entry.path);
+        }
+        let (id, chain) = (self.files.track(ix, TrackKind::Name), &self.files.get(ix).names);
+        Ok(self.view.reduce_at(id, chain, self.moment)?.track.last_path().unwrap_or_default())
+    }
+
+    /// Lists a few paths from `start` on, and says where to go on, unless `prefix` is exhausted.
+    fn list_some(
+        &self,
+        prefix: &[u8],
+        start: &[u8],
+        recursive: bool,
+        items: &mut Vec<Listed>,
+    ) -> Result<Option<Vec<u8>>> {
+        for (seen, (path, files)) in self.files.from(start).enumerate() {
+            let Some(rest) = path.0.strip_prefix(prefix) else { break };
+            if seen == PATHS_PER_LOCK {
+                return Ok(Some(path.0.to_vec()));
+            }
+            let Some((ix, entry)) = self.holder(path, files)? else { continue };
+            if let Some(slash) = rest.iter().position(|&byte| byte == b'/').filter(|_| !recursive) {
+                let directory = RepoPath(path.0.slice(..prefix.len() + slash));
+                let next = past_directory(&directory);
+                items.push(Listed { path: directory, file: None });
+                return Ok(Some(next));
+            }
+            items.push(Listed { path: entry.path, file: Some((self.files.get(ix).id, entry.mode)) });
+        }
+        Ok(None)
+    }
+}
+
+/// The first byte string after all that lie beneath `directory`: `0` follows `/`.
+fn past_directory(directory: &RepoPath) -> Vec<u8> {
+    [directory.as_bytes(), b"0"].concat()
+}
+
+impl View {
+    pub(crate) fn with_names<T>(&self, moment: &Moment, ask: impl FnOnce(Names) -> Result<T>) -> Result<T> {
+        ask(Names { view: self, files: &self.state()?.files, moment })
+    }
+
+    pub fn resolve(&self, target: &Target, moment: &Moment) -> Result<FileId> {
+        self.with_names(moment, |names| Ok(names.files.get(names.find(target)?).id))
+    }
+
+    /// The file's path or the last that it had, and whether it has ever claimed one within `scope`.
+    pub fn whereabouts(&self, file: FileId, scope: &RepoPath, moment: &Moment) -> Result<(RepoPath, bool)> {
+        self.with_names(moment, |names| match names.files.find(file) {
+            Some(ix) => {
+                Ok((names.last_path(ix)?, names.files.get(ix).paths().any(|path| path.is_within(scope))))
+            }
+            None => Ok((RepoPath::default(), false)),
+        })
+    }
+
+    pub fn list(
+        &self,
+        scope: &RepoPath,
+        recursive: bool,
+        after: Option<&RepoPath>,
+        limit: usize,
+        moment: &Moment,
+    ) -> Result<Page<Listed>> {
+        let (prefix, mut items) = (prefix_of(scope), Vec::new());
+        let mut next = self.with_names(moment, |names| {
+            Ok(Some(match after {
+                Some(last) if !recursive && !names.first_beneath(last)?.is_empty() => past_directory(last),
+                Some(last) => [last.as_bytes(), &[0]].concat(),
+                None => {
+                    let itself = names.holder(scope, names.files.claimants(scope))?;
+                    let file = itself.map(|(ix, entry)| (names.files.get(ix).id, entry.mode));
+                    items.extend(file.map(|file| Listed { path: scope.clone(), file: Some(file) }));
+                    Vec::new()
+                }
+            }))
+        })?;
+        while let Some(start) = next.filter(|_| items.len() <= limit) {
+            let start = start.as_slice().max(&prefix);
+            next = self.with_names(moment, |names| names.list_some(&prefix, start, recursive, &mut items))?;
+        }
+        Ok(Page::of(items, limit))
+    }
+}

@@ -1,0 +1,273 @@
+//! Reading one file, through a cache of reduced files.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ogv_core::api::{Content, Page, Target};
+use ogv_core::{Edit, FileId, FileView, OpId, Piece, Result, Shard, TrackKind, Wanted, fail};
+use ogv_reduce::{Claim, FileState};
+use parking_lot::Mutex;
+use quick_cache::sync::DefaultLifecycle;
+use quick_cache::{OptionsBuilder, Weighter};
+use rustc_hash::FxBuildHasher;
+
+use crate::chain::{Chain, Reduced, TrackId};
+use crate::files::FileIx;
+use crate::names::Names;
+use crate::{Moment, View};
+
+/// What a quick read will wait for, and how many patches it will reduce.
+const QUICK_WAIT: Duration = Duration::from_micros(300);
+const QUICK_PATCHES: u32 = 64;
+
+/// How much work a read may do on the caller's thread.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Effort {
+    /// Give up, with `None`, rather than hold up the other requests on this thread.
+    Quick,
+    Full,
+}
+
+/// Both tracks of a file, reduced up to some link of their chains.
+pub struct Loaded {
+    pub names: Reduced,
+    pub content: Reduced,
+}
+
+#[derive(Clone, Default)]
+pub struct Cached {
+    pub loaded: Arc<Mutex<Option<Loaded>>>,
+    weight: u64,
+}
+
+#[derive(Clone)]
+pub struct ByWeight;
+
+impl Weighter<FileIx, Cached> for ByWeight {
+    fn weight(&self, _: &FileIx, cached: &Cached) -> u64 {
+        cached.weight + 512
+    }
+}
+
+pub type Cache = quick_cache::sync::Cache<FileIx, Cached, ByWeight, FxBuildHasher>;
+
+pub fn new_cache(bytes: u64) -> Cache {
+    let mut options = OptionsBuilder::new();
+    options.shards(8).weight_capacity(bytes).estimated_items_capacity((bytes / 16_384).max(64) as usize);
+    Cache::with_options(
+        options.build().expect("both capacities are set"),
+        ByWeight,
+        FxBuildHasher,
+        DefaultLifecycle::default(),
+    )
+}
+
+/// A file's chains at one instant.
+pub struct Snapshot {
+    pub names: (TrackId, Chain),
+    pub content: (TrackId, Chain),
+    pub rival: Option<Claim>,
+}
+
+impl Snapshot {
+    pub fn take(names: &Names, ix: FileIx) -> Result<Snapshot> {
+        let track = |kind| (names.files.track(ix, kind), *names.files.get(ix).chain(kind));
+        Ok(Snapshot {
+            names: track(TrackKind::Name),
+            content: track(TrackKind::Content),
+            rival: names.rival(ix)?,
+        })
+    }
+
+    pub fn touched(&self) -> u64 {
+        self.names.1.tail.max(self.content.1.tail)
+    }
+}
+
+/// A file at some moment.
+pub struct Seen<'a> {
+    pub state: FileState<'a>,
+    /// [`Snapshot::touched`], if the moment holds all of the file.
+    pub whole: Option<u64>,
+}
+
+impl View {
+    pub fn serves(&self, file: FileId) -> bool {
+        self.config.shards.contains(Shard::of_file(file))
+    }
+
+    /// Reads a file at `moment`, or else as it is now, and says which moment that was.
+    pub fn read(
+        &self,
+        target: &Target,
+        wanted: &Wanted,
+        moment: Option<&Moment>,
+        effort: Effort,
+    ) -> Result<Option<(Moment, FileView)>> {
+        loop {
+            let ix = self.find_served(target, &moment.cloned().map_or_else(|| self.now(), Ok)?)?;
+            let cached = self.cached(ix);
+            let loaded = match effort {
+                Effort::Quick => cached.loaded.try_lock_for(QUICK_WAIT),
+                Effort::Full => Some(cached.loaded.lock()),
+            };
+            let Some(mut loaded) = loaded else { return Ok(None) };
+            // The moment is chosen with the file locked, so no other reader has taken it further.
+            let state = self.state()?;
+            let moment = moment.cloned().unwrap_or_else(|| self.now_locked(&state));
+            let names = Names { view: self, files: &state.files, moment: &moment };
+            if let Target::Path(path) = target
+                && names.place(ix)?.is_none_or(|entry| entry.path != *path)
+            {
+                continue;
+            }
+            let snapshot = Snapshot::take(&names, ix)?;
+            drop(state);
+            let is_far = loaded.is_none() && snapshot.content.1.patches > QUICK_PATCHES;
+            if effort == Effort::Quick && (is_far || snapshot.touched() >= moment.lower) {
+                return Ok(None);
+            }
+            let view =
+                self.see(&mut loaded, &snapshot, &moment, |seen| match seen.state.content.exists() {
+                    true => seen.state.view(wanted),
+                    false => fail!(NotFound, "there is no file {} at this cut", snapshot.content.0.file),
+                })?;
+            self.reweigh(ix, &cached, &loaded);
+            return Ok(Some((moment, view)));
+        }
+    }
+
+    fn find_served(&self, target: &Target, moment: &Moment) -> Result<FileIx> {
+        self.with_names(moment, |names| match names.find(target)? {
+            ix if self.serves(names.files.get(ix).id) => Ok(ix),
+            _ => fail!(Unavailable, "that file is in another node's shard now; ask again"),
+        })
+    }
+
+    /// Looks at a file without adding it to the cache, as a sweep over many files should.
+    pub(crate) fn visit<T>(
+        &self,
+        ix: FileIx,
+        moment: &Moment,
+        look: impl FnOnce(Seen) -> Result<T>,
+    ) -> Result<T> {
+        let cached = self.cache.peek(&ix).unwrap_or_default();
+        let mut loaded = cached.loaded.lock();
+        let snapshot = self.with_names(moment, |names| Snapshot::take(&names, ix))?;
+        self.see(&mut loaded, &snapshot, moment, look)
+    }
+
+    /// `snapshot` must have been taken with `loaded` locked.
+    fn see<T>(
+        &self,
+        loaded: &mut Option<Loaded>,
+        snapshot: &Snapshot,
+        moment: &Moment,
+        look: impl FnOnce(Seen) -> Result<T>,
+    ) -> Result<T> {
+        let Snapshot { names, content, rival } = snapshot;
+        let is_whole = self.is_whole_at(&names.1, moment)? && self.is_whole_at(&content.1, moment)?;
+        let past;
+        let Loaded { names, content } = if is_whole {
+            &*self.catch_up(loaded, snapshot)?
+        } else {
+            let (names, content) =
+                (self.reduce_at(names.0, &names.1, moment)?, self.reduce_at(content.0, &content.1, moment)?);
+            past = Loaded { names, content };
+            &past
+        };
+        let (names_archive, content_archive) = (&self.archive(names), &self.archive(content));
+        let state = FileState {
+            names: &names.track,
+            content: &content.track,
+            rival: rival.as_ref(),
+            names_archive,
+            content_archive,
+        };
+        look(Seen { state, whole: is_whole.then(|| snapshot.touched()) })
+    }
+
+    /// Brings `loaded` to the ends of the chains in `snapshot`.
+    pub(crate) fn catch_up<'a>(
+        &self,
+        loaded: &'a mut Option<Loaded>,
+        snapshot: &Snapshot,
+    ) -> Result<&'a mut Loaded> {
+        let update = |old: Option<Reduced>, (id, chain): &(TrackId, Chain)| match old {
+            Some(mut reduced) if reduced.head == chain.head => {
+                self.advance(&mut reduced, chain.tail, |_| true).map(|()| reduced)
+            }
+            _ => self.reduce(*id, chain),
+        };
+        let (names, content) = loaded.take().map(|old| (old.names, old.content)).unzip();
+        Ok(loaded.insert(Loaded {
+            names: update(names, &snapshot.names)?,
+            content: update(content, &snapshot.content)?,
+        }))
+    }
+
+    pub(crate) fn cached(&self, ix: FileIx) -> Cached {
+        let Ok(cached) =
+            self.cache.get_or_insert_with(&ix, || Ok::<_, std::convert::Infallible>(Cached::default()));
+        cached
+    }
+
+    pub(crate) fn reweigh(&self, ix: FileIx, cached: &Cached, loaded: &Option<Loaded>) {
+        let weight =
+            loaded.as_ref().map_or(0, |it| it.names.track.weight() + it.content.track.weight()) as u64;
+        if weight.abs_diff(cached.weight) > cached.weight / 8 {
+            self.cache.insert(ix, Cached { loaded: cached.loaded.clone(), weight });
+        }
+    }
+
+    /// The bytes of a file.
+    pub fn content(&self, file: FileId, moment: &Moment) -> Result<Content> {
+        let ix = self.find_served(&Target::File(file), moment)?;
+        let chain = self.state()?.files.get(ix).content;
+        // Most of a checkout has never been edited, and needs no reduction.
+        if chain.patches == 1
+            && chain.head == 0
+            && let Some((_, link)) = self.links(chain.tail, 0).next().transpose()?
+            && moment.cut.contains(link.position)
+            && let Some((_, Edit::Create { content, .. })) = self.patch(&link.body)?.edits.pop()
+        {
+            return Ok(match content {
+                Some(Piece::Text(text)) => Content::Text(text),
+                Some(Piece::Blob(blob)) => Content::Blob(blob),
+                Some(Piece::Copy(_)) | None => Content::Text(Default::default()),
+            });
+        }
+        self.visit(ix, moment, |seen| match seen.state.content.exists() {
+            true => Ok(seen.state.content.content()),
+            false => fail!(NotFound, "there is no file {file} at this cut"),
+        })
+    }
+
+    /// The operations on a file, in the reverse of the order in which they were applied here.
+    pub fn history(&self, target: &Target, skip: usize, limit: usize, moment: &Moment) -> Result<Page<OpId>> {
+        let ix = self.find_served(target, moment)?;
+        let Snapshot { names, content, .. } = self.with_names(moment, |names| Snapshot::take(&names, ix))?;
+        let (mut found, mut ops) = (Vec::new(), BTreeSet::new());
+        for (_, chain) in [names, content] {
+            ops.clear();
+            for link in self.links(chain.tail, 0) {
+                let (offset, link) = link?;
+                if ops.len() > skip + limit {
+                    break;
+                }
+                if moment.cut.contains(link.position) {
+                    let op = self.patch(&link.body)?.op;
+                    ops.insert(op);
+                    found.push((offset, op));
+                }
+            }
+        }
+        found.sort_unstable_by(|a, b| b.cmp(a));
+        ops.clear();
+        Ok(Page::of(
+            found.into_iter().map(|(_, op)| op).filter(|op| ops.insert(*op)).skip(skip).collect(),
+            limit,
+        ))
+    }
+}

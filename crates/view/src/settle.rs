@@ -1,0 +1,58 @@
+//! Background work on changed files: reduce them, note which have no conflict, and checkpoint them.
+
+use ogv_core::Result;
+use ogv_reduce::FileState;
+
+use crate::View;
+use crate::files::FileIx;
+use crate::names::Names;
+use crate::read::{Loaded, Snapshot};
+
+impl View {
+    /// How many files have changed since they were last settled.
+    pub fn unsettled(&self) -> usize {
+        self.state.read().files.unsettled()
+    }
+
+    /// Settles up to `most` of the files that have waited longest. No answer depends on it: it only
+    /// keeps reads and lists of conflicts short.
+    pub fn settle(&self, most: usize) -> Result<()> {
+        let files = self.state.write().files.take_unsettled(most);
+        files.into_iter().try_for_each(|ix| self.settle_file(ix))?;
+        self.log.flush_if_full()
+    }
+
+    fn settle_file(&self, ix: FileIx) -> Result<()> {
+        let cached = self.cached(ix);
+        let mut loaded = cached.loaded.lock();
+        let state = self.state()?;
+        let snapshot =
+            Snapshot::take(&Names { view: self, files: &state.files, moment: &self.now_locked(&state) }, ix)?;
+        drop(state);
+        let Loaded { names, content } = self.catch_up(&mut loaded, &snapshot)?;
+        let (names_archive, content_archive) = (&self.archive(names), &self.archive(content));
+        let file = FileState {
+            names: &names.track,
+            content: &content.track,
+            rival: None,
+            names_archive,
+            content_archive,
+        };
+        if !content.track.has_open_conflicts() && file.open_conflicts()? == 0 {
+            self.state()?.files.set_calm(ix, snapshot.touched());
+        }
+        let covered = &snapshot.content.1;
+        if covered.checkpoint_is_due(self.config.checkpoint_patches) {
+            let prepared = self.prepare_checkpoint(content);
+            let mut state = self.state.write();
+            let chain = &mut state.files.change(ix).content;
+            if chain.head == covered.head {
+                self.install(content, prepared, covered, chain);
+            } else {
+                *loaded = None;
+            }
+        }
+        self.reweigh(ix, &cached, &loaded);
+        Ok(())
+    }
+}

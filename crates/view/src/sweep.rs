@@ -1,0 +1,130 @@
+//! Questions about all of a view's files: which have changed, and which have conflicts.
+
+use ogv_core::api::{Changed, Conflicted, Page};
+use ogv_core::{Entry, FileId, OpId, RepoPath, Result, Wanted, WantedConflicts};
+
+use crate::files::{FileIx, Files};
+use crate::{Moment, View};
+
+/// How many files a sweep looks at before it lets packs be applied.
+const FILES_PER_LOCK: FileIx = 4096;
+
+impl View {
+    /// The files of this view's shards that are `wanted`, and that have ever claimed a path within
+    /// `scope`, by ascending id.
+    pub(crate) fn select(
+        &self,
+        scope: &RepoPath,
+        wanted: impl Fn(&Files, FileIx) -> bool,
+    ) -> Result<Vec<(FileId, FileIx)>> {
+        let mut found = Vec::new();
+        let mut look = |files: &Files, ix: FileIx| {
+            let id = files.get(ix).id;
+            if self.serves(id) && wanted(files, ix) {
+                found.push((id, ix));
+            }
+        };
+        let state = self.state()?;
+        let (count, beneath) = (state.files.len(), state.files.beneath(scope).flat_map(|(_, files)| files));
+        let few = state.files.claimants(scope).iter().chain(beneath).take(FILES_PER_LOCK as usize);
+        let few: Option<Vec<FileIx>> = (!scope.0.is_empty()).then(|| few.copied().collect());
+        if let Some(few) = few.filter(|few| few.len() < FILES_PER_LOCK as usize) {
+            few.into_iter().for_each(|ix| look(&state.files, ix));
+        } else {
+            drop(state);
+            for first in (0..count).step_by(FILES_PER_LOCK as usize) {
+                let files = &self.state()?.files;
+                let within = |ix: &FileIx| {
+                    scope.0.is_empty() || files.get(*ix).paths().any(|path| path.is_within(scope))
+                };
+                (first..count.min(first + FILES_PER_LOCK)).filter(within).for_each(|ix| look(files, ix));
+            }
+        }
+        found.sort_unstable();
+        found.dedup();
+        Ok(found)
+    }
+
+    pub fn changed(
+        &self,
+        since: &Moment,
+        scope: &RepoPath,
+        after: Option<FileId>,
+        limit: usize,
+        moment: &Moment,
+    ) -> Result<Page<Changed>> {
+        let first = since.lower.min(moment.lower);
+        let candidates = self.select(scope, |files, ix| {
+            let file = files.get(ix);
+            (file.shared || file.touched() >= first) && Some(file.id) > after
+        })?;
+        let mut items = Vec::new();
+        for (file, ix) in candidates {
+            let before = self.with_names(since, |names| names.place(ix))?;
+            let after = self.with_names(moment, |names| names.place(ix))?;
+            let within =
+                |entry: &Option<Entry>| entry.as_ref().is_some_and(|entry| entry.path.is_within(scope));
+            if (within(&before) || within(&after))
+                && (before != after || self.content_differs(ix, since, moment)?)
+            {
+                items.push(Changed { file, before, after });
+            }
+            if items.len() > limit {
+                break;
+            }
+        }
+        Ok(Page::of(items, limit))
+    }
+
+    /// Whether some patch of the file's content is in one moment and not the other.
+    fn content_differs(&self, ix: FileIx, one: &Moment, other: &Moment) -> Result<bool> {
+        let tail = self.state()?.files.get(ix).content.tail;
+        for link in self.links(tail, one.lower.min(other.lower)) {
+            let position = link?.1.position;
+            if one.cut.contains(position) != other.cut.contains(position) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub fn conflicts(
+        &self,
+        scope: &RepoPath,
+        author: Option<OpId>,
+        after: Option<FileId>,
+        limit: usize,
+        moment: &Moment,
+    ) -> Result<Page<Conflicted>> {
+        let is_calm = |files: &Files, ix| files.is_calm(ix) && files.get(ix).touched() < moment.lower;
+        let candidates = self.select(scope, |files, ix| {
+            (files.get(ix).shared || !is_calm(files, ix)) && Some(files.get(ix).id) > after
+        })?;
+        let outline = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, fates: Vec::new() };
+        let mut items = Vec::new();
+        for (_, ix) in candidates {
+            if self.with_names(moment, |names| Ok(is_calm(names.files, ix) && names.rival(ix)?.is_none()))? {
+                continue;
+            }
+            let (view, whole) = self.visit(ix, moment, |seen| {
+                let is_open = seen.state.content.exists() && seen.state.open_conflicts()? > 0;
+                Ok((is_open.then(|| seen.state.view(&outline)).transpose()?, seen.whole))
+            })?;
+            let Some(view) = view else {
+                whole.inspect(|&touched| self.state.read().files.set_calm(ix, touched));
+                continue;
+            };
+            let path = self.with_names(moment, |names| names.last_path(ix))?;
+            let mut contenders = view.conflicts.iter().flat_map(|conflict| &conflict.contenders);
+            let is_theirs =
+                author.is_none_or(|author| contenders.any(|it| view.source(it.source).author == author));
+            if is_theirs && path.is_within(scope) {
+                items.push(Conflicted { path, view });
+            }
+            if items.len() > limit {
+                break;
+            }
+        }
+        Ok(Page::of(items, limit))
+    }
+}

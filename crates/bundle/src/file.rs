@@ -1,0 +1,163 @@
+//! The bundle file: the genesis, whole packs in causal order, and the cut that they make.
+
+use std::fs::File;
+use std::io::{BufReader, BufWriter, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use ogv_core::{Code, Cut, Error, Pack, Result, Signed, codec, fail, limits};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+const MAGIC: &[u8; 8] = b"ogvbundl";
+pub const BUNDLE_FORMAT: u8 = 1;
+const BUFFER_BYTES: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Genesis(Bytes),
+    Pack(Pack),
+    End(Cut),
+}
+
+/// Adds `pack` to `cut`, if it is its stream's next and `cut` holds what it rests on.
+fn extend(cut: &mut Cut, pack: &Pack) -> Result<()> {
+    let (stream, number) = (pack.position.stream, pack.position.number);
+    if number != cut.get(stream) + 1 || !cut.covers(&pack.rests_on) {
+        fail!(Corrupt, "pack {number} of stream {stream:?} is repeated, or lacks a pack that it rests on");
+    }
+    cut.add(pack.position);
+    Ok(())
+}
+
+/// Writes beside the path, so that an export that fails never replaces a good backup.
+pub struct Writer {
+    out: BufWriter<NamedTempFile>,
+    path: PathBuf,
+    cut: Cut,
+}
+
+impl Writer {
+    pub fn create(path: &Path, genesis: &Signed) -> Result<Self> {
+        let path = std::path::absolute(path)?;
+        if path.metadata().is_ok_and(|found| !found.is_file()) {
+            fail!(Invalid, "it is not a regular file; give a file's name");
+        }
+        let mut out = BufWriter::with_capacity(BUFFER_BYTES, NamedTempFile::new_in(directory_of(&path))?);
+        out.write_all(MAGIC)?;
+        out.write_all(&[BUNDLE_FORMAT])?;
+        let mut writer = Self { out, path, cut: Cut::default() };
+        writer.write(&Record::Genesis(genesis.bytes.clone()))?;
+        Ok(writer)
+    }
+
+    pub fn add(&mut self, pack: Pack) -> Result<()> {
+        extend(&mut self.cut, &pack)?;
+        self.write(&Record::Pack(pack))
+    }
+
+    /// Makes the bundle durable under its name, and returns its size.
+    pub fn finish(mut self) -> Result<u64> {
+        self.write(&Record::End(self.cut.clone()))?;
+        let draft = self.out.into_inner().map_err(|failed| failed.into_error())?;
+        draft.as_file().sync_all()?;
+        let file = draft.persist(&self.path).map_err(|failed| failed.error)?;
+        File::open(directory_of(&self.path))?.sync_all()?;
+        Ok(file.metadata()?.len())
+    }
+
+    fn write(&mut self, record: &Record) -> Result<()> {
+        let record = codec::encode(record);
+        let frame = [record.len() as u32, crc32fast::hash(&record)].map(u32::to_le_bytes);
+        self.out.write_all(frame.as_flattened())?;
+        Ok(self.out.write_all(&record)?)
+    }
+}
+
+fn directory_of(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+/// Yields a bundle's packs. It ends without an error only if the file is whole.
+pub struct Reader {
+    pub genesis: Signed,
+    input: BufReader<File>,
+    path: PathBuf,
+    cut: Cut,
+    ended: bool,
+}
+
+impl Reader {
+    pub fn open(path: &Path) -> Result<Self> {
+        let start = || {
+            let mut input = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
+            let genesis = read_start(&mut input)?;
+            Ok(Self { genesis, input, path: path.into(), cut: Cut::default(), ended: false })
+        };
+        start().map_err(|cause| explain(path, cause))
+    }
+
+    fn next_pack(&mut self) -> Result<Option<Pack>> {
+        match read_record(&mut self.input)? {
+            Record::Pack(pack) => extend(&mut self.cut, &pack).map(|()| Some(pack)),
+            Record::Genesis(_) => fail!(Corrupt, "it holds a second genesis"),
+            Record::End(cut) if cut != self.cut => fail!(Corrupt, "it lacks packs that its end lists"),
+            Record::End(_) if self.input.read(&mut [0])? > 0 => fail!(Corrupt, "bytes follow its end"),
+            Record::End(_) => Ok(None),
+        }
+    }
+}
+
+impl Iterator for Reader {
+    type Item = Result<Pack>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.ended {
+            return None;
+        }
+        let next = self.next_pack().map_err(|cause| explain(&self.path, cause)).transpose();
+        self.ended = !matches!(next, Some(Ok(_)));
+        next
+    }
+}
+
+fn explain(path: &Path, cause: Error) -> Error {
+    let advice = if cause.code == Code::Corrupt { "; use another copy, or export it again" } else { "" };
+    Error::new(cause.code, format!("cannot read the bundle {}: {cause}{advice}", path.display()))
+}
+
+fn read_start(input: &mut impl Read) -> Result<Signed> {
+    let mut start = Vec::new();
+    input.take(MAGIC.len() as u64 + 1).read_to_end(&mut start)?;
+    match start.strip_prefix(MAGIC) {
+        Some([BUNDLE_FORMAT]) => {}
+        Some([format]) => fail!(
+            UnsupportedVersion,
+            "bundle format {format} is not supported: this release has {BUNDLE_FORMAT}; upgrade ogv"
+        ),
+        _ => fail!(Malformed, "it does not start as one; give a file made by `ogv bundle export`"),
+    }
+    match read_record(input)? {
+        Record::Genesis(bytes) => Signed::decode(bytes),
+        _ => fail!(Corrupt, "it does not start with a genesis"),
+    }
+}
+
+fn read_record(input: &mut impl Read) -> Result<Record> {
+    let mut fill = |buffer: &mut [u8]| match input.read_exact(buffer) {
+        Err(cause) if cause.kind() == ErrorKind::UnexpectedEof => fail!(Corrupt, "it is cut short"),
+        other => other.map_err(Error::from),
+    };
+    let mut frame = [[0; 4]; 2];
+    fill(frame.as_flattened_mut())?;
+    let [length, checksum] = frame.map(u32::from_le_bytes);
+    if length as usize > limits::FRAME_BYTES {
+        fail!(Corrupt, "it is damaged: a record claims {length} bytes");
+    }
+    let mut record = vec![0; length as usize];
+    fill(&mut record)?;
+    match (crc32fast::hash(&record) == checksum).then(|| codec::decode(&record)) {
+        Some(Ok(record)) => Ok(record),
+        _ => fail!(Corrupt, "it is damaged: a record fails its checksum"),
+    }
+}

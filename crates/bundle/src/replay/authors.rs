@@ -1,0 +1,61 @@
+//! Checks that each operation is signed by a granted key that may sign it.
+
+use ogv_core::{Body, Grant, Kind, OpId, Operation, Purpose, Result, Signed, fail, verify_batch};
+use rustc_hash::FxHashMap;
+
+pub struct Authors {
+    repository: OpId,
+    grants: FxHashMap<OpId, Grant>,
+}
+
+impl Authors {
+    pub fn new(genesis: &Signed) -> Result<Self> {
+        let Body::Genesis { admin, .. } = &genesis.op.body else {
+            fail!(Malformed, "operation {} stands first, and is not a genesis", genesis.id);
+        };
+        if !admin.key.verifies(Purpose::Operation, &genesis.id.0, &genesis.signature) {
+            fail!(BadSignature, "the genesis {} is not signed by its admin", genesis.id);
+        }
+        Ok(Self { repository: genesis.id, grants: [(genesis.id, admin.clone())].into_iter().collect() })
+    }
+
+    /// Notes a grant before it is checked. If it is bad, the whole replay fails.
+    pub fn note(&mut self, signed: &Signed) {
+        if let Body::Grant(grant) = &signed.op.body {
+            self.grants.insert(signed.id, grant.clone());
+        }
+    }
+
+    pub fn check(&self, operations: &[&Signed]) -> Result<()> {
+        let mut signatures = Vec::with_capacity(operations.len());
+        for Signed { id, op, signature, .. } in operations {
+            if op.repository != self.repository {
+                fail!(WrongRepository, "operation {id} belongs to another repository, {}", op.repository);
+            }
+            let Some(author) = self.grants.get(&op.author) else {
+                fail!(UnknownKey, "operation {id} comes without its author's grant, {}", op.author);
+            };
+            if !permits(author, op) {
+                fail!(Forbidden, "operation {id} is one that its author, {:?}, may not sign", author.name);
+            }
+            op.check_limits()?;
+            signatures.push((author.key, *id, *signature));
+        }
+        match verify_batch(&signatures, rand::thread_rng()).iter().position(|good| !good) {
+            Some(bad) => fail!(BadSignature, "operation {} is not signed by its author", operations[bad].id),
+            None => Ok(()),
+        }
+    }
+}
+
+fn permits(author: &Grant, op: &Operation) -> bool {
+    let sponsors = |new: &Grant| {
+        author.kind == Kind::Person && new.kind == Kind::Agent && !new.admin && (author.vouch || !new.vouch)
+    };
+    (op.vouched.is_none() || author.vouch)
+        && match &op.body {
+            Body::Genesis { .. } => false,
+            Body::Grant(new) => author.admin || sponsors(new),
+            _ => true,
+        }
+}

@@ -1,0 +1,151 @@
+//! Groups more records than fit in memory by their keys, through one temporary file.
+
+use std::fs::File;
+use std::mem;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use ogv_core::{Code, Error, Result};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+/// A hash, so that its bytes spread records evenly.
+pub type Key = [u8; 32];
+
+const BLOCK_BYTES: usize = if cfg!(test) { 256 } else { 64 << 10 };
+/// A bucket larger than this is split again before it is read.
+const BUCKET_BYTES: usize = if cfg!(test) { 1024 } else { 32 << 20 };
+
+pub struct Spill {
+    file: File,
+    end: AtomicU64,
+    /// Which byte of a key picks its bucket.
+    depth: usize,
+    buckets: Vec<Mutex<Bucket>>,
+}
+
+#[derive(Default)]
+struct Bucket {
+    /// The offset and length of each compressed run of records.
+    blocks: Vec<(u64, usize)>,
+    tail: Vec<u8>,
+    bytes: usize,
+}
+
+fn scratch_failed(cause: impl std::fmt::Display) -> Error {
+    let place = std::env::temp_dir();
+    let advice = "set TMPDIR to a directory with room for twice the history";
+    Error::new(Code::Io, format!("cannot use a temporary file in {}: {cause}; {advice}", place.display()))
+}
+
+impl Spill {
+    pub fn new() -> Result<Self> {
+        let file = tempfile::tempfile().map_err(scratch_failed)?;
+        Ok(Self { file, end: 0.into(), depth: 0, buckets: (0..256).map(|_| Mutex::default()).collect() })
+    }
+
+    pub fn push(&self, key: &Key, value: &[u8]) -> Result<()> {
+        let shared = &self.buckets[usize::from(key[self.depth])];
+        let mut bucket = shared.lock();
+        for part in [key, &(value.len() as u32).to_le_bytes()[..], value] {
+            bucket.tail.extend_from_slice(part);
+            bucket.bytes += part.len();
+        }
+        if bucket.tail.len() >= BLOCK_BYTES {
+            let full = mem::take(&mut bucket.tail);
+            drop(bucket);
+            let block = lz4_flex::compress_prepend_size(&full);
+            let offset = self.end.fetch_add(block.len() as u64, Ordering::Relaxed);
+            self.file.write_all_at(&block, offset).map_err(scratch_failed)?;
+            shared.lock().blocks.push((offset, block.len()));
+        }
+        Ok(())
+    }
+
+    /// On all cores, calls `visit` once for each key with all its values. Returns what the calls built up.
+    pub fn fold<T: Default + Send>(
+        self,
+        visit: impl Fn(&mut T, &Key, &[&[u8]]) -> Result<()> + Sync,
+        merge: impl Fn(T, T) -> T + Sync + Send,
+    ) -> Result<T> {
+        let fold = |bucket| {
+            let mut folded = T::default();
+            self.drain(bucket, usize::MAX, &mut |key, values| visit(&mut folded, key, values))?;
+            Ok(folded)
+        };
+        self.buckets.par_iter().with_max_len(1).map(fold).try_reduce(T::default, |a, b| Ok(merge(a, b)))
+    }
+
+    /// `whole` is the size of the bucket that this one was split from.
+    fn drain(
+        &self,
+        bucket: &Mutex<Bucket>,
+        whole: usize,
+        visit: &mut dyn FnMut(&Key, &[&[u8]]) -> Result<()>,
+    ) -> Result<()> {
+        let Bucket { blocks, tail, bytes } = mem::take(&mut *bucket.lock());
+        let runs = blocks.into_iter().map(|(offset, length)| self.read(offset, length)).chain([Ok(tail)]);
+        // A bucket that a split left whole is one key's, which has to be in memory at once.
+        if bytes > BUCKET_BYTES && bytes < whole {
+            let finer = Self { depth: self.depth + 1, ..Self::new()? };
+            for run in runs {
+                records(&run?).try_for_each(|(key, value)| finer.push(key, value))?;
+            }
+            return finer.buckets.iter().try_for_each(|bucket| finer.drain(bucket, bytes, visit));
+        }
+        let runs = runs.collect::<Result<Vec<_>>>()?;
+        let mut sorted: Vec<_> = runs.iter().flat_map(|run| records(run)).collect();
+        sorted.sort_unstable_by_key(|(key, _)| *key);
+        let mut values = Vec::new();
+        for group in sorted.chunk_by(|a, b| a.0 == b.0) {
+            values.clear();
+            values.extend(group.iter().map(|(_, value)| *value));
+            visit(group[0].0, &values)?;
+        }
+        Ok(())
+    }
+
+    fn read(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let mut block = vec![0; length];
+        self.file.read_exact_at(&mut block, offset).map_err(scratch_failed)?;
+        lz4_flex::decompress_size_prepended(&block).map_err(scratch_failed)
+    }
+}
+
+fn records(mut run: &[u8]) -> impl Iterator<Item = (&Key, &[u8])> {
+    std::iter::from_fn(move || {
+        let (key, rest) = run.split_first_chunk()?;
+        let (length, rest) = rest.split_first_chunk()?;
+        let value;
+        (value, run) = rest.split_at(u32::from_le_bytes(*length) as usize);
+        Some((key, value))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use ogv_core::Hash;
+
+    use super::*;
+
+    #[test]
+    fn each_key_is_visited_once_with_all_its_values_however_skewed() {
+        let (spill, mut expected) = (Spill::new().unwrap(), BTreeMap::<Key, Vec<Vec<u8>>>::new());
+        for number in 0..20_000u32 {
+            let name = if number % 3 == 0 { 0 } else { number % 2_000 };
+            let (key, value) = (Hash::of(&name.to_le_bytes()).0, number.to_be_bytes());
+            spill.push(&key, &value).unwrap();
+            expected.entry(key).or_default().push(value.to_vec());
+        }
+        let note = |found: &mut Vec<_>, key: &Key, values: &[&[u8]]| {
+            let mut values: Vec<_> = values.iter().map(|value| value.to_vec()).collect();
+            values.sort();
+            found.push((*key, values));
+            Ok(())
+        };
+        let found = spill.fold(note, |a, b| [a, b].concat()).unwrap();
+        assert_eq!(found, Vec::from_iter(expected));
+    }
+}

@@ -42,7 +42,8 @@ where
             }
             self.fill(goal.stream).await?;
             let ready = &mut self.streams.get_mut(&goal.stream).expect("it was just filled").ready;
-            let Some(needed) = ready[0].rests_on.iter().find(|&position| !self.done.contains(position)) else {
+            let Some(needed) = ready[0].rests_on.iter().find(|&position| !self.done.contains(position))
+            else {
                 self.done.add(ready[0].position);
                 return Ok(ready.pop_front());
             };

@@ -81,7 +81,7 @@ impl Spill {
         &self,
         bucket: &Mutex<Bucket>,
         whole: usize,
-        visit: &mut dyn FnMut(&Key, &[&[u8]]) -> Result<()>,
+        visit: &mut impl FnMut(&Key, &[&[u8]]) -> Result<()>,
     ) -> Result<()> {
         let Bucket { blocks, tail, bytes } = mem::take(&mut *bucket.lock());
         let runs = blocks.into_iter().map(|(offset, length)| self.read(offset, length)).chain([Ok(tail)]);

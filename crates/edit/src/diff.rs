@@ -18,10 +18,8 @@ pub fn diff_lines(before: &[u8], after: &[u8]) -> Vec<Change> {
     diff(split_lines(before), split_lines(after))
 }
 
-pub(crate) fn diff<T: Eq + Hash>(
-    before: impl Iterator<Item = T>,
-    after: impl Iterator<Item = T>,
-) -> Vec<Change> {
+/// The same, for sequences of anything.
+pub fn diff<T: Eq + Hash>(before: impl Iterator<Item = T>, after: impl Iterator<Item = T>) -> Vec<Change> {
     let mut input =
         InternedInput { before: vec![], after: vec![], interner: gix_imara_diff::Interner::new(64) };
     input.update_before(before);

@@ -10,12 +10,14 @@ mod draft;
 mod hunks;
 mod line;
 mod merge;
+mod moves;
 mod seal;
 mod undo;
 
 pub use chunk::{Chunks, is_binary, is_blob};
 pub use decide::{Decision, Versions, lines_needed, other_files, versions};
-pub use diff::{Change, diff_lines};
+pub use diff::{Change, diff, diff_lines};
 pub use draft::Draft;
 pub use merge::{Grain, merge};
+pub use moves::{Sketch, pair_moves};
 pub use seal::{About, Outgoing, Sealed, Signer};

@@ -1,5 +1,6 @@
-//! What a node asks of its disk. [`RealDisk`] is a directory; the simulator has one that loses writes.
+//! What a node asks of its disk. [`RealDisk`] is a directory; [`MemoryDisk`] is for tests, and loses writes.
 
+mod memory;
 mod real;
 
 use std::io;
@@ -7,6 +8,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+pub use memory::{DiskFaults, MemoryDisk};
 pub use real::RealDisk;
 use tokio::runtime::{Handle, RuntimeFlavor};
 

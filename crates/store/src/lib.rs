@@ -1,17 +1,29 @@
-//! Pack logs and their replication.
-#![allow(unused_variables)]
+//! Pack logs and their replication: the truth of a cluster, from which everything else is derived.
+//!
+//! `replica` decides, and never sees a disk, a network or a clock. [`Store`] does what it says.
 
-use std::ops::Range;
+mod catalog;
+mod log;
+mod message;
+mod packing;
+mod recent;
+mod record;
+mod replica;
+mod restore;
+mod store;
+
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use ogv_core::api::Health;
-use ogv_core::{Cut, Layout, NodeId, Pack, Position, Result, StreamId};
+use ogv_core::{Layout, NodeId, Result};
 use ogv_disk::Disk;
-use tokio::sync::Notify;
+pub use restore::Restorer;
+pub use store::Store;
 
-/// Carries a message to another node's [`Store::handle`], and its answer back.
+/// Carries a message to another node's [`Store::handle`], and its answer back. Calls may be lost, delayed
+/// for ever or handled out of order. Dropping the future cancels the call.
 pub trait Peers: Send + Sync {
     fn call(&self, to: NodeId, message: Bytes) -> BoxFuture<'static, Result<Bytes>>;
 }
@@ -21,68 +33,36 @@ pub struct Config {
     pub layout: Arc<Layout>,
     pub disk: Arc<dyn Disk>,
     pub peers: Arc<dyn Peers>,
+    /// Fresh randomness, never used for an earlier start.
     pub seed: u64,
 }
 
-pub struct Store;
-
-impl Store {
-    pub fn start(config: Config) -> Result<Arc<Store>> {
-        todo!()
-    }
-    pub async fn handle(&self, from: NodeId, message: Bytes) -> Result<Bytes> {
-        todo!()
-    }
-    pub fn set_layout(&self, layout: Arc<Layout>) {
-        todo!()
-    }
-    pub fn health(&self) -> Health {
-        todo!()
-    }
-    pub fn alarms(&self) -> Vec<String> {
-        todo!()
-    }
-    pub fn metrics(&self) -> Vec<(&'static str, f64)> {
-        todo!()
-    }
-    pub async fn writable(&self) -> Result<()> {
-        todo!()
-    }
-    pub fn stream(&self) -> StreamId {
-        todo!()
-    }
-    pub fn append(&self, rests_on: Cut, ops: Vec<Bytes>) -> Result<Position> {
-        todo!()
-    }
-    pub async fn saved(&self, position: Position) -> Result<()> {
-        todo!()
-    }
-    pub fn frontier(&self) -> Cut {
-        todo!()
-    }
-    pub fn changed(&self) -> &Notify {
-        todo!()
-    }
-    pub async fn read(
-        &self,
-        stream: StreamId,
-        packs: Range<u64>,
-        max_bytes: usize,
-    ) -> Result<Vec<Arc<Pack>>> {
-        todo!()
-    }
+/// Sizes and periods. Tests shrink them, to reach in a few packs what takes a real store thousands.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// Packs are compressed together until they come to this much.
+    pub run_bytes: usize,
+    /// Decoded packs kept in memory.
+    pub cache_bytes: usize,
+    /// Asked for in one call while catching up.
+    pub fetch_bytes: usize,
+    /// Own packs that are not saved yet; also what may wait for the disk, or for one peer.
+    pub window_bytes: usize,
+    /// A restart scans what was written in about this long.
+    pub catalog_period: Duration,
+    /// Between two passes of the scrub.
+    pub scrub_pause: Duration,
 }
 
-pub struct Restorer;
-
-impl Restorer {
-    pub fn new(disk: Arc<dyn Disk>) -> Self {
-        todo!()
-    }
-    pub fn add(&mut self, pack: &Pack) -> Result<()> {
-        todo!()
-    }
-    pub async fn finish(self) -> Result<()> {
-        todo!()
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            run_bytes: 128 << 10,
+            cache_bytes: 64 << 20,
+            fetch_bytes: 2 << 20,
+            window_bytes: 32 << 20,
+            catalog_period: Duration::from_secs(2),
+            scrub_pause: Duration::from_secs(600),
+        }
     }
 }

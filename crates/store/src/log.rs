@@ -1,0 +1,175 @@
+//! One stream's files: its records end to end, and an index of where each run starts.
+//!
+//! Nothing is ever cut off a log. A given offset can only ever hold one record, so whatever lies past a
+//! torn or damaged one is either that stream's true bytes or fails its checksum.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use ogv_core::{Result, StreamId};
+use ogv_disk::{Disk, File, blocking};
+
+use crate::record::{HEADER, Mark, Record, checksum, total_bytes};
+
+const DIRECTORY: &str = "packs";
+/// The packs and bytes before a run, and a checksum. The first run has no entry.
+const ENTRY: usize = 20;
+/// Work on less than this is cheaper than handing it to another thread.
+const INLINE_BYTES: usize = 64 << 10;
+const SCAN_BYTES: usize = 1 << 20;
+
+pub struct Log {
+    stream: StreamId,
+    disk: Arc<dyn Disk>,
+    records: Arc<dyn File>,
+    /// Only a hint: a reader steps over a bad entry, and the scrub rewrites it.
+    index: OnceLock<Arc<dyn File>>,
+    index_unsynced: AtomicBool,
+    /// A failed sync is reported once, so two writers must not share one.
+    writing: tokio::sync::Mutex<()>,
+}
+
+/// Runs work on so many bytes where it is cheapest.
+pub async fn by_size<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if bytes < INLINE_BYTES { work() } else { blocking(work).await }
+}
+
+impl Log {
+    pub fn open(disk: &Arc<dyn Disk>, stream: StreamId) -> Result<Arc<Self>> {
+        let records = disk.open(&format!("{DIRECTORY}/{stream:?}.log"))?;
+        let (index, index_unsynced, writing) = Default::default();
+        Ok(Arc::new(Self { stream, disk: disk.clone(), records, index, index_unsynced, writing }))
+    }
+
+    /// The streams that have a log on `disk`.
+    pub fn list(disk: &dyn Disk) -> Result<Vec<StreamId>> {
+        let stream = |name: &String| u64::from_str_radix(name.strip_suffix(".log")?, 16).ok().map(StreamId);
+        Ok(disk.list(DIRECTORY)?.iter().filter_map(stream).collect())
+    }
+
+    /// Puts `records` at `at`, durably. After an error, the same call may be made again.
+    pub async fn write(self: &Arc<Self>, at: Mark, records: Vec<Record>) -> Result<()> {
+        let _alone = self.writing.lock().await;
+        let log = self.clone();
+        by_size(total_bytes(&records), move || log.write_unsynced(at, &records)).await?;
+        Ok(self.records.sync().await?)
+    }
+
+    pub fn write_unsynced(&self, at: Mark, records: &[Record]) -> Result<()> {
+        match records {
+            [record] => self.records.write_at(at.bytes, &record.bytes)?,
+            _ => {
+                let parts: Vec<&[u8]> = records.iter().map(|record| &record.bytes[..]).collect();
+                self.records.write_at(at.bytes, &parts.concat())?
+            }
+        }
+        self.index_runs(at, records)
+    }
+
+    pub async fn sync(&self) -> Result<()> {
+        self.records.sync().await?;
+        self.sync_index().await
+    }
+
+    pub async fn sync_index(&self) -> Result<()> {
+        if self.index_unsynced.swap(false, Ordering::Relaxed) {
+            self.index()?.sync().await?;
+        }
+        Ok(())
+    }
+
+    /// Finds the end of the log, given a place up to which it was once synced, and makes it durable.
+    /// What follows that place is written again: after a failed sync it may be readable and yet not on disk.
+    pub async fn recover(self: &Arc<Self>, known: Mark) -> Result<Mark> {
+        let size = self.records.size()?;
+        let start = if size < known.bytes { Mark::default() } else { known };
+        if start.bytes == size {
+            return Ok(start);
+        }
+        let log = self.clone();
+        let scan = move || -> Result<Mark> {
+            let mut end = start;
+            loop {
+                let records = log.read(end, size, SCAN_BYTES)?;
+                if records.is_empty() {
+                    return Ok(end);
+                }
+                log.write_unsynced(end, &records)?;
+                end = end.past_all(&records);
+            }
+        };
+        let end = blocking(scan).await?;
+        if end != start {
+            self.sync().await?;
+        }
+        Ok(end)
+    }
+
+    /// The sound records from `at`, within about `max_bytes` and before offset `limit`. None at all means
+    /// that the next one is damaged or missing.
+    pub fn read(&self, at: Mark, limit: u64, max_bytes: usize) -> Result<Vec<Record>> {
+        let available = limit.min(self.records.size()?).saturating_sub(at.bytes) as usize;
+        let mut buffer = vec![0; available.min(max_bytes.max(HEADER))];
+        self.records.read_at(at.bytes, &mut buffer)?;
+        if let Some(size) = Record::size_of(&buffer)
+            && (buffer.len() + 1..=available.min(ogv_core::limits::FRAME_BYTES)).contains(&size)
+        {
+            let have = buffer.len();
+            buffer.resize(size, 0);
+            self.records.read_at(at.bytes + have as u64, &mut buffer[have..])?;
+        }
+        let (mut rest, mut records) = (Bytes::from(buffer), Vec::new());
+        while let Some(size) = Record::size_of(&rest).filter(|size| *size <= rest.len()) {
+            let record = Record { number: at.packs + 1 + records.len() as u64, bytes: rest.split_to(size) };
+            if !record.is_sound(self.stream)? {
+                break;
+            }
+            records.push(record);
+        }
+        Ok(records)
+    }
+
+    /// The start of the run that holds pack `number`, or of an earlier one if the index is damaged.
+    pub fn locate(&self, number: u64, end: Mark) -> Mark {
+        let (mut best, mut low, mut high) = (Mark::default(), 1, end.runs);
+        while low < high {
+            let middle = low + (high - low) / 2;
+            match (low..=middle).rev().find_map(|run| self.entry(run)) {
+                Some(start) if start.packs >= number => high = start.runs,
+                found => (best, low) = (found.unwrap_or(best), middle + 1),
+            }
+        }
+        best
+    }
+
+    /// Gives each run that starts among `records` its entry, unless it has it.
+    pub fn index_runs(&self, mut at: Mark, records: &[Record]) -> Result<()> {
+        for record in records {
+            if record.starts_run() && at.runs > 0 && self.entry(at.runs) != Some(at) {
+                let counts = [at.packs.to_le_bytes(), at.bytes.to_le_bytes()];
+                let entry = [counts.as_flattened(), &checksum(self.stream, at.runs, counts.as_flattened())];
+                self.index()?.write_at((at.runs - 1) * ENTRY as u64, &entry.concat())?;
+                self.index_unsynced.store(true, Ordering::Relaxed);
+            }
+            at = at.past(record);
+        }
+        Ok(())
+    }
+
+    fn entry(&self, runs: u64) -> Option<Mark> {
+        let mut entry = [0; ENTRY];
+        self.index().ok()?.read_at((runs - 1) * ENTRY as u64, &mut entry).ok()?;
+        let (counts @ &[packs, bytes], sum) = entry.as_chunks() else { return None };
+        let start = Mark { packs: u64::from_le_bytes(packs), bytes: u64::from_le_bytes(bytes), runs };
+        (start.packs > 0 && checksum(self.stream, runs, counts.as_flattened()) == sum).then_some(start)
+    }
+
+    fn index(&self) -> Result<&Arc<dyn File>> {
+        if let Some(index) = self.index.get() {
+            return Ok(index);
+        }
+        let index = self.disk.open(&format!("{DIRECTORY}/{:?}.index", self.stream))?;
+        Ok(self.index.get_or_init(|| index))
+    }
+}

@@ -1,0 +1,83 @@
+//! What stores say to each other.
+
+use bytes::Bytes;
+use ogv_core::{Result, StreamId, codec, fail};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::record::Record;
+
+const PROTOCOL: u8 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Answered with a [`Report`], once the pushed records are synced.
+    Tell { group: u16, report: Report, push: Option<Push> },
+    /// Answered with records from `first` on. They are the same whoever sends them, so nobody is fenced.
+    Fetch { stream: StreamId, first: u64, max_bytes: u32 },
+}
+
+/// New records of the sender's own stream, which it has synced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Push {
+    pub stream: StreamId,
+    pub records: Vec<Record>,
+}
+
+/// One start of one node. The greatest is the current one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Incarnation {
+    pub generation: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub random: u64,
+}
+
+/// Greeting, vote, gossip and heartbeat in one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// The latest that the sender knows of each of the group's holders, itself included.
+    pub incarnations: Vec<Incarnation>,
+    /// Whether the sender has a seat and has caught up, so that its claims are votes.
+    pub voting: bool,
+    /// Counts the changes to the sender's streams.
+    pub clock: u64,
+    /// The latest `clock` that the sender has had from the receiver.
+    pub heard: u64,
+    /// The streams that changed since the last `clock` that the receiver is known to have heard.
+    pub claims: Vec<Claim>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub stream: StreamId,
+    /// Synced on the sender's disk, from the first pack to this one.
+    pub held: u64,
+    /// Known to be saved.
+    pub saved: u64,
+}
+
+pub fn encode(value: &impl Serialize) -> Bytes {
+    codec::encode(&(PROTOCOL, value)).into()
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    match bytes {
+        [PROTOCOL, rest @ ..] => codec::decode(rest),
+        [other, ..] => fail!(
+            UnsupportedVersion,
+            "store protocol {other} is not supported: this release has {PROTOCOL}; upgrade the older node"
+        ),
+        [] => fail!(Malformed, "a store's message is empty"),
+    }
+}
+
+/// Refuses records that were damaged on the way, or are not in a row.
+pub fn check_records(stream: StreamId, records: &[Record]) -> Result<()> {
+    let in_a_row = records.is_sorted_by(|a, b| a.number.checked_add(1) == Some(b.number));
+    for record in records {
+        if !in_a_row || !record.is_sound(stream)? {
+            fail!(Corrupt, "pack {} of stream {stream:?} arrived damaged", record.number);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,261 @@
+//! Getting each stream's records onto this disk, in order: pushed by their writer, or fetched from any holder.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ogv_core::{NodeId, Position, StreamId};
+
+use super::{Output, Replica, Ticket};
+use crate::catalog::Kept;
+use crate::message::Push;
+use crate::record::{Mark, Record, total_bytes};
+
+/// While a stream's pushes arrive in order, what a peer has beyond them is taken to be on its way.
+const PUSH_GRACE: Duration = Duration::from_millis(100);
+/// Records that came before their turn are dropped when no push has come for this long.
+const EARLY_LIFE: Duration = Duration::from_secs(3);
+const RETRY: Duration = Duration::from_millis(100);
+/// A fetch is repeated at another peer after this long, doubled for each failure in a row.
+const FETCH_PATIENCE: Duration = Duration::from_millis(700);
+const STREAMS_FETCHED_AT_ONCE: usize = 8;
+const REPLIES_OWED: usize = 4096;
+
+#[derive(Default)]
+pub struct Stream {
+    /// Of what is synced here.
+    pub end: Mark,
+    pub saved: u64,
+    /// The last pack that [`Output::Saved`] has named.
+    pub announced: u64,
+    pub changed_at: u64,
+    /// The records after `end`. The first `writing` of them are on their way to the disk.
+    queue: Vec<Record>,
+    queue_bytes: usize,
+    writing: usize,
+    /// Set while the disk refuses them.
+    write_again_at: Option<Duration>,
+    /// Pushed records beyond a gap.
+    early: BTreeMap<u64, Record>,
+    early_bytes: usize,
+    early_until: Duration,
+    /// Pushes to answer once this pack is synced, with the link that each came by.
+    owed: Vec<(u64, usize, Ticket)>,
+    fetch_not_before: Duration,
+    /// The first pack asked for, and when to give up on it.
+    fetching: Option<(u64, Duration)>,
+    failed_fetches: u32,
+}
+
+impl Stream {
+    pub fn new(kept: Kept) -> Self {
+        Self { end: kept.end, saved: kept.saved, ..Self::default() }
+    }
+
+    pub fn kept(&self) -> Kept {
+        Kept { end: self.end, saved: self.saved }
+    }
+
+    /// The last pack that is on the disk or queued for it.
+    pub fn accepted(&self) -> u64 {
+        self.end.packs + self.queue.len() as u64
+    }
+
+    pub fn disk_is_failing(&self) -> bool {
+        self.write_again_at.is_some()
+    }
+
+    /// Forgets the packs from `at` on, unless one is known to be saved or a write is under way.
+    pub fn rewind_unsaved(&mut self, at: Mark) -> bool {
+        let rewinds = (self.saved..self.end.packs).contains(&at.packs) && self.queue.is_empty();
+        if rewinds {
+            self.end = at;
+        }
+        rewinds
+    }
+
+    /// Queues those of `records` that come next, and the early ones that then do.
+    pub fn accept(&mut self, records: impl IntoIterator<Item = Record>) {
+        records.into_iter().for_each(|record| self.queue_if_next(record));
+        while self.early.first_key_value().is_some_and(|(number, _)| *number <= self.accepted() + 1)
+            && let Some(record) = self.pop_early()
+        {
+            self.queue_if_next(record);
+        }
+    }
+
+    fn queue_if_next(&mut self, record: Record) {
+        if record.number == self.accepted() + 1 {
+            self.queue_bytes += record.bytes.len();
+            self.queue.push(record);
+        }
+    }
+
+    /// Keeps the newest, since a fetch fills the gap from below.
+    fn keep_early(&mut self, records: Vec<Record>, limit: usize) {
+        for record in records {
+            self.early_bytes += record.bytes.len();
+            self.early_bytes -= self.early.insert(record.number, record).map_or(0, |old| old.bytes.len());
+        }
+        self.trim_early(limit);
+    }
+
+    fn trim_early(&mut self, limit: usize) {
+        while self.early_bytes > limit && self.pop_early().is_some() {}
+    }
+
+    fn pop_early(&mut self) -> Option<Record> {
+        let (_, record) = self.early.pop_first()?;
+        self.early_bytes -= record.bytes.len();
+        Some(record)
+    }
+}
+
+impl Replica {
+    /// The peers within reach that hold a pack, nearest first.
+    pub fn sources(&self, stream: StreamId, number: u64) -> Vec<NodeId> {
+        let holding =
+            self.links.iter().filter(|link| link.holds(stream) >= number && link.is_reachable(self.now));
+        let mut holding: Vec<_> = holding.collect();
+        holding.sort_by_key(|link| link.round_trip);
+        holding.iter().map(|link| link.node).collect()
+    }
+
+    /// Packs that a peer holds and this node does not.
+    pub fn packs_behind(&self) -> u64 {
+        self.busy.iter().map(|&stream| self.on_offer(stream).saturating_sub(self.held(stream))).sum()
+    }
+
+    /// Of each stream that has one, the first saved pack that no holder has, once all have reported.
+    pub fn lost(&self) -> impl Iterator<Item = Position> + '_ {
+        let all_heard = self.links.iter().all(|link| link.session.to_copy.is_some());
+        self.streams.iter().filter(move |_| all_heard).filter_map(|(&id, stream)| {
+            let held = stream.accepted().max(self.on_offer(id));
+            (held < stream.saved).then_some(Position { stream: id, number: held + 1 })
+        })
+    }
+
+    /// Says whether the reply waits for the disk.
+    pub(super) fn pushed(&mut self, link: usize, ticket: Ticket, push: Push) -> bool {
+        let Some(first) = push.records.first().filter(|_| push.stream != self.own.stream) else {
+            return false;
+        };
+        let stream = self.streams.entry(push.stream).or_default();
+        let in_turn = first.number <= stream.accepted() + 1;
+        if !in_turn {
+            stream.keep_early(push.records, self.tuning.window_bytes / 4);
+            stream.early_until = self.now + EARLY_LIFE;
+        } else if stream.queue_bytes < self.tuning.window_bytes {
+            stream.accept(push.records);
+            stream.fetch_not_before = self.now + PUSH_GRACE;
+        }
+        let waits = in_turn && !stream.queue.is_empty() && stream.owed.len() < REPLIES_OWED;
+        if waits {
+            stream.owed.push((stream.accepted(), link, ticket));
+        }
+        self.work_on(push.stream);
+        waits
+    }
+
+    pub(super) fn fetched(&mut self, id: StreamId, first: u64, records: Vec<Record>) {
+        let stream = self.streams.entry(id).or_default();
+        if stream.fetching.take_if(|(awaited, _)| *awaited == first).is_some() {
+            if records.is_empty() {
+                stream.failed_fetches += 1;
+                stream.fetch_not_before = self.now + RETRY;
+            } else {
+                stream.failed_fetches = 0;
+            }
+        }
+        stream.accept(records);
+        self.work_on(id);
+        if let Some(&next) = self.busy.iter().find(|other| self.may_fetch(**other)) {
+            self.work_on(next);
+        }
+    }
+
+    pub(super) fn written(&mut self, id: StreamId, synced: bool) {
+        let stream = self.streams.entry(id).or_default();
+        let count = std::mem::take(&mut stream.writing);
+        stream.write_again_at = (!synced).then_some(self.now + RETRY);
+        let records: Vec<Record> = stream.queue.drain(..if synced { count } else { 0 }).collect();
+        stream.queue_bytes -= total_bytes(&records);
+        stream.end = stream.end.past_all(&records);
+        let held = stream.end.packs;
+        let due: Vec<_> = stream.owed.extract_if(.., |(number, ..)| !synced || *number <= held).collect();
+        if synced {
+            self.note_change(id);
+            if id == self.own.stream {
+                self.push_to(true, records);
+            } else if due.is_empty() {
+                self.report_to_all_now();
+            }
+            self.settle(id, 0);
+        }
+        due.into_iter().for_each(|(_, link, ticket)| self.reply(link, ticket));
+        self.work_on(id);
+    }
+
+    /// Starts the write and the fetch that a stream needs, if any.
+    pub(super) fn work_on(&mut self, id: StreamId) {
+        let now = self.now;
+        let stream = self.streams.entry(id).or_default();
+        if stream.fetching.take_if(|(_, deadline)| *deadline <= now).is_some() {
+            stream.failed_fetches += 1;
+        }
+        if stream.early_until <= now {
+            stream.trim_early(0);
+        }
+        if self.may_fetch(id) {
+            self.fetch(id);
+        }
+        let on_offer = self.on_offer(id);
+        let stream = self.streams.entry(id).or_default();
+        if stream.writing == 0 && !stream.queue.is_empty() && stream.write_again_at.is_none_or(|at| at <= now)
+        {
+            stream.writing = stream.queue.len();
+            let live = id != self.own.stream && (stream.fetching.is_none() || stream.queue_bytes < 64 << 10);
+            self.outputs.push(Output::Write {
+                stream: id,
+                at: stream.end,
+                records: stream.queue.clone(),
+                live,
+            });
+        }
+        if on_offer.max(stream.accepted()) > stream.end.packs || !stream.early.is_empty() {
+            self.busy.insert(id);
+        } else {
+            stream.fetching = None;
+            self.busy.remove(&id);
+        }
+    }
+
+    /// The last pack of a stream that we could get and should hold.
+    fn on_offer(&self, id: StreamId) -> u64 {
+        let held = self.links.iter().map(|link| link.holds(id)).max().unwrap_or(0);
+        if self.is_seated() { held } else { held.min(self.streams[&id].saved) }
+    }
+
+    fn may_fetch(&self, id: StreamId) -> bool {
+        let stream = &self.streams[&id];
+        let fetching = || self.busy.iter().filter(|other| self.streams[other].fetching.is_some());
+        stream.fetching.is_none()
+            && stream.fetch_not_before <= self.now
+            && stream.queue_bytes <= self.tuning.fetch_bytes * 2
+            && self.on_offer(id) > stream.accepted()
+            && fetching().nth(STREAMS_FETCHED_AT_ONCE - 1).is_none()
+    }
+
+    fn fetch(&mut self, id: StreamId) {
+        let first = self.streams[&id].accepted() + 1;
+        let sources = self.sources(id, first);
+        let stream = self.streams.entry(id).or_default();
+        match sources.get(stream.failed_fetches as usize % sources.len().max(1)) {
+            Some(&from) => {
+                stream.fetching =
+                    Some((first, self.now + FETCH_PATIENCE * (1 << stream.failed_fetches.min(3))));
+                self.outputs.push(Output::Fetch { from, stream: id, first });
+            }
+            None => stream.fetch_not_before = self.now + RETRY,
+        }
+    }
+}

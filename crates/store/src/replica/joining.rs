@@ -1,0 +1,119 @@
+//! Incarnations, fencing, and the way from a start to `Ready`.
+
+use std::time::Duration;
+
+use ogv_core::api::Health;
+use ogv_core::{Position, StreamId};
+
+use super::Replica;
+use super::link::Link;
+use crate::message::Incarnation;
+use crate::record::Mark;
+
+/// How far this incarnation has come.
+#[derive(Default)]
+pub struct Standing {
+    /// A later incarnation of this node, and when we learnt of it.
+    successor: Option<(Incarnation, Duration)>,
+    /// It has copied what a majority and every reachable seat held when they were greeted.
+    pub voting: bool,
+    /// It has copied that from every seat.
+    complete: bool,
+    /// What it held when it came that far, and a majority has yet to vote for. Until one has, something
+    /// acknowledged could be missing from its frontier.
+    unconfirmed: Vec<Position>,
+    serving: bool,
+    ready: bool,
+}
+
+impl Replica {
+    pub fn is_seated(&self) -> bool {
+        self.me < self.seats
+    }
+
+    pub fn health(&self) -> Health {
+        match self.standing {
+            Standing { ready: true, .. } => Health::Ready,
+            Standing { serving: true, .. } => Health::Recovering,
+            _ => Health::Starting,
+        }
+    }
+
+    pub fn fenced_since(&self) -> Option<Duration> {
+        self.standing.successor.map(|(_, since)| since)
+    }
+
+    pub(super) fn is_fenced(&self) -> bool {
+        self.standing.successor.is_some()
+    }
+
+    /// Incarnations spread by gossip, so a member that forgot a greeting is reminded by any other.
+    pub(super) fn merge_incarnations(&mut self, theirs: &[Incarnation]) {
+        for link in &mut self.links {
+            if let Some(&newer) = theirs.get(link.holder).filter(|it| **it > self.incarnations[link.holder]) {
+                self.incarnations[link.holder] = newer;
+                link.end_session();
+                self.standing.complete &= !link.seated;
+            }
+        }
+        let latest = self.standing.successor.map_or(self.incarnations[self.me], |(successor, _)| successor);
+        if let Some(&successor) = theirs.get(self.me).filter(|it| **it > latest) {
+            self.standing = Standing { successor: Some((successor, self.now)), ..Standing::default() };
+        }
+    }
+
+    /// A place belongs to the process that is called at its address. One that is called, and finds a later
+    /// incarnation than its own, has merely lost count with its disk. One that was replaced is not called.
+    pub(super) fn retake_place(&mut self) {
+        if self.is_fenced() {
+            self.reincarnate();
+        }
+    }
+
+    fn reincarnate(&mut self) {
+        let own = &mut self.incarnations[self.me];
+        let latest = self.standing.successor.map_or(*own, |(successor, _)| successor);
+        own.generation = latest.generation.saturating_add(1);
+        self.standing = Standing::default();
+        self.links.iter_mut().for_each(Link::end_session);
+    }
+
+    /// A damaged pack that is not known to be saved may exist nowhere else, and peers would wait for it
+    /// for ever. Taking the claim back is the same as starting again on an older disk.
+    pub(super) fn damaged(&mut self, id: StreamId, at: Mark) {
+        if id != self.own.stream
+            && !self.is_fenced()
+            && self.streams.get_mut(&id).is_some_and(|stream| stream.rewind_unsaved(at))
+        {
+            self.note_change(id);
+            self.reincarnate();
+        }
+    }
+
+    pub(super) fn review_standing(&mut self) {
+        if self.standing.ready || self.is_fenced() || !self.is_seated() {
+            return;
+        }
+        for to_copy in self.links.iter_mut().filter_map(|link| link.session.to_copy.as_mut()) {
+            let held = |stream| self.streams.get(&stream).map_or(0, |stream| stream.end.packs);
+            while to_copy.pop_if(|last| last.number <= held(last.stream)).is_some() {}
+        }
+        let seats = || self.links.iter().filter(|link| link.seated);
+        let copied = 1 + seats().filter(|link| link.is_caught_up_with()).count();
+        let waiting = seats().any(|link| !link.is_caught_up_with() && link.is_reachable(self.now));
+        let begins_voting = !self.standing.voting && copied >= self.majority && !waiting;
+        if begins_voting || (!self.standing.complete && copied == self.seats) {
+            let held = self.all_kept().map(|(stream, kept)| Position { stream, number: kept.end.packs });
+            self.standing.unconfirmed = held.collect();
+            (self.standing.voting, self.standing.complete) = (true, copied == self.seats);
+            self.settle_all();
+            self.report_to_all_now();
+        }
+        while self.standing.unconfirmed.last().is_some_and(|last| last.number <= self.voted(last.stream)) {
+            self.standing.unconfirmed.pop();
+        }
+        if self.standing.voting && self.standing.unconfirmed.is_empty() {
+            (self.standing.serving, self.standing.ready) = (true, self.standing.complete);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! What a replica knows of one other holder.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ogv_core::{NodeId, Position, StreamId};
+
+use super::Call;
+use crate::message::Report;
+
+/// A link that carries no packs gets a bare report this often.
+const REPORT_PERIOD: Duration = Duration::from_millis(200);
+/// A peer that has not answered for this long is out of reach.
+const SILENCE: Duration = Duration::from_millis(1200);
+const CALLS_IN_FLIGHT: usize = 1024;
+
+pub struct Link {
+    pub node: NodeId,
+    pub holder: usize,
+    pub seated: bool,
+    pub session: Session,
+    pub round_trip: Duration,
+    answered_at: Duration,
+    failed: bool,
+    report_at: Duration,
+    calls_in_flight: usize,
+    bytes_in_flight: usize,
+}
+
+/// What holds between two incarnations, and is forgotten when either ends.
+#[derive(Default)]
+pub struct Session {
+    pub voting: bool,
+    /// Their latest clock, and the latest of ours that they have.
+    pub heard: u64,
+    pub told: u64,
+    held: BTreeMap<StreamId, u64>,
+    /// What their first report listed and we still lack.
+    pub to_copy: Option<Vec<Position>>,
+}
+
+impl Link {
+    pub fn new(node: NodeId, holder: usize, seated: bool, now: Duration) -> Self {
+        Self {
+            node,
+            holder,
+            seated,
+            session: Session::default(),
+            round_trip: Duration::MAX,
+            answered_at: now,
+            failed: false,
+            report_at: now,
+            calls_in_flight: 0,
+            bytes_in_flight: 0,
+        }
+    }
+
+    pub fn holds(&self, stream: StreamId) -> u64 {
+        self.session.held.get(&stream).copied().unwrap_or(0)
+    }
+
+    pub fn is_reachable(&self, now: Duration) -> bool {
+        !self.failed && now < self.answered_at + SILENCE
+    }
+
+    pub fn is_caught_up_with(&self) -> bool {
+        self.session.to_copy.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    pub fn end_session(&mut self) {
+        self.session = Session::default();
+        self.report_now();
+    }
+
+    pub fn report_now(&mut self) {
+        self.report_at = Duration::ZERO;
+    }
+
+    pub fn report_is_due(&self, now: Duration) -> bool {
+        self.report_at <= now
+    }
+
+    /// Takes in a report of this session, and says whether the peer has just begun to vote.
+    pub fn hear(&mut self, report: &Report) -> bool {
+        let session = &mut self.session;
+        session.to_copy.get_or_insert_with(|| {
+            report.claims.iter().map(|claim| Position { stream: claim.stream, number: claim.held }).collect()
+        });
+        session.heard = session.heard.max(report.clock);
+        session.told = session.told.max(report.heard);
+        for claim in &report.claims {
+            let held = session.held.entry(claim.stream).or_default();
+            *held = claim.held.max(*held);
+        }
+        let began_voting = self.seated && report.voting && !session.voting;
+        session.voting |= began_voting;
+        began_voting
+    }
+
+    /// Refuses packs for a peer that is out of reach or not keeping up. It will fetch them.
+    pub fn start_call(&mut self, bytes: usize, window: usize, now: Duration) -> Option<Call> {
+        let keeping_up = self.calls_in_flight < CALLS_IN_FLIGHT && self.bytes_in_flight < window;
+        if bytes > 0 && !(keeping_up && self.is_reachable(now)) {
+            return None;
+        }
+        self.report_at = now + REPORT_PERIOD;
+        self.calls_in_flight += 1;
+        self.bytes_in_flight += bytes;
+        Some(Call { to: self.node, sent_at: now, bytes })
+    }
+
+    pub fn call_ended(&mut self, call: Call, answered: bool, now: Duration) {
+        self.calls_in_flight -= 1;
+        self.bytes_in_flight -= call.bytes;
+        if answered {
+            (self.failed, self.answered_at, self.round_trip) = (false, now, now - call.sent_at);
+        } else if call.sent_at >= self.answered_at {
+            self.failed = true;
+        }
+    }
+}

@@ -1,0 +1,336 @@
+//! One node's part in one replica group, as a state machine: inputs go in with the time, and outputs come out.
+//!
+//! A pack is saved once this seat and enough other voting seats hold it. What a peer claims to hold counts
+//! only between the two incarnations that said and heard it. A node that lost its disk therefore finds,
+//! in the first report of each peer, everything that was ever counted on its behalf.
+
+mod copying;
+mod joining;
+mod link;
+mod writing;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use copying::Stream;
+use joining::Standing;
+use link::Link;
+use ogv_core::{Group, NodeId, Position, StreamId};
+use writing::Own;
+
+use crate::Tuning;
+use crate::catalog::Kept;
+use crate::message::{Claim, Incarnation, Push, Report};
+use crate::record::{Mark, Record, total_bytes};
+
+/// How often [`Input::Tick`] is due.
+pub const TICK: Duration = Duration::from_millis(50);
+
+/// Pairs a request with its reply.
+pub type Ticket = u64;
+
+pub enum Input {
+    Tick,
+    /// The next pack of this node's own stream.
+    Sealed(Record),
+    /// A holder of the group called.
+    Told {
+        from: NodeId,
+        ticket: Ticket,
+        report: Report,
+        push: Option<Push>,
+    },
+    /// An [`Output::Tell`] ended, with no report if it failed.
+    Answered {
+        call: Call,
+        report: Option<Report>,
+    },
+    /// An [`Output::Fetch`] ended, with no records if it failed.
+    Fetched {
+        stream: StreamId,
+        first: u64,
+        records: Vec<Record>,
+    },
+    /// An [`Output::Write`] ended.
+    Written {
+        stream: StreamId,
+        synced: bool,
+    },
+    /// The record at `at` fails its checksum.
+    Damaged {
+        stream: StreamId,
+        at: Mark,
+    },
+}
+
+pub enum Output {
+    Tell {
+        call: Call,
+        report: Report,
+        push: Option<Push>,
+    },
+    Reply {
+        ticket: Ticket,
+        report: Report,
+    },
+    Fetch {
+        from: NodeId,
+        stream: StreamId,
+        first: u64,
+    },
+    /// At most one at a time for a stream. `live` records came just now from another writer.
+    Write {
+        stream: StreamId,
+        at: Mark,
+        records: Vec<Record>,
+        live: bool,
+    },
+    /// The stream is saved, and held here, up to this.
+    Saved(Position),
+}
+
+#[derive(Clone, Copy)]
+pub struct Call {
+    pub to: NodeId,
+    sent_at: Duration,
+    bytes: usize,
+}
+
+pub struct Replica {
+    /// Holders are numbered as in [`Group::holders`], so the seats come first.
+    me: usize,
+    seats: usize,
+    majority: usize,
+    incarnations: Vec<Incarnation>,
+    /// To every other holder.
+    links: Vec<Link>,
+    standing: Standing,
+    streams: BTreeMap<StreamId, Stream>,
+    /// Each stream, by the `clock` of its last change, so that dead streams cost a report nothing.
+    changes: BTreeMap<u64, StreamId>,
+    clock: u64,
+    /// Streams with something left to fetch or write.
+    busy: BTreeSet<StreamId>,
+    own: Own,
+    tuning: Tuning,
+    now: Duration,
+    outputs: Vec<Output>,
+}
+
+/// What a replica starts from.
+pub struct Start<'a> {
+    pub group: &'a Group,
+    /// Names this node too.
+    pub stream: StreamId,
+    pub random: u64,
+    pub incarnations: Vec<Incarnation>,
+    pub streams: Vec<(StreamId, Kept)>,
+    pub tuning: Tuning,
+}
+
+impl Replica {
+    pub fn new(now: Duration, start: Start) -> Self {
+        let Start { group, stream, random, incarnations, streams, tuning } = start;
+        let me = group.holders().position(|id| id == stream.writer()).expect("only a holder has a replica");
+        let mut replica = Self {
+            me,
+            seats: group.seats.len(),
+            majority: group.majority(),
+            incarnations,
+            links: Vec::new(),
+            standing: Standing::default(),
+            streams: BTreeMap::new(),
+            changes: BTreeMap::new(),
+            clock: 0,
+            busy: BTreeSet::new(),
+            own: Own::new(stream),
+            tuning,
+            now,
+            outputs: Vec::new(),
+        };
+        replica.set_group(group);
+        replica.incarnations[me] =
+            Incarnation { generation: replica.incarnations[me].generation + 1, random };
+        for (id, kept) in streams {
+            replica.streams.insert(id, Stream::new(kept));
+            replica.note_change(id);
+            replica.settle(id, 0);
+        }
+        replica
+    }
+
+    /// Takes in copies that a new layout added.
+    pub fn set_group(&mut self, group: &Group) {
+        let known = if self.links.is_empty() { 0 } else { self.links.len() + 1 };
+        for (holder, node) in group.holders().enumerate().skip(known).filter(|(holder, _)| *holder != self.me)
+        {
+            self.links.push(Link::new(node, holder, holder < self.seats, self.now));
+        }
+        self.incarnations.resize(self.links.len() + 1, Incarnation::default());
+    }
+
+    pub fn step(&mut self, now: Duration, input: Input) -> Vec<Output> {
+        self.now = self.now.max(now);
+        match input {
+            Input::Tick => self.busy.clone().into_iter().for_each(|stream| self.work_on(stream)),
+            Input::Sealed(record) => self.sealed(record),
+            Input::Told { from, ticket, report, push } => self.told(from, ticket, &report, push),
+            Input::Answered { call, report } => self.answered(call, report),
+            Input::Fetched { stream, first, records } => self.fetched(stream, first, records),
+            Input::Written { stream, synced } => self.written(stream, synced),
+            Input::Damaged { stream, at } => self.damaged(stream, at),
+        }
+        self.review_standing();
+        for link in 0..self.links.len() {
+            if self.links[link].report_is_due(self.now) {
+                self.tell(link, None);
+            }
+        }
+        std::mem::take(&mut self.outputs)
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        self.link_to(node).is_some()
+    }
+
+    pub fn incarnations(&self) -> &[Incarnation] {
+        &self.incarnations
+    }
+
+    pub fn kept(&self, stream: StreamId) -> Option<Kept> {
+        self.streams.get(&stream).map(Stream::kept)
+    }
+
+    pub fn all_kept(&self) -> impl Iterator<Item = (StreamId, Kept)> + '_ {
+        self.streams.iter().map(|(id, stream)| (*id, stream.kept()))
+    }
+
+    fn link_to(&self, node: NodeId) -> Option<usize> {
+        self.links.iter().position(|link| link.node == node)
+    }
+
+    fn told(&mut self, from: NodeId, ticket: Ticket, report: &Report, push: Option<Push>) {
+        let link = self.link_to(from).expect("callers check that the sender is a holder");
+        self.merge_incarnations(&report.incarnations);
+        self.retake_place();
+        let holder = self.links[link].holder;
+        let current = report.incarnations.get(holder) == Some(&self.incarnations[holder]);
+        // The records go in before the claims, which would otherwise start a fetch of them.
+        let deferred = current && push.is_some_and(|push| self.pushed(link, ticket, push));
+        self.hear(link, report);
+        if !deferred {
+            self.reply(link, ticket);
+        }
+    }
+
+    fn answered(&mut self, call: Call, report: Option<Report>) {
+        let link = self.link_to(call.to).expect("links are never removed");
+        self.links[link].call_ended(call, report.is_some(), self.now);
+        if let Some(report) = report {
+            self.merge_incarnations(&report.incarnations);
+            self.hear(link, &report);
+        }
+    }
+
+    /// Believes a report only if it went from the sender's current incarnation to ours.
+    fn hear(&mut self, link: usize, report: &Report) {
+        let current = |holder: usize| report.incarnations.get(holder) == Some(&self.incarnations[holder]);
+        if self.is_fenced() || !current(self.me) || !current(self.links[link].holder) {
+            return;
+        }
+        let began_voting = self.links[link].hear(report);
+        for claim in &report.claims {
+            self.settle(claim.stream, claim.saved);
+            if self.streams[&claim.stream].accepted() < claim.held {
+                self.work_on(claim.stream);
+            }
+        }
+        if began_voting {
+            self.settle_all();
+        }
+    }
+
+    fn report(&self, link: usize) -> Report {
+        let session = &self.links[link].session;
+        let claim = |stream: &StreamId| {
+            let Kept { end, saved } = self.streams[stream].kept();
+            Claim { stream: *stream, held: end.packs, saved }
+        };
+        Report {
+            incarnations: self.incarnations.clone(),
+            voting: self.standing.voting,
+            clock: self.clock,
+            heard: session.heard,
+            claims: self
+                .changes
+                .range(session.told.saturating_add(1)..)
+                .map(|(_, stream)| claim(stream))
+                .collect(),
+        }
+    }
+
+    fn tell(&mut self, link: usize, push: Option<Push>) {
+        let bytes = push.as_ref().map_or(0, |push| total_bytes(&push.records));
+        if !self.is_fenced()
+            && let Some(call) = self.links[link].start_call(bytes, self.tuning.window_bytes, self.now)
+        {
+            self.outputs.push(Output::Tell { call, report: self.report(link), push });
+        }
+    }
+
+    fn reply(&mut self, link: usize, ticket: Ticket) {
+        self.outputs.push(Output::Reply { ticket, report: self.report(link) });
+    }
+
+    fn report_to_all_now(&mut self) {
+        self.links.iter_mut().for_each(Link::report_now);
+    }
+
+    fn note_change(&mut self, id: StreamId) {
+        self.clock += 1;
+        let stream = self.streams.entry(id).or_default();
+        self.changes.remove(&std::mem::replace(&mut stream.changed_at, self.clock));
+        self.changes.insert(self.clock, id);
+    }
+
+    /// How much of a stream this seat and enough others to make a majority hold, by their current votes.
+    fn voted(&self, stream: StreamId) -> u64 {
+        if !self.standing.voting {
+            return 0;
+        }
+        let held = self.held(stream);
+        let votes = || self.links.iter().filter(|link| link.session.voting).map(|link| link.holds(stream));
+        let has_majority = |number: &u64| 1 + votes().filter(|vote| vote >= number).count() >= self.majority;
+        votes().map(|vote| vote.min(held)).chain([held]).filter(has_majority).max().unwrap_or(0)
+    }
+
+    fn held(&self, stream: StreamId) -> u64 {
+        self.streams.get(&stream).map_or(0, |stream| stream.end.packs)
+    }
+
+    /// Works out again how much of a stream is saved. Once true that stays true, so hearsay counts.
+    fn settle(&mut self, id: StreamId, hearsay: u64) {
+        let saved = self.voted(id).max(hearsay);
+        let stream = self.streams.entry(id).or_default();
+        let grew = saved > stream.saved;
+        stream.saved = stream.saved.max(saved);
+        let readable = stream.saved.min(stream.end.packs);
+        if readable > stream.announced {
+            stream.announced = readable;
+            self.outputs.push(Output::Saved(Position { stream: id, number: readable }));
+        }
+        if grew {
+            self.note_change(id);
+            if id == self.own.stream {
+                self.own_saved(readable);
+            }
+        }
+    }
+
+    fn settle_all(&mut self) {
+        let unsaved = self.streams.iter().filter(|(_, stream)| stream.saved < stream.end.packs);
+        for id in unsaved.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.settle(id, 0);
+        }
+    }
+}

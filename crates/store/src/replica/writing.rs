@@ -1,0 +1,108 @@
+//! This node's own stream.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ogv_core::api::Health;
+use ogv_core::{Result, StreamId, fail};
+
+use super::Replica;
+use crate::message::Push;
+use crate::record::{Record, total_bytes};
+
+/// No more packs are sealed while one has waited this long for a majority.
+const STALL: Duration = Duration::from_secs(2);
+const UNSAVED_PACKS: usize = 4096;
+/// Every pack costs three syncs and four messages whatever its size. Where saving one takes a long round
+/// trip anyway, packs are kept this share of that time apart, up to `LONGEST_GAP`.
+const GAP_SHARE: u32 = 20;
+const LONGEST_GAP: Duration = Duration::from_millis(3);
+
+pub struct Own {
+    pub stream: StreamId,
+    /// With the time that each was sealed.
+    unsaved: VecDeque<(Record, Duration)>,
+    unsaved_bytes: usize,
+    sealed_at: Duration,
+    time_to_save: Duration,
+}
+
+impl Own {
+    pub fn new(stream: StreamId) -> Self {
+        let (unsaved, unsaved_bytes, sealed_at, time_to_save) = Default::default();
+        Self { stream, unsaved, unsaved_bytes, sealed_at, time_to_save }
+    }
+}
+
+impl Replica {
+    /// The time from which the next pack may be sealed, or `None` until a write or a vote makes room.
+    pub fn next_seal(&self, now: Duration) -> Result<Option<Duration>> {
+        if self.health() == Health::Starting {
+            fail!(
+                Unavailable,
+                "this node has not caught up with its replica group; try again, or another node"
+            );
+        }
+        let stream = self.streams.get(&self.own.stream);
+        if stream.is_some_and(|stream| stream.disk_is_failing()) {
+            fail!(Unavailable, "this node cannot write to its disk; try another node");
+        }
+        let answering = 1 + self.links.iter().filter(|link| link.seated && link.is_reachable(now)).count();
+        if answering < self.majority || self.own.unsaved.front().is_some_and(|(_, at)| *at + STALL <= now) {
+            fail!(
+                NoMajority,
+                "fewer than {} of this replica group's {} seats are taking writes; try again, or another node",
+                self.majority,
+                self.seats
+            );
+        }
+        let room = stream.is_none_or(|stream| stream.accepted() == stream.end.packs)
+            && self.own.unsaved.len() < UNSAVED_PACKS
+            && self.own.unsaved_bytes < self.tuning.window_bytes;
+        Ok(room.then(|| self.own.sealed_at + LONGEST_GAP.min(self.own.time_to_save / GAP_SHARE)))
+    }
+
+    pub fn unsaved_packs(&self) -> usize {
+        self.own.unsaved.len()
+    }
+
+    /// Own records from `first` on that are synced and not yet saved. Peers get them from memory, as a
+    /// damaged one could not be repaired.
+    pub fn unsaved_from(&self, stream: StreamId, first: u64, max_bytes: usize) -> Vec<Record> {
+        let (held, mut bytes) = (self.held(stream), 0);
+        let unsaved = self.own.unsaved.iter().map(|(record, _)| record).filter(|_| stream == self.own.stream);
+        let fits = |record: &&Record| {
+            bytes += record.bytes.len();
+            record.number <= held && (record.number == first || bytes <= max_bytes)
+        };
+        unsaved.skip_while(|record| record.number != first).take_while(fits).cloned().collect()
+    }
+
+    pub(super) fn sealed(&mut self, record: Record) {
+        self.own.unsaved_bytes += record.bytes.len();
+        self.own.unsaved.push_back((record.clone(), self.now));
+        self.own.sealed_at = self.now;
+        self.streams.entry(self.own.stream).or_default().accept([record]);
+        self.work_on(self.own.stream);
+    }
+
+    pub(super) fn own_saved(&mut self, saved: u64) {
+        let mut records = Vec::new();
+        while let Some((record, sealed_at)) = self.own.unsaved.pop_front_if(|(it, _)| it.number <= saved) {
+            self.own.time_to_save = self.now - sealed_at;
+            records.push(record);
+        }
+        self.own.unsaved_bytes -= total_bytes(&records);
+        self.push_to(false, records);
+    }
+
+    /// Sends own records to the other seats, or to the copies.
+    pub(super) fn push_to(&mut self, seated: bool, records: Vec<Record>) {
+        let push = Push { stream: self.own.stream, records };
+        for link in 0..self.links.len() {
+            if self.links[link].seated == seated {
+                self.tell(link, Some(push.clone()));
+            }
+        }
+    }
+}

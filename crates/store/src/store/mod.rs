@@ -1,0 +1,359 @@
+//! The store's calls, and the state behind them.
+
+mod driving;
+mod reading;
+mod upkeep;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ogv_core::api::Health;
+use ogv_core::{Code, Cut, Error, Layout, NodeId, Position, Result, StreamId, fail};
+use ogv_disk::Disk;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+
+use crate::catalog::{Catalog, Kept};
+use crate::log::Log;
+use crate::message::{self, Message, Report};
+use crate::packing::{Packer, Unpacker};
+use crate::recent::Recent;
+use crate::replica::{Input, Replica, Start, Ticket};
+use crate::{Config, Peers, Tuning};
+
+/// How long a writer waits for its disk or for a majority.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A fenced node that is still called at its address takes its place back well within this.
+const FENCED_ALARM: Duration = Duration::from_secs(2);
+/// A pause shorter than this would be rounded up by the timer, and is skipped.
+const SHORTEST_PAUSE: Duration = Duration::from_micros(500);
+const OPEN_LOGS: usize = 64;
+const DISK_READS_AT_ONCE: usize = 16;
+
+/// A node's packs. Its background work ends when it is dropped.
+pub struct Store {
+    this: Weak<Store>,
+    stream: StreamId,
+    disk: Arc<dyn Disk>,
+    peers: Arc<dyn Peers>,
+    tuning: Tuning,
+    started: Instant,
+    state: Mutex<State>,
+    packer: Mutex<Packer>,
+    recent: Mutex<Recent>,
+    logs: Mutex<BTreeMap<StreamId, OpenLog>>,
+    disk_reads: Semaphore,
+    changed: Notify,
+    /// Own packs were synced or saved.
+    room: Notify,
+    counters: Counters,
+}
+
+struct State {
+    layout: Arc<Layout>,
+    random: u64,
+    /// What is on the disk and belongs to no replica. `None` until the logs have been recovered.
+    unclaimed: Option<Catalog>,
+    /// By group.
+    replicas: BTreeMap<u16, Replica>,
+    frontier: Cut,
+    awaited: BTreeMap<Position, Vec<oneshot::Sender<()>>>,
+    tickets: BTreeMap<Ticket, oneshot::Sender<Report>>,
+    last_ticket: Ticket,
+    alarms: BTreeMap<Trouble, String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Trouble {
+    Start,
+    Catalog,
+    Write(StreamId),
+    /// The pack that cannot be read.
+    Damage(Position),
+}
+
+#[derive(Clone)]
+struct OpenLog {
+    log: Arc<Log>,
+    /// Follows the end of the log.
+    unpacker: Arc<Mutex<Unpacker>>,
+}
+
+#[derive(Default)]
+struct Counters {
+    packs_sealed: AtomicU64,
+    syncs: AtomicU64,
+    bytes_fetched: AtomicU64,
+    disk_reads: AtomicU64,
+    repairs: AtomicU64,
+    scrubs: AtomicU64,
+}
+
+fn count(counter: &AtomicU64, amount: usize) {
+    counter.fetch_add(amount as u64, Ordering::Relaxed);
+}
+
+impl State {
+    fn replica_of(&self, stream: StreamId) -> Option<(u16, &Replica)> {
+        let group = self.layout.group_of(stream)? as u16;
+        Some((group, self.replicas.get(&group)?))
+    }
+
+    fn kept(&self, stream: StreamId) -> Kept {
+        self.replica_of(stream).and_then(|(_, replica)| replica.kept(stream)).unwrap_or_default()
+    }
+
+    fn seat(&self) -> Result<(u16, &Replica)> {
+        let seat = self.replicas.iter().find(|(_, replica)| replica.is_seated());
+        match seat {
+            Some((group, replica)) => Ok((*group, replica)),
+            None => {
+                fail!(Unavailable, "this node is starting, or has no seat in a replica group; try another")
+            }
+        }
+    }
+}
+
+impl Store {
+    /// Returns before catching up. Needs a Tokio runtime.
+    pub fn start(config: Config) -> Result<Arc<Store>> {
+        Self::start_tuned(config, Tuning::default())
+    }
+
+    pub fn start_tuned(config: Config, tuning: Tuning) -> Result<Arc<Store>> {
+        let Config { me, layout, disk, peers, seed } = config;
+        let catalog = Catalog::read(&*disk)?;
+        let mut rng = StdRng::seed_from_u64(seed);
+        let stream = StreamId::new(me, rng.r#gen());
+        let state = State {
+            layout,
+            random: rng.r#gen(),
+            unclaimed: None,
+            replicas: BTreeMap::new(),
+            frontier: Cut::default(),
+            awaited: BTreeMap::new(),
+            tickets: BTreeMap::new(),
+            last_ticket: 0,
+            alarms: BTreeMap::new(),
+        };
+        let store = Arc::new_cyclic(|this| Store {
+            this: this.clone(),
+            stream,
+            disk,
+            peers,
+            tuning,
+            started: Instant::now(),
+            state: Mutex::new(state),
+            packer: Mutex::new(Packer::after(Position { stream, number: 0 }, tuning.run_bytes)),
+            recent: Mutex::new(Recent::new(tuning.cache_bytes)),
+            logs: Mutex::default(),
+            disk_reads: Semaphore::new(DISK_READS_AT_ONCE),
+            changed: Notify::new(),
+            room: Notify::new(),
+            counters: Counters::default(),
+        });
+        tokio::spawn(upkeep::run(Arc::downgrade(&store), catalog));
+        Ok(store)
+    }
+
+    /// Answers what another node's store passed to [`Peers::call`].
+    pub async fn handle(&self, from: NodeId, message: Bytes) -> Result<Bytes> {
+        match message::decode(&message)? {
+            Message::Fetch { stream, first, max_bytes } => {
+                Ok(message::encode(&self.records_for_peer(stream, first, max_bytes as usize).await?))
+            }
+            Message::Tell { group, report, push } => {
+                push.iter().try_for_each(|push| message::check_records(push.stream, &push.records))?;
+                let (sender, reply) = oneshot::channel();
+                let ticket = {
+                    let mut state = self.state.lock();
+                    if !state.replicas.get(&group).is_some_and(|replica| replica.knows(from)) {
+                        fail!(
+                            Unavailable,
+                            "this node is starting, or its layout has no group {group} with you"
+                        );
+                    }
+                    let ticket = state.last_ticket + 1;
+                    state.last_ticket = ticket;
+                    state.tickets.insert(ticket, sender);
+                    ticket
+                };
+                self.step(group, Input::Told { from, ticket, report, push });
+                let report =
+                    reply.await.map_err(|_| Error::new(Code::Unavailable, "this node is stopping"))?;
+                Ok(message::encode(&report))
+            }
+        }
+    }
+
+    pub fn set_layout(&self, layout: Arc<Layout>) {
+        let mut state = self.state.lock();
+        state.layout = layout;
+        self.join_groups(&mut state);
+    }
+
+    /// Gives each group that the layout has this node hold a replica, once the logs have been recovered.
+    fn join_groups(&self, state: &mut State) {
+        let State { layout, replicas, random, unclaimed: Some(catalog), .. } = state else { return };
+        let held =
+            (0..).zip(&layout.groups).filter(|(_, it)| it.holders().any(|id| id == self.stream.writer()));
+        for (index, group) in held {
+            replicas.entry(index).and_modify(|replica| replica.set_group(group)).or_insert_with(|| {
+                let in_group =
+                    |stream: &StreamId, _: &mut Kept| layout.group_of(*stream) == Some(index.into());
+                let start = Start {
+                    group,
+                    stream: self.stream,
+                    random: *random,
+                    incarnations: catalog.incarnations.remove(&index).unwrap_or_default(),
+                    streams: catalog.streams.extract_if(.., in_group).collect(),
+                    tuning: self.tuning,
+                };
+                Replica::new(self.started.elapsed(), start)
+            });
+        }
+    }
+
+    /// Of this node's seat. Copies are behind by nature, and do not count.
+    pub fn health(&self) -> Health {
+        let state = self.state.lock();
+        match state.seat() {
+            Ok((_, replica)) => replica.health(),
+            Err(_) if state.unclaimed.is_none() => Health::Starting,
+            Err(_) => Health::Ready,
+        }
+    }
+
+    pub fn alarms(&self) -> Vec<String> {
+        let state = self.state.lock();
+        let mut alarms: Vec<String> = state.alarms.values().cloned().collect();
+        for replica in state.replicas.values() {
+            if replica.fenced_since().is_some_and(|since| since + FENCED_ALARM < self.started.elapsed()) {
+                alarms.push("another process has taken this node's place; stop this one".into());
+            }
+            alarms.extend(replica.lost().map(|Position { stream, number }| {
+                format!("no holder has saved pack {number} of stream {stream:?}; restore from a backup")
+            }));
+        }
+        alarms.dedup();
+        alarms
+    }
+
+    pub fn metrics(&self) -> Vec<(&'static str, f64)> {
+        let state = self.state.lock();
+        let sum = |of: fn(&Replica) -> u64| state.replicas.values().map(of).sum::<u64>() as f64;
+        let total = |counter: &AtomicU64| counter.load(Ordering::Relaxed) as f64;
+        vec![
+            ("store_bytes", sum(|replica| replica.all_kept().map(|(_, kept)| kept.end.bytes).sum())),
+            ("store_streams", sum(|replica| replica.all_kept().count() as u64)),
+            ("store_packs_unsaved", sum(|replica| replica.unsaved_packs() as u64)),
+            ("store_packs_behind", sum(Replica::packs_behind)),
+            ("store_packs_sealed_total", total(&self.counters.packs_sealed)),
+            ("store_syncs_total", total(&self.counters.syncs)),
+            ("store_fetched_bytes_total", total(&self.counters.bytes_fetched)),
+            ("store_disk_reads_total", total(&self.counters.disk_reads)),
+            ("store_repairs_total", total(&self.counters.repairs)),
+            ("store_scrubs_total", total(&self.counters.scrubs)),
+        ]
+    }
+
+    /// The stream that this process writes, for as long as it runs.
+    pub fn stream(&self) -> StreamId {
+        self.stream
+    }
+
+    /// Waits until a new pack may be sealed. Fails at once, retryably, if it could not be saved.
+    pub async fn writable(&self) -> Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let (room, now) = (self.room.notified(), self.started.elapsed());
+            let next = self.state.lock().seat()?.1.next_seal(now)?;
+            if let Some(at) = next {
+                if at > now + SHORTEST_PAUSE {
+                    sleep_until(self.started + at - SHORTEST_PAUSE).await;
+                }
+                return Ok(());
+            }
+            if timeout_at(deadline, room).await.is_err() {
+                fail!(Overloaded, "this node's disk or replica group is not keeping up; try another node");
+            }
+        }
+    }
+
+    /// Seals the next pack of [`Store::stream`]. Call it from one task, after [`Store::writable`].
+    /// Even if [`Store::saved`] fails, the pack may be saved later, and it is before any that follows it.
+    pub fn append(&self, rests_on: Cut, ops: Vec<Bytes>) -> Result<Position> {
+        let (group, _) = self.state.lock().seat()?;
+        let mut packer = self.packer.lock();
+        let (record, pack) = packer.pack(&rests_on, &ops)?;
+        let position = pack.position;
+        self.recent.lock().add(pack);
+        count(&self.counters.packs_sealed, 1);
+        self.step(group, Input::Sealed(record));
+        Ok(position)
+    }
+
+    /// Waits until `position` is in the frontier.
+    pub async fn saved(&self, position: Position) -> Result<()> {
+        let (sender, saved) = oneshot::channel();
+        {
+            let mut state = self.state.lock();
+            if state.frontier.contains(position) {
+                return Ok(());
+            }
+            state.awaited.entry(position).or_default().push(sender);
+        }
+        match timeout(PATIENCE, saved).await {
+            Ok(Ok(())) => Ok(()),
+            _ => fail!(
+                NoMajority,
+                "a majority of the replica group has not confirmed the write. It may still land; send it again"
+            ),
+        }
+    }
+
+    /// The packs that are saved and held here. It only grows.
+    pub fn frontier(&self) -> Cut {
+        self.state.lock().frontier.clone()
+    }
+
+    /// Wakes its waiters when the frontier grows.
+    pub fn changed(&self) -> &Notify {
+        &self.changed
+    }
+
+    fn open(&self, stream: StreamId) -> Result<OpenLog> {
+        let mut logs = self.logs.lock();
+        if let Some(open) = logs.get(&stream) {
+            return Ok(open.clone());
+        }
+        if logs.len() >= OPEN_LOGS {
+            logs.retain(|_, open| Arc::strong_count(&open.log) > 1);
+        }
+        let unpacker = Arc::new(Mutex::new(Unpacker::new(stream)));
+        Ok(logs.entry(stream).or_insert(OpenLog { log: Log::open(&self.disk, stream)?, unpacker }).clone())
+    }
+
+    /// Raises an alarm for as long as `outcome` is an error.
+    fn watch<T>(&self, trouble: Trouble, outcome: &Result<T>) {
+        let alarms = &mut self.state.lock().alarms;
+        let Err(cause) = outcome else { return drop(alarms.remove(&trouble)) };
+        let alarm = match trouble {
+            Trouble::Start => format!("the pack logs cannot be opened: {cause}; fix or replace the disk"),
+            Trouble::Catalog | Trouble::Write(_) => {
+                format!("packs cannot be written: {cause}; free space, or replace the disk")
+            }
+            Trouble::Damage(_) => cause.to_string(),
+        };
+        if !alarms.contains_key(&trouble) {
+            tracing::error!("{alarm}");
+        }
+        alarms.insert(trouble, alarm);
+    }
+}

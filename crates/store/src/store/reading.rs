@@ -1,0 +1,198 @@
+//! Reads from the logs, and repairs what they find damaged.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ogv_core::{Pack, Position, Result, StreamId, fail};
+use ogv_disk::blocking;
+
+use super::{Store, Trouble, count};
+use crate::log::Log;
+use crate::packing::Unpacker;
+use crate::recent::weight;
+use crate::record::{Mark, Record};
+use crate::replica::Input;
+
+/// A walk reads this much first, which covers most runs, and then twice as much each time.
+const FIRST_READ: usize = 32 << 10;
+const LARGEST_READ: usize = 1 << 20;
+const LARGEST_FETCH: usize = 16 << 20;
+const REPAIR_PATIENCE: Duration = Duration::from_secs(3);
+
+/// What a walk gathered, and the place of the damaged record that stopped it, if one did.
+type Walked<T> = (Vec<T>, Option<Mark>);
+
+/// Shows `visit` each record from the start of the run that holds `first`, until it breaks.
+fn walk(
+    log: &Log,
+    first: u64,
+    end: Mark,
+    mut visit: impl FnMut(Record) -> Result<ControlFlow<()>>,
+) -> Result<Option<Mark>> {
+    let (mut at, mut size) = (log.locate(first, end), FIRST_READ);
+    while at.packs < end.packs {
+        // A sector that cannot be read is repaired like one that reads wrong.
+        let records = log.read(at, end.bytes, size).unwrap_or_default();
+        if records.is_empty() {
+            return Ok(Some(at));
+        }
+        at = at.past_all(&records);
+        for record in records {
+            if visit(record)?.is_break() {
+                return Ok(None);
+            }
+        }
+        size = LARGEST_READ.min(size * 2);
+    }
+    Ok(None)
+}
+
+fn stop_if(done: bool) -> Result<ControlFlow<()>> {
+    Ok(if done { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+}
+
+impl Store {
+    /// Saved packs from `packs.start` on, until they come to `max_bytes`: at least one if there is one.
+    pub async fn read(
+        &self,
+        stream: StreamId,
+        packs: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<Arc<Pack>>> {
+        let packs = packs.start.max(1)..packs.end.min(self.state.lock().frontier.get(stream) + 1);
+        let recent = self.recent.lock().get(stream, packs.clone(), max_bytes);
+        if packs.is_empty() || !recent.is_empty() {
+            return Ok(recent);
+        }
+        let mut repaired = None;
+        loop {
+            match self.read_from_disk(stream, packs.clone(), max_bytes).await? {
+                (found, Some(at)) if found.is_empty() => {
+                    if repaired.replace(at.packs) >= Some(at.packs) {
+                        fail!(
+                            Unavailable,
+                            "this node's disk does not keep what is written to it; replace it"
+                        );
+                    }
+                    self.repair(stream, at).await?;
+                }
+                (found, _) => return Ok(found),
+            }
+        }
+    }
+
+    async fn read_from_disk(
+        &self,
+        stream: StreamId,
+        packs: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Walked<Arc<Pack>>> {
+        self.on_disk(stream, move |log, end| {
+            let (mut unpacker, mut found, mut bytes) = (Unpacker::new(stream), Vec::new(), 0);
+            let damage = walk(log, packs.start, end, |record| {
+                let pack = unpacker.unpack(&record)?;
+                if record.number >= packs.start {
+                    bytes += weight(&pack);
+                    found.push(pack);
+                }
+                stop_if(!found.is_empty() && (bytes >= max_bytes || record.number + 1 >= packs.end))
+            })?;
+            Ok((found, damage))
+        })
+        .await
+    }
+
+    /// Synced records, saved or not. A peer never waits for a repair, which might be waiting for it.
+    pub(super) async fn records_for_peer(
+        &self,
+        stream: StreamId,
+        first: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<Record>> {
+        let max_bytes = max_bytes.min(LARGEST_FETCH);
+        {
+            let state = self.state.lock();
+            let unsaved =
+                state.replica_of(stream).map(|(_, replica)| replica.unsaved_from(stream, first, max_bytes));
+            let unsaved = unsaved.unwrap_or_default();
+            if !unsaved.is_empty() || first > state.kept(stream).end.packs {
+                return Ok(unsaved);
+            }
+        }
+        let gather = move |log: &Log, end| {
+            let (mut found, mut bytes) = (Vec::new(), 0);
+            let damage = walk(log, first, end, |record| {
+                if record.number >= first {
+                    bytes += record.bytes.len();
+                    found.push(record);
+                }
+                stop_if(!found.is_empty() && bytes >= max_bytes)
+            })?;
+            Ok((found, damage))
+        };
+        let (found, damage) = self.on_disk(stream, gather).await?;
+        if let (Some(at), Some(store)) = (damage, self.this.upgrade()) {
+            tokio::spawn(async move { store.repair(stream, at).await });
+        }
+        Ok(found)
+    }
+
+    /// Runs `work` on a log and its synced end, off the threads that answer requests.
+    pub(super) async fn on_disk<T: Send + 'static>(
+        &self,
+        stream: StreamId,
+        work: impl FnOnce(&Log, Mark) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let _turn = self.disk_reads.acquire().await;
+        let (log, end) = (self.open(stream)?.log, self.state.lock().kept(stream).end);
+        count(&self.counters.disk_reads, 1);
+        blocking(move || work(&log, end)).await
+    }
+
+    /// Overwrites the damaged record at `at`, and some after it, with a peer's.
+    pub(super) async fn repair(&self, stream: StreamId, at: Mark) -> Result<()> {
+        let damaged = Position { stream, number: at.packs + 1 };
+        let group = self.state.lock().replica_of(stream).map(|(group, _)| group);
+        if let Some(group) = group {
+            self.step(group, Input::Damaged { stream, at });
+        }
+        if self.state.lock().kept(stream).saved < damaged.number {
+            fail!(
+                Unavailable,
+                "pack {} of stream {stream:?} is damaged, and was never saved",
+                damaged.number
+            );
+        }
+        let outcome = self.copy_over(damaged, at).await;
+        self.watch(Trouble::Damage(damaged), &outcome);
+        outcome
+    }
+
+    async fn copy_over(&self, Position { stream, number }: Position, at: Mark) -> Result<()> {
+        let sources =
+            self.state.lock().replica_of(stream).map(|(_, replica)| replica.sources(stream, number));
+        for from in sources.unwrap_or_default() {
+            if let Ok(mut records) = self.fetch(from, stream, number, REPAIR_PATIENCE).await {
+                records.truncate(self.state.lock().kept(stream).end.packs.saturating_sub(at.packs) as usize);
+                if let Err(cause) = self.open(stream)?.log.write(at, records).await {
+                    fail!(
+                        Unavailable,
+                        "pack {number} of stream {stream:?} is damaged, and cannot be rewritten: {cause}"
+                    );
+                }
+                tracing::warn!(
+                    "pack {number} of stream {stream:?} was damaged; repaired it from node {}",
+                    from.0
+                );
+                count(&self.counters.repairs, 1);
+                return Ok(());
+            }
+        }
+        fail!(
+            Unavailable,
+            "pack {number} of stream {stream:?} is damaged, and no peer within reach has it; \
+             bring the group's other nodes back, or restore from a backup"
+        )
+    }
+}

@@ -1,0 +1,138 @@
+//! Work in the background: recovery at the start, ticks, the catalog and the scrub.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use ogv_core::{Position, Result, StreamId};
+use ogv_disk::blocking;
+use tokio::time::sleep;
+
+use super::{Store, Trouble, count};
+use crate::catalog::Catalog;
+use crate::log::Log;
+use crate::record::Mark;
+use crate::replica::{Input, TICK};
+
+const RETRY: Duration = Duration::from_millis(500);
+/// The scrub reads this much and then rests for `SCRUB_REST`: 4 MiB a second.
+const SCRUB_BYTES: usize = 256 << 10;
+const SCRUB_REST: Duration = Duration::from_micros(62_500);
+
+pub async fn run(store: Weak<Store>, mut catalog: Catalog) {
+    // Peers get no answer before this is done, since the first report must list all that the disk holds.
+    loop {
+        let Some(store) = store.upgrade() else { return };
+        let outcome = store.recover(&mut catalog).await;
+        store.watch(Trouble::Start, &outcome);
+        if outcome.is_ok() {
+            let mut state = store.state.lock();
+            state.unclaimed = Some(catalog);
+            store.join_groups(&mut state);
+            break;
+        }
+        sleep(RETRY).await;
+    }
+    tokio::spawn(keep_catalog(store.clone()));
+    tokio::spawn(scrub(store.clone()));
+    while store.upgrade().map(|store| store.tick()).is_some() {
+        sleep(TICK).await;
+    }
+}
+
+async fn keep_catalog(store: Weak<Store>) {
+    let mut written = Catalog::default();
+    while let Some(period) = store.upgrade().map(|store| store.tuning.catalog_period) {
+        sleep(period).await;
+        let Some(store) = store.upgrade() else { return };
+        let catalog = store.catalog();
+        if catalog != written {
+            let outcome = store.write_catalog(catalog.clone()).await;
+            store.watch(Trouble::Catalog, &outcome);
+            written = outcome.map_or_else(|_| Catalog::default(), |()| catalog);
+        }
+    }
+}
+
+/// Reads every saved record again and again, slowly, so that damage is found while peers have sound copies.
+async fn scrub(store: Weak<Store>) -> Option<()> {
+    sleep(RETRY).await;
+    loop {
+        let (frontier, mut sound) = (store.upgrade()?.frontier(), true);
+        for last in frontier.iter() {
+            let mut at = Mark::default();
+            while at.packs < last.number {
+                let step = store.upgrade()?.scrub_from(last.stream, at).await;
+                let Ok(next) = step else {
+                    sound = false;
+                    break;
+                };
+                let share =
+                    if next == at { 1.0 } else { (next.bytes - at.bytes) as f64 / SCRUB_BYTES as f64 };
+                sleep(SCRUB_REST.mul_f64(share)).await;
+                at = next;
+            }
+        }
+        let pause = store.upgrade()?.tuning.scrub_pause;
+        count(&store.upgrade()?.counters.scrubs, usize::from(sound));
+        sleep(if sound { pause } else { pause.min(RETRY * 10) }).await;
+    }
+}
+
+impl Store {
+    async fn recover(&self, catalog: &mut Catalog) -> Result<()> {
+        for stream in Log::list(&*self.disk)? {
+            catalog.streams.entry(stream).or_default();
+        }
+        for (&stream, kept) in &mut catalog.streams {
+            kept.end = self.open(stream)?.log.recover(kept.end).await?;
+        }
+        Ok(())
+    }
+
+    fn tick(&self) {
+        let groups: Vec<u16> = {
+            let mut state = self.state.lock();
+            state.awaited.retain(|_, waiters| {
+                waiters.retain(|waiter| !waiter.is_closed());
+                !waiters.is_empty()
+            });
+            state.replicas.keys().copied().collect()
+        };
+        groups.into_iter().for_each(|group| self.step(group, Input::Tick));
+    }
+
+    fn catalog(&self) -> Catalog {
+        let state = self.state.lock();
+        let mut catalog = state.unclaimed.clone().unwrap_or_default();
+        for (group, replica) in &state.replicas {
+            catalog.streams.extend(replica.all_kept());
+            catalog.incarnations.insert(*group, replica.incarnations().to_vec());
+        }
+        catalog
+    }
+
+    async fn write_catalog(&self, catalog: Catalog) -> Result<()> {
+        let logs: Vec<Arc<Log>> = self.logs.lock().values().map(|open| open.log.clone()).collect();
+        for log in logs {
+            log.sync_index().await?;
+        }
+        let disk = self.disk.clone();
+        blocking(move || catalog.write(&*disk)).await
+    }
+
+    /// Checks some records and their index entries, or repairs the first. Says where to go on from.
+    async fn scrub_from(&self, stream: StreamId, at: Mark) -> Result<Mark> {
+        let check = move |log: &Log, end: Mark| {
+            let records = log.read(at, end.bytes, SCRUB_BYTES).unwrap_or_default();
+            log.index_runs(at, &records)?;
+            Ok(at.past_all(&records))
+        };
+        let next = self.on_disk(stream, check).await?;
+        if next == at {
+            self.repair(stream, at).await?;
+        }
+        let past = |mark: Mark| Trouble::Damage(Position { stream, number: mark.packs + 1 });
+        self.state.lock().alarms.extract_if(past(at)..past(next), |_, _| true).for_each(drop);
+        Ok(next)
+    }
+}

@@ -1,0 +1,6 @@
+//! Stores alone, on a paused clock. The simulator tries whole nodes.
+
+mod faults;
+mod formats;
+mod group;
+mod replication;

@@ -70,6 +70,11 @@ impl SecretKey {
 }
 
 impl PublicKey {
+    /// Whether this is a point of small order, such as 64 zeros, under which ZIP 215 lets anyone sign.
+    pub fn is_weak(&self) -> bool {
+        self.verifies(Purpose::Operation, &[0; 32], &Signature([[0; 32]; 2]))
+    }
+
     pub fn verifies(&self, purpose: Purpose, hash: &[u8; 32], signature: &Signature) -> bool {
         let key = VerificationKey::try_from(self.0);
         key.and_then(|key| key.verify(&signature.inner(), &purpose.message(hash))).is_ok()

@@ -128,7 +128,8 @@ impl Layout {
         layout
     }
 
-    /// Adds nodes without shards, and seats them in new groups.
+    /// Adds nodes without shards, and seats them in new groups, as far as those are as safe as the first.
+    /// Every region gets a copy of every group.
     pub fn add_nodes(&mut self, nodes: impl IntoIterator<Item = (String, String, String)>) {
         let (first, shards) = (self.nodes.len(), ShardSet::default());
         self.nodes.extend(nodes.into_iter().map(|(name, region, address)| NodeInfo {
@@ -153,11 +154,20 @@ impl Layout {
                 ]
             }
         };
-        for pool in pools.iter().filter(|pool| !pool.is_empty()) {
-            for seats in pool.chunks_exact(pool.len().min(3)) {
-                let unseated = regions.iter().filter(|ids| !ids.iter().any(|id| seats.contains(id)));
-                let copies = unseated.map(|ids| ids[self.groups.len() % ids.len()]).collect();
-                self.groups.push(Group { seats: seats.to_vec(), copies, retired: false });
+        let fewest_seats = self.groups.first().map_or(1, |first| first.seats.len());
+        for pool in &pools {
+            for seats in pool.chunks_exact(pool.len().min(3).max(fewest_seats)) {
+                let spanned = regions.iter().filter(|ids| ids.iter().any(|id| seats.contains(id))).count();
+                if self.placement == Placement::Regional || spanned == regions.len().min(seats.len()) {
+                    self.groups.push(Group { seats: seats.to_vec(), copies: Vec::new(), retired: false });
+                }
+            }
+        }
+        for (index, group) in self.groups.iter_mut().enumerate() {
+            for ids in &regions {
+                if !group.holders().any(|id| ids.contains(&id)) {
+                    group.copies.push(ids[index % ids.len()]);
+                }
             }
         }
     }
@@ -246,11 +256,17 @@ impl Layout {
         let kept =
             |(old, new): (&Group, &Group)| old.seats == new.seats && new.copies.starts_with(&old.copies);
         if (self.cluster, &self.genesis, &self.adopted) != (old.cluster, &old.genesis, &old.adopted)
+            || self.version < old.version
+            || self.placement != old.placement
             || self.nodes.len() < old.nodes.len()
+            || old.nodes.iter().zip(&self.nodes).any(|(old, new)| old.region != new.region)
             || self.groups.len() < old.groups.len()
             || !old.groups.iter().zip(&self.groups).all(kept)
         {
-            fail!(Invalid, "a new layout must keep the cluster's nodes, groups and seats");
+            fail!(
+                Invalid,
+                "a new layout must be no older, and keep the placement, nodes, regions, groups and seats"
+            );
         }
         Ok(())
     }

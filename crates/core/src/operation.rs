@@ -60,6 +60,28 @@ pub struct Grant {
     pub vouch: bool,
 }
 
+impl Grant {
+    /// Refuses an operation that needs rights which this grant lacks, whatever else the repository holds.
+    pub fn permits(&self, op: &Operation) -> Result<()> {
+        if op.vouched.is_some() && !self.vouch {
+            fail!(Forbidden, "{:?} may not vouch for other authors; ask an admin for that right", self.name);
+        }
+        let sponsors = |new: &Grant| {
+            self.kind == Kind::Person && new.kind == Kind::Agent && !new.admin && (self.vouch || !new.vouch)
+        };
+        match &op.body {
+            Body::Genesis { .. } => fail!(WrongRepository, "this repository has its genesis already"),
+            Body::Grant(new) if !self.admin && !sponsors(new) => {
+                fail!(
+                    Forbidden,
+                    "only an admin may make this grant: a person may grant agents, and an agent nothing"
+                )
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
@@ -199,7 +221,7 @@ impl Operation {
         Ok(())
     }
 
-    /// Refuses unsafe paths, and anything past the [`limits`].
+    /// Refuses unsafe paths and keys, and anything past the [`limits`].
     pub fn check_limits(&self) -> Result<()> {
         let edits = self.edits();
         let changed: BTreeSet<&EditId> = (edits.iter())
@@ -239,6 +261,9 @@ impl Operation {
         }
         if let Some(name) = names().find(|name| name.is_empty() || name.contains(char::is_control)) {
             fail!(Malformed, "the name {name:?} is empty or holds a control character; choose another");
+        }
+        if let Some(Grant { key, .. }) = self.grant().filter(|grant| grant.key.is_weak()) {
+            fail!(Malformed, "anyone can sign as the key {key}; grant one that `ogv key new` made");
         }
         edits.iter().filter_map(Edit::entry).try_for_each(|entry| entry.path.check())
     }

@@ -20,6 +20,7 @@ pub struct Signed {
 
 impl Operation {
     pub fn sign(self, key: &SecretKey) -> Result<Signed> {
+        check_items(&self)?;
         self.check_form()?;
         let encoded = self.convert(|edit| ParentRef::to(edit, &self.parents), Bytes::clone)?;
         let id = id_of(&encoded);
@@ -45,6 +46,7 @@ impl Signed {
             );
         }
         let encoded: Operation<ParentRef, Bytes> = codec::decode(fields)?;
+        check_items(&encoded)?;
         if codec::append(&encoded, Vec::with_capacity(fields.len())) != fields {
             fail!(NotCanonical, "the operation is not in its canonical encoding; encode it again");
         }
@@ -58,6 +60,19 @@ fn check_size(bytes: &[u8]) -> Result<()> {
     let (size, limit) = (bytes.len(), limits::OPERATION_BYTES);
     if size > limit {
         fail!(TooLarge, "the operation has {size} bytes, and the limit is {limit}; send it in parts");
+    }
+    Ok(())
+}
+
+fn check_items<R>(op: &Operation<R, Bytes>) -> Result<()> {
+    let hunks = op.edits().iter().flat_map(|edit| edit.hunks());
+    let items = op.edits().len() + hunks.map(|hunk| 1 + hunk.spends.len() + hunk.lines.len()).sum::<usize>();
+    if items > limits::ITEMS {
+        let limit = limits::ITEMS;
+        fail!(
+            TooLarge,
+            "the operation has {items} edits, hunks, spans and pieces, and the limit is {limit}; send it in parts"
+        );
     }
     Ok(())
 }

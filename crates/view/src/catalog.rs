@@ -142,29 +142,18 @@ impl Catalog {
                 "the operation's author, {id}, is no grant in this repository; have the key granted first"
             );
         };
-        let Grant { key, name, kind, admin, vouch } = &author.grant;
+        let Grant { key, name, admin, .. } = &author.grant;
         if self.is_revoked(author) {
             fail!(
                 RevokedKey,
                 "the key of {name:?}, or its sponsor's, is revoked; ask an admin to grant a new one"
             );
         }
-        if signed.op.vouched.is_some() && !vouch {
-            fail!(Forbidden, "{name:?} may not vouch for other authors; ask an admin for that right");
-        }
+        author.grant.permits(&signed.op)?;
         let grants_of = |key: &PublicKey| self.by_key.get(key).into_iter().flatten();
         match &signed.op.body {
-            Body::Genesis { .. } => fail!(WrongRepository, "this repository has its genesis already"),
-            Body::Grant(new) if !admin => {
-                if *kind != Kind::Person || new.kind != Kind::Agent || new.admin || (new.vouch && !vouch) {
-                    fail!(
-                        Forbidden,
-                        "only an admin may make this grant: a person may grant agents, and an agent nothing"
-                    );
-                }
-                if grants_of(&new.key).any(|other| self.grants[other].by != id) {
-                    fail!(Forbidden, "someone else has granted the key {} already; make a new key", new.key);
-                }
+            Body::Grant(new) if !admin && grants_of(&new.key).any(|other| self.grants[other].by != id) => {
+                fail!(Forbidden, "someone else has granted the key {} already; make a new key", new.key)
             }
             Body::Revoke(target) if !admin && target != key => {
                 let mut sponsors =

@@ -1,6 +1,6 @@
 //! Checks that each operation is signed by a granted key that may sign it.
 
-use ogv_core::{Body, Grant, Kind, OpId, Operation, Purpose, Result, Signed, fail, verify_batch};
+use ogv_core::{Body, Error, Grant, OpId, Purpose, Result, Signed, fail, verify_batch};
 use rustc_hash::FxHashMap;
 
 pub struct Authors {
@@ -35,10 +35,8 @@ impl Authors {
             let Some(author) = self.grants.get(&op.author) else {
                 fail!(UnknownKey, "operation {id} comes without its author's grant, {}", op.author);
             };
-            if !permits(author, op) {
-                fail!(Forbidden, "operation {id} is one that its author, {:?}, may not sign", author.name);
-            }
-            op.check_limits()?;
+            let admitted = author.permits(op).and_then(|()| op.check_limits());
+            admitted.map_err(|cause| Error::new(cause.code, format!("operation {id}: {cause}")))?;
             signatures.push((author.key, *id, *signature));
         }
         match verify_batch(&signatures, rand::thread_rng()).iter().position(|good| !good) {
@@ -46,16 +44,4 @@ impl Authors {
             None => Ok(()),
         }
     }
-}
-
-fn permits(author: &Grant, op: &Operation) -> bool {
-    let sponsors = |new: &Grant| {
-        author.kind == Kind::Person && new.kind == Kind::Agent && !new.admin && (author.vouch || !new.vouch)
-    };
-    (op.vouched.is_none() || author.vouch)
-        && match &op.body {
-            Body::Genesis { .. } => false,
-            Body::Grant(new) => author.admin || sponsors(new),
-            _ => true,
-        }
 }

@@ -64,6 +64,10 @@ fn an_oversized_operation_is_refused_with_the_limit() {
     let error = operation(Body::Chunk(vec![0; limits::OPERATION_BYTES].into())).sign(&key()).unwrap_err();
     assert_eq!(error.code, Code::TooLarge);
     assert!(error.message.contains(&limits::OPERATION_BYTES.to_string()), "{error}");
+
+    let hunks = vec![Hunk { spends: vec![], lines: vec![] }; limits::ITEMS];
+    let edit = Edit::Content { file: EditId::default(), hunks, settles: vec![], keeps: vec![] };
+    assert_eq!(operation(Body::Edits(vec![edit])).sign(&key()).unwrap_err().code, Code::TooLarge);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod canonical;
 mod golden;
+mod layouts;
 mod paths;
 mod signatures;
 

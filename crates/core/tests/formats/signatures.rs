@@ -54,7 +54,7 @@ fn r7_a_scalar_raised_by_the_group_order_is_refused() {
 
 /// Rules other than ZIP 215 accept some of these alone and others, by chance, in a batch.
 #[test]
-fn r7_points_of_small_order_pass_in_every_encoding() {
+fn r7_points_of_small_order_pass_in_every_encoding_and_cannot_be_granted() {
     let points = [
         "0100000000000000000000000000000000000000000000000000000000000000",
         "0100000000000000000000000000000000000000000000000000000000000080",
@@ -64,7 +64,10 @@ fn r7_points_of_small_order_pass_in_every_encoding() {
         "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
     ]
     .map(bytes);
-    for key in points {
+    assert!(!key().public().is_weak());
+    for key in points.into_iter().chain([[0; 32]]) {
+        let granting = Operation::genesis(PublicKey(key), "anyone", 1, 2);
+        assert_eq!(granting.check_limits().unwrap_err().code, Code::Malformed);
         for commitment in points {
             assert_verdict((PublicKey(key), OpId([7; 32]), Signature([commitment, [0; 32]])), true);
         }

@@ -1,0 +1,36 @@
+use ogv_core::*;
+
+/// One node for each letter, in the region of that name.
+fn nodes(regions: &str) -> impl Iterator<Item = (String, String, String)> {
+    regions.chars().map(|region| (String::new(), region.into(), String::new()))
+}
+
+/// Each group as the regions of its seats, then of its copies.
+fn groups(placement: Placement, first: &str, added: &str) -> Vec<String> {
+    let old = Layout::plan(ClusterId(1), Default::default(), placement, nodes(first));
+    let mut layout = old.clone();
+    layout.add_nodes(nodes(added));
+    layout.spread_shards();
+    layout.check_follows(&old).unwrap();
+    let regions = |ids: &[NodeId]| ids.iter().map(|&id| &*layout.node(id).region).collect::<String>();
+    layout
+        .groups
+        .iter()
+        .map(|group| format!("{}+{}", regions(&group.seats), regions(&group.copies)))
+        .collect()
+}
+
+#[test]
+fn added_nodes_get_seats_only_in_groups_as_safe_as_the_first() {
+    assert_eq!(groups(Placement::Global, "abc", "cba"), ["abc+", "abc+"]);
+    for added in ["a", "ab", "aaa", "aab"] {
+        assert_eq!(groups(Placement::Global, "abc", added), ["abc+"]);
+    }
+    assert_eq!(groups(Placement::Global, "aaaabc", ""), ["abc+"]);
+    assert_eq!(groups(Placement::Regional, "aaabbb", "abbb"), ["aaa+b", "bbb+a", "bbb+a"]);
+}
+
+#[test]
+fn a_new_region_gets_a_copy_of_every_group() {
+    assert_eq!(groups(Placement::Global, "abcabc", "d"), ["abc+d", "abc+d"]);
+}

@@ -1,0 +1,3 @@
+//! The `ogv` binary, run as a user would run it, against real nodes.
+
+mod harness;

@@ -31,6 +31,11 @@ impl Draft {
         Self::default()
     }
 
+    /// Whether it may hold an edit of this existing file.
+    pub fn changes(&self, file: FileId) -> bool {
+        self.changed.contains_key(&file)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.created.is_empty() && self.changed.values().all(|file| file.edits.is_empty())
     }

@@ -75,8 +75,12 @@ impl Gate {
         self.0.store(true, Relaxed);
     }
 
+    pub fn is_open(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+
     pub(crate) fn limit(&self) -> usize {
-        if self.0.load(Relaxed) { limits::FRAME_BYTES } else { STRANGER_BYTES }
+        if self.is_open() { limits::FRAME_BYTES } else { STRANGER_BYTES }
     }
 }
 

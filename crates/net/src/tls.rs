@@ -140,6 +140,7 @@ fn connection(stream: TlsStream, authenticated: bool) -> Result<Connection> {
     Ok(Connection::from_socket(binding.map_err(unusable)?, stream, authenticated))
 }
 
+#[allow(deprecated)] // For lacking post-quantum key exchange. The provider that has it is a far larger build.
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
 }

@@ -1,0 +1,221 @@
+//! A typed method for each of a node's calls that reads.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ogv_core::api::{Author, Call, Changed, Conflicted, Listed, NodeStatus, Page, Reply};
+use ogv_core::api::{Summary, Tagged, Target, Welcome};
+use ogv_core::{Cut, Digests, FileView, NodeId, OpId, RepoPath, Result, Shard, Signed};
+use ogv_core::{Receipt, SignedLayout, Token, Wanted, fail};
+
+use crate::{Client, Stream, reply, start, wrong_reply};
+
+const PAGE: u32 = 1000;
+/// Names are small, and a checkout waits for each page in turn.
+const LIST_PAGE: u32 = 8192;
+/// Calls that one job has under way at once.
+pub(crate) const PARALLEL: usize = 16;
+
+impl Client {
+    /// The layout, the node that answered, and this key's grant.
+    pub async fn welcome(&self) -> Result<Welcome> {
+        let welcome = *reply!(self.call(Call::Welcome).await?.reply, Welcome);
+        self.cluster.adopt(&welcome.layout);
+        Ok(welcome)
+    }
+
+    /// Moves the session's token past all that the groups within reach have acknowledged.
+    pub async fn latest(&self) -> Result<Token> {
+        Ok(self.call(Call::Latest).await?.token)
+    }
+
+    /// Returns once the cluster has more than this client has seen, or after a few seconds.
+    pub async fn wait(&self) -> Result<Token> {
+        Ok(self.live().call(Call::Wait).await?.token)
+    }
+
+    pub async fn read(&self, target: Target, wanted: Wanted) -> Result<FileView> {
+        let path = match &target {
+            Target::Path(path) => Some(path.clone()),
+            Target::File(_) => None,
+        };
+        let view = *reply!(self.call(Call::Read { target, wanted }).await?.reply, Read);
+        path.inspect(|path| self.cluster.remember_shard(path, Shard::of_file(view.file)));
+        Ok(view)
+    }
+
+    /// The whole file at `path`, ready to be edited.
+    pub async fn read_path(&self, path: impl Into<RepoPath>) -> Result<FileView> {
+        self.read(Target::Path(path.into()), Wanted::default()).await
+    }
+
+    /// The files within `scope`, in byte order. Unless `recursive`, a directory is one item.
+    pub fn list(&self, scope: RepoPath, recursive: bool) -> Stream<Listed> {
+        items(self.list_pages(scope, recursive))
+    }
+
+    pub(crate) fn list_pages(&self, scope: RepoPath, recursive: bool) -> Stream<Vec<Listed>> {
+        self.pages(
+            move |last: Option<&Listed>, _| {
+                let after = last.map(|listed| listed.path.clone());
+                Call::List { scope: scope.clone(), recursive, after, limit: LIST_PAGE }
+            },
+            |reply| Ok(reply!(reply, List)),
+        )
+    }
+
+    /// The files within `scope` that may differ between `since` and this client's cut.
+    pub fn changed(&self, since: Token, scope: RepoPath) -> Stream<Changed> {
+        items(self.pages(
+            move |last: Option<&Changed>, _| {
+                let after = last.map(|changed| changed.file);
+                Call::Changed { since: since.clone(), scope: scope.clone(), after, limit: LIST_PAGE }
+            },
+            |reply| Ok(reply!(reply, Changed)),
+        ))
+    }
+
+    /// The files within `scope` that have open conflicts, in outline. With `author`, only that grant's.
+    pub fn conflicted(&self, scope: RepoPath, author: Option<OpId>) -> Stream<Conflicted> {
+        items(self.pages(
+            move |last: Option<&Conflicted>, _| {
+                let after = last.map(|conflicted| conflicted.view.file);
+                Call::Conflicts { scope: scope.clone(), author, after, limit: PAGE }
+            },
+            |reply| Ok(reply!(reply, Conflicts)),
+        ))
+    }
+
+    /// The operations on a file, across renames, children before parents.
+    pub fn history(&self, target: Target) -> Stream<Summary> {
+        items(self.pages(
+            move |_, skip| Call::History { target: target.clone(), skip, limit: skip.clamp(50, PAGE) },
+            |reply| Ok(reply!(reply, History)),
+        ))
+    }
+
+    /// `call` gets the last item so far, and their count. Later pages are read exactly at the first's cut.
+    fn pages<T: Send + 'static>(
+        &self,
+        call: impl Fn(Option<&T>, u32) -> Call + Clone + Send + 'static,
+        page_of: fn(Reply) -> Result<Page<T>>,
+    ) -> Stream<Vec<T>> {
+        let first = Some((self.clone(), call(None, 0), 0));
+        let pages = stream::try_unfold(first, move |next| {
+            let following = call.clone();
+            async move {
+                let Some((client, call, count)) = next else { return Ok(None) };
+                let asker = client.clone();
+                let response = start(async move { asker.call(call).await }).await?;
+                let Page { items, more } = page_of(response.reply)?;
+                if more && items.is_empty() {
+                    return Err(wrong_reply());
+                }
+                let count = count + items.len() as u32;
+                let next = more.then(|| (client.at(response.token), following(items.last(), count), count));
+                Ok(Some((items, next)))
+            }
+        });
+        pages.boxed()
+    }
+
+    /// One operation, checked against its id.
+    pub async fn operation(&self, id: OpId) -> Result<Signed> {
+        Ok(self.operations(&[id]).await?.remove(0).0)
+    }
+
+    /// Operations in the order asked, each checked against its id and with its receipt.
+    pub async fn operations(&self, ids: &[OpId]) -> Result<Vec<(Signed, Receipt)>> {
+        let shards = ids.iter().map(|&id| Shard::of_op(id));
+        let fetches = self.by_node(shards, 64).into_iter().map(|places| {
+            let (client, ids) = (self.clone(), Vec::from_iter(places.iter().map(|&place| ids[place])));
+            async move { Ok(places.into_iter().zip(client.operations_of_node(&ids).await?).collect()) }
+        });
+        in_order(fetches.collect()).await
+    }
+
+    async fn operations_of_node(&self, ids: &[OpId]) -> Result<Vec<(Signed, Receipt)>> {
+        let mut found = Vec::with_capacity(ids.len());
+        while let rest @ [_, ..] = &ids[found.len()..] {
+            let stored = reply!(self.call(Call::Operations { ids: rest.to_vec() }).await?.reply, Operations);
+            if stored.is_empty() {
+                return Err(wrong_reply());
+            }
+            for (stored, id) in stored.into_iter().zip(rest) {
+                let signed = Signed::decode(stored.op)?;
+                if signed.id != *id {
+                    fail!(Corrupt, "a node gave other bytes for operation {id}; run `ogv verify`");
+                }
+                found.push((signed, stored.receipt));
+            }
+        }
+        Ok(found)
+    }
+
+    /// The places of `shards`, in batches of at most `size` that one node can answer alone.
+    pub(crate) fn by_node(&self, shards: impl Iterator<Item = Shard>, size: usize) -> Vec<Vec<usize>> {
+        let routes = self.cluster.routes();
+        let mut open: BTreeMap<Option<NodeId>, Vec<usize>> = BTreeMap::new();
+        let mut batches = Vec::new();
+        for (place, shard) in shards.enumerate() {
+            let batch = open.entry(routes.keeper(self.turn.region, shard)).or_default();
+            batch.push(place);
+            if batch.len() == size {
+                batches.push(std::mem::take(batch));
+            }
+        }
+        batches.extend(open.into_values().filter(|batch| !batch.is_empty()));
+        batches
+    }
+
+    /// The one operation whose id starts with these hexadecimal digits.
+    pub async fn find(&self, prefix: &str) -> Result<OpId> {
+        Ok(reply!(self.call(Call::Find { prefix: prefix.to_ascii_lowercase() }).await?.reply, Find))
+    }
+
+    /// Every stream's last pack, and a token for exactly that cut.
+    pub async fn cut(&self) -> Result<(Cut, Token)> {
+        let response = self.call(Call::Cut).await?;
+        Ok((reply!(response.reply, Cut), response.token))
+    }
+
+    /// Every grant, as it stands now.
+    pub async fn all_authors(&self) -> Result<Vec<Author>> {
+        Ok(reply!(self.call(Call::Authors { grants: None }).await?.reply, Authors))
+    }
+
+    /// Oldest first.
+    pub async fn tags(&self) -> Result<Vec<Tagged>> {
+        Ok(reply!(self.call(Call::Tags).await?.reply, Tags))
+    }
+
+    /// As this client's region computes them, and never another.
+    pub async fn digest(&self) -> Result<(Digests, Token)> {
+        let response = self.call(Call::Digest).await?;
+        Ok((reply!(response.reply, Digest), response.token))
+    }
+
+    pub async fn status(&self) -> Result<Vec<NodeStatus>> {
+        Ok(reply!(self.call(Call::Status).await?.reply, Status))
+    }
+
+    /// For admins.
+    pub async fn set_layout(&self, layout: SignedLayout) -> Result<()> {
+        self.call(Call::SetLayout(Box::new(layout.clone()))).await?;
+        self.cluster.adopt(&layout);
+        Ok(())
+    }
+}
+
+pub(crate) fn items<T: Send + 'static>(pages: Stream<Vec<T>>) -> Stream<T> {
+    pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten().boxed()
+}
+
+/// Runs fetches that each give some numbered items, and puts all the items in order.
+pub(crate) async fn in_order<T: Send + 'static>(
+    fetches: Vec<impl Future<Output = Result<Vec<(usize, T)>>> + Send + 'static>,
+) -> Result<Vec<T>> {
+    let mut found: Vec<_> = stream::iter(fetches).buffer_unordered(PARALLEL).boxed().try_concat().await?;
+    found.sort_unstable_by_key(|(place, _)| *place);
+    Ok(found.into_iter().map(|(_, item)| item).collect())
+}

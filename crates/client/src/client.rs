@@ -1,0 +1,140 @@
+//! One key's session, and the ways to aim its calls.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ogv_core::api::Call;
+use ogv_core::{NodeId, Result, Token, fail};
+use ogv_edit::Signer;
+use parking_lot::Mutex;
+
+use crate::Cluster;
+use crate::land::Writes;
+use crate::routes::Turn;
+
+/// Reads see at least all that this client has read or written. Clones, and the variants made by
+/// [`Client::at`] and its like, share that token.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) cluster: Cluster,
+    pub(crate) session: Arc<Session>,
+    pub(crate) turn: Turn,
+    pub(crate) timeout: Duration,
+    pub(crate) retries: bool,
+    pub(crate) node: Option<NodeId>,
+    pub(crate) exact: Option<Token>,
+    pub(crate) labels: Arc<BTreeMap<String, String>>,
+}
+
+pub(crate) struct Session {
+    pub(crate) signer: Signer,
+    pub(crate) token: Mutex<Token>,
+    pub(crate) writes: Mutex<Writes>,
+}
+
+impl Client {
+    pub(crate) fn new(cluster: Cluster, signer: Signer, turn: Turn) -> Self {
+        let session = Arc::new(Session { signer, token: Mutex::default(), writes: Mutex::default() });
+        let timeout = cluster.0.options.timeout;
+        Self {
+            cluster,
+            session,
+            turn,
+            timeout,
+            retries: true,
+            node: None,
+            exact: None,
+            labels: Arc::default(),
+        }
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    pub fn signer(&self) -> &Signer {
+        &self.session.signer
+    }
+
+    /// The cut that this client reads exactly at, or else all that it has seen.
+    pub fn token(&self) -> Token {
+        self.exact.clone().unwrap_or_else(|| self.session.token.lock().clone())
+    }
+
+    /// From now on, reads see at least `token` too.
+    pub fn observe(&self, token: &Token) -> Result<()> {
+        let cluster = self.cluster.layout().layout.cluster;
+        if token.cluster != cluster && *token != Token::default() {
+            fail!(ForeignToken, "the token is from another cluster; use one that this cluster gave");
+        }
+        let mut own = self.session.token.lock();
+        own.cluster = cluster;
+        own.packs.join(&token.packs);
+        Ok(())
+    }
+
+    /// Reads exactly at `token`.
+    pub fn at(&self, token: Token) -> Client {
+        Client { exact: Some(token), ..self.clone() }
+    }
+
+    /// Reads exactly at a token, given as text, or at the tag of that name.
+    pub async fn at_named(&self, token_or_tag: &str) -> Result<Client> {
+        if let Ok(token) = token_or_tag.parse() {
+            return Ok(self.at(token));
+        }
+        match self.live().tags().await?.into_iter().find(|tagged| tagged.tag.name == token_or_tag) {
+            Some(tagged) => Ok(self.at(tagged.token)),
+            None => {
+                fail!(NotFound, "{token_or_tag:?} is neither a whole token nor a tag; check its spelling")
+            }
+        }
+    }
+
+    /// Reads exactly at one cut: this client's own if it has one, or else the current one.
+    pub async fn snapshot(&self) -> Result<Client> {
+        match self.exact {
+            Some(_) => Ok(self.clone()),
+            None => Ok(self.at(self.call(Call::Cut).await?.token)),
+        }
+    }
+
+    /// Reads at least at the session's token again, rather than exactly at a cut.
+    pub fn live(&self) -> Client {
+        Client { exact: None, ..self.clone() }
+    }
+
+    /// The region whose nodes are asked first.
+    pub fn region(&self) -> String {
+        self.cluster.routes().regions[self.turn.region].name.clone()
+    }
+
+    /// Asks the nodes of `region` first.
+    pub fn in_region(&self, region: &str) -> Result<Client> {
+        match self.cluster.routes().region_named(region) {
+            Some(region) => Ok(Client { turn: Turn { region, ..self.turn }, ..self.clone() }),
+            None => fail!(NotFound, "the cluster has no region {region:?}; see `ogv cluster status`"),
+        }
+    }
+
+    /// Asks only this node.
+    pub fn on_node(&self, node: NodeId) -> Client {
+        Client { node: Some(node), ..self.clone() }
+    }
+
+    /// Returns a retryable error as it is, once each suitable node has been tried.
+    pub fn without_retries(&self) -> Client {
+        Client { retries: false, ..self.clone() }
+    }
+
+    /// Retries each request for this long.
+    pub fn with_timeout(&self, timeout: Duration) -> Client {
+        Client { timeout, ..self.clone() }
+    }
+
+    /// Puts these labels, such as model and run, on the operations that it signs.
+    pub fn with_labels(&self, labels: BTreeMap<String, String>) -> Client {
+        Client { labels: Arc::new(labels), ..self.clone() }
+    }
+}

@@ -1,0 +1,188 @@
+//! What the clients of one process share: connections, the layout and caches.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+
+use ogv_core::api::{Author, Call, Request, Welcome};
+use ogv_core::{Code, NodeId, OpId, RepoPath, Result, SecretKey, Shard, Signed, SignedLayout, Token};
+use ogv_edit::Signer;
+use ogv_net::{HEDGE_DELAY, Link, Network, hedged};
+use parking_lot::{Mutex, RwLock};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use tokio::time::Instant;
+
+use crate::peer::Peer;
+use crate::request::{HedgeBudget, Retry};
+use crate::routes::{Routes, Turn};
+use crate::{Client, reply, wrong_reply};
+
+/// Paths whose shard is remembered. When there are more, all are forgotten.
+const ROUTED_PATHS: usize = 2_000_000;
+
+#[derive(Clone)]
+pub struct Options {
+    /// How long one request is retried.
+    pub timeout: Duration,
+    /// Whether connecting waits for a node to come up. Otherwise each address is tried once.
+    pub wait_for_node: bool,
+    /// Milliseconds since 1970, for stamps.
+    pub clock: Arc<dyn Fn() -> u64 + Send + Sync>,
+    /// For spreading clients over nodes, and retries over time.
+    pub seed: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let clock = Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64));
+        Self { timeout: Duration::from_secs(30), wait_for_node: false, clock, seed: rand::random() }
+    }
+}
+
+/// One connection to each node that is used, however many keys use it. Clones share everything.
+#[derive(Clone)]
+pub struct Cluster(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    network: Arc<dyn Network>,
+    pub(crate) options: Options,
+    repository: OpId,
+    entry: NodeId,
+    home: usize,
+    routes: RwLock<Arc<Routes>>,
+    pub(crate) layout_asked: Mutex<Instant>,
+    clients: AtomicUsize,
+    pub(crate) random: Mutex<StdRng>,
+    pub(crate) hedges: HedgeBudget,
+    /// By the hash of a path. Only a hint.
+    shards: RwLock<FxHashMap<u64, Shard>>,
+    pub(crate) authors: RwLock<BTreeMap<OpId, Arc<Author>>>,
+}
+
+impl Client {
+    /// Connects through the first of `addresses` that answers, whose region becomes the client's own.
+    /// [`Home::connect`](crate::Home::connect) does this for URLs.
+    pub async fn connect(
+        network: Arc<dyn Network>,
+        addresses: &[String],
+        key: SecretKey,
+        options: Options,
+    ) -> Result<Client> {
+        let peers =
+            Vec::from_iter(addresses.iter().map(|address| Peer::new(Link::new(network.clone(), address))));
+        let mut random = StdRng::seed_from_u64(options.seed);
+        let (peer, welcome) = first_welcome(&peers, &key, &options, &mut random).await?;
+        let Welcome { layout, node: entry, caller } = welcome;
+        let linked = |node: NodeId| match node == entry {
+            true => peer.clone(),
+            false => Peer::new(Link::new(network.clone(), &layout.layout.node(node).address)),
+        };
+        let peers = layout.layout.ids().map(linked).collect();
+        let region = layout.layout.nodes.get(usize::from(entry.0)).ok_or_else(wrong_reply)?.region.clone();
+        let repository = Signed::decode(layout.layout.genesis.clone())?.id;
+        let routes = Routes::new(layout, peers, entry);
+        let cluster = Cluster(Arc::new(Shared {
+            network,
+            options,
+            repository,
+            entry,
+            home: routes.region_named(&region).ok_or_else(wrong_reply)?,
+            routes: RwLock::new(Arc::new(routes)),
+            layout_asked: Mutex::new(Instant::now()),
+            clients: AtomicUsize::new(0),
+            random: Mutex::new(random),
+            hedges: HedgeBudget::default(),
+            shards: RwLock::default(),
+            authors: RwLock::new([(caller.id, Arc::new(caller.clone()))].into()),
+        }));
+        Ok(cluster.client_for(key, caller.id))
+    }
+}
+
+async fn first_welcome(
+    peers: &[Arc<Peer>],
+    key: &SecretKey,
+    options: &Options,
+    random: &mut StdRng,
+) -> Result<(Arc<Peer>, Welcome)> {
+    let request = &Request { token: Token::default(), exact: false, call: Call::Welcome };
+    let mut retry = Retry::new(options.timeout);
+    loop {
+        // Longer than usual, since a handshake takes three round trips and the first address is preferred.
+        let asking = hedged(0..peers.len(), 3 * HEDGE_DELAY, |index| async move {
+            Ok((peers[index].clone(), *reply!(peers[index].call(key, request).await?.reply, Welcome)))
+        });
+        match retry.bound(asking).await {
+            Err(error) if options.wait_for_node || error.code != Code::Unavailable => {
+                retry.pause(error, random.r#gen()).await?;
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+impl Cluster {
+    /// A client for another granted key.
+    pub async fn client(&self, key: SecretKey) -> Result<Client> {
+        let caller = self.client_for(key.clone(), OpId::default()).welcome().await?.caller;
+        Ok(self.client_for(key, caller.id))
+    }
+
+    /// A client for a key whose grant is known. It asks no node.
+    pub fn client_for(&self, key: SecretKey, grant: OpId) -> Client {
+        let reads = self.0.clients.fetch_add(1, Relaxed);
+        let turn = Turn { region: self.0.home, reads, writes: self.0.random.lock().r#gen::<u16>().into() };
+        Client::new(self.clone(), Signer { repository: self.0.repository, author: grant, key }, turn)
+    }
+
+    /// The genesis operation.
+    pub fn repository(&self) -> OpId {
+        self.0.repository
+    }
+
+    /// The newest layout seen.
+    pub fn layout(&self) -> Arc<SignedLayout> {
+        self.routes().layout.clone()
+    }
+
+    /// Milliseconds since 1970, by [`Options::clock`].
+    pub fn now(&self) -> u64 {
+        (self.0.options.clock)()
+    }
+
+    pub(crate) fn routes(&self) -> Arc<Routes> {
+        self.0.routes.read().clone()
+    }
+
+    pub(crate) fn adopt(&self, signed: &SignedLayout) {
+        let mut routes = self.0.routes.write();
+        let (new, old) = (&signed.layout, &routes.layout.layout);
+        if new.version <= old.version || new.check_follows(old).is_err() {
+            return;
+        }
+        let peer = |node: NodeId| {
+            let address = &new.node(node).address;
+            let kept = routes.peers.get(usize::from(node.0)).filter(|_| old.node(node).address == *address);
+            kept.cloned().unwrap_or_else(|| Peer::new(Link::new(self.0.network.clone(), address)))
+        };
+        *routes = Arc::new(Routes::new(signed.clone(), new.ids().map(peer).collect(), self.0.entry));
+    }
+
+    pub(crate) fn shard_of(&self, path: &RepoPath) -> Option<Shard> {
+        self.0.shards.read().get(&FxBuildHasher.hash_one(path)).copied()
+    }
+
+    pub(crate) fn remember_shard(&self, path: &RepoPath, shard: Shard) {
+        if self.shard_of(path) != Some(shard) {
+            let mut shards = self.0.shards.write();
+            if shards.len() >= ROUTED_PATHS {
+                shards.clear();
+            }
+            shards.insert(FxBuildHasher.hash_one(path), shard);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Conflicts with all that a decider wants to see, and decisions on them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::TryStreamExt;
+use ogv_core::api::Target;
+use ogv_core::{ConflictId, FileId, FileView, OpId, RepoPath, Result, Signed, Wanted, WantedConflicts, fail};
+use ogv_edit::{Decision, Draft};
+
+use crate::{Authors, Client, Landed};
+
+/// A whole file with its open conflicts and their sides.
+#[derive(Clone, Debug)]
+pub struct Conflicts {
+    pub view: FileView,
+    pub authors: Authors,
+    /// Each contender's operation, for its message and labels.
+    pub operations: BTreeMap<OpId, Signed>,
+}
+
+impl Client {
+    /// All of a file's open conflicts, or only one.
+    pub async fn conflicts(&self, target: Target, only: Option<ConflictId>) -> Result<Conflicts> {
+        let conflicts = only.map_or(WantedConflicts::All, WantedConflicts::Only);
+        let view = self.read(target, Wanted { conflicts, ..Wanted::default() }).await?;
+        let contenders = view.conflicts.iter().flat_map(|conflict| &conflict.contenders);
+        let ops =
+            Vec::from_iter(BTreeSet::from_iter(contenders.map(|each| view.source(each.source).edit.op)));
+        let (authors, operations) = futures::try_join!(self.authors_of(&view), self.operations(&ops))?;
+        let operations = operations.into_iter().map(|(signed, _)| (signed.id, signed)).collect();
+        Ok(Conflicts { view, authors, operations })
+    }
+
+    /// The one open conflict whose id starts with these hexadecimal digits, and its file.
+    pub async fn find_conflict(&self, prefix: &str) -> Result<(FileId, ConflictId)> {
+        let (digits, mut found) = (prefix.to_ascii_lowercase(), Vec::new());
+        let mut files = self.conflicted(RepoPath::default(), None);
+        while let Some(file) = files.try_next().await? {
+            let ids = file.view.conflicts.iter().map(|conflict| (file.view.file, conflict.id));
+            found.extend(ids.filter(|(_, id)| id.to_string().starts_with(&digits)));
+        }
+        match found[..] {
+            [only] => Ok(only),
+            [] => fail!(NotFound, "no open conflict starts with {prefix:?}; it may be decided already"),
+            _ => fail!(Ambiguous, "{} open conflicts start with {prefix:?}; give more digits", found.len()),
+        }
+    }
+
+    /// Closes a conflict as it stands now.
+    pub async fn decide(
+        &self,
+        file: FileId,
+        conflict: ConflictId,
+        decision: &Decision,
+        message: &str,
+    ) -> Result<Landed> {
+        let wanted = Wanted { conflicts: WantedConflicts::All, ..Wanted::default() };
+        self.decide_seen(&self.read(Target::File(file), wanted).await?, conflict, decision, message).await
+    }
+
+    /// Closes a conflict as it stood in `view`, a whole file with `WantedConflicts::All`. Contenders that
+    /// came since stay open, so use this for what a person or a tool has looked at.
+    pub async fn decide_seen(
+        &self,
+        view: &FileView,
+        conflict: ConflictId,
+        decision: &Decision,
+        message: &str,
+    ) -> Result<Landed> {
+        let mut others = Vec::new();
+        for file in ogv_edit::other_files(view, conflict) {
+            others.push(self.read(Target::File(file), Wanted::default()).await?);
+        }
+        let mut draft = Draft::new();
+        draft.decide(view, &others, conflict, decision)?;
+        self.land(draft, message).await
+    }
+}

@@ -1,0 +1,137 @@
+//! Files' bytes: one, many, or a whole tree.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use ogv_core::api::{Call, Content, Listed};
+use ogv_core::{Blob, Body, Entry, FileId, Hash, Lines, RepoPath, Result, Shard, fail};
+
+use crate::calls::{PARALLEL, in_order};
+use crate::{Client, Stream, reply, start, wrong_reply};
+
+/// Files asked for in one call.
+const BATCH: usize = 512;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CheckedOut {
+    pub file: FileId,
+    pub entry: Entry,
+    pub content: Content,
+}
+
+impl Client {
+    /// All the bytes of the file at `path`.
+    pub async fn cat(&self, path: impl Into<RepoPath>) -> Result<Bytes> {
+        self.bytes(&self.read_path(path).await?.lines).await
+    }
+
+    /// The text of `lines`, or all of their blob.
+    pub async fn bytes(&self, lines: &Lines) -> Result<Bytes> {
+        match &lines.blob {
+            Some(blob) => Ok(self.blob(blob).try_collect::<Vec<_>>().await?.concat().into()),
+            None => Ok(lines.text.clone()),
+        }
+    }
+
+    /// A blob's chunks in order, fetched in parallel. It ends in an error unless they have the blob's hash.
+    pub fn blob(&self, blob: &Blob) -> Stream<Bytes> {
+        let (client, size, hash) = (self.clone(), blob.size, blob.hash);
+        let chunks = stream::iter(blob.chunks.clone()).map(move |id| {
+            let client = client.clone();
+            start(async move {
+                match client.operation(id).await?.op.body {
+                    Body::Chunk(bytes) => Ok(bytes),
+                    _ => {
+                        fail!(Corrupt, "a file names {id} as a chunk, which it is not; write the file again")
+                    }
+                }
+            })
+        });
+        let state = (chunks.buffered(PARALLEL).boxed(), blake3::Hasher::new());
+        let checked =
+            stream::try_unfold(state, move |(mut chunks, mut hasher): (Stream<Bytes>, _)| async move {
+                match chunks.try_next().await? {
+                    Some(chunk) if hasher.update(&chunk).count() <= size => {
+                        Ok(Some((chunk, (chunks, hasher))))
+                    }
+                    None if (hasher.count(), Hash(hasher.finalize().into())) == (size, hash) => Ok(None),
+                    _ => fail!(
+                        Corrupt,
+                        "a file's chunks lack the size and hash that its author gave; write it again"
+                    ),
+                }
+            });
+        checked.boxed()
+    }
+
+    /// The content of each file, in the order asked, all at one cut.
+    pub async fn contents(&self, files: &[FileId]) -> Result<Vec<Content>> {
+        let exact = self.snapshot().await?;
+        let numbered = files.iter().copied().zip(0..).collect();
+        let fetches = exact.content_batches(numbered).into_iter().map(|batch| async move {
+            let found: Vec<_> = batch.try_concat().await?;
+            Ok(found.into_iter().map(|(_, place, content)| (place, content)).collect())
+        });
+        in_order(fetches.collect()).await
+    }
+
+    /// Every file within `scope`, all at one cut, in batches and in no fixed order. To know the cut,
+    /// call this on a [`Client::snapshot`].
+    pub fn checkout(&self, scope: RepoPath) -> Stream<Vec<CheckedOut>> {
+        self.on_snapshot(|exact| {
+            let pages = exact.list_pages(scope, true).map_ok(|page| {
+                let file = |Listed { path, file }| file.map(|(file, mode)| (file, Entry { path, mode }));
+                page.into_iter().filter_map(file).collect()
+            });
+            exact.fetch_pages(pages.boxed())
+        })
+    }
+
+    /// As [`Client::checkout`], for files that are known already.
+    pub fn fetch(&self, files: Vec<(FileId, Entry)>) -> Stream<Vec<CheckedOut>> {
+        self.on_snapshot(|exact| exact.fetch_pages(stream::iter([Ok(files)]).boxed()))
+    }
+
+    pub(crate) fn on_snapshot<T: 'static>(
+        &self,
+        job: impl FnOnce(Client) -> Stream<T> + Send + 'static,
+    ) -> Stream<T> {
+        let client = self.clone();
+        stream::once(async move { client.snapshot().await.map(job) }).try_flatten().boxed()
+    }
+
+    fn fetch_pages(self, pages: Stream<Vec<(FileId, Entry)>>) -> Stream<Vec<CheckedOut>> {
+        let batches = pages.map_ok(move |page| stream::iter(self.content_batches(page)).map(Result::<_>::Ok));
+        let found = batches.try_flatten().try_flatten_unordered(PARALLEL);
+        let checked_out = |(file, entry, content)| CheckedOut { file, entry, content };
+        found.map_ok(move |found| found.into_iter().map(checked_out).collect()).boxed()
+    }
+
+    /// A stream for each batch of files that one node serves. It yields each answer as it comes, which
+    /// bounds the memory however large the files are.
+    fn content_batches<T: Clone + Send + 'static>(
+        &self,
+        files: Vec<(FileId, T)>,
+    ) -> Vec<Stream<Vec<(FileId, T, Content)>>> {
+        let batches = self.by_node(files.iter().map(|(file, _)| Shard::of_file(*file)), BATCH);
+        let fetch = |places: Vec<usize>| {
+            let batch = Vec::from_iter(places.into_iter().map(|place| files[place].clone()));
+            let answers = stream::try_unfold((self.clone(), batch), |(client, mut batch)| {
+                start(async move {
+                    if batch.is_empty() {
+                        return Ok(None);
+                    }
+                    let call = Call::Contents { files: batch.iter().map(|(file, _)| *file).collect() };
+                    let contents = reply!(client.call(call).await?.reply, Contents);
+                    if !(1..=batch.len()).contains(&contents.len()) {
+                        return Err(wrong_reply());
+                    }
+                    let found = batch.drain(..contents.len()).zip(contents);
+                    let found = found.map(|((file, extra), content)| (file, extra, content)).collect();
+                    Ok(Some((found, (client, batch))))
+                })
+            });
+            answers.boxed()
+        };
+        batches.into_iter().map(fetch).collect()
+    }
+}

@@ -1,0 +1,155 @@
+//! What a user keeps on disk: key files, and the pins of the clusters that they have used.
+
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use ogv_core::{Code, Error, PublicKey, Result, SecretKey, fail};
+use ogv_net::{Pin, Tls, Url};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use crate::{Client, Options};
+
+const KEY_FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct KeyFile {
+    format: u32,
+    public: PublicKey,
+    /// The Ed25519 seed, in hexadecimal.
+    secret: String,
+}
+
+/// Reads a key file, and refuses one that other users could read too.
+pub fn read_key(path: &Path) -> Result<SecretKey> {
+    let (name, text) = (path.display(), std::fs::read(path).map_err(io_error("read the key file", path))?);
+    let json = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
+    let fields: serde_json::Value = serde_json::from_slice(json).unwrap_or_default();
+    if let Some(format) = fields["format"].as_u64().filter(|&format| format != u64::from(KEY_FORMAT)) {
+        fail!(
+            UnsupportedVersion,
+            "{name} has key format {format}, and this release has {KEY_FORMAT}; upgrade ogv"
+        );
+    }
+    let key = serde_json::from_value(fields).ok().and_then(|file: KeyFile| {
+        let key = SecretKey::from_seed(hex::FromHex::from_hex(file.secret).ok()?);
+        (key.public() == file.public).then_some(key)
+    });
+    let Some(key) = key else {
+        fail!(Malformed, "{name} is not a key file, or is damaged; make one with `ogv key new`");
+    };
+    #[cfg(unix)]
+    if std::os::unix::fs::MetadataExt::mode(&std::fs::metadata(path)?) & 0o077 != 0 {
+        fail!(Forbidden, "other users have access to the key file {name}; run `chmod 600` on it");
+    }
+    Ok(key)
+}
+
+/// Makes a new key in a file that only its owner can read. It never overwrites one.
+pub fn create_key(path: &Path) -> Result<SecretKey> {
+    let key = SecretKey::from_seed(rand::random());
+    let file = KeyFile { format: KEY_FORMAT, public: key.public(), secret: hex::encode(key.seed()) };
+    let text = serde_json::to_string_pretty(&file).expect("these fields are plain") + "\n";
+    let write = || {
+        beside(path, &text)?.persist_noclobber(path)?;
+        #[cfg(unix)]
+        std::fs::File::open(directory_of(path)?)?.sync_all()?;
+        Ok::<_, std::io::Error>(())
+    };
+    match write() {
+        Err(cause) if cause.kind() == ErrorKind::AlreadyExists && path.exists() => {
+            fail!(Invalid, "{} exists, and a key is never overwritten; choose another file", path.display())
+        }
+        written => written.map(|()| key).map_err(io_error("write the key file", path)),
+    }
+}
+
+/// The user's own directory: `OGV_HOME`, or `ogv` in the platform's configuration directory.
+#[derive(Clone, Debug)]
+pub struct Home(pub PathBuf);
+
+impl Home {
+    pub fn locate() -> Result<Self> {
+        let chosen = std::env::var_os("OGV_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
+        match chosen.or_else(|| Some(dirs::config_dir()?.join("ogv"))) {
+            Some(path) => Ok(Self(path)),
+            None => fail!(Io, "this user has no configuration directory; set OGV_HOME"),
+        }
+    }
+
+    pub fn key_path(&self) -> PathBuf {
+        self.0.join("key.json")
+    }
+
+    /// The user's own key, made on first use.
+    pub fn key(&self) -> Result<SecretKey> {
+        let path = self.key_path();
+        match (!path.exists()).then(|| create_key(&path)) {
+            Some(made) if made.is_ok() || !path.exists() => made,
+            _ => read_key(&path),
+        }
+    }
+
+    /// Connects to one or more URLs with commas between them, and remembers their pin.
+    pub async fn connect(&self, urls: &str, key: SecretKey, options: Options) -> Result<Client> {
+        let urls = Url::parse_list(urls)?;
+        let (pin, addresses) = (self.pin(&urls)?, Vec::from_iter(urls.into_iter().map(|url| url.address)));
+        let client = Client::connect(Arc::new(Tls::client(pin)), &addresses, key, options).await?;
+        for address in &addresses {
+            // A home that is read-only costs only the short form of the URL.
+            self.remember(address, pin).ok();
+        }
+        Ok(client)
+    }
+
+    /// The pin that the URLs give, or else the one remembered for their addresses.
+    pub fn pin(&self, urls: &[Url]) -> Result<Pin> {
+        let mut given = urls.iter().filter_map(|url| url.pin);
+        match given.next().or_else(|| urls.iter().find_map(|url| self.remembered(&url.address))) {
+            Some(pin) if given.all(|other| other == pin) => Ok(pin),
+            Some(_) => fail!(Invalid, "the URLs have different pins; give nodes of one cluster"),
+            None => fail!(
+                Untrusted,
+                "this server is not known here yet; give its whole URL once, as https://PIN@host:port, \
+                 which it printed when it started"
+            ),
+        }
+    }
+
+    /// Lets `https://address` stand for the URL with this pin.
+    pub fn remember(&self, address: &str, pin: Pin) -> Result<()> {
+        let path = self.pin_path(address);
+        if self.remembered(address) != Some(pin) {
+            let written = beside(&path, &format!("{pin}\n")).and_then(|file| Ok(file.persist(&path)?));
+            written.map_err(io_error("write", &path))?;
+        }
+        Ok(())
+    }
+
+    fn remembered(&self, address: &str) -> Option<Pin> {
+        std::fs::read_to_string(self.pin_path(address)).ok()?.trim().parse().ok()
+    }
+
+    fn pin_path(&self, address: &str) -> PathBuf {
+        self.0.join("pins").join(address.replace([':', '/', '\\'], "_"))
+    }
+}
+
+fn directory_of(path: &Path) -> std::io::Result<PathBuf> {
+    Ok(std::path::absolute(path)?.parent().ok_or(ErrorKind::IsADirectory)?.into())
+}
+
+/// A synced file with this text that only its owner can read, ready to be moved to `path`.
+fn beside(path: &Path, text: &str) -> std::io::Result<NamedTempFile> {
+    let directory = directory_of(path)?;
+    std::fs::create_dir_all(&directory)?;
+    let mut file = NamedTempFile::new_in(directory)?;
+    file.write_all(text.as_bytes())?;
+    file.as_file().sync_all()?;
+    Ok(file)
+}
+
+fn io_error(doing: &str, path: &Path) -> impl FnOnce(std::io::Error) -> Error {
+    move |cause| Error::new(Code::Io, format!("cannot {doing} {}: {cause}", path.display()))
+}

@@ -1,0 +1,173 @@
+//! History across the whole repository, merged from its streams.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt, future, stream};
+use ogv_core::api::{Author, Call, Filter, OpKind, Reply, Summary, Target};
+use ogv_core::{Body, Code, FileId, OpId, Position, RepoPath, Result, Signed, StreamId, Wanted};
+use rustc_hash::FxHashSet;
+
+use crate::calls::in_order;
+use crate::{Client, Stream, wrong_reply};
+
+/// A stream's first page is small, since most readers want only the newest few.
+const PAGES: Range<u32> = 32..1024;
+
+/// An operation, with what it takes to show it.
+#[derive(Clone, Debug)]
+pub struct Shown {
+    pub signed: Signed,
+    pub author: Author,
+    pub position: Position,
+    /// The staged operations that it publishes, which hold its edits.
+    pub parts: Vec<Signed>,
+    /// Each file that it or its parts change, by its path now or the last that it had.
+    pub paths: BTreeMap<FileId, RepoPath>,
+}
+
+/// What is left of one stream.
+struct Cursor {
+    stream: StreamId,
+    packs: Range<u64>,
+    limit: u32,
+    found: VecDeque<Summary>,
+}
+
+struct Merge {
+    client: Client,
+    filter: Filter,
+    cursors: Vec<Cursor>,
+    /// A retried operation can be in two streams.
+    seen: FxHashSet<OpId>,
+}
+
+impl Client {
+    /// The operations that pass `filter`, newest first, without chunks. If the scope is a file, they are
+    /// that file's, across renames.
+    pub fn log(&self, filter: Filter) -> Stream<Summary> {
+        self.on_snapshot(|exact| stream::once(exact.log_exactly(filter)).try_flatten().boxed())
+    }
+
+    async fn log_exactly(self, filter: Filter) -> Result<Stream<Summary>> {
+        if let Some(path) = filter.scope.clone().filter(|path| !path.0.is_empty()) {
+            match self.read(Target::Path(path), no_lines()).await {
+                Ok(view) => return Ok(self.passing(self.history(Target::File(view.file)), filter)),
+                Err(error) if matches!(error.code, Code::NotFound | Code::Invalid) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let cursor = |Position { stream, number }| Cursor {
+            stream,
+            packs: 1..number + 1,
+            limit: PAGES.start,
+            found: VecDeque::new(),
+        };
+        let cursors = self.cut().await?.0.iter().map(cursor).collect();
+        let whole = filter.scope.as_ref().is_none_or(|scope| scope.0.is_empty());
+        let genesis = self.passing(stream::iter(whole.then(|| self.genesis())).boxed(), filter.clone());
+        let merge = Merge { client: self, filter, cursors, seen: FxHashSet::default() };
+        let merged = stream::try_unfold(merge, |mut merge| async move {
+            Ok(merge.next().await?.map(|summary| (summary, merge)))
+        });
+        Ok(merged.chain(genesis).boxed())
+    }
+
+    /// Applies all of `filter` but its scope.
+    fn passing(&self, summaries: Stream<Summary>, filter: Filter) -> Stream<Summary> {
+        let client = self.clone();
+        let passing = summaries.try_filter_map(move |summary| {
+            let passes = filter.labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
+                && filter.stamps.as_ref().is_none_or(|stamps| stamps.contains(&summary.stamp));
+            let name = filter.author.clone().filter(|name| passes && summary.vouched.as_ref() != Some(name));
+            let client = client.clone();
+            async move {
+                let Some(name) = name else { return Ok(passes.then_some(summary)) };
+                let authors = client.authors([summary.author]).await?;
+                Ok((authors.get(summary.author).grant.name == name).then_some(summary))
+            }
+        });
+        passing.boxed()
+    }
+
+    /// The genesis is in no stream, and is its own grant.
+    fn genesis(&self) -> Result<Summary> {
+        let Signed { id, op, .. } = Signed::decode(self.cluster.layout().layout.genesis.clone())?;
+        let (position, vouched, parents, files) = Default::default();
+        let (stamp, message, labels, kind) = (op.stamp, op.message, op.labels, OpKind::Genesis);
+        Ok(Summary { id, position, author: id, vouched, parents, stamp, message, labels, kind, files })
+    }
+
+    /// The operation whose id starts with `prefix`.
+    pub async fn show(&self, prefix: &str) -> Result<Shown> {
+        let (signed, receipt) = self.operations(&[self.find(prefix).await?]).await?.remove(0);
+        let (grant, parts) = match &signed.op.body {
+            Body::Genesis { .. } => (signed.id, Vec::new()),
+            Body::Publish(parts) => (signed.op.author, self.operations(parts).await?),
+            _ => (signed.op.author, Vec::new()),
+        };
+        let parts = Vec::from_iter(parts.into_iter().map(|(part, _)| part));
+        let files = Vec::from_iter(parts.iter().chain([&signed]).flat_map(|each| each.op.files(each.id)));
+        let path_of = |(place, file)| {
+            let client = self.clone();
+            async move {
+                match client.read(Target::File(file), no_lines()).await {
+                    Ok(view) => Ok(Vec::from_iter(view.entry.map(|entry| (place, (file, entry.path))))),
+                    // A staged part may create a file that was never published.
+                    Err(error) if error.code == Code::NotFound => Ok(Vec::new()),
+                    Err(error) => Err(error),
+                }
+            }
+        };
+        let paths =
+            in_order(files.into_iter().enumerate().map(path_of).collect()).await?.into_iter().collect();
+        let author = self.authors([grant]).await?.get(grant).clone();
+        Ok(Shown { signed, author, position: receipt.position, parts, paths })
+    }
+}
+
+fn no_lines() -> Wanted {
+    Wanted { lines: Some(0..0), ..Wanted::default() }
+}
+
+impl Merge {
+    /// The stream's head with the latest stamp, unless another head is its child.
+    async fn next(&mut self) -> Result<Option<Summary>> {
+        loop {
+            let empty = self.cursors.iter_mut().filter(|cursor| cursor.found.is_empty());
+            let fills = Vec::from_iter(empty.map(|cursor| cursor.fill(&self.client, &self.filter)));
+            future::try_join_all(fills).await?;
+            self.cursors.retain(|cursor| !cursor.found.is_empty());
+            let head = |index: usize| &self.cursors[index].found[0];
+            let all = 0..self.cursors.len();
+            let Some(mut newest) = all.clone().max_by_key(|&index| head(index).stamp) else {
+                return Ok(None);
+            };
+            while let Some(child) = all.clone().find(|&index| head(index).parents.contains(&head(newest).id))
+            {
+                newest = child;
+            }
+            let summary = self.cursors[newest].found.pop_front();
+            if summary.as_ref().is_some_and(|next| next.kind != OpKind::Chunk && self.seen.insert(next.id)) {
+                return Ok(summary);
+            }
+        }
+    }
+}
+
+impl Cursor {
+    async fn fill(&mut self, client: &Client, filter: &Filter) -> Result<()> {
+        while self.found.is_empty() && !self.packs.is_empty() {
+            let Self { stream, limit, .. } = *self;
+            let call = Call::Scan { stream, packs: self.packs.clone(), filter: filter.clone(), limit };
+            match client.call(call).await?.reply {
+                Reply::Scan { found, rest } if rest != self.packs => {
+                    (self.found, self.packs) = (found.into(), rest)
+                }
+                _ => return Err(wrong_reply()),
+            }
+            self.limit = (2 * limit).min(PAGES.end);
+        }
+        Ok(())
+    }
+}

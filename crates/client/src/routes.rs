@@ -1,0 +1,113 @@
+//! Which nodes to ask, in which order. Any node answers any call, so a poor choice only costs time.
+
+use std::sync::Arc;
+
+use ogv_core::{NodeId, Shard, SignedLayout, StreamId};
+
+use crate::peer::Peer;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Route {
+    Any,
+    /// Any node of the client's own region, and no other.
+    Home,
+    Write,
+    Shard(Shard),
+    Stream(StreamId),
+}
+
+/// A layout, indexed for routing.
+pub(crate) struct Routes {
+    pub(crate) layout: Arc<SignedLayout>,
+    pub(crate) peers: Vec<Arc<Peer>>,
+    /// In the layout's order, which later layouts keep.
+    pub(crate) regions: Vec<Region>,
+    /// The node that first answered. It is the last resort, as perhaps no other can be reached from here.
+    entry: NodeId,
+}
+
+pub(crate) struct Region {
+    pub(crate) name: String,
+    nodes: Vec<NodeId>,
+    writers: Vec<NodeId>,
+    by_shard: Vec<Vec<NodeId>>,
+}
+
+/// What makes one client's choices differ from another's, and from its own after a failure.
+#[derive(Clone, Copy)]
+pub(crate) struct Turn {
+    pub(crate) region: usize,
+    /// 0 prefers the entry node, which is connected already.
+    pub(crate) reads: usize,
+    pub(crate) writes: usize,
+}
+
+impl Routes {
+    pub(crate) fn new(signed: SignedLayout, peers: Vec<Arc<Peer>>, entry: NodeId) -> Self {
+        let layout = &signed.layout;
+        let region = |name: String| {
+            let mut nodes: Vec<NodeId> = layout.in_region(&name).collect();
+            let first = nodes.iter().position(|&node| node == entry).unwrap_or(0);
+            nodes.rotate_left(first);
+            let those =
+                |test: &dyn Fn(NodeId) -> bool| nodes.iter().copied().filter(|&id| test(id)).collect();
+            let by_shard = Shard::all().map(|shard| those(&|id| layout.node(id).shards.contains(shard)));
+            Region {
+                writers: those(&|id| layout.takes_writes(id)),
+                by_shard: by_shard.collect(),
+                name,
+                nodes,
+            }
+        };
+        let regions = layout.regions().into_iter().map(region).collect();
+        Self { layout: Arc::new(signed), peers, regions, entry }
+    }
+
+    pub(crate) fn peer(&self, node: NodeId) -> &Peer {
+        &self.peers[usize::from(node.0)]
+    }
+
+    pub(crate) fn region_named(&self, name: &str) -> Option<usize> {
+        self.regions.iter().position(|region| region.name == name)
+    }
+
+    /// The first node of `region` that serves `shard`: files that share it can be asked for together.
+    pub(crate) fn keeper(&self, region: usize, shard: Shard) -> Option<NodeId> {
+        self.regions[region].by_shard[usize::from(shard.0)].first().copied()
+    }
+
+    /// Up to two suitable nodes at home, then one in each other region. Silent nodes go last.
+    pub(crate) fn candidates(&self, route: Route, turn: Turn) -> Vec<NodeId> {
+        let layout = &self.layout.layout;
+        let (mut chosen, mut holders) = (Vec::with_capacity(self.regions.len() + 2), Vec::new());
+        let reach = if matches!(route, Route::Home) { 1 } else { self.regions.len() };
+        for distance in 0..reach {
+            let region = &self.regions[(turn.region + distance) % self.regions.len()];
+            let (suitable, first) = match route {
+                Route::Any | Route::Home => (&region.nodes, turn.reads),
+                Route::Write => (&region.writers, turn.writes),
+                Route::Shard(shard) => (&region.by_shard[usize::from(shard.0)], turn.reads),
+                Route::Stream(stream) => {
+                    let group =
+                        layout.group_of(stream).into_iter().flat_map(|at| layout.groups[at].holders());
+                    holders.clear();
+                    holders.extend(group.filter(|node| region.nodes.contains(node)));
+                    (&holders, turn.reads)
+                }
+            };
+            let count = suitable.len().min(if distance == 0 { 2 } else { 1 });
+            chosen.extend((0..count).map(|step| suitable[(first + step) % suitable.len()]));
+        }
+        if !matches!(route, Route::Home) && !chosen.contains(&self.entry) {
+            chosen.push(self.entry);
+        }
+        chosen.sort_by_cached_key(|&node| route.liveness(self.peer(node)).is_suspect());
+        chosen
+    }
+}
+
+impl Route {
+    pub(crate) fn liveness(self, peer: &Peer) -> &crate::peer::Liveness {
+        if matches!(self, Route::Write) { &peer.writes } else { &peer.reads }
+    }
+}

@@ -135,6 +135,10 @@ impl Files {
         &mut slot.file
     }
 
+    pub fn are_changed(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
     pub fn take_changed(&mut self) -> Vec<(FileIx, File)> {
         let take = |ix: FileIx| {
             let slot = &mut self.slots[ix as usize];

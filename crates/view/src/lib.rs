@@ -75,6 +75,7 @@ struct State {
     hashed: Hashed,
     /// Set while packs are applied. If it is seen set, that failed half way.
     torn: bool,
+    committed_log_end: u64,
 }
 
 /// Committed with the rows that it describes, after the log is synced up to `log_end`.
@@ -99,7 +100,14 @@ impl View {
         let Manifest { log_end, timeline, index, hashed } = manifest;
         Ok(View {
             log: Log::open(disk.open(&format!("{directory}/log"))?, log_end)?,
-            state: RwLock::new(State { timeline, files: Files::load(&rows)?, index, hashed, torn: false }),
+            state: RwLock::new(State {
+                timeline,
+                files: Files::load(&rows)?,
+                index,
+                hashed,
+                torn: false,
+                committed_log_end: log_end,
+            }),
             catalog: RwLock::new(Catalog::load(&config.genesis, &rows)?),
             cache: read::new_cache(config.cache_bytes),
             digesting: Mutex::new(()),
@@ -119,6 +127,7 @@ impl View {
             let manifest = codec::encode(&(view.log.end(), timeline, index, hashed));
             view.rows.put_bytes(Key::Manifest, manifest);
             view.rows.freeze();
+            state.committed_log_end = view.log.end();
             Ok(state.files.take_changed())
         });
         let changed = changed.await?;
@@ -134,6 +143,16 @@ impl View {
     pub async fn sync(self: &Arc<Self>) -> Result<()> {
         let view = self.clone();
         Ok(blocking(move || view.log.flush()).await?.sync().await?)
+    }
+
+    /// Whether a commit would save anything.
+    pub fn is_changed(&self) -> bool {
+        let state = self.state.read();
+        state.committed_log_end != self.log.end() || !state.timeline.is_marked() || state.files.are_changed()
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        self.log.end()
     }
 
     pub fn shards(&self) -> ShardSet {

@@ -1,0 +1,193 @@
+//! Admission: an operation reaches the packer only with a right to be there, and with all its parents.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, select_all};
+use ogv_core::api::{Ack, Reply, Response, Submission};
+use ogv_core::{
+    Body, Code, Cut, Error, OpId, Position, PublicKey, Purpose, Receipt, Result, Signed, Token, fail,
+};
+use ogv_view::{Located, Standing};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::follow::Follower;
+use crate::packer::Entrant;
+use crate::{Node, sized};
+
+const OPERATIONS_PER_CALL: usize = 4096;
+/// How long an operation that came before its parents waits for them, unacknowledged.
+const PARENTS_WAIT: Duration = Duration::from_secs(2);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(160);
+
+/// An operation whose author may make it, on its way to having all its parents.
+struct Candidate {
+    signed: Signed,
+    key: PublicKey,
+    /// Where the parents that have been found are stored.
+    needs: Cut,
+    /// The parents that are, or are about to be, earlier in this node's stream.
+    earlier: Vec<OpId>,
+    missing: Vec<OpId>,
+}
+
+impl Candidate {
+    fn take_located(&mut self, located: &BTreeMap<OpId, Located>) {
+        let published: &[OpId] = if let Body::Publish(parts) = &self.signed.op.body { parts } else { &[] };
+        self.missing.retain(|parent| {
+            let position = located.get(parent).and_then(|found| match found.standing {
+                Standing::Counts(position) => Some(position),
+                Standing::Unpublished => published.binary_search(parent).is_ok().then_some(found.position),
+            });
+            position.inspect(|&position| self.needs.add(position)).is_none()
+        });
+    }
+
+    fn refusal(self) -> Error {
+        if !self.key.verifies(Purpose::Operation, &self.signed.id.0, &self.signed.signature) {
+            return bad_signature(self.signed.id);
+        }
+        missing_parents(self.signed.id, self.missing)
+    }
+}
+
+pub fn bad_signature(op: OpId) -> Error {
+    let message =
+        format!("the signature of operation {op} is not its author's; sign it with the key of its grant");
+    Error::new(Code::BadSignature, message)
+}
+
+pub fn missing_parents(op: OpId, missing: Vec<OpId>) -> Error {
+    let (count, first) = (missing.len(), missing[0]);
+    let message = format!(
+        "operation {op} has {count} parents that are not here, such as {first}; send those, then it again"
+    );
+    Error { missing, ..Error::new(Code::MissingParents, message) }
+}
+
+impl Node {
+    pub(crate) async fn submit(
+        self: &Arc<Self>,
+        follower: &Follower,
+        submissions: &[Submission],
+        token: &Token,
+    ) -> Result<Response> {
+        let topology = self.topology();
+        if !topology.layout().takes_writes(self.id) {
+            fail!(Unavailable, "this node takes no writes; send them to another");
+        }
+        if submissions.len() > OPERATIONS_PER_CALL {
+            fail!(TooLarge, "one call carries at most {OPERATIONS_PER_CALL} operations; split it");
+        }
+        let mut candidates = Vec::with_capacity(submissions.len());
+        for submission in submissions {
+            candidates.push(self.examine(follower, submission).await);
+        }
+        // One look-up serves the whole call. Parents within it are found as they enter the packer's queue.
+        let own: BTreeSet<OpId> = candidates.iter().flatten().map(|it| it.signed.id).collect();
+        let unknown = candidates.iter().flatten().flat_map(|it| &it.missing).filter(|id| !own.contains(id));
+        let unknown: BTreeSet<OpId> = unknown.copied().collect();
+        if !unknown.is_empty() {
+            let located = Box::pin(self.look_up(unknown.into_iter().collect())).await;
+            candidates.iter_mut().flatten().for_each(|candidate| candidate.take_located(&located));
+        }
+        let outcomes =
+            join_all(candidates.into_iter().map(async |it| self.save(follower, it?, &own).await)).await;
+
+        if let [Err(error), ..] = &outcomes[..]
+            && outcomes.iter().all(|it| it.as_ref().is_err_and(|error| error.code == Code::Unavailable))
+        {
+            return Err(error.clone());
+        }
+        let mut token = Token { cluster: topology.layout().cluster, packs: token.packs.clone() };
+        token.packs.extend(outcomes.iter().flatten().map(|ack| ack.receipt.position));
+        let saved = outcomes.iter().flatten().count();
+        self.vitals.acknowledged.add(saved);
+        self.vitals.refused.add(outcomes.len() - saved);
+        Ok(Response { token, reply: Reply::Submit(outcomes) })
+    }
+
+    /// Everything that needs no other node, but for the signature, which the packer checks in a batch.
+    async fn examine(self: &Arc<Self>, follower: &Follower, submission: &Submission) -> Result<Candidate> {
+        let bytes = submission.op.clone();
+        let signed =
+            sized(bytes.len(), || Signed::decode(bytes).and_then(|it| it.op.check_limits().map(|()| it)))
+                .await?;
+        if signed.op.repository != self.genesis.id {
+            let (theirs, ours) = (signed.op.repository, self.genesis.id);
+            fail!(WrongRepository, "the operation is for repository {theirs}, and this is {ours}");
+        }
+        if follower.view.catalog().name(signed.op.author).is_none() {
+            Box::pin(self.learn_keys(follower)).await;
+        }
+        let (key, granted_at) = follower.view.catalog().authorise(&signed)?;
+        let (mut needs, mut missing) = (Cut::from_iter([granted_at]), Vec::new());
+        let receipts = submission.receipts.iter().map(Some).chain(std::iter::repeat(None));
+        for (&parent, receipt) in signed.op.parents.iter().zip(receipts) {
+            match receipt.filter(|receipt| self.receipts.accepts(parent, receipt)) {
+                Some(receipt) => needs.add(receipt.position),
+                None => missing.push(parent),
+            }
+        }
+        if let Body::Tag(tag) = &signed.op.body {
+            needs.join(&tag.cut.meet(&follower.view.cut()));
+        }
+        let earlier = self.packer.take_known(&mut missing);
+        Ok(Candidate { signed, key, needs, earlier, missing })
+    }
+
+    /// What the index has of `ops`. A shard that cannot be reached leaves its operations missing.
+    async fn look_up(self: &Arc<Self>, ops: Vec<OpId>) -> BTreeMap<OpId, Located> {
+        self.vitals.look_ups.add(ops.len());
+        let located =
+            timeout(PARENTS_WAIT, self.locate(&ops, &Token::default(), false)).await.unwrap_or_default();
+        ops.into_iter().zip(located).filter_map(|(op, found)| Some((op, found.ok()??))).collect()
+    }
+
+    async fn save(
+        self: &Arc<Self>,
+        follower: &Follower,
+        mut candidate: Candidate,
+        own: &BTreeSet<OpId>,
+    ) -> Result<Ack> {
+        if !candidate.missing.is_empty() {
+            Box::pin(self.await_parents(&mut candidate, own)).await;
+        }
+        if !candidate.missing.is_empty() {
+            return Err(candidate.refusal());
+        }
+        let Candidate { signed, key, needs, earlier, .. } = candidate;
+        let seen = follower.reach(&needs).await?;
+        let (op, is_staged) = (signed.id, matches!(signed.op.body, Body::Staged(_)));
+        let Signed { bytes, signature, .. } = signed;
+        let position: Position =
+            self.enter(Entrant { op, bytes, signature, key, is_staged, needs, seen, earlier }).await?;
+        // A receipt for a staged part would let a child name it before it is published.
+        let receipt =
+            if is_staged { Receipt { position, seal: 0 } } else { self.receipts.issue(op, position) };
+        Ok(Ack { op, receipt })
+    }
+
+    /// A parent that comes to this node wakes its children at once. One that goes elsewhere is polled for.
+    async fn await_parents(self: &Arc<Self>, candidate: &mut Candidate, own: &BTreeSet<OpId>) {
+        let deadline = Instant::now() + PARENTS_WAIT;
+        let mut pause =
+            if candidate.missing.iter().all(|id| own.contains(id)) { LONGEST_PAUSE } else { FIRST_PAUSE };
+        let mut next_poll = Instant::now() + pause;
+        while Instant::now() < deadline {
+            let arrivals: Vec<_> =
+                candidate.missing.iter().take(4).map(|&id| self.packer.arrival(id)).collect();
+            candidate.earlier.extend(self.packer.take_known(&mut candidate.missing));
+            if candidate.missing.is_empty() {
+                return;
+            }
+            if timeout_at(next_poll, select_all(arrivals)).await.is_err() {
+                candidate.take_located(&self.look_up(candidate.missing.clone()).await);
+                pause = LONGEST_PAUSE.min(2 * pause);
+                next_poll = Instant::now() + pause;
+            }
+        }
+    }
+}

@@ -1,0 +1,285 @@
+//! Answers to clients' calls: here if this node can, and otherwise from another.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ogv_core::api::{Call, Reply, Request, Response, Target, Welcome};
+use ogv_core::{Code, Error, NodeId, OpId, PublicKey, Result, Shard, Token, Wanted, fail};
+use ogv_disk::blocking;
+use ogv_net::HEDGE_DELAY;
+use ogv_view::{Effort, Moment};
+use tokio::time::{Instant, timeout};
+
+use crate::Node;
+use crate::follow::Follower;
+use crate::limiter::Permit;
+use crate::peers::PeerCall;
+
+/// The most items in a page, whatever limit is asked for.
+const PAGE: u32 = 20_000;
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// How many other nodes are tried for a call that this one cannot answer.
+const FORWARDS: usize = 4;
+/// The silence after which a call that may take long anywhere is also sent elsewhere.
+pub const SLOW_HEDGE_DELAY: Duration = Duration::from_secs(2);
+
+pub fn page(limit: u32) -> usize {
+    limit.clamp(1, PAGE) as usize
+}
+
+impl Node {
+    /// Answers for a key that the caller has proved.
+    pub async fn answer(self: &Arc<Self>, key: PublicKey, request: Request) -> Result<Response> {
+        let _permit = self.permit(key, &request.call)?;
+        self.answer_admitted(key, request).await
+    }
+
+    pub(crate) fn permit(&self, key: PublicKey, call: &Call) -> Result<Permit> {
+        self.vitals.requests.add(1);
+        self.limiter.admit(key, call).inspect_err(|_| self.vitals.overloads.add(1))
+    }
+
+    pub(crate) async fn answer_admitted(
+        self: &Arc<Self>,
+        key: PublicKey,
+        request: Request,
+    ) -> Result<Response> {
+        self.answer_or_forward(key, request, 2).await
+    }
+
+    pub(crate) async fn answer_for_peer(
+        self: &Arc<Self>,
+        key: PublicKey,
+        request: Request,
+        hops: u8,
+    ) -> Result<Response> {
+        let _permit = self.permit(key, &request.call)?;
+        self.answer_or_forward(key, request, hops).await
+    }
+
+    async fn answer_or_forward(
+        self: &Arc<Self>,
+        key: PublicKey,
+        request: Request,
+        hops: u8,
+    ) -> Result<Response> {
+        match self.answer_here(key, &request).await {
+            Err(error) if hops > 0 && matches!(error.code, Code::Unavailable | Code::Behind) => {
+                Box::pin(self.forward(key, request, hops, error)).await
+            }
+            answer => answer,
+        }
+    }
+
+    async fn forward(
+        self: &Arc<Self>,
+        key: PublicKey,
+        request: Request,
+        hops: u8,
+        own: Error,
+    ) -> Result<Response> {
+        let (route, is_aimed) = self.route_for(&request);
+        let route: Vec<NodeId> = route.into_iter().filter(|&id| id != self.id).take(FORWARDS).collect();
+        let is_quick = matches!(
+            request.call,
+            Call::Read { .. } | Call::Submit(_) | Call::Welcome | Call::Authors { .. }
+        );
+        let hops = if is_aimed { 0 } else { hops - 1 };
+        let delay = if is_quick { HEDGE_DELAY } else { SLOW_HEDGE_DELAY };
+        self.vitals.forwards.add(1);
+        let mut answer: Result<Response> =
+            self.call_any(&route, delay, &PeerCall::Answer { key, request, hops }).await;
+        match &mut answer {
+            Ok(Response { reply: Reply::Welcome(welcome), .. }) => welcome.node = self.id,
+            Err(error) if error.code == Code::Unavailable => *error = own,
+            _ => {}
+        }
+        answer
+    }
+
+    /// Who else may answer, and whether they can do so without passing it on.
+    fn route_for(&self, request: &Request) -> (Vec<NodeId>, bool) {
+        let topology = self.topology();
+        let nearest = topology.nearest.iter().copied();
+        let file = |target: &Target| match target {
+            Target::File(file) => Ok(*file),
+            Target::Path(_) => {
+                let view = &self.views.any()?.view;
+                view.resolve(target, &if request.exact { view.at(&request.token)? } else { view.now()? })
+            }
+        };
+        match &request.call {
+            Call::Read { target, .. } | Call::History { target, .. } => match file(target) {
+                Ok(file) => (topology.serving(Shard::of_file(file)).to_vec(), true),
+                Err(_) => (nearest.collect(), false),
+            },
+            Call::Scan { stream, .. } | Call::Packs { stream, .. } => {
+                (topology.holding_stream(*stream).map_or(Vec::new(), |route| route.to_vec()), true)
+            }
+            Call::Submit(_) => (nearest.filter(|&id| topology.layout().takes_writes(id)).collect(), true),
+            _ => (nearest.collect(), true),
+        }
+    }
+
+    async fn answer_here(self: &Arc<Self>, key: PublicKey, request: &Request) -> Result<Response> {
+        let follower = self.views.any()?;
+        let caller = self.authenticate(&follower, key).await?;
+        self.check_token(&request.token)?;
+        match &request.call {
+            Call::Submit(submissions) => self.submit(&follower, submissions, &request.token).await,
+            Call::Read { target, wanted } => self.read(follower, request, target, wanted).await,
+            _ => Box::pin(self.answer_rarer(follower, caller, request)).await,
+        }
+    }
+
+    pub(crate) fn check_token(&self, token: &Token) -> Result<()> {
+        if *token != Token::default() && token.cluster != self.topology().layout().cluster {
+            fail!(ForeignToken, "the token is from another cluster; leave it out, or use a tag");
+        }
+        Ok(())
+    }
+
+    /// The grant that `key` acts under.
+    async fn authenticate(self: &Arc<Self>, follower: &Follower, key: PublicKey) -> Result<OpId> {
+        let caller = follower.view.catalog().caller(key);
+        if caller.as_ref().is_err_and(|error| error.code == Code::UnknownKey) {
+            Box::pin(self.learn_keys(follower)).await;
+            return follower.view.catalog().caller(key);
+        }
+        caller
+    }
+
+    /// A key may have been granted a moment ago in another region. All who wait share one round of asking.
+    pub(crate) async fn learn_keys(self: &Arc<Self>, follower: &Follower) {
+        let arrived = Instant::now();
+        let mut asked = self.asked_for_keys.lock().await;
+        if asked.is_none_or(|asked| asked <= arrived) {
+            *asked = Some(Instant::now());
+            follower.reach(&self.latest().await.cut).await.ok();
+        }
+    }
+
+    /// The view that has the content of `target`, once it has reached the request's token.
+    async fn follower_for(
+        &self,
+        any: Arc<Follower>,
+        request: &Request,
+        target: &Target,
+    ) -> Result<Arc<Follower>> {
+        let file = match target {
+            Target::File(file) => *file,
+            Target::Path(_) if self.views.is_alone() => return Ok(any),
+            Target::Path(_) => any.view.resolve(target, &any.moment(&request.token, request.exact).await?)?,
+        };
+        self.views.serving(Shard::of_file(file))
+    }
+
+    async fn read(
+        &self,
+        any: Arc<Follower>,
+        request: &Request,
+        target: &Target,
+        wanted: &Wanted,
+    ) -> Result<Response> {
+        let follower = self.follower_for(any, request, target).await?;
+        follower.reach(&request.token.packs).await?;
+        let moment = follower.watch(request.exact.then(|| follower.view.at(&request.token)).transpose())?;
+        let mut read = follower.watch(follower.view.read(target, wanted, moment.as_ref(), Effort::Quick))?;
+        if read.is_none() {
+            let (target, wanted) = (target.clone(), wanted.clone());
+            read = follower
+                .slowly(move |view| view.read(&target, &wanted, moment.as_ref(), Effort::Full))
+                .await?;
+        }
+        let (moment, view) = read.expect("a full effort does not give up");
+        self.vitals.reads.add(1);
+        Ok(Response { token: Token::clone(&moment.token), reply: Reply::Read(Box::new(view)) })
+    }
+
+    async fn answer_rarer(
+        self: &Arc<Self>,
+        follower: Arc<Follower>,
+        caller: OpId,
+        request: &Request,
+    ) -> Result<Response> {
+        let mut token = request.token.clone();
+        match &request.call {
+            Call::Latest => {
+                token.packs.join(&self.latest().await.cut);
+                if follower.reach(&token.packs).await.is_err() {
+                    token.cluster = self.topology().layout().cluster;
+                    return Ok(Response { token, reply: Reply::Done });
+                }
+            }
+            Call::Wait => {
+                let known = follower.moment(&token, true).await?.cut;
+                timeout(LONGEST_WAIT, follower.until(|cut| !known.covers(cut))).await.ok();
+            }
+            _ => {}
+        }
+        let exact = request.exact && !matches!(request.call, Call::Latest | Call::Wait);
+        let moment = follower.moment(&token, exact).await?;
+        let reply = self.reply_at(follower, caller, request, &moment).await?;
+        Ok(Response { token: Token::clone(&moment.token), reply })
+    }
+
+    async fn reply_at(
+        self: &Arc<Self>,
+        follower: Arc<Follower>,
+        caller: OpId,
+        request: &Request,
+        moment: &Moment,
+    ) -> Result<Reply> {
+        let at = moment.clone();
+        let author = |id: OpId| follower.view.catalog().author(id);
+        Ok(match request.call.clone() {
+            Call::Status => Reply::Status(self.cluster_status().await),
+            Call::Submit(_) | Call::Read { .. } => unreachable!("answered before a moment is chosen"),
+            Call::Latest | Call::Wait => Reply::Done,
+            Call::Welcome => {
+                let caller = author(caller).expect("the caller's grant is in the catalog");
+                Reply::Welcome(Box::new(Welcome { layout: (*self.layout()).clone(), node: self.id, caller }))
+            }
+            Call::Cut => Reply::Cut((*moment.cut).clone()),
+            Call::Authors { grants: Some(ids) } => {
+                Reply::Authors(ids.into_iter().filter_map(author).collect())
+            }
+            Call::Authors { grants: None } => {
+                Reply::Authors(blocking(move || follower.view.catalog().authors()).await)
+            }
+            Call::Tags => Reply::Tags(follower.view.catalog().tags(moment)),
+            Call::List { scope, recursive, after, limit } => Reply::List(
+                follower
+                    .slowly(move |view| view.list(&scope, recursive, after.as_ref(), page(limit), &at))
+                    .await?,
+            ),
+            Call::Contents { files } => Reply::Contents(self.contents(&files, moment).await?),
+            Call::Changed { since, scope, after, limit } => {
+                self.check_token(&since)?;
+                Reply::Changed(self.changed(since, scope, after, limit, moment).await?)
+            }
+            Call::Conflicts { scope, author, after, limit } => {
+                Reply::Conflicts(self.conflicts(scope, author, after, limit, moment).await?)
+            }
+            Call::Digest => Reply::Digest(self.digest(moment).await?),
+            Call::History { target, skip, limit } => {
+                let owner = self.follower_for(follower, request, &target).await?;
+                Reply::History(self.history(&owner, target, skip, limit, &moment.token).await?)
+            }
+            Call::Scan { stream, packs, filter, limit } => {
+                self.scan(&follower, stream, packs, filter, limit, moment).await?
+            }
+            Call::Operations { ids } => Reply::Operations(self.operations(&ids, moment).await?),
+            Call::Find { prefix } => Reply::Find(self.find(&prefix, moment).await?),
+            Call::Packs { stream, packs } => Reply::Packs(self.packs(stream, packs, moment).await?),
+            Call::SetLayout(layout) => {
+                let signer = follower.view.catalog().caller(layout.key)?;
+                if ![caller, signer].into_iter().all(|id| author(id).is_some_and(|it| it.grant.admin)) {
+                    fail!(Forbidden, "only an admin may change the layout");
+                }
+                self.set_layout(*layout).await?;
+                Reply::Done
+            }
+        })
+    }
+}

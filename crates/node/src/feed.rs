@@ -1,0 +1,119 @@
+//! The store's side of a feed: saved packs, cut down to what one view needs.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ogv_core::api::Health;
+use ogv_core::{Cut, Pack, Position, Result, ShardSet, Signed, StreamId, fail};
+use ogv_view::Slice;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{Node, sized};
+
+/// A feed with nothing to send says so after this long, so that silence means trouble.
+pub const FEED_WAIT: Duration = Duration::from_millis(100);
+/// Of packs, before they are cut down.
+const FEED_BYTES: usize = 4 << 20;
+const DECODED_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FeedRequest {
+    pub group: usize,
+    pub shards: ShardSet,
+    /// What the view has received of the group's streams.
+    pub after: Cut,
+    /// The streams that it has no room for now.
+    pub full: Vec<StreamId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Fed {
+    pub slices: Vec<Slice>,
+    /// The store has more than it sent.
+    pub more: bool,
+}
+
+/// The packs decoded last, as each of the region's views asks for the same ones.
+#[derive(Default)]
+pub struct Decoded(Mutex<Recent>);
+
+#[derive(Default)]
+struct Recent {
+    packs: FxHashMap<Position, Arc<[Signed]>>,
+    order: VecDeque<(Position, usize)>,
+    bytes: usize,
+}
+
+pub fn bytes_of(pack: &Pack) -> usize {
+    pack.ops.iter().map(|op| op.len()).sum()
+}
+
+impl Decoded {
+    pub fn of(&self, pack: &Pack) -> Result<Arc<[Signed]>> {
+        if let Some(ops) = self.0.lock().packs.get(&pack.position) {
+            return Ok(ops.clone());
+        }
+        let ops = pack.ops.iter().cloned().map(Signed::decode).collect::<Result<Arc<[Signed]>>>()?;
+        let (bytes, mut forgotten) = (bytes_of(pack), Vec::new());
+        let mut recent = self.0.lock();
+        recent.packs.insert(pack.position, ops.clone());
+        recent.order.push_back((pack.position, bytes));
+        recent.bytes += bytes;
+        while recent.bytes > DECODED_BYTES
+            && let Some((oldest, bytes)) = recent.order.pop_front()
+        {
+            forgotten.push(recent.packs.remove(&oldest));
+            recent.bytes -= bytes;
+        }
+        drop(recent);
+        Ok(ops)
+    }
+}
+
+impl Node {
+    pub(crate) async fn feed(self: &Arc<Self>, request: FeedRequest) -> Result<Fed> {
+        let topology = self.topology();
+        let holds_group = topology
+            .layout()
+            .groups
+            .get(request.group)
+            .is_some_and(|it| it.holders().any(|id| id == self.id));
+        if !holds_group || self.store.health() == Health::Starting {
+            fail!(Unavailable, "this node has not caught up with that group");
+        }
+        let is_wanted = |last: &Position| {
+            !request.after.contains(*last)
+                && !request.full.contains(&last.stream)
+                && topology.layout().group_of(last.stream) == Some(request.group)
+        };
+        let news = async {
+            loop {
+                let changed = self.store.changed().notified();
+                let ahead: Vec<Position> = self.store.frontier().iter().filter(is_wanted).collect();
+                if !ahead.is_empty() {
+                    return ahead;
+                }
+                changed.await;
+            }
+        };
+        let ahead = timeout(FEED_WAIT, news).await.unwrap_or_default();
+        let (mut packs, mut more) = (Vec::new(), false);
+        for last in &ahead {
+            let wanted = request.after.get(last.stream) + 1..last.number + 1;
+            packs.extend(self.store.read(last.stream, wanted, FEED_BYTES / ahead.len()).await?);
+            more |= packs.last().is_none_or(|pack| pack.position != *last);
+        }
+        let node = self.clone();
+        let slices = sized(packs.iter().map(|pack| bytes_of(pack)).sum(), move || {
+            let slice = |pack: &Arc<Pack>| {
+                Ok(Slice::new(pack.position, pack.rests_on.clone(), &node.decoded.of(pack)?, request.shards))
+            };
+            packs.iter().map(slice).collect::<Result<_>>()
+        });
+        Ok(Fed { slices: slices.await?, more })
+    }
+}

@@ -1,0 +1,298 @@
+//! A view, and the tasks that keep it current.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use ogv_core::api::Health;
+use ogv_core::{Code, Cut, Error, NodeId, Result, Token, fail};
+use ogv_disk::blocking;
+use ogv_net::{HEDGE_DELAY, hedged};
+use ogv_view::{Moment, View};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::answer::SLOW_HEDGE_DELAY;
+use crate::feed::{FEED_WAIT, Fed, FeedRequest};
+use crate::inbox::Inbox;
+use crate::peers::PeerCall;
+use crate::{Node, sized};
+
+/// How long a request waits for this view to reach its token, before it is tried elsewhere.
+const REACH_WAIT: Duration = Duration::from_secs(1);
+/// How often the timeline is marked and the log synced, and how often other holders of a group are asked
+/// how far they are.
+const TICK: Duration = Duration::from_millis(250);
+const RETRY: Duration = Duration::from_millis(50);
+/// How long a feed stays with another holder before it tries the nearest again.
+const DETOUR: Duration = Duration::from_secs(2);
+const SETTLE_INTERVAL: Duration = Duration::from_millis(100);
+const SETTLE_FILES: usize = 256;
+/// Slow jobs at once, so that they cannot take all the threads that packs are synced on.
+const SLOW_JOBS: usize = 32;
+
+pub struct Follower {
+    pub view: Arc<View>,
+    inbox: Mutex<Inbox>,
+    received: Notify,
+    applied: Notify,
+    slow_jobs: Semaphore,
+    is_ready: AtomicBool,
+    failure: Mutex<Option<Error>>,
+    failed: Notify,
+}
+
+/// The holder that a group's feed is taken from for now, if not the nearest.
+#[derive(Default)]
+struct Detour {
+    to: Option<(NodeId, Instant)>,
+    /// The last answer held all that its sender had, and all of it was wanted.
+    is_drained: bool,
+}
+
+impl Follower {
+    pub fn new(view: View) -> Self {
+        let inbox = Mutex::new(Inbox::new(&view.cut()));
+        let (received, applied, is_ready, failure, failed) = Default::default();
+        Self {
+            view: Arc::new(view),
+            inbox,
+            received,
+            applied,
+            slow_jobs: Semaphore::new(SLOW_JOBS),
+            is_ready,
+            failure,
+            failed,
+        }
+    }
+
+    /// Whether it has caught up, and has not failed since.
+    pub fn is_ready(&self) -> bool {
+        self.is_ready.load(Ordering::Acquire)
+    }
+
+    /// Stops the view from answering. With `Corrupt` it is then rebuilt, and otherwise reopened.
+    pub fn fail(&self, error: Error) {
+        let mut failure = self.failure.lock();
+        self.is_ready.store(false, Ordering::Release);
+        failure.get_or_insert(error);
+        self.failed.notify_one();
+    }
+
+    /// Takes damage that a read has found as the view's failure, and sends the reader elsewhere.
+    pub fn watch<T>(&self, outcome: Result<T>) -> Result<T> {
+        match outcome {
+            Err(error) if matches!(error.code, Code::Corrupt | Code::Io) => {
+                self.fail(error);
+                fail!(Unavailable, "this node's view is damaged and is being rebuilt; ask another node")
+            }
+            other => other,
+        }
+    }
+
+    /// Runs a long read off the threads that answer requests.
+    pub async fn slowly<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&View) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (view, _turn) = (self.view.clone(), self.slow_jobs.acquire().await);
+        self.watch(blocking(move || read(&view)).await)
+    }
+
+    pub async fn until(&self, is_enough: impl Fn(&Cut) -> bool) -> Arc<Cut> {
+        loop {
+            let (applied, cut) = (self.applied.notified(), self.view.cut());
+            if is_enough(&cut) {
+                return cut;
+            }
+            applied.await;
+        }
+    }
+
+    /// Waits briefly until the view has `packs`, and gives its cut.
+    pub async fn reach(&self, packs: &Cut) -> Result<Arc<Cut>> {
+        let cut = self.view.cut();
+        if cut.covers(packs) {
+            return Ok(cut);
+        }
+        match timeout(REACH_WAIT, self.until(|cut| cut.covers(packs))).await {
+            Ok(cut) => Ok(cut),
+            Err(_) => fail!(
+                Behind,
+                "this region does not have all that the token or the parents name yet; try again"
+            ),
+        }
+    }
+
+    pub async fn moment(&self, token: &Token, exact: bool) -> Result<Moment> {
+        self.reach(&token.packs).await?;
+        self.watch(if exact { self.view.at(token) } else { self.view.now() })
+    }
+
+    async fn keep_applying(self: Arc<Self>) -> Result<()> {
+        loop {
+            let (slices, weight) = self.inbox.lock().take_ready();
+            if slices.is_empty() {
+                self.received.notified().await;
+                continue;
+            }
+            let view = self.view.clone();
+            sized(weight, move || view.apply(slices)).await?;
+            self.applied.notify_waiters();
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    /// While the view catches up, files pile up changes, and each is then reduced once for all of them.
+    async fn keep_settling(self: Arc<Self>) -> Result<()> {
+        loop {
+            sleep(SETTLE_INTERVAL).await;
+            let waiting = if self.is_ready() { self.view.unsettled() } else { 0 };
+            for _ in 0..waiting.div_ceil(SETTLE_FILES) {
+                let view = self.view.clone();
+                blocking(move || view.settle(SETTLE_FILES)).await?;
+            }
+        }
+    }
+
+    async fn keep_marking(self: Arc<Self>) -> Result<()> {
+        loop {
+            sleep(TICK).await;
+            self.view.mark()?;
+        }
+    }
+
+    async fn keep_committing(self: Arc<Self>, interval: Duration) -> Result<()> {
+        let (mut committed, mut synced) = (Instant::now(), self.view.log_bytes());
+        loop {
+            sleep(TICK).await;
+            if committed.elapsed() >= interval && self.view.is_changed() {
+                self.view.commit().await?;
+                committed = Instant::now();
+            } else if self.view.log_bytes() > synced + (1 << 20) {
+                synced = self.view.log_bytes();
+                self.view.sync().await?;
+            }
+        }
+    }
+}
+
+impl Node {
+    /// Keeps a view current until it fails. Dropping the future stops that.
+    pub(crate) async fn follow(self: &Arc<Self>, follower: &Arc<Follower>) -> Error {
+        let mut tasks = tokio::task::JoinSet::new();
+        tasks.spawn(follower.clone().keep_applying());
+        tasks.spawn(follower.clone().keep_settling());
+        tasks.spawn(follower.clone().keep_marking());
+        tasks.spawn(follower.clone().keep_committing(self.tuning.commit_interval));
+        tasks.spawn(self.clone().keep_feeding(follower.clone()));
+        tasks.spawn(self.clone().catch_up(follower.clone()));
+        loop {
+            tokio::select! {
+                biased;
+                () = follower.failed.notified() => return follower.failure.lock().clone().expect("it has failed"),
+                Some(ended) = tasks.join_next() => match ended {
+                    Ok(outcome) => outcome.unwrap_or_else(|error| follower.fail(error)),
+                    Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                    Err(_shutting_down) => std::future::pending().await,
+                },
+            }
+        }
+    }
+
+    /// The view answers once it has what every group had a moment ago.
+    async fn catch_up(self: Arc<Self>, follower: Arc<Follower>) -> Result<()> {
+        loop {
+            let is_started = self.store.health() != Health::Starting;
+            let latest = self.latest().await;
+            if is_started && latest.heard_every_group && follower.reach(&latest.cut).await.is_ok() {
+                let failure = follower.failure.lock();
+                follower.is_ready.store(failure.is_none(), Ordering::Release);
+                return Ok(());
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    async fn keep_feeding(self: Arc<Self>, follower: Arc<Follower>) -> Result<()> {
+        let mut groups = FuturesUnordered::new();
+        loop {
+            for group in groups.len()..self.topology().layout().groups.len() {
+                let (node, follower) = (&self, &follower);
+                groups.push(async move {
+                    let detour = Mutex::default();
+                    futures::join!(
+                        node.pull(follower, group, &detour),
+                        node.compare_holders(follower, group, &detour)
+                    )
+                });
+            }
+            timeout(TICK, groups.next()).await.ok();
+        }
+    }
+
+    async fn pull(self: &Arc<Self>, follower: &Follower, group: usize, detour: &Mutex<Detour>) {
+        let mut is_behind = true;
+        loop {
+            let (topology, asked) = (self.topology(), Instant::now());
+            let in_group = |stream| topology.layout().group_of(stream) == Some(group);
+            let (after, full): (Cut, Vec<_>) = {
+                let inbox = follower.inbox.lock();
+                let after = inbox.received.iter().filter(|last| in_group(last.stream)).collect();
+                (after, inbox.full_streams().filter(|&stream| in_group(stream)).collect())
+            };
+            let has_room = full.is_empty();
+            let call = PeerCall::Feed(FeedRequest { group, shards: follower.view.shards(), after, full });
+            let mut route = topology.holding(group).to_vec();
+            if let Some((holder, _)) = detour.lock().to.filter(|(_, since)| since.elapsed() < DETOUR) {
+                route.sort_by_key(|&id| id != holder);
+            }
+            let delay = if is_behind { SLOW_HEDGE_DELAY } else { HEDGE_DELAY.max(2 * FEED_WAIT) };
+            let answer = hedged(route.iter().copied(), delay, |to| {
+                let fed = self.call::<Fed>(to, &call);
+                async move { Ok((to, fed.await?)) }
+            });
+            let Ok((holder, Fed { slices, more })) = answer.await else {
+                is_behind = false;
+                sleep(RETRY).await;
+                continue;
+            };
+            {
+                let mut detour = detour.lock();
+                detour.is_drained = has_room && !more;
+                if holder != route[0] {
+                    detour.to = Some((holder, Instant::now()));
+                }
+                let mut inbox = follower.inbox.lock();
+                slices.into_iter().for_each(|slice| inbox.add(slice));
+            }
+            follower.received.notify_one();
+            is_behind = more;
+            if !more {
+                self.packer.pace(asked).await;
+            }
+        }
+    }
+
+    /// A holder may answer promptly and yet lag, with a slow disk or a cut link. So the others are asked how
+    /// far they are, and the feed moves to one whose packs have not come a tick later.
+    async fn compare_holders(self: &Arc<Self>, follower: &Follower, group: usize, detour: &Mutex<Detour>) {
+        for turn in 0.. {
+            let topology = self.topology();
+            let holders = topology.holding(group);
+            let others = holders.get(1..).filter(|others| !others.is_empty()).unwrap_or(holders);
+            let holder = others[turn % others.len()];
+            let theirs = self.frontier_of(holder, TICK).await.unwrap_or_default();
+            sleep(TICK).await;
+            let missed = theirs.beyond(&follower.inbox.lock().received);
+            let mut detour = detour.lock();
+            if detour.is_drained
+                && missed.iter().any(|last| topology.layout().group_of(last.stream) == Some(group))
+            {
+                detour.to = Some((holder, Instant::now()));
+            }
+        }
+    }
+}

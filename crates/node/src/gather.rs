@@ -1,0 +1,213 @@
+//! Reads that span shards. One exact cut is picked, and every shard answers at it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use ogv_core::api::{Changed, Conflicted, Content, Page};
+use ogv_core::{Code, Digests, Error, FileId, OpId, RepoPath, Result, Shard, ShardSet, Sums, Token};
+use ogv_view::{Moment, PartSums};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+use crate::answer::{SLOW_HEDGE_DELAY, page};
+use crate::peers::PeerCall;
+use crate::topology::by_route;
+
+/// An answer stops growing once it has this many bytes.
+pub const ANSWER_BYTES: usize = 8 << 20;
+const FILES_PER_CALL: usize = 4096;
+const CONFLICTED_FILES_PER_PAGE: u32 = 1000;
+/// A digest is this region's own unless a node fails: a frozen one is noticed by its silent connection.
+const NEVER: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// What is asked of one view as a whole.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Question {
+    Changed { since: Token, scope: RepoPath, after: Option<FileId>, limit: u32 },
+    Conflicts { scope: RepoPath, author: Option<OpId>, after: Option<FileId>, limit: u32 },
+    Sums,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Part {
+    changed: Vec<Changed>,
+    conflicted: Vec<Conflicted>,
+    more: bool,
+    pub sums: Option<PartSums>,
+}
+
+impl Node {
+    pub(crate) async fn part_here(
+        &self,
+        shards: ShardSet,
+        token: &Token,
+        question: Question,
+    ) -> Result<Part> {
+        let follower = self.views.exactly(shards)?;
+        let moment = follower.moment(token, true).await?;
+        match question {
+            Question::Changed { since, scope, after, limit } => {
+                let since = follower.moment(&since, true).await?;
+                let found = follower
+                    .slowly(move |view| view.changed(&since, &scope, after, page(limit), &moment))
+                    .await?;
+                Ok(Part { changed: found.items, more: found.more, ..Part::default() })
+            }
+            Question::Conflicts { scope, author, after, limit } => {
+                let found = follower
+                    .slowly(move |view| view.conflicts(&scope, author, after, page(limit), &moment))
+                    .await?;
+                Ok(Part { conflicted: found.items, more: found.more, ..Part::default() })
+            }
+            Question::Sums => Ok(Part {
+                sums: Some(follower.slowly(move |view| view.sums(&moment)).await?),
+                ..Part::default()
+            }),
+        }
+    }
+
+    /// Asks views that hold every shard once: this region's, or where one fails, its like elsewhere.
+    async fn gather(
+        self: &Arc<Self>,
+        question: Question,
+        delay: Duration,
+        moment: &Moment,
+    ) -> Result<Vec<Part>> {
+        let topology = self.topology();
+        let mut regions = topology.layout().regions();
+        regions.sort_by_key(|region| *region != topology.layout().node(self.id).region);
+        let mut outcome =
+            Err(Error::new(Code::Unavailable, "the layout's shards overlap; run `ogv cluster rebalance`"));
+        let mut tried = Vec::new();
+        for split in regions.iter().flat_map(|region| topology.splits(region)) {
+            if outcome.as_ref().is_err_and(Error::retryable) && !tried.contains(&split) {
+                let parts = split.iter().map(async |&shards| {
+                    let call = PeerCall::Part {
+                        shards,
+                        token: Token::clone(&moment.token),
+                        question: question.clone(),
+                    };
+                    self.call_any(&topology.route(|set| *set == shards), delay, &call).await
+                });
+                outcome = try_join_all(parts).await;
+                tried.push(split);
+            }
+        }
+        outcome
+    }
+
+    pub(crate) async fn digest(self: &Arc<Self>, moment: &Moment) -> Result<Digests> {
+        let mut sums = Sums::default();
+        let parts = self.gather(Question::Sums, NEVER, moment).await?;
+        parts.iter().flat_map(|part| &part.sums).for_each(|part| sums.merge(&part.sums));
+        Ok(sums.finish())
+    }
+
+    pub(crate) async fn changed(
+        self: &Arc<Self>,
+        since: Token,
+        scope: RepoPath,
+        after: Option<FileId>,
+        limit: u32,
+        moment: &Moment,
+    ) -> Result<Page<Changed>> {
+        let parts =
+            self.gather(Question::Changed { since, scope, after, limit }, SLOW_HEDGE_DELAY, moment).await?;
+        Ok(merge(parts, limit, |part| part.changed, |item| item.file))
+    }
+
+    pub(crate) async fn conflicts(
+        self: &Arc<Self>,
+        scope: RepoPath,
+        author: Option<OpId>,
+        after: Option<FileId>,
+        limit: u32,
+        moment: &Moment,
+    ) -> Result<Page<Conflicted>> {
+        let limit = limit.min(CONFLICTED_FILES_PER_PAGE);
+        let parts = self
+            .gather(Question::Conflicts { scope, author, after, limit }, SLOW_HEDGE_DELAY, moment)
+            .await?;
+        Ok(merge(parts, limit, |part| part.conflicted, |item| item.view.file))
+    }
+
+    /// The bytes of a prefix of `files`.
+    pub(crate) async fn contents(
+        self: &Arc<Self>,
+        files: &[FileId],
+        moment: &Moment,
+    ) -> Result<Vec<Content>> {
+        let (topology, files) = (self.topology(), &files[..files.len().min(FILES_PER_CALL)]);
+        let groups = by_route(files.iter().map(|&file| topology.serving(Shard::of_file(file))));
+        if groups.len() <= 1
+            && let Ok(contents) = self.contents_here(files.to_vec(), &moment.token).await
+        {
+            return Ok(contents);
+        }
+        let answers = groups.into_iter().map(async |(route, indexes)| {
+            let call = PeerCall::Contents {
+                files: indexes.iter().map(|&at| files[at]).collect(),
+                token: Token::clone(&moment.token),
+            };
+            Ok::<_, Error>((indexes, self.call_any(route, SLOW_HEDGE_DELAY, &call).await?))
+        });
+        Ok(in_order(try_join_all(answers).await?, content_bytes))
+    }
+
+    pub(crate) async fn contents_here(&self, files: Vec<FileId>, token: &Token) -> Result<Vec<Content>> {
+        let follower = self.views.covering(files.iter().map(|&file| Shard::of_file(file)).collect())?;
+        let moment = follower.moment(token, true).await?;
+        follower
+            .slowly(move |view| {
+                up_to_answer_size(files.iter().map(|&file| view.content(file, &moment)), content_bytes)
+            })
+            .await
+    }
+}
+
+fn content_bytes(content: &Content) -> usize {
+    match content {
+        Content::Text(text) => text.len(),
+        Content::Blob(blob) => 32 * blob.chunks.len(),
+    }
+}
+
+/// The first page of several views' first pages.
+fn merge<T>(
+    parts: Vec<Part>,
+    limit: u32,
+    items: impl Fn(Part) -> Vec<T>,
+    key: impl Fn(&T) -> FileId,
+) -> Page<T> {
+    let more = parts.iter().any(|part| part.more);
+    let mut items: Vec<T> = parts.into_iter().flat_map(items).collect();
+    items.sort_by_key(key);
+    let page = Page::of(items, page(limit));
+    Page { more: more || page.more, ..page }
+}
+
+/// At least one of `items`, and no more once they take [`ANSWER_BYTES`].
+pub fn up_to_answer_size<T>(
+    mut items: impl Iterator<Item = Result<T>>,
+    size: impl Fn(&T) -> usize,
+) -> Result<Vec<T>> {
+    let (mut taken, mut bytes) = (Vec::new(), 0);
+    while bytes < ANSWER_BYTES
+        && let Some(item) = items.next().transpose()?
+    {
+        bytes += size(&item);
+        taken.push(item);
+    }
+    Ok(taken)
+}
+
+/// Puts answers to some of a list back in its order, up to the first that is missing.
+pub fn in_order<T>(answers: Vec<(Vec<usize>, Vec<T>)>, size: impl Fn(&T) -> usize) -> Vec<T> {
+    let mut all: Vec<(usize, T)> =
+        answers.into_iter().flat_map(|(indexes, items)| indexes.into_iter().zip(items)).collect();
+    all.sort_by_key(|(index, _)| *index);
+    let unbroken =
+        all.into_iter().enumerate().map_while(|(place, (index, item))| (place == index).then_some(Ok(item)));
+    up_to_answer_size(unbroken, size).expect("no item is an error")
+}

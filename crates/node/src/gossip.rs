@@ -1,0 +1,119 @@
+//! What nodes tell each other in passing: how far their stores are, and the newest layout.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use ogv_core::api::Health;
+use ogv_core::{Cut, Group, NodeId, Result, SignedLayout, fail};
+use ogv_disk::blocking;
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+use crate::peers::PeerCall;
+
+/// How long a seat is waited for. It is more than the longest round trip between regions.
+const PATIENCE: Duration = Duration::from_millis(600);
+
+#[derive(Serialize, Deserialize)]
+pub struct Frontier {
+    /// `None` until the store has caught up.
+    saved: Option<Cut>,
+    layout_version: u64,
+}
+
+pub struct Latest {
+    pub cut: Cut,
+    pub heard_every_group: bool,
+}
+
+impl Node {
+    pub(crate) fn frontier_here(&self) -> Frontier {
+        let saved = (self.store.health() != Health::Starting).then(|| self.store.frontier());
+        Frontier { saved, layout_version: self.topology().layout().version }
+    }
+
+    /// The saved packs that `holder` has. Whichever of the two has the older layout is given the newer.
+    pub(crate) async fn frontier_of(self: &Arc<Self>, holder: NodeId, patience: Duration) -> Option<Cut> {
+        let Frontier { saved, layout_version } =
+            self.call_within(patience, holder, &PeerCall::Frontier).await.ok()?;
+        let own = self.layout();
+        if layout_version > own.layout.version {
+            self.adopt(self.call_within(PATIENCE, holder, &PeerCall::GetLayout).await.ok()?).await.ok()?;
+        } else if layout_version < own.layout.version {
+            self.call_within::<()>(PATIENCE, holder, &PeerCall::PutLayout(Box::new((*own).clone())))
+                .await
+                .ok();
+        }
+        saved.inspect(|saved| self.vitals.hear_of(saved))
+    }
+
+    /// All that has been acknowledged, as far as the nodes within reach know. Every acknowledged pack is on a
+    /// majority of its group's seats, so any majority has heard of it.
+    pub(crate) async fn latest(self: &Arc<Self>) -> Latest {
+        let topology = self.topology();
+        let heard = join_all(topology.layout().groups.iter().map(|group| self.latest_of(group))).await;
+        let is_same_layout = topology.layout().version == self.topology().layout().version;
+        let cut = heard.iter().flatten().flat_map(Cut::iter).collect();
+        Latest { cut, heard_every_group: is_same_layout && heard.iter().all(Option::is_some) }
+    }
+
+    async fn latest_of(self: &Arc<Self>, group: &Group) -> Option<Cut> {
+        let ask = async |id| (group.seats.contains(&id), self.frontier_of(id, PATIENCE).await);
+        let mut answers: FuturesUnordered<_> = group.holders().map(ask).collect();
+        let (mut known, mut seats) = (None::<Cut>, 0);
+        while seats < group.majority()
+            && let Some((is_seat, saved)) = answers.next().await
+        {
+            if let Some(saved) = saved {
+                known.get_or_insert_default().join(&saved);
+                seats += usize::from(is_seat);
+            }
+        }
+        known
+    }
+
+    /// Takes an admin's new layout, and tells the other nodes. Gossip reaches those that miss it.
+    pub(crate) async fn set_layout(self: &Arc<Self>, layout: SignedLayout) -> Result<()> {
+        self.latest().await;
+        let own = self.layout();
+        if layout != *own && layout.layout.version != own.layout.version + 1 {
+            fail!(
+                Invalid,
+                "the cluster's layout is at version {}; make the change again from that",
+                own.layout.version
+            );
+        }
+        self.adopt(layout.clone()).await?;
+        let call = PeerCall::PutLayout(Box::new(layout));
+        join_all(self.topology().nearest.iter().map(|&id| self.call_within::<()>(PATIENCE, id, &call))).await;
+        Ok(())
+    }
+
+    /// Moves on to `next`, unless this node has it or a later one.
+    pub(crate) async fn adopt(self: &Arc<Self>, next: SignedLayout) -> Result<()> {
+        let _one_at_a_time = self.adopting.lock().await;
+        let own = self.topology();
+        if next == *own.signed || next.layout.version < own.layout().version {
+            return Ok(());
+        }
+        if next.layout.version == own.layout().version {
+            fail!(
+                Invalid,
+                "another change made layout version {} first; make this one again",
+                next.layout.version
+            );
+        }
+        if !next.signature_holds() {
+            fail!(BadSignature, "the layout's signature is not its key's");
+        }
+        next.layout.check_follows(own.layout())?;
+        let (topology, disk) = (Arc::new(own.followed_by(next)), self.disk.clone());
+        let topology = blocking(move || topology.save(&*disk).map(|()| topology)).await?;
+        tracing::info!(version = topology.layout().version, "adopted a new layout");
+        self.peers.set_topology(topology.clone());
+        self.store.set_layout(Arc::new(topology.layout().clone()));
+        Ok(())
+    }
+}

@@ -1,0 +1,164 @@
+//! One node, as a store and a view, over any disk and network: the server and the simulator run the same code.
+//!
+//! An operation comes in through `admit`, is checked and sealed in `packer`, and is saved by `ogv_store`.
+//! `feed` cuts saved packs into slices, `follow` pulls those into an `ogv_view`, and `answer` reads from it.
+
+mod admit;
+mod answer;
+mod audit;
+mod clients;
+mod feed;
+mod follow;
+mod gather;
+mod gossip;
+mod inbox;
+mod keeper;
+mod limiter;
+mod operations;
+mod packer;
+mod peers;
+mod status;
+mod topology;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ogv_core::{NodeId, ReceiptKey, Result, Signed, SignedLayout};
+use ogv_disk::Disk;
+use ogv_net::Network;
+use ogv_store::Store;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::feed::Decoded;
+use crate::keeper::Views;
+use crate::limiter::Limiter;
+use crate::packer::Packer;
+use crate::peers::Peers;
+use crate::status::Vitals;
+use crate::topology::Topology;
+
+/// Figures about the process, for [`Node::status`].
+pub type Gauges = Arc<dyn Fn() -> Vec<(String, f64)> + Send + Sync>;
+
+pub struct Config {
+    pub id: NodeId,
+    /// A newer layout on the disk takes its place.
+    pub layout: SignedLayout,
+    /// Shared by the cluster's nodes.
+    pub secret: [u8; 32],
+    pub disk: Arc<dyn Disk>,
+    pub network: Arc<dyn Network>,
+    /// Fresh randomness for each start.
+    pub seed: [u8; 32],
+    pub tuning: Tuning,
+    pub gauges: Gauges,
+}
+
+/// None of these changes an answer.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// Memory for reduced files.
+    pub cache_bytes: u64,
+    /// The fewest patches between two checkpoints of a file.
+    pub checkpoint_patches: u32,
+    /// How often the view is committed, which bounds what a restart applies again.
+    pub commit_interval: Duration,
+    /// How often, on average, this node compares its digests with the other regions'.
+    pub audit_interval: Duration,
+    pub store: ogv_store::Tuning,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 1 << 30,
+            checkpoint_patches: 24,
+            commit_interval: Duration::from_secs(10),
+            audit_interval: Duration::from_secs(600),
+            store: Default::default(),
+        }
+    }
+}
+
+pub struct Node {
+    id: NodeId,
+    genesis: Arc<Signed>,
+    receipts: ReceiptKey,
+    tuning: Tuning,
+    disk: Arc<dyn Disk>,
+    peers: Arc<Peers>,
+    store: Arc<Store>,
+    packer: Packer,
+    decoded: Decoded,
+    views: Views,
+    limiter: Arc<Limiter>,
+    vitals: Vitals,
+    random: Mutex<StdRng>,
+    /// Held while the layout is replaced.
+    adopting: tokio::sync::Mutex<()>,
+    /// When the node last set out to learn of new grants.
+    asked_for_keys: tokio::sync::Mutex<Option<tokio::time::Instant>>,
+}
+
+impl Node {
+    /// Starts the node's tasks, and returns before it has caught up.
+    pub async fn start(config: Config) -> Result<Arc<Node>> {
+        let Config { id, layout, secret, disk, network, seed, tuning, gauges } = config;
+        let mut random = StdRng::from_seed(seed);
+        let topology = Topology::load(id, layout, &*disk)?;
+        let genesis = Arc::new(Signed::decode(topology.layout().genesis.clone())?);
+        let layout = Arc::new(topology.layout().clone());
+        let peers = Arc::new(Peers::new(id, network, topology));
+        let store = ogv_store::Config {
+            me: id,
+            layout,
+            disk: disk.clone(),
+            peers: peers.clone(),
+            seed: random.r#gen(),
+        };
+        let (packer, queue) = Packer::new();
+        let node = Arc::new(Node {
+            id,
+            genesis,
+            receipts: ReceiptKey(blake3::derive_key("ogv 1 receipts", &secret)),
+            disk,
+            peers,
+            store: Store::start_tuned(store, tuning.store)?,
+            tuning,
+            packer,
+            decoded: Decoded::default(),
+            views: Views::default(),
+            limiter: Arc::default(),
+            vitals: Vitals::new(gauges),
+            random: Mutex::new(random),
+            adopting: Default::default(),
+            asked_for_keys: Default::default(),
+        });
+        tokio::spawn(node.clone().pack(queue));
+        tokio::spawn(node.clone().keep_views());
+        tokio::spawn(node.clone().keep_auditing());
+        Ok(node)
+    }
+
+    pub fn layout(&self) -> Arc<SignedLayout> {
+        self.topology().signed.clone()
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        self.peers.topology()
+    }
+
+    fn random(&self) -> u64 {
+        self.random.lock().r#gen()
+    }
+}
+
+/// Work on more bytes than this leaves the threads that answer requests.
+const INLINE_BYTES: usize = 128 << 10;
+
+/// Runs `work` in place if it is about few `bytes`, which spares two hand-overs between threads.
+async fn sized<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if bytes <= INLINE_BYTES { work() } else { ogv_disk::blocking(work).await }
+}

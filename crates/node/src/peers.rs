@@ -1,0 +1,183 @@
+//! Calls between nodes. Whoever holds the cluster's certificate is trusted.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use ogv_core::api::Request;
+use ogv_core::{
+    Code, Error, FileId, NodeId, OpId, Position, PublicKey, Result, ShardSet, SignedLayout, Token, codec,
+    fail,
+};
+use ogv_net::{Connection, Link, Network, hedged};
+use parking_lot::{Mutex, RwLock};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+use crate::feed::FeedRequest;
+use crate::gather::Question;
+use crate::topology::Topology;
+
+/// Each is answered with a `Result` of what its handler in [`Node::handle`] returns.
+#[derive(Serialize, Deserialize)]
+pub enum PeerCall {
+    Store(Bytes),
+    Feed(FeedRequest),
+    /// A client's request, which may be passed on `hops` more times.
+    Answer {
+        key: PublicKey,
+        request: Request,
+        hops: u8,
+    },
+    Locate {
+        ops: Vec<OpId>,
+        token: Token,
+        exact: bool,
+    },
+    Find {
+        first: OpId,
+        last: OpId,
+        token: Token,
+    },
+    Fetch(Vec<(OpId, Position)>),
+    Summarise(Vec<(OpId, Position)>),
+    Contents {
+        files: Vec<FileId>,
+        token: Token,
+    },
+    Part {
+        shards: ShardSet,
+        token: Token,
+        question: Question,
+    },
+    Frontier,
+    Serves(ShardSet),
+    Distrust {
+        shards: ShardSet,
+        reason: String,
+    },
+    Status,
+    GetLayout,
+    PutLayout(Box<SignedLayout>),
+}
+
+pub struct Peers {
+    me: NodeId,
+    network: Arc<dyn Network>,
+    topology: RwLock<Arc<Topology>>,
+    links: Mutex<BTreeMap<NodeId, Link>>,
+}
+
+impl Peers {
+    pub fn new(me: NodeId, network: Arc<dyn Network>, topology: Topology) -> Self {
+        Self { me, network, topology: RwLock::new(Arc::new(topology)), links: Mutex::default() }
+    }
+
+    pub fn topology(&self) -> Arc<Topology> {
+        self.topology.read().clone()
+    }
+
+    pub fn set_topology(&self, topology: Arc<Topology>) {
+        let mut links = self.links.lock();
+        links.retain(|id, link| link.address() == topology.layout().node(*id).address);
+        *self.topology.write() = topology;
+    }
+
+    fn send<T: DeserializeOwned>(
+        &self,
+        to: NodeId,
+        call: &PeerCall,
+    ) -> impl Future<Output = Result<T>> + use<T> {
+        let connect = || Link::new(self.network.clone(), &self.topology().layout().node(to).address);
+        let link = self.links.lock().entry(to).or_insert_with(connect).clone();
+        let message = codec::encode(&(self.me, to, call));
+        async move { codec::decode(&link.call(message.into()).await?)? }
+    }
+}
+
+impl ogv_store::Peers for Peers {
+    fn call(&self, to: NodeId, message: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        Box::pin(self.send(to, &PeerCall::Store(message)))
+    }
+}
+
+impl Node {
+    pub async fn serve_peer(self: &Arc<Self>, connection: Connection) {
+        ogv_net::serve(connection, |message| self.clone().handle_message(message)).await;
+    }
+
+    fn handle_message(self: Arc<Self>, message: Bytes) -> BoxFuture<'static, Bytes> {
+        Box::pin(async move {
+            match codec::decode::<(NodeId, NodeId, PeerCall)>(&message) {
+                Ok((from, to, call)) if to == self.id => self.handle(from, call).await,
+                Ok(_) => reply::<()>(Err(Error::new(Code::Unavailable, "another node has this address now"))),
+                Err(error) => reply::<()>(Err(error)),
+            }
+        })
+    }
+
+    async fn handle(self: &Arc<Self>, from: NodeId, call: PeerCall) -> Bytes {
+        match call {
+            PeerCall::Store(message) => reply(self.store.handle(from, message).await),
+            PeerCall::Feed(request) => reply(self.feed(request).await),
+            PeerCall::Answer { key, request, hops } => {
+                reply(Box::pin(self.answer_for_peer(key, request, hops)).await)
+            }
+            PeerCall::Locate { ops, token, exact } => reply(self.locate_here(ops, &token, exact).await),
+            PeerCall::Find { first, last, token } => reply(self.find_here(first, last, &token).await),
+            PeerCall::Fetch(wanted) => reply(self.fetch_here(wanted).await),
+            PeerCall::Summarise(wanted) => reply(self.summarise_here(wanted).await),
+            PeerCall::Contents { files, token } => reply(self.contents_here(files, &token).await),
+            PeerCall::Part { shards, token, question } => {
+                reply(self.part_here(shards, &token, question).await)
+            }
+            PeerCall::Frontier => reply(Ok(self.frontier_here())),
+            PeerCall::Serves(shards) => reply(self.views.exactly(shards).map(drop)),
+            PeerCall::Distrust { shards, reason } => reply(self.distrust(shards, reason)),
+            PeerCall::Status => reply(Ok(self.status())),
+            PeerCall::GetLayout => reply(Ok(self.layout())),
+            PeerCall::PutLayout(layout) => reply(self.adopt(*layout).await),
+        }
+    }
+
+    /// Calls one node, which may be this one.
+    pub(crate) async fn call<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        to: NodeId,
+        call: &PeerCall,
+    ) -> Result<T> {
+        if to == self.id {
+            return codec::decode(&self.clone().handle_message(codec::encode(&(to, to, call)).into()).await)?;
+        }
+        self.peers.send(to, call).await
+    }
+
+    pub(crate) async fn call_within<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        limit: Duration,
+        to: NodeId,
+        call: &PeerCall,
+    ) -> Result<T> {
+        match tokio::time::timeout(limit, self.call(to, call)).await {
+            Ok(answer) => answer,
+            Err(_) => fail!(Unavailable, "node {} did not answer in time; try again", to.0),
+        }
+    }
+
+    /// Calls the nodes of `route` in turn, the next after a retryable error or `delay` of silence.
+    pub(crate) async fn call_any<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        route: &[NodeId],
+        delay: Duration,
+        call: &PeerCall,
+    ) -> Result<T> {
+        hedged(route.iter().copied(), delay, |to| self.call(to, call)).await
+    }
+}
+
+pub fn reply<T: Serialize>(answer: Result<T>) -> Bytes {
+    codec::encode(&answer).into()
+}

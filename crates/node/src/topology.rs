@@ -1,0 +1,136 @@
+//! The layout as one node sees it: whom to ask for what, nearest first.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ogv_core::{Layout, NodeId, Result, Shard, ShardSet, SignedLayout, StreamId, codec, fail};
+use ogv_disk::Disk;
+
+const FILE: &str = "layout";
+const FORMAT: u8 = 1;
+
+/// Nodes in the order in which to ask them.
+pub type Route = Arc<[NodeId]>;
+
+pub struct Topology {
+    me: NodeId,
+    pub signed: Arc<SignedLayout>,
+    /// Each node's shards before shards were last moved. It serves those until their new nodes are ready.
+    pub former: Vec<ShardSet>,
+    /// This node, the rest of its region, and then the others.
+    pub nearest: Route,
+    shards: Vec<Route>,
+    groups: Vec<Route>,
+}
+
+impl Topology {
+    fn new(me: NodeId, signed: SignedLayout, former: Vec<ShardSet>) -> Topology {
+        let layout = &signed.layout;
+        let mut nearest: Vec<NodeId> = layout.ids().collect();
+        nearest.rotate_left(me.0.into());
+        nearest.sort_by_key(|&id| layout.node(id).region != layout.node(me).region);
+        let those =
+            |wanted: &dyn Fn(NodeId) -> bool| nearest.iter().copied().filter(|&id| wanted(id)).collect();
+        let groups =
+            layout.groups.iter().map(|group| those(&|id| group.holders().any(|it| it == id))).collect();
+        let mut topology = Topology {
+            me,
+            former,
+            nearest: nearest.into(),
+            shards: Vec::new(),
+            groups,
+            signed: Arc::new(signed),
+        };
+        topology.shards = Shard::all().map(|shard| topology.route(|set| set.contains(shard))).collect();
+        topology
+    }
+
+    /// The nodes whose shards, present or former, are `wanted`. Within a region the present come first.
+    pub fn route(&self, wanted: impl Fn(&ShardSet) -> bool) -> Route {
+        let has_now = |id: NodeId| wanted(&self.layout().node(id).shards);
+        let had = |id: NodeId| self.former.get(usize::from(id.0)).is_some_and(&wanted);
+        let mut route: Vec<NodeId> =
+            self.nearest.iter().copied().filter(|&id| has_now(id) || had(id)).collect();
+        route.sort_by_key(|&id| (!self.is_near(id), !has_now(id)));
+        route.into()
+    }
+
+    /// The newer of `given` and the layout on the disk.
+    pub fn load(me: NodeId, given: SignedLayout, disk: &dyn Disk) -> Result<Topology> {
+        given.layout.check()?;
+        if usize::from(me.0) >= given.layout.nodes.len() {
+            fail!(Invalid, "the layout has no node {}; use the configuration made for this node", me.0);
+        }
+        // A damaged copy is passed over: gossip brings the newest layout again.
+        let stored = disk
+            .read(FILE)?
+            .and_then(|bytes| codec::decode::<(u8, SignedLayout, Vec<ShardSet>)>(&bytes).ok());
+        let Some((_, stored, former)) =
+            stored.filter(|(format, it, _)| *format == FORMAT && it.signature_holds())
+        else {
+            return Ok(Topology::new(me, given, Vec::new()));
+        };
+        if stored.layout.cluster != given.layout.cluster {
+            fail!(Invalid, "this data directory belongs to another cluster; give the node its own");
+        }
+        let stored = Topology::new(me, stored, former);
+        Ok(if given.layout.version > stored.layout().version { stored.followed_by(given) } else { stored })
+    }
+
+    pub fn followed_by(&self, next: SignedLayout) -> Topology {
+        let before: Vec<ShardSet> = self.layout().nodes.iter().map(|node| node.shards).collect();
+        let moved = before.iter().zip(&next.layout.nodes).any(|(before, node)| *before != node.shards);
+        Topology::new(self.me, next, if moved { before } else { self.former.clone() })
+    }
+
+    pub fn save(&self, disk: &dyn Disk) -> Result<()> {
+        Ok(disk.replace(FILE, &codec::encode(&(FORMAT, &*self.signed, &self.former)))?)
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.signed.layout
+    }
+
+    pub fn is_near(&self, id: NodeId) -> bool {
+        self.layout().node(id).region == self.layout().node(self.me).region
+    }
+
+    pub fn serving(&self, shard: Shard) -> &Route {
+        &self.shards[usize::from(shard.0)]
+    }
+
+    pub fn holding(&self, group: usize) -> &Route {
+        &self.groups[group]
+    }
+
+    pub fn holding_stream(&self, stream: StreamId) -> Result<&Route> {
+        match self.layout().group_of(stream) {
+            Some(group) => Ok(self.holding(group)),
+            None => fail!(NotFound, "this cluster has no stream {stream:?}"),
+        }
+    }
+
+    /// Sets of shards, each that of some node's view, that hold every shard once. `region`'s, present and
+    /// then former, leaving out any that does not add up.
+    pub fn splits(&self, region: &str) -> Vec<Vec<ShardSet>> {
+        let ids = || self.layout().in_region(region);
+        let present = ids().map(|id| self.layout().node(id).shards).collect();
+        let former = ids().filter_map(|id| self.former.get(usize::from(id.0)).copied()).collect();
+        let tidy = |mut sets: Vec<ShardSet>| {
+            sets.retain(|set| *set != ShardSet::default());
+            sets.sort_unstable();
+            sets.dedup();
+            let is_exact =
+                Shard::all().all(|shard| sets.iter().filter(|set| set.contains(shard)).count() == 1);
+            is_exact.then_some(sets)
+        };
+        [present, former].into_iter().filter_map(tidy).collect()
+    }
+}
+
+/// The indexes of `routes`, gathered by route.
+pub fn by_route<'a>(routes: impl Iterator<Item = &'a Route>) -> BTreeMap<&'a Route, Vec<usize>> {
+    let mut found: BTreeMap<_, Vec<usize>> = BTreeMap::new();
+    routes.enumerate().for_each(|(index, route)| found.entry(route).or_default().push(index));
+    found
+}

@@ -60,6 +60,8 @@ pub struct FileView {
     pub sources: Vec<Source>,
     /// `None` if the file is deleted.
     pub entry: Option<Entry>,
+    /// Its entry, or the last that it had.
+    pub last_entry: Entry,
     /// Whether it has a path, and no other file or directory has a better claim to it.
     pub in_tree: bool,
     /// The maker of the live name slot.
@@ -139,7 +141,10 @@ pub enum Proposal {
     /// `None` deletes the file.
     Name(Option<Entry>),
     Drop,
+    /// It can never apply. A drop settles it.
     Malformed,
+    /// Its hunks did not fit in this answer. Those of the edits named in `Naming` go first, then the deepest.
+    Omitted,
 }
 
 /// One contender's version of a stretch of the file.
@@ -149,8 +154,10 @@ pub struct Side {
     pub at: Range<u32>,
     /// The stretch as it was before the contest.
     pub base: Lines,
-    /// The stretch with this contender's change.
+    /// The stretch with this contender's change, and those of the held edits that it is built on.
     pub lines: Lines,
+    /// For each of the contender's own hunks here, which of `lines` it put there, counted from 0.
+    pub own: Vec<Range<u32>>,
 }
 
 impl FileView {

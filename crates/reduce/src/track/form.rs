@@ -1,0 +1,180 @@
+//! Whether an edit is well formed, and its shape if so. This depends on its ancestors alone.
+
+use alloc::{boxed::Box, vec::Vec};
+
+use ogv_core::{Edit, EditId, Error, Patch, Piece, Rename, Result, Span, TrackKind, count_lines};
+
+use super::record::{CREATE, Ending, Hunk, Line, Name, Ref, Shape, overlap};
+use super::work::Work;
+use crate::COPY_BYTES;
+
+enum Stop {
+    Malformed,
+    Failed(Error),
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        Stop::Failed(error)
+    }
+}
+
+fn require(condition: bool) -> Result<(), Stop> {
+    condition.then_some(()).ok_or(Stop::Malformed)
+}
+
+struct Forming<'a, 'w> {
+    work: &'a mut Work<'w>,
+    patch: &'a Patch,
+    own: Ref,
+    shape: Shape,
+    /// The bytes that it may still copy.
+    allowance: u64,
+}
+
+/// The shape of the track's next edit, or `None` if it is malformed. `sharers` is how many of the patch's
+/// edits have hunks.
+pub fn shape_of(work: &mut Work, patch: &Patch, edit: &Edit, sharers: usize) -> Result<Option<Shape>> {
+    let (own, allowance) = (work.track.records.count(), COPY_BYTES / sharers.max(1) as u64);
+    let mut forming = Forming { work, patch, own, shape: Shape::default(), allowance };
+    match forming.edit(edit) {
+        Ok(()) => Ok(Some(forming.shape)),
+        Err(Stop::Malformed) => Ok(None),
+        Err(Stop::Failed(error)) => Err(error),
+    }
+}
+
+impl Forming<'_, '_> {
+    fn edit(&mut self, edit: &Edit) -> Result<(), Stop> {
+        let (settles, keeps) = match edit {
+            Edit::Create { entry, .. } if self.work.track.records.kind == TrackKind::Name => {
+                self.shape.name =
+                    Some(Box::new(Name { entry: entry.clone(), deletes: false, seen: Vec::new() }));
+                return self.lines(&[], None, None);
+            }
+            Edit::Create { content, .. } => return self.lines(content.as_slice(), None, None),
+            Edit::Content { hunks, settles, keeps, .. } => {
+                for hunk in hunks {
+                    let (before, after) = self.spends(&hunk.spends)?;
+                    self.lines(&hunk.lines, before, after)?;
+                }
+                (settles, keeps)
+            }
+            Edit::Name { change, settles, keeps, .. } => {
+                change.iter().try_for_each(|change| self.rename(change))?;
+                (settles, keeps)
+            }
+        };
+        self.shape.settles = self.resolve_all(settles)?;
+        self.shape.keeps = self.resolve_all(keeps)?;
+        self.shape.keeps.dedup();
+        for &kept in &self.shape.keeps {
+            require(!self.work.load(kept)?.malformed())?;
+        }
+        require(self.shape.settles.first() != Some(&CREATE))?;
+        require(!overlap(self.shape.others_slots().collect()))
+    }
+
+    fn rename(&mut self, change: &Rename) -> Result<(), Stop> {
+        self.spends(&[Span { edit: change.spends, start: 0, count: 1 }])?;
+        let earlier = self.work.load(self.shape.spends[0].edit)?;
+        let earlier = earlier.shape.name.as_ref().ok_or(Stop::Malformed)?;
+        let entry = change.entry.as_ref().unwrap_or(&earlier.entry).clone();
+        let mut seen = change.seen.clone();
+        seen.sort_unstable();
+        self.shape.name = Some(Box::new(Name { entry, deletes: change.entry.is_none(), seen }));
+        self.lines(&[], None, None)
+    }
+
+    fn resolve(&self, id: EditId) -> Result<Ref, Stop> {
+        require(self.patch.parents.binary_search(&id.op).is_ok())?;
+        self.work.track.records.find(id, self.work.archive)?.ok_or(Stop::Malformed)
+    }
+
+    fn resolve_all(&self, ids: &[EditId]) -> Result<Vec<Ref>, Stop> {
+        let mut edits = ids.iter().map(|&id| self.resolve(id)).collect::<Result<Vec<_>, _>>()?;
+        edits.sort_unstable();
+        Ok(edits)
+    }
+
+    /// Takes the gaps of the next hunk, and returns the lines on either side of them.
+    fn spends(&mut self, spans: &[Span]) -> Result<(Option<Line>, Option<Line>), Stop> {
+        let mut ends: Option<(Option<Line>, Option<Line>)> = None;
+        for span in spans {
+            let edit = self.resolve(span.edit)?;
+            let maker = self.work.load(edit)?;
+            let (maker, mut start, end) = (&maker.shape, span.start, span.start.saturating_add(span.count));
+            require(start < end && end <= maker.gap_count())?;
+            while start < end {
+                let hunk = &maker.hunks[maker.hunk_of(start)];
+                let count = end.min(hunk.last_gap() + 1) - start;
+                let before = maker.line_before(edit, start);
+                require(ends.is_none_or(|(_, after)| after.is_some() && after == before))?;
+                match self.shape.spends.last_mut().filter(|_| ends.is_some() && start > hunk.first_gap) {
+                    Some(last) if last.edit == edit && last.start + last.count == start => {
+                        last.count += count
+                    }
+                    _ => self.shape.spends.push(Span { edit, start, count }),
+                }
+                start += count;
+                ends = Some((ends.map_or(before, |(first, _)| first), maker.line_after(edit, start - 1)));
+            }
+        }
+        ends.ok_or(Stop::Malformed)
+    }
+
+    /// Finishes the next hunk.
+    fn lines(&mut self, pieces: &[Piece], before: Option<Line>, after: Option<Line>) -> Result<(), Stop> {
+        let first_gap = self.shape.gap_count();
+        let first_line = first_gap - self.shape.hunks.len() as u32;
+        let (mut lines, mut ending) = (0, before.map_or(Ending::Whole, |line| line.ending));
+        for piece in pieces {
+            require(ending == Ending::Whole)?;
+            let own = |count| Span { edit: self.own, start: first_line + lines, count };
+            let written;
+            (written, ending) = match piece {
+                Piece::Text(text) => (own(count_lines(text)), ending_of(text)),
+                Piece::Blob(blob) => {
+                    self.shape.blob = Some(Box::new(blob.clone()));
+                    (own(1), Ending::Blob)
+                }
+                Piece::Copy(span) => self.copy(span)?,
+            };
+            require(written.count > 0 && (ending != Ending::Blob || before.is_none() && lines == 0))?;
+            self.shape.pieces.push((first_line + lines, written));
+            lines += written.count;
+        }
+        require(
+            lines == 0 || after.is_none_or(|after| ending == Ending::Whole && after.ending != Ending::Blob),
+        )?;
+        let spends =
+            self.shape.hunks.last().map_or(0, |last| last.spends.end)..self.shape.spends.len() as u32;
+        self.shape.hunks.push(Hunk { spends, first_gap, lines, ending, before, after });
+        Ok(())
+    }
+
+    fn copy(&mut self, span: &Span) -> Result<(Span<Ref>, Ending), Stop> {
+        let lines = Span { edit: self.resolve(span.edit)?, start: span.start, count: span.count };
+        let origin = self.work.load(lines.edit)?;
+        let origins = origin.shape.origins(lines.start..lines.start.saturating_add(lines.count));
+        let written: u32 =
+            origins.take_while(|piece| piece.edit == lines.edit).map(|piece| piece.count).sum();
+        require(written == lines.count && written > 0)?;
+        let at = self.work.place_of(lines)?;
+        let pool = &self.work.track.pool;
+        let size = pool.bytes(at, lines.count).len() as u64;
+        self.allowance = self.allowance.checked_sub(size).ok_or(Stop::Malformed)?;
+        require(pool.lines(at, lines.count - 1).all(|line| ending_of(line) == Ending::Whole))?;
+        let ending = ending_of(pool.bytes(at + lines.count - 1, 1));
+        require(ending != Ending::Blob || lines.count == 1)?;
+        Ok((lines, ending))
+    }
+}
+
+fn ending_of(text: &[u8]) -> Ending {
+    match text.last() {
+        Some(b'\n') => Ending::Whole,
+        Some(_) => Ending::Unfinished,
+        None => Ending::Blob,
+    }
+}

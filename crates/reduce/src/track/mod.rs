@@ -1,0 +1,213 @@
+//! One track of one file, kept reduced as edits arrive.
+
+mod filing;
+mod form;
+pub(crate) mod ledger;
+mod place;
+pub(crate) mod pool;
+pub(crate) mod record;
+mod records;
+pub(crate) mod runs;
+mod work;
+
+use alloc::{format, sync::Arc, vec::Vec};
+
+use ogv_core::api::Content;
+use ogv_core::{Blob, FileId, OpId, Patch, Receipt, RepoPath, Result, Span, TrackKind, codec, fail};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use filing::conflict_id;
+use ledger::Ledger;
+use pool::Pool;
+use record::{CREATE, RIGHT, Record, Ref, right_of};
+use records::Records;
+use runs::{Run, Runs};
+use work::Work;
+
+use crate::{Archive, Claim, Set};
+
+/// The version of heads and spilled records. They are caches: discard those of any other version.
+pub const CHECKPOINT_FORMAT: u32 = 1;
+
+/// A track as bytes. Store `spilled` in its archive before using the track again.
+#[derive(Clone, Debug)]
+pub struct Checkpoint {
+    pub head: Vec<u8>,
+    /// Keys are unique within a track, and mean nothing else to the archive.
+    pub spilled: Vec<(OpId, Vec<u8>)>,
+}
+
+/// Its size follows the live text and the open conflicts, never the length of history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Track {
+    pub(crate) records: Records,
+    pub(crate) runs: Runs,
+    pub(crate) pool: Pool,
+    pub(crate) ledger: Ledger,
+    /// The strongest edit.
+    pub(crate) deepest: Ref,
+}
+
+impl Track {
+    pub fn new(file: FileId, kind: TrackKind) -> Self {
+        let (runs, pool, ledger) = Default::default();
+        Self { records: Records::new(file, kind), runs, pool, ledger, deepest: CREATE }
+    }
+
+    /// Patches come parents first, and a repeated one is ignored. So is one on a file that was never created.
+    /// Only the archive can make this fail, and the track must then be thrown away.
+    pub fn add(
+        &mut self,
+        patch: &Patch,
+        receipt: Receipt,
+        locator: u64,
+        archive: &dyn Archive,
+    ) -> Result<()> {
+        self.add_all([(patch, receipt, locator)], archive)
+    }
+
+    /// The same as adding each, without passing through the states between: two chains that take turns at
+    /// being the deeper one change places once.
+    pub fn add_all<'a>(
+        &mut self,
+        patches: impl IntoIterator<Item = (&'a Patch, Receipt, u64)>,
+        archive: &dyn Archive,
+    ) -> Result<()> {
+        let mut work = Work::new(self, archive);
+        patches.into_iter().try_for_each(|(patch, receipt, locator)| work.enter(patch, receipt, locator))?;
+        work.finish()
+    }
+
+    /// Whether the edit that creates the file has arrived.
+    pub fn exists(&self) -> bool {
+        self.records.count() > 0
+    }
+
+    /// Whether edits contend on this track. A file can also have the conflicts that only
+    /// [`FileState`](crate::FileState) sees: deleted and edited, or its path taken.
+    pub fn has_open_conflicts(&self) -> bool {
+        !self.ledger.conflicts.is_empty()
+    }
+
+    /// Roughly the bytes that it has on the heap.
+    pub fn weight(&self) -> usize {
+        self.records.weight() + self.runs.weight() + self.pool.weight() + self.ledger.weight()
+    }
+
+    /// Puts old edits and dead text out of memory. The track stays usable.
+    pub fn checkpoint(&mut self) -> Checkpoint {
+        // The busier a file, the further back its late edits reach.
+        self.checkpoint_keeping((self.records.count() / 16).clamp(8, 512))
+    }
+
+    /// A checkpoint that keeps this many of the latest edits in memory, beside those that it must.
+    pub fn checkpoint_keeping(&mut self, latest: u32) -> Checkpoint {
+        const DEAD_SEGMENT_BYTES: usize = 8 << 10;
+        let first_recent = self.records.count().saturating_sub(latest);
+        let active = |edit: Ref| edit >= first_recent || self.ledger.entry(edit).is_some();
+        let live = self.runs.iter().flat_map(|run| [run.maker, run.origin]);
+        let live: Set<Ref> = live.chain([CREATE, self.deepest]).collect();
+        let spilled =
+            self.records.evict(|edit| live.contains(&edit) || active(edit), !self.ledger.is_empty());
+
+        let small = |lines: Span<Ref>, at| self.pool.bytes(at, lines.count).len() <= DEAD_SEGMENT_BYTES;
+        let wanted = self.pool.segments().filter(|&(lines, at)| active(lines.edit) && small(lines, at));
+        self.pool =
+            self.pool.keeping(wanted.chain(self.line_runs().map(|run| (run.lines(), run.at))).collect());
+        for run in self.runs.iter_mut().filter(|run| run.has_lines()) {
+            run.at = self.pool.find(run.lines()).expect("live lines are kept");
+        }
+        self.runs.shrink();
+        let head = codec::append(&(CHECKPOINT_FORMAT, &*self), Vec::with_capacity(self.weight()));
+        Checkpoint { head, spilled }
+    }
+
+    /// The head must be as [`checkpoint`](Self::checkpoint) gave it: whoever stores it keeps a checksum.
+    pub fn restore(head: &[u8]) -> Result<Track> {
+        match postcard::take_from_bytes(head) {
+            Ok((CHECKPOINT_FORMAT, rest)) => codec::decode(rest),
+            _ => fail!(
+                UnsupportedVersion,
+                "the checkpoint is not of format {CHECKPOINT_FORMAT}; rebuild the view"
+            ),
+        }
+    }
+
+    /// Of a name track. `None` if the file is deleted or does not exist.
+    pub fn claim(&self) -> Option<Claim> {
+        let record = self.records.kept(self.named_by()?);
+        let entry = record.shape.name.as_ref()?.live_entry()?.clone();
+        Some(Claim { file: self.records.file, entry, source: record.header.source.clone() })
+    }
+
+    /// Of a name track: the file's path, or the last that it had.
+    pub fn last_path(&self) -> Option<RepoPath> {
+        Some(self.records.kept(self.named_by()?).shape.name.as_ref()?.entry.path.clone())
+    }
+
+    /// The bytes of text that [`content`](Self::content) would return. Copies can make this far larger than
+    /// the track, so check it first.
+    pub fn text_size(&self) -> u64 {
+        self.text().map(|text| text.len() as u64).sum()
+    }
+
+    pub fn content(&self) -> Content {
+        self.blob()
+            .map_or_else(|| Content::Text(self.text().collect::<Vec<_>>().concat().into()), Content::Blob)
+    }
+
+    pub(crate) fn text(&self) -> impl Iterator<Item = &[u8]> {
+        self.line_runs().map(|run| self.pool.bytes(run.at, run.count))
+    }
+
+    pub(crate) fn blob(&self) -> Option<Blob> {
+        let only = self.line_runs().next().filter(|run| self.pool.bytes(run.at, 1).is_empty())?;
+        self.records.kept(only.origin).shape.blob.as_deref().cloned()
+    }
+
+    pub(crate) fn line_runs(&self) -> impl Iterator<Item = &Run> {
+        self.runs.iter().filter(|run| run.has_lines())
+    }
+
+    pub(crate) fn named_by(&self) -> Option<Ref> {
+        self.runs.iter().next().map(|run| run.maker)
+    }
+}
+
+/// Where the rule puts a held edit.
+pub(crate) enum Filed {
+    Under(Span<Ref>),
+    With(Ref),
+}
+
+/// The questions that both changing and reading a track ask of its records.
+pub(crate) trait Lookup {
+    fn record(&mut self, edit: Ref) -> Result<Arc<Record>>;
+
+    /// Appends the applied edits that spend any of these slots.
+    fn spenders(&mut self, slots: impl IntoIterator<Item = Span<Ref>>, out: &mut Vec<Ref>) -> Result<()> {
+        for slots in slots {
+            out.extend(self.record(slots.edit)?.spenders(slots).map(|(_, by)| by));
+        }
+        Ok(())
+    }
+
+    fn filed(&mut self, edit: Ref, record: &Record) -> Result<Filed> {
+        let mut lowest = None;
+        for slots in record.shape.slots(edit) {
+            let maker = self.record(slots.edit)?;
+            let first =
+                maker.spenders(slots).next().map(|(slot, _)| (slot == RIGHT, maker.id(), slot, slots.edit));
+            lowest = lowest.into_iter().chain(first).min();
+        }
+        if let Some((_, _, start, edit)) = lowest {
+            return Ok(Filed::Under(Span { edit, start, count: 1 }));
+        }
+        let mut lowest = None;
+        for need in record.shape.needs() {
+            let needed = self.record(need)?;
+            lowest = lowest.into_iter().chain((!needed.applied()).then(|| (needed.id(), need))).min();
+        }
+        Ok(lowest.map_or(Filed::Under(right_of(edit)), |(_, need)| Filed::With(need)))
+    }
+}

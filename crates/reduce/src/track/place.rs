@@ -1,0 +1,150 @@
+//! Deciding whether a contested edit applies.
+//!
+//! The applied set is the definition's exactly when every held edit that could apply at all has a witness:
+//! a stronger applied edit that cannot stand with it. An edit either finds one, or displaces its rivals.
+
+use alloc::collections::BinaryHeap;
+use alloc::{vec, vec::Vec};
+
+use ogv_core::Result;
+
+use super::Lookup;
+use super::record::{Rank, Ref, Standing, overlap};
+use super::work::Work;
+use crate::Set;
+
+/// What applying one edit would take.
+struct Attempt {
+    rank: Rank,
+    /// The edit, and all that it needs which is not applied.
+    coming: Vec<Ref>,
+    /// The applied edits that were found unable to stand with it.
+    going: Vec<Ref>,
+    /// Both of the above.
+    seen: Set<Ref>,
+}
+
+impl Work<'_> {
+    pub fn place(&mut self, edit: Ref, rank: Rank) -> Result<()> {
+        if self.load(edit)?.standing != Standing::Unplaced {
+            return Ok(());
+        }
+        let mut attempt = Attempt { rank, coming: vec![edit], going: Vec::new(), seen: Set::default() };
+        let mut next = 0;
+        // Nearest first: the next link of a held chain finds a witness in that of the link before.
+        while let Some(&each) = attempt.coming.get(next) {
+            next += 1;
+            let record = self.load(each)?;
+            let mut rivals = match record.standing {
+                Standing::Contradictory => return self.give_up(edit),
+                Standing::Behind(witness) => vec![witness],
+                _ => Vec::new(),
+            };
+            self.spenders(record.shape.slots(each), &mut rivals)?;
+            for rival in rivals {
+                if let Some(witness) = self.climb(rival, &mut attempt)? {
+                    drop(record);
+                    return self.hold_from(each, attempt.coming, witness);
+                }
+            }
+            for need in record.shape.needs() {
+                if !self.load(need)?.applied() && attempt.seen.insert(need) {
+                    attempt.coming.push(need);
+                }
+            }
+        }
+        if self.contradicts_itself(&attempt)? { self.give_up(edit) } else { self.displace(edit, attempt) }
+    }
+
+    /// Looks for a witness among a rival and all that is built on it.
+    ///
+    /// Having found one, it goes on for as long again. A long search then yields a witness so deep that the
+    /// edits which follow need none, and two chains that meet cost their length instead of its square.
+    fn climb(&mut self, rival: Ref, attempt: &mut Attempt) -> Result<Option<Ref>> {
+        const SHORT: usize = 8;
+        if !attempt.seen.insert(rival) {
+            return Ok(None);
+        }
+        let mut frontier = BinaryHeap::from([(self.load(rival)?.header.rank(), rival)]);
+        let (mut best, mut spare) = (None, None);
+        while let Some((rank, each)) = frontier.pop() {
+            if rank > attempt.rank {
+                best = best.max(Some((rank, each)));
+                spare.get_or_insert((attempt.coming.len() + attempt.going.len()).saturating_sub(SHORT));
+            }
+            match &mut spare {
+                Some(0) => break,
+                Some(steps) => *steps -= 1,
+                None => attempt.going.push(each),
+            }
+            for dependent in self.load(each)?.dependents() {
+                if attempt.seen.insert(dependent) {
+                    frontier.push((self.load(dependent)?.header.rank(), dependent));
+                }
+            }
+        }
+        Ok(best.map(|(_, witness)| witness))
+    }
+
+    /// `witness` cannot stand with `cause`, nor so with any of `coming` that needs it. They all learn that now,
+    /// so that none walks the same way again.
+    fn hold_from(&mut self, cause: Ref, mut coming: Vec<Ref>, witness: Ref) -> Result<()> {
+        coming.sort_unstable();
+        let mut held = Set::default();
+        for each in coming {
+            let record = self.load(each)?;
+            if each == cause || record.shape.needs().any(|need| held.contains(&need)) {
+                held.insert(each);
+                if record.standing == Standing::Unplaced {
+                    drop(record);
+                    self.hold(each, witness)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn hold(&mut self, edit: Ref, witness: Ref) -> Result<()> {
+        self.change(edit)?.standing = Standing::Behind(witness);
+        self.change(witness)?.holds.push(edit);
+        Ok(())
+    }
+
+    fn give_up(&mut self, edit: Ref) -> Result<()> {
+        self.change(edit)?.standing = Standing::Contradictory;
+        Ok(())
+    }
+
+    fn contradicts_itself(&mut self, attempt: &Attempt) -> Result<bool> {
+        let mut slots = Vec::new();
+        for &each in &attempt.coming {
+            let record = self.load(each)?;
+            slots.extend(record.shape.slots(each));
+            for need in record.shape.needs() {
+                if attempt.seen.contains(&need) && self.load(need)?.applied() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(overlap(slots))
+    }
+
+    /// `edit` is stronger than all that goes, so it is their witness. Only what they held needs another look.
+    fn displace(&mut self, edit: Ref, Attempt { mut coming, mut going, .. }: Attempt) -> Result<()> {
+        going.sort_unstable();
+        for each in going.into_iter().rev() {
+            self.unapply(each)?;
+            self.hold(each, edit)?;
+            for held in core::mem::take(&mut self.change(each)?.holds) {
+                if self.load(held)?.standing == Standing::Behind(each) {
+                    let record = self.change(held)?;
+                    record.standing = Standing::Unplaced;
+                    let rank = record.header.rank();
+                    self.unplaced.push((rank, held));
+                }
+            }
+        }
+        coming.sort_unstable();
+        coming.into_iter().try_for_each(|each| self.apply(each))
+    }
+}

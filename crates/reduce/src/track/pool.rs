@@ -1,0 +1,148 @@
+//! The bytes of lines, by the edit that wrote them. A line is kept once, however often it is copied.
+
+use alloc::{format, vec::Vec};
+
+use ogv_core::{Edit, Piece, Result, Span, fail};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::record::{Header, Ref};
+use crate::Archive;
+
+/// A blob is a line of no bytes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Pool {
+    #[serde(serialize_with = "write_text", deserialize_with = "read_text")]
+    text: Vec<u8>,
+    /// Where each line ends in `text`.
+    #[serde(serialize_with = "write_ends", deserialize_with = "read_ends")]
+    ends: Vec<usize>,
+    /// Ascending and apart: some lines of an edit, and the place of the first among `ends`.
+    segments: Vec<(Span<Ref>, u32)>,
+}
+
+impl Pool {
+    /// The place of these lines, if they are all here.
+    pub fn find(&self, lines: Span<Ref>) -> Option<u32> {
+        let past =
+            self.segments.partition_point(|(span, _)| (span.edit, span.start) <= (lines.edit, lines.start));
+        let (span, at) = self.segments[..past].last()?;
+        let covered = span.edit == lines.edit && lines.start + lines.count <= span.start + span.count;
+        covered.then(|| at + (lines.start - span.start))
+    }
+
+    pub fn bytes(&self, at: u32, count: u32) -> &[u8] {
+        let offset = |line: u32| line.checked_sub(1).map_or(0, |previous| self.ends[previous as usize]);
+        &self.text[offset(at)..offset(at + count)]
+    }
+
+    pub fn lines(&self, at: u32, count: u32) -> impl Iterator<Item = &[u8]> {
+        (at..at + count).map(|line| self.bytes(line, 1))
+    }
+
+    /// Takes in every line that a well-formed edit wrote. The places given out so far stay good.
+    pub fn store(&mut self, origin: Ref, edit: &Edit) {
+        let first = self.segments.partition_point(|(span, _)| span.edit < origin);
+        let past = self.segments.partition_point(|(span, _)| span.edit <= origin);
+        let later = self.segments.split_off(past);
+        self.segments.truncate(first);
+        let mut start = 0;
+        for piece in edit.pieces() {
+            let at = self.ends.len();
+            match piece {
+                Piece::Copy(span) => {
+                    start += span.count;
+                    continue;
+                }
+                Piece::Blob(_) => self.ends.push(self.text.len()),
+                Piece::Text(text) => {
+                    let base = self.text.len();
+                    self.ends.extend(memchr::memchr_iter(b'\n', text).map(|at| base + at + 1));
+                    self.ends.extend(text.last().filter(|&&byte| byte != b'\n').map(|_| base + text.len()));
+                    if self.text.capacity() - base < text.len() {
+                        // Doubling would waste much of a view's memory.
+                        self.text.reserve_exact(text.len() + base / 4);
+                    }
+                    self.text.extend_from_slice(text);
+                }
+            }
+            let count = (self.ends.len() - at) as u32;
+            self.note(Span { edit: origin, start, count }, at as u32);
+            start += count;
+        }
+        self.segments.extend(later);
+    }
+
+    /// Takes in the lines of the edit with this header from its patch, and gives the place of some of them.
+    pub fn fetch(&mut self, lines: Span<Ref>, header: &Header, archive: &dyn Archive) -> Result<u32> {
+        let (patch, id) = (archive.patch(header.locator)?, header.source.edit);
+        if let Some((_, edit)) = patch.edits.iter().find(|(index, _)| patch.op == id.op && *index == id.index)
+        {
+            self.store(lines.edit, edit);
+        }
+        match self.find(lines) {
+            Some(at) => Ok(at),
+            None => fail!(Corrupt, "the archive gave the wrong patch for the edit {id}; rebuild the view"),
+        }
+    }
+
+    pub fn segments(&self) -> impl Iterator<Item = (Span<Ref>, u32)> {
+        self.segments.iter().copied()
+    }
+
+    /// A pool of only these lines, each given with its place here.
+    pub fn keeping(&self, mut wanted: Vec<(Span<Ref>, u32)>) -> Pool {
+        wanted.sort_unstable();
+        let mut pool = Pool { text: Vec::with_capacity(self.text.len()), ..Pool::default() };
+        for (span, at) in wanted {
+            let last = pool.segments.last().filter(|(last, _)| last.edit == span.edit);
+            let had = last.map_or(0, |(last, _)| (last.start + last.count).saturating_sub(span.start));
+            if had < span.count {
+                let (at, count) = (at + had, span.count - had);
+                pool.note(Span { start: span.start + had, count, ..span }, pool.ends.len() as u32);
+                pool.text.extend_from_slice(self.bytes(at, count));
+                let ends = &self.ends[at as usize..][..count as usize];
+                let (old_end, new_end) = (ends[ends.len() - 1], pool.text.len());
+                pool.ends.extend(ends.iter().map(|end| new_end - (old_end - end)));
+            }
+        }
+        pool.text.shrink_to_fit();
+        pool
+    }
+
+    pub fn weight(&self) -> usize {
+        self.text.capacity() + size_of::<usize>() * self.ends.capacity() + size_of_val(&self.segments[..])
+    }
+
+    /// Records that these lines come right after those of the last segment, if that is of the same edit.
+    fn note(&mut self, lines: Span<Ref>, at: u32) {
+        match self.segments.last_mut() {
+            Some((last, _)) if last.edit == lines.edit && last.start + last.count == lines.start => {
+                last.count += lines.count
+            }
+            _ => self.segments.push((lines, at)),
+        }
+    }
+}
+
+fn write_text<S: Serializer>(text: &[u8], out: S) -> Result<S::Ok, S::Error> {
+    out.serialize_bytes(text)
+}
+
+fn read_text<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<u8>, D::Error> {
+    <&[u8]>::deserialize(input).map(<[u8]>::to_vec)
+}
+
+/// As lengths, which take one byte for most lines.
+fn write_ends<S: Serializer>(ends: &[usize], out: S) -> Result<S::Ok, S::Error> {
+    let mut start = 0;
+    out.collect_seq(ends.iter().map(|&end| end - core::mem::replace(&mut start, end)))
+}
+
+fn read_ends<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<usize>, D::Error> {
+    let (mut ends, mut end) = (Vec::<usize>::deserialize(input)?, 0usize);
+    for length in &mut ends {
+        end = end.saturating_add(*length);
+        *length = end;
+    }
+    Ok(ends)
+}

@@ -1,0 +1,245 @@
+//! Every record of a track, wherever it is: decoded, packed in the head, or spilled to the archive.
+//!
+//! A record is spilled under a key made from its number. The key of its operation leads to those numbers.
+
+use alloc::collections::BTreeSet;
+use alloc::{borrow::Cow, format, sync::Arc, vec::Vec};
+use core::ops::Range;
+
+use bytes::Bytes;
+use ogv_core::{Code, EditId, Error, FileId, Hash, OpId, Result, TrackKind, codec};
+use serde::{Deserialize, Serialize};
+
+use super::record::{Header, Record, Ref};
+use crate::{Archive, Map};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Records {
+    pub file: FileId,
+    pub kind: TrackKind,
+    count: Ref,
+    /// The greatest depth of any record that was ever evicted.
+    floor: Option<u32>,
+    /// What the last checkpoint kept. A record is decoded only when needed, which makes restoring cheap.
+    packed: Bytes,
+    /// By ascending edit.
+    directory: Vec<Packed>,
+    /// The packed edits by the start of their operation's id, ascending.
+    by_op: Vec<(u32, Ref)>,
+    /// The same for the operations added since.
+    #[serde(skip)]
+    added: BTreeSet<(u32, Ref)>,
+    #[serde(skip)]
+    decoded: Map<Ref, Decoded>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Packed {
+    edit: Ref,
+    /// Where it ends in `packed`.
+    end: usize,
+    /// The archive has it as it is.
+    archived: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Decoded {
+    record: Arc<Record>,
+    archived: bool,
+}
+
+/// The edits that one operation has on a track.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Group {
+    pub edits: Range<Ref>,
+    pub depth: u32,
+}
+
+fn prefix(op: OpId) -> u32 {
+    u32::from_le_bytes(op.0.as_chunks().0[0])
+}
+
+fn corrupt(what: impl core::fmt::Display) -> Error {
+    Error::new(Code::Corrupt, format!("a checkpoint is damaged: {what}; rebuild the view"))
+}
+
+fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(corrupt)
+}
+
+impl Records {
+    pub fn new(file: FileId, kind: TrackKind) -> Self {
+        let (packed, directory, by_op, added, decoded) = Default::default();
+        Self { file, kind, count: 0, floor: None, packed, directory, by_op, added, decoded }
+    }
+
+    pub fn count(&self) -> Ref {
+        self.count
+    }
+
+    /// Whether every edit this deep or deeper is in memory.
+    pub fn has_all_from(&self, depth: u32) -> bool {
+        self.floor.is_none_or(|floor| floor < depth)
+    }
+
+    pub fn push(&mut self, record: Record) {
+        if record.header.siblings.start == self.count {
+            self.added.insert((prefix(record.id().op), self.count));
+        }
+        self.decoded.insert(self.count, Decoded { record: Arc::new(record), archived: false });
+        self.count += 1;
+    }
+
+    /// A record that every checkpoint keeps.
+    pub fn kept(&self, edit: Ref) -> Arc<Record> {
+        match self.decoded.get(&edit) {
+            Some(decoded) => decoded.record.clone(),
+            None => Arc::new(
+                self.packed(edit).and_then(|(bytes, _)| take(bytes).ok()).expect("it is in the head"),
+            ),
+        }
+    }
+
+    pub fn read(&self, edit: Ref, archive: &dyn Archive) -> Result<Arc<Record>> {
+        match self.decoded.get(&edit) {
+            Some(decoded) => Ok(decoded.record.clone()),
+            None => Ok(Arc::new(take(&self.encoded(edit, archive)?.0)?)),
+        }
+    }
+
+    pub fn header(&self, edit: Ref, archive: &dyn Archive) -> Result<Cow<'_, Header>> {
+        match self.decoded.get(&edit) {
+            Some(decoded) => Ok(Cow::Borrowed(&decoded.record.header)),
+            None => Ok(Cow::Owned(take(&self.encoded(edit, archive)?.0)?)),
+        }
+    }
+
+    /// Reads a record, and keeps it decoded until the next checkpoint.
+    pub fn load(&mut self, edit: Ref, archive: &dyn Archive) -> Result<Arc<Record>> {
+        if let Some(decoded) = self.decoded.get(&edit) {
+            return Ok(decoded.record.clone());
+        }
+        let (bytes, archived) = self.encoded(edit, archive)?;
+        let record = Arc::<Record>::new(take(&bytes)?);
+        self.decoded.insert(edit, Decoded { record: record.clone(), archived });
+        Ok(record)
+    }
+
+    /// Whoever still holds the record has the old one, at the cost of a copy.
+    pub fn change(&mut self, edit: Ref, archive: &dyn Archive) -> Result<&mut Record> {
+        if !self.decoded.contains_key(&edit) {
+            self.load(edit, archive)?;
+        }
+        let decoded = self.decoded.get_mut(&edit).expect("it was just loaded");
+        decoded.archived = false;
+        Ok(Arc::make_mut(&mut decoded.record))
+    }
+
+    /// Looks for an operation in memory only.
+    pub fn resident_group(&self, op: OpId, archive: &dyn Archive) -> Result<Option<Group>> {
+        let range = (prefix(op), 0)..=(prefix(op), Ref::MAX);
+        let packed = &self.by_op[self.by_op.partition_point(|entry| entry < range.start())..];
+        let packed = packed.iter().take_while(|entry| range.contains(entry));
+        for &(_, edit) in self.added.range(range.clone()).chain(packed) {
+            let header = self.header(edit, archive)?;
+            if header.source.edit.op == op {
+                return Ok(Some(Group { edits: header.siblings.clone(), depth: header.depth }));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn group(&self, op: OpId, archive: &dyn Archive) -> Result<Option<Group>> {
+        match self.resident_group(op, archive)? {
+            None if self.floor.is_some() => archive.spilled(op)?.map(|bytes| take(&bytes)).transpose(),
+            found => Ok(found),
+        }
+    }
+
+    pub fn find(&self, id: EditId, archive: &dyn Archive) -> Result<Option<Ref>> {
+        let Some(Group { mut edits, .. }) = self.group(id.op, archive)? else { return Ok(None) };
+        while !edits.is_empty() {
+            let middle = edits.start.midpoint(edits.end - 1);
+            match self.header(middle, archive)?.source.edit.index.cmp(&id.index) {
+                core::cmp::Ordering::Equal => return Ok(Some(middle)),
+                core::cmp::Ordering::Less => edits.start = middle + 1,
+                core::cmp::Ordering::Greater => edits.end = middle,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Packs the records that `keep` picks, and returns what the archive lacks of the others.
+    pub fn evict(&mut self, keep: impl Fn(Ref) -> bool, stay_decoded: bool) -> Vec<(OpId, Vec<u8>)> {
+        let mut edits: Vec<Ref> = self.decoded.keys().copied().collect();
+        edits.extend(self.directory.iter().map(|packed| packed.edit));
+        edits.sort_unstable();
+        edits.dedup();
+        let mut packed = Vec::with_capacity(self.packed.len() + 256 * self.decoded.len());
+        let (mut directory, mut by_op, mut spilled) = (Vec::new(), Vec::new(), Vec::new());
+        let mut last_pointed = None;
+        for edit in edits {
+            let start = packed.len();
+            let archived = match self.decoded.get(&edit) {
+                Some(Decoded { archived: true, .. }) if !keep(edit) => continue,
+                Some(decoded) => {
+                    packed = codec::append(&decoded.record, packed);
+                    decoded.archived
+                }
+                None => {
+                    let (bytes, archived) = self.packed(edit).expect("it is in the directory");
+                    packed.extend_from_slice(bytes);
+                    archived
+                }
+            };
+            let header: Header = take(&packed[start..]).expect("a record starts with its header");
+            let op = header.source.edit.op;
+            if keep(edit) {
+                directory.push(Packed { edit, end: packed.len(), archived });
+                by_op.push((prefix(op), edit));
+                continue;
+            }
+            let bytes = packed.split_off(start);
+            self.floor = self.floor.max(Some(header.depth));
+            if !archived {
+                spilled.push((self.key(edit), bytes));
+                if last_pointed.replace(op) != Some(op) {
+                    spilled.push((op, codec::encode(&Group { edits: header.siblings, depth: header.depth })));
+                }
+            }
+        }
+        by_op.sort_unstable();
+        (self.packed, self.directory, self.by_op) = (packed.into_boxed_slice().into(), directory, by_op);
+        self.added.clear();
+        self.decoded.retain(|&edit, _| stay_decoded && keep(edit));
+        self.decoded.shrink_to_fit();
+        spilled
+    }
+
+    pub fn weight(&self) -> usize {
+        const DECODED: usize = size_of::<Record>() + 320;
+        let directory = size_of_val(&self.directory[..]) + size_of_val(&self.by_op[..]);
+        self.packed.len() + directory + self.decoded.len() * DECODED
+    }
+
+    fn packed(&self, edit: Ref) -> Option<(&[u8], bool)> {
+        let at = self.directory.binary_search_by_key(&edit, |packed| packed.edit).ok()?;
+        let start = at.checked_sub(1).map_or(0, |previous| self.directory[previous].end);
+        Some((self.packed.get(start..self.directory[at].end)?, self.directory[at].archived))
+    }
+
+    /// A record's bytes, and whether the archive has the same.
+    fn encoded(&self, edit: Ref, archive: &dyn Archive) -> Result<(Cow<'_, [u8]>, bool)> {
+        if let Some((bytes, archived)) = self.packed(edit) {
+            return Ok((bytes.into(), archived));
+        }
+        match archive.spilled(self.key(edit))? {
+            Some(bytes) => Ok((bytes.into(), true)),
+            None => Err(corrupt(format_args!("record {edit} of the file {} is missing", self.file))),
+        }
+    }
+
+    fn key(&self, edit: Ref) -> OpId {
+        OpId(Hash::of(&codec::encode(&("spilled", self.file, self.kind, edit))).0)
+    }
+}

@@ -3,7 +3,9 @@
 mod commands;
 mod context;
 mod failure;
+mod landed;
 mod output;
+mod session;
 
 use std::process::ExitCode;
 

@@ -1,9 +1,7 @@
 //! A repository's operations outside any cluster: as a file, and replayed in full.
 
-mod causal;
 mod file;
 mod replay;
 
-pub use causal::CausalPacks;
 pub use file::{BUNDLE_FORMAT, Reader, Writer};
 pub use replay::{Part, replay};

@@ -174,8 +174,14 @@ impl Layout {
 
     /// Gives each region's nodes equal runs of shards.
     pub fn spread_shards(&mut self) {
+        self.spread_shards_sparing(&[]);
+    }
+
+    /// The same, with none for the `spared`.
+    pub fn spread_shards_sparing(&mut self, spared: &[NodeId]) {
+        spared.iter().for_each(|id| self.nodes[usize::from(id.0)].shards = ShardSet::default());
         for region in self.regions() {
-            let ids: Vec<NodeId> = self.in_region(&region).collect();
+            let ids: Vec<NodeId> = self.in_region(&region).filter(|id| !spared.contains(id)).collect();
             for (rank, id) in ids.iter().enumerate() {
                 let own = |shard: &Shard| usize::from(shard.0) * ids.len() / Shard::COUNT == rank;
                 self.nodes[usize::from(id.0)].shards = Shard::all().filter(own).collect();

@@ -1,11 +1,10 @@
 use std::fs;
-use std::ops::Range;
 use std::path::Path;
 
-use ogv_bundle::{CausalPacks, Reader, Writer};
+use ogv_bundle::{Reader, Writer};
 use ogv_core::*;
 
-use crate::{History, position};
+use crate::History;
 
 fn written(history: &History, path: &Path) -> Vec<u8> {
     let mut writer = Writer::create(path, &history.genesis).unwrap();
@@ -60,27 +59,4 @@ fn an_export_that_fails_leaves_the_last_backup() {
     assert_eq!(writer.add(history.packs().remove(1)).unwrap_err().code, Code::Corrupt);
     drop(writer);
     assert_eq!((fs::read(&path).unwrap(), dir.path().read_dir().unwrap().count()), (bytes, 1));
-}
-
-async fn merged(packs: &[Pack], page: usize) -> Result<Vec<Pack>> {
-    let fetch = |stream, numbers: Range<u64>| {
-        let wanted = |pack: &&Pack| pack.position.stream == stream && numbers.contains(&pack.position.number);
-        std::future::ready(Ok(packs.iter().filter(wanted).take(page).cloned().collect()))
-    };
-    let (mut source, mut found) =
-        (CausalPacks::new(packs.iter().map(|pack| pack.position).collect(), fetch), vec![]);
-    while let Some(pack) = source.next().await? {
-        found.push(pack);
-    }
-    Ok(found)
-}
-
-#[tokio::test]
-async fn streams_are_merged_causally_and_a_cycle_is_an_error() {
-    let mut packs = History::varied(40).packs();
-    for page in [1, 4, 1000] {
-        assert_eq!(merged(&packs, page).await.as_ref(), Ok(&packs));
-    }
-    packs[0].rests_on.add(position(1, 1));
-    assert_eq!(merged(&packs, 4).await.unwrap_err().code, Code::Corrupt);
 }

@@ -3,8 +3,16 @@
 
 use crate::context::Context;
 
+mod bundle;
+mod cluster;
 mod completions;
+mod digest;
+mod key;
 mod man;
+mod node;
+mod replay;
+mod serve;
+mod verify;
 
 macro_rules! commands {
     ($($variant:ident => $module:ident,)*) => {
@@ -30,6 +38,14 @@ commands! {
     // Changing its history, and other ways in.
 
     // Running one.
+    Serve => serve,
+    Cluster => cluster,
+    Node => node,
+    Key => key,
+    Digest => digest,
+    Verify => verify,
+    Bundle => bundle,
+    Replay => replay,
 
     // The shell.
     Completions => completions,

@@ -1,0 +1,215 @@
+//! Changes to the layout of a running cluster. Each signs the next version and hands it to a node.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use ogv_client::Client;
+use ogv_core::api::{Health, NodeStatus};
+use ogv_core::{Layout, SignedLayout, fail};
+use ogv_server::{ClusterDir, Config, Host, check_distinct, node_named};
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use super::{connect, local, plan};
+use crate::context::Context;
+use crate::output;
+
+/// Add nodes, and new replica groups of them
+///
+/// A new group takes writes at once. The nodes serve files after `ogv cluster rebalance`.
+#[derive(clap::Args)]
+pub struct Add {
+    /// The cluster's directory
+    dir: PathBuf,
+    /// The new machines, listed as for `cluster plan`
+    #[arg(required_unless_present = "nodes")]
+    hosts: Option<PathBuf>,
+    /// Add this many to a cluster on this machine, and start them
+    #[arg(long, conflicts_with = "hosts", value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: Option<u16>,
+}
+
+/// Share each region's files evenly among its nodes
+///
+/// A node serves its old share until the whole region has built the new ones.
+#[derive(clap::Args)]
+pub struct Rebalance {
+    /// A cluster's directory [default: the cluster at --url]
+    dir: Option<PathBuf>,
+    /// Give these nodes no share
+    #[arg(long, value_delimiter = ',', value_name = "NODE,...")]
+    drain: Vec<String>,
+}
+
+/// Stop new writes to a replica group; it goes on serving what it has
+#[derive(clap::Args)]
+pub struct Retire {
+    /// A cluster's directory [default: the cluster at --url]
+    dir: Option<PathBuf>,
+    /// Its number, as `cluster status` shows
+    #[arg(long)]
+    group: usize,
+}
+
+/// Give a node's place to a machine at another address
+///
+/// A machine that takes over the old address needs only a copy of the node's folder.
+#[derive(clap::Args)]
+pub struct Replace {
+    /// The cluster's directory
+    dir: PathBuf,
+    node: String,
+    /// host:port
+    address: String,
+    /// Where the new machine serves its metrics
+    #[arg(long, value_name = "ADDR")]
+    monitor: Option<String>,
+}
+
+pub async fn add(args: Add, cx: &Context) -> Result<()> {
+    let (mut cluster, client) = open(&args.dir, cx).await?;
+    let old = cluster.layout.layout.clone();
+    let hosts = match (args.hosts, args.nodes) {
+        (Some(file), _) => Host::read_all(&file)?,
+        (_, Some(count)) if cluster.is_local() => Host::local(count.into(), &old.regions(), Some(&old))?,
+        _ => fail!(Invalid, "this cluster is not run by `ogv cluster up`; list the new machines in a file"),
+    };
+    let layout = change(&client, |layout| {
+        layout.add_nodes(Host::entries(&hosts));
+        // A new region has no old shares to keep.
+        let mut spread = layout.clone();
+        spread.spread_shards();
+        let shares = layout.nodes.iter_mut().zip(spread.nodes);
+        shares
+            .filter(|(node, _)| !old.regions().contains(&node.region))
+            .for_each(|(node, shared)| *node = shared);
+        Ok(())
+    })
+    .await?;
+    let seatless =
+        layout.layout.ids().skip(old.nodes.len()).filter(|&id| layout.layout.seat_of(id).is_none()).count();
+    if seatless > 0 {
+        output::hint(format!(
+            "{seatless} of the new nodes make up no whole replica group, and will only serve reads"
+        ));
+    }
+    hand_over(&mut cluster, layout, &hosts, cx).await?;
+    output::hint("once the new nodes are ready, `ogv cluster rebalance` gives them their share of the files");
+    Ok(())
+}
+
+pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
+    let (mut cluster, client) = open(&args.dir, cx).await?;
+    let id = node_named(&cluster.layout.layout, &args.node)?;
+    let kept =
+        Config::load(&cluster.folder(&args.node)).ok().filter(|old| old.local).and_then(|old| old.monitor);
+    let region = &cluster.layout.layout.node(id).region;
+    let host = Host::new(&args.node, region, &args.address, args.monitor.or(kept).as_deref())?;
+    let layout = change(&client, |layout| {
+        layout.nodes[usize::from(id.0)].address = args.address;
+        Ok(())
+    })
+    .await?;
+    cluster.kill(&args.node).await?;
+    hand_over(&mut cluster, layout, &[host], cx).await
+}
+
+pub async fn retire(args: Retire, cx: &Context) -> Result<()> {
+    let client = connect(args.dir.as_deref(), cx).await?;
+    let layout = change(&client, |layout| {
+        let Some(group) = layout.groups.get_mut(args.group) else {
+            fail!(NotFound, "the cluster has no group {}; `ogv cluster status` lists them", args.group);
+        };
+        group.retired = true;
+        Ok(())
+    })
+    .await?;
+    let value = json!({"layout_version": layout.layout.version});
+    cx.print(&value, |out| {
+        Ok(writeln!(out, "Group {} takes no more writes. Keep its nodes running.", args.group)?)
+    })
+}
+
+pub async fn rebalance(args: Rebalance, cx: &Context) -> Result<()> {
+    let client = connect(args.dir.as_deref(), cx).await?;
+    let mut wanted = client.cluster().layout().layout.clone();
+    let drained = args.drain.iter().map(|name| node_named(&wanted, name)).collect::<Result<Vec<_>>>()?;
+    wanted.spread_shards_sparing(&drained);
+    wanted.check()?;
+    // One region at a time, so that the others have their whole strength.
+    for region in wanted.regions() {
+        await_ready(&client, cx.timeout.unwrap_or(local::PATIENCE)).await?;
+        change(&client, |layout| {
+            let moved = layout.nodes.iter_mut().zip(&wanted.nodes).filter(|(node, _)| node.region == region);
+            moved.for_each(|(node, wanted)| node.shards = wanted.shards);
+            Ok(())
+        })
+        .await?;
+    }
+    await_ready(&client, cx.timeout.unwrap_or(local::PATIENCE)).await?;
+    let value = json!({"layout_version": client.cluster().layout().layout.version});
+    cx.print(&value, |out| Ok(writeln!(out, "Every node serves its share.")?))
+}
+
+/// The directory, brought up to the running cluster's layout.
+async fn open(dir: &Path, cx: &Context) -> Result<(ClusterDir, Client)> {
+    let (mut cluster, client) = (ClusterDir::open(dir)?, connect(Some(dir), cx).await?);
+    cluster.adopt(SignedLayout::clone(&client.cluster().layout()), &[])?;
+    Ok((cluster, client))
+}
+
+/// Makes the next layout the cluster's, unless `edit` changes nothing.
+async fn change(client: &Client, edit: impl FnOnce(&mut Layout) -> Result<()>) -> Result<SignedLayout> {
+    let old = client.cluster().layout();
+    let mut layout = old.layout.clone();
+    edit(&mut layout)?;
+    if layout == old.layout {
+        return Ok(SignedLayout::clone(&old));
+    }
+    layout.version += 1;
+    layout.check_follows(&old.layout)?;
+    check_distinct(&layout)?;
+    let layout = layout.sign(&client.signer().key);
+    client.set_layout(layout.clone()).await?;
+    Ok(layout)
+}
+
+async fn hand_over(
+    cluster: &mut ClusterDir,
+    layout: SignedLayout,
+    hosts: &[Host],
+    cx: &Context,
+) -> Result<()> {
+    cluster.adopt(layout, hosts)?;
+    if !cluster.is_local() {
+        return plan::print_folders(cluster, hosts, cx);
+    }
+    cluster.renew_faults().await?;
+    local::start(cluster, cx).await
+}
+
+/// Waits until every node has the newest layout, and serves its own shards.
+async fn await_ready(client: &Client, patience: Duration) -> Result<()> {
+    let (layout, started) = (&client.cluster().layout().layout, Instant::now());
+    let bar = output::progress("Nodes that serve their share");
+    bar.set_length(layout.nodes.len() as u64);
+    loop {
+        let mut late = client.status().await?;
+        late.truncate(layout.nodes.len());
+        late.retain(|status| status.health != Health::Ready || status.layout_version < layout.version);
+        bar.set_position((layout.nodes.len() - late.len()) as u64);
+        match late.first() {
+            None => return Ok(()),
+            Some(NodeStatus { node, .. }) if started.elapsed() > patience => {
+                let name = &layout.node(*node).name;
+                fail!(
+                    Unavailable,
+                    "{name} is not ready yet; see `ogv cluster status`, then run this again to go on"
+                );
+            }
+            Some(_) => sleep(Duration::from_millis(200)).await,
+        }
+    }
+}

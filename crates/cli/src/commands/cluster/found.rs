@@ -1,0 +1,62 @@
+//! The options of a first run, which `serve`, `cluster up` and `cluster plan` share.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use ogv_core::Placement;
+use ogv_server::{ClusterDir, Founding, Host, Origin};
+
+use crate::context::Context;
+use crate::output;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "On the first run")]
+pub struct FirstRun {
+    /// Your name, as the first admin [default: $USER]
+    #[arg(long, conflicts_with = "restore")]
+    name: Option<String>,
+    /// Start from a bundle, with its history, keys and tags
+    #[arg(long, value_name = "FILE")]
+    restore: Option<PathBuf>,
+}
+
+pub fn placements() -> impl TypedValueParser<Value = Placement> {
+    let named = |name: String| if name == "global" { Placement::Global } else { Placement::Regional };
+    PossibleValuesParser::new(["global", "regional"]).map(named)
+}
+
+impl FirstRun {
+    /// The cluster in `dir`, unless this is a first run. A restore always is, and never replaces data.
+    pub fn existing(&self, dir: &Path) -> Result<Option<ClusterDir>> {
+        (self.restore.is_none() && ClusterDir::exists(dir)).then(|| ClusterDir::open(dir)).transpose()
+    }
+
+    pub async fn found(
+        self,
+        dir: &Path,
+        placement: Placement,
+        hosts: Vec<Host>,
+        local: bool,
+        cx: &Context,
+    ) -> Result<ClusterDir> {
+        let user = || std::env::var("USER").ok().filter(|name| !name.is_empty());
+        let bar = self.restore.is_some().then(|| output::progress("Checking and restoring the bundle"));
+        let origin = match self.restore {
+            Some(bundle) => Origin::Bundle(bundle),
+            None => Origin::New(self.name.or_else(user).unwrap_or("admin".into())),
+        };
+        let cluster =
+            ClusterDir::found(dir, Founding { origin, key: cx.secret_key()?, placement, hosts, local })
+                .await?;
+        drop(bar);
+        let layout = &cluster.layout.layout;
+        if layout.nodes.len() > 1 && layout.groups.iter().any(|group| group.seats.len() < 3) {
+            output::hint(
+                "a replica group has fewer than three seats, so it cannot go on without one; \
+                 that takes three nodes, and with regional placement three in each region",
+            );
+        }
+        Ok(cluster)
+    }
+}

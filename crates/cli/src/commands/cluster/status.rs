@@ -1,0 +1,61 @@
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use indicatif::HumanBytes;
+use ogv_core::Layout;
+use ogv_core::api::{Health, NodeStatus};
+use serde_json::json;
+
+use crate::context::Context;
+use crate::output::{Out, Safe, style};
+
+/// Show each node's health, lag and alarms
+#[derive(clap::Args)]
+pub struct Args {
+    /// A cluster's directory [default: the cluster at --url]
+    dir: Option<PathBuf>,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let client = super::connect(args.dir.as_deref(), cx).await?;
+    let (layout, mut statuses) = (&client.cluster().layout().layout, client.status().await?);
+    statuses.truncate(layout.nodes.len());
+    let described = statuses.iter().map(|status| {
+        let node = layout.node(status.node);
+        json!({
+            "name": node.name, "region": node.region, "address": node.address, "health": status.health,
+            "lag": status.lag, "alarms": status.alarms, "layout_version": status.layout_version,
+            "group": layout.seat_of(status.node), "takes_writes": layout.takes_writes(status.node),
+            "shards": node.shards.iter().count(), "metrics": status.metrics,
+        })
+    });
+    let value = json!({"placement": layout.placement, "layout_version": layout.version, "nodes": Vec::from_iter(described)});
+    cx.print(&value, |out| table(out, layout, &statuses))
+}
+
+fn table(out: &mut Out, layout: &Layout, statuses: &[NodeStatus]) -> Result<()> {
+    let width = layout.nodes.iter().map(|node| node.name.len().max(node.region.len())).fold(6, usize::max);
+    let (palette, line) = (out.palette, format!("{:width$}  {:width$}", "NODE", "REGION"));
+    writeln!(out, "{line}  HEALTH       GROUP       SHARDS       LAG      MEMORY        DISK")?;
+    for status in statuses {
+        let node = layout.node(status.node);
+        let (name, region) = (Safe::new(&node.name), Safe::new(&node.region));
+        let colour = if status.health == Health::Ready { style::GOOD } else { style::BAD };
+        let health = palette.paint(colour, format!("{:?}", status.health).to_lowercase());
+        let group = match layout.seat_of(status.node) {
+            Some(group) if layout.takes_writes(status.node) => group.to_string(),
+            Some(group) => format!("{group}, retired"),
+            None => "-".into(),
+        };
+        let bytes =
+            |name| status.metrics.get(name).map_or("-".into(), |&bytes| HumanBytes(bytes as u64).to_string());
+        let (shards, lag) = (node.shards.iter().count(), status.lag);
+        write!(out, "{name:width$}  {region:width$}  {health:11}  {group:11} {shards:6} {lag:9}")?;
+        writeln!(out, " {:>11} {:>11}", bytes("resident_bytes"), bytes("disk_bytes"))?;
+        for alarm in &status.alarms {
+            writeln!(out, "  {} {}", palette.paint(style::BAD, "alarm:"), Safe::new(alarm))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,154 @@
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context as _, Result};
+use ogv_client::{Client, create_key};
+use ogv_core::api::Author;
+use ogv_core::{Grant, Kind, PublicKey, fail};
+use serde_json::json;
+
+use crate::context::Context;
+use crate::output::{Safe, style};
+
+/// Make, grant, revoke and list keys
+///
+/// Reading and writing both take a granted key. An admin may grant anyone. A person may grant agents, and
+/// shows as their sponsor.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  ogv key new fixer.key --name fixer --agent     A key for your agent
+  ogv key show                                   Your public key, to send to an admin
+  ogv key grant 3b6a27bc... --name grace         As that admin")]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make a key file, and grant it with the current key
+    New {
+        file: PathBuf,
+        #[command(flatten)]
+        rights: Rights,
+    },
+    /// Grant someone else's public key
+    Grant {
+        #[arg(id = "public", value_name = "PUBLIC_KEY")]
+        key: PublicKey,
+        #[command(flatten)]
+        rights: Rights,
+    },
+    /// Stop a key, and the agents that it sponsors, for good; what they wrote stays
+    Revoke {
+        /// A public key, or the start of one
+        #[arg(id = "public", value_name = "PUBLIC_KEY")]
+        key: String,
+    },
+    /// List the grants
+    List,
+    /// Print the current key's public half
+    Show,
+}
+
+#[derive(clap::Args)]
+struct Rights {
+    /// The name that blame and log show
+    #[arg(long)]
+    name: String,
+    /// It is an agent's key, not a person's
+    #[arg(long)]
+    agent: bool,
+    /// It may grant and revoke any key, and change the cluster
+    #[arg(long)]
+    admin: bool,
+    /// It may vouch for other authors, as `git import` does
+    #[arg(long)]
+    vouch: bool,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    match args.command {
+        Command::New { file, rights } => {
+            let client = cx.connect().await?;
+            let key = create_key(&file)?.public();
+            let granted = grant(&client, key, rights, cx).await;
+            if granted.as_ref().is_err_and(is_refusal) {
+                std::fs::remove_file(&file)?;
+                return granted;
+            }
+            granted.with_context(|| format!("{} is kept, for `ogv key grant {key}`", file.display()))
+        }
+        Command::Grant { key, rights } => grant(&cx.connect().await?, key, rights, cx).await,
+        Command::Revoke { key } => revoke(&cx.connect_latest().await?, &key, cx).await,
+        Command::List => list(&cx.connect_latest().await?, cx).await,
+        Command::Show => {
+            let key = cx.secret_key()?.public();
+            cx.print(&json!({"key": key}), |out| Ok(writeln!(out, "{key}")?))
+        }
+    }
+}
+
+/// Whether the cluster said no, so that the grant will never land.
+fn is_refusal(failure: &anyhow::Error) -> bool {
+    failure.downcast_ref::<ogv_core::Error>().is_some_and(|error| !error.retryable())
+}
+
+async fn authors(client: &Client) -> Result<Vec<Author>> {
+    let mut authors = client.all_authors().await?;
+    authors.sort_by(|a, b| a.grant.name.cmp(&b.grant.name));
+    Ok(authors)
+}
+
+async fn grant(client: &Client, key: PublicKey, rights: Rights, cx: &Context) -> Result<()> {
+    let Rights { name, agent, admin, vouch } = rights;
+    let kind = if agent { Kind::Agent } else { Kind::Person };
+    let op = client.grant(Grant { key, name: name.clone(), kind, admin, vouch }).await?.op;
+    let value = json!({"key": key, "name": name, "op": op, "token": client.token().to_string()});
+    cx.print(&value, |out| Ok(writeln!(out, "Granted {key} to {}.", Safe::new(&name))?))
+}
+
+async fn revoke(client: &Client, prefix: &str, cx: &Context) -> Result<()> {
+    let (authors, digits) = (authors(client).await?, prefix.to_ascii_lowercase());
+    let mut found = authors.iter().filter(|author| author.grant.key.to_string().starts_with(&digits));
+    let Some(Author { grant: Grant { key, name, .. }, .. }) = found.next() else {
+        fail!(NotFound, "no granted key starts with {prefix:?}; `ogv key list` shows them");
+    };
+    if found.any(|other| other.grant.key != *key) {
+        fail!(Ambiguous, "several keys start with {prefix:?}; give more digits");
+    }
+    let outlasts = |it: &Author| it.grant.key != *key && it.sponsor.as_ref() != Some(name);
+    if !authors.iter().any(|it| it.grant.admin && !it.revoked && outlasts(it)) {
+        fail!(Invalid, "that would leave the repository with no admin; grant another with --admin first");
+    }
+    let op = client.revoke(*key).await?.op;
+    let value = json!({"key": key, "name": name, "op": op, "token": client.token().to_string()});
+    cx.print(&value, |out| Ok(writeln!(out, "Revoked {key}, the key of {}.", Safe::new(name))?))
+}
+
+async fn list(client: &Client, cx: &Context) -> Result<()> {
+    let authors = authors(client).await?;
+    let described = authors.iter().map(|Author { id, grant, sponsor, revoked }| {
+        json!({
+            "key": grant.key, "name": grant.name, "kind": grant.kind, "admin": grant.admin,
+            "vouch": grant.vouch, "sponsor": sponsor, "revoked": revoked, "op": id,
+        })
+    });
+    cx.print(&json!({"keys": Vec::from_iter(described)}), |out| {
+        for Author { grant, sponsor, revoked, .. } in &authors {
+            let (key, name) = (out.palette.paint(style::ID, grant.key.short()), Safe::new(&grant.name));
+            match sponsor {
+                Some(sponsor) => write!(out, "{key}  {name:24} agent of {}", Safe::new(sponsor))?,
+                None => write!(out, "{key}  {name:24} person")?,
+            }
+            let marks = [(grant.admin, ", admin"), (grant.vouch, ", may vouch"), (*revoked, ", revoked")];
+            writeln!(
+                out,
+                "{}",
+                String::from_iter(marks.iter().filter(|(on, _)| *on).map(|(_, mark)| *mark))
+            )?;
+        }
+        Ok(())
+    })
+}

@@ -1,0 +1,58 @@
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use ogv_server::Config;
+use serde_json::json;
+
+use crate::context::Context;
+
+/// Run one node of a cluster
+///
+/// It logs JSON lines to standard error; OGV_LOG sets the level. It is safe to kill at any time.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  ogv node cluster/nodes/east-1/node.toml --data /var/lib/ogv")]
+pub struct Args {
+    /// A node.toml that `ogv cluster plan` wrote, or its folder
+    config: PathBuf,
+    /// Keep the data here, whatever the configuration says
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    #[command(flatten)]
+    overrides: Overrides,
+}
+
+#[derive(clap::Args)]
+pub struct Overrides {
+    /// Listen on this host:port; port 0 picks a free one
+    #[arg(long, value_name = "ADDR")]
+    pub listen: Option<String>,
+    /// Serve /metrics, /livez, /readyz and /healthz on this host:port, over plain HTTP
+    #[arg(long, value_name = "ADDR")]
+    pub monitor: Option<String>,
+    /// Memory for reduced files [default: 768 a core, up to a quarter of the machine's]
+    #[arg(long, env = "OGV_CACHE_MIB", value_name = "MIB")]
+    pub cache_mib: Option<u32>,
+}
+
+impl Overrides {
+    pub fn over(self, config: Config) -> Config {
+        Config {
+            listen: self.listen.unwrap_or(config.listen),
+            monitor: self.monitor.or(config.monitor),
+            cache_mib: self.cache_mib.or(config.cache_mib),
+            ..config
+        }
+    }
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let mut config = args.overrides.over(Config::load(&args.config)?);
+    config.data = args.data.map_or(Ok(config.data), std::path::absolute)?;
+    match ogv_server::run_until_stopped(config, |server| announce(server, cx)).await? {}
+}
+
+pub fn announce(server: &ogv_server::Server, cx: &Context) -> Result<()> {
+    let ready = json!({"url": server.url.to_string(), "monitor": server.monitor});
+    cx.print(&ready, |out| Ok(writeln!(out, "{}", server.url)?))
+}

@@ -1,0 +1,119 @@
+//! A cluster's directory: its certificate authority, its layout, and a folder for each node.
+
+mod faults;
+mod found;
+mod hosts;
+mod local;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+pub(crate) use faults::Faults;
+pub use found::{Founding, Origin};
+pub use hosts::{Host, check_distinct};
+pub use local::Running;
+use ogv_core::{Hash, NodeInfo, SignedLayout, fail};
+use ogv_net::{Authority, Pin, Url};
+use serde::{Deserialize, Serialize};
+
+use crate::config::{CONFIG, LAYOUT, SECRETS, Secrets};
+use crate::{Config, Server, files};
+
+const AUTHORITY: &str = "authority.toml";
+const CERTIFICATE: &str = "ca.pem";
+const NODES: &str = "nodes";
+const DATA: &str = "data";
+
+/// All that it takes to let another node in.
+#[derive(Serialize, Deserialize)]
+struct Root {
+    local: bool,
+    secret: Hash,
+    authority: Authority,
+}
+
+pub struct ClusterDir {
+    pub path: PathBuf,
+    /// The newest that was made or seen from here.
+    pub layout: SignedLayout,
+    root: Root,
+    pin: Pin,
+}
+
+impl ClusterDir {
+    pub fn exists(path: &Path) -> bool {
+        path.join(NODES).is_dir() && path.join(LAYOUT).is_file()
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        if !Self::exists(path) {
+            fail!(
+                NotFound,
+                "{} holds no cluster; give one that `ogv cluster up` or `plan` made",
+                path.display()
+            );
+        }
+        let root: Root = files::read_secret(&path.join(AUTHORITY))?;
+        let layout = files::read_layout(&path.join(LAYOUT))?;
+        Ok(Self { path: path.canonicalize()?, layout, pin: root.authority.pin()?, root })
+    }
+
+    pub fn nodes(&self) -> &[NodeInfo] {
+        &self.layout.layout.nodes
+    }
+
+    /// Whether `cluster up` runs its nodes.
+    pub fn is_local(&self) -> bool {
+        self.root.local
+    }
+
+    /// All that one machine needs in order to be the node `name`.
+    pub fn folder(&self, name: &str) -> PathBuf {
+        self.path.join(NODES).join(name)
+    }
+
+    pub fn url(&self, node: &NodeInfo) -> Url {
+        Url { pin: Some(self.pin), address: node.address.clone() }
+    }
+
+    /// Every node's URL, with commas between them.
+    pub fn urls(&self) -> String {
+        self.nodes().iter().map(|node| self.url(node).to_string()).collect::<Vec<_>>().join(",")
+    }
+
+    /// Notes a layout that the cluster has accepted, and writes the folders of `hosts`, which it added or moved.
+    pub fn adopt(&mut self, layout: SignedLayout, hosts: &[Host]) -> Result<()> {
+        layout.layout.check_follows(&self.layout.layout).context("the URL and the directory disagree")?;
+        self.layout = layout;
+        self.write_folders(hosts)?;
+        files::write_layout(&self.path.join(LAYOUT), &self.layout)
+    }
+
+    /// Records where the only node of a repository listens, so that it comes back there.
+    pub fn remember_address(server: &Server) -> Result<()> {
+        let path = server.config.folder.join(CONFIG);
+        files::write_toml(&path, &Config { listen: server.url.address.clone(), ..files::read_toml(&path)? })
+    }
+
+    fn write_folders(&self, hosts: &[Host]) -> Result<()> {
+        for Host { name, address, monitor, .. } in hosts.iter().cloned() {
+            let folder = self.folder(&name);
+            files::make_private_directory(&folder)?;
+            let secrets =
+                Secrets { secret: self.root.secret, identity: self.root.authority.issue(&address)? };
+            files::write_toml(&folder.join(SECRETS), &secrets)?;
+            files::write_layout(&folder.join(LAYOUT), &self.layout)?;
+            let config = Config {
+                name,
+                listen: address,
+                monitor,
+                data: DATA.into(),
+                cache_mib: None,
+                local: self.root.local,
+                folder,
+            };
+            files::write_toml(&config.folder.join(CONFIG), &config)?;
+        }
+        files::sync_directory(&self.path.join(NODES))
+    }
+}

@@ -1,0 +1,46 @@
+//! A data directory belongs to one node of one cluster, and to one process at a time.
+
+use std::fs::{File, TryLockError};
+use std::path::Path;
+
+use anyhow::Result;
+use ogv_core::{Layout, NodeId, fail};
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+
+const OWNER: &str = "owner.toml";
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Owner {
+    cluster: String,
+    node: String,
+}
+
+/// Makes the directory if it is missing. It is ours until the file is closed, or the process ends.
+pub fn claim(directory: &Path, layout: &Layout, id: NodeId) -> Result<File> {
+    files::make_private_directory(directory)?;
+    let (lock, shown) = (File::open(directory)?, directory.display());
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            fail!(Unavailable, "another process is using {shown}; stop it first")
+        }
+        other => other?,
+    }
+    let own = Owner { cluster: format!("{:016x}", layout.cluster.0), node: layout.node(id).name.clone() };
+    let advice = "give this node its own directory, or an empty one";
+    if files::is_blank(directory)? {
+        files::write_toml(&directory.join(OWNER), &own)?;
+    } else if !directory.join(OWNER).try_exists()? {
+        fail!(Invalid, "{shown} holds other files, and no {OWNER}; {advice}");
+    }
+    match files::read_toml::<Owner>(&directory.join(OWNER))? {
+        found if found == own => Ok(lock),
+        found if found.cluster == own.cluster => {
+            fail!(Invalid, "{shown} holds the data of node {}, not of {}; {advice}", found.node, own.node)
+        }
+        found => {
+            fail!(WrongRepository, "{shown} holds the data of another cluster, {}; {advice}", found.cluster)
+        }
+    }
+}

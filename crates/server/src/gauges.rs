@@ -1,0 +1,50 @@
+//! What the process uses of its machine.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+
+/// Measuring the directory takes a system call for each file, so the answer is kept this long.
+const DISK_AGE: Duration = Duration::from_secs(1);
+
+pub struct Gauges {
+    data: PathBuf,
+    disk: Mutex<Option<(Instant, u64)>>,
+}
+
+impl Gauges {
+    pub fn new(data: PathBuf) -> Self {
+        Self { data, disk: Mutex::default() }
+    }
+
+    pub fn read(&self) -> Vec<(String, f64)> {
+        let cpu = clock_gettime(ClockId::ProcessCPUTime);
+        let free = rustix::fs::statvfs(&self.data).ok().map(|disk| disk.f_bavail * disk.f_frsize);
+        let gauges = [
+            ("cpu_seconds_total", Some(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9)),
+            ("resident_bytes", resident_bytes().map(|bytes| bytes as f64)),
+            ("disk_bytes", Some(self.disk_bytes() as f64)),
+            ("disk_free_bytes", free.map(|bytes| bytes as f64)),
+        ];
+        gauges.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect()
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        let mut last = self.disk.lock();
+        last.take_if(|(at, _)| at.elapsed() > DISK_AGE);
+        let measure = || {
+            // Files come and go meanwhile.
+            let files = walkdir::WalkDir::new(&self.data).into_iter().flatten().flat_map(|it| it.metadata());
+            (Instant::now(), files.map(|file| std::os::unix::fs::MetadataExt::blocks(&file) * 512).sum())
+        };
+        last.get_or_insert_with(measure).1
+    }
+}
+
+/// Known on Linux only.
+fn resident_bytes() -> Option<usize> {
+    let pages: usize = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size())
+}

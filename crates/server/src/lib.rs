@@ -1,0 +1,17 @@
+//! A node as a real process, and the directory from which a cluster of them is made and run.
+
+mod cluster;
+mod config;
+mod data;
+mod files;
+mod gauges;
+mod listener;
+mod monitor;
+mod process;
+mod server;
+pub mod testing;
+
+pub use cluster::{ClusterDir, Founding, Host, Origin, Running, check_distinct};
+pub use config::{Config, node_named};
+pub use process::run_until_stopped;
+pub use server::Server;

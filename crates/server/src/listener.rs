@@ -1,0 +1,88 @@
+//! Accepts connections, within bounds, and hands each to the node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ogv_net::{Accepted, Acceptor};
+use ogv_node::Node;
+use rustix::process::{Resource, getrlimit};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+/// More wait in the kernel's queue.
+const HANDSHAKES: usize = 1024;
+const BACKLOG: u32 = 4096;
+/// More are closed at once. Other nodes do not count, so that clients cannot shut them out.
+const CLIENTS: u64 = 32_768;
+/// How long a client may take to prove a granted key.
+const STRANGER_TIME: Duration = Duration::from_secs(10);
+
+pub async fn bind(address: &str) -> Result<TcpListener> {
+    let bind = async {
+        let address = lookup_host(address).await?.next().context("the name has no address")?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        anyhow::Ok(socket.listen(BACKLOG)?)
+    };
+    bind.await.with_context(|| format!("cannot listen on {address} (choose a free address with --listen)"))
+}
+
+/// Outlasts failures such as running out of files, which pass as connections close.
+pub async fn next_socket(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => return socket,
+            Err(cause) => tracing::warn!(%cause, "cannot accept a connection"),
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+pub async fn serve(listener: TcpListener, acceptor: Acceptor, node: Arc<Node>) {
+    // Half of the files are kept for the disk and for other nodes.
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let clients = Arc::new(Semaphore::new(CLIENTS.min(files / 2) as usize));
+    let handshakes = Arc::new(Semaphore::new(HANDSHAKES));
+    let mut connections = JoinSet::new();
+    while let Ok(handshake) = handshakes.clone().acquire_owned().await {
+        let socket = next_socket(&listener).await;
+        while connections.try_join_next().is_some() {}
+        let (acceptor, node, clients) = (acceptor.clone(), node.clone(), clients.clone());
+        connections.spawn(async move {
+            let accepted = acceptor.accept(socket).await;
+            drop(handshake);
+            match accepted {
+                Ok(accepted) => attend(accepted, node, &clients).await,
+                Err(cause) => tracing::debug!(%cause, "refused a connection"),
+            }
+        });
+    }
+}
+
+async fn attend(accepted: Accepted, node: Arc<Node>, clients: &Semaphore) {
+    match (accepted, clients.try_acquire()) {
+        (Accepted::Peer(connection), room) => {
+            drop(room);
+            node.serve_peer(connection).await;
+        }
+        (_, Err(_)) => tracing::warn!("refused a client: too many connections"),
+        (Accepted::Client(connection), Ok(_room)) => {
+            let gate = connection.gate();
+            let still_a_stranger = async {
+                sleep(STRANGER_TIME).await;
+                if gate.is_open() {
+                    std::future::pending::<()>().await;
+                }
+            };
+            tokio::select! {
+                _ = node.serve_client(connection) => {}
+                () = still_a_stranger => {}
+            }
+        }
+        (Accepted::Http(stream), Ok(_room)) => drop(stream),
+    }
+}

@@ -1,0 +1,68 @@
+//! What a node needs of the process that it has to itself.
+
+mod report;
+
+use std::convert::Infallible;
+
+use anyhow::Result;
+pub(crate) use report::Report;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use crate::{Config, Server};
+
+/// Logs JSON lines to standard error, raises the limit on open files, and makes any panic end the process.
+fn prepare_process() {
+    let filter = EnvFilter::try_from_env("OGV_LOG").unwrap_or_else(|_| EnvFilter::new("warn,ogv=info"));
+    tracing_subscriber::fmt()
+        .json()
+        .flatten_event(true)
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .init();
+
+    let files = getrlimit(Resource::Nofile);
+    if let Err(cause) = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }) {
+        tracing::warn!(%cause, "cannot raise the limit on open files");
+    }
+
+    // A panic is a broken invariant, and the tasks that outlived it could serve a wrong tree.
+    std::panic::set_hook(Box::new(|panic| {
+        tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::force_capture(), "stopping");
+        std::process::abort();
+    }));
+}
+
+/// Runs a node, calls `ready` once it answers requests, and ends the process on SIGTERM or SIGINT.
+/// There is no orderly shutdown to get wrong: every start is a recovery.
+pub async fn run_until_stopped(
+    config: Config,
+    ready: impl FnOnce(&Server) -> Result<()>,
+) -> Result<Infallible> {
+    prepare_process();
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopped");
+        std::process::exit(0);
+    });
+    let reporter = if config.local { Some(report::Reporter::new(&config.folder).await?) } else { None };
+    let server = Server::start(config).await?;
+    let announce = async {
+        server.serving().await;
+        tracing::info!("serving");
+        ready(&server)?;
+        std::future::pending().await
+    };
+    match reporter {
+        Some(reporter) => tokio::select! {
+            failed = reporter.run(&server) => failed,
+            failed = announce => failed,
+        },
+        None => announce.await,
+    }
+}

@@ -1,0 +1,121 @@
+//! One node on a real disk and real sockets.
+
+use std::fs::File;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use ogv_disk::RealDisk;
+use ogv_net::{Acceptor, Network, Shaped, Tls, Url};
+use ogv_node::{Node, Tuning};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::config::{LAYOUT, SECRETS, Secrets};
+use crate::gauges::Gauges;
+use crate::{Config, data, files, listener, monitor, node_named};
+
+/// How long to wait for a killed process to let go of its directory and ports.
+const HANDOVER: Duration = Duration::from_secs(2);
+pub(crate) const POLL: Duration = Duration::from_millis(10);
+
+/// It stops answering when dropped.
+pub struct Server {
+    pub node: Arc<Node>,
+    /// With the port that it really listens on.
+    pub url: Url,
+    pub monitor: Option<SocketAddr>,
+    pub(crate) config: Config,
+    /// Obeyed only by a local node.
+    pub(crate) faults: Shaped,
+    _tasks: JoinSet<()>,
+    _data: File,
+}
+
+impl Server {
+    /// Returns once it listens. It may still be catching up.
+    pub async fn start(config: Config) -> Result<Self> {
+        let Secrets { secret, identity } = files::read_secret(&config.folder.join(SECRETS))?;
+        let layout = files::read_layout(&config.folder.join(LAYOUT))?;
+        let (id, version) = (node_named(&layout.layout, &config.name)?, layout.layout.version);
+        let (data, listener) = patiently(|| async {
+            anyhow::Ok((
+                data::claim(&config.data, &layout.layout, id)?,
+                listener::bind(&config.listen).await?,
+            ))
+        })
+        .await?;
+        let url = Url { pin: Some(identity.pin()?), address: listener.local_addr()?.to_string() };
+
+        let tls: Arc<dyn Network> = Arc::new(Tls::peer(&identity)?);
+        let faults = Shaped::new(tls.clone());
+        if config.local {
+            crate::cluster::Faults::read(&config.folder)?.apply(&faults, &layout.layout, id);
+        }
+        let gauges = Gauges::new(config.data.clone());
+        let tuning = Tuning { cache_bytes: config.cache_bytes(&layout.layout, id), ..Tuning::default() };
+        let node = Node::start(ogv_node::Config {
+            id,
+            layout,
+            secret: secret.0,
+            disk: Arc::new(RealDisk::new(&config.data)?),
+            network: if config.local { Arc::new(faults.clone()) } else { tls },
+            seed: rand::random(),
+            tuning,
+            gauges: Arc::new(move || gauges.read()),
+        })
+        .await?;
+
+        let mut tasks = JoinSet::new();
+        tasks.spawn(listener::serve(listener, Acceptor::new(&identity)?, node.clone()));
+        tasks.spawn(keep_layout(node.clone(), config.folder.join(LAYOUT), version));
+        let mut monitor = None;
+        if let Some(address) = &config.monitor {
+            let listener = listener::bind(address).await?;
+            monitor = Some(listener.local_addr()?);
+            tasks.spawn(monitor::serve(listener, node.clone()));
+        }
+        tracing::info!(node = config.name, %url, data = %config.data.display(), "listening");
+        Ok(Self { node, url, monitor, config, faults, _tasks: tasks, _data: data })
+    }
+
+    /// Waits until the node answers requests.
+    pub async fn serving(&self) {
+        while !monitor::is_serving(self.node.status().health) {
+            sleep(POLL).await;
+        }
+    }
+}
+
+/// Tries again while what it needs is held by a process that may be dying.
+pub(crate) async fn patiently<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+    let is_taken = |failure: &anyhow::Error| {
+        failure.downcast_ref().is_some_and(ogv_core::Error::retryable)
+            || failure
+                .downcast_ref()
+                .is_some_and(|io: &std::io::Error| io.kind() == std::io::ErrorKind::AddrInUse)
+    };
+    let deadline = Instant::now() + HANDOVER;
+    loop {
+        match attempt().await {
+            Err(failure) if is_taken(&failure) && Instant::now() < deadline => sleep(POLL).await,
+            other => return other,
+        }
+    }
+}
+
+/// Copies each new layout out of the data directory, so that a node that loses its disk finds its peers.
+async fn keep_layout(node: Arc<Node>, path: PathBuf, mut kept: u64) {
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        let (layout, path) = (node.layout(), path.clone());
+        if layout.layout.version > kept {
+            kept = layout.layout.version;
+            if let Err(cause) = ogv_disk::blocking(move || files::write_layout(&path, &layout)).await {
+                tracing::warn!(cause = format!("{cause:#}"), "the layout is kept only in the data directory");
+            }
+        }
+    }
+}

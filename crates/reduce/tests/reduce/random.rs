@@ -1,0 +1,177 @@
+//! Seeded random histories. `OGV_SEEDS=N` runs more of them.
+
+use std::collections::BTreeSet;
+
+use ogv_core::api::Target;
+use ogv_core::*;
+use ogv_reduce::plain::Replay;
+use ogv_reduce::{FileState, MemoryArchive, Repository, Track};
+use rand::prelude::*;
+
+use crate::world::{World, everything, shuffled, singly};
+
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    0..std::env::var("OGV_SEEDS").map_or(usual, |count| count.parse().unwrap())
+}
+
+fn views(repository: &Repository, world: &World) -> Vec<FileView> {
+    let wanted = everything(&world.log);
+    world.files().iter().map(|&file| repository.read(&Target::File(file), &wanted).unwrap()).collect()
+}
+
+fn in_order(world: &World) -> Repository {
+    let mut repository = Repository::default();
+    world.log.iter().for_each(|signed| repository.add(signed).unwrap());
+    repository
+}
+
+#[test]
+fn every_order_repeat_and_restart_equals_the_definition() {
+    for seed in seeds(400) {
+        let (world, mut rng) = (World::new(seed), StdRng::seed_from_u64(seed));
+        let expected = views(&in_order(&world), &world);
+        for restarts in [0.0, 0.2, 1.0] {
+            let (order, mut repository) = (shuffled(&world.log, &mut rng), Repository::default());
+            for (count, signed) in (1..).zip(&order) {
+                repository.add(signed).unwrap();
+                repository.add(order[rng.gen_range(0..count)]).unwrap();
+                if rng.gen_bool(restarts) {
+                    repository.restart(rng.gen_range(0..3)).unwrap();
+                }
+                if count == order.len() || rng.gen_bool(0.3) {
+                    let plain = Replay::sums(order[..count].iter().rev().copied()).finish();
+                    assert_eq!(repository.sums().unwrap().finish(), plain, "seed {seed}, after {count}");
+                }
+            }
+            assert_eq!(views(&repository, &world), expected, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn batches_with_repeats_and_checkpoints_equal_the_definition() {
+    for seed in seeds(400) {
+        let (world, mut rng) = (World::new(seed), StdRng::seed_from_u64(seed));
+        let file = world.files()[0];
+        let order = shuffled(&world.log, &mut rng);
+        let patches: Vec<Patch> = order.iter().filter_map(|signed| signed.patches().remove(&file)).collect();
+        let mut tracks = [TrackKind::Name, TrackKind::Content].map(|kind| {
+            let mut archive = MemoryArchive::default();
+            patches.iter().for_each(|patch| _ = archive.push(patch.clone()));
+            (Track::new(file, kind), archive)
+        });
+        let mut done = 0;
+        while done < patches.len() {
+            let end = patches.len().min(done + rng.gen_range(1..20));
+            let batch: Vec<usize> = (done..end).flat_map(|at| [at, rng.gen_range(0..=at)]).collect();
+            for (track, archive) in &mut tracks {
+                track
+                    .add_all(batch.iter().map(|&at| (&patches[at], Receipt::default(), at as u64)), archive)
+                    .unwrap();
+                if rng.gen_bool(0.7) {
+                    archive.spill(track.checkpoint_keeping(rng.gen_range(0..3)).spilled);
+                }
+            }
+            done = end;
+            let [(names, names_archive), (content, content_archive)] = &tracks;
+            let state = FileState { names, content, rival: None, names_archive, content_archive };
+            let plain = Replay::new(file, &patches[..done]);
+            assert_eq!(
+                (state.leaves().unwrap(), names.claim()),
+                (plain.leaves(None), plain.claim()),
+                "seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_parts_of_a_view_agree() {
+    let mut kinds = BTreeSet::new();
+    for seed in seeds(400) {
+        let world = World::new(seed);
+        let repository = in_order(&world);
+        for view in views(&repository, &world) {
+            let read = |wanted| repository.read(&Target::File(view.file), &wanted).unwrap();
+            assert_eq!(view.open_conflicts as usize, view.conflicts.len());
+            check_ranges(&view, read);
+            check_naming(&view, read);
+            for contender in view.conflicts.iter().flat_map(|conflict| &conflict.contenders) {
+                check_sides(&view, contender, &world);
+                kinds.insert(format!("{:?}", contender.proposal)[..4].to_owned());
+            }
+            kinds.extend(view.conflicts.iter().map(|conflict| format!("{:?}", conflict.kind)));
+            kinds.extend(view.fates.iter().map(|(_, fate)| format!("{fate:?}")[..4].to_owned()));
+            kinds.extend(view.quiet_copies.iter().map(|_| "copy".to_owned()));
+        }
+    }
+    assert_eq!(kinds.len(), 13, "the histories reach every kind of proposal, conflict and fate: {kinds:?}");
+}
+
+fn check_ranges(view: &FileView, read: impl Fn(Wanted) -> FileView) {
+    let (gaps, lines) = (singly(view, &view.gaps), Vec::from_iter(split_lines(&view.lines.text)));
+    assert_eq!(gaps.len(), view.total_lines as usize + 1);
+    for start in (0..view.total_lines + 2).filter(|_| view.lines.blob.is_none()) {
+        let part = read(Wanted { lines: Some(start..start + start % 3), ..Wanted::default() });
+        let [from, to] = [start, start + start % 3].map(|line| lines.len().min(line as usize));
+        assert_eq!(part.lines.text, lines[from..to].concat());
+        assert_eq!(singly(&part, &part.gaps), gaps[from..=to]);
+    }
+}
+
+/// Every edit that is neither applied, settled nor quiet waits in the conflict that its fate names.
+fn check_naming(view: &FileView, read: impl Fn(Wanted) -> FileView) {
+    for &(edit, fate) in &view.fates {
+        let naming = read(Wanted { conflicts: WantedConflicts::Naming(vec![edit.op]), ..Wanted::default() });
+        let mut waits_in = None;
+        for conflict in &view.conflicts {
+            for contender in conflict.contenders.iter().filter(|it| view.source(it.source).edit == edit) {
+                assert!(naming.conflicts.iter().any(|other| other.id == conflict.id));
+                waits_in = waits_in.or((!contender.in_tree).then_some(conflict.id));
+            }
+        }
+        assert_eq!(waits_in, if let Fate::Open(id) = fate { Some(id) } else { None });
+    }
+}
+
+fn check_sides(view: &FileView, contender: &Contender, world: &World) {
+    let Proposal::Hunks(sides) = &contender.proposal else { return };
+    let id = view.source(contender.source).edit;
+    let edit = &world.log.iter().find(|signed| signed.id == id.op).unwrap().op.edits()[id.index as usize];
+    assert!(sides.is_sorted_by(|a, b| a.at.end < b.at.start), "a line lies between two sides");
+    assert!(sides.iter().all(|side| side.at.start <= side.at.end && side.at.end <= view.total_lines));
+
+    // Its own ranges hold just the lines that it made.
+    let (mut made, mut number) = (Vec::new(), 0);
+    for piece in edit.pieces() {
+        let span = match piece {
+            Piece::Text(text) => Span { edit: id, start: number, count: count_lines(text) },
+            Piece::Blob(_) => Span { edit: id, start: number, count: 1 },
+            Piece::Copy(span) => *span,
+        };
+        made.extend((span.start..span.start + span.count).map(|start| Span { start, count: 1, ..span }));
+        number += span.count;
+    }
+    let mut shown = Vec::new();
+    for side in sides {
+        let lines = singly(view, &side.lines.origins);
+        side.own.iter().for_each(|own| shown.extend_from_slice(&lines[own.start as usize..own.end as usize]));
+    }
+    made.sort();
+    shown.sort();
+    assert_eq!(shown, made);
+
+    // Apart from that, it adds no line to the base, and takes away as many as its hunks span.
+    if contender.builds_on.is_empty() && !edit.hunks().is_empty() {
+        let count = |lines: &Lines| lines.origins.iter().map(|run| run.count as usize).sum::<usize>();
+        let spanned = edit
+            .hunks()
+            .iter()
+            .map(|hunk| hunk.spends.iter().map(|span| span.count as usize).sum::<usize>() - 1);
+        let [base, lines] = [
+            sides.iter().map(|it| count(&it.base)).sum::<usize>(),
+            sides.iter().map(|it| count(&it.lines)).sum(),
+        ];
+        assert_eq!(base + made.len(), lines + spanned.sum::<usize>());
+    }
+}

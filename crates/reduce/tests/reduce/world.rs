@@ -1,0 +1,272 @@
+//! Makes random histories: authors on replicas that rarely meet, some of whom lie.
+
+use bytes::Bytes;
+use ogv_core::api::Target;
+use ogv_core::*;
+use ogv_reduce::Repository;
+use rand::prelude::*;
+
+pub struct World {
+    rng: StdRng,
+    /// Parents first.
+    pub log: Vec<Signed>,
+    replicas: Vec<Repository>,
+    files: Vec<FileId>,
+    liars: f64,
+    renames: f64,
+}
+
+pub fn everything(log: &[Signed]) -> Wanted {
+    Wanted {
+        lines: None,
+        conflicts: WantedConflicts::All,
+        fates: log.iter().map(|signed| signed.id).collect(),
+    }
+}
+
+pub fn sign(stamp: u64, body: Body, others: &[OpId]) -> Signed {
+    static KEY: std::sync::LazyLock<SecretKey> = std::sync::LazyLock::new(|| SecretKey::from_seed([7; 32]));
+    Operation::new(OpId([1; 32]), OpId([2; 32]), stamp, body, others).sign(&KEY).unwrap()
+}
+
+/// Each gap or line of some runs, alone.
+pub fn singly(view: &FileView, runs: &[Span<SourceIx>]) -> Vec<Span> {
+    let each = |run: &Span<SourceIx>| {
+        let edit = view.source(run.edit).edit;
+        (run.start..run.start + run.count).map(move |start| Span { edit, start, count: 1 })
+    };
+    runs.iter().flat_map(each).collect()
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let replicas = vec![Repository::default(); rng.gen_range(2..5)];
+        let (liars, renames) =
+            (*[0.0, 0.0, 0.1, 0.4].choose(&mut rng).unwrap(), *[0.0, 0.1, 0.6].choose(&mut rng).unwrap());
+        let (steps, meeting) = (rng.gen_range(5..70), *[0.05, 0.3, 0.7].choose(&mut rng).unwrap());
+        let mut world = Self { rng, log: Vec::new(), replicas, files: Vec::new(), liars, renames };
+        let create = world.create();
+        world.land(0, vec![create], Vec::new());
+        (1..world.replicas.len()).for_each(|replica| world.learn(replica, 0));
+        for _ in 0..steps {
+            let [here, there] = [(); 2].map(|_| world.rng.gen_range(0..world.replicas.len()));
+            if world.rng.gen_bool(meeting) {
+                world.learn(here, there);
+            }
+            world.act(here);
+        }
+        world
+    }
+
+    pub fn files(&self) -> &[FileId] {
+        &self.files
+    }
+
+    fn learn(&mut self, here: usize, there: usize) {
+        for signed in &self.log {
+            if self.replicas[there].contains(signed.id) {
+                self.replicas[here].add(signed).unwrap();
+            }
+        }
+    }
+
+    fn land(&mut self, here: usize, edits: Vec<Edit>, others: Vec<OpId>) {
+        let created = (0..).zip(&edits).filter(|(_, edit)| matches!(edit, Edit::Create { .. }));
+        let created: Vec<u32> = created.map(|(index, _)| index).collect();
+        let staged = self.rng.gen_bool(0.05);
+        let body = if staged { Body::Staged(edits) } else { Body::Edits(edits) };
+        let mut ops = vec![sign(self.rng.gen_range(0..4), body, &others)];
+        let op = ops[0].id;
+        ops.extend(staged.then(|| sign(0, Body::Publish(vec![op]), &[])));
+        self.files.extend(created.into_iter().map(|index| FileId(EditId { op, index })));
+        for signed in ops {
+            self.replicas[here].add(&signed).unwrap();
+            if self.log.iter().all(|other| other.id != signed.id) {
+                self.log.push(signed);
+            }
+        }
+    }
+
+    fn act(&mut self, here: usize) {
+        let known = self.log.iter().filter(|signed| self.replicas[here].contains(signed.id));
+        let known: Vec<EditId> = known
+            .flat_map(|signed| {
+                (0..signed.op.edits().len() as u32).map(|index| EditId { op: signed.id, index })
+            })
+            .collect();
+        let (mut edits, mut others) = (Vec::new(), Vec::new());
+        for _ in 0..*[1, 1, 1, 2, 3].choose(&mut self.rng).unwrap() {
+            let file = *self.files.choose(&mut self.rng).unwrap();
+            let wanted = Wanted { conflicts: WantedConflicts::All, ..Wanted::default() };
+            let view = self.replicas[here].read(&Target::File(file), &wanted).ok();
+            let Some(view) = view.filter(|_| !self.rng.gen_bool(self.renames / 6.0)) else {
+                edits.push(self.create());
+                continue;
+            };
+            let mut edit = match view.conflicts.choose(&mut self.rng) {
+                Some(conflict) if self.rng.gen_bool(0.5) => self.decide(&view, conflict),
+                _ if self.rng.gen_bool(self.renames) => self.rename(&view, Vec::new()),
+                _ => self.write(&view, Vec::new()),
+            };
+            if self.rng.gen_bool(self.liars) {
+                self.spoil(&mut edit, &known);
+            }
+            if self.rng.gen_bool(0.8) {
+                others.extend([view.deepest_content, view.deepest_name].map(|it| view.source(it).edit.op));
+            }
+            edits.push(edit);
+        }
+        others.extend(known.choose(&mut self.rng).map(|edit| edit.op));
+        self.land(here, edits, others);
+    }
+
+    fn entry(&mut self) -> Entry {
+        let path = *["a", "a", "b", "a/b", "a/b/c", "a.b", "c"].choose(&mut self.rng).unwrap();
+        Entry {
+            path: path.into(),
+            mode: *[Mode::File, Mode::File, Mode::Executable, Mode::Symlink].choose(&mut self.rng).unwrap(),
+        }
+    }
+
+    /// From few words, so that authors often write the same.
+    fn text(&mut self, most: usize) -> Piece {
+        let lines = (0..self.rng.gen_range(1..=most))
+            .map(|_| *["oak\n", "elm\n", "\n"].choose(&mut self.rng).unwrap());
+        Piece::Text(lines.collect::<String>().into())
+    }
+
+    fn ending(&mut self) -> Piece {
+        match self.rng.gen_range(0..3) {
+            0 => {
+                Piece::Blob(Blob { size: 9, hash: Hash([self.rng.gen_range(0..2); 32]), chunks: Vec::new() })
+            }
+            _ => Piece::Text(Bytes::from_static(b"end")),
+        }
+    }
+
+    fn create(&mut self) -> Edit {
+        let content = match self.rng.gen_range(0..12) {
+            0 => None,
+            1 => Some(self.ending()),
+            _ => Some(self.text(12)),
+        };
+        Edit::Create { entry: self.entry(), content }
+    }
+
+    fn write(&mut self, view: &FileView, settles: Vec<EditId>) -> Edit {
+        let (gaps, lines) = (singly(view, &view.gaps), singly(view, &view.lines.origins));
+        let (mut hunks, mut from) = (Vec::new(), 0);
+        while from < gaps.len() && (hunks.is_empty() || self.rng.gen_bool(0.3)) {
+            let whole = hunks.is_empty() && (view.lines.blob.is_some() || self.rng.gen_bool(0.03));
+            let start = if whole { 0 } else { self.rng.gen_range(from..gaps.len()) };
+            from = if whole { gaps.len() } else { gaps.len().min(start + self.rng.gen_range(1..4)) };
+            let mut spends: Vec<Span> = Vec::new();
+            for gap in &gaps[start..from] {
+                match spends.last_mut() {
+                    Some(last)
+                        if (last.edit, last.start + last.count) == (gap.edit, gap.start)
+                            && self.rng.gen_bool(0.8) =>
+                    {
+                        last.count += 1
+                    }
+                    _ => spends.push(*gap),
+                }
+            }
+            let mut pieces = Vec::new();
+            for _ in 0..*[0, 1, 1, 1, 2].choose(&mut self.rng).unwrap() {
+                let copy = lines.choose(&mut self.rng).filter(|_| self.rng.gen_bool(0.2));
+                pieces.push(copy.map_or_else(|| self.text(2), |&line| Piece::Copy(line)));
+            }
+            if from == gaps.len() && self.rng.gen_bool(if whole { 0.5 } else { 0.05 }) {
+                pieces = vec![self.ending()];
+            }
+            hunks.push(Hunk { spends, lines: pieces });
+        }
+        if self.rng.gen_bool(0.1) {
+            hunks.reverse();
+        }
+        Edit::Content { file: view.file.0, hunks, settles, keeps: Vec::new() }
+    }
+
+    fn rename(&mut self, view: &FileView, settles: Vec<EditId>) -> Edit {
+        let entry = self.rng.gen_bool(0.7).then(|| self.entry());
+        let seen =
+            view.gaps.iter().filter(|_| entry.is_none()).map(|run| view.source(run.edit).edit).collect();
+        let change = Some(Rename { spends: view.source(view.named_by).edit, entry, seen });
+        Edit::Name { file: view.file.0, change, settles, keeps: Vec::new() }
+    }
+
+    fn decide(&mut self, view: &FileView, conflict: &Conflict) -> Edit {
+        let ConflictKind::Contended(track) = conflict.kind else { return self.rename(view, Vec::new()) };
+        let side = |in_tree| conflict.contenders.iter().filter(move |it| it.in_tree == in_tree);
+        let [mut keeps, mut settles] =
+            [true, false].map(|it| side(it).map(|it| view.source(it.source).edit).collect::<Vec<_>>());
+        if self.rng.gen_bool(0.2) {
+            std::mem::swap(&mut keeps, &mut settles);
+        }
+        for list in [&mut keeps, &mut settles] {
+            list.shuffle(&mut self.rng);
+            list.truncate(self.rng.gen_range(1..3));
+        }
+        let file = view.file.0;
+        match (track, self.rng.gen_bool(0.5)) {
+            (TrackKind::Name, true) => Edit::Name { file, change: None, settles, keeps },
+            (TrackKind::Name, false) => self.rename(view, settles),
+            (TrackKind::Content, true) => Edit::Content { file, hunks: Vec::new(), settles, keeps },
+            (TrackKind::Content, false) => {
+                let taken = side(false).choose(&mut self.rng).map(|it| &it.proposal);
+                let Some(Proposal::Hunks(sides)) = taken else { return self.write(view, settles) };
+                let gaps = singly(view, &view.gaps);
+                let hunks = sides.iter().map(|side| Hunk {
+                    spends: gaps[side.at.start as usize..=side.at.end as usize].to_vec(),
+                    lines: singly(view, &side.lines.origins).into_iter().map(Piece::Copy).collect(),
+                });
+                Edit::Content { file, hunks: hunks.collect(), settles, keeps: Vec::new() }
+            }
+        }
+    }
+
+    /// Points some part of an edit at anything at all that its author knows.
+    fn spoil(&mut self, edit: &mut Edit, known: &[EditId]) {
+        let mut any = *known.choose(&mut self.rng).unwrap();
+        any.index += u32::from(self.rng.gen_bool(0.05));
+        let start = if self.rng.gen_bool(0.02) { u32::MAX - 4 } else { self.rng.gen_range(0..3) };
+        let span = Span { edit: any, start, count: self.rng.gen_range(1..4) };
+        let (pieces, choice) = (vec![self.text(2)], self.rng.gen_range(0..12));
+        match (edit, choice) {
+            (Edit::Content { file, .. } | Edit::Name { file, .. }, 0) => *file = any,
+            (Edit::Content { settles, .. } | Edit::Name { settles, .. }, 1 | 2) => settles.push(any),
+            (Edit::Content { keeps, .. } | Edit::Name { keeps, .. }, 3 | 4) => keeps.push(any),
+            (Edit::Name { change: Some(change), .. }, _) => change.spends = any,
+            (Edit::Content { hunks, .. }, 5) => hunks.push(Hunk { spends: vec![span], lines: pieces }),
+            (Edit::Content { hunks, .. }, 6 | 7) => *hunks = vec![Hunk { spends: vec![span], lines: pieces }],
+            (Edit::Content { hunks, .. }, _) if !hunks.is_empty() => match choice {
+                8 => hunks[0].spends.push(span),
+                9 => hunks[0].lines.insert(0, Piece::Copy(span)),
+                10 => hunks[0].lines.insert(0, self.ending()),
+                _ => hunks[0].spends.clear(),
+            },
+            _ => {}
+        }
+    }
+}
+
+/// The operations in a random order in which parents come first, and parts just before what publishes them.
+pub fn shuffled<'a>(log: &'a [Signed], rng: &mut StdRng) -> Vec<&'a Signed> {
+    let (mut rest, mut order) = (Vec::from_iter(log), Vec::<&Signed>::new());
+    while !rest.is_empty() {
+        let ready =
+            |at: &usize| rest[*at].op.parents.iter().all(|parent| rest.iter().all(|it| it.id != *parent));
+        let ready = (0..rest.len()).filter(ready);
+        let at = if rng.gen_bool(0.5) { ready.choose(rng) } else { ready.last() }.unwrap();
+        let next = rest.remove(at);
+        order.push(next);
+        if let Body::Staged(_) = next.op.body {
+            order.push(
+                rest.remove(rest.iter().position(|it| it.op.body == Body::Publish(vec![next.id])).unwrap()),
+            );
+        }
+    }
+    order
+}

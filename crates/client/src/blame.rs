@@ -58,8 +58,8 @@ impl Blame {
 impl Client {
     /// `lines` is counted from 0, and `None` is the whole file.
     pub async fn blame(&self, target: Target, lines: Option<Range<u32>>) -> Result<Blame> {
-        let view = self.read(target, Wanted { lines, ..Wanted::default() }).await?;
-        Ok(Blame { token: self.token(), authors: self.authors_of(&view).await?, view })
+        let (view, token) = self.read_with_token(target, Wanted { lines, ..Wanted::default() }).await?;
+        Ok(Blame { token, authors: self.authors_of(&view).await?, view })
     }
 
     /// The grants of all the edits that `view` refers to.

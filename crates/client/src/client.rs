@@ -10,6 +10,7 @@ use ogv_edit::Signer;
 use parking_lot::Mutex;
 
 use crate::Cluster;
+use crate::embedded::Answerer;
 use crate::land::Writes;
 use crate::routes::Turn;
 
@@ -24,6 +25,7 @@ pub struct Client {
     pub(crate) retries: bool,
     pub(crate) node: Option<NodeId>,
     pub(crate) exact: Option<Token>,
+    pub(crate) answerer: Option<Answerer>,
     pub(crate) labels: Arc<BTreeMap<String, String>>,
 }
 
@@ -45,6 +47,7 @@ impl Client {
             retries: true,
             node: None,
             exact: None,
+            answerer: None,
             labels: Arc::default(),
         }
     }

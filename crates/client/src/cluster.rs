@@ -48,7 +48,8 @@ impl Default for Options {
 pub struct Cluster(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
-    network: Arc<dyn Network>,
+    /// `None` inside a node.
+    network: Option<Arc<dyn Network>>,
     pub(crate) options: Options,
     repository: OpId,
     entry: NodeId,
@@ -74,31 +75,15 @@ impl Client {
     ) -> Result<Client> {
         let peers =
             Vec::from_iter(addresses.iter().map(|address| Peer::new(Link::new(network.clone(), address))));
-        let mut random = StdRng::seed_from_u64(options.seed);
-        let (peer, welcome) = first_welcome(&peers, &key, &options, &mut random).await?;
+        let (peer, welcome) = first_welcome(&peers, &key, &options).await?;
         let Welcome { layout, node: entry, caller } = welcome;
         let linked = |node: NodeId| match node == entry {
             true => peer.clone(),
             false => Peer::new(Link::new(network.clone(), &layout.layout.node(node).address)),
         };
         let peers = layout.layout.ids().map(linked).collect();
-        let region = layout.layout.nodes.get(usize::from(entry.0)).ok_or_else(wrong_reply)?.region.clone();
-        let repository = Signed::decode(layout.layout.genesis.clone())?.id;
-        let routes = Routes::new(layout, peers, entry);
-        let cluster = Cluster(Arc::new(Shared {
-            network,
-            options,
-            repository,
-            entry,
-            home: routes.region_named(&region).ok_or_else(wrong_reply)?,
-            routes: RwLock::new(Arc::new(routes)),
-            layout_asked: Mutex::new(Instant::now()),
-            clients: AtomicUsize::new(0),
-            random: Mutex::new(random),
-            hedges: HedgeBudget::default(),
-            shards: RwLock::default(),
-            authors: RwLock::new([(caller.id, Arc::new(caller.clone()))].into()),
-        }));
+        let cluster = Cluster::new(Some(network), layout, peers, entry, options)?;
+        cluster.0.authors.write().insert(caller.id, Arc::new(caller.clone()));
         Ok(cluster.client_for(key, caller.id))
     }
 }
@@ -107,10 +92,9 @@ async fn first_welcome(
     peers: &[Arc<Peer>],
     key: &SecretKey,
     options: &Options,
-    random: &mut StdRng,
 ) -> Result<(Arc<Peer>, Welcome)> {
     let request = &Request { token: Token::default(), exact: false, call: Call::Welcome };
-    let mut retry = Retry::new(options.timeout);
+    let (mut retry, mut random) = (Retry::new(options.timeout), StdRng::seed_from_u64(options.seed));
     loop {
         // Longer than usual, since a handshake takes three round trips and the first address is preferred.
         let asking = hedged(0..peers.len(), 3 * HEDGE_DELAY, |index| async move {
@@ -126,6 +110,32 @@ async fn first_welcome(
 }
 
 impl Cluster {
+    pub(crate) fn new(
+        network: Option<Arc<dyn Network>>,
+        layout: SignedLayout,
+        peers: Vec<Arc<Peer>>,
+        entry: NodeId,
+        options: Options,
+    ) -> Result<Self> {
+        let region = layout.layout.nodes.get(usize::from(entry.0)).ok_or_else(wrong_reply)?.region.clone();
+        let repository = Signed::decode(layout.layout.genesis.clone())?.id;
+        let routes = Routes::new(layout, peers, entry);
+        Ok(Cluster(Arc::new(Shared {
+            network,
+            random: Mutex::new(StdRng::seed_from_u64(options.seed)),
+            options,
+            repository,
+            entry,
+            home: routes.region_named(&region).ok_or_else(wrong_reply)?,
+            routes: RwLock::new(Arc::new(routes)),
+            layout_asked: Mutex::new(Instant::now()),
+            clients: AtomicUsize::new(0),
+            hedges: HedgeBudget::default(),
+            shards: RwLock::default(),
+            authors: RwLock::default(),
+        })))
+    }
+
     /// A client for another granted key.
     pub async fn client(&self, key: SecretKey) -> Result<Client> {
         let caller = self.client_for(key.clone(), OpId::default()).welcome().await?.caller;
@@ -159,6 +169,7 @@ impl Cluster {
     }
 
     pub(crate) fn adopt(&self, signed: &SignedLayout) {
+        let Some(network) = &self.0.network else { return };
         let mut routes = self.0.routes.write();
         let (new, old) = (&signed.layout, &routes.layout.layout);
         if new.version <= old.version || new.check_follows(old).is_err() {
@@ -167,7 +178,7 @@ impl Cluster {
         let peer = |node: NodeId| {
             let address = &new.node(node).address;
             let kept = routes.peers.get(usize::from(node.0)).filter(|_| old.node(node).address == *address);
-            kept.cloned().unwrap_or_else(|| Peer::new(Link::new(self.0.network.clone(), address)))
+            kept.cloned().unwrap_or_else(|| Peer::new(Link::new(network.clone(), address)))
         };
         *routes = Arc::new(Routes::new(signed.clone(), new.ids().map(peer).collect(), self.0.entry));
     }
@@ -177,7 +188,7 @@ impl Cluster {
     }
 
     pub(crate) fn remember_shard(&self, path: &RepoPath, shard: Shard) {
-        if self.shard_of(path) != Some(shard) {
+        if self.0.network.is_some() && self.shard_of(path) != Some(shard) {
             let mut shards = self.0.shards.write();
             if shards.len() >= ROUTED_PATHS {
                 shards.clear();

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use ogv_core::api::Target;
-use ogv_core::{ConflictId, FileId, FileView, OpId, RepoPath, Result, Signed, Wanted, WantedConflicts, fail};
+use ogv_core::{
+    ConflictId, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted, WantedConflicts, fail,
+};
 use ogv_edit::{Decision, Draft};
 
 use crate::{Authors, Client, Landed};
@@ -16,19 +18,20 @@ pub struct Conflicts {
     pub authors: Authors,
     /// Each contender's operation, for its message and labels.
     pub operations: BTreeMap<OpId, Signed>,
+    pub token: Token,
 }
 
 impl Client {
     /// All of a file's open conflicts, or only one.
     pub async fn conflicts(&self, target: Target, only: Option<ConflictId>) -> Result<Conflicts> {
         let conflicts = only.map_or(WantedConflicts::All, WantedConflicts::Only);
-        let view = self.read(target, Wanted { conflicts, ..Wanted::default() }).await?;
+        let (view, token) = self.read_with_token(target, Wanted { conflicts, ..Wanted::default() }).await?;
         let contenders = view.conflicts.iter().flat_map(|conflict| &conflict.contenders);
         let ops =
             Vec::from_iter(BTreeSet::from_iter(contenders.map(|each| view.source(each.source).edit.op)));
         let (authors, operations) = futures::try_join!(self.authors_of(&view), self.operations(&ops))?;
         let operations = operations.into_iter().map(|(signed, _)| (signed.id, signed)).collect();
-        Ok(Conflicts { view, authors, operations })
+        Ok(Conflicts { view, authors, operations, token })
     }
 
     /// The one open conflict whose id starts with these hexadecimal digits, and its file.
@@ -67,12 +70,18 @@ impl Client {
         decision: &Decision,
         message: &str,
     ) -> Result<Landed> {
+        let others = self.other_files(view, conflict).await?;
+        let mut draft = Draft::new();
+        draft.decide(view, &others, conflict, decision)?;
+        self.land(draft, message).await
+    }
+
+    /// The views, besides the conflict's own file, that a decision on it needs.
+    pub async fn other_files(&self, view: &FileView, conflict: ConflictId) -> Result<Vec<FileView>> {
         let mut others = Vec::new();
         for file in ogv_edit::other_files(view, conflict) {
             others.push(self.read(Target::File(file), Wanted::default()).await?);
         }
-        let mut draft = Draft::new();
-        draft.decide(view, &others, conflict, decision)?;
-        self.land(draft, message).await
+        Ok(others)
     }
 }

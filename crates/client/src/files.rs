@@ -32,7 +32,7 @@ impl Client {
         }
     }
 
-    /// A blob's chunks in order, fetched in parallel. It ends in an error unless they have the blob's hash.
+    /// A blob's chunks in order, fetched in parallel. The last is given only if all have the blob's hash.
     pub fn blob(&self, blob: &Blob) -> Stream<Bytes> {
         let (client, size, hash) = (self.clone(), blob.size, blob.hash);
         let chunks = stream::iter(blob.chunks.clone()).map(move |id| {
@@ -46,20 +46,21 @@ impl Client {
                 }
             })
         });
-        let state = (chunks.buffered(PARALLEL).boxed(), blake3::Hasher::new());
-        let checked =
-            stream::try_unfold(state, move |(mut chunks, mut hasher): (Stream<Bytes>, _)| async move {
-                match chunks.try_next().await? {
-                    Some(chunk) if hasher.update(&chunk).count() <= size => {
-                        Ok(Some((chunk, (chunks, hasher))))
-                    }
-                    None if (hasher.count(), Hash(hasher.finalize().into())) == (size, hash) => Ok(None),
-                    _ => fail!(
-                        Corrupt,
-                        "a file's chunks lack the size and hash that its author gave; write it again"
-                    ),
-                }
-            });
+        let chunks: Stream<Bytes> = chunks.buffered(PARALLEL).boxed();
+        let state = Some((chunks, blob.chunks.len(), blake3::Hasher::new()));
+        let checked = stream::try_unfold(state, move |state| async move {
+            let Some((mut chunks, left, mut hasher)) = state else { return Ok(None) };
+            let chunk = chunks.try_next().await?.unwrap_or_default();
+            let seen = hasher.update(&chunk).count();
+            match left {
+                2.. if seen < size => Ok(Some((chunk, Some((chunks, left - 1, hasher))))),
+                ..2 if seen == size && Hash(hasher.finalize().into()) == hash => Ok(Some((chunk, None))),
+                _ => fail!(
+                    Corrupt,
+                    "a file's chunks lack the size and hash that its author gave; write it again"
+                ),
+            }
+        });
         checked.boxed()
     }
 

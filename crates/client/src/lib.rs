@@ -8,6 +8,7 @@ mod calls;
 mod client;
 mod cluster;
 mod conflicts;
+mod embedded;
 mod files;
 mod home;
 mod land;
@@ -23,6 +24,7 @@ pub use blame::{Authors, Blame, BlameLine};
 pub use client::Client;
 pub use cluster::{Cluster, Options};
 pub use conflicts::Conflicts;
+pub use embedded::Embedded;
 pub use files::CheckedOut;
 pub use home::{Home, create_key, read_key};
 pub use land::{Landed, Outcome};
@@ -45,17 +47,18 @@ fn start<T: Send + 'static>(
 }
 
 /// Takes a reply apart, or returns the error for one of the wrong kind.
+#[macro_export]
 macro_rules! reply {
     ($reply:expr, $kind:ident) => {
         match $reply {
             ogv_core::api::Reply::$kind(inner) => inner,
-            _ => return Err($crate::wrong_reply()),
+            _ => Err($crate::wrong_reply())?,
         }
     };
 }
-use reply;
 
-fn wrong_reply() -> ogv_core::Error {
+#[doc(hidden)]
+pub fn wrong_reply() -> ogv_core::Error {
     let message = "a node's answer does not fit the call; use the same release of ogv as the cluster";
     ogv_core::Error::new(ogv_core::Code::UnsupportedVersion, message)
 }

@@ -112,7 +112,7 @@ impl Client {
             let client = self.clone();
             async move {
                 match client.read(Target::File(file), no_lines()).await {
-                    Ok(view) => Ok(Vec::from_iter(view.entry.map(|entry| (place, (file, entry.path))))),
+                    Ok(view) => Ok(vec![(place, (file, view.last_entry.path))]),
                     // A staged part may create a file that was never published.
                     Err(error) if error.code == Code::NotFound => Ok(Vec::new()),
                     Err(error) => Err(error),

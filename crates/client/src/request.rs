@@ -46,6 +46,9 @@ impl Client {
 
     /// Leaves the session's token alone.
     pub(crate) async fn request(&self, request: &Request, retry: &mut Retry) -> Result<Response> {
+        if let Some(answerer) = &self.answerer {
+            return retry.bound(answerer(request.clone())).await;
+        }
         loop {
             self.refresh_layout(LAYOUT_AGES[usize::from(retry.rounds > 0)]);
             match retry.bound(self.round(request, retry.rounds)).await {

@@ -1,0 +1,163 @@
+//! Views against a repository in memory, at past cuts and across power losses.
+
+mod world;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ogv_core::api::{Content, Target};
+use ogv_core::*;
+use ogv_disk::MemoryDisk;
+use ogv_reduce::Repository;
+use ogv_view::{Config, Effort, Moment, Slice, View};
+use rand::prelude::*;
+use world::World;
+
+const ALL: usize = 1000;
+
+fn open(disk: &MemoryDisk, world: &World, half: u8) -> Result<Arc<View>> {
+    let config = Config {
+        cluster: ClusterId(1),
+        genesis: world.genesis.clone(),
+        shards: Shard::all().filter(|shard| shard.0 % 2 == half).collect(),
+        receipts: ReceiptKey([0; 32]),
+        cache_bytes: 100_000,
+        checkpoint_patches: 2,
+    };
+    View::open(disk, &format!("half-{half}"), config).map(Arc::new)
+}
+
+/// Applies those of the first `count` packs that the view lacks.
+fn feed(view: &View, world: &World, count: usize) {
+    let cut = view.cut();
+    let missing = world.packs[..count].iter().filter(|pack| !cut.contains(pack.position));
+    let slices = missing.map(|pack| Slice::new(pack.position, pack.rests_on.clone(), &pack.ops, view.shards()));
+    view.apply(slices.collect()).unwrap();
+}
+
+/// A token for a few of the first `count` packs, and the cut that it stands for.
+fn past(random: &mut StdRng, world: &World, count: usize) -> (Token, Cut) {
+    let picked: Vec<_> = world.packs[..count].choose_multiple(random, 2).collect();
+    let token = Token { cluster: ClusterId(1), packs: picked.iter().map(|pack| pack.position).collect() };
+    (token, picked.iter().flat_map(|pack| pack.closure.iter()).collect())
+}
+
+fn tree(repository: &Repository) -> BTreeMap<FileId, (Entry, Content)> {
+    let files = repository.list(&RepoPath::default()).into_iter();
+    files.map(|(file, entry)| (file, (entry, repository.content(&Target::File(file)).unwrap()))).collect()
+}
+
+/// Lists a page of one at a time, and walks into directories.
+fn walk(view: &View, scope: &RepoPath, moment: &Moment, found: &mut Vec<FileId>) {
+    let mut after = None;
+    loop {
+        let page = view.list(scope, false, after.as_ref(), 1, moment).unwrap();
+        for item in page.items {
+            match item.file {
+                Some((file, _)) => found.push(file),
+                None => walk(view, &item.path, moment, found),
+            }
+            after = Some(item.path);
+        }
+        if !page.more {
+            return;
+        }
+    }
+}
+
+fn check(views: &[Arc<View>], world: &World, (token, cut): &(Token, Cut), (since, since_cut): &(Token, Cut)) {
+    let (model, root) = (world.repository(cut), RepoPath::default());
+    let (now, before) = (tree(&model), tree(&world.repository(since_cut)));
+    let (mut sums, mut conflicted, mut changed) = (Sums::default(), BTreeSet::new(), BTreeSet::new());
+    for view in views {
+        let moment = view.at(token).unwrap();
+        assert_eq!(*moment.cut, *cut);
+        sums.merge(&view.sums(&moment).unwrap().sums);
+        conflicted.extend(view.conflicts(&root, None, None, ALL, &moment).unwrap().items.iter().map(|it| it.view.file));
+        let since = view.at(since).unwrap();
+        changed.extend(view.changed(&since, &root, None, ALL, &moment).unwrap().items.iter().map(|it| it.file));
+
+        let expected: Vec<FileId> = model.list(&root).into_iter().map(|(file, _)| file).collect();
+        let listed = view.list(&root, true, None, ALL, &moment).unwrap().items;
+        assert_eq!(listed.iter().map(|it| it.file.unwrap().0).collect::<Vec<_>>(), expected);
+        let mut walked = Vec::new();
+        walk(view, &root, &moment, &mut walked);
+        assert_eq!(walked, expected);
+
+        for (file, (entry, content)) in now.iter().filter(|(file, _)| view.serves(**file)) {
+            assert_eq!(view.content(*file, &moment).unwrap(), *content);
+            let (target, wanted) = (Target::Path(entry.path.clone()), Wanted::default());
+            let (_, read) = view.read(&target, &wanted, Some(&moment), Effort::Full).unwrap().unwrap();
+            let authors = |it: &FileView| it.authors(&it.lines).map(|source| source.edit).collect::<Vec<_>>();
+            assert_eq!(authors(&read), authors(&model.read(&target, &wanted).unwrap()));
+        }
+    }
+    assert_eq!(sums.finish(), model.sums().unwrap().finish());
+    assert_eq!(conflicted, model.conflicts().unwrap().iter().map(|it| it.view.file).collect());
+    for file in now.keys().chain(before.keys()).filter(|file| now.get(file) != before.get(file)) {
+        assert!(changed.contains(file), "{file} changed, and is not listed");
+    }
+}
+
+#[tokio::test]
+async fn views_equal_the_model_at_every_cut_whatever_they_have_been_through() {
+    for seed in 0..40 {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (world, mut disk) = (World::new(random, 160), MemoryDisk::new(seed));
+        let mut views = [0, 1].map(|half| open(&disk, &world, half).unwrap());
+        for count in 1..=world.packs.len() {
+            if random.gen_bool(0.03) {
+                disk = disk.after_power_loss();
+                views = [0, 1].map(|half| open(&disk, &world, half).unwrap());
+            }
+            for view in &views {
+                feed(view, &world, count);
+                match random.gen_range(0..8) {
+                    0 => view.commit().await.unwrap(),
+                    1 | 2 => view.mark().unwrap(),
+                    3..6 => view.settle(ALL).unwrap(),
+                    _ => view.check_sample(random.r#gen(), ALL).unwrap(),
+                }
+            }
+            if random.gen_bool(0.3) {
+                let now = views[0].now().unwrap();
+                let at = if random.r#gen() { past(random, &world, count) } else { ((*now.token).clone(), (*now.cut).clone()) };
+                check(&views, &world, &at, &past(random, &world, count));
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_token_drops_the_streams_that_others_rest_on() {
+    let world = World::new(&mut StdRng::seed_from_u64(1), 400);
+    let view = open(&MemoryDisk::new(1), &world, 0).unwrap();
+    feed(&view, &world, 400);
+    let now = view.now().unwrap();
+    assert_eq!(now.cut.iter().len(), 10);
+    assert!(now.token.packs.iter().len() <= 5, "{:?}", now.token);
+}
+
+#[tokio::test]
+async fn a_damaged_log_gives_an_error_and_never_another_tree() {
+    let world = World::new(&mut StdRng::seed_from_u64(2), 60);
+    let mut noticed = 0;
+    for seed in 0..40 {
+        let disk = MemoryDisk::new(seed);
+        let view = open(&disk, &world, 0).unwrap();
+        feed(&view, &world, 60);
+        view.commit().await.unwrap();
+        let right = view.sums(&view.now().unwrap()).unwrap().sums;
+        let disk = disk.after_power_loss();
+        disk.corrupt("half-0/log").unwrap();
+        match open(&disk, &world, 0).and_then(|view| view.sums(&view.now()?)) {
+            Ok(part) => assert_eq!(part.sums, right),
+            Err(error) => {
+                assert_eq!(error.code, Code::Corrupt);
+                noticed += 1;
+            }
+        }
+    }
+    assert!(noticed > 10);
+}

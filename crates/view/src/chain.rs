@@ -14,6 +14,7 @@ use crate::{Moment, View};
 /// A checkpoint waits until the patches since the last take this many times its size, which bounds the
 /// disk that checkpoints take.
 const PATCH_BYTES_PER_HEAD_BYTE: u32 = 3;
+const PATCHES_PER_BATCH: usize = 4096;
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Chain {
@@ -168,14 +169,14 @@ impl View {
         let links = self.links(tail, reduced.through + 1);
         let links = links.filter(|link| link.as_ref().map_or(true, |(_, link)| wanted(link.position)));
         let archive = self.archive(reduced);
-        for (offset, link) in links.collect::<Result<Vec<_>>>()?.into_iter().rev() {
-            let patch = self.patch(&link.body)?;
-            reduced.track.add(
-                &patch,
-                self.config.receipts.issue(patch.op, link.position),
-                offset,
-                &archive,
-            )?;
+        let links = links.collect::<Result<Vec<_>>>()?;
+        // Rival chains that arrive interleaved swap places once a batch, and not once a patch.
+        for batch in links.rchunks(PATCHES_PER_BATCH) {
+            let patches = batch.iter().map(|(_, link)| self.patch(&link.body)).collect::<Result<Vec<_>>>()?;
+            let oldest_first = patches.iter().zip(batch).rev().map(|(patch, (offset, link))| {
+                (patch, self.config.receipts.issue(patch.op, link.position), *offset)
+            });
+            reduced.track.add_all(oldest_first, &archive)?;
         }
         reduced.through = tail;
         Ok(())

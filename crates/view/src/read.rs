@@ -20,6 +20,8 @@ use crate::{Moment, View};
 /// What a quick read will wait for, and how many patches it will reduce.
 const QUICK_WAIT: Duration = Duration::from_micros(300);
 const QUICK_PATCHES: u32 = 64;
+/// One answer must hold a file. Only many edits together can make one so large.
+const LARGEST_TEXT: u64 = 48 << 20;
 
 /// How much work a read may do on the caller's thread.
 #[derive(Clone, Copy, PartialEq)]
@@ -239,6 +241,9 @@ impl View {
             });
         }
         self.visit(ix, moment, |seen| match seen.state.content.exists() {
+            true if seen.state.content.text_size() > LARGEST_TEXT => {
+                fail!(TooLarge, "file {file} has grown past {LARGEST_TEXT} bytes of lines; read it in ranges, or cut it down")
+            }
             true => Ok(seen.state.content.content()),
             false => fail!(NotFound, "there is no file {file} at this cut"),
         })

@@ -31,7 +31,8 @@ fn open(disk: &MemoryDisk, world: &World, half: u8) -> Result<Arc<View>> {
 fn feed(view: &View, world: &World, count: usize) {
     let cut = view.cut();
     let missing = world.packs[..count].iter().filter(|pack| !cut.contains(pack.position));
-    let slices = missing.map(|pack| Slice::new(pack.position, pack.rests_on.clone(), &pack.ops, view.shards()));
+    let slices =
+        missing.map(|pack| Slice::new(pack.position, pack.rests_on.clone(), &pack.ops, view.shards()));
     view.apply(slices.collect()).unwrap();
 }
 
@@ -73,9 +74,12 @@ fn check(views: &[Arc<View>], world: &World, (token, cut): &(Token, Cut), (since
         let moment = view.at(token).unwrap();
         assert_eq!(*moment.cut, *cut);
         sums.merge(&view.sums(&moment).unwrap().sums);
-        conflicted.extend(view.conflicts(&root, None, None, ALL, &moment).unwrap().items.iter().map(|it| it.view.file));
+        conflicted.extend(
+            view.conflicts(&root, None, None, ALL, &moment).unwrap().items.iter().map(|it| it.view.file),
+        );
         let since = view.at(since).unwrap();
-        changed.extend(view.changed(&since, &root, None, ALL, &moment).unwrap().items.iter().map(|it| it.file));
+        changed
+            .extend(view.changed(&since, &root, None, ALL, &moment).unwrap().items.iter().map(|it| it.file));
 
         let expected: Vec<FileId> = model.list(&root).into_iter().map(|(file, _)| file).collect();
         let listed = view.list(&root, true, None, ALL, &moment).unwrap().items;
@@ -122,7 +126,11 @@ async fn views_equal_the_model_at_every_cut_whatever_they_have_been_through() {
             }
             if random.gen_bool(0.3) {
                 let now = views[0].now().unwrap();
-                let at = if random.r#gen() { past(random, &world, count) } else { ((*now.token).clone(), (*now.cut).clone()) };
+                let at = if random.r#gen() {
+                    past(random, &world, count)
+                } else {
+                    ((*now.token).clone(), (*now.cut).clone())
+                };
                 check(&views, &world, &at, &past(random, &world, count));
             }
         }
@@ -136,7 +144,10 @@ async fn a_token_drops_the_streams_that_others_rest_on() {
     feed(&view, &world, 400);
     let now = view.now().unwrap();
     assert_eq!(now.cut.iter().len(), 10);
-    assert!(now.token.packs.iter().len() <= 5, "{:?}", now.token);
+    let is_rested_on =
+        |last: &Position| world.packs.iter().any(|it| it.position != *last && it.closure.contains(*last));
+    assert_eq!(now.token.packs, now.cut.iter().filter(|last| !is_rested_on(last)).collect());
+    assert!(now.token.packs.iter().len() < 10);
 }
 
 #[tokio::test]

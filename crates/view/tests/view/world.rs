@@ -36,13 +36,19 @@ impl World {
             let stream = StreamId(random.gen_range(1..4) + stamp / 50);
             let cut = known.entry(stream).or_default();
             let before = cut.clone();
-            if let Some(heard) = world.packs.iter().rev().take(6).choose(random).filter(|_| random.gen_bool(0.6)) {
+            if let Some(heard) =
+                world.packs.iter().rev().take(6).choose(random).filter(|_| random.gen_bool(0.6))
+            {
                 cut.join(&heard.closure);
             }
             let rests_on = cut.beyond(&before);
             let ops = match world.packs.iter().filter(|pack| before.covers(&pack.rests_on)).choose(random) {
-                Some(old) if random.gen_bool(0.15) && old.closure.beyond(cut).iter().all(|at| at == old.position)
-                    && (old.position.number == 1 || cut.contains(Position { number: old.position.number - 1, ..old.position })) =>
+                Some(old)
+                    if random.gen_bool(0.15)
+                        && old.closure.beyond(cut).iter().all(|at| at == old.position)
+                        && (old.position.number == 1
+                            || cut
+                                .contains(Position { number: old.position.number - 1, ..old.position })) =>
                 {
                     old.ops.clone()
                 }
@@ -69,7 +75,9 @@ fn change(random: &mut StdRng, repository: &Repository, signer: &Signer, stamp: 
     let (mut draft, files) = (Draft::new(), repository.list(&RepoPath::default()));
     let path = RepoPath::from(*PATHS.choose(random).unwrap());
     if files.len() < 2 || random.gen_bool(0.08) {
-        draft.create(Entry { path: path.clone(), mode: Mode::File }, format!("one\ntwo\nthree\n{stamp}\n")).unwrap();
+        draft
+            .create(Entry { path: path.clone(), mode: Mode::File }, format!("one\ntwo\nthree\n{stamp}\n"))
+            .unwrap();
     }
     let count = random.gen_range(1..3);
     for (file, _) in files.choose_multiple(random, count) {
@@ -82,6 +90,9 @@ fn change(random: &mut StdRng, repository: &Repository, signer: &Signer, stamp: 
             _ => draft.splice(&view, lines, format!("line {stamp}\n")),
         }
         .unwrap();
+    }
+    if draft.is_empty() {
+        return change(random, repository, signer, stamp);
     }
     let about = About { stamp, ..About::default() };
     if random.gen_bool(0.9) {

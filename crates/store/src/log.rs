@@ -18,6 +18,9 @@ const ENTRY: usize = 20;
 /// Work on less than this is cheaper than handing it to another thread.
 const INLINE_BYTES: usize = 64 << 10;
 const SCAN_BYTES: usize = 1 << 20;
+/// Zeros are written ahead of small appends, up to this many and a quarter of the log. Syncing blocks that
+/// a file already has spares the file system's journal, which is most of the cost.
+const AHEAD_BYTES: u64 = 256 << 10;
 
 pub struct Log {
     stream: StreamId,
@@ -26,8 +29,9 @@ pub struct Log {
     /// Only a hint: a reader steps over a bad entry, and the scrub rewrites it.
     index: OnceLock<Arc<dyn File>>,
     index_unsynced: AtomicBool,
-    /// A failed sync is reported once, so two writers must not share one.
-    writing: tokio::sync::Mutex<()>,
+    /// A size that the file is known to have. Held from a write to its sync, as a failed sync is reported
+    /// to one caller only.
+    writing: tokio::sync::Mutex<u64>,
 }
 
 /// Runs work on so many bytes where it is cheapest.
@@ -50,9 +54,18 @@ impl Log {
 
     /// Puts `records` at `at`, durably. After an error, the same call may be made again.
     pub async fn write(self: &Arc<Self>, at: Mark, records: Vec<Record>) -> Result<()> {
-        let _alone = self.writing.lock().await;
-        let log = self.clone();
-        by_size(total_bytes(&records), move || log.write_unsynced(at, &records)).await?;
+        let mut size = self.writing.lock().await;
+        let (log, bytes) = (self.clone(), total_bytes(&records));
+        by_size(bytes, move || log.write_unsynced(at, &records)).await?;
+        let end = at.bytes + bytes as u64;
+        if end > *size && bytes < INLINE_BYTES {
+            *size = self.records.size()?;
+            let ahead = AHEAD_BYTES.min(end / 4);
+            // A disk with no room for the zeros has still taken the records.
+            if end == *size && self.records.write_at(end, &vec![0; ahead as usize]).is_ok() {
+                *size += ahead;
+            }
+        }
         Ok(self.records.sync().await?)
     }
 
@@ -84,7 +97,7 @@ impl Log {
     pub async fn recover(self: &Arc<Self>, known: Mark) -> Result<Mark> {
         let size = self.records.size()?;
         let start = if size < known.bytes { Mark::default() } else { known };
-        if start.bytes == size {
+        if self.read(start, size, HEADER)?.is_empty() {
             return Ok(start);
         }
         let log = self.clone();
@@ -100,9 +113,7 @@ impl Log {
             }
         };
         let end = blocking(scan).await?;
-        if end != start {
-            self.sync().await?;
-        }
+        self.sync().await?;
         Ok(end)
     }
 

@@ -37,7 +37,7 @@ pub struct Incarnation {
 pub struct Report {
     /// The latest that the sender knows of each of the group's holders, itself included.
     pub incarnations: Vec<Incarnation>,
-    /// Whether the sender has a seat and has caught up, so that its claims are votes.
+    /// Whether the claims are votes: the sender has a seat, has caught up, and has been answered by the receiver.
     pub voting: bool,
     /// Counts the changes to the sender's streams.
     pub clock: u64,

@@ -30,6 +30,8 @@ pub struct Link {
 /// What holds between two incarnations, and is forgotten when either ends.
 #[derive(Default)]
 pub struct Session {
+    /// They have answered a call, so they are the process at that node's address, and not one it replaced.
+    pub confirmed: bool,
     pub voting: bool,
     /// Their latest clock, and the latest of ours that they have.
     pub heard: u64,

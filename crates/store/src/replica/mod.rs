@@ -217,7 +217,7 @@ impl Replica {
         let current = report.incarnations.get(holder) == Some(&self.incarnations[holder]);
         // The records go in before the claims, which would otherwise start a fetch of them.
         let deferred = current && push.is_some_and(|push| self.pushed(link, ticket, push));
-        self.hear(link, report);
+        self.hear(link, report, false);
         if !deferred {
             self.reply(link, ticket);
         }
@@ -228,15 +228,22 @@ impl Replica {
         self.links[link].call_ended(call, report.is_some(), self.now);
         if let Some(report) = report {
             self.merge_incarnations(&report.incarnations);
-            self.hear(link, &report);
+            self.hear(link, &report, true);
         }
     }
 
     /// Believes a report only if it went from the sender's current incarnation to ours.
-    fn hear(&mut self, link: usize, report: &Report) {
+    fn hear(&mut self, link: usize, report: &Report, is_answer: bool) {
         let current = |holder: usize| report.incarnations.get(holder) == Some(&self.incarnations[holder]);
         if self.is_fenced() || !current(self.me) || !current(self.links[link].holder) {
             return;
+        }
+        if !self.links[link].session.confirmed {
+            if !is_answer {
+                return;
+            }
+            self.links[link].session.confirmed = true;
+            self.links[link].report_now();
         }
         let began_voting = self.links[link].hear(report);
         for claim in &report.claims {
@@ -258,7 +265,7 @@ impl Replica {
         };
         Report {
             incarnations: self.incarnations.clone(),
-            voting: self.standing.voting,
+            voting: self.standing.voting && session.confirmed,
             clock: self.clock,
             heard: session.heard,
             claims: self

@@ -15,8 +15,8 @@ const STALL: Duration = Duration::from_secs(2);
 const UNSAVED_PACKS: usize = 4096;
 /// Every pack costs three syncs and four messages whatever its size. Where saving one takes a long round
 /// trip anyway, packs are kept this share of that time apart, up to `LONGEST_GAP`.
-const GAP_SHARE: u32 = 20;
-const LONGEST_GAP: Duration = Duration::from_millis(3);
+const GAP_SHARE: u32 = 12;
+const LONGEST_GAP: Duration = Duration::from_millis(5);
 
 pub struct Own {
     pub stream: StreamId,

@@ -7,6 +7,7 @@ use ogv_core::api::Health;
 use ogv_disk::{DiskFaults, MemoryDisk};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
 use tokio::time::sleep;
 
 use crate::group::Group;
@@ -40,7 +41,8 @@ async fn run(seed: u64) {
                         sleep(Duration::from_millis(10)).await;
                     }
                     let store = group.store(node);
-                    assert!(store.health() != Health::Ready || store.frontier().covers(&before));
+                    let lacks = before.beyond(&store.frontier());
+                    assert!(store.health() != Health::Ready || lacks.is_empty(), "{node} lacks {lacks:?}");
                 }
             }
             3 => backups[at] = group.disks[at].after_power_loss(),
@@ -82,10 +84,10 @@ async fn run(seed: u64) {
 #[test]
 fn what_a_frontier_named_is_never_lost() {
     let seeds = std::env::var("OGV_TEST_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
-    for seed in 0..seeds {
+    (0..seeds).into_par_iter().for_each(|seed| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
         let outcome =
             std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| runtime.unwrap().block_on(run(seed))));
         assert!(outcome.is_ok(), "seed {seed} failed");
-    }
+    });
 }

@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 
-use ogv_core::Code;
 use ogv_core::api::Health;
-use ogv_disk::{DiskFaults, MemoryDisk};
+use ogv_core::{Code, Position};
+use ogv_disk::{Disk, DiskFaults, MemoryDisk};
 use tokio::time::sleep;
 
 use crate::group::Group;
 
 const LONG: Duration = Duration::from_secs(10);
+
+fn rot_first_pack(disk: &MemoryDisk, of: Position) {
+    disk.open(&format!("packs/{:?}.log", of.stream)).unwrap().write_at(10, b"rot").unwrap();
+}
 
 #[tokio::test(start_paused = true)]
 async fn every_holder_gets_every_pack_whatever_the_size_of_the_group() {
@@ -97,6 +101,22 @@ async fn a_replaced_process_that_wakes_saves_nothing_even_with_a_member_that_res
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_member_that_forgot_a_greeting_does_not_pair_up_with_the_replaced_process() {
+    let mut group = Group::new(13, 3, 0).await;
+    let old = group.restart_on(0, MemoryDisk::new(0));
+    let unsent = group.append_to(&old.store).await.unwrap();
+    group.settle().await;
+    group.stop(0);
+    group.cut(&[(0, 2), (2, 0), (1, 2), (2, 1)]);
+    group.restart_on(1, MemoryDisk::new(0));
+
+    group.wake(&old);
+    sleep(LONG).await;
+    assert_eq!(group.store(1).health(), Health::Starting);
+    assert!(!old.store.frontier().contains(unsent));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_whole_group_restarts_at_once_with_one_disk_lost() {
     let mut group = Group::new(7, 3, 0).await;
     let saved = [group.save(0, 20).await, group.save(1, 20).await];
@@ -160,8 +180,7 @@ async fn damage_that_no_peer_can_repair_is_an_error_and_an_alarm() {
     let mut group = Group::new(10, 1, 0).await;
     let first = group.save(0, 2).await;
     group.save(0, 30).await;
-    let log = ogv_disk::Disk::open(&group.disks[0], &format!("packs/{:?}.log", first.stream)).unwrap();
-    log.write_at(10, b"rot").unwrap();
+    rot_first_pack(&group.disks[0], first);
     assert!(group.store(0).read(first.stream, 1..2, 1).await.is_err());
     assert!(group.store(0).alarms()[0].contains("is damaged"));
 }
@@ -173,7 +192,7 @@ async fn a_damaged_pack_that_was_never_saved_holds_nobody_up() {
     let unsaved = group.append(0).await.unwrap();
     sleep(LONG).await;
     group.stop(0);
-    group.disks[0].corrupt(&format!("packs/{:?}.log", unsaved.stream)).unwrap();
+    rot_first_pack(&group.disks[0], unsaved);
     group.start(0);
     group.cut(&[]);
     group.restart_on(1, group.disks[1].after_power_loss());

@@ -1,0 +1,105 @@
+//! Three stores on real disks in one process: what a pack costs in CPU, latency and bytes.
+//!
+//! `cargo run --release -p ogv-store --example measure -- TEXT_FILE OPS_A_SECOND ROUND_TRIP_MS [RUN_BYTES]`
+//!
+//! Each store is offered that many operations a second: 800 bytes of the text, a signature and six ids.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, OptionFuture, try_join_all};
+use ogv_core::{ClusterId, Cut, Hash, Layout, NodeId, Placement, Result};
+use ogv_disk::RealDisk;
+use ogv_store::{Config, Peers, Store, Tuning};
+use rand::rngs::StdRng;
+use rand::{Rng, RngCore, SeedableRng};
+use tokio::time::{Instant, sleep, sleep_until};
+
+const SECONDS: u32 = 10;
+static STORES: OnceLock<Vec<Arc<Store>>> = OnceLock::new();
+
+struct Wire {
+    from: NodeId,
+    round_trip: Duration,
+}
+
+impl Peers for Wire {
+    fn call(&self, to: NodeId, message: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        let Wire { from, round_trip } = *self;
+        Box::pin(async move {
+            let travel = || OptionFuture::from((!round_trip.is_zero()).then(|| sleep(round_trip / 2)));
+            travel().await;
+            let reply = STORES.wait()[usize::from(to.0)].handle(from, message).await;
+            travel().await;
+            reply
+        })
+    }
+}
+
+fn operation(text: &[u8], rng: &mut StdRng) -> Bytes {
+    let mut op = [Hash::of(b"repository").0, Hash::of(&rng.gen_range(0..1500u16).to_le_bytes()).0].concat();
+    op.resize(8 * 32, 0);
+    rng.fill_bytes(&mut op[64..]);
+    op.extend(&text[rng.gen_range(0..text.len() - 800)..][..800]);
+    op.into()
+}
+
+/// How long each pack's first operation took, from when it was due until it was saved.
+async fn write(store: Arc<Store>, text: Bytes, rate: u32) -> Result<Vec<Duration>> {
+    let (mut rng, start) = (StdRng::seed_from_u64(store.stream().0), Instant::now());
+    let due = |op: u32| start + Duration::from_secs(op.into()) / rate;
+    let (mut sent, mut waits) = (0, Vec::new());
+    while sent < rate * SECONDS {
+        let first = due(sent);
+        sleep_until(first).await;
+        store.writable().await?;
+        let ready = (sent..).take(1000).take_while(|op| due(*op) <= Instant::now()).count();
+        let position =
+            store.append(Cut::default(), (0..ready).map(|_| operation(&text, &mut rng)).collect())?;
+        sent += ready as u32;
+        let store = store.clone();
+        waits.push(tokio::spawn(async move { store.saved(position).await.map(|()| first.elapsed()) }));
+    }
+    try_join_all(waits).await.expect("no task panics").into_iter().collect()
+}
+
+#[tokio::main(worker_threads = 4)]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let args: Vec<String> = std::env::args().skip(1).collect();
+    let [text, rate, round_trip, rest @ ..] = &args[..] else {
+        return Err("see the top of measure.rs".into());
+    };
+    let (text, rate) = (Bytes::from(std::fs::read(text)?), rate.parse()?);
+    let (round_trip, mut tuning) = (Duration::from_millis(round_trip.parse()?), Tuning::default());
+    tuning.run_bytes = rest.first().map_or(Ok(tuning.run_bytes), |bytes| bytes.parse())?;
+
+    let nodes = ["a", "b", "c"].map(|name| (name.into(), name.into(), String::new()));
+    let layout = Arc::new(Layout::plan(ClusterId(1), Bytes::new(), Placement::Global, nodes));
+    let directory = tempfile::tempdir()?;
+    let start = |me: NodeId| {
+        let disk = Arc::new(RealDisk::new(&directory.path().join(me.0.to_string()))?);
+        let peers = Arc::new(Wire { from: me, round_trip });
+        Store::start_tuned(Config { me, layout: layout.clone(), disk, peers, seed: me.0.into() }, tuning)
+    };
+    let stores = layout.ids().map(start).collect::<Result<Vec<_>>>()?;
+    for store in STORES.get_or_init(|| stores.clone()) {
+        while store.writable().await.is_err() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    let writers = stores.iter().map(|store| tokio::spawn(write(store.clone(), text.clone(), rate)));
+    let mut waits = try_join_all(writers).await?.into_iter().collect::<Result<Vec<_>>>()?.concat();
+    waits.sort();
+    let bytes =
+        stores[0].metrics().iter().find(|(name, _)| *name == "store_bytes").map_or(0.0, |(_, it)| *it);
+    println!(
+        "{} packs a second a stream; saved in {:.1?} (median), {:.1?} (p99); {:.0} of 1,056 bytes an operation",
+        waits.len() / 3 / SECONDS as usize,
+        waits[waits.len() / 2],
+        waits[waits.len() * 99 / 100],
+        bytes / f64::from(3 * rate * SECONDS),
+    );
+    Ok(())
+}

@@ -1,22 +1,30 @@
 //! Decisions on conflicts.
-#![allow(unused)]
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
-use ogv_core::{ConflictId, EditId, FileId, FileView, OpId, Result};
+use ogv_core::{
+    Conflict, ConflictId, ConflictKind, Contender, EditId, FileId, FileView, Lines, OpId, Proposal, Result,
+    Side, SourceIx, TrackKind, fail, split_lines,
+};
 
-use crate::{Draft, Grain};
+use crate::blend::{Blend, credit};
+use crate::contest::{Contest, Held, contenders, find_conflict, in_tree, require_sides, sides};
+use crate::draft::has_lines;
+use crate::hunks::{Replacement, require_whole};
+use crate::line::is_opaque;
+use crate::{Draft, Grain, is_written_merge};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Decision {
-    /// Keeps this contender, and drops the others.
+    /// Keeps this contender, with what it is built on, and drops the others.
     Keep(EditId),
     /// Keeps every contender's lines, each block whole.
     All,
     /// Records these bytes as the merged file.
     File(Bytes),
-    /// Merges every contender three ways. Fails with `Code::Ambiguous` if any two clash.
+    /// Merges every contender three ways.
     Merge(Grain),
 }
 
@@ -30,26 +38,45 @@ pub struct Versions {
 
 /// The file before the contest, as it is, and with this held contender's change.
 pub fn versions(view: &FileView, contender: EditId) -> Result<Versions> {
-    todo!()
+    require_whole(view)?;
+    let sides = require_sides(find_contender(view, contenders(view), contender)?)?;
+    if view.lines.blob.is_some()
+        || sides.iter().any(|side| side.base.blob.is_some() || side.lines.blob.is_some())
+    {
+        fail!(Invalid, "the file is too large to merge; keep one contender");
+    }
+    let with = |version: fn(&Side) -> &Lines| {
+        let mut parts = Vec::from_iter(split_lines(&view.lines.text));
+        for side in sides.iter().rev() {
+            parts.splice(side.at.start as usize..side.at.end as usize, [&version(side).text[..]]);
+        }
+        Bytes::from(parts.concat())
+    };
+    Ok(Versions {
+        base: with(|side| &side.base),
+        ours: view.lines.text.clone(),
+        theirs: with(|side| &side.lines),
+    })
 }
 
 /// The files, besides the view's own, whose whole views a decision on this conflict needs.
 pub fn other_files(view: &FileView, conflict: ConflictId) -> Vec<FileId> {
-    let conflicts = view.conflicts.iter().filter(|each| each.id == conflict);
-    conflicts
-        .flat_map(|each| &each.contenders)
-        .map(|each| each.file)
-        .filter(|file| *file != view.file)
-        .collect()
+    let contenders = find_conflict(view, conflict).into_iter().flat_map(|each| &each.contenders);
+    contenders.map(|each| each.file).filter(|file| *file != view.file).collect()
 }
 
 /// The lines that a view must hold for its conflicts to be decided, other than by [`Decision::File`].
 pub fn lines_needed(view: &FileView) -> Range<u32> {
-    0..view.total_lines
+    if view.conflicts.iter().any(|conflict| conflict.kind != ConflictKind::Contended(TrackKind::Content)) {
+        return 0..view.total_lines;
+    }
+    let stretches = contenders(view).filter(|each| !each.in_tree).flat_map(sides).map(|side| side.at.clone());
+    stretches.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or(0..0)
 }
 
 impl Draft {
     /// Closes a conflict. The view has `WantedConflicts::All`, and `others` has the [`other_files`].
+    /// Fails with `Code::Ambiguous` where contenders cannot be merged, and then adds nothing.
     pub fn decide(
         &mut self,
         view: &FileView,
@@ -57,24 +84,150 @@ impl Draft {
         conflict: ConflictId,
         decision: &Decision,
     ) -> Result<()> {
-        todo!()
+        let conflict = find_conflict(view, conflict)?;
+        let contest = Contest::new(view, self.file(view));
+        match (conflict.kind, decision) {
+            (ConflictKind::PathTaken, _) => self.decide_path(view, others, conflict, decision),
+            (ConflictKind::DeletedAndEdited, _) => self.decide_deleted(view, conflict, decision),
+            (_, Decision::Keep(kept)) => {
+                let kept = find_contender(view, &conflict.contenders, *kept)?;
+                if let Some(&held) = contest.held.get(&kept.source) {
+                    self.take_held(&contest, held)?;
+                }
+                self.drop_with_attempts(&contest, contest.held_in(conflict));
+                Ok(())
+            }
+            (ConflictKind::Contended(TrackKind::Name), _) => {
+                fail!(Ambiguous, "the contenders give the file different names or modes; keep one of them")
+            }
+            (_, Decision::File(bytes)) => self.record_merge(&contest, conflict, bytes.clone()),
+            (_, Decision::All | Decision::Merge(_)) => {
+                let held = contest.held_in(conflict);
+                if let Some(merge) = held.iter().find(|each| is_written_merge(contest.held[each].contender)) {
+                    let op = view.source(*merge).edit.op.short();
+                    fail!(
+                        Ambiguous,
+                        "{op} is a merge with text of its own; keep one contender, or give the file"
+                    );
+                }
+                let grain = if let Decision::Merge(grain) = decision { Some(*grain) } else { None };
+                self.combine(&contest, &held, grain)
+            }
+        }
     }
 
     /// Puts one held edit in the tree, and leaves the other contenders open. The view has
     /// `WantedConflicts::Naming` its operation, or `All`. Does nothing unless the edit is open.
     pub fn take(&mut self, view: &FileView, held: EditId) -> Result<()> {
-        todo!()
+        let contest = Contest::new(view, self.file(view));
+        contest.find(held).map_or(Ok(()), |held| self.take_held(&contest, held))
     }
 
     /// Drops one held edit and the held attempts at it. The view may be an outline with no lines.
     /// Does nothing unless the edit is open.
     pub fn give_up(&mut self, view: &FileView, held: EditId) -> Result<()> {
-        todo!()
+        let contest = Contest::new(view, self.file(view));
+        self.drop_with_attempts(&contest, Vec::from_iter(contest.find(held).map(|it| it.contender.source)));
+        Ok(())
     }
 
     /// For an author who waits on a held insertion: with n held at its gap, keeps them all if
     /// `chance`, drawn evenly from 0 to 1, is under 2/n. Returns whether it did.
     pub fn absorb(&mut self, view: &FileView, mine: OpId, chance: f64) -> Result<bool> {
-        todo!()
+        let contest = Contest::new(view, self.file(view));
+        let inserts = |held: &&Held| {
+            let sides = sides(held.contender);
+            let inserts = |side: &Side| side.base.origins.is_empty() && !is_opaque(&side.lines);
+            held.contender.settles.is_empty() && !sides.is_empty() && sides.iter().all(inserts)
+        };
+        let waiting = || contest.held.values().filter(inserts);
+        let Some(own) = waiting().find(|held| view.source(held.contender.source).edit.op == mine) else {
+            return Ok(false);
+        };
+        let here = waiting().filter(|held| held.conflict.id == own.conflict.id);
+        let here = Vec::from_iter(here.map(|held| held.contender.source));
+        let lucky = chance * (here.len() as f64) < 2.0;
+        if lucky {
+            self.combine(&contest, &here, None)?;
+        }
+        Ok(lucky)
+    }
+
+    fn take_held(&mut self, contest: &Contest, Held { contender, conflict, track }: Held) -> Result<()> {
+        let (view, carried) = (contest.view, contest.carried(&[contender.source])?);
+        let mut settles = Vec::from_iter(contest.originals(&carried).iter().map(|each| each.source));
+        if !settles.contains(&contender.source) {
+            settles.push(contender.source);
+        }
+        match &contender.proposal {
+            Proposal::Name(entry) => self.file(view).name(view, entry.clone(), &settles)?,
+            // Said again from deeper down, the drop displaces the edit that overruled it.
+            Proposal::Drop => {
+                for &(dropped, _) in &contender.settles {
+                    self.file(view).drop_edit(view, track, dropped, &contender.keeps);
+                }
+                self.file(view).drop_edit(view, track, contender.source, &[]);
+            }
+            _ => {
+                let blend = Blend::new(view).take(contender, &Vec::from_iter(in_tree(conflict)))?;
+                let replacements = blend.replacements(self.file(view));
+                self.replace(view, replacements, &settles)?;
+            }
+        }
+        self.drop_with_attempts(contest, Vec::from_iter(carried));
+        Ok(())
+    }
+
+    fn combine(&mut self, contest: &Contest, held: &[SourceIx], grain: Option<Grain>) -> Result<()> {
+        let (view, carried) = (contest.view, contest.carried(held)?);
+        let mut originals = contest.originals(&carried);
+        originals.retain(|each| each.proposal != Proposal::Malformed);
+        if !originals.is_empty() {
+            let replacements = Blend::new(view).combine(&originals, grain)?.replacements(self.file(view));
+            self.absorb_into(view, replacements, &originals)?;
+        }
+        let spent = &contest.attempts_at(carried.iter().copied()) | &carried;
+        let routine = spent.into_iter().filter(|each| !is_written_merge(contest.held[each].contender));
+        contest.drop_all(self.file(view), routine);
+        Ok(())
+    }
+
+    fn record_merge(&mut self, contest: &Contest, conflict: &Conflict, bytes: Bytes) -> Result<()> {
+        let (view, carried) = (contest.view, contest.carried(&contest.held_in(conflict))?);
+        let by_lines = has_lines(view, &bytes);
+        let mut replacements = self.rewrite(view, bytes)?;
+        if by_lines {
+            let writers = carried.iter().map(|source| contest.held[source].contender);
+            credit(view, self.file(view), &mut replacements, writers);
+        }
+        self.absorb_into(view, replacements, &contest.originals(&carried))?;
+        self.drop_with_attempts(contest, Vec::from_iter(carried));
+        Ok(())
+    }
+
+    /// One edit spends the originals' rights to apply, so that their text can land only once.
+    fn absorb_into(
+        &mut self,
+        view: &FileView,
+        change: Vec<Replacement>,
+        originals: &[&Contender],
+    ) -> Result<()> {
+        self.replace(view, change, &Vec::from_iter(originals.iter().map(|each| each.source)))
+    }
+
+    pub(crate) fn drop_with_attempts(&mut self, contest: &Contest, edits: Vec<SourceIx>) {
+        let attempts = contest.attempts_at(edits.iter().copied());
+        contest.drop_all(self.file(contest.view), &BTreeSet::from_iter(edits) | &attempts);
+    }
+}
+
+pub(crate) fn find_contender<'a>(
+    view: &FileView,
+    among: impl IntoIterator<Item = &'a Contender>,
+    edit: EditId,
+) -> Result<&'a Contender> {
+    match among.into_iter().find(|each| view.source(each.source).edit == edit) {
+        Some(contender) => Ok(contender),
+        None => fail!(NotFound, "{} is not a contender; choose one that the conflict names", edit.op.short()),
     }
 }

@@ -1,12 +1,12 @@
 //! Changes to any number of files, gathered before they are signed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::{
-    Blob, Edit, Entry, FileId, FileView, Hash, Mode, OpId, Piece, Receipt, RepoPath, Result, SourceIx, fail,
-    limits, split_lines,
+    Blob, Edit, Entry, FileId, FileView, Hash, Mode, OpId, Piece, Receipt, RepoPath, Result, SourceIx,
+    TrackKind, fail, limits, split_lines,
 };
 
 use crate::hunks::{FileDraft, Replacement, require_lines, require_whole};
@@ -154,7 +154,11 @@ impl Draft {
 
     pub(crate) fn set_entry(&mut self, view: &FileView, entry: Option<Entry>) -> Result<()> {
         let file = self.file(view);
-        if *file.entry().unwrap_or(&view.entry) == entry { Ok(()) } else { file.name(view, entry, &[]) }
+        if *file.entry().unwrap_or(&view.entry) != entry {
+            file.name(view, entry, &[])?;
+            file.drop_copies(view, TrackKind::Name, &BTreeSet::from([view.named_by]));
+        }
+        Ok(())
     }
 
     fn entry(&mut self, view: &FileView) -> Result<Entry> {
@@ -173,7 +177,7 @@ impl Draft {
         if !replacements.is_empty() {
             let file = self.file(view);
             let makers = file.replace(view, replacements, settles)?;
-            file.drop_copies(view, &makers);
+            file.drop_copies(view, TrackKind::Content, &makers);
         }
         Ok(())
     }

@@ -85,9 +85,9 @@ impl FileDraft {
     }
 
     /// Drops the quiet copies of `makers`, which would otherwise open as conflicts once those are built on.
-    pub fn drop_copies(&mut self, view: &FileView, makers: &BTreeSet<SourceIx>) {
+    pub fn drop_copies(&mut self, view: &FileView, track: TrackKind, makers: &BTreeSet<SourceIx>) {
         for &(applied, copy) in view.quiet_copies.iter().filter(|(applied, _)| makers.contains(applied)) {
-            self.drop_edit(view, TrackKind::Content, copy, &[applied]);
+            self.drop_edit(view, track, copy, &[applied]);
         }
     }
 

@@ -3,8 +3,11 @@
 //! A [`Draft`] gathers changes and decisions, each made against a [`FileView`](ogv_core::FileView), and
 //! [`Draft::seal`] signs them. Nothing here opens a file or a socket, reads a clock or draws a random number.
 
+mod blend;
 mod chunk;
+mod contest;
 mod decide;
+mod decide_names;
 mod diff;
 mod draft;
 mod hunks;
@@ -13,8 +16,10 @@ mod merge;
 mod moves;
 mod seal;
 mod undo;
+mod weave;
 
 pub use chunk::{Chunks, is_binary, is_blob};
+pub use contest::is_written_merge;
 pub use decide::{Decision, Versions, lines_needed, other_files, versions};
 pub use diff::{Change, diff, diff_lines};
 pub use draft::Draft;

@@ -2,7 +2,9 @@
 
 use std::borrow::Cow;
 
-use ogv_core::{Lines, SourceIx, split_lines};
+use ogv_core::{Lines, Side, SourceIx, split_lines};
+
+use crate::is_binary;
 
 /// The edit that first wrote a line, and the line's number among those that the edit wrote.
 pub(crate) type Origin = (SourceIx, u32);
@@ -44,4 +46,15 @@ pub(crate) fn lines_of(lines: &Lines) -> Vec<Line<'_>> {
 
 pub(crate) fn join(lines: &[Line]) -> Vec<u8> {
     lines.iter().map(|line| &line.text[..]).collect::<Vec<_>>().concat()
+}
+
+/// The lines that a contender's own hunks put in this stretch.
+pub(crate) fn own_lines(side: &Side) -> impl Iterator<Item = Line<'_>> {
+    let numbered = (0..).zip(lines_of(&side.lines));
+    numbered.filter(|(number, _)| side.own.iter().any(|own| own.contains(number))).map(|(_, line)| line)
+}
+
+/// Whether these are a blob or a binary, which is only ever replaced whole.
+pub(crate) fn is_opaque(lines: &Lines) -> bool {
+    lines.blob.is_some() || is_binary(&lines.text)
 }

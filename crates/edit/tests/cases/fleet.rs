@@ -1,0 +1,218 @@
+//! Many agents on one file, in three regions that hear of each other's operations late.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::api::Target;
+use ogv_core::*;
+use ogv_edit::{About, Decision, Draft, Signer};
+use ogv_reduce::Repository;
+use ogv_reduce::plain::Replay;
+use rand::prelude::*;
+
+use crate::story::{everything, file, signer};
+
+/// Also how long an operation takes to land. Other regions see it a tick later.
+const TICK_MS: u64 = 50;
+const TICKS_A_SECOND: u64 = 1000 / TICK_MS;
+
+struct Fleet {
+    regions: [Repository; 3],
+    /// By tick and region.
+    arrivals: BTreeMap<(u64, usize), Vec<usize>>,
+    ops: Vec<Signed>,
+    agents: Vec<Signer>,
+    tick: u64,
+    rng: StdRng,
+}
+
+impl Fleet {
+    fn new(agents: usize, base: String) -> Self {
+        let agents = Vec::from_iter((0..agents).map(|n| signer(&format!("agent {n}"))));
+        let (regions, arrivals, ops) = Default::default();
+        let mut fleet = Self { regions, arrivals, ops, agents, tick: 0, rng: StdRng::seed_from_u64(11) };
+        let mut draft = Draft::new();
+        draft.create(file("hot"), base).unwrap();
+        fleet.send(0, draft);
+        fleet.advance();
+        fleet
+    }
+
+    fn send(&mut self, agent: usize, draft: Draft) -> Option<EditId> {
+        let about = About { stamp: self.tick * TICK_MS + self.rng.gen_range(0..TICK_MS), ..About::default() };
+        let sealed = (!draft.is_empty()).then(|| draft.seal(&self.agents[agent], &about).unwrap())?;
+        for region in 0..3 {
+            let due = self.tick + 1 + u64::from(region != agent % 3);
+            self.arrivals.entry((due, region)).or_default().push(self.ops.len());
+        }
+        self.ops.extend(sealed.operations().cloned());
+        sealed.edits().next().map(|(id, _)| id)
+    }
+
+    fn advance(&mut self) {
+        self.tick += 1;
+        for (index, region) in self.regions.iter_mut().enumerate() {
+            for op in self.arrivals.remove(&(self.tick, index)).unwrap_or_default() {
+                region.add(&self.ops[op]).unwrap();
+            }
+        }
+    }
+
+    /// Each region's view after the next tick, and the edits that are open in it.
+    fn poll(&mut self) -> [(FileView, BTreeSet<EditId>); 3] {
+        self.advance();
+        self.regions.each_ref().map(|region| {
+            let view = region.read(&Target::Path("hot".into()), &everything()).unwrap();
+            let held = view.conflicts.iter().flat_map(|it| &it.contenders).filter(|each| !each.in_tree);
+            let open = held.map(|each| view.source(each.source).edit).collect();
+            (view, open)
+        })
+    }
+
+    /// Runs `step` each tick under load for `seconds`, and then until no conflict is open or operation in
+    /// flight. Checks that conflicts stay level and drain within ten seconds, and returns the last view.
+    fn run(
+        &mut self,
+        seconds: u64,
+        mut step: impl FnMut(&mut Self, &[(FileView, BTreeSet<EditId>); 3], bool),
+    ) -> FileView {
+        let (stop, mut open) = (seconds * TICKS_A_SECOND, Vec::new());
+        loop {
+            let polled = self.poll();
+            let loaded = self.tick < stop;
+            open.push(polled[0].1.len());
+            if !loaded && self.arrivals.is_empty() && polled[0].1.is_empty() {
+                let thirds = Vec::from_iter(open[..stop as usize].chunks(stop as usize / 3));
+                let [middle, last] = [1, 2].map(|n| thirds[n].iter().sum::<usize>() / thirds[n].len());
+                let drained = (self.tick - stop) * TICK_MS;
+                println!(
+                    "{} operations; {middle} then {last} edits open; drained in {drained} ms",
+                    self.ops.len()
+                );
+                assert!(last <= middle * 3 / 2 + 10, "conflicts grow: {open:?}");
+                let digests = self.regions.each_ref().map(|region| region.sums().unwrap().finish());
+                assert_eq!(digests, [Replay::sums(&self.ops).finish(); 3]);
+                let [(view, _), ..] = polled;
+                return view;
+            }
+            assert!(self.tick < stop + 10 * TICKS_A_SECOND, "conflicts do not drain: {open:?}");
+            step(self, &polled, loaded);
+        }
+    }
+}
+
+fn distinct_lines(view: &FileView) -> BTreeSet<&[u8]> {
+    let lines = BTreeSet::from_iter(split_lines(&view.lines.text));
+    assert_eq!(lines.len(), view.total_lines as usize, "a line is doubled");
+    lines
+}
+
+#[test]
+fn three_hundred_agents_and_rival_decisions_drain_without_doubling() {
+    let mut fleet = Fleet::new(300, (0..3000).map(|n| format!("base {n}\n")).collect());
+    let mut written = 0;
+    let end = fleet.run(6, |fleet, polled, loaded| {
+        for _ in 0..if loaded { 1000 / TICKS_A_SECOND } else { 0 } {
+            let agent = fleet.rng.gen_range(0..300);
+            let (view, mut draft) = (&polled[agent % 3].0, Draft::new());
+            let place = view.total_lines / 8 * fleet.rng.gen_range(0..8) + fleet.rng.gen_range(0..40);
+            let at =
+                if fleet.rng.gen_bool(0.8) { place } else { fleet.rng.gen_range(0..view.total_lines - 2) };
+            let lines = (0..fleet.rng.gen_range(1..3)).map(|n| format!("edit {written} line {n}\n"));
+            draft.splice(view, at..at + fleet.rng.gen_range(1..3), lines.collect::<String>()).unwrap();
+            fleet.send(agent, draft);
+            written += 1;
+        }
+        // Each author decides their own held edits, and one in ten is also decided the other way.
+        let index: BTreeMap<OpId, usize> = fleet.agents.iter().map(|agent| agent.author).zip(0..).collect();
+        for (region, (view, open)) in polled.iter().enumerate() {
+            for source in view.sources.iter().filter(|source| open.contains(&source.edit)) {
+                let agent = index[&source.author];
+                if agent % 3 != region {
+                    continue;
+                }
+                let (take, rival) = (fleet.rng.gen_bool(0.5), fleet.rng.gen_bool(0.1));
+                for (decider, take) in
+                    [(agent, take), ((agent + 3) % 300, !take)].into_iter().take(1 + rival as usize)
+                {
+                    let mut draft = Draft::new();
+                    if take { draft.take(view, source.edit) } else { draft.give_up(view, source.edit) }
+                        .unwrap();
+                    fleet.send(decider, draft);
+                }
+            }
+        }
+    });
+    distinct_lines(&end);
+}
+
+/// Each agent appends a line, waits until it is in the tree, and appends another. `deciders` is how many
+/// bots keep every block; with none, the waiting authors do.
+fn append_at_one_place(bots: usize) {
+    const AGENTS: usize = 1200;
+    const SECONDS: u64 = 3;
+    let mut fleet = Fleet::new(AGENTS, "log\n".into());
+    let mut waiting: Vec<Option<(EditId, String)>> = vec![None; AGENTS];
+    let (mut written, mut landed) = (Vec::new(), 0);
+    let end = fleet.run(SECONDS, |fleet, polled, loaded| {
+        let standing = polled.each_ref().map(|(view, _)| distinct_lines(view));
+        let conflict_of = polled.each_ref().map(|(view, _)| {
+            let each = view.conflicts.iter().flat_map(|it| it.contenders.iter().map(move |each| (each, it)));
+            BTreeMap::from_iter(
+                each.filter(|(each, _)| !each.in_tree).map(|(each, it)| (view.source(each.source).edit, it)),
+            )
+        });
+        for (agent, waits) in waiting.iter_mut().enumerate() {
+            let (view, mut draft) = (&polled[agent % 3].0, Draft::new());
+            if waits.as_ref().is_some_and(|(_, line)| standing[agent % 3].contains(line.as_bytes())) {
+                landed += u64::from(loaded);
+                *waits = None;
+            }
+            if waits.is_none() && loaded {
+                let line = format!("line {}\n", written.len());
+                draft.splice(view, view.total_lines..view.total_lines, line.clone()).unwrap();
+                *waits = fleet.send(agent, draft).zip(Some(line.clone()));
+                written.push(line);
+            }
+        }
+        for (region, (view, _)) in polled.iter().enumerate() {
+            if region < bots {
+                let mut draft = Draft::new();
+                for conflict in &view.conflicts {
+                    // One that touches another's lines waits for the next round.
+                    draft.decide(view, &[], conflict.id, &Decision::All).ok();
+                }
+                fleet.send(region, draft);
+            }
+            // An edit that was displaced after it landed is its author's to see to as well.
+            for (edit, conflict) in conflict_of[region].iter().filter(|_| bots == 0) {
+                let source = view.sources.iter().position(|source| source.edit == *edit).unwrap();
+                let agent =
+                    fleet.agents.iter().position(|it| it.author == view.sources[source].author).unwrap();
+                if agent % 3 == region {
+                    let (mut draft, chance) = (Draft::new(), fleet.rng.r#gen());
+                    let own = conflict.contenders.iter().find(|each| each.source as usize == source).unwrap();
+                    if own.settles.is_empty() {
+                        draft.absorb(view, edit.op, chance).unwrap();
+                    } else {
+                        draft.give_up(view, *edit).unwrap();
+                    }
+                    fleet.send(agent, draft);
+                }
+            }
+        }
+    });
+    println!("{bots} bots: {} appends landed a simulated second", landed / SECONDS);
+    assert!(landed / SECONDS >= 1500);
+    let expected = written.iter().map(String::as_bytes).chain([&b"log\n"[..]]);
+    assert!(distinct_lines(&end) == expected.collect(), "a line is lost");
+}
+
+#[test]
+fn twelve_hundred_appenders_absorb_each_other() {
+    append_at_one_place(0);
+}
+
+#[test]
+fn twelve_hundred_appenders_are_absorbed_by_two_bots() {
+    append_at_one_place(2);
+}

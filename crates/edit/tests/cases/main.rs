@@ -1,0 +1,13 @@
+//! What users must see when edits meet, told as stories. `story::check` replays each in every order.
+
+mod bytes;
+mod decisions;
+mod delivery;
+mod drafts;
+mod fleet;
+mod identical;
+mod lines;
+mod merging;
+mod paths;
+mod story;
+mod undo;

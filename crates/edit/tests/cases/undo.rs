@@ -1,0 +1,121 @@
+//! Undo takes back what is left, and restores the earlier authors.
+
+use ogv_core::api::Target;
+use ogv_core::{Mode, OpId};
+use ogv_edit::{Decision, Draft};
+
+use crate::story::{Story, check, everything, read};
+
+/// `None` if nothing was left to take back.
+fn undo(s: &mut Story, undone: &[OpId]) -> Option<OpId> {
+    let mut draft = Draft::new();
+    let ops = s.ops.iter().filter(|signed| undone.contains(&signed.id));
+    for file in ops.flat_map(|signed| signed.op.files(signed.id)).collect::<std::collections::BTreeSet<_>>() {
+        let view = s.all.read(&Target::File(file), &everything()).unwrap();
+        draft.undo(&view, &s.ops, &undone.iter().copied().collect()).unwrap();
+    }
+    (!draft.is_empty()).then(|| s.send("U", draft, &[]))
+}
+
+#[test]
+fn later_work_stays_and_earlier_authors_return() {
+    check(&[("f", "p q r s")], |s| {
+        let a = s.write("A", &[], "f", "p a r s");
+        let b = s.write("B", &[a], "f", "p b1 b2 r");
+        s.write("C", &[b], "f", "c p b1 b2 d r");
+        let u = undo(s, &[b]).unwrap();
+        s.expect("f", "c@C p a@A d@C r s");
+        assert_eq!(undo(s, &[b]), None);
+        undo(s, &[u]);
+        s.expect("f", "c@C p b1@B b2@B d@C r");
+    });
+}
+
+#[test]
+fn a_line_that_another_has_rewritten_is_theirs() {
+    check(&[("f", "p q")], |s| {
+        let a = s.write("A", &[], "f", "a1 a2");
+        s.write("B", &[a], "f", "b a2");
+        undo(s, &[a]);
+        s.expect("f", "b@B q");
+    });
+}
+
+#[test]
+fn a_whole_run_goes_at_once() {
+    check(&[("f", "p q r")], |s| {
+        let first = s.write("A", &[], "f", "a1 q r");
+        let b = s.write("B", &[first], "f", "a1 q r b");
+        let second = s.write("A", &[b], "f", "a2 a3 r b");
+        undo(s, &[first, second]);
+        s.expect("f", "p q r b@B");
+    });
+}
+
+#[test]
+fn a_restored_last_line_does_not_run_into_the_next() {
+    check(&[("f", "k\nv")], |s| {
+        let a = s.write("A", &[], "f", "k\nw\n");
+        s.write("B", &[a], "f", "k\nw\nb\n");
+        undo(s, &[a]);
+        assert_eq!(s.bytes("f"), b"k\nv\nb\n");
+    });
+}
+
+#[test]
+fn a_held_edit_is_dropped_and_an_absorbed_one_is_removed() {
+    for absorbed in [false, true] {
+        check(&[("f", "log")], |s| {
+            s.write("A", &[], "f", "log a");
+            let a = s.write("A", &[], "f", "log a a2");
+            let b = s.write("B", &[], "f", "log b");
+            if absorbed {
+                s.decide("C", &[a, b], b, Decision::All);
+            }
+            undo(s, &[b]);
+            s.expect("f", "log a@A a2@A");
+        });
+    }
+}
+
+#[test]
+fn undoing_one_twin_does_not_silently_lose_the_other() {
+    check(&[("f", "cap=1")], |s| {
+        let a = s.write("A", &[], "f", "cap=2");
+        let b = s.write("B", &[], "f", "cap=2");
+        undo(s, &[a]);
+        if s.conflicts().is_empty() { s.expect("f", "cap=2@B") } else { s.expect_conflict(&[b]) }
+    });
+}
+
+#[test]
+fn a_new_file_goes_unless_others_have_written_in_it() {
+    check(&[], |s| {
+        let lone = s.create("A", &[], "lone", "a");
+        let shared = s.create("A", &[], "shared", "a");
+        s.write("B", &[shared], "shared", "a b");
+        undo(s, &[lone, shared]);
+        assert_eq!(s.paths(), ["shared"]);
+        s.expect("shared", "b@B");
+    });
+}
+
+#[test]
+fn a_deleted_file_returns_with_its_authors() {
+    check(&[("f", "p")], |s| {
+        let a = s.write("A", &[], "f", "p a");
+        let b = s.delete("B", &[a], "f");
+        undo(s, &[b]);
+        s.expect("f", "p a@A");
+    });
+}
+
+#[test]
+fn a_move_is_taken_back_and_a_later_mode_stays() {
+    check(&[("f", "p")], |s| {
+        let a = s.rename("A", &[], "f", "g");
+        s.act("B", &[a], |draft, seen| draft.chmod(&read(seen, "g"), Mode::Executable).unwrap());
+        undo(s, &[a]);
+        assert_eq!(read(&s.all, "f").entry.unwrap().mode, Mode::Executable);
+    });
+}

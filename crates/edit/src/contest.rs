@@ -128,6 +128,9 @@ pub(crate) fn require_sides(contender: &Contender) -> Result<&[Side]> {
             fail!(Invalid, "only an outline of the conflict was read; read it with its text")
         }
         Proposal::Hunks(sides) => Ok(sides),
+        Proposal::Omitted => {
+            fail!(TooLarge, "a contender's lines did not fit in one read; decide others first")
+        }
         _ => fail!(Invalid, "a contender is malformed, so it cannot be applied; keep another"),
     }
 }

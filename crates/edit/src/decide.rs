@@ -179,7 +179,13 @@ impl Draft {
     }
 
     fn combine(&mut self, contest: &Contest, held: &[SourceIx], grain: Option<Grain>) -> Result<()> {
-        let (view, carried) = (contest.view, contest.carried(held)?);
+        // What did not fit in the read stays open, for the next decision.
+        let was_read = |each: &SourceIx| contest.held[each].contender.proposal != Proposal::Omitted;
+        let (view, mut carried) = (contest.view, contest.carried(held)?);
+        carried.retain(was_read);
+        if let ([first, ..], true) = (held, carried.is_empty()) {
+            require_sides(contest.held[first].contender)?;
+        }
         let mut originals = contest.originals(&carried);
         originals.retain(|each| each.proposal != Proposal::Malformed);
         if !originals.is_empty() {
@@ -187,7 +193,8 @@ impl Draft {
             self.absorb_into(view, replacements, &originals)?;
         }
         let spent = &contest.attempts_at(carried.iter().copied()) | &carried;
-        let routine = spent.into_iter().filter(|each| !is_written_merge(contest.held[each].contender));
+        let routine =
+            spent.into_iter().filter(was_read).filter(|each| !is_written_merge(contest.held[each].contender));
         contest.drop_all(self.file(view), routine);
         Ok(())
     }

@@ -23,7 +23,7 @@ fn r3_edits_that_arrive_under_a_checkpoint_count_as_in_a_replay() {
             }
             let a = s.write("A", &[], "f", "a c2 c3 c4 c5");
             let early = open_already.then(|| s.write("C", &[], "f", "c c2 c3 c4 c5"));
-            s.all.checkpoint().unwrap();
+            s.all.restart(0).unwrap();
             s.write("B", &[], "f", "c1 c2 c3 c4 b");
             let c = early.unwrap_or_else(|| s.write("C", &[], "f", "c c2 c3 c4 c5"));
             s.expect_conflict(&[a, c]);

@@ -257,7 +257,7 @@ impl Story {
                 let mut replica = Repository::default();
                 for (step, &next) in order.iter().enumerate() {
                     if step == restart {
-                        replica.checkpoint().unwrap();
+                        replica.restart(0).unwrap();
                     }
                     replica.add(&self.ops[next]).unwrap();
                     replica.add(&self.ops[order[rng.gen_range(0..=step)]]).unwrap();

@@ -7,6 +7,7 @@ mod bundle;
 mod cluster;
 mod completions;
 mod digest;
+mod git;
 mod key;
 mod man;
 mod node;
@@ -36,6 +37,7 @@ commands! {
     // Working in a repository.
 
     // Changing its history, and other ways in.
+    Git => git,
 
     // Running one.
     Serve => serve,

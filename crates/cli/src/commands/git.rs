@@ -1,0 +1,164 @@
+//! `ogv git`: a history in, and commits out.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use futures::TryStreamExt;
+use ogv_core::RepoPath;
+use ogv_git::{Export, Git, Imported};
+use serde_json::json;
+
+use crate::context::Context;
+use crate::output::{Out, Safe, hint, progress, style};
+use crate::session::ReadArgs;
+
+/// How many paths of each kind are printed. `--json` has them all.
+const SHOWN: usize = 20;
+
+/// Bring in a Git history, or write the tree as a Git commit
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  ogv git import ~/src/shop                 Bring in HEAD's history; run it again for newer commits
+  ogv ls --at $(ogv git at 3f9c2ab)         Read the tree as an imported commit had it
+  ogv git export ~/src/shop --at release    Write a tag's tree to the branch `ogv`")]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Bring in the commits that no import has brought yet. Your key vouches for their authors
+    Import {
+        /// A local Git repository
+        repo: PathBuf,
+        /// The branch, tag or commit whose history to bring
+        #[arg(long, visible_alias = "branch", default_value = "HEAD")]
+        rev: String,
+    },
+    /// Write the tree as a commit on a branch, which only ever moves forward
+    Export {
+        /// A local Git repository; a bare one is made if there is none
+        repo: PathBuf,
+        /// The branch to add the commit to
+        #[arg(long, default_value = "ogv")]
+        branch: String,
+        /// The commit's message
+        #[arg(short, long, default_value = "Export from ogv")]
+        message: String,
+        #[command(flatten)]
+        cut: ReadArgs,
+    },
+    /// Print the token of an imported commit, for `--at`
+    At {
+        /// The commit's id, or the start of it
+        commit: String,
+    },
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    match args.command {
+        Command::Import { repo, rev } => import(cx, &Git::open(&repo)?, &rev).await,
+        Command::Export { repo, branch, message, cut } => {
+            export(cx, &Export { repository: &repo, branch: &branch, message: &message }, &cut).await
+        }
+        Command::At { commit } => {
+            let (commit, token) = ogv_git::token_of(&cx.connect_latest().await?, &commit).await?;
+            let value = json!({"commit": commit.to_string(), "token": token.to_string()});
+            cx.print(&value, |out| Ok(writeln!(out, "{token}")?))
+        }
+    }
+}
+
+fn counting(doing: &'static str) -> impl FnMut(u64, u64) {
+    let bar = progress(doing);
+    move |done, total| {
+        bar.set_length(total);
+        bar.set_position(done);
+    }
+}
+
+async fn import(cx: &Context, git: &Git, revision: &str) -> Result<()> {
+    let (tip, client) = (git.resolve(revision)?, cx.connect().await?);
+    let done = ogv_git::import(&client, git, tip, counting("Importing commits")).await?;
+    let signer = client.welcome().await?.caller.grant.name;
+    let names = |paths: &BTreeSet<RepoPath>| Vec::from_iter(paths.iter().map(RepoPath::to_string));
+    let refused =
+        done.refused.iter().map(|(path, why)| json!({"path": path.to_string(), "reason": why.message}));
+    let value = json!({
+        "commits": done.commits,
+        "token": done.token.to_string(),
+        "exact": done.exact,
+        "authors": done.authors.len(),
+        "vouched_by": signer,
+        "clashes": names(&done.clashes),
+        "not_deleted": names(&done.not_deleted),
+        "submodules": names(&done.submodules),
+        "refused": Vec::from_iter(refused),
+        "shallow": done.shallow,
+    });
+    cx.print(&value, |out| describe(out, &done, &signer))?;
+    if !done.clashes.is_empty() {
+        hint("see the sides with `ogv conflicts`, then run `ogv decide`");
+    }
+    Ok(())
+}
+
+fn describe(out: &mut Out, done: &Imported, signer: &str) -> Result<()> {
+    if done.commits == 0 {
+        return Ok(writeln!(out, "Nothing to import: every commit is already in.")?);
+    }
+    let count = |count: u64, what| format!("{count} {what}{}", if count == 1 { "" } else { "s" });
+    let (commits, authors) = (count(done.commits, "commit"), count(done.authors.len() as u64, "author"));
+    writeln!(out, "Imported {commits} by {authors}, as of {}", done.token)?;
+    let signer = out.palette.paint(style::NAME, Safe::new(signer));
+    writeln!(out, "The key of {signer} signed them, and vouches for the authors that Git names.")?;
+    if done.shallow {
+        writeln!(
+            out,
+            "This clone is shallow: its oldest commit stands as the author of every line before it."
+        )?;
+    }
+    let refused = done.refused.keys().cloned().collect();
+    for (title, paths) in [
+        ("Not carried, as they are submodules", &done.submodules),
+        ("Not carried, as their paths are unsafe or too long", &refused),
+        ("Changed both in Git and in ogv", &done.clashes),
+        ("Deleted in Git, and kept because ogv has other content there", &done.not_deleted),
+    ] {
+        if !paths.is_empty() {
+            writeln!(out, "{}:", out.palette.paint(style::BAD, title))?;
+        }
+        for path in paths.iter().take(SHOWN) {
+            writeln!(out, "  {}", Safe::new(path.as_bytes()))?;
+        }
+        if paths.len() > SHOWN {
+            writeln!(out, "  and {} more", paths.len() - SHOWN)?;
+        }
+    }
+    Ok(())
+}
+
+async fn export(cx: &Context, to: &Export<'_>, cut: &ReadArgs) -> Result<()> {
+    let client = cx.read(cut).await?.snapshot().await?;
+    let done = ogv_git::export(&client, to, counting("Writing files")).await?;
+    let value = json!({
+        "commit": done.commit.to_string(),
+        "branch": to.branch,
+        "token": done.token.to_string(),
+        "new": done.is_new,
+    });
+    cx.print(&value, |out| {
+        let (commit, branch) = (out.palette.paint(style::ID, done.commit), Safe::new(to.branch));
+        Ok(match done.is_new {
+            true => writeln!(out, "Wrote {commit} to the branch {branch}"),
+            false => writeln!(out, "The branch {branch} already has this tree, in {commit}"),
+        }?)
+    })?;
+    if let Ok(Some(_)) = client.conflicted(RepoPath::default(), None).try_next().await {
+        hint("this cut has open conflicts, and the commit lacks their held edits; see `ogv conflicts`");
+    }
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! Merges Git's change to a file with what people have done to that file in ogv.
+
+use bytes::Bytes;
+use ogv_core::{Entry, FileView, Hash, Result};
+use ogv_edit::{Draft, Grain, merge};
+
+/// A file's place and bytes in one commit, or `None` if the commit lacks it.
+pub(super) type Snapshot = Option<(Entry, Bytes)>;
+
+/// What a file is to become.
+pub(super) struct Outcome {
+    pub entry: Option<Entry>,
+    /// `None` keeps the content.
+    pub content: Option<Bytes>,
+}
+
+impl Outcome {
+    pub fn unchanged(view: &FileView) -> Self {
+        Self { entry: view.entry.clone(), content: None }
+    }
+
+    pub fn exactly(snapshot: &Snapshot) -> Self {
+        let (entry, content) = snapshot.clone().unzip();
+        Self { entry, content }
+    }
+
+    pub fn draft(self, draft: &mut Draft, view: &FileView) -> Result<()> {
+        let Some(entry) = self.entry else { return draft.delete(view) };
+        draft.restore(view, entry)?;
+        self.content.map_or(Ok(()), |bytes| draft.write(view, bytes))
+    }
+}
+
+pub(super) fn holds(view: &FileView, bytes: &[u8]) -> bool {
+    view.lines.blob.as_ref().map_or(view.lines.text == bytes, |blob| blob.hash == Hash::of(bytes))
+}
+
+/// The view with Git's change from `before` to `after`, or `None` if they clash.
+pub(super) fn combine(view: &FileView, before: &Snapshot, after: &Snapshot) -> Option<Outcome> {
+    let is = |snapshot: &Snapshot| match snapshot {
+        Some((entry, bytes)) => view.entry.as_ref() == Some(entry) && holds(view, bytes),
+        None => view.entry.is_none(),
+    };
+    if before == after || is(after) {
+        return Some(Outcome::unchanged(view));
+    }
+    if is(before) {
+        return Some(Outcome::exactly(after));
+    }
+    let ((old, base), (new, theirs), own) = (before.as_ref()?, after.as_ref()?, view.entry.as_ref()?);
+    let path = pick(&old.path, &own.path, &new.path)?.clone();
+    let entry = Some(Entry { path, mode: *pick(&old.mode, &own.mode, &new.mode)? });
+    let content = match view.lines.blob {
+        _ if base == theirs || holds(view, theirs) => None,
+        _ if holds(view, base) => Some(theirs.clone()),
+        Some(_) => return None,
+        None => Some(merge(base, &view.lines.text, theirs, Grain::Apart)?.into()),
+    };
+    Some(Outcome { entry, content })
+}
+
+fn pick<'a, T: PartialEq>(base: &T, ours: &'a T, theirs: &'a T) -> Option<&'a T> {
+    if ours == base { Some(theirs) } else { (theirs == base || theirs == ours).then_some(ours) }
+}

@@ -1,0 +1,179 @@
+//! Turns commits into operations, one after another, on the tree as it stands.
+//!
+//! Commits are put in one line ([`order`]). An *exact* commit descends from all before it, so the tree can be
+//! made its own. The *side* commits before it ([`side`]) and it ([`exact`]) are a [`stretch`], which is sent
+//! as a whole, and acknowledged before the next is sent. Each exact commit therefore ends a pack, and has a token.
+
+mod combine;
+mod exact;
+mod files;
+mod order;
+mod outbox;
+mod predict;
+mod rival;
+mod side;
+mod stretch;
+mod weave;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gix::ObjectId;
+use ogv_client::Client;
+use ogv_core::api::Target;
+use ogv_core::{Error, OpId, RepoPath, Result, Token, Wanted, WantedConflicts, fail};
+use ogv_edit::{About, Draft};
+
+use self::files::Files;
+use self::outbox::Outbox;
+use self::stretch::Stretch;
+use crate::record::{self, Record};
+use crate::remote;
+use crate::source::{Changes, Git, Version};
+
+/// Content in one draft. A larger commit is signed and sent in parts.
+const DRAFT_BYTES: usize = 16 << 20;
+/// Views kept between stretches.
+const CACHE_BYTES: usize = 256 << 20;
+
+/// What one import did.
+#[derive(Debug, Default)]
+pub struct Imported {
+    pub commits: u64,
+    /// Those of `commits` that have a token of their own.
+    pub exact: u64,
+    pub authors: BTreeSet<String>,
+    pub token: Token,
+    /// Files that were changed both in Git and in ogv, in ways that clash.
+    pub clashes: BTreeSet<RepoPath>,
+    /// Files that Git deleted, and that were kept because people have other content there.
+    pub not_deleted: BTreeSet<RepoPath>,
+    pub submodules: BTreeSet<RepoPath>,
+    /// Paths that no ogv tree may hold.
+    pub refused: BTreeMap<RepoPath, Error>,
+    /// The Git repository lacks the start of its history.
+    pub shallow: bool,
+}
+
+impl Imported {
+    fn note(&mut self, changes: &Changes) {
+        self.submodules.extend(changes.submodules.iter().map(|(path, _)| path.clone()));
+        self.refused.extend(changes.refused.iter().cloned());
+    }
+}
+
+struct Importer<'a> {
+    git: &'a Git,
+    client: &'a Client,
+    /// Of the last exact commit.
+    tree: ObjectId,
+    files: Files,
+    stretch: Stretch,
+    outbox: Outbox,
+    report: Imported,
+}
+
+/// Brings in the commits of `tip` that no import has brought yet. `progress` is told how many are done, of how many.
+pub async fn import(
+    client: &Client,
+    git: &Git,
+    tip: ObjectId,
+    mut progress: impl FnMut(u64, u64),
+) -> Result<Imported> {
+    let caller = client.welcome().await?.caller;
+    if !caller.grant.vouch {
+        fail!(
+            Forbidden,
+            "an import vouches for Git's authors, and the key of {:?} may not; use an admin's key, or one \
+             granted with `--vouch`",
+            caller.grant.name
+        );
+    }
+    client.latest().await?;
+    let record::Progress { last, unfinished } = record::progress(client).await?;
+    let steps = order::plan(git, last.as_ref().map(|last| last.commit), tip)?;
+    let mut outbox =
+        Outbox::new(client, last.iter().chain(&unfinished).map(|record| record.summary.id).collect());
+    take_back(client, &mut outbox, &unfinished, &caller.grant.name).await?;
+    if steps.is_empty() {
+        return Ok(Imported { token: client.token(), ..Imported::default() });
+    }
+
+    let mut importer = Importer {
+        git,
+        client,
+        tree: git.tree(last.as_ref().map(|last| last.commit))?,
+        files: Files::load(client, last.as_ref().map(|last| last.token(client))).await?,
+        stretch: Stretch::default(),
+        outbox,
+        report: Imported::default(),
+    };
+    for (number, step) in (last.map_or(1, |last| last.number + 1)..).zip(&steps) {
+        let done = importer.commit(step.commit, number, step.exact).await;
+        done.map_err(|error| Error {
+            message: format!(
+                "{error}\nThe import stopped at {}, and goes on when it is run again",
+                step.commit
+            ),
+            ..error
+        })?;
+        progress(importer.report.commits, steps.len() as u64);
+    }
+    importer.outbox.drain().await?;
+    Ok(Imported { token: client.token(), ..importer.report })
+}
+
+impl Importer<'_> {
+    async fn commit(&mut self, id: ObjectId, number: u64, exact: bool) -> Result<()> {
+        let commit = self.git.commit(id)?;
+        let part = record::about(&commit, number, false);
+        if exact {
+            self.exact_commit(&commit, &record::about(&commit, number, true), &part).await?;
+            if self.files.cached_bytes() > CACHE_BYTES {
+                self.outbox.drain().await?;
+                self.files.forget_views();
+            }
+        } else {
+            self.side_commit(&commit, &part).await?;
+        }
+        self.report.commits += 1;
+        self.report.exact += u64::from(exact);
+        self.report.authors.extend(part.vouched);
+        self.report.shallow |= self.git.shallow.contains(&id);
+        Ok(())
+    }
+
+    /// Returns the new file's size.
+    fn create(&self, draft: &mut Draft, new: &Version) -> Result<usize> {
+        let bytes = self.git.blob(new.blob)?;
+        let size = bytes.len();
+        draft.create(new.entry.clone(), bytes).map(|()| size)
+    }
+}
+
+/// Undoes a stretch that was cut short, so that it can be made afresh. The undo is recorded as part of that
+/// stretch, and is undone with it if the next attempt is cut short too.
+async fn take_back(client: &Client, outbox: &mut Outbox, unfinished: &[Record], name: &str) -> Result<()> {
+    let undone: BTreeSet<OpId> = unfinished.iter().map(|record| record.summary.id).collect();
+    let files = unfinished.iter().flat_map(|record| &record.summary.files).map(|(file, _)| *file);
+    let (client, mut draft) = (client.snapshot().await?, Draft::new());
+    for file in BTreeSet::from_iter(files) {
+        let wanted = Wanted { conflicts: WantedConflicts::All, ..Wanted::default() };
+        let view = client.read(Target::File(file), wanted).await?;
+        let ids = Vec::from_iter(remote::history(&client, file).await?.iter().map(|summary| summary.id));
+        let history = Vec::from_iter(client.operations(&ids).await?.into_iter().map(|(signed, _)| signed));
+        draft.undo(&view, &history, &undone)?;
+    }
+    if let (Some(Record { summary, .. }), false) = (unfinished.first(), draft.is_empty()) {
+        let about = About {
+            stamp: summary.stamp,
+            message: "Take back the part of a merge that an interrupted import left".into(),
+            labels: summary.labels.clone(),
+            vouched: Some(name.into()),
+            after: Vec::new(),
+        };
+        let sealed = outbox.seal(draft, &about, Draft::seal_unstaged)?;
+        outbox.follow(sealed).await?;
+        outbox.drain().await?;
+    }
+    Ok(())
+}

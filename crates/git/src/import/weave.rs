@@ -1,0 +1,183 @@
+//! Follows each line of one file through the commits of a merge, as `git blame` would.
+//!
+//! A side branch's versions of the file are never in the tree. Its commits add and remove their lines in
+//! the file as it stands, so that each line is first written by its own author. The merge then only has
+//! to keep, drop or copy them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use gix::ObjectId;
+use ogv_core::{EditId, FileView, Piece, Span, split_lines};
+use ogv_edit::diff;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::predict::items;
+
+/// Lines in remembered versions of one file. A version that is forgotten is matched up again by its text.
+const REMEMBERED_LINES: usize = 4 << 20;
+
+/// An index into `Weave::lines`.
+type LineIx = u32;
+
+struct Line {
+    text: Bytes,
+    /// The edit that wrote it, and its number there. `None` until one has.
+    origin: Option<(EditId, u32)>,
+}
+
+pub(super) struct Weave {
+    lines: Vec<Line>,
+    /// The file before the merge's first commit.
+    start: Vec<LineIx>,
+    /// The file with all that has been drafted.
+    current: Vec<LineIx>,
+    versions: FxHashMap<ObjectId, Vec<LineIx>>,
+}
+
+/// One of Git's versions of the file.
+pub(super) type Text = (ObjectId, Bytes);
+pub(super) type Splices = Vec<(Range<u32>, Vec<Piece>)>;
+
+impl Weave {
+    pub fn new(view: &FileView) -> Self {
+        let text = &view.lines.text;
+        let lines =
+            Vec::from_iter(split_lines(text).map(|line| Line { text: text.slice_ref(line), origin: None }));
+        let start = Vec::from_iter(0..lines.len() as LineIx);
+        let mut weave = Self { lines, current: start.clone(), start, versions: FxHashMap::default() };
+        weave.learn(view);
+        weave
+    }
+
+    /// Takes the origins of the current lines from the view that holds them.
+    pub fn learn(&mut self, view: &FileView) {
+        for (&line, (source, index)) in self.current.iter().zip(items(&view.lines.origins)) {
+            self.lines[line as usize].origin = Some((view.source(source).edit, index));
+        }
+    }
+
+    pub fn text(&self) -> Bytes {
+        self.join(&self.current)
+    }
+
+    /// Makes a side commit's change to the current lines, as far as it still fits them.
+    pub fn replay(&mut self, parents: &[Text], (blob, text): &Text) -> Splices {
+        if self.texts(&self.current).eq(split_lines(text)) {
+            self.remember(*blob, self.current.clone());
+            return Vec::new();
+        }
+        let parents = Vec::from_iter(parents.iter().map(|parent| self.version(parent)));
+        let after = self.trace(text, &parents);
+        let set = |lines: &[LineIx]| FxHashSet::from_iter(lines.iter().copied());
+        let (kept, present) = (set(&after), set(&self.current));
+        let parents = Vec::from_iter(parents.iter().map(|parent| set(parent)));
+
+        let (mut added, mut anchor) = (FxHashMap::<_, Vec<LineIx>>::default(), None);
+        for line in &after {
+            if present.contains(line) {
+                anchor = Some(*line);
+            } else if !parents.iter().any(|parent| parent.contains(line)) {
+                added.entry(anchor).or_default().push(*line);
+            }
+        }
+        let mut target = added.remove(&None).unwrap_or_default();
+        for line in &self.current {
+            let removed = !kept.contains(line) && parents.iter().all(|parent| parent.contains(line));
+            target.extend((!removed).then_some(line));
+            target.extend(added.remove(&Some(*line)).unwrap_or_default());
+        }
+        // Each side may end the file without a newline, and only one of those lines can be last.
+        let last = target.pop();
+        target.retain(|&line| self.lines[line as usize].text.ends_with(b"\n"));
+        target.extend(last);
+        self.remember(*blob, after);
+        self.change_to(target)
+    }
+
+    /// Makes the file exactly `text`. A line belongs to the first parent that has it, unless one parent
+    /// has the whole text.
+    pub fn finish(&mut self, parents: &[Text], text: &Bytes) -> Splices {
+        let whole = parents.iter().find(|parent| parent.1 == text);
+        let mut earlier = Vec::from_iter(whole.into_iter().chain(parents).map(|parent| self.version(parent)));
+        earlier.extend([self.start.clone(), self.current.clone()]);
+        let target = self.trace(text, &earlier);
+        self.change_to(target)
+    }
+
+    /// Like [`Weave::finish`], for a file with lines of people's own, which must stay theirs.
+    pub fn finish_around(&mut self, text: &Bytes) -> Splices {
+        let target = self.trace(text, &[self.start.clone(), self.current.clone()]);
+        self.change_to(target)
+    }
+
+    fn version(&mut self, (blob, text): &Text) -> Vec<LineIx> {
+        if let Some(known) = self.versions.get(blob) {
+            return known.clone();
+        }
+        let lines = self.trace(text, &[self.start.clone(), self.current.clone()]);
+        self.remember(*blob, lines.clone());
+        lines
+    }
+
+    fn remember(&mut self, blob: ObjectId, lines: Vec<LineIx>) {
+        if self.versions.len() * lines.len() > REMEMBERED_LINES {
+            self.versions.clear();
+        }
+        self.versions.entry(blob).or_insert(lines);
+    }
+
+    /// Gives each line of `text` the identity that it has in the first of `earlier` that holds it, or a new one.
+    fn trace(&mut self, text: &[u8], earlier: &[Vec<LineIx>]) -> Vec<LineIx> {
+        let texts = Vec::from_iter(split_lines(text));
+        let mut found = vec![None; texts.len()];
+        for version in earlier {
+            if !found.contains(&None) {
+                break;
+            }
+            let changes = diff(self.texts(version), texts.iter().copied());
+            let (mut old, mut new) = (0, 0);
+            let end =
+                ogv_edit::Change { before: version.len()..version.len(), after: texts.len()..texts.len() };
+            for change in changes.into_iter().chain([end]) {
+                for (slot, &line) in found[new..change.after.start].iter_mut().zip(&version[old..]) {
+                    slot.get_or_insert(line);
+                }
+                (old, new) = (change.before.end, change.after.end);
+            }
+        }
+        let mut add = |text| {
+            self.lines.push(Line { text: Bytes::copy_from_slice(text), origin: None });
+            self.lines.len() as LineIx - 1
+        };
+        found.into_iter().zip(texts).map(|(line, text)| line.unwrap_or_else(|| add(text))).collect()
+    }
+
+    fn change_to(&mut self, target: Vec<LineIx>) -> Splices {
+        let changes = diff(self.current.iter(), target.iter()).into_iter();
+        let splices = changes.map(|ogv_edit::Change { before, after }| {
+            (before.start as u32..before.end as u32, self.pieces(&target[after]))
+        });
+        let splices = splices.collect();
+        self.current = target;
+        splices
+    }
+
+    fn pieces(&self, lines: &[LineIx]) -> Vec<Piece> {
+        let origin = |line: &LineIx| self.lines[*line as usize].origin;
+        let runs = lines.chunk_by(|a, b| origin(a).map(|(edit, index)| (edit, index + 1)) == origin(b));
+        let piece = |run: &[LineIx]| match origin(&run[0]) {
+            Some((edit, start)) => Piece::Copy(Span { edit, start, count: run.len() as u32 }),
+            None => Piece::Text(self.join(run)),
+        };
+        runs.map(piece).collect()
+    }
+
+    fn texts(&self, lines: &[LineIx]) -> impl Iterator<Item = &[u8]> {
+        lines.iter().map(|&line| &self.lines[line as usize].text[..])
+    }
+
+    fn join(&self, lines: &[LineIx]) -> Bytes {
+        Vec::from_iter(self.texts(lines)).concat().into()
+    }
+}

@@ -1,0 +1,13 @@
+//! Git in and out: [`import`] brings a history, and [`export`] writes a tree as a commit.
+
+mod export;
+mod import;
+mod record;
+mod remote;
+mod source;
+
+pub use export::{Export, Exported, export};
+pub use gix::ObjectId;
+pub use import::{Imported, import};
+pub use record::{Record, records, token_of};
+pub use source::{Change, Changes, Commit, Git, Person, Version};

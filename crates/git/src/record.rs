@@ -1,0 +1,153 @@
+//! What an imported operation says of its commit. These labels are the only record of an import, so it
+//! can be taken up again from any machine.
+
+use std::collections::BTreeMap;
+
+use gix::ObjectId;
+use ogv_client::Client;
+use ogv_core::api::{Filter, OpKind, Summary};
+use ogv_core::{Result, Token, fail, limits};
+use ogv_edit::About;
+
+use crate::remote;
+use crate::source::{Commit, Person};
+
+/// On every operation of an import. Its value is the version of these labels.
+const IMPORT: &str = "git.import";
+const VERSION: &str = "1";
+const COMMIT: &str = "git.commit";
+/// The commit's place in the order of import, from 1.
+const NUMBER: &str = "git.number";
+/// Present if the operation leaves the tree as its commit has it.
+const EXACT: &str = "git.exact";
+
+/// An operation of an import.
+#[derive(Clone, Debug)]
+pub struct Record {
+    pub commit: ObjectId,
+    pub number: u64,
+    pub exact: bool,
+    pub summary: Summary,
+}
+
+/// How far imports had come at some cut.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// The newest commit that was brought in whole.
+    pub last: Option<Record>,
+    /// The operations of a merge that was cut short.
+    pub unfinished: Vec<Record>,
+}
+
+pub(crate) fn about(commit: &Commit, number: u64, exact: bool) -> About {
+    let Commit { author, committer, .. } = commit;
+    let mut labels = BTreeMap::new();
+    let mut label = |key: &str, value: &str| labels.insert(key.to_owned(), clip(value, limits::NAME_BYTES));
+    label(IMPORT, VERSION);
+    label(COMMIT, &commit.id.to_string());
+    label(NUMBER, &number.to_string());
+    label("git.email", &author.email);
+    if exact {
+        label(EXACT, "true");
+    }
+    if (&committer.name, &committer.email) != (&author.name, &author.email) {
+        label("git.committer", &format!("{} <{}>", committer.name, committer.email));
+    }
+    if commit.parents.len() > 1 {
+        label("git.parents", &Vec::from_iter(commit.parents.iter().map(ObjectId::to_string)).join(" "));
+    }
+    About {
+        stamp: u64::try_from(author.seconds).unwrap_or(0).saturating_mul(1000),
+        message: clip(commit.message.trim_end_matches('\n'), limits::MESSAGE_BYTES),
+        labels,
+        vouched: Some(name(author)),
+        after: Vec::new(),
+    }
+}
+
+/// Git allows an empty name, and control characters in one. An operation does not.
+fn name(person: &Person) -> String {
+    let names = [&person.name, &person.email].map(|name| name.replace(char::is_control, " "));
+    let name = names.iter().map(|name| name.trim()).find(|name| !name.is_empty());
+    clip(name.unwrap_or("unknown"), limits::NAME_BYTES)
+}
+
+fn clip(text: &str, bytes: usize) -> String {
+    text[..text.floor_char_boundary(bytes)].to_owned()
+}
+
+impl Record {
+    /// Any key may write any label, so only those that may vouch for authors are believed.
+    fn of(summary: Summary) -> Option<Self> {
+        if summary.vouched.is_none() || summary.kind == OpKind::Staged {
+            return None;
+        }
+        let commit = summary.labels.get(COMMIT)?.parse().ok()?;
+        let number = summary.labels.get(NUMBER)?.parse().ok()?;
+        Some(Self { commit, number, exact: summary.labels.contains_key(EXACT), summary })
+    }
+
+    /// The cut that ends with this operation's pack.
+    pub fn token(&self, client: &Client) -> Token {
+        remote::token_at(client, self.summary.position)
+    }
+}
+
+/// Shows `visit` each stream's records, newest first, until it says that it has seen enough of that stream.
+async fn search(client: &Client, mut visit: impl FnMut(Record) -> bool) -> Result<()> {
+    let filter = Filter { labels: [(IMPORT.into(), VERSION.into())].into(), ..Filter::default() };
+    remote::scan(client, filter, |summary| Record::of(summary).is_some_and(&mut visit)).await
+}
+
+/// Every operation of every import, in the order of their commits.
+pub async fn records(client: &Client) -> Result<Vec<Record>> {
+    let mut found = Vec::new();
+    search(client, |record| {
+        found.push(record);
+        false
+    })
+    .await?;
+    found.sort_by_key(|record| (record.number, record.exact));
+    Ok(found)
+}
+
+pub(crate) async fn progress(client: &Client) -> Result<Progress> {
+    let mut found = Vec::new();
+    search(client, |record| found.push_mut(record).exact).await?;
+    let last = found.iter().filter(|record| record.exact).max_by_key(|record| record.number).cloned();
+    found.retain(|record| last.as_ref().is_none_or(|last| record.number > last.number));
+    Ok(Progress { last, unfinished: found })
+}
+
+/// The token at which the tree is that of an imported commit, given by its id or the start of it.
+pub async fn token_of(client: &Client, prefix: &str) -> Result<(ObjectId, Token)> {
+    let prefix = prefix.to_ascii_lowercase();
+    let (mut matches, mut exact) = (BTreeMap::new(), BTreeMap::new());
+    search(client, |record| {
+        if record.commit.to_string().starts_with(&prefix) {
+            let kept = matches.entry(record.commit).or_insert_with(|| record.clone());
+            if record.exact {
+                *kept = record;
+            }
+        } else if record.exact {
+            exact.insert(record.number, record.commit);
+        }
+        false
+    })
+    .await?;
+    match Vec::from_iter(matches.into_values()).as_slice() {
+        [] => fail!(NotFound, "no imported commit's id starts with {prefix:?}; see `ogv log`"),
+        [record] if record.exact => Ok((record.commit, record.token(client))),
+        [Record { commit, number, .. }] => match exact.range(number..).next() {
+            Some((_, merge)) => fail!(
+                Invalid,
+                "{commit} was made beside other commits, so its own tree was never this repository's; read at \
+                 the merge that brought it in, {merge}"
+            ),
+            None => fail!(Invalid, "the import of {commit} was cut short; run `ogv git import` again"),
+        },
+        several => {
+            fail!(Ambiguous, "{} imported commits start with {prefix:?}; give more digits", several.len())
+        }
+    }
+}

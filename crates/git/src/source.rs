@@ -1,0 +1,227 @@
+//! Reads a Git repository in our own terms. Nothing here runs a hook, a filter or another program.
+
+use std::collections::HashSet;
+use std::path::Path;
+
+use bytes::Bytes;
+use gix::ObjectId;
+use gix::diff::tree::recorder::Change as Recorded;
+use gix::objs::tree::{EntryKind, EntryMode};
+use gix::objs::{TreeRefIter, commit::ref_iter::Token as Field};
+use ogv_core::{Code, Entry, Error, Mode, RepoPath, Result};
+use ogv_edit::{Sketch, pair_moves};
+
+/// Turns a failure of `gix` into ours, with all its causes.
+pub(crate) trait Explain<T> {
+    fn explain(self, doing: impl FnOnce() -> String) -> Result<T>;
+}
+
+impl<T, E: std::error::Error> Explain<T> for Result<T, E> {
+    fn explain(self, doing: impl FnOnce() -> String) -> Result<T> {
+        self.map_err(|error| {
+            let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |each| each.source());
+            let causes: Vec<String> = causes.map(ToString::to_string).collect();
+            Error::new(Code::Io, format!("{} ({})", doing(), causes.join(": ")))
+        })
+    }
+}
+
+pub struct Git {
+    pub(crate) repo: gix::Repository,
+    /// Commits whose parents a shallow clone left out.
+    pub(crate) shallow: HashSet<ObjectId>,
+}
+
+/// A file as one commit has it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version {
+    pub entry: Entry,
+    pub blob: ObjectId,
+}
+
+/// One file's difference between two trees. At least one side is there.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    pub before: Option<Version>,
+    pub after: Option<Version>,
+}
+
+#[derive(Default)]
+pub struct Changes {
+    pub files: Vec<Change>,
+    /// What the second tree has, and ogv cannot carry.
+    pub submodules: Vec<(RepoPath, ObjectId)>,
+    pub refused: Vec<(RepoPath, Error)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Person {
+    pub name: String,
+    pub email: String,
+    pub seconds: i64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Commit {
+    pub id: ObjectId,
+    pub tree: ObjectId,
+    pub parents: Vec<ObjectId>,
+    pub author: Person,
+    pub committer: Person,
+    pub message: String,
+}
+
+fn unreadable(id: ObjectId) -> impl FnOnce() -> String {
+    move || format!("Git object {id} is missing or damaged; run `git fsck`, or make a full clone")
+}
+
+impl Git {
+    /// `path` is a working tree or a bare repository.
+    pub fn open(path: &Path) -> Result<Self> {
+        let mut repo = gix::open(path).explain(|| {
+            format!("{} is not a Git repository; give the top directory of a local clone", path.display())
+        })?;
+        repo.object_cache_size(32 << 20);
+        let shallow = repo.shallow_commits().explain(|| "cannot read Git's `shallow` file".into())?;
+        let shallow = shallow.iter().flat_map(|commits| commits.iter().copied()).collect();
+        Ok(Self { repo, shallow })
+    }
+
+    /// The commit that a branch, tag or other revision means.
+    pub fn resolve(&self, revision: &str) -> Result<ObjectId> {
+        let found = self.repo.rev_parse_single(format!("{revision}^{{commit}}").as_str());
+        let advice = || format!("{revision:?} names no commit in the Git repository; see `git branch --all`");
+        let found = found.explain(advice).map_err(|error| Error { code: Code::NotFound, ..error })?;
+        Ok(found.detach())
+    }
+
+    pub fn has(&self, id: ObjectId) -> bool {
+        id.kind() == self.repo.object_hash() && self.repo.has_object(id).unwrap_or(false)
+    }
+
+    pub fn parents(&self, id: ObjectId) -> Result<Vec<ObjectId>> {
+        if self.shallow.contains(&id) {
+            return Ok(Vec::new());
+        }
+        let commit = self.repo.find_commit(id).explain(unreadable(id))?;
+        Ok(commit.parent_ids().map(gix::Id::detach).collect())
+    }
+
+    pub fn commit(&self, id: ObjectId) -> Result<Commit> {
+        let object = self.repo.find_commit(id).explain(unreadable(id))?;
+        let tree = object.tree_id().explain(unreadable(id))?.detach();
+        let encoding = object.iter().flatten().find_map(|field| match field {
+            Field::Encoding(label) => encoding_rs::Encoding::for_label(label),
+            _ => None,
+        });
+        // Git too takes text that is not UTF-8, and does not say what it is, for Latin-1.
+        let text = |bytes: &[u8]| {
+            let guess =
+                if str::from_utf8(bytes).is_ok() { encoding_rs::UTF_8 } else { encoding_rs::WINDOWS_1252 };
+            encoding.unwrap_or(guess).decode_without_bom_handling(bytes).0.into_owned()
+        };
+        // Old histories hold signatures that no parser accepts. Their files are still worth having.
+        let person = |signature: gix::Result<gix::actor::SignatureRef<'_>>| {
+            signature.map_or_else(
+                |_| Person::default(),
+                |who| Person { name: text(who.trim().name), email: text(who.email), seconds: who.seconds() },
+            )
+        };
+        Ok(Commit {
+            id,
+            tree,
+            parents: self.parents(id)?,
+            author: person(object.author()),
+            committer: person(object.committer()),
+            message: text(object.message_raw_sloppy()),
+        })
+    }
+
+    /// The tree of a commit, or the empty tree.
+    pub fn tree(&self, commit: Option<ObjectId>) -> Result<ObjectId> {
+        let Some(id) = commit else { return Ok(ObjectId::empty_tree(self.repo.object_hash())) };
+        let commit = self.repo.find_commit(id).explain(unreadable(id))?;
+        Ok(commit.tree_id().explain(unreadable(id))?.detach())
+    }
+
+    pub fn blob(&self, id: ObjectId) -> Result<Bytes> {
+        // The buffer is one that `gix` reuses, and may be far larger than this blob.
+        let mut data = self.repo.find_blob(id).explain(unreadable(id))?.take_data();
+        data.shrink_to_fit();
+        Ok(data.into())
+    }
+
+    /// The file at `path` in a tree.
+    pub fn find(&self, tree: ObjectId, path: &RepoPath) -> Result<Option<Version>> {
+        let root = self.repo.find_tree(tree).explain(unreadable(tree))?;
+        let parts = path.as_bytes().split(|&byte| byte == b'/');
+        let found = root.lookup_entry(parts).explain(unreadable(tree))?;
+        Ok(found.and_then(|found| version(path, found.mode(), found.object_id())))
+    }
+
+    /// What differs between two trees. A moved file is a removal and an addition.
+    pub fn changes(&self, from: ObjectId, to: ObjectId) -> Result<Changes> {
+        let old = self.repo.find_tree(from).explain(unreadable(from))?;
+        let new = self.repo.find_tree(to).explain(unreadable(to))?;
+        let entries = |data| TreeRefIter::from_bytes(data, self.repo.object_hash());
+        let (state, mut recorder) = (gix::diff::tree::State::default(), gix::diff::tree::Recorder::default());
+        gix::diff::tree(entries(&old.data), entries(&new.data), state, &self.repo.objects, &mut recorder)
+            .explain(|| format!("cannot compare the Git trees {from} and {to}; run `git fsck`"))?;
+
+        let mut changes = Changes::default();
+        for record in recorder.records {
+            let (path, old, new) = match record {
+                Recorded::Addition { path, entry_mode, oid, .. } => (path, None, Some((entry_mode, oid))),
+                Recorded::Deletion { path, entry_mode, oid, .. } => (path, Some((entry_mode, oid)), None),
+                Recorded::Modification { path, previous_entry_mode, previous_oid, entry_mode, oid } => {
+                    (path, Some((previous_entry_mode, previous_oid)), Some((entry_mode, oid)))
+                }
+            };
+            let path = RepoPath::new(&path);
+            let [before, after] = [old, new].map(|side| side.and_then(|(mode, id)| version(&path, mode, id)));
+            match (path.check(), new) {
+                (Err(cause), Some((mode, _))) if !mode.is_tree() => changes.refused.push((path, cause)),
+                (Err(_), _) => {}
+                (Ok(()), _) => {
+                    changes.submodules.extend(new.filter(|new| new.0.is_commit()).map(|new| (path, new.1)));
+                    changes.files.extend((before != after).then_some(Change { before, after }));
+                }
+            }
+        }
+        Ok(changes)
+    }
+
+    /// Joins each removal to the addition that it most likely became.
+    pub fn with_moves(&self, changes: Vec<Change>) -> Result<Vec<Change>> {
+        let (mut removed, mut added, mut joined) = (Vec::new(), Vec::new(), Vec::new());
+        for change in changes {
+            match change {
+                Change { before: Some(old), after: None } => removed.push(Some(old)),
+                Change { before: None, after: Some(new) } => added.push(Some(new)),
+                _ => joined.push(change),
+            }
+        }
+        if !removed.is_empty() && !added.is_empty() {
+            let sketches = |files: &[Option<Version>]| {
+                let sketch = |file: &Version| Ok(Sketch::new(&file.entry.path, &self.blob(file.blob)?));
+                files.iter().flatten().map(sketch).collect::<Result<Vec<_>>>()
+            };
+            for (from, to) in pair_moves(&sketches(&removed)?, &sketches(&added)?) {
+                joined.push(Change { before: removed[from].take(), after: added[to].take() });
+            }
+        }
+        joined.extend(removed.into_iter().flatten().map(|old| Change { before: Some(old), after: None }));
+        joined.extend(added.into_iter().flatten().map(|new| Change { before: None, after: Some(new) }));
+        Ok(joined)
+    }
+}
+
+fn version(path: &RepoPath, mode: EntryMode, blob: ObjectId) -> Option<Version> {
+    let mode = match mode.kind() {
+        EntryKind::Blob => Mode::File,
+        EntryKind::BlobExecutable => Mode::Executable,
+        EntryKind::Link => Mode::Symlink,
+        EntryKind::Tree | EntryKind::Commit => return None,
+    };
+    Some(Version { entry: Entry { path: path.clone(), mode }, blob })
+}

@@ -3,6 +3,7 @@
 
 use crate::context::Context;
 
+mod bench;
 mod bundle;
 mod cluster;
 mod completions;
@@ -40,6 +41,7 @@ commands! {
     Git => git,
 
     // Running one.
+    Bench => bench,
     Serve => serve,
     Cluster => cluster,
     Node => node,

@@ -1,0 +1,124 @@
+//! Makes the load: each client takes the next arrival that nobody has begun, and waits until it is due.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ogv_core::{Code, Error};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::load::Shape;
+use crate::record::Timing;
+use crate::run::{Outcome, Run};
+use crate::schedule::{Arrival, Schedule};
+use crate::{beside, checkout, decide, hot, land};
+
+/// After the end of the load, how long a backlog may still be begun, and how long it has to land.
+const TO_BEGIN: Duration = Duration::from_secs(1);
+const TO_LAND: Duration = Duration::from_secs(20);
+const CHECKOUTS_AT_ONCE: usize = 32;
+
+/// Returns when every operation has landed, failed or been missed.
+pub async fn drive(run: &Arc<Run>) {
+    let (load, mut tasks) = (&run.load, JoinSet::new());
+    let seed = |lane: u32| load.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ u64::from(lane);
+    let lane_of = |&who: &usize| (run.agents[who].number < load.hot_agents, run.agents[who].region);
+    let mut everyone = Vec::from_iter(0..run.agents.len());
+    everyone.sort_by_key(lane_of);
+    for lane in everyone.chunk_by(|a, b| lane_of(a) == lane_of(b)) {
+        let (is_hot, _) = lane_of(&lane[0]);
+        let each = match is_hot {
+            true => load.hot_rate / f64::from(load.hot_agents),
+            false => (load.rate - load.hot_rate) / f64::from(load.clients - load.hot_agents),
+        };
+        let schedule =
+            Schedule::new(seed(run.agents[lane[0]].number), each * lane.len() as f64, load.seconds, !is_hot);
+        let schedule = Arc::new(Mutex::new(schedule));
+        for &who in lane {
+            match load.shape {
+                Shape::Simple => tasks.spawn(unpaced(run.clone(), who, seed(run.agents[who].number))),
+                _ => tasks.spawn(paced(run.clone(), who, schedule.clone())),
+            };
+        }
+    }
+    let rate = load.checkouts_per_s * run.agents.len() as f64 / f64::from(load.clients);
+    let schedule =
+        Arc::new(Mutex::new(Schedule::new(!seed(run.agents[0].number), rate, load.seconds, false)));
+    for _ in 0..CHECKOUTS_AT_ONCE {
+        tasks.spawn(check_out(run.clone(), schedule.clone()));
+    }
+    if let Some(work) = load.beside.filter(|_| run.agents[0].number == 0) {
+        tasks.spawn(beside::repeat(run.clone(), work));
+    }
+    tasks.join_all().await;
+    sleep_until(run.end).await;
+}
+
+async fn next(run: &Run, schedule: &Mutex<Schedule>) -> Option<Arrival> {
+    let arrival = schedule.lock().next()?;
+    sleep_until(run.start + arrival.due).await;
+    Some(arrival)
+}
+
+async fn paced(run: Arc<Run>, who: usize, schedule: Arc<Mutex<Schedule>>) {
+    while let Some(Arrival { due, pair, mut rng }) = next(&run, &schedule).await {
+        operate(&run, who, run.start + due, pair, &mut rng).await;
+    }
+}
+
+async fn unpaced(run: Arc<Run>, who: usize, seed: u64) {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    sleep_until(run.start).await;
+    while Instant::now() < run.end {
+        operate(&run, who, Instant::now(), false, &mut rng).await;
+        tokio::task::consume_budget().await;
+    }
+}
+
+async fn operate(run: &Arc<Run>, who: usize, due: Instant, pair: bool, rng: &mut SmallRng) {
+    let (agent, now) = (&run.agents[who], Instant::now());
+    let is_hot = agent.number < run.load.hot_agents;
+    let appends = is_hot && run.load.shape == Shape::Append;
+    let work = async {
+        // The rarer kinds are boxed, to keep each client's task small.
+        match () {
+            () if appends => Box::pin(hot::append(run, who, rng)).await,
+            () if is_hot => Box::pin(hot::edit(run, who, rng)).await,
+            () if pair => Box::pin(land::pair(run, who, rng)).await,
+            () => land::ordinary(run, who, rng).await,
+        }
+    };
+    let outcome = if now > run.end + TO_BEGIN {
+        Outcome::Missed
+    } else {
+        run.time(Timing::Waiting, now - due);
+        match timeout_at(run.end + TO_LAND, work).await {
+            Ok(Ok(submitted)) => Outcome::Landed { submitted },
+            Ok(Err(error)) => Outcome::Failed(error),
+            Err(_) => Outcome::Failed(too_late()),
+        }
+    };
+    let is_waiting = appends && matches!(outcome, Outcome::Landed { .. });
+    for outcome in std::iter::repeat_n(outcome, 1 + usize::from(pair)) {
+        run.finish(agent.region, is_hot, due, outcome);
+    }
+    if is_waiting {
+        let waited = timeout_at(run.end + TO_LAND, Box::pin(decide::await_append(run, who))).await;
+        run.note("an append", waited.map_err(|_| too_late()));
+        run.time(Timing::Appended, due.elapsed());
+    }
+}
+
+async fn check_out(run: Arc<Run>, schedule: Arc<Mutex<Schedule>>) {
+    while let Some(Arrival { due, mut rng, .. }) = next(&run, &schedule).await {
+        let taken = timeout_at(run.end + TO_LAND, checkout::checkout(&run, run.start + due, &mut rng)).await;
+        run.note("a checkout", taken.unwrap_or_else(|_| Err(too_late())));
+    }
+}
+
+fn too_late() -> Error {
+    Error::new(Code::NotConfirmed, format!("not done {} s after the load ended", TO_LAND.as_secs()))
+}

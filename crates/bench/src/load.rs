@@ -1,0 +1,196 @@
+//! What to run, and which share of it one process makes.
+
+use ogv_core::{Result, fail};
+use serde::{Deserialize, Serialize};
+
+/// The peak load. A smaller run keeps its proportions.
+const PEAK_RATE: f64 = 30_000.0;
+const PEAK_CLIENTS: f64 = 9420.0;
+const PEAK_HOT_RATE: f64 = 1000.0;
+const PEAK_HOT_AGENTS: f64 = 300.0;
+const PEAK_CHECKOUTS: f64 = 10.0;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Shape {
+    /// A fleet of agents on a monorepo, with a hot file, checkouts and retries
+    #[default]
+    Peak,
+    /// The same, but every hot agent appends to the end of one file
+    Append,
+    /// Writers that each read a file, edit it, land and read back, without a pause
+    Simple,
+}
+
+/// Large or uneven work, done again and again through the middle half of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Beside {
+    /// One change that rewrites parts of one file in 25
+    Reformat,
+    /// One change that moves one file in 25
+    Move,
+    /// A new 200 MiB binary
+    Binary,
+    /// A file that is one line of 3 MiB, rewritten
+    LongLine,
+    /// A client that returns with 2,000 operations, and sends the newest first
+    Reversed,
+    /// 100 checkouts at once, at past cuts
+    Checkouts,
+}
+
+/// What the caller chose. The rest is scaled from the peak load.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    pub shape: Shape,
+    pub seconds: Option<u32>,
+    pub files: Option<u32>,
+    pub clients: Option<u32>,
+    pub hot_agents: Option<u32>,
+    pub hot_rate: Option<f64>,
+    pub seed: u64,
+    pub beside: Option<Beside>,
+}
+
+/// The whole load, over all the processes that make it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub shape: Shape,
+    /// Operations due each second, those on the hot file included. 0 for [`Shape::Simple`].
+    pub rate: f64,
+    pub seconds: u32,
+    pub files: u32,
+    /// Numbered from 0. The first `hot_agents` work on the hot file.
+    pub clients: u32,
+    pub hot_agents: u32,
+    pub hot_rate: f64,
+    pub checkouts_per_s: f64,
+    pub seed: u64,
+    pub beside: Option<Beside>,
+}
+
+impl Options {
+    pub fn load(&self, rate: f64, default_seconds: u32) -> Result<Load> {
+        let (seconds, files) = (self.seconds.unwrap_or(default_seconds), self.files.unwrap_or(10_000));
+        let Options { shape, seed, beside, .. } = *self;
+        let mut load = Load {
+            shape,
+            rate: 0.0,
+            seconds,
+            files,
+            clients: self.clients.unwrap_or(64),
+            hot_agents: 0,
+            hot_rate: 0.0,
+            checkouts_per_s: 0.0,
+            seed,
+            beside,
+        };
+        if seconds == 0 || files < 20 || load.clients == 0 {
+            fail!(Invalid, "a run needs at least 1 second, 20 files and 1 client; raise what is too low");
+        }
+        if shape == Shape::Simple {
+            return Ok(load);
+        }
+        let scale = rate / PEAK_RATE;
+        let scaled_clients = self.clients.map_or((PEAK_CLIENTS * scale).max(64.0), f64::from);
+        let scaled_hot = (scaled_clients * PEAK_HOT_AGENTS / PEAK_CLIENTS).round().max(2.0) as u32;
+        load.rate = rate;
+        load.hot_agents = self.hot_agents.unwrap_or(scaled_hot);
+        load.clients = self.clients.unwrap_or(scaled_clients.round() as u32 - scaled_hot + load.hot_agents);
+        load.hot_rate =
+            self.hot_rate.unwrap_or(if load.hot_agents > 0 { PEAK_HOT_RATE * scale } else { 0.0 });
+        load.checkouts_per_s = (PEAK_CHECKOUTS * scale).max(1.0);
+        if !(rate > 0.0 && rate.is_finite() && (0.0..=rate).contains(&load.hot_rate)) {
+            fail!(Invalid, "the rate must be above 0, and no lower than the hot file's, which it includes");
+        }
+        let others = load.clients.checked_sub(load.hot_agents);
+        if others.is_none_or(|others| others == 0 && load.hot_rate < rate)
+            || load.hot_agents == 0 && load.hot_rate > 0.0
+        {
+            let Load { clients, hot_agents, .. } = load;
+            fail!(
+                Invalid,
+                "of {clients} clients, {hot_agents} are hot: some work has nobody to do it; add more"
+            );
+        }
+        Ok(load)
+    }
+}
+
+/// The clients that one process runs. It makes their share of the rate, the import and the checkouts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Share {
+    /// Only the clients of this region.
+    pub region: Option<String>,
+    /// Of those, every `parts`th from number `part`.
+    pub part: u32,
+    pub parts: u32,
+}
+
+impl Default for Share {
+    fn default() -> Self {
+        Self { region: None, part: 0, parts: 1 }
+    }
+}
+
+/// The index of a client's region: 50:30:20 over three, and evenly over any other number.
+pub fn region_of(client: u32, regions: usize) -> usize {
+    match regions {
+        3 => [0, 1, 2, 0, 1, 0, 0, 1, 2, 0][client as usize % 10],
+        _ => client as usize % regions,
+    }
+}
+
+impl Share {
+    /// Ascending.
+    pub fn clients(&self, clients: u32, regions: &[String]) -> Result<Vec<u32>> {
+        if let Some(region) = self.region.as_ref().filter(|region| !regions.contains(region)) {
+            fail!(NotFound, "there is no region {region:?}; choose one of {regions:?}");
+        }
+        let mut seen = vec![0; regions.len()];
+        let own = (0..clients).filter(|&client| {
+            let region = region_of(client, regions.len());
+            seen[region] += 1;
+            self.region.as_ref().is_none_or(|name| *name == regions[region])
+                && (seen[region] - 1) % self.parts == self.part
+        });
+        let own: Vec<u32> = own.collect();
+        if own.is_empty() {
+            fail!(
+                Invalid,
+                "none of the {clients} clients falls to this part; use fewer parts or more clients"
+            );
+        }
+        Ok(own)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_peak_rate_gives_the_peak_load() {
+        let load = Options::default().load(30_000.0, 10).unwrap();
+        assert_eq!((load.clients, load.hot_agents), (9420, 300));
+        assert_eq!((load.hot_rate, load.checkouts_per_s), (1000.0, 10.0));
+    }
+
+    #[test]
+    fn shares_cover_every_client_once() {
+        let regions = ["a", "b", "c"].map(String::from);
+        let (mut all, mut sizes) = (Vec::new(), Vec::new());
+        for (region, parts) in regions.iter().zip([5, 3, 2]) {
+            for part in 0..parts {
+                let own =
+                    Share { region: Some(region.clone()), part, parts }.clients(9420, &regions).unwrap();
+                sizes.push(own.len());
+                all.extend(own);
+            }
+        }
+        all.sort_unstable();
+        assert_eq!(all, Vec::from_iter(0..9420));
+        assert_eq!(sizes, [942; 10]);
+    }
+}

@@ -1,0 +1,50 @@
+//! Finds the highest rate that holds, by doubling and then halving the gap.
+
+use ogv_core::Result;
+
+use crate::{Bench, Event, Options, Step, Summary};
+
+const FIRST_RATE: f64 = 1000.0;
+const LOWEST_RATE: f64 = 50.0;
+const STEP_SECONDS: u32 = 2;
+/// The search ends when a rate that failed is within this factor of one that held.
+const PRECISION: f64 = 1.2;
+/// How far the 99th percentile may lie beyond the median at the lightest load, which is the round trips.
+const HEADROOM_MS: f64 = 100.0;
+
+impl Bench {
+    /// The run at the highest rate that held, or at the lowest tried if none did. A wrong answer ends the search.
+    pub async fn search(&self, options: &Options) -> Result<Summary> {
+        let lowest = options.hot_rate.map_or(LOWEST_RATE, |hot| hot.max(LOWEST_RATE));
+        let (mut rate, mut failed, mut floor_ms) = (FIRST_RATE.max(lowest), f64::INFINITY, f64::INFINITY);
+        let (mut best, mut steps) = (None::<Summary>, Vec::new());
+        loop {
+            let load = options.load(rate, STEP_SECONDS)?;
+            let summary = Summary::of(&[self.run(&load, None, None).await?])?;
+            let whole = &summary.whole;
+            floor_ms =
+                floor_ms.min(whole.regions.iter().map(|each| each.from_submit.p50_ms).fold(0.0, f64::max));
+            let held = whole.failed + whole.missed + whole.wrong == 0
+                && whole.p99_ms <= floor_ms + HEADROOM_MS
+                && summary.drain_ms.is_some();
+            let step = Step { rate, landed_per_s: whole.landed_per_s, p99_ms: whole.p99_ms, held };
+            (self.watcher)(Event::Tried(&step));
+            steps.push(step);
+            if whole.wrong > 0 || !held && best.is_none() && rate <= lowest {
+                return Ok(Summary { steps, ..summary });
+            }
+            if held {
+                best = Some(summary)
+            } else {
+                failed = rate
+            }
+            rate = match best.take_if(|best| failed <= best.load.rate * PRECISION) {
+                Some(best) => return Ok(Summary { steps, ..best }),
+                None => match &best {
+                    Some(best) => (best.load.rate * failed).sqrt().min(best.load.rate * 2.0).round(),
+                    None => (rate / 4.0).max(lowest),
+                },
+            };
+        }
+    }
+}

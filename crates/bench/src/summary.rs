@@ -1,0 +1,244 @@
+//! The figures of a run, from the records of all its processes.
+
+use std::collections::BTreeMap;
+
+use ogv_core::{Digests, Result, fail};
+use serde::Serialize;
+
+use crate::histogram::Percentiles;
+use crate::load::Load;
+use crate::meter::{self, Usage};
+use crate::record::{Count, Record, RegionTimes, Slice, Timing};
+
+const LAST_SECONDS: u32 = 300;
+
+#[derive(Debug, Serialize)]
+pub struct Summary {
+    #[serde(flatten)]
+    pub whole: Figures,
+    /// When the run ended.
+    pub open_conflicts: u64,
+    pub drain_ms: Option<f64>,
+    pub load: Load,
+    /// Whether every client's process is here, and ran to its end.
+    pub complete: bool,
+    /// The same in every region, unless `wrong` says otherwise.
+    pub digests: Option<Digests>,
+    pub last_5_minutes: Option<Figures>,
+    /// The small writers, while the uneven work went on.
+    pub meanwhile: Option<Figures>,
+    pub generator_cores: f64,
+    pub servers: Option<Servers>,
+    pub timeline: Vec<Moment>,
+    /// The rates that a search tried.
+    pub steps: Vec<Step>,
+    pub wrong_examples: Vec<String>,
+    pub error_examples: Vec<String>,
+}
+
+/// Times run from due to landed, unless their names say otherwise.
+#[derive(Debug, Serialize)]
+pub struct Figures {
+    pub landed_per_s: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub submit_p99_ms: f64,
+    pub hot_p99_ms: f64,
+    pub ordinary_p99_ms: f64,
+    pub visible_p99_ms: f64,
+    /// How much longer than its region's median the slowest operation took.
+    pub longest_stall_ms: f64,
+    pub most_open_conflicts: u64,
+    pub wrong: u64,
+    pub failed: u64,
+    pub missed: u64,
+    pub regions: Vec<Region>,
+    pub times: BTreeMap<Timing, Percentiles>,
+    pub counts: BTreeMap<Count, u64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Region {
+    pub name: String,
+    pub from_due: Percentiles,
+    pub from_submit: Percentiles,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Servers {
+    pub cores: f64,
+    /// For each landed operation, on all nodes together.
+    pub cpu_us_per_op: f64,
+    /// How much one region's disks grew for each acknowledged operation.
+    pub disk_bytes_per_op: f64,
+    #[serde(flatten)]
+    pub usage: Usage,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Moment {
+    pub second: u32,
+    pub landed_per_s: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
+    pub open_conflicts: u64,
+    /// Failed or missed.
+    pub not_landed: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Step {
+    pub rate: f64,
+    pub landed_per_s: f64,
+    pub p99_ms: f64,
+    pub held: bool,
+}
+
+impl Summary {
+    pub fn of(records: &[Record]) -> Result<Self> {
+        let Some(Record { header, .. }) = records.first() else { fail!(Invalid, "give at least one report") };
+        let (load, width) = (header.load.clone(), header.slice_seconds);
+        let clients: u32 = records.iter().map(|record| record.header.clients).sum();
+        let repeated =
+            |at: usize| records[..at].iter().any(|other| other.header.share == records[at].header.share);
+        if records.iter().any(|record| record.header.load != load || record.header.slice_seconds == 0)
+            || clients > load.clients
+            || (0..records.len()).any(repeated)
+        {
+            fail!(Invalid, "these reports are not different parts of one run; give each part's once");
+        }
+        let mut slices =
+            vec![Slice::default(); records.iter().map(|record| record.slices.len()).fold(0, usize::max)];
+        for record in records {
+            slices.iter_mut().zip(&record.slices).for_each(|(sum, slice)| sum.merge(slice));
+        }
+        let loaded = |at: usize| load.seconds.saturating_sub(at as u32 * width).min(width);
+        let over = |wanted: &dyn Fn(usize, &Slice) -> bool| {
+            let (mut sum, mut seconds) = (Slice::default(), 0);
+            for (at, slice) in slices.iter().enumerate().filter(|(at, slice)| wanted(*at, slice)) {
+                sum.merge(slice);
+                seconds += loaded(at);
+            }
+            (sum, seconds)
+        };
+        let figures = |(sum, seconds): (Slice, u32)| Figures::of(&sum, seconds, &header.regions);
+
+        let endings: Vec<_> = records.iter().filter_map(|record| record.ending.as_ref()).collect();
+        let complete = clients == load.clients && endings.len() == records.len();
+        let (mut whole, seconds) = over(&|_, _| true);
+        let digests =
+            endings.iter().filter_map(|ending| ending.digests).max_by_key(|digests| digests.operations);
+        let before = records.iter().map(|record| record.header.operations).min().flatten();
+        let acknowledged = whole.count(Count::Acknowledged);
+        let unconfirmed = whole.count(Count::Sent).saturating_sub(acknowledged);
+        let others: u64 = endings.iter().map(|ending| ending.other_operations).sum();
+        if complete
+            && endings.iter().all(|ending| ending.digests.is_some())
+            && let Some((before, Digests { operations: after, .. })) = before.zip(digests)
+            && !(before + acknowledged..=before + acknowledged + unconfirmed + others).contains(&after)
+        {
+            whole.note_wrong(format!(
+                "the repository went from {before} to {after} operations, with {acknowledged} acknowledged \
+                 and {unconfirmed} not confirmed; did another load write to it?"
+            ));
+        }
+        let landed = (whole.count(Count::Landed) + whole.count(Count::LandedLate)).max(1) as f64;
+        let servers = endings.iter().find_map(|ending| ending.servers.clone()).map(|usage| {
+            let cpu = usage.counters.get(meter::CPU).copied().unwrap_or(0.0);
+            let grown = (usage.disk_bytes - usage.disk_bytes_before) / header.regions.len() as f64;
+            Servers {
+                cores: cpu / f64::from(load.seconds),
+                cpu_us_per_op: cpu * 1e6 / landed,
+                disk_bytes_per_op: grown / acknowledged.max(1) as f64,
+                usage,
+            }
+        });
+        let generator: f64 = endings.iter().map(|ending| ending.generator_cpu_seconds).sum();
+        let drains: Option<Vec<f64>> = endings.iter().map(|ending| ending.drain_ms).collect();
+        let last = |at: usize, _: &Slice| at as u32 * width + LAST_SECONDS >= load.seconds;
+        Ok(Summary {
+            open_conflicts: match endings.iter().map(|ending| ending.open_conflicts).max() {
+                Some(open) => open,
+                None => slices.last().map_or(0, |slice| slice.open_conflicts),
+            },
+            drain_ms: drains.and_then(|drains| drains.into_iter().reduce(f64::max)),
+            complete,
+            digests,
+            last_5_minutes: (load.seconds > LAST_SECONDS).then(|| figures(over(&last))),
+            meanwhile: load.beside.map(|_| figures(over(&|_, slice| slice.count(Count::BesideActive) > 0))),
+            generator_cores: generator / f64::from(load.seconds),
+            servers,
+            timeline: (0..)
+                .zip(&slices)
+                .map(|(at, slice)| Moment::of(slice, at as u32 * width, loaded(at)))
+                .collect(),
+            steps: Vec::new(),
+            wrong_examples: whole.wrong.clone(),
+            error_examples: whole.errors.clone(),
+            whole: figures((whole, seconds)),
+            load,
+        })
+    }
+}
+
+fn all_regions(slice: &Slice) -> RegionTimes {
+    let mut all = RegionTimes::default();
+    slice.regions.values().for_each(|region| all.merge(region));
+    all
+}
+
+fn landed_per_s(slice: &Slice, seconds: u32) -> f64 {
+    slice.count(Count::Landed) as f64 / f64::from(seconds.max(1))
+}
+
+impl Figures {
+    fn of(sum: &Slice, seconds: u32, names: &[String]) -> Self {
+        let all = all_regions(sum);
+        let Percentiles { p50_ms, p99_ms, p999_ms, .. } = all.from_due.percentiles();
+        let times: BTreeMap<_, _> =
+            sum.times.iter().map(|(&what, times)| (what, times.percentiles())).collect();
+        let p99 = |what| times.get(&what).map_or(0.0, |times| times.p99_ms);
+        let regions = sum.regions.iter().map(|(&at, times)| Region {
+            name: names.get(at).cloned().unwrap_or_default(),
+            from_due: times.from_due.percentiles(),
+            from_submit: times.from_submit.percentiles(),
+        });
+        let regions: Vec<Region> = regions.collect();
+        let stalls = regions.iter().map(|region| region.from_due.max_ms - region.from_due.p50_ms);
+        Figures {
+            landed_per_s: landed_per_s(sum, seconds),
+            p50_ms,
+            p99_ms,
+            p999_ms,
+            submit_p99_ms: all.from_submit.percentiles().p99_ms,
+            hot_p99_ms: p99(Timing::Hot),
+            ordinary_p99_ms: p99(Timing::Ordinary),
+            visible_p99_ms: p99(Timing::Visible),
+            longest_stall_ms: stalls.fold(0.0, f64::max).round(),
+            most_open_conflicts: sum.open_conflicts,
+            wrong: sum.count(Count::Wrong),
+            failed: sum.count(Count::Failed),
+            missed: sum.count(Count::Missed),
+            regions,
+            times,
+            counts: sum.counts.clone(),
+        }
+    }
+}
+
+impl Moment {
+    pub(crate) fn of(slice: &Slice, second: u32, seconds: u32) -> Self {
+        let Percentiles { p50_ms, p99_ms, max_ms, .. } = all_regions(slice).from_due.percentiles();
+        Moment {
+            second,
+            landed_per_s: landed_per_s(slice, seconds),
+            p50_ms,
+            p99_ms,
+            max_ms,
+            open_conflicts: slice.open_conflicts,
+            not_landed: slice.count(Count::Failed) + slice.count(Count::Missed),
+        }
+    }
+}

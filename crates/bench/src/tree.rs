@@ -1,0 +1,90 @@
+//! The synthetic monorepo. A file's path, size and first text follow from its number alone, so
+//! machines agree on them without talking, and a larger tree contains every smaller one.
+
+use std::ops::Range;
+
+use ogv_core::RepoPath;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::StandardNormal;
+
+use crate::text::Writer;
+
+pub const ROOT: &str = "bench";
+/// A checkout takes one project.
+pub const PROJECT_FILES: u32 = 500;
+pub const HOT_LINES: u32 = 3000;
+/// The hot file and the log, each with its first size.
+pub const SHARED: [(&str, u32); 2] = [("bench/hot/registry.rs", HOT_LINES), ("bench/hot/log.txt", 1)];
+
+pub fn projects(files: u32) -> u32 {
+    files.div_ceil(PROJECT_FILES)
+}
+
+/// The numbers of a project's files, in a tree of `files`.
+pub fn files_of(project: u32, files: u32) -> Range<u32> {
+    project * PROJECT_FILES..files.min((project + 1) * PROJECT_FILES)
+}
+
+pub fn project_path(project: u32) -> RepoPath {
+    RepoPath::new(format!("{ROOT}/p{project:04}"))
+}
+
+/// Where a file starts out.
+pub fn path(file: u32) -> RepoPath {
+    path_in(&format!("m{:02}", file % PROJECT_FILES / 25), file)
+}
+
+/// A moved file keeps its project and its last part, so that a later run still knows it.
+pub fn path_in(directory: &str, file: u32) -> RepoPath {
+    RepoPath::new(format!("{}/{directory}/f{file}.rs", project_path(file / PROJECT_FILES)))
+}
+
+/// The number of the file at `path`, unless it is one that the load created.
+pub fn number(path: &RepoPath) -> Option<u32> {
+    let name = path.as_bytes().rsplit(|&byte| byte == b'/').next()?;
+    str::from_utf8(name.strip_prefix(b"f")?.strip_suffix(b".rs")?).ok()?.parse().ok()
+}
+
+/// The size that a file starts with, and that edits steer it back to.
+pub fn lines(file: u32) -> u32 {
+    draw_lines(&mut SmallRng::seed_from_u64(!u64::from(file)))
+}
+
+/// Log-normal in pieces, through a median of 50, a 90th percentile of 450 and a 99th of 2,300.
+pub fn draw_lines(rng: &mut impl Rng) -> u32 {
+    const Z90: f64 = 1.2816;
+    const Z99: f64 = 2.3263;
+    let lines = match rng.sample(StandardNormal) {
+        z @ Z90.. => 450.0 * (2300.0_f64 / 450.0).powf((z - Z90) / (Z99 - Z90)),
+        z @ 0.0.. => 50.0 * 9.0_f64.powf(z / Z90),
+        z => 50.0 * f64::exp(z),
+    };
+    lines.round().clamp(1.0, 30_000.0) as u32
+}
+
+pub fn content(file: u32) -> Vec<u8> {
+    Writer::new(file.into()).lines(lines(file))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_have_the_stated_percentiles() {
+        let mut sizes: Vec<u32> = (0..200_000).map(lines).collect();
+        sizes.sort_unstable();
+        for (percent, expected) in [(50, 50.0), (90, 450.0), (99, 2300.0)] {
+            let found = f64::from(sizes[sizes.len() * percent / 100]);
+            assert!((found / expected - 1.0).abs() < 0.04, "percentile {percent} is {found}");
+        }
+    }
+
+    #[test]
+    fn a_file_is_known_wherever_it_moves() {
+        assert_eq!(number(&path(1234)), Some(1234));
+        assert_eq!(number(&path_in("elsewhere", 7)), Some(7));
+        assert_eq!(number(&SHARED[0].0.into()), None);
+    }
+}

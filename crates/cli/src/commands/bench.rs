@@ -1,0 +1,240 @@
+//! `ogv bench`
+
+use std::fs::{self, File};
+use std::io::{IsTerminal, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context as _, Result, bail};
+use ogv_bench::{Bench, Beside, Count, Event, Figures, Options, Percentiles, Record, Shape, Share};
+use ogv_bench::{Summary, Timing, Watcher};
+use serde_json::json;
+
+use crate::context::Context;
+use crate::output::{self, Out, Safe, style};
+
+/// Run a load of agents against a repository, and check every answer
+///
+/// It grants its own keys and adds a synthetic tree under bench/, and history is never removed:
+/// use a repository made for the purpose. It fails if any answer was wrong.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  ogv bench                                      Find the highest rate that holds
+  ogv bench --rate 5000 --seconds 30 --json
+  ogv bench --rate 3000 --hot-agents 300 --hot-rate 1000
+  ogv bench --rate 30000 --region east --part 0/5 --start-at 1800000000 --report east-0.jsonl
+  ogv bench --merge *.jsonl")]
+pub struct Args {
+    /// Operations due each second, over all parts [default: the highest that holds]
+    #[arg(long, value_name = "N")]
+    rate: Option<f64>,
+    /// How long the load lasts [default: 10, or 2 for each step of a search]
+    #[arg(long, value_name = "S")]
+    seconds: Option<u32>,
+    /// Files in the tree [default: 10000]
+    #[arg(long, value_name = "N")]
+    files: Option<u32>,
+    /// Clients, each with its own key [default: 9420 for each 30000 of the rate, and at least 64]
+    #[arg(long, value_name = "N")]
+    clients: Option<u32>,
+    /// Chooses the arrivals, the popular files and the edits
+    #[arg(long, value_name = "N", default_value = "1")]
+    seed: u64,
+    /// How many of the clients work on the hot file [default: 300 of 9420]
+    #[arg(long, value_name = "N")]
+    hot_agents: Option<u32>,
+    /// How much of the rate goes to the hot file [default: a thirtieth]
+    #[arg(long, value_name = "N")]
+    hot_rate: Option<f64>,
+    /// The kind of load
+    #[arg(long, default_value = "peak")]
+    shape: Shape,
+    /// Do large or uneven work as well, through the middle half of the run
+    #[arg(long, value_name = "WORK")]
+    beside: Option<Beside>,
+    /// Leave out the final comparison of the regions' digests and of the count of operations
+    #[arg(long)]
+    no_digests: bool,
+    /// Run only this part of the clients, counted from 0
+    #[arg(long, value_name = "I/N", value_parser = part, default_value = "0/1", help_heading = SPLIT)]
+    part: (u32, u32),
+    /// Run only the clients of this region; --part then divides those
+    #[arg(long, value_name = "NAME", help_heading = SPLIT)]
+    region: Option<String>,
+    /// Begin the load at this time, in seconds since 1970
+    #[arg(long, value_name = "UNIX_TIME", help_heading = SPLIT)]
+    start_at: Option<u32>,
+    /// Only grant this part's keys and import its files
+    #[arg(long, help_heading = SPLIT)]
+    setup_only: bool,
+    /// Write this part's counts and times to a file, as the run goes on
+    #[arg(long, value_name = "FILE", help_heading = SPLIT)]
+    report: Option<PathBuf>,
+    /// Add up the reports of a run, finished or not, and run nothing
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["rate", "setup_only", "report"], help_heading = SPLIT)]
+    merge: Vec<PathBuf>,
+}
+
+const SPLIT: &str = "Over several machines";
+
+fn part(text: &str) -> Result<(u32, u32)> {
+    match text.split_once('/').map(|(part, parts)| (part.parse(), parts.parse())) {
+        Some((Ok(part), Ok(parts))) if part < parts => Ok((part, parts)),
+        _ => bail!("write a part as I/N, with I from 0 to N - 1"),
+    }
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    if !args.merge.is_empty() {
+        let read = |file| Result::<_>::Ok(Record::parse(&fs::read(file)?)?);
+        let records = args.merge.iter().map(|file| read(file).with_context(|| format!("reading {file:?}")));
+        return conclude(&Summary::of(&records.collect::<Result<Vec<_>>>()?)?, cx);
+    }
+    let Args { shape, seconds, files, clients, hot_agents, hot_rate, seed, beside, .. } = args;
+    let options = Options { shape, seconds, files, clients, hot_agents, hot_rate, seed, beside };
+    let share = Share { region: args.region, part: args.part.0, parts: args.part.1 };
+    let searches = args.rate.is_none() && shape != Shape::Simple && !args.setup_only;
+    if searches && (share != Share::default() || args.start_at.is_some() || args.report.is_some()) {
+        bail!("a run in parts, or with a report, needs a fixed rate; give --rate");
+    }
+    if shape == Shape::Simple && args.rate.is_some() {
+        bail!("simple writers never pause, so they have no rate; leave out --rate");
+    }
+    let load = options.load(args.rate.unwrap_or(hot_rate.unwrap_or(0.0).max(1000.0)), 10)?;
+    let sponsor = cx.connect().await?;
+    let bench = Bench { sponsor, share, digests: !args.no_digests, watcher: watcher() };
+    if args.setup_only {
+        bench.set_up(&load).await?;
+        drop(bench);
+        return cx
+            .print(&json!({"load": load}), |out| Ok(writeln!(out, "This part's keys and files are in.")?));
+    }
+    let summary = if searches {
+        bench.search(&options).await?
+    } else {
+        let report =
+            args.report.map(|file| File::create(&file).with_context(|| format!("creating {file:?}")));
+        let start = args.start_at.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into()));
+        Summary::of(&[bench.run(&load, start, report.transpose()?).await?])?
+    };
+    drop(bench);
+    conclude(&summary, cx)
+}
+
+fn watcher() -> Watcher {
+    let bar = output::progress("connecting");
+    Arc::new(move |event| {
+        let (message, done, total) = match event {
+            Event::Stage(doing) => (doing.into(), 0, 0),
+            Event::Importing { done, total } => ("importing".into(), done, total),
+            Event::Running { load, moment } => {
+                let message = format!("{:.0} a second, p99 {:.0} ms", moment.landed_per_s, moment.p99_ms);
+                (message, moment.second.into(), load.seconds.into())
+            }
+            Event::Tried(step) if std::io::stderr().is_terminal() => {
+                let verdict = if step.held { "held" } else { "did not hold" };
+                return bar
+                    .println(format!("{:.0} a second {verdict}: p99 {:.0} ms", step.rate, step.p99_ms));
+            }
+            Event::Tried(_) => return,
+        };
+        bar.set_message(message);
+        bar.set_length(total);
+        bar.set_position(done);
+    })
+}
+
+fn conclude(summary: &Summary, cx: &Context) -> Result<()> {
+    cx.print(summary, |out| show(summary, out))?;
+    if summary.whole.wrong > 0 {
+        // The figures are this command's one JSON value, so the failure is not reported as another.
+        output::to_stderr(style::BAD, "error", format!("{} answers were wrong", summary.whole.wrong));
+        std::process::exit(1);
+    }
+    Ok(())
+}
+
+fn show(summary: &Summary, out: &mut Out) -> Result<()> {
+    let Summary { whole, load, .. } = summary;
+    writeln!(
+        out,
+        "{} clients on {} files, for {} s, seed {}",
+        load.clients, load.files, load.seconds, load.seed
+    )?;
+    if !summary.complete {
+        writeln!(out, "These are not all the parts, or some have not ended.")?;
+    }
+    if summary.steps.iter().all(|step| !step.held) && !summary.steps.is_empty() {
+        writeln!(out, "No rate held. This is the last that was tried.")?;
+    }
+    headline(out, "Landed", whole)?;
+    for (title, figures) in
+        [("Last 5 minutes", &summary.last_5_minutes), ("Beside the work", &summary.meanwhile)]
+    {
+        figures.as_ref().map_or(Ok(()), |figures| headline(out, title, figures))?;
+    }
+    writeln!(
+        out,
+        "\n{:34}{:>10}{:>9}{:>9}{:>9}{:>9}",
+        "Milliseconds", "count", "p50", "p99", "p99.9", "most"
+    )?;
+    for region in &whole.regions {
+        row(out, &format!("{}: due to landed", region.name), &region.from_due)?;
+        row(out, &format!("{}: submit to landed", region.name), &region.from_submit)?;
+    }
+    for (timing, times) in &whole.times {
+        let name = match timing {
+            Timing::Ordinary => "due to landed, ordinary files",
+            Timing::Hot => "due to landed, hot file",
+            Timing::Waiting => "due to begun",
+            Timing::Acknowledge => "submit to acknowledged",
+            Timing::ReadBack => "read-back",
+            Timing::Visible => "acknowledged to every region",
+            Timing::Checkout => "checkout at a past cut",
+            Timing::Appended => "due to appended in the tree",
+            Timing::Beside => "the work beside the load",
+        };
+        row(out, name, times)?;
+    }
+    let count = |what| whole.counts.get(&what).copied().unwrap_or(0);
+    let (held, decisions) = (count(Count::Held), count(Count::Decisions) + count(Count::RivalDecisions));
+    write!(
+        out,
+        "\n{held} edits held, {decisions} decisions, at most {} conflicts open; ",
+        whole.most_open_conflicts
+    )?;
+    match summary.drain_ms {
+        Some(drain) => writeln!(out, "none {drain} ms after the load")?,
+        None => writeln!(out, "{} still are", summary.open_conflicts)?,
+    }
+    if let Some(servers) = &summary.servers {
+        let (cpu, disk, memory) =
+            (servers.cpu_us_per_op, servers.disk_bytes_per_op, servers.usage.peak_memory_bytes);
+        write!(out, "Servers: {:.1} cores and {:.0} MiB; ", servers.cores, memory / f64::from(1 << 20))?;
+        writeln!(out, "each operation took {cpu:.0} µs, and {disk:.0} bytes of a region's disks")?;
+    }
+    writeln!(out, "Generator: {:.2} cores", summary.generator_cores)?;
+    let (wrong, failed, missed, other) = (whole.wrong, whole.failed, whole.missed, count(Count::OtherFailed));
+    writeln!(
+        out,
+        "{wrong} wrong answers; {failed} operations failed, {missed} were never begun; {other} other calls failed"
+    )?;
+    for message in summary.wrong_examples.iter().chain(&summary.error_examples) {
+        writeln!(out, "  {}", Safe::new(message))?;
+    }
+    Ok(())
+}
+
+fn headline(out: &mut Out, title: &str, figures: &Figures) -> Result<()> {
+    let Figures { landed_per_s, p99_ms, submit_p99_ms, longest_stall_ms, .. } = figures;
+    let rate = out.palette.paint(style::BOLD, format!("{landed_per_s:.0} a second"));
+    write!(out, "{title}: {rate}; p99 {p99_ms:.1} ms from due, {submit_p99_ms:.1} ms from submit; ")?;
+    Ok(writeln!(out, "longest stall {longest_stall_ms} ms")?)
+}
+
+fn row(out: &mut Out, name: &str, times: &Percentiles) -> Result<()> {
+    let Percentiles { count, p50_ms, p99_ms, p999_ms, max_ms } = times;
+    Ok(writeln!(out, "{:34}{count:10}{p50_ms:9.1}{p99_ms:9.1}{p999_ms:9.1}{max_ms:9.1}", Safe::new(name))?)
+}

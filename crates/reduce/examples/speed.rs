@@ -19,8 +19,8 @@ struct File {
     content: Track,
     archive: MemoryArchive,
     patches: Vec<Patch>,
-    /// Edits between checkpoints.
-    interval: usize,
+    /// Edits since the last checkpoint.
+    since: usize,
     head: Vec<u8>,
     spilled_bytes: usize,
     /// Microseconds spent adding and checkpointing.
@@ -62,7 +62,7 @@ fn patch(rng: &mut StdRng, edit: Edit, deepest: Option<OpId>) -> Patch {
 }
 
 impl File {
-    fn new(rng: &mut StdRng, lines: u32, interval: usize) -> Self {
+    fn new(rng: &mut StdRng, lines: u32) -> Self {
         let create = Edit::Create {
             entry: Entry { path: "src/main.rs".into(), mode: Mode::File },
             content: Some(text(rng, lines)),
@@ -73,7 +73,7 @@ impl File {
         let (archive, patches, head) = Default::default();
         names.add(&create.names_only(), Receipt::default(), 0, &archive).unwrap();
         let mut file =
-            Self { id, names, content, archive, patches, interval, head, spilled_bytes: 0, spent: [0.0; 2] };
+            Self { id, names, content, archive, patches, since: 0, head, spilled_bytes: 0, spent: [0.0; 2] };
         file.add(create);
         file
     }
@@ -83,7 +83,10 @@ impl File {
         self.spent[0] +=
             timed(|| self.content.add(&patch, Receipt::default(), locator, &self.archive).unwrap()).0;
         self.patches.push(patch);
-        if self.patches.len().is_multiple_of(self.interval) {
+        // Like a view, it waits longer for a larger head.
+        self.since += 1;
+        if self.since >= 32.max(self.head.len() / 1000) {
+            self.since = 0;
             let (time, checkpoint) = timed(|| self.content.checkpoint());
             self.spent[1] += time;
             self.spilled_bytes += checkpoint.spilled.iter().map(|(_, bytes)| 32 + bytes.len()).sum::<usize>();
@@ -145,7 +148,7 @@ impl File {
 }
 
 fn typical(rng: &mut StdRng, lines: u32) {
-    let mut file = File::new(rng, lines, 32);
+    let mut file = File::new(rng, lines);
     for _ in 0..95 {
         let (start, count) = (rng.gen_range(0..lines - 16), rng.gen_range(1..16));
         file.add(file.rewrite(rng, start..start + count, Vec::new()));
@@ -155,7 +158,7 @@ fn typical(rng: &mut StdRng, lines: u32) {
 
 /// Thirty edits are in flight, most in a few places. An author whose edit was held drops it or tries again.
 fn hot(rng: &mut StdRng) {
-    let (mut file, mut flying, mut from) = (File::new(rng, 3000, 256), VecDeque::new(), 0);
+    let (mut file, mut flying, mut from) = (File::new(rng, 3000), VecDeque::new(), 0);
     let mut read_backs = Vec::new();
     for edits in [10_000, 100_000, 1_000_000] {
         while file.patches.len() < edits {
@@ -223,7 +226,7 @@ fn hot(rng: &mut StdRng) {
 
 /// Two sides of a partition edit the same few places. The second chain is one longer, so it displaces the first.
 fn chains(rng: &mut StdRng, length: usize) {
-    let mut sides = [File::new(rng, 3000, 256)].map(|file| [file.clone(), file]).concat();
+    let mut sides = [File::new(rng, 3000)].map(|file| [file.clone(), file]).concat();
     for (side, length) in sides.iter_mut().zip([length, length + 1]) {
         for _ in 0..length {
             let start = 300 * rng.gen_range(0..8) + rng.gen_range(0..30);
@@ -240,10 +243,37 @@ fn chains(rng: &mut StdRng, length: usize) {
     );
 }
 
+/// Each round, 1,200 authors append at the same gap, and one of them then takes in all that were held.
+fn appends(rng: &mut StdRng) {
+    let (mut file, mut reads) = (File::new(rng, 1), Vec::new());
+    for _ in 0..80 {
+        let end = file.read(Some(0..0), WantedConflicts::None, Vec::new()).total_lines;
+        for patch in Vec::from_iter((0..1200).map(|_| file.rewrite(rng, end..end + 1, Vec::new()))) {
+            file.add(patch);
+        }
+        let (time, view) = timed(|| file.read(Some(0..0), WantedConflicts::All, Vec::new()));
+        reads.push(time / 1000.0);
+        let held = view.conflicts[0].contenders.iter().filter(|it| !it.in_tree);
+        let held = Vec::from_iter(held.map(|it| view.source(it.source).edit));
+        let mut decision = file.rewrite(rng, end + 1..end + 2, held.clone());
+        let Edit::Content { hunks, .. } = &mut decision.edits[0].1 else { unreachable!() };
+        hunks[0].lines =
+            held.into_iter().map(|edit| Piece::Copy(Span { edit, start: 0, count: 1 })).collect();
+        file.add(decision);
+    }
+    let [add, checkpoint] = file.spent.map(|time| time / file.patches.len() as f64);
+    println!(
+        "96,000 appends, µs an edit: add {add:.1}, checkpoints {checkpoint:.1}, plain replay {:.1}",
+        file.check()
+    );
+    println!("  ms to read a conflict of 1,200: {:.1} at first, {:.1} at last", reads[0], reads[79]);
+}
+
 fn main() {
     let rng =
         &mut StdRng::seed_from_u64(std::env::args().nth(1).map_or(1, |seed| seed.parse().expect("a seed")));
     [50, 450].into_iter().for_each(|lines| typical(rng, lines));
     [1_000, 10_000, 100_000].into_iter().for_each(|length| chains(rng, length));
+    appends(rng);
     hot(rng);
 }

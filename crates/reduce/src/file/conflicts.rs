@@ -9,8 +9,8 @@ use ogv_core::{
     WantedConflicts,
 };
 
+use super::Reading;
 use super::reader::{Reader, Sources};
-use super::{Reading, sides};
 use crate::track::ledger::Status;
 use crate::track::record::{CREATE, Ref, right_of};
 use crate::track::{Filed, Lookup, conflict_id};
@@ -137,10 +137,11 @@ impl Reading<'_> {
             conflicts.push(Conflict { id: found.id, kind: found.kind, contenders });
         }
         with_hunks.sort_unstable();
-        let mut budget = sides::BUDGET;
-        for (_, edit, conflict, contender) in with_hunks {
-            conflicts[conflict].contenders[contender].proposal =
-                self.content.hunks_of(edit, &mut budget, sources)?;
+        let edits: Vec<Ref> = with_hunks.iter().map(|&(_, edit, ..)| edit).collect();
+        for ((.., conflict, contender), proposal) in
+            with_hunks.into_iter().zip(self.content.proposals(&edits, sources)?)
+        {
+            conflicts[conflict].contenders[contender].proposal = proposal;
         }
         Ok(conflicts)
     }

@@ -133,13 +133,10 @@ impl<'a> Reading<'a> {
 }
 
 /// The runs of some lines, and the gap after them.
-fn window(track: &Track, mut skip: u32, mut count: u32) -> (Vec<Run>, Run) {
+fn window(track: &Track, first: u32, mut count: u32) -> (Vec<Run>, Run) {
     let mut runs = Vec::with_capacity(track.runs.len().min(count as usize));
-    for run in track.runs.iter() {
-        if skip >= run.count {
-            skip -= run.count;
-            continue;
-        }
+    let (from_first, mut skip) = track.runs.iter_from(first);
+    for run in from_first {
         let taken = count.min(run.count - skip);
         runs.extend((taken > 0).then(|| run.slice(skip, taken)));
         if skip + taken < run.count {

@@ -14,10 +14,10 @@ use crate::track::Lookup;
 use crate::track::record::{CREATE, Ref, Shape};
 use crate::track::runs::{NONE, Run, Runs};
 
-/// What one read may spend on sides: bytes of text, and as much again as these for each step.
-pub const BUDGET: usize = 48 << 20;
-const HUNK_COST: usize = 128;
-const RUNS_FOR_A_BYTE: usize = 2;
+/// What one read may spend on sides: bytes of text, and hunks taken out or put in.
+const BYTES: usize = 48 << 20;
+const STEPS: usize = 400_000;
+const RUNS_FOR_A_STEP: usize = 64;
 
 /// An edit, and the index of one of its hunks.
 type HunkRef = (Ref, u32);
@@ -28,18 +28,21 @@ struct Plan {
     undo: Vec<HunkRef>,
     /// Hunks to put in afterwards.
     redo: Vec<HunkRef>,
-    /// The makers of the gaps involved, by their lowest byte. A false match only costs time.
-    makers: [u64; 4],
+    /// The makers of the gaps involved.
+    makers: Set<Ref>,
 }
 
-impl Plan {
-    fn note(&mut self, maker: Ref) {
-        self.makers[maker as usize / 64 % 4] |= 1 << (maker % 64);
+/// The runs of these makers, with fillers of the right length in place of the others.
+fn narrow(runs: impl Iterator<Item = Run>, makers: &Set<Ref>) -> Vec<Run> {
+    let mut kept = Vec::<Run>::new();
+    for run in runs {
+        match kept.last_mut() {
+            _ if makers.contains(&run.maker) => kept.push(run),
+            Some(filler) if filler.maker == NONE => filler.count += run.count,
+            _ => kept.push(Run { maker: NONE, gap: 0, origin: NONE, line: 0, ..run }),
+        }
     }
-
-    fn involves(&self, maker: Ref) -> bool {
-        self.makers[maker as usize / 64 % 4] & 1 << (maker % 64) != 0
-    }
+    kept
 }
 
 struct Stretch {
@@ -55,43 +58,85 @@ fn charge(budget: &mut usize, cost: usize) -> bool {
 }
 
 impl Reader<'_> {
-    pub fn hunks_of(&mut self, edit: Ref, budget: &mut usize, sources: &mut Sources) -> Result<Proposal> {
-        let record = self.record(edit)?;
-        let Ok(total) = u32::try_from(self.track.runs.line_count() + 1) else { return Ok(Proposal::Omitted) };
-        let stretches = if edit == CREATE {
-            let lines: Vec<_> = record.shape.origins(0..u32::MAX).collect();
-            let own = record.shape.hunks.iter().map(|hunk| 0..hunk.lines).collect();
-            vec![Stretch { at: 0..total - 1, base: Vec::new(), lines, own }]
-        } else {
-            let Some(plan) = self.plan(edit, budget)? else { return Ok(Proposal::Omitted) };
-            let Some([base, side]) = self.carry_out(plan)? else { return Ok(Proposal::Malformed) };
-            divide(&base, &side, edit, &record.shape)
-        };
+    /// The hunks of each edit, for as many of the first as there is room for.
+    pub fn proposals(&mut self, edits: &[Ref], sources: &mut Sources) -> Result<Vec<Proposal>> {
+        let (mut steps, mut bytes) = (STEPS, BYTES);
+        let mut proposals = vec![Proposal::Omitted; edits.len()];
+        let total = self.track.runs.line_count();
+        if edits.is_empty() || total >= u64::from(NONE) - 1 {
+            return Ok(proposals);
+        }
+        let mut plans = Vec::new();
+        for &edit in edits {
+            let Some(plan) = self.plan(edit, &mut steps)? else { break };
+            plans.push(plan);
+        }
+        // One pass over the file serves them all. From here on, `at` is a line's number in the file as it is.
+        let makers = plans.iter().flat_map(|plan| &plan.makers).copied().collect();
+        let mut number = 0;
+        let numbered = self.track.runs.iter().map(|&run| {
+            number += run.count;
+            Run { at: number - run.count, ..run }
+        });
+        let runs = narrow(numbered, &makers);
+
+        steps = STEPS;
+        for ((&edit, plan), proposal) in edits.iter().zip(plans).zip(&mut proposals) {
+            let shape = &self.record(edit)?.shape;
+            let stretches = if edit == CREATE {
+                let own = shape.hunks.iter().map(|hunk| 0..hunk.lines).collect();
+                vec![Stretch {
+                    at: 0..total as u32,
+                    base: Vec::new(),
+                    lines: shape.origins(0..NONE).collect(),
+                    own,
+                }]
+            } else if let Some([base, side]) = self.carry_out(plan, &runs)? {
+                divide(&base, &side, edit, shape)
+            } else {
+                *proposal = Proposal::Malformed;
+                continue;
+            };
+            let Some(sides) = self.spell_out(stretches, &mut bytes, sources)? else { break };
+            *proposal = Proposal::Hunks(sides);
+            if !charge(&mut steps, runs.len() / RUNS_FOR_A_STEP) {
+                break;
+            }
+        }
+        Ok(proposals)
+    }
+
+    fn spell_out(
+        &mut self,
+        stretches: Vec<Stretch>,
+        bytes: &mut usize,
+        sources: &mut Sources,
+    ) -> Result<Option<Vec<Side>>> {
         for &span in stretches.iter().flat_map(|stretch| stretch.base.iter().chain(&stretch.lines)) {
-            if !charge(budget, self.text(span)?.len()) {
-                return Ok(Proposal::Omitted);
+            if !charge(bytes, self.text(span)?.len() + size_of::<Span<Ref>>()) {
+                return Ok(None);
             }
         }
         let sides = stretches.into_iter().map(|Stretch { at, base, lines, own }| {
             Ok(Side { at, base: self.lines(&base, sources)?, lines: self.lines(&lines, sources)?, own })
         });
-        sides.collect::<Result<_>>().map(Proposal::Hunks)
+        sides.collect::<Result<_>>().map(Some)
     }
 
-    fn plan(&mut self, edit: Ref, budget: &mut usize) -> Result<Option<Plan>> {
+    fn plan(&mut self, edit: Ref, steps: &mut usize) -> Result<Option<Plan>> {
         let record = self.record(edit)?;
         let mut todo: Vec<HunkRef> = (0..record.shape.hunks.len() as u32).map(|hunk| (edit, hunk)).collect();
         let mut seen: Set<HunkRef> = todo.iter().copied().collect();
         let mut plan = Plan::default();
-        charge(budget, self.track.runs.len() / RUNS_FOR_A_BYTE);
+        todo.retain(|_| edit != CREATE);
         while let Some((each, index)) = todo.pop() {
-            if !charge(budget, HUNK_COST) {
+            if !charge(steps, 1) {
                 return Ok(None);
             }
             let record = self.record(each)?;
             let hunk = &record.shape.hunks[index as usize];
             let mut reach = |hunk: HunkRef| todo.extend(seen.insert(hunk).then_some(hunk));
-            plan.note(each);
+            plan.makers.insert(each);
             if each == edit || !record.applied() {
                 plan.redo.push((each, index));
             }
@@ -102,7 +147,7 @@ impl Reader<'_> {
             }
             for &span in record.shape.spends_of(hunk) {
                 let maker = self.record(span.edit)?;
-                plan.note(span.edit);
+                plan.makers.insert(span.edit);
                 maker.spent_among(span).for_each(|spent| reach((spent.by, spent.hunk)));
                 if !maker.applied() {
                     reach((span.edit, maker.shape.hunk_of(span.start) as u32));
@@ -112,19 +157,9 @@ impl Reader<'_> {
         Ok(Some(plan))
     }
 
-    /// The file at the base, and with the contender's change. There, `at` is a line's number in the file as it
-    /// is now. `None` if the contender contradicts what it is built on.
-    fn carry_out(&mut self, mut plan: Plan) -> Result<Option<[Runs; 2]>> {
-        let (mut runs, mut number) = (Vec::<Run>::new(), 0);
-        for run in self.track.runs.iter() {
-            match runs.last_mut() {
-                _ if plan.involves(run.maker) => runs.push(Run { at: number, ..*run }),
-                Some(filler) if filler.maker == NONE => filler.count += run.count,
-                _ => runs.push(Run { maker: NONE, gap: 0, origin: NONE, line: 0, at: number, ..*run }),
-            }
-            number += run.count;
-        }
-        let (mut runs, mut new) = (Runs::new(runs), Vec::new());
+    /// The file at the base, and with the contender's change. `None` if it contradicts what it is built on.
+    fn carry_out(&mut self, mut plan: Plan, runs: &[Run]) -> Result<Option<[Runs; 2]>> {
+        let (mut runs, mut new) = (Runs::new(narrow(runs.iter().copied(), &plan.makers)), Vec::new());
         plan.undo.sort_unstable();
         for &(edit, index) in plan.undo.iter().rev() {
             let record = self.record(edit)?;

@@ -107,6 +107,9 @@ impl Track {
         let active = |edit: Ref| edit >= first_recent || self.ledger.entry(edit).is_some();
         let live = self.runs.iter().flat_map(|run| [run.maker, run.origin]);
         let live: Set<Ref> = live.chain([CREATE, self.deepest]).collect();
+        debug_assert!(
+            live.iter().all(|&edit| edit >= self.records.count() || self.records.is_resident(edit))
+        );
         let spilled =
             self.records.evict(|edit| live.contains(&edit) || active(edit), !self.ledger.is_empty());
 

@@ -90,6 +90,10 @@ impl Records {
         self.count += 1;
     }
 
+    pub fn is_resident(&self, edit: Ref) -> bool {
+        self.decoded.contains_key(&edit) || self.packed(edit).is_some()
+    }
+
     /// A record that every checkpoint keeps.
     pub fn kept(&self, edit: Ref) -> Arc<Record> {
         match self.decoded.get(&edit) {

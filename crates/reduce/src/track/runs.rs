@@ -63,8 +63,27 @@ impl Runs {
         Self { gaps: runs.iter().map(|run| u64::from(run.count)).sum(), before: runs, after: Vec::new() }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Run> + Clone {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Run> {
         self.before.iter().chain(self.after.iter().rev())
+    }
+
+    /// The runs from the one that holds this gap of the file, and how far into it that gap is.
+    pub fn iter_from(&self, gap: u32) -> (impl Iterator<Item = &Run>, u32) {
+        let (gap, forwards) = (u64::from(gap), u64::from(gap) < self.gaps / 2);
+        let (mut index, mut start) = if forwards { (0, 0) } else { (self.len(), self.gaps) };
+        if forwards {
+            for run in self.iter() {
+                if start + u64::from(run.count) > gap {
+                    break;
+                }
+                (index, start) = (index + 1, start + u64::from(run.count));
+            }
+        }
+        let mut backwards = self.iter().rev();
+        while start > gap {
+            (index, start) = (index - 1, start - backwards.next().map_or(start, |run| run.count.into()));
+        }
+        (self.iter().skip(index), (gap - start) as u32)
     }
 
     /// In no particular order.

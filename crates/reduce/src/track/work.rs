@@ -159,7 +159,7 @@ impl<'a> Work<'a> {
         let shape = &record.shape;
         for (index, hunk) in (0..).zip(&shape.hunks) {
             shape.lay_out(hunk.gaps(edit), &mut self.scratch);
-            self.splice(shape.spends_of(hunk));
+            self.splice(shape.spends_of(hunk))?;
             for &span in shape.spends_of(hunk) {
                 self.touch_copies_of(span.edit)?;
                 let spent = &mut self.change(span.edit)?.spent;
@@ -188,7 +188,7 @@ impl<'a> Work<'a> {
                 spent.remove(spent.partition_point(|spent| spent.start < span.start));
                 self.touch_copies_of(span.edit)?;
             }
-            self.splice(&[hunk.gaps(edit)]);
+            self.splice(&[hunk.gaps(edit)])?;
         }
         for &settled in &shape.settles {
             self.change(settled)?.settled_by = None;
@@ -203,13 +203,17 @@ impl<'a> Work<'a> {
     }
 
     /// Puts the runs in `scratch` in place of these gaps.
-    fn splice(&mut self, old: &[Span<Ref>]) {
+    fn splice(&mut self, old: &[Span<Ref>]) -> Result<()> {
         let last = self.scratch.len() - 1;
         for (index, run) in self.scratch.iter_mut().enumerate() {
             // The very last line is one that stays.
             if index < last || run.count > 1 {
                 run.at = self.track.pool.find(run.lines()).unwrap_or(NONE);
                 self.lacks_text |= run.at == NONE;
+                // Reads count on having the author of every live line in memory.
+                if !self.track.records.is_resident(run.origin) {
+                    self.track.records.load(run.origin, self.archive)?;
+                }
             }
         }
         if old.is_empty() {
@@ -218,6 +222,7 @@ impl<'a> Work<'a> {
             self.track.runs.replace(old, &self.scratch).expect("applied edits always fit");
             self.scratch.clear();
         }
+        Ok(())
     }
 
     /// Notes whose standing in a conflict may change when this edit comes or goes.

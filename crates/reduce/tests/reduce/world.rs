@@ -44,7 +44,8 @@ impl World {
         let replicas = vec![Repository::default(); rng.gen_range(2..5)];
         let (liars, renames) =
             (*[0.0, 0.0, 0.1, 0.4].choose(&mut rng).unwrap(), *[0.0, 0.1, 0.6].choose(&mut rng).unwrap());
-        let (steps, meeting) = (rng.gen_range(5..70), *[0.05, 0.3, 0.7].choose(&mut rng).unwrap());
+        let longest = if rng.gen_bool(0.03) { 250 } else { 70 };
+        let (steps, meeting) = (rng.gen_range(5..longest), *[0.05, 0.3, 0.7].choose(&mut rng).unwrap());
         let mut world = Self { rng, log: Vec::new(), replicas, files: Vec::new(), liars, renames };
         let create = world.create();
         world.land(0, vec![create], Vec::new());
@@ -258,8 +259,8 @@ pub fn shuffled<'a>(log: &'a [Signed], rng: &mut StdRng) -> Vec<&'a Signed> {
     while !rest.is_empty() {
         let ready =
             |at: &usize| rest[*at].op.parents.iter().all(|parent| rest.iter().all(|it| it.id != *parent));
-        let ready = (0..rest.len()).filter(ready);
-        let at = if rng.gen_bool(0.5) { ready.choose(rng) } else { ready.last() }.unwrap();
+        let mut ready = (0..rest.len()).filter(ready);
+        let at = if rng.gen_bool(0.5) { ready.choose(rng) } else { ready.next_back() }.unwrap();
         let next = rest.remove(at);
         order.push(next);
         if let Body::Staged(_) = next.op.body {

@@ -5,6 +5,7 @@ mod config;
 mod data;
 mod files;
 mod gauges;
+pub mod http;
 mod listener;
 mod monitor;
 mod process;

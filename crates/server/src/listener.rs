@@ -12,6 +12,8 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use crate::http::Api;
+
 /// More wait in the kernel's queue.
 const HANDSHAKES: usize = 1024;
 const BACKLOG: u32 = 4096;
@@ -42,7 +44,7 @@ pub async fn next_socket(listener: &TcpListener) -> TcpStream {
     }
 }
 
-pub async fn serve(listener: TcpListener, acceptor: Acceptor, node: Arc<Node>) {
+pub async fn serve(listener: TcpListener, acceptor: Acceptor, node: Arc<Node>, api: Api) {
     // Half of the files are kept for the disk and for other nodes.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let clients = Arc::new(Semaphore::new(CLIENTS.min(files / 2) as usize));
@@ -51,19 +53,19 @@ pub async fn serve(listener: TcpListener, acceptor: Acceptor, node: Arc<Node>) {
     while let Ok(handshake) = handshakes.clone().acquire_owned().await {
         let socket = next_socket(&listener).await;
         while connections.try_join_next().is_some() {}
-        let (acceptor, node, clients) = (acceptor.clone(), node.clone(), clients.clone());
+        let (acceptor, node, api, clients) = (acceptor.clone(), node.clone(), api.clone(), clients.clone());
         connections.spawn(async move {
             let accepted = acceptor.accept(socket).await;
             drop(handshake);
             match accepted {
-                Ok(accepted) => attend(accepted, node, &clients).await,
+                Ok(accepted) => attend(accepted, node, api, &clients).await,
                 Err(cause) => tracing::debug!(%cause, "refused a connection"),
             }
         });
     }
 }
 
-async fn attend(accepted: Accepted, node: Arc<Node>, clients: &Semaphore) {
+async fn attend(accepted: Accepted, node: Arc<Node>, api: Api, clients: &Semaphore) {
     match (accepted, clients.try_acquire()) {
         (Accepted::Peer(connection), room) => {
             drop(room);
@@ -83,6 +85,6 @@ async fn attend(accepted: Accepted, node: Arc<Node>, clients: &Semaphore) {
                 () = still_a_stranger => {}
             }
         }
-        (Accepted::Http(stream), Ok(_room)) => drop(stream),
+        (Accepted::Http(stream), Ok(_room)) => api.serve(stream).await,
     }
 }

@@ -69,7 +69,8 @@ impl Server {
         .await?;
 
         let mut tasks = JoinSet::new();
-        tasks.spawn(listener::serve(listener, Acceptor::new(&identity)?, node.clone()));
+        let api = crate::http::Api::new(node.clone(), id, identity.pin()?)?;
+        tasks.spawn(listener::serve(listener, Acceptor::new(&identity)?, node.clone(), api));
         tasks.spawn(keep_layout(node.clone(), config.folder.join(LAYOUT), version));
         let mut monitor = None;
         if let Some(address) = &config.monitor {

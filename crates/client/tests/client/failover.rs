@@ -1,0 +1,176 @@
+//! Routing, hedging and retries, against scripted nodes on a paused clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, join_all};
+use ogv_client::{Client, Options};
+use ogv_core::api::{Ack, Author, Call, Frame, Reply, Response, Target, Welcome};
+use ogv_core::*;
+use ogv_edit::Draft;
+use ogv_net::{Connection, Network, serve};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Mood {
+    Well,
+    Frozen,
+    Slow,
+    Refusing(Code),
+}
+
+/// Six nodes in three regions. A node's address is its number, and node `n` is in region `n % 3`.
+#[derive(Clone)]
+struct Script {
+    layout: SignedLayout,
+    admin: Author,
+    moods: Arc<Mutex<[Mood; 6]>>,
+    heard: Arc<Mutex<Vec<(usize, Call)>>>,
+}
+
+impl Script {
+    async fn start() -> (Script, Client) {
+        let key = SecretKey::from_seed([1; 32]);
+        let genesis = Operation::genesis(key.public(), "ada", 1, 2).sign(&key).unwrap();
+        let grant = genesis.op.grant().unwrap().clone();
+        let nodes = (0..6).map(|n| (n.to_string(), format!("r{}", n % 3), n.to_string()));
+        let script = Script {
+            layout: Layout::plan(ClusterId(7), genesis.bytes, Placement::Global, nodes).sign(&key),
+            admin: Author { id: genesis.id, grant, sponsor: None, revoked: false },
+            moods: Arc::new(Mutex::new([Mood::Well; 6])),
+            heard: Arc::default(),
+        };
+        let options = Options { seed: 1, clock: Arc::new(|| 5), ..Options::default() };
+        let client = Client::connect(Arc::new(script.clone()), &["1".into()], key, options).await.unwrap();
+        (script, client)
+    }
+
+    fn asked(&self) -> Vec<usize> {
+        self.heard.lock().drain(..).map(|(node, _)| node).collect()
+    }
+
+    async fn answer(&self, node: usize, frame: Frame) -> Result<Response> {
+        let Frame::Request { request, .. } = frame else {
+            return Ok(Response { token: Token::default(), reply: Reply::Slot(0) });
+        };
+        let reply = match &request.call {
+            Call::Welcome => {
+                let (layout, caller) = (self.layout.clone(), self.admin.clone());
+                let welcome = Box::new(Welcome { layout, node: NodeId(node as u16), caller });
+                return Ok(Response { token: request.token, reply: Reply::Welcome(welcome) });
+            }
+            Call::Submit(all) => {
+                let ack = |signed: Signed| Ack { op: signed.id, receipt: Receipt::default() };
+                Reply::Submit(all.iter().map(|each| Signed::decode(each.op.clone()).map(ack)).collect())
+            }
+            _ => Reply::Done,
+        };
+        self.heard.lock().push((node, request.call));
+        let mood = self.moods.lock()[node];
+        match mood {
+            Mood::Well => sleep(Duration::from_millis(1)).await,
+            Mood::Slow => sleep(Duration::from_millis(500)).await,
+            Mood::Frozen => std::future::pending().await,
+            Mood::Refusing(code) => return Err(Error::new(code, "scripted")),
+        }
+        Ok(Response { token: request.token, reply })
+    }
+}
+
+impl Network for Script {
+    fn connect(&self, address: &str) -> BoxFuture<'static, Result<Connection>> {
+        let (script, node, (near, far)) = (self.clone(), address.parse().unwrap(), Connection::pair([0; 32]));
+        tokio::spawn(serve(far, move |frame| {
+            let script = script.clone();
+            async move { codec::encode(&script.answer(node, codec::decode(&frame).unwrap()).await).into() }
+        }));
+        Box::pin(async { Ok(near) })
+    }
+}
+
+fn read_in(shard: u8) -> Call {
+    let file = FileId(EditId { op: OpId([shard; 32]), index: 0 });
+    Call::Read { target: Target::File(file), wanted: Wanted::default() }
+}
+
+fn new_file(path: &str) -> Draft {
+    let mut draft = Draft::new();
+    draft.create(Entry { path: path.into(), mode: Mode::File }, "x\n").unwrap();
+    draft
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_goes_straight_to_its_shard_in_the_clients_region() {
+    let (script, client) = Script::start().await;
+    client.call(read_in(0)).await.unwrap();
+    client.call(read_in(255)).await.unwrap();
+    client.in_region("r2").unwrap().call(read_in(255)).await.unwrap();
+    client.on_node(NodeId(0)).call(read_in(255)).await.unwrap();
+    assert_eq!(script.asked(), [1, 4, 5, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_node_costs_one_stall() {
+    let (script, client) = Script::start().await;
+    script.moods.lock()[4] = Mood::Frozen;
+    let began = Instant::now();
+    for _ in 0..5 {
+        client.call(read_in(255)).await.unwrap();
+    }
+    assert_eq!((script.asked(), began.elapsed().as_millis()), (vec![4, 5, 5, 5, 5, 5], 205));
+
+    script.moods.lock()[4] = Mood::Well;
+    sleep(Duration::from_secs(3)).await;
+    client.call(read_in(255)).await.unwrap();
+    assert_eq!(script.asked(), [4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overloaded_cluster_is_not_sent_everything_twice() {
+    let (script, client) = Script::start().await;
+    *script.moods.lock() = [Mood::Slow; 6];
+    let calls = (0..10_000).map(async |turn| {
+        sleep(Duration::from_millis(2 * turn)).await;
+        client.call(read_in(0)).await.unwrap();
+    });
+    join_all(calls).await;
+    let sent = script.asked().len();
+    assert!(sent < 11_500, "10,000 calls were sent {sent} times");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_final_error_is_not_retried_and_a_digest_stays_in_its_region() {
+    let (script, client) = Script::start().await;
+    *script.moods.lock() = [Mood::Refusing(Code::NotFound); 6];
+    assert_eq!(client.call(read_in(0)).await.unwrap_err().code, Code::NotFound);
+    assert_eq!(script.asked(), [1]);
+
+    *script.moods.lock() = [Mood::Refusing(Code::Behind); 6];
+    assert_eq!(client.digest().await.unwrap_err().code, Code::Behind);
+    assert!(script.asked().iter().all(|node| node % 3 == 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unconfirmed_write_is_kept_and_sent_again_before_the_next() {
+    let (script, client) = Script::start().await;
+    let submitted = || {
+        let calls = script.heard.lock().drain(..).map(|(_, call)| call).collect::<Vec<_>>();
+        let ops =
+            calls.into_iter().filter_map(|call| if let Call::Submit(all) = call { Some(all) } else { None });
+        let mut ops = Vec::from_iter(ops.flatten().map(|each| Signed::decode(each.op).unwrap()));
+        ops.dedup();
+        ops
+    };
+    *script.moods.lock() = [Mood::Refusing(Code::NoMajority); 6];
+    assert_eq!(client.land(new_file("a"), "first").await.unwrap_err().code, Code::NotConfirmed);
+    assert_eq!(client.land(new_file("b"), "second").await.unwrap_err().code, Code::Unavailable);
+    let [first] = &submitted()[..] else { panic!("only the first change is sent") };
+
+    *script.moods.lock() = [Mood::Well; 6];
+    let landed = client.land(new_file("b"), "second").await.unwrap();
+    let [again, second] = &submitted()[..] else { panic!("both changes are sent") };
+    assert_eq!((again, &second.op.parents[..], second.id), (first, &[first.id][..], landed.op));
+    assert!(!landed.read_back, "these nodes cannot be read, and the change is saved all the same");
+    assert!(client.resend().await.unwrap().is_empty());
+}

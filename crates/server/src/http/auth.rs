@@ -1,0 +1,172 @@
+//! Signed requests. A signature covers the cluster, the method, the target, the body and the time.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{Request, State};
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::Next;
+use axum::response::Response;
+use ogv_client::{Client, Embedded};
+use ogv_core::api::Call;
+use ogv_core::{NodeId, PublicKey, Purpose, Result, SecretKey, Signature, fail};
+use ogv_net::Pin;
+use ogv_node::Node;
+use ring::digest::{SHA256, digest};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::error::Failure;
+
+const CLOCK_SKEW: Duration = Duration::from_secs(300);
+const BODY_BYTES: usize = 32 << 20;
+const BODY_TIME: Duration = Duration::from_secs(60);
+/// The large bodies in hand on one node. Smaller ones are bounded by the number of requests, so that
+/// whoever uses up this room cannot stop ordinary edits.
+const ROOM_BYTES: usize = 8 * BODY_BYTES;
+const SMALL_BYTES: usize = 64 << 10;
+
+/// On a successful response: its connection belongs to a granted key.
+#[derive(Clone)]
+pub struct Proved;
+
+pub struct Guard {
+    node: Arc<Node>,
+    pin: Pin,
+    clients: Embedded,
+    room: Semaphore,
+}
+
+/// The `Authorization` header for a request. `target` is its path and query, and `time` is in
+/// milliseconds since 1970.
+pub fn authorization(
+    key: &SecretKey,
+    pin: Pin,
+    method: &str,
+    target: &str,
+    body: &[u8],
+    time: u64,
+) -> String {
+    let body = hex::encode(sha256(body));
+    let signature = key.sign(Purpose::Request, &request_hash(pin, method, target, &body, time));
+    format!("Ogv {}.{time}.{body}.{}", key.public(), hex::encode(signature.as_bytes()))
+}
+
+fn request_hash(pin: Pin, method: &str, target: &str, body: &str, time: u64) -> [u8; 32] {
+    sha256(format!("{pin}\n{method}\n{target}\n{body}\n{time}").as_bytes())
+}
+
+/// Rather than BLAKE3, because every language has it.
+fn sha256(bytes: &[u8]) -> [u8; 32] {
+    digest(&SHA256, bytes).as_ref().as_chunks().0[0]
+}
+
+/// Gives the handler a [`Client`] that acts as the request's key. The node checks its grant at each call.
+pub async fn admit(
+    State(guard): State<Arc<Guard>>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Failure> {
+    let (key, body_hash) = guard.verify(&request)?;
+    let node = guard.node.clone();
+    let client = guard.clients.client(move |request| {
+        let node = node.clone();
+        // In a task of its own, as on a binary connection, so that a caller who leaves interrupts nothing.
+        let answering = tokio::spawn(async move { node.answer(key, request).await });
+        async { answering.await.map_err(std::io::Error::from)? }
+    });
+    let _room = guard.receive(&client, request.body_mut(), &body_hash).await?;
+    request.extensions_mut().insert(client);
+    let mut response = next.run(request).await;
+    if response.status().is_success() {
+        response.extensions_mut().insert(Proved);
+    }
+    Ok(response)
+}
+
+impl Guard {
+    pub fn new(node: Arc<Node>, id: NodeId, pin: Pin) -> Result<Self> {
+        let clients = Embedded::new((*node.layout()).clone(), id)?;
+        Ok(Self { node, pin, clients, room: Semaphore::new(ROOM_BYTES) })
+    }
+
+    /// The key that signed, and the hash that it gave for the body.
+    fn verify(&self, request: &Request) -> Result<(PublicKey, String)> {
+        let header = request.headers().get(AUTHORIZATION).and_then(|header| header.to_str().ok());
+        let Some((key, time, body, signature)) = header.and_then(parse) else {
+            fail!(
+                BadSignature,
+                "sign the request, with the header `Authorization: Ogv KEY.TIME.BODY.SIGNATURE`"
+            );
+        };
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        if now.abs_diff(Duration::from_millis(time)) > CLOCK_SKEW {
+            let now = now.as_millis();
+            fail!(
+                BadSignature,
+                "the request's time is {time} and this node's is {now}; check the clock, and sign again"
+            );
+        }
+        let (method, target) =
+            (request.method().as_str(), request.uri().path_and_query().map_or("", |it| it.as_str()));
+        if !key.verifies(Purpose::Request, &request_hash(self.pin, method, target, body, time), &signature) {
+            fail!(
+                BadSignature,
+                "the signature is not for {method} {target} in cluster {}; sign just what is sent",
+                self.pin
+            );
+        }
+        Ok((key, body.into()))
+    }
+
+    /// Reads the body and checks its hash. Only a granted key gets room for one.
+    async fn receive(
+        &self,
+        client: &Client,
+        body: &mut Body,
+        hash: &str,
+    ) -> Result<Option<SemaphorePermit<'_>>> {
+        let size = body.size_hint().upper().unwrap_or(BODY_BYTES as u64);
+        if size > BODY_BYTES as u64 {
+            fail!(TooLarge, "the body has {size} bytes, and the limit is {BODY_BYTES}; send it in parts");
+        }
+        if size > 0 {
+            client.call(Call::Authors { grants: Some(Vec::new()) }).await?;
+        }
+        let Ok(room) =
+            (size > SMALL_BYTES as u64).then(|| self.room.try_acquire_many(size as u32)).transpose()
+        else {
+            fail!(Overloaded, "this node has too many large requests in hand; wait a moment and try again");
+        };
+        let bytes =
+            match tokio::time::timeout(BODY_TIME, axum::body::to_bytes(std::mem::take(body), BODY_BYTES))
+                .await
+            {
+                Ok(Ok(bytes)) => bytes,
+                Ok(Err(cause)) => {
+                    fail!(TooLarge, "the body cannot be read ({cause}); keep it within {BODY_BYTES} bytes")
+                }
+                Err(_) => fail!(
+                    Unavailable,
+                    "the body did not arrive within {BODY_TIME:?}; send it again, in parts"
+                ),
+            };
+        if hex::encode(sha256(&bytes)) != hash {
+            fail!(BadSignature, "the body does not have the SHA-256 that was signed; sign just what is sent");
+        }
+        *body = bytes.into();
+        Ok(room)
+    }
+}
+
+fn parse(header: &str) -> Option<(PublicKey, u64, &str, Signature)> {
+    let [key, time, body, signature] = Vec::from_iter(header.strip_prefix("Ogv ")?.split('.'))[..] else {
+        return None;
+    };
+    Some((
+        key.parse().ok()?,
+        time.parse().ok()?,
+        body,
+        Signature::from_bytes(&hex::FromHex::from_hex(signature).ok()?),
+    ))
+}

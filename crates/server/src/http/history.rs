@@ -1,0 +1,146 @@
+//! The log, and single operations.
+
+use std::collections::BTreeMap;
+
+use axum::Json;
+use futures::TryStreamExt;
+use ogv_core::api::{Filter, OpKind};
+use ogv_core::{FileId, RepoPath, Result, fail};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::error::{Answer, malformed};
+use super::json::{Page, Text, strings, to_base64};
+use super::query::{Caller, Paging, Params, Scope, When};
+
+/// Each page walks past those before it, so paging stops here.
+const DEEPEST: usize = 100_000;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Conditions {
+    /// The name of the signer, or the name that was vouched for.
+    author: Option<String>,
+    /// `KEY=VALUE`.
+    label: Option<String>,
+    /// The earliest stamp, in milliseconds since 1970.
+    from: Option<u64>,
+    /// The stamp to stop before.
+    until: Option<u64>,
+}
+
+impl Conditions {
+    fn filter(self, scope: RepoPath) -> Result<Filter> {
+        let label = self
+            .label
+            .as_deref()
+            .map(|label| label.split_once('=').ok_or_else(|| malformed("give a label as KEY=VALUE")));
+        Ok(Filter {
+            labels: label.transpose()?.into_iter().map(|(key, value)| (key.into(), value.into())).collect(),
+            author: self.author,
+            stamps: self.from.or(self.until).map(|_| self.from.unwrap_or(0)..self.until.unwrap_or(u64::MAX)),
+            scope: (!scope.0.is_empty()).then_some(scope),
+        })
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Summary {
+    op: String,
+    /// The signer's name.
+    signer: String,
+    /// Who the signer says wrote it, for imported history.
+    vouched: Option<String>,
+    parents: Vec<String>,
+    stamp: u64,
+    message: String,
+    labels: BTreeMap<String, String>,
+    files: Vec<Touched>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Touched {
+    file: String,
+    /// Its path, or the last that it had.
+    path: Text,
+}
+
+fn touched(files: impl IntoIterator<Item = (FileId, RepoPath)>) -> Vec<Touched> {
+    files
+        .into_iter()
+        .map(|(file, path)| Touched { file: file.to_string(), path: Text::of(&path.0) })
+        .collect()
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Logged {
+    #[serde(flatten)]
+    summary: Summary,
+    /// `edits`, `decision`, `staged`, `publish`, `grant`, `revoke`, `tag` or `genesis`.
+    #[schema(value_type = String)]
+    kind: OpKind,
+}
+
+/// Operations, newest first.
+///
+/// A file is followed across renames. Paging reaches 100,000 operations back; go further with `until`.
+#[utoipa::path(get, path = "/v1/log", params(Scope, Conditions, Paging, When), responses((status = OK, body = Page<Logged>)))]
+pub async fn log(
+    Caller(client): Caller,
+    Params(scope): Params<Scope>,
+    Params(conditions): Params<Conditions>,
+    Params(paging): Params<Paging>,
+) -> Answer<Page<Logged>> {
+    let skip: usize = paging.cursor(|cursor| cursor.parse().ok())?.unwrap_or(0);
+    if skip > DEEPEST {
+        fail!(TooLarge, "paging reaches {DEEPEST} operations back; go further with `until`");
+    }
+    let (exact, end) = (client.snapshot().await?, skip + paging.limit() as usize);
+    let (mut log, mut items, mut next) = (exact.log(conditions.filter(scope.path())?), Vec::new(), None);
+    for place in 0.. {
+        let Some(found) = log.try_next().await? else { break };
+        if place == end {
+            next = Some(end.to_string());
+            break;
+        } else if place >= skip {
+            let summary = Summary {
+                op: found.id.to_string(),
+                signer: exact.authors([found.author]).await?.get(found.author).grant.name.clone(),
+                vouched: found.vouched,
+                parents: strings(found.parents),
+                stamp: found.stamp,
+                message: found.message,
+                labels: found.labels,
+                files: touched(found.files),
+            };
+            items.push(Logged { summary, kind: found.kind });
+        }
+    }
+    Ok(Json(Page { items, next, token: exact.token().to_string() }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Prefix {
+    /// The operation's id, or a unique prefix of at least two digits.
+    id: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Operation {
+    #[serde(flatten)]
+    summary: Summary,
+    /// Its encoding and signature, in Base64.
+    bytes: String,
+    token: String,
+}
+
+/// One operation.
+#[utoipa::path(get, path = "/v1/operation", params(Prefix, When), responses((status = OK, body = Operation)))]
+pub async fn operation(Caller(client): Caller, Params(Prefix { id }): Params<Prefix>) -> Answer<Operation> {
+    let shown = client.show(&id).await?;
+    let ogv_core::Operation { vouched, parents, stamp, message, labels, .. } = shown.signed.op;
+    let (op, signer, files) = (shown.signed.id.to_string(), shown.author.grant.name, touched(shown.paths));
+    let summary = Summary { op, signer, vouched, parents: strings(parents), stamp, message, labels, files };
+    Ok(Json(Operation { summary, bytes: to_base64(&shown.signed.bytes), token: client.token().to_string() }))
+}

@@ -1,0 +1,100 @@
+//! Values that several calls share.
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
+use ogv_client::Authors;
+use ogv_core::{Entry, Kind, Mode, Result, Source};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::error::malformed;
+
+/// A string if the bytes are UTF-8, and otherwise an object with their Base64. Nothing is ever altered.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(untagged, expecting = "expected a string, or an object with `base64`")]
+pub enum Text {
+    Utf8(String),
+    Other { base64: String },
+}
+
+impl Text {
+    pub fn of(bytes: &[u8]) -> Self {
+        str::from_utf8(bytes)
+            .map_or_else(|_| Text::Other { base64: to_base64(bytes) }, |text| Text::Utf8(text.into()))
+    }
+
+    pub fn into_bytes(self) -> Result<Bytes> {
+        match self {
+            Text::Utf8(text) => Ok(text.into()),
+            Text::Other { base64 } => Ok(from_base64(&base64)?.into()),
+        }
+    }
+}
+
+pub fn to_base64(bytes: &[u8]) -> String {
+    STANDARD.encode(bytes)
+}
+
+pub fn from_base64(text: &str) -> Result<Vec<u8>> {
+    STANDARD.decode(text).map_err(|cause| malformed(format!("a value is not standard Base64: {cause}")))
+}
+
+/// The name of a variant that has no fields.
+pub fn word(variant: impl Serialize) -> String {
+    serde_json::to_value(variant).and_then(serde_json::from_value).expect("the variant has no fields")
+}
+
+pub fn strings(items: impl IntoIterator<Item = impl ToString>) -> Vec<String> {
+    items.into_iter().map(|item| item.to_string()).collect()
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Page<T: ToSchema> {
+    pub items: Vec<T>,
+    /// If there is more: pass this as `cursor`, and `token` as `at`.
+    pub next: Option<String>,
+    pub token: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Place {
+    path: Text,
+    /// `file`, `executable` or `symlink`.
+    #[schema(value_type = String)]
+    mode: Mode,
+}
+
+impl From<&Entry> for Place {
+    fn from(entry: &Entry) -> Self {
+        Self { path: Text::of(&entry.path.0), mode: entry.mode }
+    }
+}
+
+/// Who made an edit.
+#[derive(Serialize, ToSchema)]
+pub struct Credit {
+    /// The signer's name, or the name that the signer vouched for.
+    author: String,
+    /// The signer's name, if `author` is only vouched for.
+    vouched_by: Option<String>,
+    /// Whether the signer is a `person` or an `agent`.
+    #[schema(value_type = String)]
+    kind: Kind,
+    op: String,
+    /// The author's clock, in milliseconds since 1970.
+    stamp: u64,
+}
+
+impl Credit {
+    pub fn of(source: &Source, authors: &Authors) -> Self {
+        let grant = &authors.get(source.author).grant;
+        Self {
+            author: authors.name(source).into(),
+            vouched_by: source.vouched.as_ref().map(|_| grant.name.clone()),
+            kind: grant.kind,
+            op: source.edit.op.to_string(),
+            stamp: source.stamp,
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! The HTTP API: JSON over the same calls, and the same jobs, as the Rust client's.
+
+mod auth;
+mod conflicts;
+mod drafts;
+mod error;
+mod files;
+mod history;
+mod json;
+mod operations;
+mod query;
+mod repository;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::extract::DefaultBodyLimit;
+use axum::routing::get;
+use axum::{Json, Router, middleware};
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use hyper_util::service::TowerToHyperService;
+use ogv_core::{Code, Error, NodeId, Result};
+use ogv_net::{Pin, TlsStream};
+use ogv_node::Node;
+use tokio::time::timeout;
+use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityRequirement, SecurityScheme};
+use utoipa::openapi::{ContentBuilder, InfoBuilder, OpenApi, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+pub use auth::authorization;
+use auth::{Guard, Proved};
+use error::Failure;
+
+/// How long a connection is kept without a request by a granted key, and then for its last requests.
+const STRANGER_TIMES: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(60)];
+const HEADER_BYTES: usize = 64 << 10;
+const STREAMS: u32 = 256;
+
+/// One node's HTTP API.
+#[derive(Clone)]
+pub struct Api(Router);
+
+impl Api {
+    /// Requests are signed for `pin`, so that none is good in another cluster.
+    pub fn new(node: Arc<Node>, id: NodeId, pin: Pin) -> Result<Self> {
+        let guard = middleware::from_fn_with_state(Arc::new(Guard::new(node, id, pin)?), auth::admit);
+        let unknown =
+            async || Failure(Error::new(Code::NotFound, "there is no such call; see /v1/openapi.json"));
+        let description = Arc::new(openapi());
+        let router = Router::from(calls())
+            .route_layer(guard)
+            .route("/v1/openapi.json", get(async move || Json(description)))
+            .fallback(unknown)
+            .method_not_allowed_fallback(unknown)
+            .layer(DefaultBodyLimit::disable());
+        Ok(Self(router))
+    }
+
+    /// Serves HTTP/1.1 or HTTP/2 until the connection ends.
+    pub async fn serve(&self, stream: Box<TlsStream>) {
+        let (router, proved) = (TowerToHyperService::new(self.0.clone()), Arc::new(AtomicBool::new(false)));
+        let service = service_fn(|request| {
+            let (response, proved) = (router.call(request), proved.clone());
+            async move {
+                response.await.inspect(|response| {
+                    proved.fetch_or(response.extensions().get::<Proved>().is_some(), Relaxed);
+                })
+            }
+        });
+        let mut builder = auto::Builder::new(TokioExecutor::new());
+        builder.http1().timer(TokioTimer::new()).header_read_timeout(None).max_buf_size(HEADER_BYTES);
+        builder.http2().max_concurrent_streams(STREAMS).max_header_list_size(HEADER_BYTES as u32);
+        let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
+        if timeout(STRANGER_TIMES[0], &mut connection).await.is_ok() {
+            return;
+        }
+        if proved.load(Relaxed) {
+            connection.await.ok();
+        } else {
+            connection.as_mut().graceful_shutdown();
+            timeout(STRANGER_TIMES[1], connection).await.ok();
+        }
+    }
+}
+
+fn calls() -> OpenApiRouter {
+    OpenApiRouter::new()
+        .routes(routes!(files::file))
+        .routes(routes!(files::raw))
+        .routes(routes!(files::list))
+        .routes(routes!(files::changes))
+        .routes(routes!(conflicts::conflicts))
+        .routes(routes!(conflicts::sides))
+        .routes(routes!(history::log))
+        .routes(routes!(history::operation))
+        .routes(routes!(drafts::draft))
+        .routes(routes!(operations::submit))
+        .routes(routes!(repository::welcome))
+        .routes(routes!(repository::latest))
+        .routes(routes!(repository::authors))
+        .routes(routes!(repository::tags))
+        .routes(routes!(repository::digest))
+        .routes(routes!(repository::status))
+}
+
+/// The description of the API, as served at `/v1/openapi.json`.
+pub fn openapi() -> OpenApi {
+    #[derive(utoipa::OpenApi)]
+    #[openapi(components(schemas(error::ErrorBody)))]
+    struct Errors;
+
+    let mut api = calls().into_openapi().merge_from(<Errors as utoipa::OpenApi>::openapi());
+    api.info =
+        InfoBuilder::new().title("ogv").version("1").description(Some(include_str!("overview.md"))).build();
+    let header =
+        ApiKeyValue::with_description("Authorization", "`Ogv KEY.TIME.BODY.SIGNATURE`; see the overview.");
+    api.components
+        .get_or_insert_default()
+        .add_security_scheme("signed", SecurityScheme::ApiKey(ApiKey::Header(header)));
+    api.security = Some(vec![SecurityRequirement::new("signed", [""; 0])]);
+    let body = ContentBuilder::new().schema(Some(Ref::from_schema_name("ErrorBody"))).build();
+    let error = ResponseBuilder::new().description("An error").content("application/json", body).build();
+    for call in api.paths.paths.values_mut().flat_map(|path| path.get.iter_mut().chain(&mut path.post)) {
+        call.responses.responses.insert("default".into(), error.clone().into());
+    }
+    api
+}

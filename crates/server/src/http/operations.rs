@@ -1,0 +1,101 @@
+//! Saves signed operations.
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::response::{IntoResponse, Response};
+use ogv_client::reply;
+use ogv_core::api::{Call, Submission};
+use ogv_core::{Result, codec};
+use ogv_edit::Outgoing;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::error::{Failure, Problem, malformed, refusal};
+use super::json::{from_base64, to_base64};
+use super::query::{Caller, When, parse_body};
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Envelope {
+    /// The operation's id, as a draft gives it. The node works it out again.
+    #[serde(default)]
+    id: String,
+    /// The encoded operation without its signature, in Base64.
+    bytes: String,
+    /// Yours to add, in hexadecimal: Ed25519 over the 8 bytes `ogv1 op:` and the 32 bytes of `id`.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    signature: String,
+    /// From a draft. It spares the node looking up the parents.
+    receipts: Option<String>,
+}
+
+impl Envelope {
+    pub fn unsigned(outgoing: &Outgoing) -> Self {
+        let signed = &outgoing.signed;
+        Self {
+            id: signed.id.to_string(),
+            bytes: to_base64(&signed.bytes[..signed.bytes.len() - signed.signature.as_bytes().len()]),
+            signature: String::new(),
+            receipts: Some(to_base64(&codec::encode(&outgoing.receipts))),
+        }
+    }
+
+    fn submission(&self) -> Result<Submission> {
+        let signature: [u8; 64] = hex::FromHex::from_hex(&self.signature)
+            .map_err(|_| malformed("each operation needs a `signature` of 128 hexadecimal digits"))?;
+        let mut op = from_base64(&self.bytes)?;
+        op.extend(signature);
+        let receipts = self.receipts.as_deref().map(|text| codec::decode(&from_base64(text)?));
+        Ok(Submission { op: op.into(), receipts: receipts.transpose()?.unwrap_or_default() })
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+pub struct Batch {
+    /// Parents first, and 4,096 at most.
+    operations: Vec<Envelope>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Saved {
+    /// For each operation, in order.
+    results: Vec<Verdict>,
+    /// Has `after` and the saved operations. Pass it as `after` to read them back.
+    token: String,
+    /// The first refusal, if there is one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<Problem>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Verdict {
+    /// Its id. It is durable on a majority of a replica group.
+    Op(String),
+    Error(Problem),
+}
+
+/// Saves signed operations.
+///
+/// The status is 200 only if all are saved. Otherwise it is that of the first refusal, and `results`, if
+/// present, says which were saved all the same. Sending an operation again does no harm.
+#[utoipa::path(post, path = "/v1/operations", params(When), request_body = Batch, responses((status = OK, body = Saved)))]
+pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Failure> {
+    let batch: Batch = parse_body(body).await?;
+    let submissions = batch.operations.iter().map(Envelope::submission).collect::<Result<_>>()?;
+    let response = client.call(Call::Submit(submissions)).await?;
+    let results = reply!(response.reply, Submit);
+    let error = results.iter().find_map(|result| result.as_ref().err()).cloned();
+    let verdicts = results.into_iter().map(|result| match result {
+        Ok(ack) => Verdict::Op(ack.op.to_string()),
+        Err(error) => Verdict::Error(error.into()),
+    });
+    let saved = Saved {
+        results: verdicts.collect(),
+        token: response.token.to_string(),
+        error: error.clone().map(Problem::from),
+    };
+    Ok(match error {
+        Some(error) => refusal(error.code, saved),
+        None => Json(saved).into_response(),
+    })
+}

@@ -1,0 +1,129 @@
+//! What requests carry: tokens, pages, targets and bodies.
+
+use axum::body::Bytes;
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use ogv_client::Client;
+use ogv_core::api::Target;
+use ogv_core::{FileId, RepoPath, Result};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use utoipa::IntoParams;
+
+use super::error::{Failure, malformed};
+
+const PAGE: u32 = 1000;
+const LARGEST_PAGE: u32 = 10_000;
+/// Work on a larger body leaves the threads that answer requests.
+const QUICK_BYTES: usize = 64 << 10;
+
+/// Part of the query.
+pub struct Params<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Params<T> {
+    type Rejection = Failure;
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
+        let query =
+            axum::extract::Query::try_from_uri(&parts.uri).map_err(|cause| malformed(cause.body_text()))?;
+        Ok(Self(query.0))
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct When {
+    /// A token. The answer has at least its operations.
+    after: Option<String>,
+    /// A token or a tag. The answer has exactly its operations.
+    at: Option<String>,
+}
+
+/// The request's client, aimed by [`When`].
+pub struct Caller(pub Client);
+
+impl<S: Sync> FromRequestParts<S> for Caller {
+    type Rejection = Failure;
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
+        let client: Client = parts.extensions.remove().expect("every call is behind the guard");
+        let Params(When { after, at }) = Params::from_request_parts(parts, state).await?;
+        if let Some(after) = after {
+            client.observe(&after.parse()?)?;
+        }
+        Ok(Self(match at {
+            Some(at) => client.at_named(&at).await?,
+            None => client,
+        }))
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Paging {
+    /// The last page's `next`. Pass its `token` as `at`, too.
+    cursor: Option<String>,
+    /// The most items to give: 1,000 unless told, and 10,000 at most.
+    limit: Option<u32>,
+    #[param(ignore)]
+    at: Option<String>,
+}
+
+impl Paging {
+    pub fn limit(&self) -> u32 {
+        self.limit.unwrap_or(PAGE).clamp(1, LARGEST_PAGE)
+    }
+
+    /// Pages from different cuts could skip or repeat items, so a cursor needs `at`.
+    pub fn cursor<T>(&self, parse: impl Fn(&str) -> Option<T>) -> Result<Option<T>> {
+        let parse = |cursor| parse(cursor).filter(|_| self.at.is_some());
+        let refusal = || malformed("pass the last page's `next` as `cursor`, and its `token` as `at`");
+        self.cursor.as_deref().map(|cursor| parse(cursor).ok_or_else(refusal)).transpose()
+    }
+
+    pub fn file_cursor(&self) -> Result<Option<FileId>> {
+        self.cursor(|cursor| cursor.parse().ok().map(FileId))
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Which {
+    /// The file's path.
+    path: Option<String>,
+    /// Or its id, which also finds a file that is deleted or whose path is not UTF-8.
+    file: Option<String>,
+}
+
+impl Which {
+    pub fn target(&self) -> Result<Target> {
+        target(self.path.as_deref(), self.file.as_deref())
+    }
+}
+
+pub fn target(path: Option<&str>, file: Option<&str>) -> Result<Target> {
+    match (path, file) {
+        (Some(path), None) => Ok(Target::Path(path.into())),
+        (None, Some(file)) => Ok(Target::File(FileId(file.parse()?))),
+        _ => Err(malformed("name the file by either `path` or `file`")),
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Scope {
+    /// A directory or a file. The default is the whole tree.
+    path: Option<String>,
+}
+
+impl Scope {
+    pub fn path(&self) -> RepoPath {
+        self.path.as_deref().unwrap_or_default().trim_end_matches('/').into()
+    }
+}
+
+pub async fn parse_body<T: DeserializeOwned + Send + 'static>(body: Bytes) -> Result<T> {
+    let size = body.len();
+    let parse = move || {
+        serde_json::from_slice(&body).map_err(|cause| malformed(format!("the body is wrong: {cause}")))
+    };
+    if size > QUICK_BYTES { ogv_disk::blocking(parse).await } else { parse() }
+}

@@ -1,0 +1,139 @@
+//! The Rust client's jobs, across shards and regions.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::TryStreamExt;
+use ogv_client::Client;
+use ogv_core::api::{Content, Filter, OpKind, Target};
+use ogv_core::{Blob, Code, Cut, Hash, RepoPath, Signed};
+use ogv_edit::{Decision, Draft};
+
+use crate::fixture::{Fixture, create, entry, noise};
+
+async fn blame(client: &Client, path: &str) -> Vec<String> {
+    let blame = client.blame(Target::Path(path.into()), None).await.unwrap();
+    blame
+        .lines()
+        .map(|line| format!("{}@{}", str::from_utf8(line.text).unwrap().trim_end(), line.name))
+        .collect()
+}
+
+async fn messages(client: &Client, filter: Filter) -> Vec<String> {
+    client.log(filter).map_ok(|summary| summary.message).try_collect().await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rivals_in_two_regions_see_their_conflict_and_decide_it() {
+    let fixture = Fixture::start(6, 3).await;
+    let (admin, regions) = (&fixture.admin, fixture.admin.cluster().layout().layout.regions());
+    let base = create(admin, "retry.toml", "[retry]\nlimit = 3\n").await.token;
+    admin.tag("base").await.unwrap();
+    let mut watch = admin.watch(base.clone(), "retry.toml".into());
+    let (mut agents, mut drafts) = (Vec::new(), Vec::new());
+    for (name, region) in [("five", &regions[1]), ("nine", &regions[2])] {
+        let (agent, mut draft) = (fixture.agent(name).await.in_region(region).unwrap(), Draft::new());
+        draft
+            .splice(&agent.read_path("retry.toml").await.unwrap(), 1..2, format!("limit = {name}\n"))
+            .unwrap();
+        drafts.push(agent.seal(draft, name).unwrap());
+        agents.push(agent);
+    }
+    let first = agents[0].land_sealed(&drafts[0]).await.unwrap();
+    agents[1].observe(&first.token).unwrap();
+    let second = agents[1].land_sealed(&drafts[1]).await.unwrap();
+    assert_eq!((first.conflicts.len(), second.conflicts.len(), second.read_back), (0, 1, true));
+    while watch.try_next().await.unwrap().unwrap().conflicts.is_empty() {}
+
+    let (file, id) = admin.find_conflict(&second.conflicts[0].short()).await.unwrap();
+    let seen = admin.conflicts(Target::File(file), Some(id)).await.unwrap();
+    let told = BTreeSet::from_iter(seen.operations.values().map(|signed| &signed.op.message[..]));
+    assert_eq!(told, ["five", "nine"].into());
+    let held = seen.view.source(seen.view.conflicts[0].contenders[1].source);
+    let decided = admin.decide(file, id, &Decision::Keep(held.edit), "decided").await.unwrap();
+    assert_eq!(decided.conflicts, []);
+
+    let winner = seen.authors.name(held);
+    let mut digests = Vec::new();
+    for region in &regions {
+        let there = admin.in_region(region).unwrap();
+        assert_eq!(
+            blame(&there, "retry.toml").await,
+            ["[retry]@admin".into(), format!("limit = {winner}@{winner}")]
+        );
+        digests.push(there.at(decided.token.clone()).digest().await.unwrap().0);
+    }
+    assert_eq!(digests, [digests[0]; 3]);
+    assert_eq!(
+        admin.at_named("base").await.unwrap().cat("retry.toml").await.unwrap(),
+        "[retry]\nlimit = 3\n"
+    );
+    assert_eq!(admin.tag("base").await.unwrap_err().code, Code::Invalid);
+
+    let of_file = Filter { scope: Some("retry.toml".into()), ..Filter::default() };
+    assert_eq!(messages(admin, of_file.clone()).await.len(), 4);
+    assert_eq!(messages(admin, Filter { author: Some("nine".into()), ..of_file }).await, ["nine"]);
+    assert_eq!(messages(admin, Filter { author: Some("five".into()), ..Filter::default() }).await, ["five"]);
+    let all: Vec<_> = admin.log(Filter::default()).try_collect().await.unwrap();
+    assert_eq!((all.len() as u64, all[0].id), (digests[0].operations, decided.op));
+    assert_eq!(all.last().unwrap().kind, OpKind::Genesis);
+    let shown = admin.show(&first.op.short()).await.unwrap();
+    assert_eq!((&shown.author.grant.name[..], &shown.paths[&file]), ("five", &"retry.toml".into()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_change_comes_back_exact() {
+    let fixture = Fixture::start(6, 3).await;
+    let (admin, large) = (&fixture.admin, noise(9 << 20));
+    let before = create(admin, "first", "").await.token;
+    let files =
+        (0..9000).map(|n| (RepoPath::new(format!("d{}/f{n}", n % 7)), format!("line {n}\n").repeat(n % 40)));
+    let (files, mut draft) = (BTreeMap::from_iter(files), Draft::new());
+    for (path, text) in &files {
+        draft.create(entry(&path.to_string()), text.clone()).unwrap();
+    }
+    draft.create(entry("large"), large.clone()).unwrap();
+    let landed = admin.land(draft, "many").await.unwrap();
+    assert!(landed.read_back && landed.conflicts.is_empty());
+
+    let mut out = admin.checkout(RepoPath::default()).try_concat().await.unwrap();
+    out.sort_by(|a, b| a.entry.cmp(&b.entry));
+    assert_eq!(out.len(), 9002);
+    for (got, (path, text)) in out.iter().zip(&files) {
+        assert_eq!((&got.entry.path, &got.content), (path, &Content::Text(text.clone().into())));
+    }
+    let (ids, contents): (Vec<_>, Vec<_>) =
+        out.iter().rev().map(|got| (got.file, got.content.clone())).unzip();
+    assert!(admin.contents(&ids).await.unwrap() == contents);
+    assert!(admin.cat("large").await.unwrap() == large);
+    assert_eq!(admin.changed(before, RepoPath::default()).try_collect::<Vec<_>>().await.unwrap().len(), 9001);
+    assert_eq!(admin.show(&landed.op.to_string()).await.unwrap().paths.len(), 9001);
+
+    let Content::Blob(blob) = &contents[0] else { panic!("a large file is a blob") };
+    let wrong = Blob { hash: Hash::of(b"other"), ..blob.clone() };
+    assert_eq!(admin.blob(&wrong).try_collect::<Vec<_>>().await.unwrap_err().code, Code::Corrupt);
+
+    let mut known = BTreeSet::from([admin.cluster().repository()]);
+    let mut packs = admin.packs(Cut::default());
+    while let Some(pack) = packs.try_next().await.unwrap() {
+        for signed in pack.ops.into_iter().map(|bytes| Signed::decode(bytes).unwrap()) {
+            assert!(signed.op.parents.iter().all(|parent| known.contains(parent)));
+            known.insert(signed.id);
+        }
+    }
+    assert_eq!(known.len() as u64, admin.digest().await.unwrap().0.operations);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_view_does_not_borrow_the_depth_of_the_previous_operation() {
+    let fixture = Fixture::start(1, 1).await;
+    create(&fixture.admin, "f", "0\n").await;
+    let (view, mut landed) = (fixture.admin.read_path("f").await.unwrap(), Vec::new());
+    for text in ["1\n", "2\n"] {
+        let mut draft = Draft::new();
+        draft.write(&view, text).unwrap();
+        landed.push(fixture.admin.land(draft, "").await.unwrap().op);
+    }
+    let other = create(&fixture.admin, "g", "").await.op;
+    assert!(!fixture.admin.operation(landed[1]).await.unwrap().op.parents.contains(&landed[0]));
+    assert_eq!(fixture.admin.operation(other).await.unwrap().op.parents, [landed[1]]);
+}

@@ -1,0 +1,7 @@
+//! Real nodes in this process, through the Rust client and the HTTP API.
+
+mod api;
+mod fixture;
+mod http;
+mod jobs;
+mod refusals;

@@ -7,7 +7,7 @@ use indicatif::HumanBytes;
 use ogv_bundle::Writer;
 use ogv_client::Client;
 use ogv_core::api::Submission;
-use ogv_core::{Body, Cut, Signed, fail};
+use ogv_core::{Body, Cut, Signed, Tag, fail};
 use serde_json::json;
 
 use crate::context::Context;
@@ -74,53 +74,73 @@ async fn import(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()> 
     }
     let (present, _) = client.cut().await?;
     let bar = output::progress("Sending operations");
-    let (mut batch, mut bytes, mut revocations) = (Vec::new(), 0, Vec::<Signed>::new());
+    let mut sender = Sender { client, batch: Vec::new(), bytes: 0, revocations: Vec::new() };
     for pack in packs.filter(|pack| !pack.as_ref().is_ok_and(|pack| present.contains(pack.position))) {
         for encoded in pack?.ops {
-            bar.inc(1);
             let signed = Signed::decode(encoded)?;
-            // A revocation waits as long as it can, since it shuts out what its key did at the same time.
-            if revocations.iter().any(|revocation| signed.op.parents.contains(&revocation.id)) {
-                batch.append(&mut revocations);
+            if let Body::Tag(Tag { name, cut, .. }) = &signed.op.body
+                && !present.covers(cut)
+            {
+                output::hint(format!(
+                    "the tag {name:?} names another cluster's packs; to read at it, use --restore"
+                ));
             }
-            match &signed.op.body {
-                Body::Revoke(_) => {
-                    revocations.push(signed);
-                    continue;
-                }
-                Body::Tag(tag) if !present.covers(&tag.cut) => output::hint(format!(
-                    "the tag {:?} names another cluster's packs; to read at it, use --restore",
-                    tag.name
-                )),
-                _ => {}
-            }
-            bytes += signed.bytes.len();
-            batch.push(signed);
-            if batch.len() >= BATCH_OPERATIONS || bytes >= BATCH_BYTES {
-                send(client, std::mem::take(&mut batch)).await?;
-                bytes = 0;
-            }
+            sender.add(signed).await?;
+            bar.inc(1);
         }
     }
-    send(client, batch).await?;
-    for revocation in revocations {
-        send(client, vec![revocation]).await?;
-    }
+    sender.flush_with_revocations().await?;
     let (sent, token) = (bar.position(), client.token().to_string());
     drop(bar);
     cx.print(&json!({"sent": sent, "token": token}), |out| Ok(writeln!(out, "Sent {sent} operations.")?))
 }
 
-async fn send(client: &Client, batch: Vec<Signed>) -> Result<()> {
-    let submissions =
-        batch.iter().map(|signed| Submission { op: signed.bytes.clone(), receipts: Vec::new() });
-    for (Signed { id, .. }, answer) in batch.iter().zip(client.submit_each(submissions.collect()).await) {
-        // What a key wrote before it was revoked is refused now, and may well be there.
-        if let Err(refusal) = answer
-            && (refusal.retryable() || client.operation(*id).await.is_err())
-        {
-            return Err(refusal).context(format!("the import stopped at operation {}", id.short()));
+/// Takes operations parents first, and sends them in batches.
+struct Sender<'a> {
+    client: &'a Client,
+    batch: Vec<Signed>,
+    bytes: usize,
+    /// Held back as long as they can be, since each shuts out what its key did at the same time.
+    revocations: Vec<Signed>,
+}
+
+impl Sender<'_> {
+    async fn add(&mut self, signed: Signed) -> Result<()> {
+        if self.revocations.iter().any(|revocation| signed.op.parents.contains(&revocation.id)) {
+            self.flush_with_revocations().await?;
         }
+        // A key counts only once its grant is saved.
+        let awaits_grant = self.batch.iter().any(|earlier| earlier.id == signed.op.author);
+        if awaits_grant || self.batch.len() >= BATCH_OPERATIONS || self.bytes >= BATCH_BYTES {
+            self.flush().await?;
+        }
+        self.bytes += signed.bytes.len();
+        match signed.op.body {
+            Body::Revoke(_) => self.revocations.push(signed),
+            _ => self.batch.push(signed),
+        }
+        Ok(())
     }
-    Ok(())
+
+    async fn flush_with_revocations(&mut self) -> Result<()> {
+        self.flush().await?;
+        self.batch.append(&mut self.revocations);
+        self.flush().await
+    }
+
+    async fn flush(&mut self) -> Result<()> {
+        let submissions =
+            self.batch.iter().map(|it| Submission { op: it.bytes.clone(), receipts: Vec::new() });
+        let answers = self.client.submit_each(submissions.collect()).await;
+        self.bytes = 0;
+        for (Signed { id, .. }, answer) in self.batch.drain(..).zip(answers) {
+            // What a key wrote before it was revoked is refused now, and may well be there.
+            if let Err(refusal) = answer
+                && (refusal.retryable() || self.client.operation(id).await.is_err())
+            {
+                return Err(refusal).context(format!("the import stopped at operation {}", id.short()));
+            }
+        }
+        Ok(())
+    }
 }

@@ -7,6 +7,7 @@ mod bench;
 mod bundle;
 mod cluster;
 mod completions;
+mod demo;
 mod digest;
 mod git;
 mod key;
@@ -42,6 +43,7 @@ commands! {
 
     // Running one.
     Bench => bench,
+    Demo => demo,
     Serve => serve,
     Cluster => cluster,
     Node => node,

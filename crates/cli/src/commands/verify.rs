@@ -78,7 +78,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     super::digest::print(&replayed, Some(&token), cx)
 }
 
-async fn replay(client: &Client, part: Part) -> Result<Sums> {
+pub async fn replay(client: &Client, part: Part) -> Result<Sums> {
     let genesis = Signed::decode(client.cluster().layout().layout.genesis.clone())?;
     let (mut packs, runtime) = (client.packs(Cut::default()), tokio::runtime::Handle::current());
     super::replay::sums(genesis, std::iter::from_fn(move || runtime.block_on(packs.next())).fuse(), part)

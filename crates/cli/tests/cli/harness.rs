@@ -33,6 +33,10 @@ impl Ogv {
         Self { env: [&self.env[..], &[(variable, value.to_string())]].concat(), ..self.clone() }
     }
 
+    pub fn variable(&self, name: &str) -> Option<&str> {
+        self.env.iter().rfind(|(variable, _)| *variable == name).map(|(_, value)| value.as_str())
+    }
+
     pub fn cd(&self, dir: &str) -> Self {
         Self { dir: self.dir.join(dir), ..self.clone() }
     }

@@ -1,3 +1,4 @@
 //! The `ogv` binary, run as a user would run it, against real nodes.
 
 mod harness;
+mod operating;

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 pub use found::FirstRun;
+pub use local::PATIENCE;
 use ogv_client::{Client, Home};
 use ogv_server::ClusterDir;
 

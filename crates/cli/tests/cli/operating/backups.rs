@@ -1,0 +1,128 @@
+use std::fs;
+
+use ogv_core::{Operation, SecretKey};
+
+use super::load::Load;
+use super::{agreed, assert_refused, client, creating, wait, without_token};
+use crate::harness::Cluster;
+
+fn export(cluster: &Cluster, name: &str) -> String {
+    cluster.ogv.ok(&["bundle", "export", name]);
+    cluster.ogv.dir.join(name).display().to_string()
+}
+
+/// An agent writes a file, and is then revoked.
+fn write_and_revoke(cluster: &Cluster, name: &str) {
+    let bot = client(&cluster.agent(name));
+    wait(bot.land(creating(name, "mine\n"), "")).unwrap();
+    cluster.ogv.ok(&["key", "revoke", &bot.signer().key.public().to_string()]);
+}
+
+#[test]
+fn a_backup_restores_into_another_shape_with_the_same_digests_and_tags() {
+    let old = Cluster::up(&["--nodes", "6"]);
+    let (load, admin) = (Load::start(&old), client(&old.ogv));
+    wait(admin.latest()).unwrap();
+    let (_, old_token) = wait(admin.tag("v1")).unwrap();
+    write_and_revoke(&old, "bot");
+    let digests = load.finish(&old);
+    let tagged = without_token(old.ogv.json(&["digest", "--at", "v1"]));
+    assert_ne!(tagged, digests);
+    let backup = export(&old, "backup");
+    assert_eq!(old.ogv.json(&["replay", &backup, &backup]), digests);
+
+    for shape in [&["--nodes", "1"][..], &["--nodes", "6", "--regions", "2", "--placement", "regional"]] {
+        let mut new = old.another(&[shape, &["--restore", &backup]].concat());
+        assert_eq!(agreed(&new), digests);
+        assert_eq!(without_token(new.ogv.json(&["verify", "--every-region", "--at", "v1"])), tagged);
+        let revoked = new.ogv.with("OGV_KEY", old.ogv.dir.join("bot.key").display());
+        assert_refused(&revoked, &["digest"], "revoked_key", "revoked");
+        assert_refused(
+            &new.ogv,
+            &["digest", "--at", &old_token.to_string()],
+            "foreign_token",
+            "another cluster",
+        );
+
+        let writer = client(&new.ogv);
+        let mut draft = ogv_edit::Draft::new();
+        draft.write(&wait(writer.read_path("bot")).unwrap(), "mine\nand more\n").unwrap();
+        wait(writer.land(draft, "")).unwrap();
+        new.ogv.ok(&["cluster", "down", "cluster"]);
+        new.start(&[]);
+        assert_eq!(new.ogv.json(&["replay", &export(&new, "again")]), agreed(&new));
+        assert_refused(&new.ogv, &["cluster", "up", "cluster", "--restore", &backup], "invalid", "already");
+    }
+}
+
+#[test]
+fn an_import_brings_a_restored_copy_up_to_date_and_can_be_repeated() {
+    let origin = Cluster::single();
+    write_and_revoke(&origin, "early");
+    let copy = origin.another(&["--restore", &export(&origin, "first")]);
+    write_and_revoke(&origin, "late");
+    let digests = Load::start(&origin).finish(&origin);
+    let second = export(&origin, "second");
+    for _ in 0..2 {
+        copy.ogv.ok(&["bundle", "import", &second]);
+        assert_eq!(agreed(&copy), digests);
+    }
+    assert_eq!(origin.ogv.json(&["bundle", "import", &second])["sent"], 0);
+
+    let stranger = origin.another(&["--nodes", "1"]);
+    assert_refused(&stranger.ogv, &["bundle", "import", &second], "wrong_repository", "--restore");
+    assert_refused(
+        &origin.ogv,
+        &["replay", &second, &export(&stranger, "other")],
+        "wrong_repository",
+        "different",
+    );
+}
+
+#[test]
+fn parts_of_a_verification_add_up_and_a_wrong_sum_fails() {
+    let cluster = Cluster::single();
+    Load::start(&cluster).finish(&cluster);
+    let (ogv, digests) = (&cluster.ogv, cluster.ogv.json(&["digest"]));
+    for part in ["1", "2", "3"] {
+        ogv.write(
+            part,
+            ogv.ok(&["verify", "--at", digests["token"].as_str().unwrap(), "--part", &format!("{part}/3")]),
+        );
+    }
+    wait(client(ogv).land(creating("later", "\n"), "")).unwrap();
+    assert_eq!(ogv.json(&["verify", "--sum", "3", "1", "2"]), digests);
+    assert_refused(ogv, &["verify", "--sum", "1", "2", "2"], "invalid", "do not make a whole");
+
+    let mut part: serde_json::Value = serde_json::from_str(&ogv.read("1")).unwrap();
+    part["sums"]["attribution"][0] = (part["sums"]["attribution"][0].as_u64().unwrap() ^ 1).into();
+    ogv.write("1", part.to_string());
+    assert_refused(ogv, &["verify", "--sum", "1", "2", "3"], "corrupt", "differs from a full replay");
+}
+
+#[test]
+fn a_bundle_that_is_cut_short_restores_nothing() {
+    let cluster = Cluster::single();
+    write_and_revoke(&cluster, "bot");
+    let (ogv, bytes) = (&cluster.ogv, fs::read(export(&cluster, "whole")).unwrap());
+    ogv.write("short", &bytes[..bytes.len() - 3]);
+    assert_refused(ogv, &["replay", "short"], "corrupt", "cut short");
+    assert_refused(ogv, &["serve", "copy", "--restore", "short"], "corrupt", "cut short");
+    assert_eq!(ogv.dir.join("copy").read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn r8_a_bundle_of_a_later_policy_is_refused_by_name() {
+    let cluster = Cluster::single();
+    let key = SecretKey::from_seed([1; 32]);
+    let mut genesis = Operation::genesis(key.public(), "ada", 1, 2).sign(&key).unwrap();
+    let (mut bytes, policy) = (genesis.bytes.to_vec(), 73);
+    bytes[policy] = 2;
+    genesis.bytes = bytes.into();
+    ogv_bundle::Writer::create(&cluster.ogv.dir.join("later"), &genesis).unwrap().finish().unwrap();
+    for args in
+        [&["replay", "later"][..], &["serve", "copy", "--restore", "later"], &["bundle", "import", "later"]]
+    {
+        assert_refused(&cluster.ogv, args, "unsupported_version", "policy version 2");
+    }
+}

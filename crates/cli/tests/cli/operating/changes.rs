@@ -1,0 +1,76 @@
+use std::fs;
+
+use serde_json::{Value, json};
+
+use super::assert_refused;
+use super::load::Load;
+use crate::harness::Cluster;
+
+fn column(cluster: &Cluster, field: &str) -> Value {
+    let status = cluster.ogv.json(&["cluster", "status", "cluster"]);
+    status["nodes"].as_array().unwrap().iter().map(|node| node[field].clone()).collect()
+}
+
+#[test]
+fn a_cluster_grows_moves_its_shards_and_retires_a_group_under_load() {
+    let mut cluster = Cluster::up(&[]);
+    let load = Load::start(&cluster);
+    assert_refused(&cluster.ogv, &["cluster", "retire", "--group", "0"], "invalid", "add one first");
+
+    cluster.ogv.ok(&["cluster", "add", "cluster", "--nodes", "3"]);
+    cluster.start(&[]);
+    load.goes_on();
+    cluster.ogv.ok(&["cluster", "rebalance"]);
+    assert_eq!(column(&cluster, "shards"), json!([128, 128, 128, 128, 128, 128]));
+    load.goes_on();
+
+    cluster.ogv.ok(&["cluster", "retire", "--group", "0"]);
+    assert_eq!(column(&cluster, "takes_writes"), json!([false, false, false, true, true, true]));
+    load.goes_on();
+    cluster.ogv.ok(&["cluster", "rebalance", "--drain", "east-1,west-1"]);
+    assert_eq!(column(&cluster, "shards"), json!([0, 0, 128, 256, 256, 128]));
+    assert_refused(
+        &cluster.ogv,
+        &["cluster", "rebalance", "--drain", "east-1,east-2"],
+        "invalid",
+        "region east",
+    );
+
+    for node in cluster.nodes.clone() {
+        node.signal("TERM");
+        load.goes_on();
+        cluster.start(&[]);
+    }
+    load.finish(&cluster);
+}
+
+#[test]
+fn a_machine_is_replaced_at_another_address_under_load() {
+    let mut cluster = Cluster::up(&[]);
+    let (load, old) = (Load::start(&cluster), cluster.nodes[1].clone());
+    old.signal("KILL");
+    load.goes_on();
+    fs::remove_dir_all(&old.dir).unwrap();
+    let address = super::processes::free_addresses(1).remove(0);
+    cluster.ogv.ok(&["cluster", "replace", "cluster", &old.name, &address]);
+    cluster.start(&[]);
+    assert!(cluster.nodes[1].url.ends_with(&address));
+
+    // From here on, every majority includes the new machine.
+    cluster.nodes[0].signal("KILL");
+    load.goes_on();
+    cluster.start(&[]);
+    load.finish(&cluster);
+}
+
+#[test]
+fn only_an_admin_changes_the_layout() {
+    let cluster = Cluster::single();
+    assert_refused(
+        &cluster.agent("bot"),
+        &["cluster", "add", "cluster", "--nodes", "1"],
+        "forbidden",
+        "admin",
+    );
+    assert_eq!(column(&cluster, "name"), json!(["east-1"]));
+}

@@ -1,0 +1,105 @@
+use std::fs;
+use std::time::Duration;
+
+use ogv_client::Client;
+use ogv_core::{Code, NodeId};
+use ogv_edit::Draft;
+
+use super::load::Load;
+use super::{agreed, assert_refused, client, creating, wait};
+use crate::harness::{Cluster, eventually};
+
+fn kill_all(cluster: &Cluster) {
+    cluster.nodes.iter().for_each(|node| node.signal("KILL"));
+}
+
+/// A client that can reach only one node, as if it were on that side of a cut.
+fn confined(ogv: &crate::harness::Ogv, node: u16) -> Client {
+    client(ogv).on_node(NodeId(node))
+}
+
+#[test]
+fn nine_nodes_killed_at_once_come_back_at_their_addresses_with_everything() {
+    let mut cluster = Cluster::up(&["--nodes", "9"]);
+    let (load, before) = (Load::start(&cluster), cluster.nodes.clone());
+    kill_all(&cluster);
+    cluster.start(&[]);
+    let digests = load.finish(&cluster);
+    assert!(cluster.nodes.iter().zip(before).all(|(now, then)| now.url == then.url && now.pid != then.pid));
+
+    kill_all(&cluster);
+    cluster.start(&[]);
+    assert_eq!(agreed(&cluster), digests);
+}
+
+#[test]
+fn every_disk_can_be_lost_in_turn() {
+    let mut cluster = Cluster::up(&[]);
+    let load = Load::start(&cluster);
+    for node in cluster.nodes.clone() {
+        node.signal("KILL");
+        load.goes_on();
+        fs::remove_dir_all(&node.dir).unwrap();
+        cluster.start(&[]);
+        eventually("it has recovered", || super::processes::get(&cluster.nodes, &node.name, "/healthz").ok());
+    }
+    load.finish(&cluster);
+}
+
+#[test]
+fn writers_go_around_a_frozen_node() {
+    let cluster = Cluster::up(&[]);
+    let load = Load::start(&cluster);
+    cluster.nodes[0].signal("STOP");
+    load.goes_on();
+    assert_eq!(cluster.at(1).json(&["cluster", "status"])["nodes"][0]["health"], "unreachable");
+    cluster.nodes[0].signal("CONT");
+    load.finish(&cluster);
+}
+
+#[test]
+fn with_global_placement_a_cut_off_region_confirms_nothing_and_serves_no_older_data() {
+    let cluster = Cluster::up(&["--round-trips", "10,20,30"]);
+    let (load, east, north) = (Load::start(&cluster), client(&cluster.at(0)), confined(&cluster.at(2), 2));
+    cluster.ogv.ok(&["cluster", "cut", "cluster", "north"]);
+    let hasty = north.with_timeout(Duration::from_secs(1));
+    let lonely = north.seal(creating("lonely", "once\n"), "").unwrap();
+    assert_eq!(wait(hasty.send(&lonely)).unwrap_err().code, Code::NotConfirmed);
+
+    north.observe(&wait(east.land(creating("news", "fresh\n"), "")).unwrap().token).unwrap();
+    assert!(wait(hasty.cat("news")).unwrap_err().retryable());
+    load.goes_on();
+
+    cluster.ogv.ok(&["cluster", "heal", "cluster"]);
+    assert!(wait(north.land_sealed(&lonely)).unwrap().conflicts.is_empty());
+    assert_eq!([wait(north.cat("news")).unwrap(), wait(north.cat("lonely")).unwrap()], ["fresh\n", "once\n"]);
+    load.finish(&cluster);
+}
+
+#[test]
+fn r6_with_regional_placement_a_cut_off_edit_outlives_its_keys_revocation() {
+    let cluster = Cluster::up(&["--nodes", "9", "--placement", "regional"]);
+    let (admin, bot) = (client(&cluster.at(0)), confined(&cluster.agent("bot"), 2));
+    admin.observe(&wait(bot.land(creating("f", "old\nx=0\n"), "")).unwrap().token).unwrap();
+    let (base, load) = (wait(admin.read_path("f")).unwrap(), Load::start(&cluster));
+    let rewrite = |author: &Client, line: &'static str| {
+        let mut draft = Draft::new();
+        draft.splice(&base, 1..2, line).unwrap();
+        wait(author.land(draft, "")).unwrap().op
+    };
+
+    cluster.ogv.ok(&["cluster", "cut", "cluster", "north"]);
+    cluster.at(0).ok(&["key", "revoke", &bot.signer().key.public().to_string()]);
+    let mut rivals = [rewrite(&admin, "x=1\n"), rewrite(&bot, "x=2\n")];
+    load.goes_on();
+    cluster.ogv.ok(&["cluster", "heal", "cluster"]);
+    load.finish(&cluster);
+
+    wait(admin.latest()).unwrap();
+    let found = wait(admin.conflicts(ogv_core::api::Target::File(base.file), None)).unwrap();
+    rivals.sort();
+    assert_eq!(Vec::from_iter(found.operations.into_keys()), rivals);
+    assert_eq!(found.authors.name(found.view.authors(&found.view.lines).next().unwrap()), "bot");
+    assert_eq!(wait(bot.land(creating("late", "\n"), "")).unwrap_err().code, Code::RevokedKey);
+    assert_refused(&cluster.ogv, &["cluster", "cut", "cluster", "south"], "not_found", "east, west, north");
+}

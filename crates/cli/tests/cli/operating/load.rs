@@ -1,0 +1,113 @@
+//! Writers that run beside a test, and remember what they were promised.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use ogv_client::Client;
+use ogv_core::OpId;
+use ogv_edit::Draft;
+use tokio::task::JoinHandle;
+
+use super::{RUNTIME, agreed, client, creating, wait};
+use crate::harness::{Cluster, eventually};
+
+const WRITERS: usize = 6;
+
+/// Each writer appends to its own file, and every fifth time also rewrites a line that all of them share.
+pub struct Load {
+    stopping: Arc<AtomicBool>,
+    writers: Vec<(Arc<AtomicUsize>, JoinHandle<Vec<OpId>>)>,
+}
+
+impl Load {
+    pub fn start(cluster: &Cluster) -> Self {
+        let (admin, stopping) = (client(&cluster.ogv), Arc::new(AtomicBool::new(false)));
+        for path in (0..WRITERS).map(|number| format!("own/{number}")).chain(["shared".into()]) {
+            wait(admin.land(creating(&path, "start\n"), "")).unwrap();
+        }
+        let regions = admin.cluster().layout().layout.regions();
+        let writer = |number: usize| {
+            let own = admin.cluster().client_for(admin.signer().key.clone(), admin.signer().author);
+            own.observe(&admin.token()).unwrap();
+            let (own, count) =
+                (own.in_region(&regions[number % regions.len()]).unwrap(), Arc::<AtomicUsize>::default());
+            (count.clone(), RUNTIME.spawn(write(own, number, count, stopping.clone())))
+        };
+        let writers = (0..WRITERS).map(writer).collect();
+        let load = Self { stopping, writers };
+        load.goes_on();
+        load
+    }
+
+    /// Waits until every writer has landed several more edits.
+    #[track_caller]
+    pub fn goes_on(&self) {
+        let goals = Vec::from_iter(self.writers.iter().map(|(count, _)| count.load(Relaxed) + 5));
+        for ((count, task), goal) in self.writers.iter().zip(goals) {
+            eventually("a writer lands more", || {
+                (count.load(Relaxed) >= goal || task.is_finished()).then_some(())
+            });
+            assert!(!task.is_finished(), "a writer failed");
+        }
+    }
+
+    /// Stops the writers, and checks that each acknowledged edit is in every region, once.
+    #[track_caller]
+    pub fn finish(mut self, cluster: &Cluster) -> serde_json::Value {
+        self.goes_on();
+        self.stopping.store(true, Relaxed);
+        let landed = Vec::from_iter(self.writers.drain(..).map(|(_, task)| wait(task).unwrap()));
+        let digests = agreed(cluster);
+        for node in 0..cluster.nodes.len().min(3) {
+            let reader = client(&cluster.at(node));
+            wait(reader.latest()).unwrap();
+            for (number, ops) in landed.iter().enumerate() {
+                let view = wait(reader.read_path(&*format!("own/{number}"))).unwrap();
+                let written = Vec::from_iter(view.authors(&view.lines).skip(1).map(|source| source.edit.op));
+                assert_eq!((&written, view.open_conflicts), (ops, 0), "writer {number} at node {node}");
+            }
+        }
+        digests
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.writers.iter().for_each(|(_, task)| task.abort());
+    }
+}
+
+/// Retryable errors are retried. Any other, or a read that lacks the writer's own edits, fails the test.
+async fn write(
+    client: Client,
+    number: usize,
+    count: Arc<AtomicUsize>,
+    stopping: Arc<AtomicBool>,
+) -> Vec<OpId> {
+    let (path, mut landed) = (format!("own/{number}"), Vec::new());
+    while !stopping.load(Relaxed) {
+        let own = persist(|| client.read_path(&*path)).await;
+        let (end, mut draft) = (own.total_lines, Draft::new());
+        assert_eq!(end as usize, landed.len() + 1, "writer {number} does not see its own edits");
+        draft.splice(&own, end..end, format!("{end}\n")).unwrap();
+        if end % 5 == 0 {
+            let shared = persist(|| client.read_path("shared")).await;
+            draft.splice(&shared, 0..1, format!("{number} {end}\n")).unwrap();
+        }
+        let sealed = client.seal(draft, "").unwrap();
+        landed.push(persist(|| client.land_sealed(&sealed)).await.op);
+        count.store(landed.len(), Relaxed);
+        // Leaves the cores to the nodes and the other tests.
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+    landed
+}
+
+async fn persist<T, F: Future<Output = ogv_core::Result<T>>>(attempt: impl Fn() -> F) -> T {
+    loop {
+        match attempt().await {
+            Err(error) if error.retryable() => {}
+            outcome => return outcome.unwrap(),
+        }
+    }
+}

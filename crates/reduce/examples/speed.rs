@@ -175,18 +175,9 @@ fn hot(rng: &mut StdRng) {
                     view.conflicts.iter().flat_map(|conflict| &conflict.contenders).filter(|it| !it.in_tree);
                 settles = held.map(|it| view.source(it.source).edit).choose_multiple(rng, 4);
             }
-            match settles.pop() {
-                Some(held) if rng.gen_bool(0.2) => flying.push_back(file.rewrite(rng, lines, vec![held])),
-                Some(held) => {
-                    let drop = Edit::Content {
-                        file: file.id.0,
-                        hunks: Vec::new(),
-                        settles: vec![held],
-                        keeps: Vec::new(),
-                    };
-                    flying.push_back(patch(rng, drop, None));
-                }
-                None => flying.push_back(file.rewrite(rng, lines, Vec::new())),
+            let retried = settles.pop_if(|_| rng.gen_bool(0.2));
+            if retried.is_some() || settles.is_empty() {
+                flying.push_back(file.rewrite(rng, lines, Vec::from_iter(retried)));
             }
             for held in settles {
                 let drop = Edit::Content {

@@ -153,6 +153,10 @@ impl Reader<'_> {
                     reach((span.edit, maker.shape.hunk_of(span.start) as u32));
                 }
             }
+            // An edit is taken whole. But of one that a decision has settled, only what is built on comes back.
+            if record.settled_by.is_none() {
+                reach((each, (index + 1) % record.shape.hunks.len() as u32));
+            }
         }
         Ok(Some(plan))
     }

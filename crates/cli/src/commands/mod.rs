@@ -15,6 +15,7 @@ mod man;
 mod node;
 mod replay;
 mod serve;
+mod sim;
 mod verify;
 
 macro_rules! commands {
@@ -52,6 +53,7 @@ commands! {
     Verify => verify,
     Bundle => bundle,
     Replay => replay,
+    Sim => sim,
 
     // The shell.
     Completions => completions,

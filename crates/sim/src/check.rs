@@ -1,0 +1,211 @@
+//! Holds what the clients were told against the packs that the healed cluster has, and their replay.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail, ensure};
+use ogv_core::api::{Content, Target};
+use ogv_core::{
+    Cut, Digests, Fate, FileId, FileView, OpId, Pack, Position, Receipt, RepoPath, Signed, Token, Wanted,
+};
+use ogv_reduce::Repository;
+use ogv_reduce::plain::Replay;
+
+use crate::history::{Answer, History, Read};
+
+struct Truth<'a> {
+    genesis: &'a Signed,
+    /// Parents first.
+    packs: Vec<(Position, Vec<&'a Signed>)>,
+    /// Each pack with all that it rests on.
+    closures: BTreeMap<Position, Cut>,
+    /// Where each operation is stored, perhaps more than once.
+    places: BTreeMap<OpId, Vec<Position>>,
+    /// Reduced cuts, which later reads extend.
+    reduced: Vec<(Cut, Repository)>,
+    digests: Option<(Cut, Digests)>,
+}
+
+pub fn promises(genesis: &Signed, packs: Vec<Pack>, history: &History) -> Result<()> {
+    let mut truth = Truth::new(genesis, &packs, history)?;
+    for (ack, token) in &history.acks {
+        let is_stored =
+            truth.places.get(&ack.op).is_some_and(|places| places.contains(&ack.receipt.position));
+        ensure!(
+            is_stored,
+            "Saved: {:?} was acknowledged at {:?}, and is not there",
+            ack.op,
+            ack.receipt.position
+        );
+        ensure!(
+            truth.holds(&truth.cut_of(token)?, ack.op),
+            "Causal: {:?} is not in its own client's token",
+            ack.op
+        );
+    }
+    for read in &history.reads {
+        truth.check(read).with_context(|| format!("a read at {:?}", read.at.packs))?;
+    }
+    Ok(())
+}
+
+impl<'a> Truth<'a> {
+    fn new(genesis: &'a Signed, packs: &[Pack], history: &'a History) -> Result<Self> {
+        let sent: BTreeMap<&[u8], &Signed> = history.sent.values().map(|it| (&it.bytes[..], it)).collect();
+        let (closures, reduced, digests) = Default::default();
+        let places = [(genesis.id, vec![Position::default()])].into();
+        let mut truth = Self { genesis, packs: Vec::new(), closures, places, reduced, digests };
+        for Pack { position, rests_on, ops } in packs {
+            let before = Position { number: position.number - 1, ..*position };
+            let mut stated = truth.closures.get(&before).cloned().unwrap_or_default();
+            stated.extend(rests_on.iter().chain([*position]));
+            truth.closures.insert(*position, stated.clone());
+            ensure!(truth.close(&stated)? == stated, "Causal: what {position:?} rests on is not closed");
+            let mut held = Vec::new();
+            for op in ops {
+                let signed =
+                    *sent.get(&op[..]).context("Same: a pack holds an operation that nobody sent")?;
+                for parent in signed.op.parents.iter().chain([&signed.op.author]) {
+                    ensure!(
+                        truth.holds(&stated, *parent),
+                        "Causal: {position:?} does not rest on the parent {parent:?}"
+                    );
+                }
+                truth.places.entry(signed.id).or_default().push(*position);
+                held.push(signed);
+            }
+            truth.packs.push((*position, held));
+        }
+        Ok(truth)
+    }
+
+    fn close(&self, packs: &Cut) -> Result<Cut> {
+        let mut cut = Cut::default();
+        for last in packs.iter() {
+            cut.join(
+                self.closures
+                    .get(&last)
+                    .with_context(|| format!("Saved: {last:?} was named, and is lost"))?,
+            );
+        }
+        Ok(cut)
+    }
+
+    fn cut_of(&self, token: &Token) -> Result<Cut> {
+        self.close(&token.packs)
+    }
+
+    fn holds(&self, cut: &Cut, op: OpId) -> bool {
+        self.places.get(&op).is_some_and(|places| places.iter().any(|place| cut.contains(*place)))
+    }
+
+    /// Reduced with no checkpoints, and in another order than the nodes had.
+    fn repository(&mut self, cut: &Cut) -> Result<&Repository> {
+        let extendable = self.reduced.iter().position(|(have, _)| cut.covers(have));
+        let (have, mut repository) = extendable.map(|at| self.reduced.remove(at)).unwrap_or_default();
+        for (_, ops) in self.packs.iter().filter(|(at, _)| cut.contains(*at) && !have.contains(*at)) {
+            ops.iter().try_for_each(|signed| repository.add(signed))?;
+        }
+        self.reduced.insert(0, (cut.clone(), repository));
+        Ok(&self.reduced[0].1)
+    }
+
+    fn plain_digests(&mut self, cut: &Cut) -> Digests {
+        if let Some((_, digests)) = self.digests.as_ref().filter(|(of, _)| of == cut) {
+            return *digests;
+        }
+        let ops =
+            self.packs.iter().filter(|(at, _)| cut.contains(*at)).flat_map(|(_, ops)| ops.iter().copied());
+        self.digests.insert((cut.clone(), Replay::sums(ops.chain([self.genesis])).finish())).1
+    }
+
+    fn tree(&mut self, cut: &Cut) -> Result<Vec<(RepoPath, FileId, ogv_core::Mode, Content)>> {
+        let repository = self.repository(cut)?;
+        let files = repository.list(&RepoPath::default()).into_iter();
+        files
+            .map(|(file, entry)| Ok((entry.path, file, entry.mode, repository.content(&Target::File(file))?)))
+            .collect()
+    }
+
+    fn check(&mut self, read: &Read) -> Result<()> {
+        let (asked, cut) = (self.cut_of(&read.asked)?, self.cut_of(&read.at)?);
+        ensure!(cut.covers(&asked), "Causal: it is older than its token, {asked:?}");
+        ensure!(!read.exact || cut == asked, "Causal: it was to be exactly at {asked:?}");
+        match &read.answer {
+            Answer::File(target, wanted, view) => {
+                for source in view.sources.iter().filter(|source| source.receipt != Receipt::default()) {
+                    let is_there = self
+                        .places
+                        .get(&source.edit.op)
+                        .is_some_and(|it| it.contains(&source.receipt.position));
+                    ensure!(is_there, "Causal: {source:?} has a receipt for a pack that lacks it");
+                }
+                same(&without_receipts(view), &self.repository(&cut)?.read(target, wanted)?)?;
+                self.check_nothing_dropped(view, wanted, &cut)
+            }
+            // Without an exact token the file may have gone from its path since, but an id is for good.
+            Answer::NoFile(target) if read.exact || matches!(target, Target::File(_)) => {
+                let is_there = self.repository(&cut)?.read(target, &Wanted::default()).is_ok();
+                ensure!(!is_there, "Causal: {target:?} was not found");
+                Ok(())
+            }
+            Answer::NoFile(_) => Ok(()),
+            Answer::Tree(files) => same(files, &self.tree(&cut)?),
+            Answer::Conflicted(files) => {
+                same(files, &self.repository(&cut)?.conflicts()?.iter().map(|it| it.view.file).collect())
+            }
+            Answer::Changed(since, files) => {
+                let (then, now) = (self.tree(&self.cut_of(since)?)?, self.tree(&cut)?);
+                let mut changed =
+                    then.iter().chain(&now).filter(|file| !then.contains(file) || !now.contains(file));
+                changed.find(|(_, file, ..)| !files.contains(file)).map_or(Ok(()), |missed| {
+                    bail!("Same: {missed:?} changed since {:?}, and is not listed", since.packs)
+                })
+            }
+            Answer::Digests(digests) => same(digests, &self.plain_digests(&cut)),
+        }
+    }
+
+    /// Every line that agents write is different, so a repeated one was applied twice.
+    fn check_nothing_dropped(&self, view: &FileView, wanted: &Wanted, cut: &Cut) -> Result<()> {
+        let mut lines = BTreeSet::new();
+        if let Some(line) =
+            view.lines.text.split_inclusive(|byte| *byte == b'\n').find(|line| !lines.insert(*line))
+        {
+            bail!(
+                "Nothing dropped: the line {:?} is in {:?} twice",
+                String::from_utf8_lossy(line),
+                view.file
+            );
+        }
+        for &op in wanted.fates.iter().filter(|op| self.holds(cut, **op)) {
+            ensure!(view.fates.iter().any(|(edit, _)| edit.op == op), "Nothing dropped: {op:?} has no fate");
+        }
+        for (edit, fate) in &view.fates {
+            let is_accounted_for = match fate {
+                Fate::Applied => true,
+                Fate::Open(id) => {
+                    view.conflicts.iter().filter(|conflict| conflict.id == *id).any(|conflict| {
+                        conflict
+                            .contenders
+                            .iter()
+                            .any(|contender| view.source(contender.source).edit == *edit)
+                    })
+                }
+                Fate::Settled(by) | Fate::Quiet(by) => self.holds(cut, by.op),
+            };
+            ensure!(is_accounted_for, "Nothing dropped: nothing bears out that {edit:?} is {fate:?}");
+        }
+        Ok(())
+    }
+}
+
+fn without_receipts(view: &FileView) -> FileView {
+    let mut view = view.clone();
+    view.sources.iter_mut().for_each(|source| source.receipt = Receipt::default());
+    view
+}
+
+fn same<T: PartialEq + std::fmt::Debug>(told: &T, replayed: &T) -> Result<()> {
+    ensure!(told == replayed, "Same: a node said\n  {told:?}\nand the replay gives\n  {replayed:?}");
+    Ok(())
+}

@@ -1,0 +1,47 @@
+//! The real nodes and clients, on a simulated clock, disk and network. A seed replays a run exactly.
+//!
+//! A `world` steps the processes and the `network`. `agent`s work and keep a `history`, while `faults` does
+//! its worst within the fault model. Then everything heals, and `check` holds the history to the promises.
+
+mod agent;
+mod check;
+mod faults;
+mod history;
+mod network;
+mod orders;
+mod panics;
+mod process;
+mod scenario;
+mod world;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use crate::world::World;
+
+/// What happened in one run.
+pub struct Run {
+    /// The promise that was broken, and how.
+    pub broken: Option<String>,
+    /// The cluster, and each fault with its time.
+    pub story: Vec<String>,
+    /// A hash of every message and its time.
+    pub trace: u64,
+    pub acknowledged: usize,
+    pub reads_checked: usize,
+}
+
+/// Runs one seed on this thread, which must not be inside a Tokio runtime.
+pub fn run(seed: u64) -> Run {
+    let panics = panics::Watch::new();
+    let mut world = World::new(seed);
+    let outcome = catch_unwind(AssertUnwindSafe(|| scenario::play(&mut world)));
+    let broken = panics.first().or_else(|| outcome.ok()?.err().map(|cause| format!("{cause:#}")));
+    let history = world.history.lock();
+    Run {
+        broken,
+        story: std::mem::take(&mut world.story),
+        trace: world.network.trace(),
+        acknowledged: history.acks.len(),
+        reads_checked: history.reads.len(),
+    }
+}

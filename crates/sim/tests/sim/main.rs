@@ -1,0 +1,21 @@
+//! A quick share of the seeds. `ogv sim --runs N` tries more.
+
+use rayon::prelude::*;
+
+#[test]
+fn the_promises_hold() {
+    let runs: Vec<_> = (0..150).into_par_iter().map(ogv_sim::run).collect();
+    for (seed, run) in runs.iter().enumerate() {
+        assert!(run.broken.is_none(), "seed {seed}:\n{}\n{:?}", run.story.join("\n"), run.broken);
+    }
+    assert!(runs.iter().map(|run| run.acknowledged).sum::<usize>() > 30 * runs.len());
+    assert!(runs.iter().map(|run| run.reads_checked).sum::<usize>() > 30 * runs.len());
+}
+
+#[test]
+fn a_seed_replays_its_run_exactly() {
+    let traces = || (1000..1020).into_par_iter().map(|seed| ogv_sim::run(seed).trace).collect::<Vec<_>>();
+    let first = traces();
+    assert_eq!(first, traces());
+    assert_ne!(first[0], first[1]);
+}

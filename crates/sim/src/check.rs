@@ -133,11 +133,8 @@ impl<'a> Truth<'a> {
         match &read.answer {
             Answer::File(target, wanted, view) => {
                 for source in view.sources.iter().filter(|source| source.receipt != Receipt::default()) {
-                    let is_there = self
-                        .places
-                        .get(&source.edit.op)
-                        .is_some_and(|it| it.contains(&source.receipt.position));
-                    ensure!(is_there, "Causal: {source:?} has a receipt for a pack that lacks it");
+                    let vouched = self.close(&Cut::from_iter([source.receipt.position]))?;
+                    ensure!(self.holds(&vouched, source.edit.op), "Causal: {source:?} has a false receipt");
                 }
                 same(&without_receipts(view), &self.repository(&cut)?.read(target, wanted)?)?;
                 self.check_nothing_dropped(view, wanted, &cut)

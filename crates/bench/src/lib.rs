@@ -31,14 +31,12 @@ use std::time::{Duration, SystemTime};
 
 use ogv_client::Client;
 use ogv_core::{Result, fail};
-use parking_lot::Mutex;
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::agent::Agent;
 pub use crate::histogram::Percentiles;
 pub use crate::load::{Beside, Load, Options, Shape, Share};
-use crate::meter::{Meter, own_cpu_seconds};
+use crate::meter::own_cpu_seconds;
 pub use crate::record::{Count, Record, Timing};
 use crate::record::{Ending, Header, Line, RECORD_FORMAT};
 use crate::run::Run;
@@ -128,27 +126,16 @@ impl Bench {
     }
 
     async fn conduct(&self, run: &Arc<Run>, before: Option<u64>, stamp: u64) -> Ending {
-        let meter = (run.agents[0].number == 0).then(|| Arc::new(Mutex::new(Meter::default())));
-        let mut around = JoinSet::new();
-        around.spawn(watch::sweep(run.clone()));
-        if let Some(meter) = &meter {
-            around.spawn(watch::meter(run.clone(), meter.clone()));
-        }
-        let cpu = async {
+        let servers = async { if run.agents[0].number == 0 { Some(watch::meter(run).await) } else { None } };
+        let own_cpu = async {
             sleep_until(run.start).await;
             let at_start = own_cpu_seconds();
             sleep_until(run.end).await;
-            let used = own_cpu_seconds() - at_start;
-            if let Some(meter) = &meter {
-                watch::meter_once(run, meter).await;
-            }
-            (used, meter.as_ref().map(|meter| meter.lock().usage.clone()))
+            (self.watcher)(Event::Stage("waiting for the conflicts to drain"));
+            own_cpu_seconds() - at_start
         };
-        let ((), (generator_cpu_seconds, servers)) = tokio::join!(drive::drive(run), cpu);
-        around.shutdown().await;
-
-        (self.watcher)(Event::Stage("waiting for the conflicts to drain"));
-        let (drained, open_conflicts) = watch::drain(run).await;
+        let ((drained, open_conflicts), servers, generator_cpu_seconds) =
+            tokio::join!(watch::sweep_beside(run, drive::drive(run)), servers, own_cpu);
         run.stop().await;
         if run.load.shape == Shape::Append && drained.is_some() {
             run.note("reading the log", watch::check_log(run).await);

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -10,10 +10,9 @@ use futures::{StreamExt, TryStreamExt};
 use ogv_client::Client;
 use ogv_core::api::Filter;
 use ogv_core::{Digests, Result, Wanted};
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::meter::Meter;
+use crate::meter::{Meter, Usage};
 use crate::record::{Count, Line, Slice};
 use crate::run::Run;
 use crate::summary::Moment;
@@ -27,46 +26,49 @@ const LONGEST_DRAIN: Duration = Duration::from_secs(30);
 /// A digest hashes every file that changed since the last.
 const DIGEST_PATIENCE: Duration = Duration::from_secs(600);
 
-/// Never returns.
-pub async fn sweep(run: Arc<Run>) {
-    sleep_until(run.start).await;
-    loop {
-        run.note("listing conflicts", decide::sweep(&run).await);
-        sleep(SWEEP).await;
-    }
-}
-
-/// Goes on deciding until nothing is open. Gives how long after the load that was, and what is still open.
-pub async fn drain(run: &Arc<Run>) -> (Option<Duration>, u64) {
-    let (mut clear_since, mut open) = (None, run.slice().open_conflicts);
-    let draining = async {
+/// Has held edits decided, during `load` and then until nothing is open. Gives how long after the last
+/// arrival that was, and what is still open.
+pub async fn sweep_beside(run: &Arc<Run>, load: impl Future<Output = ()>) -> (Option<Duration>, u64) {
+    let (mut open, ended) = (0, OnceLock::new());
+    let sweeping = async {
+        sleep_until(run.start).await;
+        let mut clear_since = None;
         loop {
             let swept = run.note("listing conflicts", decide::sweep(run).await);
+            let now = Instant::now();
             open = swept.unwrap_or(open);
-            clear_since = (swept == Some(0)).then(|| clear_since.unwrap_or_else(Instant::now));
-            match clear_since {
-                Some(since) if since.elapsed() >= QUIET && run.is_idle() => return since - run.end,
-                _ => sleep(SWEEP / 4).await,
+            clear_since = (swept == Some(0)).then(|| clear_since.unwrap_or(now));
+            match clear_since.zip(ended.get()) {
+                Some((since, &ended)) if now - since.max(ended) >= QUIET && run.is_idle() => {
+                    return since.saturating_duration_since(run.end);
+                }
+                _ => sleep(if now < run.end { SWEEP } else { SWEEP / 2 }).await,
             }
         }
     };
-    (timeout(LONGEST_DRAIN, draining).await.ok(), open)
+    let giving_up = async {
+        load.await;
+        ended.get_or_init(Instant::now);
+        sleep(LONGEST_DRAIN).await;
+    };
+    let drained = tokio::select! {
+        drained = sweeping => Some(drained),
+        () = giving_up => None,
+    };
+    (drained, open)
 }
 
-pub async fn meter_once(run: &Run, meter: &Mutex<Meter>) {
-    if let Some(nodes) =
-        run.note("asking for the nodes' status", run.sponsor.with_timeout(METER).status().await)
-    {
-        meter.lock().sample(nodes);
-    }
-}
-
-/// Never returns.
-pub async fn meter(run: Arc<Run>, meter: Arc<Mutex<Meter>>) {
-    sleep_until(run.start).await;
+/// What the nodes use from the start of the load to its end. It asks often, as a restart resets their counters.
+pub async fn meter(run: &Run) -> Usage {
+    let (mut meter, mut next) = (Meter::default(), run.start);
     loop {
-        meter_once(&run, &meter).await;
-        sleep(METER).await;
+        sleep_until(next).await;
+        let nodes = run.sponsor.with_timeout(METER).status().await;
+        meter.sample(run.note("asking for the nodes' status", nodes).unwrap_or_default());
+        if next == run.end {
+            return meter.usage;
+        }
+        next = run.end.min(next + METER);
     }
 }
 

@@ -1,4 +1,5 @@
 //! The `ogv` binary, run as a user would run it, against real nodes.
 
+mod bench;
 mod harness;
 mod operating;

@@ -108,14 +108,12 @@ pub async fn import(
         report: Imported::default(),
     };
     for (number, step) in (last.map_or(1, |last| last.number + 1)..).zip(&steps) {
-        let done = importer.commit(step.commit, number, step.exact).await;
-        done.map_err(|error| Error {
-            message: format!(
-                "{error}\nThe import stopped at {}, and goes on when it is run again",
-                step.commit
-            ),
-            ..error
-        })?;
+        if let Err(error) = importer.commit(step.commit, number, step.exact).await {
+            // The next run must find what this one sent. If that failed too, the first error says enough.
+            importer.outbox.wait().await.ok();
+            let message = format!("{error}. The import stopped at {}; run it again to go on", step.commit);
+            return Err(Error { message, ..error });
+        }
         progress(importer.report.commits, steps.len() as u64);
     }
     importer.outbox.drain().await?;

@@ -1,0 +1,86 @@
+//! Importing newer commits after people have worked in ogv.
+
+use ogv_edit::{Decision, Draft};
+use ogv_git::ObjectId;
+
+use crate::world::{World, tree};
+
+async fn imported(files: &[(&str, &str)]) -> (World, ObjectId) {
+    let world = World::new().await;
+    let base = world.commit("ana", &[], &tree(files));
+    world.import(base).await;
+    (world, base)
+}
+
+#[tokio::test]
+async fn changes_that_are_apart_are_both_kept_also_through_a_merge() {
+    let (world, base) = imported(&[("f", "a b c d e f g")]).await;
+    world.write("f", "a b c mine e f g").await;
+    let main = world.commit("ben", &[base], &tree(&[("f", "ben b c d e f g")]));
+    let side = world.commit("cy", &[base], &tree(&[("f", "a b c d e f cy")]));
+    world.import(world.commit("eve", &[main, side], &tree(&[("f", "ben b c d e f cy")]))).await;
+
+    assert_eq!(world.blame("f").await, "ben@ben b@ana c@ana mine@admin e@ana f@ana cy@cy");
+    assert_eq!(world.conflicts().await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_clash_is_a_conflict_between_the_two_authors_and_displaces_no_later_work() {
+    let (world, base) = imported(&[("f", "a b c d e"), ("g", "x")]).await;
+    world.write("f", "mine b c d e").await;
+    world.write("f", "mine again b c d e").await;
+    let mut tip = base;
+    for words in ["a b c d e1", "a b c d e2", "a b c d e3", "ben b c d e3", "ben b c d e4"] {
+        tip = world.commit("ben", &[tip], &tree(&[("f", words), ("g", words)]));
+    }
+    assert_eq!(world.import(tip).await.clashes.len(), 1);
+    assert_eq!(world.tree().await, tree(&[("f", "mine again b c d e4"), ("g", "ben b c d e4")]));
+    assert_eq!(world.conflicts().await, ["f: admin ben"]);
+
+    // Once it is decided, later commits do not bring it back.
+    let (view, mut draft) = (world.conflicted().await.remove(0), Draft::new());
+    let kept = view.source(view.conflicts[0].contenders[0].source).edit;
+    draft.decide(&view, &[], view.conflicts[0].id, &Decision::Keep(kept)).unwrap();
+    world.client.land(draft, "Keep mine").await.unwrap();
+    world.import(world.commit("cy", &[tip], &tree(&[("f", "ben b c d e5")]))).await;
+    assert_eq!(world.tree().await, tree(&[("f", "mine again b c d e5")]));
+    assert_eq!(world.conflicts().await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_file_is_followed_to_where_people_moved_it_however_many_imports_ago() {
+    let (world, mut tip) = imported(&[("old", "a b c")]).await;
+    world.change("old", |draft, view| draft.rename(view, "new".into())).await;
+    for words in ["a b c d", "a b c d e"] {
+        tip = world.commit("ben", &[tip], &tree(&[("old", words)]));
+        world.import(tip).await;
+        assert_eq!(world.tree().await, tree(&[("new", words)]));
+    }
+}
+
+#[tokio::test]
+async fn deletes_moves_and_new_files_that_clash_are_conflicts() {
+    let (world, base) = imported(&[("edited", "a b"), ("deleted", "c d"), ("moved", "e f")]).await;
+    world.write("edited", "a b mine").await;
+    world.change("deleted", |draft, view| draft.delete(view)).await;
+    world.change("moved", |draft, view| draft.rename(view, "here".into())).await;
+    world.create("added", "mine").await;
+    let files = tree(&[("deleted", "c d ben"), ("there", "e f"), ("added", "ben")]);
+    assert_eq!(world.import(world.commit("ben", &[base], &files)).await.clashes.len(), 4);
+
+    let expected = ["added: admin ben", "deleted: admin ben", "edited: admin ben", "there: admin ben"];
+    assert_eq!(world.conflicts().await, expected);
+}
+
+#[tokio::test]
+async fn a_change_that_both_made_is_made_once() {
+    let (world, base) = imported(&[("f", "a b c"), ("gone", "x")]).await;
+    world.write("f", "a b same c").await;
+    world.write("f", "a b better c").await;
+    world.create("added", "same").await;
+    world.change("gone", |draft, view| draft.delete(view)).await;
+    world.import(world.commit("ben", &[base], &tree(&[("f", "a b same c"), ("added", "same")]))).await;
+
+    assert_eq!(world.tree().await, tree(&[("f", "a b better c"), ("added", "same")]));
+    assert_eq!(world.conflicts().await, [""; 0]);
+}

@@ -1,0 +1,107 @@
+//! Writing commits, and leaving other people's alone.
+
+use gix::refs::transaction::{PreviousValue, RefEdit};
+use ogv_client::Client;
+use ogv_core::{Code, Mode, Result};
+use ogv_git::{Export, Exported, ObjectId};
+
+use crate::world::{World, tree};
+
+async fn export(world: &World, client: &Client) -> Result<Exported> {
+    ogv_git::export(
+        client,
+        &Export { repository: world.repo.path(), branch: "out", message: "Export" },
+        |_, _| {},
+    )
+    .await
+}
+
+fn set_branch(world: &World, commit: ObjectId) {
+    let edit = RefEdit::update("refs/heads/out".try_into().unwrap(), commit, PreviousValue::Any, "");
+    world.repo.edit_references_as([edit], None).unwrap();
+}
+
+#[tokio::test]
+async fn later_exports_write_only_what_changed() {
+    let world = World::new().await;
+    let files =
+        tree(&[("dir/only", "a"), ("same", "b"), ("link@", "same"), ("run", "c"), ("odd \\:\n?", "d")]);
+    let base = world.commit("ana", &[], &files);
+    world.import(base).await;
+    let unchanged = world.client.snapshot().await.unwrap();
+    world.write("same", "b b").await;
+    let first = export(&world, &world.client).await.unwrap();
+    assert_eq!((world.git_tree(first.commit), first.files), (world.tree().await, 5));
+    assert_eq!(world.git().parents(first.commit).unwrap(), [base]);
+
+    world.change("dir/only", |draft, view| draft.rename(view, "dir".into())).await;
+    world.change("run", |draft, view| draft.chmod(view, Mode::Executable)).await;
+    world.change("link", |draft, view| draft.delete(view)).await;
+    let second = export(&world, &world.client).await.unwrap();
+    assert_eq!((world.git_tree(second.commit), second.files), (world.tree().await, 2));
+    let again = export(&world, &world.client).await.unwrap();
+    assert_eq!((again.commit, again.is_new), (second.commit, false));
+
+    // An older cut is a new commit too.
+    let older = export(&world, &unchanged).await.unwrap();
+    assert_eq!(world.git().tree(Some(older.commit)), world.git().tree(Some(base)));
+    assert_eq!(world.git().parents(older.commit).unwrap(), [second.commit]);
+}
+
+#[tokio::test]
+async fn a_file_that_wins_its_path_later_is_exported_then() {
+    let world = World::new().await;
+    world.create("n", "first").await;
+    world.create("n", "second").await;
+    export(&world, &world.client).await.unwrap();
+    world.change("n", |draft, view| draft.delete(view)).await;
+    let done = export(&world, &world.client).await.unwrap();
+    assert_eq!(world.tree().await.len(), 1);
+    assert_eq!(world.git_tree(done.commit), world.tree().await);
+}
+
+#[tokio::test]
+async fn work_on_the_branch_is_never_overwritten() {
+    let world = World::new().await;
+    world.create("f", "a b c").await;
+    let ours = export(&world, &world.client).await.unwrap().commit;
+    let files = tree(&[("f", "a b c"), ("theirs", "x")]);
+    let [old, new] =
+        [world.git_tree(ours), files.clone()].map(|files| format!("tree {}", world.write_tree(&files)));
+    let text = String::from_utf8(world.repo.find_object(ours).unwrap().data.clone()).unwrap();
+    let (amended, added) =
+        (world.raw_commit(text.replacen(&old, &new, 1)), world.commit("ben", &[ours], &files));
+    for theirs in [amended, added] {
+        set_branch(&world, theirs);
+        assert_eq!(export(&world, &world.client).await.unwrap_err().code, Code::Invalid);
+        assert_eq!(world.git().resolve("out").unwrap(), theirs);
+    }
+
+    world.import(added).await;
+    world.write("f", "a b c d").await;
+    let next = export(&world, &world.client).await.unwrap().commit;
+    assert_eq!(world.git().parents(next).unwrap(), [added]);
+    assert_eq!(world.git_tree(next), tree(&[("f", "a b c d"), ("theirs", "x")]));
+}
+
+#[tokio::test]
+async fn an_export_that_is_merged_in_git_comes_back_without_a_trace() {
+    let world = World::new().await;
+    let base = world.commit("ana", &[], &tree(&[("f", "a b c d e"), ("lib#", "x")]));
+    world.import(base).await;
+    world.write("f", "a b c d e mine").await;
+    world.create("new", "mine").await;
+    let out = export(&world, &world.client).await.unwrap().commit;
+    let changes = world.git().changes(world.git().tree(None).unwrap(), world.git().tree(Some(out)).unwrap());
+    assert_eq!(changes.unwrap().submodules.len(), 1);
+    world.write("new", "mine more").await;
+
+    let main = world.commit("ben", &[base], &tree(&[("f", "ben b c d e")]));
+    world
+        .import(world.commit("eve", &[main, out], &tree(&[("f", "ben b c d e mine"), ("new", "mine")])))
+        .await;
+    let view = world.client.read_path("f").await.unwrap();
+    assert_eq!(view.authors(&view.lines).last().unwrap().vouched, None);
+    assert_eq!(world.tree().await, tree(&[("f", "ben b c d e mine"), ("new", "mine more")]));
+    assert_eq!(world.conflicts().await, [""; 0]);
+}

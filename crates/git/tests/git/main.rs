@@ -1,0 +1,7 @@
+//! Import and export, between small Git repositories made here and a real server.
+
+mod beside;
+mod export;
+mod history;
+mod random;
+mod world;

@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use ogv_client::Client;
 use ogv_core::api::{Call, Changed, Filter, Reply, Summary, Target};
-use ogv_core::{Entry, FileId, FileView, Position, RepoPath, Result, Token, Wanted, fail};
+use ogv_core::{Entry, FileId, FileView, Position, RepoPath, Result, Signed, Token, Wanted, fail};
 
 /// The cut that ends with one pack.
 pub(crate) fn token_at(client: &Client, position: Position) -> Token {
@@ -16,6 +16,11 @@ pub(crate) async fn view(client: &Client, file: FileId) -> Result<FileView> {
 
 pub(crate) async fn history(client: &Client, file: FileId) -> Result<Vec<Summary>> {
     client.history(Target::File(file)).try_collect().await
+}
+
+pub(crate) async fn operations_on(client: &Client, file: FileId) -> Result<Vec<Signed>> {
+    let ids = Vec::from_iter(history(client, file).await?.iter().map(|summary| summary.id));
+    Ok(client.operations(&ids).await?.into_iter().map(|(signed, _)| signed).collect())
 }
 
 pub(crate) async fn tree(client: &Client) -> Result<Vec<(FileId, Entry)>> {

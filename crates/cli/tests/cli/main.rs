@@ -1,5 +1,6 @@
 //! The `ogv` binary, run as a user would run it, against real nodes.
 
 mod bench;
+mod git;
 mod harness;
 mod operating;

@@ -16,9 +16,9 @@ use crate::oracle::{Oracle, share};
 /// The commit, and the path that the line had there.
 type Blamed = Vec<(ObjectId, Vec<u8>)>;
 
-fn git_blame(oracle: &Oracle, path: &RepoPath, options: &[&str]) -> Result<Blamed> {
+fn git_blame(oracle: &Oracle, path: &RepoPath) -> Result<Blamed> {
     let fixed = ["-c", "core.quotePath=false", "blame", "--line-porcelain", "--ignore-revs-file="];
-    let words = fixed.iter().chain(options).chain(&["HEAD", "--"]).map(OsStr::new);
+    let words = fixed.iter().chain(&["HEAD", "--"]).map(OsStr::new);
     let output = oracle.run(&Vec::from_iter(words.chain([OsStr::from_bytes(path.as_bytes())])))?;
     let (mut lines, mut starts) = (Blamed::new(), true);
     for line in split_lines(&output) {
@@ -57,32 +57,29 @@ pub async fn compare(client: &Client, oracle: &Oracle) -> Result<()> {
             views.push((listed.path, view));
         }
     }
-    let same_diff = ["--histogram", "--no-indent-heuristic"];
-    let blames = views
-        .par_iter()
-        .map(|(path, _)| Ok([git_blame(oracle, path, &[])?, git_blame(oracle, path, &same_diff)?]));
-    let blames: Vec<[Blamed; 2]> = blames.collect::<Result<_>>()?;
+    let blames: Vec<Blamed> =
+        views.par_iter().map(|(path, _)| git_blame(oracle, path)).collect::<Result<_>>()?;
 
-    let (mut total, mut same_commit, mut same_author, mut git_agrees) = (0, 0, 0, 0);
+    let (mut total, mut same_commit, mut same_author) = (0, 0, 0);
     let mut kinds: BTreeMap<&str, Vec<String>> = BTreeMap::new();
-    for ((path, view), [plain, histogram]) in views.iter().zip(&blames) {
-        ensure!(plain.len() == view.total_lines as usize, "{path} has another length in Git");
-        for (n, (source, text)) in view.authors(&view.lines).zip(split_lines(&view.lines.text)).enumerate() {
-            let (ours, theirs) = (&details[&commits[&source.edit.op]], &details[&plain[n].0]);
+    for ((path, view), blamed) in views.iter().zip(&blames) {
+        ensure!(blamed.len() == view.total_lines as usize, "{path} has another length in Git");
+        let texts = Vec::from_iter(split_lines(&view.lines.text));
+        for (n, (source, (commit, old_path))) in view.authors(&view.lines).zip(blamed).enumerate() {
+            let (ours, theirs) = (&details[&commits[&source.edit.op]], &details[commit]);
             total += 1;
             same_commit += usize::from(ours.id == theirs.id);
-            git_agrees += usize::from(details[&histogram[n].0].author.name == theirs.author.name);
             if source.vouched.as_ref() == Some(&theirs.author.name) {
                 same_author += 1;
                 continue;
             }
-            let kind = if source.vouched.as_ref() == Some(&details[&histogram[n].0].author.name) {
-                "Git agrees once it uses our diff"
-            } else if !text.iter().any(u8::is_ascii_alphanumeric) {
+            let kind = if !texts[n].iter().any(u8::is_ascii_alphanumeric) {
                 "a blank line or a bracket"
+            } else if texts.iter().filter(|text| **text == texts[n]).count() > 1 {
+                "a line that is in its file more than once"
             } else if ours.parents.len() > 1 {
                 "we credit a merge"
-            } else if plain[n].1 != path.as_bytes() {
+            } else if old_path != path.as_bytes() {
                 "the file has moved"
             } else {
                 "another commit"
@@ -100,7 +97,6 @@ pub async fn compare(client: &Client, oracle: &Oracle) -> Result<()> {
         share(same_author, total),
         share(same_commit, total)
     );
-    println!("  Git's own two diffs agree on the author of {}", share(git_agrees, total));
     for (kind, lines) in &kinds {
         println!("  {}: {kind}", share(lines.len(), total));
         lines.iter().step_by(lines.len().div_ceil(4)).for_each(|line| println!("      {line}"));

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use ogv_core::api::{Content, Target};
-use ogv_core::{Hash, Operation, RepoPath, SecretKey, Signed, Wanted};
-use ogv_edit::{About, Draft, Signer};
+use ogv_core::{Hash, Operation, RepoPath, SecretKey, Signed, Wanted, split_lines};
+use ogv_edit::{About, Draft, Signer, diff_lines};
 use ogv_git::{Change, Git, ObjectId};
 use ogv_reduce::Repository;
 use rayon::prelude::*;
@@ -26,6 +27,8 @@ struct Replayed {
     merge: ObjectId,
     /// Both sides changed some file.
     overlaps: bool,
+    /// Of the files named in the verdicts, those in which the sides share no change.
+    unexplained: BTreeSet<RepoPath>,
     /// With each side as one operation, and as one for each commit.
     verdicts: [(Verdict, Vec<RepoPath>); 2],
 }
@@ -54,7 +57,13 @@ pub fn replay(oracle: &Oracle) -> Result<()> {
             );
             for merge in merges.iter().filter(|_| !matches!(verdict, Verdict::Same | Verdict::BothConflict)) {
                 let paths = &merge.verdicts[way].1;
-                println!("      {:.10} {:?}", merge.merge.to_string(), &paths[..paths.len().min(4)]);
+                let odd = Vec::from_iter(paths.iter().filter(|path| merge.unexplained.contains(*path)));
+                let cause = if odd.is_empty() {
+                    "both sides made one change".into()
+                } else {
+                    format!("look at {odd:?}")
+                };
+                println!("      {:.10} in {} files: {cause}", merge.merge.to_string(), paths.len());
             }
         }
     }
@@ -95,7 +104,26 @@ fn one(oracle: &Oracle, ids: &[ObjectId]) -> Result<Option<Replayed>> {
     };
     let (squashed, overlaps) = judge([vec![base, left], vec![base, right]])?;
     let (stepwise, _) = judge([line(oracle, base, left)?, line(oracle, base, right)?])?;
-    Ok(Some(Replayed { merge, overlaps, verdicts: [squashed, stepwise] }))
+    let mut unexplained = BTreeSet::new();
+    for path in squashed.1.iter().chain(&stepwise.1) {
+        unexplained.extend((!share_a_change(&git, path, [base, left, right])?).then(|| path.clone()));
+    }
+    Ok(Some(Replayed { merge, overlaps, unexplained, verdicts: [squashed, stepwise] }))
+}
+
+/// Whether both sides have the same file at `path`, or one hunk in common there.
+fn share_a_change(git: &Git, path: &RepoPath, commits: [ObjectId; 3]) -> Result<bool> {
+    let read = |commit| {
+        git.find(git.tree(Some(commit))?, path)?.map_or(Ok(Bytes::new()), |file| git.blob(file.blob))
+    };
+    let (base, left, right) = (read(commits[0])?, read(commits[1])?, read(commits[2])?);
+    let [ours, theirs] = [&left, &right].map(|side| {
+        let lines = Vec::from_iter(split_lines(side));
+        Vec::from_iter(
+            diff_lines(&base, side).into_iter().map(|hunk| (hunk.before, lines[hunk.after].concat())),
+        )
+    });
+    Ok(left == right || ours.iter().any(|hunk| theirs.contains(hunk)))
 }
 
 /// The commits from `base` to `tip`, by first parents where those lead there.

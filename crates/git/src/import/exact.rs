@@ -9,7 +9,8 @@ use ogv_edit::{About, Draft, Sealed};
 use super::combine::{Outcome, Snapshot, combine};
 use super::files::Known;
 use super::stretch::{Touched, is_text, path_of};
-use super::{DRAFT_BYTES, Importer, rival};
+use super::{DRAFT_BYTES, Importer, rival, weave};
+use crate::remote;
 use crate::source::{Change, Commit, Version};
 
 /// What each touched file is in the commit, and the commit's files that none of them becomes.
@@ -34,7 +35,7 @@ impl Importer<'_> {
                         Outcome::unchanged(self.stretch.files[&file].start())
                     }
                 };
-                bytes += self.settle(&mut draft, commit, file, after, outcome)?;
+                bytes += self.settle(&mut draft, commit, file, after, outcome).await?;
             } else if let Some(new) = after {
                 bytes += self.create(&mut draft, new)?;
             }
@@ -151,7 +152,7 @@ impl Importer<'_> {
     }
 
     /// Returns the size of the file's new content.
-    fn settle(
+    async fn settle(
         &mut self,
         draft: &mut Draft,
         commit: &Commit,
@@ -159,7 +160,9 @@ impl Importer<'_> {
         after: Option<&Version>,
         outcome: Outcome,
     ) -> Result<usize> {
-        let parents = match after.filter(|_| self.stretch.files[&id].weave.is_some()) {
+        // Where people have lines of their own in the file, those come before any of Git's.
+        let file = &self.stretch.files[&id];
+        let parents = match after.filter(|_| file.weave.is_some() && file.diverged.is_none()) {
             Some(after) => self.texts(&self.parent_blobs(commit, &after.entry.path, None)?)?,
             None => Vec::new(),
         };
@@ -173,11 +176,13 @@ impl Importer<'_> {
         let size = bytes.len();
         match &mut file.weave {
             Some(weave) if is_text(&bytes) => {
-                let splices = match file.diverged {
-                    Some(_) => weave.finish_around(&bytes),
-                    None => weave.finish(&parents, &bytes),
-                };
-                draft.splice_pieces(&file.known.view, splices)?;
+                let target = weave.target(&parents, &bytes);
+                if file.before.is_some() && weave.revives(&target) {
+                    self.outbox.wait().await?;
+                    let history = remote::operations_on(self.client, id).await?;
+                    weave.recall(&target, &weave::written(id, &history));
+                }
+                draft.splice_pieces(&file.known.view, weave.finish(target))?;
                 file.drafted = bytes;
             }
             _ => file.write(draft, bytes)?,

@@ -157,9 +157,7 @@ async fn take_back(client: &Client, outbox: &mut Outbox, unfinished: &[Record], 
     for file in BTreeSet::from_iter(files) {
         let wanted = Wanted { conflicts: WantedConflicts::All, ..Wanted::default() };
         let view = client.read(Target::File(file), wanted).await?;
-        let ids = Vec::from_iter(remote::history(&client, file).await?.iter().map(|summary| summary.id));
-        let history = Vec::from_iter(client.operations(&ids).await?.into_iter().map(|(signed, _)| signed));
-        draft.undo(&view, &history, &undone)?;
+        draft.undo(&view, &remote::operations_on(&client, file).await?, &undone)?;
     }
     if let (Some(Record { summary, .. }), false) = (unfinished.first(), draft.is_empty()) {
         let about = About {

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use gix::ObjectId;
-use ogv_core::{EditId, FileView, Piece, Span, split_lines};
-use ogv_edit::diff;
+use ogv_core::{EditId, FileId, FileView, Piece, Signed, Span, count_lines, split_lines};
+use ogv_edit::{Change, diff, diff_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::predict::items;
@@ -20,10 +20,13 @@ const REMEMBERED_LINES: usize = 4 << 20;
 /// An index into `Weave::lines`.
 type LineIx = u32;
 
+/// The edit that wrote a line, and the line's number there.
+pub(super) type Origin = (EditId, u32);
+
 struct Line {
     text: Bytes,
-    /// The edit that wrote it, and its number there. `None` until one has.
-    origin: Option<(EditId, u32)>,
+    /// `None` until an edit has written it, or if that was before the stretch and the line has gone since.
+    origin: Option<Origin>,
 }
 
 pub(super) struct Weave {
@@ -33,6 +36,13 @@ pub(super) struct Weave {
     /// The file with all that has been drafted.
     current: Vec<LineIx>,
     versions: FxHashMap<ObjectId, Vec<LineIx>>,
+}
+
+/// What a merge makes of the file.
+pub(super) struct Target {
+    lines: Vec<LineIx>,
+    /// Lines from this one on are the merge's own.
+    first_new: LineIx,
 }
 
 /// One of Git's versions of the file.
@@ -95,20 +105,43 @@ impl Weave {
         self.change_to(target)
     }
 
-    /// Makes the file exactly `text`. A line belongs to the first parent that has it, unless one parent
-    /// has the whole text.
-    pub fn finish(&mut self, parents: &[Text], text: &Bytes) -> Splices {
+    /// The lines of a merge's `text`. Each belongs to the first parent that has it, unless one parent has the
+    /// whole text. With no parents, lines go to the file as the stretch found it.
+    pub fn target(&mut self, parents: &[Text], text: &Bytes) -> Target {
         let whole = parents.iter().find(|parent| parent.1 == text);
         let mut earlier = Vec::from_iter(whole.into_iter().chain(parents).map(|parent| self.version(parent)));
         earlier.extend([self.start.clone(), self.current.clone()]);
-        let target = self.trace(text, &earlier);
-        self.change_to(target)
+        Target { first_new: self.lines.len() as LineIx, lines: self.trace(text, &earlier) }
     }
 
-    /// Like [`Weave::finish`], for a file with lines of people's own, which must stay theirs.
-    pub fn finish_around(&mut self, text: &Bytes) -> Splices {
-        let target = self.trace(text, &[self.start.clone(), self.current.clone()]);
-        self.change_to(target)
+    /// Whether the merge brings back a line, more than blank or punctuation, that had left the tree.
+    pub fn revives(&self, target: &Target) -> bool {
+        let inherited = target.lines.iter().filter(|&&line| line < target.first_new);
+        let mut unknown =
+            inherited.map(|&line| &self.lines[line as usize]).filter(|line| line.origin.is_none());
+        unknown.any(|line| line.text.iter().any(u8::is_ascii_alphanumeric))
+    }
+
+    /// Finds who wrote such lines: the edit that also wrote a neighbour, or else the only one that wrote them.
+    pub fn recall(&mut self, target: &Target, written: &FxHashMap<Origin, &[u8]>) {
+        let mut writers: FxHashMap<&[u8], Option<Origin>> = FxHashMap::default();
+        for (&origin, &text) in written {
+            writers.entry(text).and_modify(|only| *only = None).or_insert(Some(origin));
+        }
+        let forwards = target.lines.iter().map(|&line| (line, 1));
+        let mut expected = None;
+        for (ix, step) in forwards.chain(target.lines.iter().rev().map(|&line| (line, -1))) {
+            let line = &mut self.lines[ix as usize];
+            if line.origin.is_none() && ix < target.first_new {
+                let beside = expected.filter(|origin| written.get(origin) == Some(&&line.text[..]));
+                line.origin = beside.or_else(|| *writers.get(&line.text[..])?);
+            }
+            expected = line.origin.map(|(edit, index)| (edit, index.wrapping_add_signed(step)));
+        }
+    }
+
+    pub fn finish(&mut self, target: Target) -> Splices {
+        self.change_to(target.lines)
     }
 
     fn version(&mut self, (blob, text): &Text) -> Vec<LineIx> {
@@ -135,10 +168,9 @@ impl Weave {
             if !found.contains(&None) {
                 break;
             }
-            let changes = diff(self.texts(version), texts.iter().copied());
+            let changes = diff_lines(&self.join(version), text);
             let (mut old, mut new) = (0, 0);
-            let end =
-                ogv_edit::Change { before: version.len()..version.len(), after: texts.len()..texts.len() };
+            let end = Change { before: version.len()..version.len(), after: texts.len()..texts.len() };
             for change in changes.into_iter().chain([end]) {
                 for (slot, &line) in found[new..change.after.start].iter_mut().zip(&version[old..]) {
                     slot.get_or_insert(line);
@@ -155,7 +187,7 @@ impl Weave {
 
     fn change_to(&mut self, target: Vec<LineIx>) -> Splices {
         let changes = diff(self.current.iter(), target.iter()).into_iter();
-        let splices = changes.map(|ogv_edit::Change { before, after }| {
+        let splices = changes.map(|Change { before, after }| {
             (before.start as u32..before.end as u32, self.pieces(&target[after]))
         });
         let splices = splices.collect();
@@ -180,4 +212,26 @@ impl Weave {
     fn join(&self, lines: &[LineIx]) -> Bytes {
         Vec::from_iter(self.texts(lines)).concat().into()
     }
+}
+
+/// Every line that these operations wrote in a file.
+pub(super) fn written(file: FileId, history: &[Signed]) -> FxHashMap<Origin, &[u8]> {
+    let mut lines = FxHashMap::default();
+    for signed in history {
+        let edits = (0..).map(|index| EditId { op: signed.id, index }).zip(signed.op.edits());
+        for (id, edit) in edits.filter(|(id, edit)| edit.file(*id) == file) {
+            let mut next = 0;
+            for piece in edit.pieces() {
+                next += match piece {
+                    Piece::Text(text) => {
+                        lines.extend((next..).map(|index| (id, index)).zip(split_lines(text)));
+                        count_lines(text)
+                    }
+                    Piece::Copy(span) => span.count,
+                    Piece::Blob(_) => 1,
+                };
+            }
+        }
+    }
+    lines
 }

@@ -36,8 +36,8 @@ pub struct World {
     pub repo: gix::Repository,
     /// Its author is `admin`.
     pub client: Client,
-    pub dir: TempDir,
     _server: TestServer,
+    _dir: TempDir,
 }
 
 impl World {
@@ -45,7 +45,7 @@ impl World {
         let (dir, server) = (tempfile::tempdir().unwrap(), TestServer::start().await.unwrap());
         let home = Home(dir.path().join("home"));
         let client = home.connect(&server.url, server.admin.clone(), Options::default()).await.unwrap();
-        Self { repo: gix::init_bare(dir.path().join("git")).unwrap(), client, dir, _server: server }
+        Self { repo: gix::init_bare(dir.path().join("git")).unwrap(), client, _server: server, _dir: dir }
     }
 
     pub fn git(&self) -> Git {

@@ -1,0 +1,49 @@
+//! `ogv git`, beside the `git` program.
+
+use std::process::Command;
+
+use crate::harness::{Cluster, Ogv};
+
+fn git(ogv: &Ogv, args: &[&str]) -> String {
+    let mut command = Command::new("git");
+    command.args(["-c", "user.name=Ana", "-c", "user.email=ana@example.org", "-C", "source"]).args(args);
+    command.env("GIT_CONFIG_GLOBAL", "/dev/null").env_remove("GIT_DIR").env_remove("GIT_INDEX_FILE");
+    let output = command.current_dir(&ogv.dir).output().unwrap();
+    assert!(output.status.success(), "git {args:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim_end().into()
+}
+
+fn commit(ogv: &Ogv, text: &str) -> String {
+    ogv.write("source/f", text);
+    git(ogv, &["add", "."]);
+    git(ogv, &["commit", "-m", text]);
+    git(ogv, &["rev-parse", "HEAD"])
+}
+
+#[test]
+fn a_history_goes_in_and_any_of_its_trees_comes_out() {
+    let cluster = Cluster::up(&[]);
+    let ogv = &cluster.at(0);
+    ogv.write("source/f", "");
+    assert_eq!(ogv.error(&["git", "import", "source"])["code"], "io");
+    git(ogv, &["init", "--initial-branch", "main"]);
+    assert_eq!(ogv.error(&["git", "import", "source"])["code"], "not_found");
+
+    let first = commit(ogv, "one\n");
+    assert!(ogv.ok(&["git", "import", "source"]).contains("vouches for the authors"));
+    commit(ogv, "one\ntwo\n");
+    assert_eq!(cluster.at(1).json(&["git", "import", "source"])["commits"], 1);
+    assert_eq!(cluster.at(2).json(&["git", "import", "source"])["commits"], 0);
+
+    let token = ogv.ok(&["git", "at", &first[..7]]);
+    let exported = ogv.json(&["git", "export", "source/copy.git", "--at", token.trim()]);
+    let tree = format!("{}^{{tree}}", exported["commit"].as_str().unwrap());
+    assert_eq!(git(ogv, &["-C", "copy.git", "rev-parse", &tree]), git(ogv, &["rev-parse", "HEAD~^{tree}"]));
+    assert_eq!(git(ogv, &["-C", "copy.git", "show", "HEAD:f"]), "one");
+    git(ogv, &["-C", "copy.git", "fsck", "--strict"]);
+
+    let refused = ogv.error(&["git", "export", "source", "--branch", "main"]);
+    assert!(refused["message"].as_str().unwrap().contains("is checked out"));
+    ogv.ok(&["git", "export", "source"]);
+    assert_eq!(git(ogv, &["diff", "main", "ogv"]), "");
+}

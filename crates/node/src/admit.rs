@@ -119,8 +119,9 @@ impl Node {
             let (theirs, ours) = (signed.op.repository, self.genesis.id);
             fail!(WrongRepository, "the operation is for repository {theirs}, and this is {ours}");
         }
-        if follower.view.catalog().name(signed.op.author).is_none() {
-            Box::pin(self.learn_keys(follower)).await;
+        let is_known = || follower.view.catalog().name(signed.op.author).is_some();
+        if !is_known() {
+            Box::pin(self.learn_keys(follower, is_known)).await?;
         }
         let (key, granted_at) = follower.view.catalog().authorise(&signed)?;
         let (mut needs, mut missing) = (Cut::from_iter([granted_at]), Vec::new());

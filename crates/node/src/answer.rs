@@ -143,20 +143,32 @@ impl Node {
     async fn authenticate(self: &Arc<Self>, follower: &Follower, key: PublicKey) -> Result<OpId> {
         let caller = follower.view.catalog().caller(key);
         if caller.as_ref().is_err_and(|error| error.code == Code::UnknownKey) {
-            Box::pin(self.learn_keys(follower)).await;
+            Box::pin(self.learn_keys(follower, || follower.view.catalog().caller(key).is_ok())).await?;
             return follower.view.catalog().caller(key);
         }
         caller
     }
 
     /// A key may have been granted a moment ago in another region. All who wait share one round of asking.
-    pub(crate) async fn learn_keys(self: &Arc<Self>, follower: &Follower) {
+    /// Fails, retryably, if the wanted grant is still unknown and could be where this node cannot see.
+    pub(crate) async fn learn_keys(
+        self: &Arc<Self>,
+        follower: &Follower,
+        is_known: impl Fn() -> bool,
+    ) -> Result<()> {
         let arrived = Instant::now();
         let mut asked = self.asked_for_keys.lock().await;
-        if asked.is_none_or(|asked| asked <= arrived) {
-            *asked = Some(Instant::now());
-            follower.reach(&self.latest().await.cut).await.ok();
+        if asked.is_none_or(|(began, _)| began <= arrived) {
+            let (began, latest) = (Instant::now(), self.latest().await);
+            *asked = Some((began, follower.reach(&latest.cut).await.is_ok() && latest.is_complete));
         }
+        if !asked.is_some_and(|(_, heard_all)| heard_all) && !is_known() {
+            fail!(
+                Unavailable,
+                "this node knows no grant of the key, and cannot reach every replica group to be sure; try again"
+            );
+        }
+        Ok(())
     }
 
     /// The view that has the content of `target`, once it has reached the request's token.

@@ -284,7 +284,7 @@ impl Node {
             let holders = topology.holding(group);
             let others = holders.get(1..).filter(|others| !others.is_empty()).unwrap_or(holders);
             let holder = others[turn % others.len()];
-            let theirs = self.frontier_of(holder, TICK).await.unwrap_or_default();
+            let theirs = self.frontier_of(holder, TICK).await.map(|(cut, _)| cut).unwrap_or_default();
             sleep(TICK).await;
             let missed = theirs.beyond(&follower.inbox.lock().received);
             let mut detour = detour.lock();

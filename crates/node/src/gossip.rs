@@ -18,25 +18,35 @@ const PATIENCE: Duration = Duration::from_millis(600);
 
 #[derive(Serialize, Deserialize)]
 pub struct Frontier {
-    /// `None` until the store has caught up.
-    saved: Option<Cut>,
+    saved: Cut,
+    health: Health,
     layout_version: u64,
 }
 
 pub struct Latest {
     pub cut: Cut,
     pub heard_every_group: bool,
+    /// Enough seats of every group answered, so nothing acknowledged is missing from `cut`.
+    pub is_complete: bool,
 }
 
 impl Node {
     pub(crate) fn frontier_here(&self) -> Frontier {
-        let saved = (self.store.health() != Health::Starting).then(|| self.store.frontier());
-        Frontier { saved, layout_version: self.topology().layout().version }
+        Frontier {
+            health: self.store.health(),
+            saved: self.store.frontier(),
+            layout_version: self.topology().layout().version,
+        }
     }
 
-    /// The saved packs that `holder` has. Whichever of the two has the older layout is given the newer.
-    pub(crate) async fn frontier_of(self: &Arc<Self>, holder: NodeId, patience: Duration) -> Option<Cut> {
-        let Frontier { saved, layout_version } =
+    /// The saved packs that `holder` has, and its store's health, unless it is starting. Whichever of the two
+    /// has the older layout is given the newer.
+    pub(crate) async fn frontier_of(
+        self: &Arc<Self>,
+        holder: NodeId,
+        patience: Duration,
+    ) -> Option<(Cut, Health)> {
+        let Frontier { saved, health, layout_version } =
             self.call_within(patience, holder, &PeerCall::Frontier).await.ok()?;
         let own = self.layout();
         if layout_version > own.layout.version {
@@ -46,32 +56,36 @@ impl Node {
                 .await
                 .ok();
         }
-        saved.inspect(|saved| self.vitals.hear_of(saved))
+        self.vitals.hear_of(&saved);
+        (health != Health::Starting).then_some((saved, health))
     }
 
     /// All that has been acknowledged, as far as the nodes within reach know. Every acknowledged pack is on a
-    /// majority of its group's seats, so any majority has heard of it.
+    /// majority of its group's seats, so any majority has heard of it, unless one of them is recovering.
     pub(crate) async fn latest(self: &Arc<Self>) -> Latest {
         let topology = self.topology();
         let heard = join_all(topology.layout().groups.iter().map(|group| self.latest_of(group))).await;
         let is_same_layout = topology.layout().version == self.topology().layout().version;
-        let cut = heard.iter().flatten().flat_map(Cut::iter).collect();
-        Latest { cut, heard_every_group: is_same_layout && heard.iter().all(Option::is_some) }
+        let cut = heard.iter().flatten().flat_map(|(cut, _)| cut.iter()).collect();
+        let heard_every_group = is_same_layout && heard.iter().all(Option::is_some);
+        let is_complete = heard_every_group && heard.iter().flatten().all(|(_, is_complete)| *is_complete);
+        Latest { cut, heard_every_group, is_complete }
     }
 
-    async fn latest_of(self: &Arc<Self>, group: &Group) -> Option<Cut> {
+    async fn latest_of(self: &Arc<Self>, group: &Group) -> Option<(Cut, bool)> {
         let ask = async |id| (group.seats.contains(&id), self.frontier_of(id, PATIENCE).await);
         let mut answers: FuturesUnordered<_> = group.holders().map(ask).collect();
-        let (mut known, mut seats) = (None::<Cut>, 0);
-        while seats < group.majority()
-            && let Some((is_seat, saved)) = answers.next().await
-        {
-            if let Some(saved) = saved {
-                known.get_or_insert_default().join(&saved);
-                seats += usize::from(is_seat);
+        let (mut known, mut seats, mut ready) = (None::<Cut>, 0, 0);
+        while let Some((is_seat, answer)) = answers.next().await {
+            let Some((saved, health)) = answer else { continue };
+            known.get_or_insert_default().join(&saved);
+            seats += usize::from(is_seat);
+            ready += usize::from(is_seat && health == Health::Ready);
+            if ready >= group.majority() || seats == group.seats.len() {
+                return known.map(|cut| (cut, true));
             }
         }
-        known
+        known.map(|cut| (cut, false))
     }
 
     /// Takes an admin's new layout, and tells the other nodes. Gossip reaches those that miss it.

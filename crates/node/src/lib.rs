@@ -98,8 +98,8 @@ pub struct Node {
     random: Mutex<StdRng>,
     /// Held while the layout is replaced.
     adopting: tokio::sync::Mutex<()>,
-    /// When the node last set out to learn of new grants.
-    asked_for_keys: tokio::sync::Mutex<Option<tokio::time::Instant>>,
+    /// When the node last set out to learn of new grants, and whether it heard of all.
+    asked_for_keys: tokio::sync::Mutex<Option<(tokio::time::Instant, bool)>>,
 }
 
 impl Node {

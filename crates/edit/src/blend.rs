@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
-use ogv_core::{Code, Contender, Error, FileView, Piece, Result, Side, SourceIx, Span, split_lines};
+use ogv_core::{
+    Code, Contender, Error, FileView, Piece, Proposal, Result, Side, SourceIx, Span, split_lines,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Grain;
@@ -30,8 +32,21 @@ impl<'a> Blend<'a> {
 
     /// Puts a held edit's version in place of its rivals'. Lines that others have since added beside the
     /// rivals' lines stay.
-    pub fn take(mut self, taken: &'a Contender, rivals: &[&'a Contender]) -> Result<Self> {
-        let taken_sides = require_sides(taken)?;
+    pub fn take(
+        mut self,
+        taken: &'a Contender,
+        carried: &[&Contender],
+        rivals: &[&'a Contender],
+    ) -> Result<Self> {
+        // Its sides also show the edits under it, of which a decision may have dropped or placed some.
+        let is_open = |side: &&Side| {
+            let has_hunk = |edit: &&Contender| {
+                edit.proposal == Proposal::Omitted
+                    || sides(edit).iter().any(|inner| !inner.own.is_empty() && covers(side, inner))
+            };
+            !side.own.is_empty() || carried.iter().any(has_hunk)
+        };
+        let taken_sides = Vec::from_iter(require_sides(taken)?.iter().filter(is_open));
         // It may carry lines of other edits, which a decision has put somewhere else by now.
         let mut elsewhere = FxHashSet::default();
         if !taken.settles.is_empty() || !taken.builds_on.is_empty() {
@@ -42,8 +57,8 @@ impl<'a> Blend<'a> {
         for side in taken_sides {
             let (now, mut lines) = (self.stretch(&side.at)?, lines_of(&side.lines));
             lines.retain(|line| line.origin.is_none_or(|origin| !elsewhere.contains(&origin)));
-            let within = |other: &&Side| side.at.start <= other.at.start && other.at.end <= side.at.end;
-            if let Some(rival) = rivals.iter().flat_map(|rival| sides(rival)).find(within)
+            if let Some(rival) =
+                rivals.iter().flat_map(|rival| sides(rival)).find(|other| covers(side, other))
                 && ![&self.view.lines, &side.lines, &rival.lines].into_iter().any(is_opaque)
             {
                 let contested = substitute(now, &side.at, &rival.at, lines_of(&rival.lines));
@@ -103,6 +118,10 @@ impl<'a> Blend<'a> {
     }
 }
 
+fn covers(outer: &Side, inner: &Side) -> bool {
+    outer.at.start <= inner.at.start && inner.at.end <= outer.at.end
+}
+
 fn clash(cause: &str) -> Error {
     let message = format!("the contenders cannot be merged, as {cause}; keep one, or give the merged file");
     Error::new(Code::Ambiguous, message)
@@ -122,8 +141,7 @@ fn clusters<'a>(originals: &[&'a Contender]) -> Vec<(Range<u32>, Vec<&'a Side>)>
     for &original in originals {
         // A later edit's side shows this one's lines as that edit left them.
         let later = built_on.get(&original.source).map_or(&[][..], Vec::as_slice);
-        let shown =
-            |side: &Side| later.iter().any(|by| by.at.start <= side.at.start && side.at.end <= by.at.end);
+        let shown = |side: &Side| later.iter().any(|by| covers(by, side));
         all.extend(own(original).filter(|side| !shown(side)));
     }
     let mut spans = Vec::from_iter(all.iter().map(|side| side.at.clone()));

@@ -155,7 +155,8 @@ impl Draft {
 
     fn take_held(&mut self, contest: &Contest, Held { contender, conflict, track }: Held) -> Result<()> {
         let (view, carried) = (contest.view, contest.carried(&[contender.source])?);
-        let mut settles = Vec::from_iter(contest.originals(&carried).iter().map(|each| each.source));
+        let originals = contest.originals(&carried);
+        let mut settles = Vec::from_iter(originals.iter().map(|each| each.source));
         if !settles.contains(&contender.source) {
             settles.push(contender.source);
         }
@@ -169,7 +170,8 @@ impl Draft {
                 self.file(view).drop_edit(view, track, contender.source, &[]);
             }
             _ => {
-                let blend = Blend::new(view).take(contender, &Vec::from_iter(in_tree(conflict)))?;
+                let blend =
+                    Blend::new(view).take(contender, &originals, &Vec::from_iter(in_tree(conflict)))?;
                 let replacements = blend.replacements(self.file(view));
                 self.replace(view, replacements, &settles)?;
             }

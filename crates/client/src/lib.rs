@@ -16,8 +16,10 @@ mod log;
 mod packs;
 mod peer;
 mod request;
+mod resolve;
 mod routes;
 mod submit;
+mod undo;
 mod watch;
 
 pub use blame::{Authors, Blame, BlameLine};
@@ -29,6 +31,8 @@ pub use files::CheckedOut;
 pub use home::{Home, create_key, read_key};
 pub use land::{Landed, Outcome};
 pub use log::Shown;
+pub use resolve::{Remedy, Resolver, Round, Rule, Tool};
+pub use undo::Undone;
 pub use watch::Update;
 
 use futures::FutureExt;

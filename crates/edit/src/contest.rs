@@ -96,12 +96,16 @@ impl<'a> Contest<'a> {
         originals
     }
 
-    /// Drops those of `edits` that the draft has not settled, each in favour of its rivals.
-    pub fn drop_all(&self, draft: &mut FileDraft, edits: impl IntoIterator<Item = SourceIx>) {
+    /// Drops those of `edits` that the draft has not settled. A drop needs what it `keeps`, and so can
+    /// pull that back into the tree or be held with it: name only what the decider chose.
+    pub fn drop_all(
+        &self,
+        draft: &mut FileDraft,
+        edits: impl IntoIterator<Item = SourceIx>,
+        keeps: &[SourceIx],
+    ) {
         for source in edits {
-            let Held { conflict, track, .. } = self.held[&source];
-            let rivals = Vec::from_iter(in_tree(conflict).map(|each| each.source));
-            draft.drop_edit(self.view, track, source, &rivals);
+            draft.drop_edit(self.view, self.held[&source].track, source, keeps);
         }
     }
 }

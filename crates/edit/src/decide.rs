@@ -91,8 +91,12 @@ impl Draft {
             (ConflictKind::DeletedAndEdited, _) => self.decide_deleted(view, conflict, decision),
             (_, Decision::Keep(kept)) => {
                 let kept = find_contender(view, &conflict.contenders, *kept)?;
-                if let Some(&held) = contest.held.get(&kept.source) {
-                    self.take_held(&contest, held)?;
+                match contest.held.get(&kept.source) {
+                    Some(&held) => self.take_held(&contest, held)?,
+                    None if kept.in_tree => {
+                        contest.drop_all(self.file(view), contest.held_in(conflict), &[kept.source])
+                    }
+                    None => {}
                 }
                 self.drop_with_attempts(&contest, contest.held_in(conflict));
                 Ok(())
@@ -123,7 +127,7 @@ impl Draft {
         contest.find(held).map_or(Ok(()), |held| self.take_held(&contest, held))
     }
 
-    /// Drops one held edit and the held attempts at it. The view may be an outline with no lines.
+    /// Withdraws one held edit and the held attempts at it, whatever becomes of its rivals. The view may be an outline with no lines.
     /// Does nothing unless the edit is open.
     pub fn give_up(&mut self, view: &FileView, held: EditId) -> Result<()> {
         let contest = Contest::new(view, self.file(view));
@@ -134,29 +138,28 @@ impl Draft {
     /// For an author who waits on a held insertion: with n held at its gap, keeps them all if
     /// `chance`, drawn evenly from 0 to 1, is under 2/n. Returns whether it did.
     pub fn absorb(&mut self, view: &FileView, mine: OpId, chance: f64) -> Result<bool> {
-        let contest = Contest::new(view, self.file(view));
-        let inserts = |held: &&Held| {
-            let sides = sides(held.contender);
-            let inserts = |side: &Side| side.base.origins.is_empty() && !is_opaque(&side.lines);
-            held.contender.settles.is_empty() && !sides.is_empty() && sides.iter().all(inserts)
-        };
-        let waiting = || contest.held.values().filter(inserts);
-        let Some(own) = waiting().find(|held| view.source(held.contender.source).edit.op == mine) else {
+        let is_original = |each: &&Contender| !each.in_tree && each.settles.is_empty();
+        let is_mine = |each: &Contender| view.source(each.source).edit.op == mine;
+        let originals = view.conflicts.iter().map(|conflict| conflict.contenders.iter().filter(is_original));
+        let Some(here) = originals.into_iter().find(|here| here.clone().any(is_mine)) else {
             return Ok(false);
         };
-        let here = waiting().filter(|held| held.conflict.id == own.conflict.id);
-        let here = Vec::from_iter(here.map(|held| held.contender.source));
-        let lucky = chance * (here.len() as f64) < 2.0;
-        if lucky {
-            self.combine(&contest, &here, None)?;
+        if chance * here.clone().count() as f64 >= 2.0 {
+            return Ok(false);
         }
-        Ok(lucky)
+        let contest = Contest::new(view, self.file(view));
+        let inserts = |side: &Side| side.base.origins.is_empty() && !is_opaque(&side.lines);
+        let insertions = here.filter(|each| !sides(each).is_empty() && sides(each).iter().all(inserts));
+        let open =
+            Vec::from_iter(insertions.map(|each| each.source).filter(|it| contest.held.contains_key(it)));
+        self.combine(&contest, &open, None)?;
+        Ok(!open.is_empty())
     }
 
     fn take_held(&mut self, contest: &Contest, Held { contender, conflict, track }: Held) -> Result<()> {
         let (view, carried) = (contest.view, contest.carried(&[contender.source])?);
         let originals = contest.originals(&carried);
-        let mut settles = Vec::from_iter(originals.iter().map(|each| each.source));
+        let mut settles = sources(&originals);
         if !settles.contains(&contender.source) {
             settles.push(contender.source);
         }
@@ -173,7 +176,7 @@ impl Draft {
                 let blend =
                     Blend::new(view).take(contender, &originals, &Vec::from_iter(in_tree(conflict)))?;
                 let replacements = blend.replacements(self.file(view));
-                self.replace(view, replacements, &settles)?;
+                self.settle_by(contest, replacements, &settles)?;
             }
         }
         self.drop_with_attempts(contest, Vec::from_iter(carried));
@@ -192,12 +195,12 @@ impl Draft {
         originals.retain(|each| each.proposal != Proposal::Malformed);
         if !originals.is_empty() {
             let replacements = Blend::new(view).combine(&originals, grain)?.replacements(self.file(view));
-            self.absorb_into(view, replacements, &originals)?;
+            self.settle_by(contest, replacements, &sources(&originals))?;
         }
         let spent = &contest.attempts_at(carried.iter().copied()) | &carried;
         let routine =
             spent.into_iter().filter(was_read).filter(|each| !is_written_merge(contest.held[each].contender));
-        contest.drop_all(self.file(view), routine);
+        contest.drop_all(self.file(view), routine, &[]);
         Ok(())
     }
 
@@ -209,25 +212,29 @@ impl Draft {
             let writers = carried.iter().map(|source| contest.held[source].contender);
             credit(view, self.file(view), &mut replacements, writers);
         }
-        self.absorb_into(view, replacements, &contest.originals(&carried))?;
+        self.settle_by(contest, replacements, &sources(&contest.originals(&carried)))?;
         self.drop_with_attempts(contest, Vec::from_iter(carried));
         Ok(())
     }
 
-    /// One edit spends the originals' rights to apply, so that their text can land only once.
-    fn absorb_into(
-        &mut self,
-        view: &FileView,
-        change: Vec<Replacement>,
-        originals: &[&Contender],
-    ) -> Result<()> {
-        self.replace(view, change, &Vec::from_iter(originals.iter().map(|each| each.source)))
+    /// One edit spends all their rights to apply, so that their text can land only once.
+    fn settle_by(&mut self, contest: &Contest, change: Vec<Replacement>, edits: &[SourceIx]) -> Result<()> {
+        // With nothing to change, their text is in the tree by the grace of their rivals, which must stay.
+        for &edit in if change.is_empty() { edits } else { &[] } {
+            let rivals = Vec::from_iter(in_tree(contest.held[&edit].conflict).map(|each| each.source));
+            contest.drop_all(self.file(contest.view), [edit], &rivals);
+        }
+        self.replace(contest.view, change, edits)
     }
 
     pub(crate) fn drop_with_attempts(&mut self, contest: &Contest, edits: Vec<SourceIx>) {
         let attempts = contest.attempts_at(edits.iter().copied());
-        contest.drop_all(self.file(contest.view), &BTreeSet::from_iter(edits) | &attempts);
+        contest.drop_all(self.file(contest.view), &BTreeSet::from_iter(edits) | &attempts, &[]);
     }
+}
+
+fn sources(contenders: &[&Contender]) -> Vec<SourceIx> {
+    contenders.iter().map(|each| each.source).collect()
 }
 
 pub(crate) fn find_contender<'a>(

@@ -24,9 +24,14 @@ struct Undo<'a> {
 impl Draft {
     /// Takes back what is left of `undone` in one file, and gives restored lines their earlier authors.
     /// The view has every line and conflict, and `history` is every operation on the file.
-    pub fn undo(&mut self, view: &FileView, history: &[Signed], undone: &BTreeSet<OpId>) -> Result<()> {
+    pub fn undo<'a>(
+        &mut self,
+        view: &FileView,
+        history: impl IntoIterator<Item = &'a Signed>,
+        undone: &BTreeSet<OpId>,
+    ) -> Result<()> {
         require_whole(view)?;
-        let numbered = history.iter().flat_map(|signed| {
+        let numbered = history.into_iter().flat_map(|signed| {
             (0..).zip(signed.op.edits()).map(|(index, edit)| (EditId { op: signed.id, index }, edit))
         });
         let undo =

@@ -4,6 +4,7 @@ mod commands;
 mod context;
 mod failure;
 mod landed;
+mod merge_tool;
 mod output;
 mod session;
 

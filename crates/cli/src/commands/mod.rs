@@ -14,8 +14,10 @@ mod key;
 mod man;
 mod node;
 mod replay;
+mod resolve;
 mod serve;
 mod sim;
+mod undo;
 mod verify;
 
 macro_rules! commands {
@@ -40,6 +42,8 @@ commands! {
     // Working in a repository.
 
     // Changing its history, and other ways in.
+    Undo => undo,
+    Resolve => resolve,
     Git => git,
 
     // Running one.

@@ -1,0 +1,104 @@
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::FutureExt;
+use ogv_client::{Remedy, Resolver, Rule};
+use ogv_edit::Grain;
+use serde_json::json;
+
+use crate::context::Context;
+use crate::merge_tool;
+use crate::output::{Safe, style, to_stderr};
+use crate::session::LabelArgs;
+
+/// The least time between two looks that found nothing to decide.
+const IDLE_PACE: Duration = Duration::from_millis(50);
+
+/// Decide routine conflicts, by a rule for each path
+///
+/// Records ordinary signed decisions, and leaves what it cannot decide. Several may run at once. The first
+/// rule whose glob matches a path applies; a glob with no `/` matches a file's name in any directory.
+#[derive(clap::Args)]
+#[command(after_help = "Rules:
+  GLOB=all      keep every block, as in a changelog
+  GLOB=lines    merge changes to different lines, even neighbouring ones
+  GLOB=words    also merge changes to different words of a line
+  GLOB=run:CMD  CMD reads $BASE, $OURS and $THEIRS, and writes $MERGED or fails
+
+Example:
+  ogv resolve CHANGELOG.md=all '*.toml=words' '*.rs=run:merge-rust \"$BASE\" \"$OURS\" \"$THEIRS\" >\"$MERGED\"'")]
+pub struct Args {
+    #[arg(required = true, value_name = "GLOB=HOW", value_parser = rule)]
+    rules: Vec<Rule>,
+    /// Stop when there is nothing more to decide
+    #[arg(long)]
+    once: bool,
+    #[command(flatten)]
+    labels: LabelArgs,
+}
+
+fn rule(text: &str) -> Result<Rule> {
+    let (glob, how) = text.split_once('=').unwrap_or((text, ""));
+    let remedy = match (how, how.strip_prefix("run:")) {
+        ("all", _) => Remedy::All,
+        ("lines", _) => Remedy::Merge(Grain::Lines),
+        ("words", _) => Remedy::Merge(Grain::Words),
+        (_, Some(command)) => {
+            let command: Arc<str> = command.into();
+            Remedy::Tool(Arc::new(move |path, versions| {
+                let command = command.clone();
+                let merging =
+                    tokio::task::spawn_blocking(move || merge_tool::run(&command, &path, &versions));
+                merging.map(|merged| merged.map_err(std::io::Error::from)?).boxed()
+            }))
+        }
+        _ => bail!("end a rule with =all, =lines, =words or =run:COMMAND"),
+    };
+    Ok(Rule::new(glob, remedy)?)
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let client = cx.connect_latest().await?.with_labels(args.labels.map());
+    let (mut resolver, mut decisions, mut failure) = (Resolver::new(&client, args.rules), 0_u64, None);
+    let mut stopped = std::pin::pin!(tokio::signal::ctrl_c());
+    let mut open = 0;
+    loop {
+        let look = async {
+            let round = resolver.round().await?;
+            if round.landed.is_empty() && !args.once {
+                futures::join!(client.wait(), tokio::time::sleep(IDLE_PACE)).0.ok();
+            }
+            Ok::<_, ogv_core::Error>(round)
+        };
+        let round = tokio::select! {
+            _ = &mut stopped => break,
+            round = look => match round {
+                Err(error) if error.retryable() && !args.once => {
+                    to_stderr(style::BAD, "still trying", Safe::new(&error.message));
+                    continue;
+                }
+                round => round?,
+            },
+        };
+        (open, decisions) = (round.open, decisions + round.landed.len() as u64);
+        for (path, error) in round.failed {
+            to_stderr(style::BAD, "not decided", Safe::new(&format!("{path}: {error}")));
+            failure = Some(error);
+        }
+        let mut out = cx.out();
+        for (path, landed) in round.landed.iter().filter(|_| !cx.json) {
+            let op = out.palette.paint(style::ID, landed.op.short());
+            writeln!(out, "Landed {op} in {}", Safe::new(path.as_bytes()))?;
+        }
+        out.finish()?;
+        if args.once && round.landed.is_empty() {
+            failure.map_or(Ok(()), Err)?;
+            break;
+        }
+    }
+    cx.print(&json!({"decisions": decisions, "open": open, "token": client.token().to_string()}), |out| {
+        Ok(writeln!(out, "Decisions landed: {decisions}. Conflicts left open: {open}.")?)
+    })
+}

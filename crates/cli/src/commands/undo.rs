@@ -1,0 +1,46 @@
+use anyhow::Result;
+use ogv_client::Undone;
+use ogv_core::api::Filter;
+
+use crate::context::Context;
+use crate::session::label;
+
+/// Take back an operation, an author's work or a run
+///
+/// Lands one new change that removes what is left of them. Everyone else's later work stays, and restored
+/// lines get their earlier authors back. The undo can itself be undone.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  ogv undo 3fa9c1\n  ogv undo --author refactor-bot --label run=42")]
+#[command(group = clap::ArgGroup::new("undone").required(true).multiple(true))]
+pub struct Args {
+    /// The operation, or any unique prefix of its id
+    #[arg(group = "undone", conflicts_with_all = ["author", "labels"])]
+    op: Option<String>,
+    /// Every operation by this author
+    #[arg(long, group = "undone", value_name = "NAME")]
+    author: Option<String>,
+    /// Every operation with this label
+    #[arg(long = "label", group = "undone", value_name = "K=V", value_parser = label)]
+    labels: Vec<(String, String)>,
+    /// Why [default: what is undone]
+    #[arg(short, long)]
+    message: Option<String>,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let client = cx.connect_latest().await?;
+    let (undone, what) = match &args.op {
+        Some(prefix) => {
+            let op = client.find(prefix).await?;
+            (Undone::Operation(op), op.short())
+        }
+        None => {
+            let by = args.author.iter().map(|name| format!(" by {name}"));
+            let with = args.labels.iter().map(|(key, value)| format!(" with {key}={value}"));
+            let what = format!("the operations{}", String::from_iter(by.chain(with)));
+            let labels = args.labels.into_iter().collect();
+            (Undone::Passing(Filter { author: args.author, labels, ..Filter::default() }), what)
+        }
+    };
+    cx.print_landed(&client.undo(undone, &args.message.unwrap_or(format!("Undo {what}"))).await?)
+}

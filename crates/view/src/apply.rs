@@ -4,7 +4,7 @@ use ogv_core::{Edit, FileId, Patch, Position, Result, TrackKind};
 
 use crate::chain::Stored;
 use crate::feed::{Item, TrackPatch};
-use crate::files::{File, FileIx, Files};
+use crate::files::{FileIx, Files};
 use crate::rows::Key;
 use crate::{Slice, State, View};
 
@@ -82,12 +82,8 @@ impl View {
                 self.reduce_name(files, ix, &patch, is_first)?;
             }
         }
-        let File { names, content, entry, .. } = files.get(ix);
-        if names.patches == 1 && content.patches == 1 && names.head + content.head == 0 && entry.is_some() {
-            // Nothing but its creation, which contends with nothing.
-            files.set_calm(ix, files.get(ix).touched());
-        } else if self.serves(file) && !(is_first && track == TrackKind::Name) {
-            files.unsettle(ix);
+        if self.serves(file) {
+            files.note_link(ix);
         }
         Ok(())
     }

@@ -1,8 +1,10 @@
 //! A track in the log: a backward chain of patches, and another of checkpoints.
 
+use std::sync::atomic::Ordering;
+
 use bytes::Bytes;
-use ogv_core::{FileId, OpId, Patch, Position, Result, TrackKind};
-use ogv_reduce::{Archive, Track};
+use ogv_core::{FileId, Patch, Position, Result, TrackKind};
+use ogv_reduce::Track;
 use serde::{Deserialize, Serialize};
 
 use crate::feed::PatchBytes;
@@ -13,7 +15,7 @@ use crate::{Moment, View};
 
 /// A checkpoint waits until the patches since the last take this many times its size, which bounds the
 /// disk that checkpoints take.
-const PATCH_BYTES_PER_HEAD_BYTE: u32 = 3;
+const PATCH_BYTES_PER_HEAD_BYTE: u32 = 4;
 const PATCHES_PER_BATCH: usize = 4096;
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -56,9 +58,8 @@ pub struct Reduced {
     pub track: Track,
     pub id: TrackId,
     pub through: u64,
-    /// The checkpoint that it grew from, and that checkpoint's `through`.
+    /// The checkpoint that it grew from.
     pub head: u64,
-    head_through: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -72,7 +73,7 @@ pub struct TrackId {
 pub struct Prepared {
     head: u64,
     bytes: u32,
-    spilled: Vec<(OpId, Vec<u8>)>,
+    rows: Vec<Key>,
 }
 
 impl Chain {
@@ -156,7 +157,7 @@ impl View {
             let head: Head = self.log.read(offset)?;
             (Track::restore(&expand(&self.log.read::<Bytes>(head.state)?)?)?, head.through)
         };
-        Ok(Reduced { track, id, through, head: offset, head_through: through })
+        Ok(Reduced { track, id, through, head: offset })
     }
 
     /// Adds the wanted links up to `tail`. After an error, `reduced` must be thrown away.
@@ -182,16 +183,14 @@ impl View {
         Ok(())
     }
 
-    pub(crate) fn archive(&self, reduced: &Reduced) -> LogArchive<'_> {
-        LogArchive { view: self, id: reduced.id, through: reduced.head_through }
-    }
-
     /// The slow half of a checkpoint, which needs no lock. `reduced` is unusable until [`View::install`].
     pub(crate) fn prepare_checkpoint(&self, reduced: &mut Reduced) -> Prepared {
         let checkpoint = reduced.track.checkpoint();
+        let rows = self.write_pages(reduced.id, &checkpoint.spilled);
         let state = Bytes::from(squeeze(checkpoint.head));
+        self.head_bytes.fetch_add(state.len() as u64, Ordering::Relaxed);
         let head = Head { previous: reduced.head, through: reduced.through, state: self.log.append(&state) };
-        Prepared { head: self.log.append(&head), bytes: state.len() as u32, spilled: checkpoint.spilled }
+        Prepared { head: self.log.append(&head), bytes: state.len() as u32, rows }
     }
 
     /// Call with the state locked for writing, so that a commit has all of a checkpoint or none.
@@ -203,31 +202,10 @@ impl View {
         covered: &Chain,
         chain: &mut Chain,
     ) {
-        let TrackId { ix, kind, .. } = reduced.id;
-        for (op, record) in prepared.spilled {
-            self.rows.put_bytes(Key::Spilled(ix, kind, op, reduced.through), record);
-        }
-        (reduced.head, reduced.head_through) = (prepared.head, reduced.through);
+        self.rows.put_keys(prepared.rows);
+        reduced.head = prepared.head;
         (chain.head, chain.head_bytes) = (prepared.head, prepared.bytes);
         chain.patches -= covered.patches;
         chain.bytes -= covered.bytes;
-    }
-}
-
-/// What a track had put out of memory as of one checkpoint. Later checkpoints do not change it.
-pub struct LogArchive<'a> {
-    view: &'a View,
-    id: TrackId,
-    through: u64,
-}
-
-impl Archive for LogArchive<'_> {
-    fn spilled(&self, op: OpId) -> Result<Option<Vec<u8>>> {
-        let key = |through| Key::Spilled(self.id.ix, self.id.kind, op, through);
-        if self.through == 0 { Ok(None) } else { self.view.rows.last(key(0), key(self.through)) }
-    }
-
-    fn patch(&self, locator: u64) -> Result<Patch> {
-        self.view.patch(&self.view.log.read::<Link>(locator)?.body)
     }
 }

@@ -52,8 +52,7 @@ impl View {
             file.touched() < moment.lower
                 && file.hashed.as_ref().is_some_and(|it| it.of == Some(file.touched()))
         };
-        let stale =
-            self.select(&RepoPath::default(), |files, ix| files.get(ix).shared || !is_hashed(files, ix))?;
+        let stale = self.select(&RepoPath::default(), |files, ix| !is_hashed(files, ix))?;
         for some in stale.chunks(FILES_PER_LOCK) {
             let mut hashed = Vec::new();
             for &(_, ix) in some {

@@ -6,7 +6,7 @@ use std::ops::Bound::{Included, Unbounded};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use hashbrown::HashTable;
-use ogv_core::{Entry, FileId, Leaves, RepoPath, Result, TrackKind};
+use ogv_core::{Entry, FileId, Leaves, RepoPath, Result, Shard, ShardSet, TrackKind};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -16,6 +16,8 @@ use crate::rows::{Key, Rows};
 
 /// A file's place in this view's table.
 pub type FileIx = u32;
+
+const NOT_CALM: u64 = u64::MAX;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct File {
@@ -47,6 +49,12 @@ impl File {
         self.names.tail.max(self.content.tail)
     }
 
+    /// Whether it has nothing but its creation, which contends with nothing.
+    pub fn is_new(&self) -> bool {
+        self.entry.is_some()
+            && [self.names, self.content].iter().all(|chain| chain.patches == 1 && chain.head == 0)
+    }
+
     pub fn chain(&self, kind: TrackKind) -> &Chain {
         match kind {
             TrackKind::Name => &self.names,
@@ -62,8 +70,6 @@ impl File {
 #[derive(Default)]
 struct Slot {
     file: File,
-    /// [`File::touched`] when the file was last seen without an open conflict.
-    calm_at: AtomicU64,
     changed: bool,
     unsettled: bool,
 }
@@ -71,6 +77,12 @@ struct Slot {
 #[derive(Default)]
 pub struct Files {
     slots: Vec<Slot>,
+    /// For each file, the offset from which on it is known to be unchanged and without a conflict of its own:
+    /// [`NOT_CALM`] if there is none, and 0 for another node's file. Sweeps read this instead of `slots`.
+    calm_from: Vec<AtomicU64>,
+    /// The files of this node's shards that are [`File::shared`].
+    shared: Vec<FileIx>,
+    shards: ShardSet,
     by_id: HashTable<FileIx>,
     claimants: BTreeMap<RepoPath, SmallVec<[FileIx; 4]>>,
     /// Since the last commit.
@@ -80,16 +92,23 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn load(rows: &Rows) -> Result<Files> {
-        let mut files = Files::default();
+    pub fn load(rows: &Rows, shards: ShardSet) -> Result<Files> {
+        let mut files = Files { shards, ..Files::default() };
         let mut claims = Vec::new();
         for file in rows.committed::<File>(Key::File(0), Key::File(FileIx::MAX)) {
             let file = file?;
             let ix = files.add(file.id);
             claims.extend(file.paths().map(|path| (path.clone(), ix)));
             let calm = file.hashed.as_ref().filter(|hashed| hashed.leaves.conflicts.is_none());
-            let calm_at = calm.and_then(|hashed| hashed.of).unwrap_or(0);
-            files.slots[ix as usize] = Slot { file, calm_at: calm_at.into(), ..Slot::default() };
+            let calm_at = calm.and_then(|hashed| hashed.of).or(file.is_new().then(|| file.touched()));
+            if file.shared && files.serves(ix) {
+                files.shared.push(ix);
+            }
+            files.slots[ix as usize].file = file;
+            if files.serves(ix) {
+                files.calm_from[ix as usize] = NOT_CALM.into();
+                calm_at.inspect(|&touched| files.set_calm(ix, touched));
+            }
         }
         claims.sort_unstable();
         let by_path = claims.chunk_by(|a, b| a.0 == b.0);
@@ -113,6 +132,7 @@ impl Files {
     fn add(&mut self, id: FileId) -> FileIx {
         let ix = self.len();
         self.slots.push(Slot { file: File { id, ..File::default() }, ..Slot::default() });
+        self.calm_from.push(AtomicU64::new(0));
         let hash = |&ix: &FileIx| FxBuildHasher.hash_one(self.slots[ix as usize].file.id);
         self.by_id.insert_unique(hash(&ix), ix, hash);
         ix
@@ -169,8 +189,12 @@ impl Files {
         if !self.claimants(path).is_empty() || self.beneath(path).next().is_some() {
             shared.push(ix);
         }
-        shared.retain(|&other| !self.get(other).shared);
-        shared.into_iter().for_each(|other| self.change(other).shared = true);
+        for other in shared {
+            if !self.get(other).shared {
+                self.change(other).shared = true;
+                self.shared.extend(Some(other).filter(|&other| self.serves(other)));
+            }
+        }
         self.claimants.entry(path.clone()).or_default().push(ix);
     }
 
@@ -190,16 +214,36 @@ impl Files {
         self.from(&prefix).take_while(move |(path, _)| path.0.starts_with(&prefix))
     }
 
-    /// Whether the file, as it is now, is known to have no open conflict but for a rival.
-    pub fn is_calm(&self, ix: FileIx) -> bool {
-        self.slots[ix as usize].calm_at.load(Ordering::Relaxed) == self.get(ix).touched()
+    pub fn serves(&self, ix: FileIx) -> bool {
+        self.shards.contains(Shard::of_file(self.get(ix).id))
     }
 
+    pub fn shared(&self) -> &[FileIx] {
+        &self.shared
+    }
+
+    /// Whether the file has no link from `offset` on, and is known to have no open conflict but for a rival.
+    pub fn is_calm_since(&self, ix: FileIx, offset: u64) -> bool {
+        self.calm_from[ix as usize].load(Ordering::Relaxed) <= offset
+    }
+
+    /// The file had no open conflict when its newest link was at `touched`.
     pub fn set_calm(&self, ix: FileIx, touched: u64) {
-        self.slots[ix as usize].calm_at.fetch_max(touched, Ordering::Relaxed);
+        if self.get(ix).touched() == touched {
+            self.calm_from[ix as usize].store(touched + 1, Ordering::Relaxed);
+        }
     }
 
-    pub fn unsettle(&mut self, ix: FileIx) {
+    /// Call after each new link of a file of this node's shards.
+    pub fn note_link(&mut self, ix: FileIx) {
+        *self.calm_from[ix as usize].get_mut() = NOT_CALM;
+        let file = self.get(ix);
+        if file.is_new() {
+            return self.set_calm(ix, file.touched());
+        }
+        if file.content.tail == 0 {
+            return;
+        }
         if !std::mem::replace(&mut self.slots[ix as usize].unsettled, true) {
             self.unsettled.push_back(ix);
         }

@@ -5,6 +5,7 @@
 //! at an old cut is the same walk with some links left out. A view can always be thrown away.
 
 mod apply;
+mod archive;
 mod catalog;
 mod chain;
 mod digest;
@@ -21,6 +22,7 @@ mod sweep;
 mod timeline;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use catalog::Catalog;
 pub use digest::PartSums;
@@ -63,6 +65,8 @@ pub struct View {
     state: RwLock<State>,
     catalog: RwLock<Catalog>,
     cache: Cache,
+    /// Of the checkpoints written since the view was opened.
+    head_bytes: AtomicU64,
     /// Held while a digest is taken, which moves the running sums to its cut.
     digesting: Mutex<()>,
 }
@@ -102,7 +106,7 @@ impl View {
             log: Log::open(disk.open(&format!("{directory}/log"))?, log_end)?,
             state: RwLock::new(State {
                 timeline,
-                files: Files::load(&rows)?,
+                files: Files::load(&rows, config.shards)?,
                 index,
                 hashed,
                 torn: false,
@@ -111,6 +115,7 @@ impl View {
             catalog: RwLock::new(Catalog::load(&config.genesis, &rows)?),
             cache: read::new_cache(config.cache_bytes),
             digesting: Mutex::new(()),
+            head_bytes: AtomicU64::new(0),
             rows,
             config,
         })
@@ -168,13 +173,14 @@ impl View {
         self.catalog.read()
     }
 
-    pub fn metrics(&self) -> [(&'static str, f64); 6] {
+    pub fn metrics(&self) -> [(&'static str, f64); 7] {
         let state = self.state.read();
         [
             ("view_files", state.files.len() as f64),
             ("view_operations", state.index.count() as f64),
             ("view_unsettled_files", state.files.unsettled() as f64),
             ("view_log_bytes", self.log.end() as f64),
+            ("view_checkpoint_bytes_total", self.head_bytes.load(Ordering::Relaxed) as f64),
             ("view_cache_bytes", self.cache.weight() as f64),
             ("view_cached_files", self.cache.len() as f64),
         ]

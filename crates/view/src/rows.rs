@@ -9,6 +9,7 @@ use ogv_disk::{Row, Table};
 use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use smallvec::SmallVec;
 
 use crate::decode;
 use crate::files::FileIx;
@@ -27,29 +28,36 @@ pub enum Key {
     Parked(OpId),
     /// The first `Publish` of a staged part.
     Published(OpId),
-    /// What a track put out of memory about an operation, as of the checkpoint after the link at an offset.
+    /// The page at this offset has a record of this track whose key starts like this one. It has no value.
     Spilled(FileIx, TrackKind, OpId, u64),
     Manifest,
 }
 
 impl Key {
-    fn bytes(self) -> Vec<u8> {
+    fn bytes(self) -> KeyBytes {
+        let join = |parts: &[&[u8]]| {
+            let mut bytes = KeyBytes::new();
+            parts.iter().for_each(|part| bytes.extend_from_slice(part));
+            bytes
+        };
         match self {
-            Key::Base(at) => [&b"b"[..], &at.stream.0.to_be_bytes(), &at.number.to_be_bytes()].concat(),
-            Key::Event(number) => [&b"e"[..], &number.to_be_bytes()].concat(),
-            Key::File(ix) => [&b"f"[..], &ix.to_be_bytes()].concat(),
-            Key::Operation(op) => [&b"o"[..], &op.0].concat(),
-            Key::Parked(op) => [&b"p"[..], &op.0].concat(),
-            Key::Published(op) => [&b"q"[..], &op.0].concat(),
-            Key::Spilled(ix, kind, op, through) => {
-                [&b"s"[..], &ix.to_be_bytes(), &[kind as u8], &op.0, &through.to_be_bytes()].concat()
+            Key::Base(at) => join(&[b"b", &at.stream.0.to_be_bytes(), &at.number.to_be_bytes()]),
+            Key::Event(number) => join(&[b"e", &number.to_be_bytes()]),
+            Key::File(ix) => join(&[b"f", &ix.to_be_bytes()]),
+            Key::Operation(op) => join(&[b"o", &op.0]),
+            Key::Parked(op) => join(&[b"p", &op.0]),
+            Key::Published(op) => join(&[b"q", &op.0]),
+            Key::Spilled(ix, kind, key, page) => {
+                join(&[b"s", &ix.to_be_bytes(), &[kind as u8], &key.0[..6], &page.to_be_bytes()])
             }
-            Key::Manifest => b"z".to_vec(),
+            Key::Manifest => join(&[b"z"]),
         }
     }
 }
 
-type Layer = BTreeMap<Vec<u8>, Vec<u8>>;
+/// Inline, so that a search among the rows in memory follows no pointers.
+type KeyBytes = SmallVec<[u8; 36]>;
+type Layer = BTreeMap<KeyBytes, Vec<u8>>;
 
 pub struct Rows {
     table: Arc<dyn Table>,
@@ -78,6 +86,10 @@ impl Rows {
         self.layers.write().fresh.insert(key.bytes(), value);
     }
 
+    pub fn put_keys(&self, keys: Vec<Key>) {
+        self.layers.write().fresh.extend(keys.into_iter().map(|key| (key.bytes(), Vec::new())));
+    }
+
     pub fn get<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>> {
         let key = key.bytes();
         let layers = self.layers.read();
@@ -93,12 +105,19 @@ impl Rows {
         Ok(self.edge(first.bytes(), last.bytes(), true)?.map(|(_, value)| value))
     }
 
+    /// The number that ends the key of the last row from `first` to `last`.
+    pub fn last_number(&self, first: Key, last: Key) -> Result<Option<u64>> {
+        let row = self.edge(first.bytes(), last.bytes(), true)?;
+        Ok(row.and_then(|(key, _)| key.last_chunk().copied()).map(u64::from_be_bytes))
+    }
+
     /// The first or the last row in a range. Of equal keys, the newest layer's.
-    fn edge(&self, first: Vec<u8>, last: Vec<u8>, highest: bool) -> Result<Option<Row>> {
-        let keys = (Included(first), Included(last));
+    fn edge(&self, first: KeyBytes, last: KeyBytes, highest: bool) -> Result<Option<Row>> {
+        let keys = (Included(first.to_vec()), Included(last.to_vec()));
         let layers = self.layers.read();
         let in_memory = [&*layers.frozen, &layers.fresh].map(|layer| {
-            let mut rows = layer.range(keys.clone()).map(|(key, value)| (key.clone(), value.clone()));
+            let mut rows =
+                layer.range::<KeyBytes, _>(&first..=&last).map(|(key, value)| (key.to_vec(), value.clone()));
             if highest { rows.next_back() } else { rows.next() }
         });
         drop(layers);
@@ -116,7 +135,9 @@ impl Rows {
 
     /// The committed rows from `first` up to `end`.
     pub fn committed<T: DeserializeOwned>(&self, first: Key, end: Key) -> impl Iterator<Item = Result<T>> {
-        self.table.range((Included(first.bytes()), Excluded(end.bytes()))).map(|row| decode(&row?.1))
+        self.table
+            .range((Included(first.bytes().to_vec()), Excluded(end.bytes().to_vec())))
+            .map(|row| decode(&row?.1))
     }
 
     /// Sets the writes so far aside for [`Rows::commit`].
@@ -129,7 +150,7 @@ impl Rows {
     /// Commits the frozen rows together with `more`, which are only ever read when the view is opened.
     pub fn commit(&self, more: impl Iterator<Item = (Key, Vec<u8>)>) -> Result<()> {
         let frozen = self.layers.read().frozen.clone();
-        let more: Vec<Row> = more.map(|(key, value)| (key.bytes(), value)).collect();
+        let more: Vec<(KeyBytes, Vec<u8>)> = more.map(|(key, value)| (key.bytes(), value)).collect();
         let rows = frozen.iter().chain(more.iter().map(|(key, value)| (key, value)));
         let mut rows: Vec<(&[u8], &[u8])> = rows.map(|(key, value)| (&key[..], &value[..])).collect();
         rows.sort_by_key(|(key, _)| *key);

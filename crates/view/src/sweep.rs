@@ -8,36 +8,40 @@ use crate::{Moment, View};
 
 /// How many files a sweep looks at before it lets packs be applied.
 const FILES_PER_LOCK: FileIx = 4096;
+/// A scope with no more files than this is walked by path.
+const FEW_FILES: usize = 2048;
 
 impl View {
-    /// The files of this view's shards that are `wanted`, and that have ever claimed a path within
-    /// `scope`, by ascending id.
+    /// The files of this view's shards that are `wanted` or may have a rival, by ascending id. It may leave
+    /// out those that have never claimed a path within `scope`.
     pub(crate) fn select(
         &self,
         scope: &RepoPath,
         wanted: impl Fn(&Files, FileIx) -> bool,
     ) -> Result<Vec<(FileId, FileIx)>> {
         let mut found = Vec::new();
-        let mut look = |files: &Files, ix: FileIx| {
-            let id = files.get(ix).id;
-            if self.serves(id) && wanted(files, ix) {
-                found.push((id, ix));
+        let mut take = |files: &Files, ix: FileIx| {
+            let file = files.get(ix);
+            if files.serves(ix) && (scope.0.is_empty() || file.paths().any(|path| path.is_within(scope))) {
+                found.push((file.id, ix));
             }
         };
         let state = self.state()?;
-        let (count, beneath) = (state.files.len(), state.files.beneath(scope).flat_map(|(_, files)| files));
-        let few = state.files.claimants(scope).iter().chain(beneath).take(FILES_PER_LOCK as usize);
-        let few: Option<Vec<FileIx>> = (!scope.0.is_empty()).then(|| few.copied().collect());
-        if let Some(few) = few.filter(|few| few.len() < FILES_PER_LOCK as usize) {
-            few.into_iter().for_each(|ix| look(&state.files, ix));
+        let (files, count) = (&state.files, state.files.len());
+        let within = files.claimants(scope).iter().chain(files.beneath(scope).flat_map(|(_, files)| files));
+        let few: Option<Vec<FileIx>> =
+            (!scope.0.is_empty()).then(|| within.take(FEW_FILES + 1).copied().collect());
+        if let Some(few) = few.filter(|few| few.len() <= FEW_FILES) {
+            few.into_iter()
+                .filter(|&ix| files.get(ix).shared || wanted(files, ix))
+                .for_each(|ix| take(files, ix));
         } else {
+            files.shared().iter().for_each(|&ix| take(files, ix));
             drop(state);
             for first in (0..count).step_by(FILES_PER_LOCK as usize) {
                 let files = &self.state()?.files;
-                let within = |ix: &FileIx| {
-                    scope.0.is_empty() || files.get(*ix).paths().any(|path| path.is_within(scope))
-                };
-                (first..count.min(first + FILES_PER_LOCK)).filter(within).for_each(|ix| look(files, ix));
+                let some = first..count.min(first + FILES_PER_LOCK);
+                some.filter(|&ix| wanted(files, ix)).for_each(|ix| take(files, ix));
             }
         }
         found.sort_unstable();
@@ -54,10 +58,9 @@ impl View {
         moment: &Moment,
     ) -> Result<Page<Changed>> {
         let first = since.lower.min(moment.lower);
-        let candidates = self.select(scope, |files, ix| {
-            let file = files.get(ix);
-            (file.shared || file.touched() >= first) && Some(file.id) > after
-        })?;
+        let mut candidates = self
+            .select(scope, |files, ix| !files.is_calm_since(ix, first) && files.get(ix).touched() >= first)?;
+        candidates.retain(|(file, _)| Some(*file) > after);
         let mut items = Vec::new();
         for (file, ix) in candidates {
             let before = self.with_names(since, |names| names.place(ix))?;
@@ -96,10 +99,9 @@ impl View {
         limit: usize,
         moment: &Moment,
     ) -> Result<Page<Conflicted>> {
-        let is_calm = |files: &Files, ix| files.is_calm(ix) && files.get(ix).touched() < moment.lower;
-        let candidates = self.select(scope, |files, ix| {
-            (files.get(ix).shared || !is_calm(files, ix)) && Some(files.get(ix).id) > after
-        })?;
+        let is_calm = |files: &Files, ix| files.is_calm_since(ix, moment.lower);
+        let mut candidates = self.select(scope, |files, ix| !is_calm(files, ix))?;
+        candidates.retain(|(file, _)| Some(*file) > after);
         let outline = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, fates: Vec::new() };
         let mut items = Vec::new();
         for (_, ix) in candidates {

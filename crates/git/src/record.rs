@@ -122,32 +122,32 @@ pub(crate) async fn progress(client: &Client) -> Result<Progress> {
 /// The token at which the tree is that of an imported commit, given by its id or the start of it.
 pub async fn token_of(client: &Client, prefix: &str) -> Result<(ObjectId, Token)> {
     let prefix = prefix.to_ascii_lowercase();
-    let (mut matches, mut exact) = (BTreeMap::new(), BTreeMap::new());
+    let (mut matches, mut exact) = (Vec::new(), BTreeMap::new());
     search(client, |record| {
-        if record.commit.to_string().starts_with(&prefix) {
-            let kept = matches.entry(record.commit).or_insert_with(|| record.clone());
-            if record.exact {
-                *kept = record;
-            }
-        } else if record.exact {
-            exact.insert(record.number, record.commit);
-        }
+        exact.extend(record.exact.then_some((record.number, record.commit)));
+        matches.extend(record.commit.to_string().starts_with(&prefix).then_some(record));
         false
     })
     .await?;
-    match Vec::from_iter(matches.into_values()).as_slice() {
-        [] => fail!(NotFound, "no imported commit's id starts with {prefix:?}; see `ogv log`"),
-        [record] if record.exact => Ok((record.commit, record.token(client))),
-        [Record { commit, number, .. }] => match exact.range(number..).next() {
-            Some((_, merge)) => fail!(
-                Invalid,
-                "{commit} was made beside other commits, so its own tree was never this repository's; read at \
-                 the merge that brought it in, {merge}"
-            ),
-            None => fail!(Invalid, "the import of {commit} was cut short; run `ogv git import` again"),
-        },
-        several => {
-            fail!(Ambiguous, "{} imported commits start with {prefix:?}; give more digits", several.len())
+    let Some(&Record { commit, number, .. }) = matches.iter().max_by_key(|record| record.exact) else {
+        fail!(NotFound, "no imported commit's id starts with {prefix:?}; see `ogv log`");
+    };
+    if matches.iter().any(|record| record.commit != commit) {
+        fail!(Ambiguous, "the ids of several imported commits start with {prefix:?}; give more digits");
+    }
+    // An operation that was sent twice may have a late copy, in a cut that holds later commits too.
+    for token in matches.iter().filter(|record| record.exact).map(|record| record.token(client)) {
+        let Progress { last, unfinished } = progress(&client.at(token.clone())).await?;
+        if unfinished.is_empty() && last.is_some_and(|last| last.commit == commit) {
+            return Ok((commit, token));
         }
+    }
+    match exact.range(number + 1..).next() {
+        Some((_, merge)) => fail!(
+            Invalid,
+            "{commit} came in together with other commits, so no token has its tree; the next commit that \
+             has one is {merge}"
+        ),
+        None => fail!(Invalid, "the import of {commit} was cut short; run `ogv git import` again"),
     }
 }

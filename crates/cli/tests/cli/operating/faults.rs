@@ -103,3 +103,16 @@ fn r6_with_regional_placement_a_cut_off_edit_outlives_its_keys_revocation() {
     assert_eq!(wait(bot.land(creating("late", "\n"), "")).unwrap_err().code, Code::RevokedKey);
     assert_refused(&cluster.ogv, &["cluster", "cut", "cluster", "south"], "not_found", "east, west, north");
 }
+
+/// A token that held packs from both sides could be served nowhere until the heal.
+#[test]
+fn a_client_that_reaches_both_sides_of_a_cut_still_reads_its_writes() {
+    let cluster = Cluster::up(&["--placement", "regional"]);
+    let (east, roamer) = (confined(&cluster.ogv, 0), client(&cluster.at(2)));
+    cluster.ogv.ok(&["cluster", "cut", "cluster", "north"]);
+    wait(east.land(creating("news", "fresh\n"), "")).unwrap();
+    wait(roamer.on_node(NodeId(0)).cat("news")).unwrap();
+
+    wait(roamer.send(&roamer.seal(creating("own", "mine\n"), "").unwrap())).unwrap();
+    assert_eq!(wait(roamer.cat("own")).unwrap(), "mine\n");
+}

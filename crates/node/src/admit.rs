@@ -81,6 +81,10 @@ impl Node {
         if submissions.len() > OPERATIONS_PER_CALL {
             fail!(TooLarge, "one call carries at most {OPERATIONS_PER_CALL} operations; split it");
         }
+        if topology.layout().placement == ogv_core::Placement::Regional {
+            // Both sides of a cut take writes, and no region could serve a token with packs of both.
+            follower.reach(&token.packs).await?;
+        }
         let mut candidates = Vec::with_capacity(submissions.len());
         for submission in submissions {
             candidates.push(self.examine(follower, submission).await);

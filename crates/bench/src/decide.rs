@@ -191,8 +191,8 @@ async fn decide(
     let is_original = first.settles.is_empty();
     let draft = |take: bool, contenders: &[&Contender]| {
         let mut draft = Draft::new();
-        if take && draft.take(&view, view.source(first.source).edit).is_err() {
-            run.count(Count::NotTaken);
+        if take && let Err(error) = draft.take(&view, view.source(first.source).edit) {
+            run.slice().note_error(Count::NotTaken, 1, format!("applying a held edit again: {error}"));
             draft = Draft::new();
         }
         contenders

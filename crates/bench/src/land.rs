@@ -37,6 +37,7 @@ pub struct Change {
 pub async fn prepare(run: &Run, agent: &Agent, wish: &Wish, rng: &mut SmallRng) -> Result<Change> {
     let mut draft = Draft::new();
     let deleted = if wish.delete { run.created.lock().pop_front() } else { None };
+    let deleted = deleted.map(|(file, token)| agent.client.observe(&token).map(|()| file)).transpose()?;
     let numbers = wish.edits.iter().map(|(file, _)| *file).chain(wish.rename);
     let files: Vec<FileId> = numbers.map(|file| run.files.numbered[file as usize]).chain(deleted).collect();
     let others = if run.load.shape == Shape::Simple { 0 } else { files.len() };
@@ -171,7 +172,7 @@ async fn read_back(
         run.check(check::same_old_lines(before, &view));
     }
     if matches!(first, Edit::Create { .. }) {
-        run.created.lock().push_back(file);
+        run.created.lock().push_back((file, token.clone()));
     }
     run.cuts.offer(&view, token);
     if held {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_client::Client;
-use ogv_core::{Error, FileId, OpId};
+use ogv_core::{Error, FileId, OpId, Token};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use tokio::task::JoinSet;
@@ -36,8 +36,9 @@ pub struct Run {
     pub owners: FxHashMap<OpId, usize>,
     pub files: Files,
     pub skew: Skew,
-    /// Files that this process created, oldest first. Its deletes take them, so the tree keeps its size.
-    pub created: Mutex<VecDeque<FileId>>,
+    /// Files that this process created, oldest first, each with a token that has it. Its deletes take
+    /// them, so the tree keeps its size.
+    pub created: Mutex<VecDeque<(FileId, Token)>>,
     pub cuts: Cuts,
     pub desk: Desk,
     pub probes: Probes,

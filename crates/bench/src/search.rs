@@ -30,6 +30,10 @@ impl Bench {
             let step = Step { rate, landed_per_s: whole.landed_per_s, p99_ms: whole.p99_ms, held };
             (self.watcher)(Event::Tried(&step));
             steps.push(step);
+            // The first step meets cold caches, so it gets a second try.
+            if !held && whole.wrong == 0 && steps.len() == 1 {
+                continue;
+            }
             if whole.wrong > 0 || !held && best.is_none() && rate <= lowest {
                 return Ok(Summary { steps, ..summary });
             }

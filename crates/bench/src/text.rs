@@ -101,8 +101,6 @@ fn word(rng: &mut SmallRng, shortest: usize) -> ([u8; 16], usize) {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-
     #[test]
     fn text_compresses_to_about_a_third_and_no_further() {
         let text: Vec<u8> = (0..2000).flat_map(crate::tree::content).take(2 << 20).collect();

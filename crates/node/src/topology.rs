@@ -68,13 +68,25 @@ impl Topology {
         let Some((_, stored, former)) =
             stored.filter(|(format, it, _)| *format == FORMAT && it.signature_holds())
         else {
-            return Ok(Topology::new(me, given, Vec::new()));
+            return Ok(Topology::new(me, given, Vec::new()).kept_on(disk));
         };
         if stored.layout.cluster != given.layout.cluster {
             fail!(Invalid, "this data directory belongs to another cluster; give the node its own");
         }
         let stored = Topology::new(me, stored, former);
-        Ok(if given.layout.version > stored.layout().version { stored.followed_by(given) } else { stored })
+        Ok(if given.layout.version > stored.layout().version {
+            stored.followed_by(given).kept_on(disk)
+        } else {
+            stored
+        })
+    }
+
+    /// A later start may be given an older layout. A disk that cannot keep this one does not stop the node.
+    fn kept_on(self, disk: &dyn Disk) -> Topology {
+        if let Err(error) = self.save(disk) {
+            tracing::warn!("the layout cannot be saved: {error}");
+        }
+        self
     }
 
     pub fn followed_by(&self, next: SignedLayout) -> Topology {

@@ -3,6 +3,7 @@
 //! `cargo run --release -p ogv-store --example measure -- TEXT_FILE OPS_A_SECOND ROUND_TRIP_MS [RUN_BYTES]`
 //!
 //! Each store is offered that many operations a second: 800 bytes of the text, a signature and six ids.
+//! As in a node, packs are a sixteenth of the round trip apart.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -46,13 +47,14 @@ fn operation(text: &[u8], rng: &mut StdRng) -> Bytes {
 }
 
 /// How long each pack's first operation took, from when it was due until it was saved.
-async fn write(store: Arc<Store>, text: Bytes, rate: u32) -> Result<Vec<Duration>> {
+async fn write(store: Arc<Store>, text: Bytes, rate: u32, gap: Duration) -> Result<Vec<Duration>> {
     let (mut rng, start) = (StdRng::seed_from_u64(store.stream().0), Instant::now());
     let due = |op: u32| start + Duration::from_secs(op.into()) / rate;
-    let (mut sent, mut waits) = (0, Vec::new());
+    let (mut sent, mut sealed, mut waits) = (0, start, Vec::new());
     while sent < rate * SECONDS {
         let first = due(sent);
-        sleep_until(first).await;
+        sleep_until(first.max(sealed + gap)).await;
+        sealed = Instant::now();
         store.writable().await?;
         let ready = (sent..).take(1000).take_while(|op| due(*op) <= Instant::now()).count();
         let position =
@@ -89,7 +91,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
     }
 
-    let writers = stores.iter().map(|store| tokio::spawn(write(store.clone(), text.clone(), rate)));
+    let writers =
+        stores.iter().map(|store| tokio::spawn(write(store.clone(), text.clone(), rate, round_trip / 16)));
     let mut waits = try_join_all(writers).await?.into_iter().collect::<Result<Vec<_>>>()?.concat();
     waits.sort();
     let bytes =

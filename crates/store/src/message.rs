@@ -39,6 +39,8 @@ pub struct Report {
     pub incarnations: Vec<Incarnation>,
     /// Whether the claims are votes: the sender has a seat, has caught up, and has been answered by the receiver.
     pub voting: bool,
+    /// Whether the incarnation that the sender lists for the receiver has called the sender lately.
+    pub is_called: bool,
     /// Counts the changes to the sender's streams.
     pub clock: u64,
     /// The latest `clock` that the sender has had from the receiver.

@@ -10,6 +10,9 @@ use super::link::Link;
 use crate::message::Incarnation;
 use crate::record::Mark;
 
+/// How long a node stays fenced before a peer that once knew it can call it back.
+const RETAKE: Duration = Duration::from_secs(2);
+
 /// How far this incarnation has come.
 #[derive(Default)]
 pub struct Standing {
@@ -62,10 +65,13 @@ impl Replica {
         }
     }
 
-    /// A place belongs to the process that is called at its address. One that is called, and finds a later
-    /// incarnation than its own, has merely lost count with its disk. One that was replaced is not called.
-    pub(super) fn retake_place(&mut self) {
-        if self.is_fenced() {
+    /// A place belongs to the process that is called at its address. If the caller never knew this one, it
+    /// has merely lost count with its disk. Otherwise the call may have come by an old connection, and it
+    /// goes on only if the calls keep coming and its successor stays silent.
+    pub(super) fn retake_place(&mut self, caller: usize, successor_is_alive: bool) {
+        if let Some(since) = self.fenced_since()
+            && (!self.links[caller].session.confirmed || (!successor_is_alive && since + RETAKE <= self.now))
+        {
             self.reincarnate();
         }
     }

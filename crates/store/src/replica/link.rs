@@ -33,6 +33,7 @@ pub struct Session {
     /// They have answered a call, so they are the process at that node's address, and not one it replaced.
     pub confirmed: bool,
     pub voting: bool,
+    pub called_at: Option<Duration>,
     /// Their latest clock, and the latest of ours that they have.
     pub heard: u64,
     pub told: u64,
@@ -63,6 +64,10 @@ impl Link {
 
     pub fn is_reachable(&self, now: Duration) -> bool {
         !self.failed && now < self.answered_at + SILENCE
+    }
+
+    pub fn has_called_lately(&self, now: Duration) -> bool {
+        self.session.called_at.is_some_and(|at| now < at + SILENCE)
     }
 
     pub fn is_caught_up_with(&self) -> bool {

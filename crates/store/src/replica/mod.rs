@@ -212,9 +212,12 @@ impl Replica {
     fn told(&mut self, from: NodeId, ticket: Ticket, report: &Report, push: Option<Push>) {
         let link = self.link_to(from).expect("callers check that the sender is a holder");
         self.merge_incarnations(&report.incarnations);
-        self.retake_place();
+        self.retake_place(link, report.is_called);
         let holder = self.links[link].holder;
         let current = report.incarnations.get(holder) == Some(&self.incarnations[holder]);
+        if current {
+            self.links[link].session.called_at = Some(self.now);
+        }
         // The records go in before the claims, which would otherwise start a fetch of them.
         let deferred = current && push.is_some_and(|push| self.pushed(link, ticket, push));
         self.hear(link, report, false);
@@ -266,6 +269,7 @@ impl Replica {
         Report {
             incarnations: self.incarnations.clone(),
             voting: self.standing.voting && session.confirmed,
+            is_called: self.links[link].has_called_lately(self.now),
             clock: self.clock,
             heard: session.heard,
             claims: self

@@ -13,30 +13,23 @@ use crate::record::{Record, total_bytes};
 /// No more packs are sealed while one has waited this long for a majority.
 const STALL: Duration = Duration::from_secs(2);
 const UNSAVED_PACKS: usize = 4096;
-/// Every pack costs three syncs and four messages whatever its size. Where saving one takes a long round
-/// trip anyway, packs are kept this share of that time apart, up to `LONGEST_GAP`.
-const GAP_SHARE: u32 = 12;
-const LONGEST_GAP: Duration = Duration::from_millis(5);
 
 pub struct Own {
     pub stream: StreamId,
     /// With the time that each was sealed.
     unsaved: VecDeque<(Record, Duration)>,
     unsaved_bytes: usize,
-    sealed_at: Duration,
-    time_to_save: Duration,
 }
 
 impl Own {
     pub fn new(stream: StreamId) -> Self {
-        let (unsaved, unsaved_bytes, sealed_at, time_to_save) = Default::default();
-        Self { stream, unsaved, unsaved_bytes, sealed_at, time_to_save }
+        Self { stream, unsaved: VecDeque::new(), unsaved_bytes: 0 }
     }
 }
 
 impl Replica {
-    /// The time from which the next pack may be sealed, or `None` until a write or a vote makes room.
-    pub fn next_seal(&self, now: Duration) -> Result<Option<Duration>> {
+    /// Whether the next pack may be sealed, or must wait until a write or a vote makes room.
+    pub fn may_seal(&self, now: Duration) -> Result<bool> {
         if self.health() == Health::Starting {
             fail!(
                 Unavailable,
@@ -56,10 +49,9 @@ impl Replica {
                 self.seats
             );
         }
-        let room = stream.is_none_or(|stream| stream.accepted() == stream.end.packs)
+        Ok(stream.is_none_or(|stream| stream.accepted() == stream.end.packs)
             && self.own.unsaved.len() < UNSAVED_PACKS
-            && self.own.unsaved_bytes < self.tuning.window_bytes;
-        Ok(room.then(|| self.own.sealed_at + LONGEST_GAP.min(self.own.time_to_save / GAP_SHARE)))
+            && self.own.unsaved_bytes < self.tuning.window_bytes)
     }
 
     pub fn unsaved_packs(&self) -> usize {
@@ -81,15 +73,14 @@ impl Replica {
     pub(super) fn sealed(&mut self, record: Record) {
         self.own.unsaved_bytes += record.bytes.len();
         self.own.unsaved.push_back((record.clone(), self.now));
-        self.own.sealed_at = self.now;
+
         self.streams.entry(self.own.stream).or_default().accept([record]);
         self.work_on(self.own.stream);
     }
 
     pub(super) fn own_saved(&mut self, saved: u64) {
         let mut records = Vec::new();
-        while let Some((record, sealed_at)) = self.own.unsaved.pop_front_if(|(it, _)| it.number <= saved) {
-            self.own.time_to_save = self.now - sealed_at;
+        while let Some((record, _)) = self.own.unsaved.pop_front_if(|(it, _)| it.number <= saved) {
             records.push(record);
         }
         self.own.unsaved_bytes -= total_bytes(&records);

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::{Notify, Semaphore, oneshot};
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::catalog::{Catalog, Kept};
 use crate::log::Log;
@@ -30,9 +30,7 @@ use crate::{Config, Peers, Tuning};
 /// How long a writer waits for its disk or for a majority.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A fenced node that is still called at its address takes its place back well within this.
-const FENCED_ALARM: Duration = Duration::from_secs(2);
-/// A pause shorter than this would be rounded up by the timer, and is skipped.
-const SHORTEST_PAUSE: Duration = Duration::from_micros(500);
+const FENCED_ALARM: Duration = Duration::from_secs(4);
 const OPEN_LOGS: usize = 64;
 const DISK_READS_AT_ONCE: usize = 16;
 
@@ -272,12 +270,8 @@ impl Store {
     pub async fn writable(&self) -> Result<()> {
         let deadline = Instant::now() + PATIENCE;
         loop {
-            let (room, now) = (self.room.notified(), self.started.elapsed());
-            let next = self.state.lock().seat()?.1.next_seal(now)?;
-            if let Some(at) = next {
-                if at > now + SHORTEST_PAUSE {
-                    sleep_until(self.started + at - SHORTEST_PAUSE).await;
-                }
+            let room = self.room.notified();
+            if self.state.lock().seat()?.1.may_seal(self.started.elapsed())? {
                 return Ok(());
             }
             if timeout_at(deadline, room).await.is_err() {

@@ -33,6 +33,8 @@ pub struct Process {
 struct Wires {
     rng: StdRng,
     listening: BTreeMap<u16, (u64, Weak<Store>)>,
+    /// Connections that still lead to a replaced process: from, to.
+    stale: BTreeMap<(u16, u16), (u64, Weak<Store>)>,
     /// Processes that can send nothing.
     silenced: BTreeSet<u64>,
     /// From, to.
@@ -65,8 +67,11 @@ impl Peers for Wire {
         let (from, process, wires) = (self.from, self.process, self.wires.clone());
         Box::pin(async move {
             travel(&wires, process, from, to.0).await;
-            let listener =
-                wires.lock().listening.get(&to.0).and_then(|(id, store)| Some((*id, store.upgrade()?)));
+            let listener = {
+                let wires = wires.lock();
+                let listener = wires.stale.get(&(from, to.0)).or(wires.listening.get(&to.0));
+                listener.and_then(|(id, store)| Some((*id, store.upgrade()?)))
+            };
             let (callee, store) = listener.ok_or(Error::new(Code::Unavailable, "refused"))?;
             let reply = store.handle(NodeId(from), message).await;
             drop(store);
@@ -86,8 +91,9 @@ pub fn layout(seats: u16, copies: u16) -> Layout {
 
 impl Group {
     pub fn stopped(seed: u64, layout: Layout) -> Self {
-        let (listening, silenced, cut) = Default::default();
-        let wires = Wires { rng: StdRng::seed_from_u64(seed), listening, silenced, cut, stragglers: 0.0 };
+        let (listening, stale, silenced, cut) = Default::default();
+        let wires =
+            Wires { rng: StdRng::seed_from_u64(seed), listening, stale, silenced, cut, stragglers: 0.0 };
         let tuning = Tuning {
             run_bytes: 300,
             cache_bytes: 1000,
@@ -139,6 +145,11 @@ impl Group {
 
     pub fn wake(&self, process: &Process) {
         self.wires.lock().silenced.remove(&process.id);
+    }
+
+    pub fn keep_connection(&self, from: u16, to: &Process) {
+        let link = (from, to.store.stream().writer().0);
+        self.wires.lock().stale.insert(link, (to.id, Arc::downgrade(&to.store)));
     }
 
     pub fn restart_on(&mut self, node: u16, disk: MemoryDisk) -> Process {

@@ -117,6 +117,21 @@ async fn a_member_that_forgot_a_greeting_does_not_pair_up_with_the_replaced_proc
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replaced_process_that_is_called_on_an_old_connection_does_not_take_its_place_back() {
+    let mut group = Group::new(14, 3, 0).await;
+    let old = group.restart_on(0, MemoryDisk::new(0));
+    group.settle().await;
+
+    group.keep_connection(1, &old);
+    group.wake(&old);
+    for _ in 0..1000 {
+        sleep(LONG / 1000).await;
+        assert_eq!(group.store(0).health(), Health::Ready);
+    }
+    assert_eq!(old.store.health(), Health::Starting);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_whole_group_restarts_at_once_with_one_disk_lost() {
     let mut group = Group::new(7, 3, 0).await;
     let saved = [group.save(0, 20).await, group.save(1, 20).await];

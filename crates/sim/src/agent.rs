@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::TryStreamExt;
 use futures::future::join_all;
 use ogv_client::Client;
-use ogv_core::api::{Ack, Submission, Target};
+use ogv_core::api::{Ack, Submission, Tagged, Target};
 use ogv_core::{
-    Body, Code, Entry, FileId, FileView, Mode, NodeId, RepoPath, Signed, Token, Wanted, WantedConflicts,
+    Body, Code, Entry, FileId, FileView, Mode, NodeId, RepoPath, Signed, Tag, Token, Wanted, WantedConflicts,
 };
 use ogv_edit::{Decision, Draft, Outgoing};
 use parking_lot::Mutex;
@@ -50,7 +50,7 @@ impl Agent {
 
     pub async fn work(mut self, longest_rest: u64) -> Result<()> {
         while !self.history.lock().is_closing {
-            match self.rng.gen_range(0..40) {
+            match self.rng.gen_range(0..42) {
                 _ if self.unconfirmed.len() > 3 => self.flush().await?,
                 0..18 => self.edit().await?,
                 18..22 => self.change_name().await?,
@@ -60,6 +60,8 @@ impl Agent {
                 32..35 => self.look_back().await?,
                 35 => self.survey(self.client.clone()).await?,
                 36 => self.take_over_a_token()?,
+                37 => self.tag().await?,
+                38 => self.look_up().await?,
                 _ => self.roam()?,
             }
             sleep(Duration::from_millis(self.rng.gen_range(1..longest_rest))).await;
@@ -159,8 +161,13 @@ impl Agent {
         let Some(others) = excuse(self.client.other_files(&view, conflict.id).await)? else { return Ok(()) };
         let kept = conflict.contenders.choose(&mut self.rng).expect("a conflict has contenders");
         let mut draft = Draft::new();
-        match draft.decide(&view, &others, conflict.id, &Decision::Keep(view.source(kept.source).edit)) {
-            Err(error) if error.code == Code::Invalid => Ok(()),
+        let decision = if self.rng.gen_bool(0.7) {
+            Decision::Keep(view.source(kept.source).edit)
+        } else {
+            Decision::All
+        };
+        match draft.decide(&view, &others, conflict.id, &decision) {
+            Err(error) if matches!(error.code, Code::Invalid | Code::Ambiguous) => Ok(()),
             outcome => {
                 outcome?;
                 self.land(draft).await
@@ -267,6 +274,36 @@ impl Agent {
             self.record(asked, false, at, answer);
         }
         Ok(())
+    }
+
+    /// Tags the present, and reads at one of the tags.
+    async fn tag(&mut self) -> Result<()> {
+        let Some((cut, token)) = excuse(self.client.cut().await)? else { return Ok(()) };
+        let Some((digests, _)) = excuse(self.client.at(token).digest().await)? else { return Ok(()) };
+        let tag = Tag { name: self.new_lines(1).trim().into(), cut, frontier: digests.frontier };
+        self.unconfirmed.push(self.client.signer().sign(Body::Tag(tag), &self.client.about(""))?);
+        self.flush().await?;
+        let tags = excuse(self.client.tags().await)?.unwrap_or_default();
+        if let Some(Tagged { tag, token, .. }) = tags.choose(&mut self.rng)
+            && let Some((digests, at)) = excuse(self.client.at(token.clone()).digest().await)?
+        {
+            ensure!(
+                digests.frontier == tag.frontier,
+                "Same: the tag {:?} names other operations now",
+                tag.name
+            );
+            self.record(token.clone(), true, at, Answer::Digests(digests));
+        }
+        Ok(())
+    }
+
+    /// An operation is never said not to exist to a client that has the token of its acknowledgement.
+    async fn look_up(&mut self) -> Result<()> {
+        let Some((ack, token)) = self.history.lock().acks.choose(&mut self.rng).cloned() else {
+            return Ok(());
+        };
+        self.client.observe(&token)?;
+        excuse(self.aimed(&self.client.clone()).operation(ack.op).await).map(drop)
     }
 
     fn take_over_a_token(&mut self) -> Result<()> {

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail, ensure};
 use ogv_core::api::{Content, Target};
 use ogv_core::{
-    Cut, Digests, Fate, FileId, FileView, OpId, Pack, Position, Receipt, RepoPath, Signed, Token, Wanted,
+    Cut, Digests, Edit, EditId, Fate, FileId, FileView, OpId, Pack, Piece, Position, Receipt, RepoPath,
+    Signed, Token, Wanted,
 };
 use ogv_reduce::Repository;
 use ogv_reduce::plain::Replay;
@@ -162,16 +163,28 @@ impl<'a> Truth<'a> {
         }
     }
 
+    /// Whether a decision copied this line back without absorbing the edit that wrote it. Taking a side
+    /// does that to lines which a rival deleted, and two such decisions need not contend.
+    fn is_revived(&self, writer: EditId, line: u32) -> bool {
+        let edits = self.packs.iter().flat_map(|(_, ops)| ops).flat_map(|signed| signed.op.edits());
+        let is_decision_on_others = |edit: &&Edit| matches!(edit, Edit::Content { settles, .. } if !settles.is_empty() && !settles.contains(&writer));
+        edits.filter(is_decision_on_others).flat_map(Edit::pieces).any(|piece| {
+            matches!(piece, Piece::Copy(span) if span.edit == writer && (span.start..span.start + span.count).contains(&line))
+        })
+    }
+
     /// Every line that agents write is different, so a repeated one was applied twice.
     fn check_nothing_dropped(&self, view: &FileView, wanted: &Wanted, cut: &Cut) -> Result<()> {
-        let mut lines = BTreeSet::new();
-        if let Some(line) =
-            view.lines.text.split_inclusive(|byte| *byte == b'\n').find(|line| !lines.insert(*line))
-        {
-            bail!(
-                "Nothing dropped: the line {:?} is in {:?} twice",
-                String::from_utf8_lossy(line),
-                view.file
+        let origins = view.lines.origins.iter();
+        let origins = origins.flat_map(|run| {
+            (run.start..run.start + run.count).map(|line| (view.source(run.edit).edit, line))
+        });
+        let mut seen = BTreeSet::new();
+        for (text, (writer, line)) in view.lines.text.split_inclusive(|byte| *byte == b'\n').zip(origins) {
+            let is_new = seen.insert(text);
+            ensure!(
+                is_new || self.is_revived(writer, line),
+                "Nothing dropped: line {line} of {writer:?} is applied twice"
             );
         }
         for &op in wanted.fates.iter().filter(|op| self.holds(cut, **op)) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use ogv_client::{Client, Options};
@@ -143,6 +143,8 @@ fn audit(world: &mut World, admin: Client) -> Result<()> {
     let packs = world.finish("reading the healed cluster", auditing)?;
     for node in world.layout().ids() {
         world.check_alarms(node)?;
+        let alarms = world.status(node).map(|status| status.alarms).unwrap_or_default();
+        ensure!(!alarms.iter().any(|it| it.contains("no holder")), "Saved: node {} says {alarms:?}", node.0);
     }
     check::promises(&world.genesis, packs, &world.history.lock())
 }

@@ -39,7 +39,7 @@ fn parts_that_share_only_the_repository_add_up() {
     let summary = ogv.json(&["bench", "--merge", "a", "b"]);
     assert_sound(&summary);
     let due = ["ordinary", "hot"].map(|kind| summary["times"][kind]["count"].as_u64().unwrap());
-    assert!((250..350).contains(&due.iter().sum()), "{due:?}");
+    assert!((250..350).contains(&(due[0] + due[1])), "{due:?}");
     assert_eq!(ogv.error(&["bench", "--merge", "a", "a"])["code"], "invalid");
 
     // An acknowledged operation that the repository lacks is a wrong answer.

@@ -121,10 +121,16 @@ impl Draft {
     }
 
     /// Puts one held edit in the tree, and leaves the other contenders open. The view has
-    /// `WantedConflicts::Naming` its operation, or `All`. Does nothing unless the edit is open.
+    /// `WantedConflicts::Naming` its operation, or `All`. Does nothing unless the edit is open, and only
+    /// drops a held decision whose subject another has settled.
     pub fn take(&mut self, view: &FileView, held: EditId) -> Result<()> {
         let contest = Contest::new(view, self.file(view));
-        contest.find(held).map_or(Ok(()), |held| self.take_held(&contest, held))
+        let Some(found) = contest.find(held) else { return Ok(()) };
+        if found.contender.settles.iter().all(|(_, open)| *open) {
+            self.take_held(&contest, found)
+        } else {
+            self.give_up(view, held)
+        }
     }
 
     /// Withdraws one held edit and the held attempts at it, whatever becomes of its rivals. The view may be an outline with no lines.

@@ -11,7 +11,7 @@ use rand::prelude::*;
 
 use crate::story::{everything, file, signer};
 
-/// Also how long an operation takes to land. Other regions see it a tick later.
+/// An operation lands in one or two ticks, and other regions see it a tick after that.
 const TICK_MS: u64 = 50;
 const TICKS_A_SECOND: u64 = 1000 / TICK_MS;
 
@@ -21,15 +21,28 @@ struct Fleet {
     arrivals: BTreeMap<(u64, usize), Vec<usize>>,
     ops: Vec<Signed>,
     agents: Vec<Signer>,
+    /// For each agent, the tick at which its last operation lands.
+    busy_until: Vec<u64>,
     tick: u64,
+    /// For each region, the tick at which what it is sent now will land.
+    landing: [u64; 3],
     rng: StdRng,
 }
 
 impl Fleet {
     fn new(agents: usize, base: String) -> Self {
         let agents = Vec::from_iter((0..agents).map(|n| signer(&format!("agent {n}"))));
-        let (regions, arrivals, ops) = Default::default();
-        let mut fleet = Self { regions, arrivals, ops, agents, tick: 0, rng: StdRng::seed_from_u64(11) };
+        let ((regions, arrivals, ops), busy_until) = (Default::default(), vec![0; agents.len()]);
+        let mut fleet = Self {
+            regions,
+            arrivals,
+            ops,
+            agents,
+            busy_until,
+            tick: 0,
+            landing: [1; 3],
+            rng: StdRng::seed_from_u64(11),
+        };
         let mut draft = Draft::new();
         draft.create(file("hot"), base).unwrap();
         fleet.send(0, draft);
@@ -41,15 +54,17 @@ impl Fleet {
         let about = About { stamp: self.tick * TICK_MS + self.rng.gen_range(0..TICK_MS), ..About::default() };
         let sealed = (!draft.is_empty()).then(|| draft.seal(&self.agents[agent], &about).unwrap())?;
         for region in 0..3 {
-            let due = self.tick + 1 + u64::from(region != agent % 3);
+            let due = self.landing[agent % 3] + u64::from(region != agent % 3);
             self.arrivals.entry((due, region)).or_default().push(self.ops.len());
         }
+        self.busy_until[agent] = self.landing[agent % 3];
         self.ops.extend(sealed.operations().cloned());
         sealed.edits().next().map(|(id, _)| id)
     }
 
     fn advance(&mut self) {
         self.tick += 1;
+        self.landing = self.landing.map(|last| last.max(self.tick + self.rng.gen_range(1..=2)));
         for (index, region) in self.regions.iter_mut().enumerate() {
             for op in self.arrivals.remove(&(self.tick, index)).unwrap_or_default() {
                 region.add(&self.ops[op]).unwrap();
@@ -68,6 +83,21 @@ impl Fleet {
         })
     }
 
+    /// The agents with nothing in flight who see edits of their own held, and those edits.
+    fn waiting(&self, polled: &[(FileView, BTreeSet<EditId>); 3]) -> BTreeMap<usize, Vec<EditId>> {
+        let numbers: BTreeMap<OpId, usize> = self.agents.iter().map(|agent| agent.author).zip(0..).collect();
+        let mut waiting: BTreeMap<usize, Vec<EditId>> = BTreeMap::new();
+        for (region, (view, open)) in polled.iter().enumerate() {
+            for source in view.sources.iter().filter(|source| open.contains(&source.edit)) {
+                let agent = numbers[&source.author];
+                if agent % 3 == region && self.busy_until[agent] <= self.tick {
+                    waiting.entry(agent).or_default().push(source.edit);
+                }
+            }
+        }
+        waiting
+    }
+
     /// Runs `step` each tick under load for `seconds`, and then until no conflict is open or operation in
     /// flight. Checks that conflicts stay level and drain within ten seconds, and returns the last view.
     fn run(
@@ -75,13 +105,13 @@ impl Fleet {
         seconds: u64,
         mut step: impl FnMut(&mut Self, &[(FileView, BTreeSet<EditId>); 3], bool),
     ) -> FileView {
-        let (stop, mut open) = (seconds * TICKS_A_SECOND, Vec::new());
+        let (stop, mut open) = (self.tick + seconds * TICKS_A_SECOND, Vec::new());
         loop {
             let polled = self.poll();
             let loaded = self.tick < stop;
             open.push(polled[0].1.len());
             if !loaded && self.arrivals.is_empty() && polled[0].1.is_empty() {
-                let thirds = Vec::from_iter(open[..stop as usize].chunks(stop as usize / 3));
+                let thirds = Vec::from_iter(open[..stop as usize - 1].chunks(stop as usize / 3));
                 let [middle, last] = [1, 2].map(|n| thirds[n].iter().sum::<usize>() / thirds[n].len());
                 let drained = (self.tick - stop) * TICK_MS;
                 println!(
@@ -107,7 +137,6 @@ fn distinct_lines(view: &FileView) -> BTreeSet<&[u8]> {
 }
 
 #[test]
-#[ignore = "deciders in different regions still fight"]
 fn three_hundred_agents_and_rival_decisions_drain_without_doubling() {
     let mut fleet = Fleet::new(300, (0..3000).map(|n| format!("base {n}\n")).collect());
     let mut written = 0;
@@ -123,83 +152,70 @@ fn three_hundred_agents_and_rival_decisions_drain_without_doubling() {
             fleet.send(agent, draft);
             written += 1;
         }
-        // Each author decides their own held edits, and one in ten is also decided the other way.
-        let index: BTreeMap<OpId, usize> = fleet.agents.iter().map(|agent| agent.author).zip(0..).collect();
-        for (region, (view, open)) in polled.iter().enumerate() {
-            for source in view.sources.iter().filter(|source| open.contains(&source.edit)) {
-                let agent = index[&source.author];
-                if agent % 3 != region {
-                    continue;
-                }
-                let (take, rival) = (fleet.rng.gen_bool(0.5), fleet.rng.gen_bool(0.1));
-                for (decider, take) in
-                    [(agent, take), ((agent + 3) % 300, !take)].into_iter().take(1 + rival as usize)
+        // Each author takes or withdraws their held edits, and one in ten is also decided the other way.
+        for (agent, held) in fleet.waiting(polled) {
+            let (view, mut own, mut rival) = (&polled[agent % 3].0, Draft::new(), Draft::new());
+            for edit in held {
+                let (take, opposed) = (fleet.rng.gen_bool(0.5), fleet.rng.gen_bool(0.1));
+                for (draft, take) in
+                    [(&mut own, take), (&mut rival, !take)].into_iter().take(1 + opposed as usize)
                 {
-                    let mut draft = Draft::new();
-                    if take { draft.take(view, source.edit) } else { draft.give_up(view, source.edit) }
-                        .unwrap();
-                    fleet.send(decider, draft);
+                    // Two that touch cannot be taken at once, so one waits.
+                    let decided = if take { draft.take(view, edit) } else { draft.give_up(view, edit) };
+                    assert!(decided.is_ok() || decided.unwrap_err().code == Code::Invalid);
                 }
             }
+            fleet.send(agent, own);
+            fleet.send((agent + 3) % 300, rival);
         }
     });
     distinct_lines(&end);
 }
 
-/// Each agent appends a line, waits until it is in the tree, and appends another. `deciders` is how many
-/// bots keep every block; with none, the waiting authors do.
+/// Each agent appends a line, waits until it is in the tree, thinks, and appends another. `bots`, each in its own
+/// region, keep every block; with none, the waiting authors do.
 fn append_at_one_place(bots: usize) {
     const AGENTS: usize = 1200;
     const SECONDS: u64 = 3;
-    let mut fleet = Fleet::new(AGENTS, "log\n".into());
-    let mut waiting: Vec<Option<(EditId, String)>> = vec![None; AGENTS];
-    let (mut written, mut landed) = (Vec::new(), 0);
+    const THINKING_TICKS: u32 = 8;
+    let mut fleet = Fleet::new(AGENTS + bots, "log\n".into());
+    let mut waiting: Vec<Option<String>> = vec![None; AGENTS];
+    let (mut written, mut appends, mut landed) = (Vec::new(), BTreeSet::new(), 0);
     let end = fleet.run(SECONDS, |fleet, polled, loaded| {
         let standing = polled.each_ref().map(|(view, _)| distinct_lines(view));
-        let conflict_of = polled.each_ref().map(|(view, _)| {
-            let each = view.conflicts.iter().flat_map(|it| it.contenders.iter().map(move |each| (each, it)));
-            BTreeMap::from_iter(
-                each.filter(|(each, _)| !each.in_tree).map(|(each, it)| (view.source(each.source).edit, it)),
-            )
-        });
         for (agent, waits) in waiting.iter_mut().enumerate() {
             let (view, mut draft) = (&polled[agent % 3].0, Draft::new());
-            if waits.as_ref().is_some_and(|(_, line)| standing[agent % 3].contains(line.as_bytes())) {
+            if waits.as_ref().is_some_and(|line| standing[agent % 3].contains(line.as_bytes())) {
                 landed += u64::from(loaded);
                 *waits = None;
             }
-            if waits.is_none() && loaded {
+            if waits.is_none() && loaded && fleet.rng.gen_ratio(1, THINKING_TICKS) {
                 let line = format!("line {}\n", written.len());
                 draft.splice(view, view.total_lines..view.total_lines, line.clone()).unwrap();
-                *waits = fleet.send(agent, draft).zip(Some(line.clone()));
+                appends.extend(fleet.send(agent, draft));
+                *waits = Some(line.clone());
                 written.push(line);
             }
         }
-        for (region, (view, _)) in polled.iter().enumerate() {
-            if region < bots {
-                let mut draft = Draft::new();
-                for conflict in &view.conflicts {
-                    // One that touches another's lines waits for the next round.
-                    draft.decide(view, &[], conflict.id, &Decision::All).ok();
-                }
-                fleet.send(region, draft);
+        for (region, (view, _)) in polled.iter().enumerate().take(bots) {
+            let mut draft = Draft::new();
+            for conflict in view.conflicts.iter().filter(|_| fleet.busy_until[AGENTS + region] <= fleet.tick)
+            {
+                // One that touches another's lines waits for the next round.
+                draft.decide(view, &[], conflict.id, &Decision::All).ok();
             }
-            // An edit that was displaced after it landed is its author's to see to as well.
-            for (edit, conflict) in conflict_of[region].iter().filter(|_| bots == 0) {
-                let source = view.sources.iter().position(|source| source.edit == *edit).unwrap();
-                let agent =
-                    fleet.agents.iter().position(|it| it.author == view.sources[source].author).unwrap();
-                if agent % 3 == region {
-                    let (mut draft, chance) = (Draft::new(), fleet.rng.r#gen());
-                    let own = conflict.contenders.iter().find(|each| each.source as usize == source).unwrap();
-                    if own.settles.is_empty() {
-                        draft.absorb(view, edit.op, chance).unwrap();
-                    } else {
-                        draft.give_up(view, *edit).unwrap();
-                    }
-                    fleet.send(agent, draft);
+            fleet.send(AGENTS + region, draft);
+        }
+        for (agent, held) in fleet.waiting(polled).into_iter().filter(|_| bots == 0) {
+            let (view, mut draft) = (&polled[agent % 3].0, Draft::new());
+            for edit in held {
+                if appends.contains(&edit) {
+                    draft.absorb(view, edit.op, fleet.rng.r#gen()).ok();
+                } else {
+                    draft.give_up(view, edit).unwrap();
                 }
             }
+            fleet.send(agent, draft);
         }
     });
     println!("{bots} bots: {} appends landed a simulated second", landed / SECONDS);
@@ -209,13 +225,11 @@ fn append_at_one_place(bots: usize) {
 }
 
 #[test]
-#[ignore = "deciders in different regions still fight"]
 fn twelve_hundred_appenders_absorb_each_other() {
     append_at_one_place(0);
 }
 
 #[test]
-#[ignore = "deciders in different regions still fight"]
 fn twelve_hundred_appenders_are_absorbed_by_two_bots() {
     append_at_one_place(2);
 }

@@ -39,8 +39,10 @@ pub struct Report {
     pub incarnations: Vec<Incarnation>,
     /// Whether the claims are votes: the sender has a seat, has caught up, and has been answered by the receiver.
     pub voting: bool,
-    /// Whether the incarnation that the sender lists for the receiver has called the sender lately.
+    /// Whether anyone has called the sender lately. Nobody calls a process that was replaced.
     pub is_called: bool,
+    /// Whether the incarnation that the sender lists for the receiver has lately said that it is called.
+    pub place_is_filled: bool,
     /// Counts the changes to the sender's streams.
     pub clock: u64,
     /// The latest `clock` that the sender has had from the receiver.

@@ -33,13 +33,18 @@ pub struct Session {
     /// They have answered a call, so they are the process at that node's address, and not one it replaced.
     pub confirmed: bool,
     pub voting: bool,
-    pub called_at: Option<Duration>,
+    /// When they last said that they are being called.
+    pub in_place_at: Option<Duration>,
     /// Their latest clock, and the latest of ours that they have.
     pub heard: u64,
     pub told: u64,
     held: BTreeMap<StreamId, u64>,
     /// What their first report listed and we still lack.
     pub to_copy: Option<Vec<Position>>,
+}
+
+pub fn is_recent(time: Option<Duration>, now: Duration) -> bool {
+    time.is_some_and(|time| now < time + SILENCE)
 }
 
 impl Link {
@@ -63,11 +68,7 @@ impl Link {
     }
 
     pub fn is_reachable(&self, now: Duration) -> bool {
-        !self.failed && now < self.answered_at + SILENCE
-    }
-
-    pub fn has_called_lately(&self, now: Duration) -> bool {
-        self.session.called_at.is_some_and(|at| now < at + SILENCE)
+        !self.failed && is_recent(Some(self.answered_at), now)
     }
 
     pub fn is_caught_up_with(&self) -> bool {

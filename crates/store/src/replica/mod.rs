@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use copying::Stream;
 use joining::Standing;
-use link::Link;
+use link::{Link, is_recent};
 use ogv_core::{Group, NodeId, Position, StreamId};
 use writing::Own;
 
@@ -105,6 +105,7 @@ pub struct Replica {
     /// To every other holder.
     links: Vec<Link>,
     standing: Standing,
+    called_at: Option<Duration>,
     streams: BTreeMap<StreamId, Stream>,
     /// Each stream, by the `clock` of its last change, so that dead streams cost a report nothing.
     changes: BTreeMap<u64, StreamId>,
@@ -139,6 +140,7 @@ impl Replica {
             incarnations,
             links: Vec::new(),
             standing: Standing::default(),
+            called_at: None,
             streams: BTreeMap::new(),
             changes: BTreeMap::new(),
             clock: 0,
@@ -212,11 +214,12 @@ impl Replica {
     fn told(&mut self, from: NodeId, ticket: Ticket, report: &Report, push: Option<Push>) {
         let link = self.link_to(from).expect("callers check that the sender is a holder");
         self.merge_incarnations(&report.incarnations);
-        self.retake_place(link, report.is_called);
+        self.retake_place(link, report.place_is_filled);
+        self.called_at = Some(self.now);
         let holder = self.links[link].holder;
         let current = report.incarnations.get(holder) == Some(&self.incarnations[holder]);
-        if current {
-            self.links[link].session.called_at = Some(self.now);
+        if current && report.is_called {
+            self.links[link].session.in_place_at = Some(self.now);
         }
         // The records go in before the claims, which would otherwise start a fetch of them.
         let deferred = current && push.is_some_and(|push| self.pushed(link, ticket, push));
@@ -269,7 +272,8 @@ impl Replica {
         Report {
             incarnations: self.incarnations.clone(),
             voting: self.standing.voting && session.confirmed,
-            is_called: self.links[link].has_called_lately(self.now),
+            is_called: is_recent(self.called_at, self.now),
+            place_is_filled: is_recent(session.in_place_at, self.now),
             clock: self.clock,
             heard: session.heard,
             claims: self

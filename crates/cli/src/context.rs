@@ -7,6 +7,7 @@ use anyhow::Result;
 use serde::Serialize;
 
 use crate::output::{Colour, Out};
+use crate::session::Session;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Options for every command")]
@@ -29,6 +30,8 @@ pub struct Context {
     /// Print long output directly, not through OGV_PAGER or PAGER
     #[arg(long, global = true)]
     pub no_pager: bool,
+    #[arg(skip)]
+    pub session: Session,
 }
 
 fn seconds(text: &str) -> Result<Duration> {

@@ -19,7 +19,7 @@ impl Context {
             let palette = out.palette;
             writeln!(out, "Landed {}", palette.paint(style::ID, landed.op.short()))?;
             for view in landed.files.iter().map(|file| &file.view) {
-                let path = view.entry.as_ref().map(|entry| entry.path.clone()).unwrap_or("(deleted)".into());
+                let path = &view.last_entry.path;
                 for conflict in view.conflicts.iter().filter(|each| landed.conflicts.contains(&each.id)) {
                     let held = view.fates.iter().any(|(_, fate)| *fate == Fate::Open(conflict.id));
                     let verdict = if held { "saved, but held" } else { "in the tree, but contested" };

@@ -2,10 +2,12 @@
 
 mod commands;
 mod context;
+mod describe;
 mod failure;
 mod landed;
 mod merge_tool;
 mod output;
+mod patch;
 mod session;
 
 use std::process::ExitCode;
@@ -42,7 +44,9 @@ async fn main() -> ExitCode {
         Ok(cli) => cli,
         Err(usage) => return failure::report_usage(&usage),
     };
-    match command.run(&context).await {
+    let outcome = command.run(&context).await;
+    context.remember_token();
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => failure::report(&failure, context.json),
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anstyle::Style;
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use ogv_workdir::Skipped;
 use serde::Serialize;
 
 pub mod style {
@@ -59,6 +60,11 @@ impl Out {
         Ok(writeln!(self)?)
     }
 
+    /// Writes part of a file: exactly to a pipe, and with its control characters spelled out to a person.
+    pub fn content(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if self.terminal { write!(self, "{}", Safe::lines(bytes)) } else { self.write_all(bytes) }
+    }
+
     pub fn finish(mut self) -> Result<()> {
         Ok(self.flush()?)
     }
@@ -107,8 +113,12 @@ pub fn shell(line: &str) -> Command {
 pub struct Palette(bool);
 
 impl Palette {
+    pub fn style(self, style: Style) -> Style {
+        if self.0 { style } else { Style::new() }
+    }
+
     pub fn paint<T: Display>(self, style: Style, text: T) -> impl Display {
-        let style = if self.0 { style } else { Style::new() };
+        let style = self.style(style);
         fmt::from_fn(move |out| {
             write!(out, "{style}")?;
             text.fmt(out)?;
@@ -161,6 +171,21 @@ pub fn to_stderr(style: Style, label: &str, text: impl Display) {
 /// Tells the user something beside the result, such as what to run next.
 pub fn hint(text: impl Display) {
     to_stderr(style::NAME, "hint", Safe::lines(&text.to_string()));
+}
+
+/// Says which files a command passed over.
+pub fn warn_skipped(label: &str, skipped: &[Skipped]) {
+    for Skipped { path, reason } in skipped {
+        to_stderr(style::ID, label, format_args!("{}: {}", Safe::new(&path.0), Safe::new(reason)));
+    }
+}
+
+/// Moves a bar on, given what is done and the total, or 0 if that is not known.
+pub fn follow(bar: &ProgressBar) -> impl Fn(usize, usize) + Sync {
+    |done, total| {
+        bar.set_length(total.max(done) as u64);
+        bar.set_position(done as u64);
+    }
 }
 
 /// A bar on standard error, drawn only to a terminal and cleared when dropped. Give it a length if there is one.

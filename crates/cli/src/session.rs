@@ -1,14 +1,23 @@
 //! Which repository a command talks to, with which key, and at which cut.
 
 use std::collections::BTreeMap;
-use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use anyhow::{Result, bail};
 use ogv_client::{Client, Home, Options};
 use ogv_core::{RepoPath, SecretKey, Token};
+use ogv_workdir::WorkingCopy;
 
 use crate::context::Context;
+
+/// What a command finds out once.
+#[derive(Default)]
+pub struct Session {
+    home: OnceLock<ogv_core::Result<Option<ogv_workdir::Home>>>,
+    /// A client of the working copy's cluster, and the token that it began with.
+    client: OnceLock<(Client, Token)>,
+}
 
 /// The cut to read. With neither option, all that was acknowledged before the command began.
 #[derive(clap::Args, Default)]
@@ -19,6 +28,21 @@ pub struct ReadArgs {
     /// Read exactly at this token or tag
     #[arg(long, value_name = "TOKEN|TAG", conflicts_with = "after")]
     pub at: Option<String>,
+}
+
+impl ReadArgs {
+    pub async fn aim(&self, client: Client) -> Result<Client> {
+        let token = self.after.as_deref().map(str::parse::<Token>).transpose()?;
+        match &token {
+            Some(token) => client.observe(token)?,
+            None if self.at.as_ref().is_some_and(|at| at.parse::<Token>().is_ok()) => {}
+            None => drop(client.latest().await?),
+        }
+        Ok(match &self.at {
+            Some(at) => client.at_named(at).await?,
+            None => client,
+        })
+    }
 }
 
 /// Labels for the operation that a command signs.
@@ -43,9 +67,17 @@ pub fn label(text: &str) -> Result<(String, String)> {
 }
 
 impl Context {
-    /// From `--key`, or else the working copy's, or else the user's own, which is made on first use.
-    pub fn secret_key(&self) -> Result<SecretKey> {
+    /// From `--key`, or else the working copy's. `None` is the user's own.
+    pub fn key_file(&self) -> Result<Option<&Path>> {
         Ok(match &self.key {
+            Some(file) => Some(file),
+            None => self.home()?.and_then(|home| home.settings.key.as_deref()),
+        })
+    }
+
+    /// The user's own key is made on first use.
+    pub fn secret_key(&self) -> Result<SecretKey> {
+        Ok(match self.key_file()? {
             Some(file) => ogv_client::read_key(file)?,
             None => Home::locate()?.key()?,
         })
@@ -58,8 +90,42 @@ impl Context {
 
     /// Connects to `--url`, or else to the working copy's repository, with that copy's token.
     pub async fn connect(&self) -> Result<Client> {
-        let Some(url) = &self.url else { bail!("no repository is named; give --url or set OGV_URL") };
+        let home = self.home()?;
+        let Some(url) = self.url.as_ref().or(home.map(|home| &home.settings.url)) else {
+            bail!("this is not a working copy, and no repository is named; give --url or set OGV_URL")
+        };
+        let client = self.connect_to(url).await?;
+        // `--url` may name another cluster, to which this copy's token means nothing.
+        if let Some(token) = home.map(|home| home.token()).filter(|token| client.observe(token).is_ok()) {
+            self.session.client.set((client.clone(), token)).ok();
+        }
+        Ok(client)
+    }
+
+    pub async fn connect_to(&self, url: &str) -> Result<Client> {
         Ok(Home::locate()?.connect(url, self.secret_key()?, self.client_options()).await?)
+    }
+
+    /// The working copy that the current directory is in, if any.
+    pub fn home(&self) -> Result<Option<&ogv_workdir::Home>> {
+        let find = || ogv_workdir::Home::find(&std::env::current_dir()?);
+        Ok(self.session.home.get_or_init(find).as_ref().map_err(Clone::clone)?.as_ref())
+    }
+
+    /// Locks the working copy until it is dropped.
+    pub async fn working_copy(&self) -> Result<WorkingCopy> {
+        let Some(home) = self.home()? else {
+            bail!("this is not a working copy; make one with `ogv clone URL DIR`, and run this inside it")
+        };
+        Ok(WorkingCopy::open(home.clone(), self.client_options().timeout).await?)
+    }
+
+    /// Lets the next command in this working copy see all that this one did.
+    pub fn remember_token(&self) {
+        if let (Some((client, began)), Ok(Some(home))) = (self.session.client.get(), self.home()) {
+            // A working copy on a read-only disk can still be read from.
+            home.remember(began, &client.token()).ok();
+        }
     }
 
     /// As [`Context::connect`], and sees all that was acknowledged before now.
@@ -70,22 +136,19 @@ impl Context {
     }
 
     pub async fn read(&self, cut: &ReadArgs) -> Result<Client> {
-        let token = cut.after.as_deref().map(str::parse::<Token>).transpose()?;
-        let client = self.connect().await?;
-        match &token {
-            Some(token) => client.observe(token)?,
-            None if cut.at.as_ref().is_some_and(|at| at.parse::<Token>().is_ok()) => {}
-            None => drop(client.latest().await?),
-        }
-        Ok(match &cut.at {
-            Some(at) => client.at_named(at).await?,
-            None => client,
-        })
+        cut.aim(self.connect().await?).await
     }
 
     /// A path argument: from the current directory in a working copy, and otherwise from the root.
     pub fn path(&self, path: &Path) -> Result<RepoPath> {
-        Ok(RepoPath::new(path.as_os_str().as_bytes()))
+        Ok(match self.home()? {
+            Some(home) => home.locate(&std::env::current_dir()?, path)?,
+            None => ogv_workdir::from_root(path)?,
+        })
+    }
+
+    pub fn paths(&self, paths: &[PathBuf]) -> Result<Vec<RepoPath>> {
+        paths.iter().map(|path| self.path(path)).collect()
     }
 
     /// As [`Context::path`], or the whole tree.

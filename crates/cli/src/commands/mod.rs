@@ -4,21 +4,37 @@
 use crate::context::Context;
 
 mod bench;
+mod blame;
 mod bundle;
+mod cat;
+mod clone;
 mod cluster;
 mod completions;
+mod conflicts;
+mod decide;
 mod demo;
+mod diff;
 mod digest;
 mod git;
+mod import;
 mod key;
+mod land;
+mod log;
+mod ls;
 mod man;
+mod mv;
 mod node;
 mod replay;
 mod resolve;
 mod serve;
+mod show;
 mod sim;
+mod status;
+mod sync;
+mod tag;
 mod undo;
 mod verify;
+mod watch;
 
 macro_rules! commands {
     ($($variant:ident => $module:ident,)*) => {
@@ -40,6 +56,22 @@ macro_rules! commands {
 // In the order that `--help` lists them.
 commands! {
     // Working in a repository.
+    Import => import,
+    Clone => clone,
+    Status => status,
+    Diff => diff,
+    Mv => mv,
+    Land => land,
+    Sync => sync,
+    Cat => cat,
+    Ls => ls,
+    Log => log,
+    Show => show,
+    Blame => blame,
+    Conflicts => conflicts,
+    Decide => decide,
+    Tag => tag,
+    Watch => watch,
 
     // Changing its history, and other ways in.
     Undo => undo,

@@ -1,0 +1,43 @@
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use ogv_workdir::{Home, Settings};
+use serde_json::json;
+
+use crate::context::Context;
+use crate::describe;
+use crate::output::{Safe, follow, progress, warn_skipped};
+use crate::session::ReadArgs;
+
+/// Make a working copy of all or part of the tree
+///
+/// It holds no history, and remembers the URL and the key.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  ogv clone URL work\n  ogv clone URL work --only services/billing docs")]
+pub struct Args {
+    /// A node of the repository; several, comma-separated, for failover
+    #[arg(value_name = "URL")]
+    source: String,
+    /// A new or empty directory
+    dir: PathBuf,
+    /// Check out only these directories or files
+    #[arg(long, value_name = "PATH", num_args = 1..)]
+    only: Vec<PathBuf>,
+    #[command(flatten)]
+    cut: ReadArgs,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let scopes = args.only.iter().map(|path| ogv_workdir::from_root(path)).collect::<Result<_, _>>()?;
+    let key = cx.key_file()?.map(std::path::absolute).transpose()?;
+    let client = args.cut.aim(cx.connect_to(&args.source).await?).await?;
+    let home = Home { root: std::path::absolute(&args.dir)?, settings: Settings { url: args.source, key } };
+    let cloned = ogv_workdir::clone(&client, &home, scopes, &follow(&progress("Checking out"))).await?;
+    warn_skipped("not checked out", &cloned.skipped);
+    let skipped = describe::skipped(&cloned.skipped);
+    cx.print(&json!({"files": cloned.files, "token": home.token().to_string(), "skipped": skipped}), |out| {
+        let dir = args.dir.to_string_lossy();
+        Ok(writeln!(out, "Cloned {} into {}", describe::count(cloned.files, "file"), Safe::new(&*dir))?)
+    })
+}

@@ -1,0 +1,149 @@
+use std::ffi::OsStr;
+use std::fs;
+use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context as _, Result, bail};
+use bytes::Bytes;
+use ogv_client::Client;
+use ogv_core::api::Target;
+use ogv_core::{
+    Conflict, ConflictKind, EditId, FileView, Proposal, TrackKind, Wanted, WantedConflicts, fail,
+};
+use ogv_edit::{Decision, Versions, versions};
+
+use crate::context::Context;
+use crate::output::{hint, shell};
+use crate::session::LabelArgs;
+
+/// Close a conflict, with a signed decision
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  ogv decide 7c41 --keep 3fa9
+  ogv decide 7c41 --all
+  ogv decide 7c41 --tool 'meld \"$LOCAL\" \"$BASE\" \"$REMOTE\" -o \"$MERGED\"'")]
+pub struct Args {
+    /// The conflict's id, or the start of it
+    id: String,
+    #[command(flatten)]
+    choice: Choice,
+    /// Why
+    #[arg(short, long)]
+    message: Option<String>,
+    /// See at least this token first
+    #[arg(long, value_name = "TOKEN")]
+    after: Option<String>,
+    #[command(flatten)]
+    labels: LabelArgs,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Choice {
+    /// Keep this contender, given by its operation or its author's name, and drop the others
+    #[arg(long, value_name = "OP")]
+    keep: Option<String>,
+    /// Keep every contender's lines, each block whole
+    #[arg(long)]
+    all: bool,
+    /// Record these bytes as the whole merged file; `-` is standard input
+    #[arg(long)]
+    file: Option<PathBuf>,
+    /// Run a shell command that merges $BASE, $LOCAL and $REMOTE into $MERGED, once for each held edit
+    #[arg(long, value_name = "CMD")]
+    tool: Option<String>,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let client = cx.connect_latest().await?.with_labels(args.labels.map());
+    client.observe(&args.after.as_deref().map(str::parse).transpose()?.unwrap_or_default())?;
+    let (file, id) = client.find_conflict(&args.id).await?;
+    let view = client
+        .read(Target::File(file), Wanted { conflicts: WantedConflicts::All, ..Wanted::default() })
+        .await?;
+    let Some(conflict) = view.conflicts.iter().find(|conflict| conflict.id == id) else {
+        fail!(NotFound, "conflict {} has just been decided; see `ogv conflicts`", id.short());
+    };
+    let (decision, how) = match &args.choice {
+        Choice { keep: Some(name), .. } => {
+            let kept = contender(&client, &view, conflict, name).await?;
+            (Decision::Keep(kept), format!("Keep {}", kept.op.short()))
+        }
+        Choice { file: Some(file), .. } => (Decision::File(read(file)?), "Merge".into()),
+        Choice { tool: Some(tool), .. } => {
+            (Decision::File(merge_with(tool, &view, conflict)?), "Merge".into())
+        }
+        _ => (Decision::All, "Keep every block".into()),
+    };
+    let message = args.message.unwrap_or_else(|| format!("{how} in {}", view.last_entry.path));
+    cx.print_landed(&client.decide_seen(&view, id, &decision, &message).await?)?;
+    if cx.home()?.is_some() && !cx.json {
+        hint("`ogv sync` brings the result into your files");
+    }
+    Ok(())
+}
+
+async fn contender(client: &Client, view: &FileView, conflict: &Conflict, name: &str) -> Result<EditId> {
+    let (authors, digits) = (client.authors_of(view).await?, name.to_ascii_lowercase());
+    let sources =
+        conflict.contenders.iter().map(|each| (each.proposal == Proposal::Drop, view.source(each.source)));
+    let is_meant = |source: &ogv_core::Source| {
+        !name.is_empty() && source.edit.op.to_string().starts_with(&digits) || authors.name(source) == name
+    };
+    let mut meant = Vec::from_iter(
+        sources.filter(|(_, source)| is_meant(source)).map(|(drops, source)| (drops, source.edit)),
+    );
+    // One operation may be here as a change and as the drops that go with it.
+    meant.sort();
+    match meant.first() {
+        Some((_, first)) if meant.iter().all(|(_, other)| other.op == first.op) => Ok(*first),
+        Some(_) => {
+            fail!(Ambiguous, "{name:?} could be {} contenders; give more of an operation's id", meant.len())
+        }
+        None => fail!(NotFound, "{name:?} is no contender in this conflict; `ogv conflicts` lists them"),
+    }
+}
+
+fn read(file: &Path) -> Result<Bytes> {
+    let mut bytes = Vec::new();
+    let read = match file.to_str() {
+        Some("-") => std::io::stdin().read_to_end(&mut bytes),
+        _ => fs::File::open(file).and_then(|mut file| file.read_to_end(&mut bytes)),
+    };
+    read.with_context(|| format!("cannot read {}", file.display()))?;
+    Ok(bytes.into())
+}
+
+fn merge_with(tool: &str, view: &FileView, conflict: &Conflict) -> Result<Bytes> {
+    let held = conflict.contenders.iter().filter(|each| !each.in_tree && each.proposal != Proposal::Drop);
+    let held = Vec::from_iter(held.filter(|each| each.proposal != Proposal::Malformed));
+    if conflict.kind != ConflictKind::Contended(TrackKind::Content) || held.is_empty() {
+        bail!("this conflict has no lines for a tool to merge; use --keep or --file");
+    }
+    let scratch = tempfile::tempdir()?;
+    // Tools choose their highlighting by the extension. The rest of the name is someone else's text.
+    let extension = Path::new(OsStr::from_bytes(&view.last_entry.path.0)).extension().and_then(OsStr::to_str);
+    let extension = extension.filter(|text| text.len() < 16 && text.chars().all(char::is_alphanumeric));
+    let file = |role: &str| scratch.path().join(role).with_extension(extension.unwrap_or_default());
+    let mut merged = view.lines.text.clone();
+    for contender in held {
+        let Versions { base, theirs, .. } = versions(view, view.source(contender.source).edit)?;
+        let mut command = shell(tool);
+        for (role, bytes) in [("BASE", &base), ("LOCAL", &merged), ("REMOTE", &theirs), ("MERGED", &merged)] {
+            fs::write(file(role), bytes)?;
+            command.env(role, file(role));
+        }
+        fs::File::open(file("MERGED"))?.set_modified(SystemTime::UNIX_EPOCH)?;
+        let status = command.stdout(std::io::stderr()).status().context("cannot run the merge tool")?;
+        if !status.success() {
+            bail!("the merge tool failed ({status}), so nothing was decided; run it again, or use --keep");
+        }
+        if fs::metadata(file("MERGED"))?.modified()? == SystemTime::UNIX_EPOCH {
+            bail!("the merge tool did not write $MERGED, so nothing was decided; see `ogv decide --help`");
+        }
+        merged = read(&file("MERGED"))?;
+    }
+    Ok(merged)
+}

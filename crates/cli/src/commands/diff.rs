@@ -1,0 +1,119 @@
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use ogv_client::Client;
+use ogv_core::api::{Changed, Content};
+use ogv_core::{FileId, RepoPath};
+use ogv_workdir::Change;
+use serde_json::json;
+
+use crate::context::Context;
+use crate::describe::joined;
+use crate::patch::{self, FileDiff};
+
+/// Show the working copy's changes line by line, or those between two cuts
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  ogv diff\n  ogv diff --from v1.0 --to v1.1 src")]
+pub struct Args {
+    /// Look only here
+    #[arg(value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    /// Compare this cut with another, and not the working copy
+    #[arg(long, value_name = "TOKEN|TAG")]
+    from: Option<String>,
+    /// The other cut [default: the newest]
+    #[arg(long, visible_alias = "at", value_name = "TOKEN|TAG", requires = "from")]
+    to: Option<String>,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let scopes = cx.paths(&args.paths)?;
+    let files = match &args.from {
+        Some(from) => {
+            let client = cx.connect_latest().await?;
+            let to =
+                if let Some(to) = &args.to { client.at_named(to).await? } else { client.at(client.token()) };
+            between(&client.at_named(from).await?, &to, scopes).await?
+        }
+        None => local(cx, &scopes).await?,
+    };
+    let mut out = cx.paged();
+    if cx.json {
+        let each = |file: &FileDiff| {
+            joined(file.names().json(), json!({"patch": String::from_utf8_lossy(&file.patch())}))
+        };
+        out.json(&json!({"files": Vec::from_iter(files.iter().map(each))}))?;
+    } else {
+        files.iter().try_for_each(|file| patch::write(&mut out, &file.patch()))?;
+    }
+    out.finish()
+}
+
+async fn local(cx: &Context, scopes: &[RepoPath]) -> Result<Vec<FileDiff>> {
+    let mut copy = cx.working_copy().await?;
+    copy.check_known(scopes)?;
+    let mut changes = copy.changes(scopes)?;
+    let needs_base = |change: &&Change| change.was.is_some() && change.changes_bytes();
+    let mut bases = Vec::new().into_iter();
+    if changes.files.iter().any(|change| needs_base(&change)) {
+        let client = cx.connect().await?;
+        copy.find_moves(&client, &mut changes).await?;
+        changes = changes.chosen();
+        bases = copy
+            .bases(&client, changes.files.iter().filter(needs_base).flat_map(|change| &change.was))
+            .await?
+            .into_iter();
+    }
+    let diff = |change: Change| {
+        let mut texts = None;
+        if change.changes_bytes() {
+            let before = change.was.as_ref().map_or(Some(Bytes::new()), |_| text(bases.next()??));
+            texts = Some([before, change.now.as_ref().map_or(Ok(Some(Bytes::new())), |now| copy.text(now))?]);
+        }
+        Ok(FileDiff {
+            before: change.was.map(|was| was.entry),
+            after: change.now.map(|now| now.entry),
+            texts,
+        })
+    };
+    changes.chosen().files.into_iter().map(diff).collect()
+}
+
+async fn between(from: &Client, to: &Client, mut scopes: Vec<RepoPath>) -> Result<Vec<FileDiff>> {
+    scopes.extend(scopes.is_empty().then(RepoPath::default));
+    let mut changed: BTreeMap<FileId, Changed> = BTreeMap::new();
+    for scope in scopes {
+        changed.append(
+            &mut to.changed(from.token(), scope).map_ok(|each| (each.file, each)).try_collect().await?,
+        );
+    }
+    let old = Vec::from_iter(changed.values().filter(|each| each.before.is_some()).map(|each| each.file));
+    let new = Vec::from_iter(changed.values().filter(|each| each.after.is_some()).map(|each| each.file));
+    let (old, new) = futures::try_join!(from.contents(&old), to.contents(&new))?;
+    let (mut old, mut new, mut files) = (old.into_iter(), new.into_iter(), Vec::new());
+    for Changed { before, after, .. } in changed.into_values() {
+        let contents = [before.as_ref().and_then(|_| old.next()), after.as_ref().and_then(|_| new.next())];
+        let differ = match &contents {
+            [Some(Content::Blob(old)), Some(Content::Blob(new))] => old.hash != new.hash,
+            [old, new] => old != new,
+        };
+        if differ || before != after {
+            let texts = differ.then(|| contents.map(|content| content.map_or(Some(Bytes::new()), text)));
+            files.push(FileDiff { before, after, texts });
+        }
+    }
+    files.sort_by(|a, b| {
+        (&a.names().entry().path, a.after.is_some()).cmp(&(&b.names().entry().path, b.after.is_some()))
+    });
+    Ok(files)
+}
+
+fn text(content: Content) -> Option<Bytes> {
+    match content {
+        Content::Text(text) => Some(text),
+        Content::Blob(_) => None,
+    }
+}

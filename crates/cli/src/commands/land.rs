@@ -1,0 +1,51 @@
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde_json::json;
+
+use crate::context::Context;
+use crate::output::{follow, hint, progress, warn_skipped};
+use crate::session::LabelArgs;
+
+/// Sign the working copy's changes, and wait until they are saved
+///
+/// A contested edit is saved too: the command succeeds, and names the conflict. Your files are not touched.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  ogv land -m 'Raise the limit'\n  ogv land -m 'Fix a typo' docs --label run=42"
+)]
+pub struct Args {
+    /// Why
+    #[arg(short, long)]
+    message: String,
+    /// Land only the changes here
+    #[arg(value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    #[command(flatten)]
+    labels: LabelArgs,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let scopes = cx.paths(&args.paths)?;
+    let mut copy = cx.working_copy().await?;
+    copy.check_known(&scopes)?;
+    let client = cx.connect().await?.with_labels(args.labels.map());
+    let landing = copy.land(&client, &scopes, &args.message, &follow(&progress("Landing"))).await?;
+    warn_skipped("skipped", &landing.skipped);
+    match (landing.resent, landing.landed) {
+        (Some(earlier), Some(mut landed)) => {
+            hint(format!("the earlier land {} is confirmed too", earlier.op.short()));
+            landed.conflicts.extend(earlier.conflicts);
+            landed.conflicts.sort();
+            landed.conflicts.dedup();
+            landed.files.extend(earlier.files);
+            cx.print_landed(&landed)
+        }
+        (Some(landed), None) | (None, Some(landed)) => cx.print_landed(&landed),
+        (None, None) => {
+            let nothing = json!({"op": null, "token": client.token().to_string(), "conflicts": []});
+            cx.print(&nothing, |out| Ok(writeln!(out, "Nothing to land")?))
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! How authors, times and changes to files are put into words and JSON, the same in every command.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+use std::sync::LazyLock;
+
+use anyhow::{Context as _, Result};
+use jiff::tz::TimeZone;
+use jiff::{Span, Timestamp, Zoned, civil};
+use ogv_core::api::Author;
+use ogv_core::{Entry, Kind, Mode};
+use ogv_workdir::Skipped;
+use serde_json::{Value, json};
+
+use crate::output::{Palette, Safe, style};
+
+static ZONE: LazyLock<TimeZone> = LazyLock::new(TimeZone::system);
+
+/// Who an operation is by.
+#[derive(Clone, Copy)]
+pub struct Who<'a> {
+    pub signer: &'a Author,
+    pub vouched: Option<&'a str>,
+}
+
+impl<'a> Who<'a> {
+    pub fn name(self) -> &'a str {
+        self.vouched.unwrap_or(&self.signer.grant.name)
+    }
+
+    /// An object with `author`, `kind`, `sponsor` and `vouched_by`, and then the fields of `more`.
+    pub fn json(self, more: Value) -> Value {
+        let Author { grant, sponsor, .. } = self.signer;
+        let vouched_by = self.vouched.map(|_| &grant.name);
+        joined(
+            json!({"author": self.name(), "kind": grant.kind, "sponsor": sponsor, "vouched_by": vouched_by}),
+            more,
+        )
+    }
+}
+
+impl Display for Who<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (name, Author { grant, sponsor, .. }) = (self.name(), self.signer);
+        let text = match (self.vouched, grant.kind, sponsor) {
+            (Some(_), ..) => format!("{name} (vouched for by {})", grant.name),
+            (None, Kind::Agent, Some(sponsor)) => format!("{name} (agent of {sponsor})"),
+            (None, Kind::Agent, None) => format!("{name} (agent)"),
+            (None, Kind::Person, _) => name.into(),
+        };
+        Safe::new(&text).fmt(out)
+    }
+}
+
+/// The fields of two objects.
+pub fn joined(mut first: Value, second: Value) -> Value {
+    if let (Some(fields), Value::Object(more)) = (first.as_object_mut(), second) {
+        fields.extend(more);
+    }
+    first
+}
+
+/// An author's clock, in the reader's zone.
+pub fn time(stamp: u64) -> String {
+    match i64::try_from(stamp).ok().and_then(|stamp| Timestamp::from_millisecond(stamp).ok()) {
+        Some(time) => ZONE.to_datetime(time).strftime("%F %R").to_string(),
+        None => "(out of range)".into(),
+    }
+}
+
+/// Reads `2026-01-31`, `2026-01-31T09:00`, either with an offset, or a time ago such as `2h` or `3 days`.
+pub fn parse_time(text: &str) -> Result<u64> {
+    let time = if let Ok(exact) = text.parse::<Timestamp>() {
+        exact
+    } else if let Ok(local) = text.parse::<civil::DateTime>() {
+        ZONE.to_timestamp(local)?
+    } else {
+        let ago: Span =
+            text.parse().ok().context("write a date as 2026-01-31, or an age such as 2h or 3d")?;
+        Zoned::now().checked_sub(ago.abs())?.timestamp()
+    };
+    Ok(time.as_millisecond().max(0) as u64)
+}
+
+pub fn labels(labels: &BTreeMap<String, String>) -> String {
+    let each = labels.iter().map(|(key, value)| format!("{}={}", Safe::new(key), Safe::new(value)));
+    Vec::from_iter(each).join(" ")
+}
+
+pub fn subject(message: &str) -> Safe<'_> {
+    Safe::new(message.lines().next().unwrap_or_default())
+}
+
+pub fn count(number: usize, thing: &str) -> String {
+    format!("{number} {thing}{}", if number == 1 { "" } else { "s" })
+}
+
+pub fn mode(mode: Mode) -> &'static str {
+    match mode {
+        Mode::File => "file",
+        Mode::Executable => "executable",
+        Mode::Symlink => "symlink",
+    }
+}
+
+pub fn skipped(files: &[Skipped]) -> Value {
+    files.iter().map(|file| json!({"path": file.path.to_string(), "reason": file.reason})).collect()
+}
+
+/// A file's name before and after a change. At least one is there.
+#[derive(Clone, Copy)]
+pub struct Names<'a>(pub Option<&'a Entry>, pub Option<&'a Entry>);
+
+impl<'a> Names<'a> {
+    pub fn of(change: &'a ogv_workdir::Change) -> Self {
+        Self(change.was.as_ref().map(|was| &was.entry), change.now.as_ref().map(|now| &now.entry))
+    }
+
+    pub fn entry(self) -> &'a Entry {
+        self.1.or(self.0).expect("a change has a file")
+    }
+
+    fn kind(self) -> &'static str {
+        match self {
+            Names(None, _) => "added",
+            Names(_, None) => "deleted",
+            Names(Some(old), Some(new)) if old.path != new.path => "renamed",
+            _ => "modified",
+        }
+    }
+
+    pub fn json(self) -> Value {
+        let from = self.0.filter(|_| self.kind() == "renamed").map(|old| old.path.to_string());
+        json!({"path": self.entry().path.to_string(), "change": self.kind(), "from": from, "mode": self.entry().mode})
+    }
+
+    pub fn line(self, palette: Palette) -> impl Display {
+        fmt::from_fn(move |out| {
+            let colour = self.0.map_or(style::GOOD, |_| self.1.map_or(style::BAD, |_| style::ID));
+            write!(out, "{:9} ", palette.paint(colour, self.kind()))?;
+            if let Some(old) = self.0.filter(|_| self.kind() == "renamed") {
+                write!(out, "{} -> ", Safe::new(&old.path.0))?;
+            }
+            write!(out, "{}", Safe::new(&self.entry().path.0))?;
+            match self {
+                Names(Some(old), Some(new)) if old.mode != new.mode => {
+                    write!(out, " ({} -> {})", mode(old.mode), mode(new.mode))
+                }
+                _ => Ok(()),
+            }
+        })
+    }
+}
+
+/// What an edit of a file's name does.
+pub fn naming(entry: Option<&Entry>) -> String {
+    entry.map_or("deleted".into(), |entry| format!("named {} ({})", entry.path, mode(entry.mode)))
+}

@@ -1,0 +1,192 @@
+//! Puts a sync's files in place, so that a crash at any point loses nothing.
+//!
+//! Every new version is first written whole to `.ogv/staged`, and the steps are saved. From then on each
+//! step is one or two renames, and the staging directory itself shows which have been made. The next
+//! command carries on where a killed one stopped.
+
+use std::os::fd::OwnedFd;
+
+use ogv_core::{FileId, Hash, Mode, RepoPath, Result};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::index::{Tracked, Updates};
+use crate::tree::{self, Local, Tree, failed};
+use crate::{Skipped, WorkingCopy};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Step {
+    pub file: FileId,
+    pub old: Option<Old>,
+    /// Its bytes are staged under [`staged_name`]. They may have local edits, which the record has not.
+    pub new: Option<(RepoPath, Tracked)>,
+    /// An `ogv mv` that still stands afterwards.
+    pub moved_from: Option<RepoPath>,
+}
+
+/// The file on the disk that a step replaces. If it is any different by then, the step is not taken.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Old {
+    pub path: RepoPath,
+    pub mode: Mode,
+    pub hash: Hash,
+    /// Whether it holds bytes that are nowhere else.
+    pub edited: bool,
+}
+
+/// What a sync did.
+#[derive(Default)]
+pub struct Synced {
+    /// Files added, changed, moved or removed.
+    pub updated: usize,
+    /// Those among them that keep local edits.
+    pub merged: Vec<RepoPath>,
+    /// Files that were not brought up to date. The next sync tries again.
+    pub left: Vec<Skipped>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Progress {
+    /// Whatever must be out of the way is.
+    Cleared,
+    Done,
+    /// The user got there first.
+    Changed,
+    Blocked,
+}
+
+pub fn staged_name(file: FileId) -> Vec<u8> {
+    file.to_string().into_bytes()
+}
+
+fn parked_name(file: FileId) -> Vec<u8> {
+    format!("{file}.old").into_bytes()
+}
+
+impl Step {
+    /// The old file, if it has to leave its path.
+    fn leaving(&self) -> Option<&Old> {
+        self.old.as_ref().filter(|old| self.new.as_ref().is_none_or(|new| new.0 != old.path))
+    }
+}
+
+struct Stage<'a> {
+    tree: &'a Tree,
+    handle: OwnedFd,
+}
+
+impl Stage<'_> {
+    fn holds(&self, name: &[u8]) -> Result<bool> {
+        Ok(tree::stat(&self.handle, name).map_err(failed("read", ".ogv/staged"))?.is_some())
+    }
+
+    fn still(&self, path: &RepoPath, mode: Mode, hash: Hash) -> Result<Option<Local>> {
+        Ok(self.tree.hash(path)?.filter(|now| (now.0.mode, now.1) == (mode, hash)).map(|now| now.0))
+    }
+
+    fn clear(&self, step: &Step) -> Result<Progress> {
+        if step.new.is_some() && !self.holds(&staged_name(step.file))? {
+            return Ok(Progress::Done);
+        }
+        let parked = parked_name(step.file);
+        if let Some(old) = step.leaving()
+            && !self.holds(&parked)?
+        {
+            let Some(local) = self.still(&old.path, old.mode, old.hash)? else {
+                return Ok(Progress::Changed);
+            };
+            if !self.tree.take(&old.path, local, &self.handle, &parked)? {
+                return Ok(Progress::Changed);
+            }
+        }
+        Ok(if step.new.is_some() { Progress::Cleared } else { Progress::Done })
+    }
+
+    fn place(&self, step: &Step, path: &RepoPath, new: &Tracked) -> Result<Progress> {
+        let staged = staged_name(step.file);
+        if let Some(old) = step.old.as_ref().filter(|old| old.path == *path) {
+            let local = self.still(path, old.mode, old.hash)?;
+            let replaced =
+                local.map_or(Ok(false), |local| self.tree.replace(&self.handle, &staged, path, local))?;
+            return Ok(if replaced { Progress::Done } else { Progress::Changed });
+        }
+        let edited = step.old.as_ref().is_some_and(|old| old.edited);
+        let placed = self.tree.add(&self.handle, &staged, path)?
+            || !edited && self.still(path, new.mode, new.hash)?.is_some();
+        Ok(if placed { Progress::Done } else { Progress::Blocked })
+    }
+
+    /// Brings back an edited file whose new path was taken: where it was, or else under a name of its own.
+    fn put_back(&self, step: &Step, old: &Old) -> Result<RepoPath> {
+        let spare = |number| format!("kept-{}-{number}", old.hash.short()).as_str().into();
+        for path in [old.path.clone()].into_iter().chain((1..).map(spare)) {
+            if self.tree.add(&self.handle, &parked_name(step.file), &path)? {
+                return Ok(path);
+            }
+        }
+        unreachable!("the spare names never end")
+    }
+}
+
+impl WorkingCopy {
+    /// Takes the saved steps, or what is left of them.
+    pub(crate) fn take_steps(&mut self) -> Result<Synced> {
+        let stage = Stage { tree: &self.tree, handle: self.staging()? };
+        let steps = &self.state.steps;
+        // A file that cannot be touched, in a read-only directory say, must not stop every later command.
+        let mut progress: Vec<Result<Progress>> = steps.iter().map(|step| stage.clear(step)).collect();
+        let mut updates = Updates::new();
+        for (step, progress) in steps.iter().zip(&progress) {
+            if let (Some(old), Ok(Progress::Cleared | Progress::Done)) = (step.leaving(), progress) {
+                updates.insert(old.path.clone(), None);
+            }
+        }
+        let tracked = self.index.get(steps.iter().filter_map(|step| Some(step.new.as_ref()?.0.clone())))?;
+        steps.par_iter().zip(&mut progress).for_each(|(step, progress)| {
+            if let (Some((path, new)), Ok(Progress::Cleared)) = (&step.new, &progress) {
+                let stays = |other: &Tracked| other.file != step.file && !updates.contains_key(path);
+                let taken = tracked.get(path).is_some_and(stays);
+                *progress = if taken { Ok(Progress::Blocked) } else { stage.place(step, path, new) };
+            }
+        });
+        let (mut state, mut synced) = (self.state.clone(), Synced::default());
+        state.steps.clear();
+        for (step, progress) in steps.iter().zip(progress) {
+            let path = step.new.as_ref().map(|new| &new.0).or(step.old.as_ref().map(|old| &old.path));
+            let path = path.cloned().unwrap_or_default();
+            let mut reason = match progress {
+                Ok(Progress::Done) => {
+                    updates.extend(step.new.clone().map(|(path, new)| (path, Some(new))));
+                    state.apart.remove(&step.file);
+                    if step.moved_from.is_some() {
+                        state
+                            .set_apart(step.file, Some(path.clone()))
+                            .moved_from
+                            .clone_from(&step.moved_from);
+                    }
+                    synced.updated += 1;
+                    synced.merged.extend(step.old.as_ref().filter(|old| old.edited).map(|_| path));
+                    continue;
+                }
+                Ok(Progress::Changed) => "it changed during the sync; sync again".into(),
+                Ok(Progress::Cleared | Progress::Blocked) => IN_THE_WAY.into(),
+                Err(error) => error.message,
+            };
+            if let Some(old) = step.leaving().filter(|_| stage.holds(&parked_name(step.file)) != Ok(false)) {
+                let kept = old.edited.then(|| stage.put_back(step, old)).transpose()?;
+                if kept.as_ref() == Some(&old.path) && !matches!(updates.get(&old.path), Some(Some(_))) {
+                    updates.remove(&old.path);
+                } else {
+                    state.set_apart(step.file, None).moved_from = None;
+                }
+                reason.extend(kept.map(|kept| format!("; your version is in {kept:?}")));
+            }
+            synced.left.push(Skipped { path, reason });
+        }
+        self.commit(&updates, state)?;
+        self.clear_staging()?;
+        Ok(synced)
+    }
+}
+
+pub const IN_THE_WAY: &str = "another file, a link or a name that differs only in case is in its way";

@@ -1,0 +1,146 @@
+//! The `.ogv` directory: finding it, and the little that every command reads from it without the lock.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
+
+use ogv_core::{RepoPath, Result, Token, fail};
+use serde::{Deserialize, Serialize};
+
+use crate::tree::failed;
+
+/// The version of everything in `.ogv`.
+const FORMAT: u64 = 1;
+const SETTINGS: &str = "settings.json";
+const TOKEN: &str = "token";
+
+/// Where a working copy is.
+#[derive(Clone)]
+pub struct Home {
+    pub root: PathBuf,
+    pub settings: Settings,
+}
+
+/// What a working copy remembers in place of `--url` and `--key`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Settings {
+    pub url: String,
+    /// `None` is the user's own.
+    pub key: Option<PathBuf>,
+}
+
+impl Home {
+    /// The working copy that `directory`, which is absolute, lies in.
+    pub fn find(directory: &Path) -> Result<Option<Self>> {
+        let is_root = |root: &&Path| root.join(".ogv").join(SETTINGS).is_file();
+        let Some(root) = directory.ancestors().find(is_root) else { return Ok(None) };
+        let file = root.join(".ogv").join(SETTINGS);
+        let bytes = fs::read(&file).map_err(failed("read", file.display()))?;
+        let unreadable = |cause| {
+            ogv_core::Error::new(
+                ogv_core::Code::Malformed,
+                format!("cannot read {}: {cause}; correct it", file.display()),
+            )
+        };
+        let text = encoding_rs::UTF_8.decode(&bytes).0;
+        let value: serde_json::Value = serde_json::from_str(&text).map_err(unreadable)?;
+        if value["format"] != FORMAT {
+            let found = &value["format"];
+            fail!(
+                UnsupportedVersion,
+                "working copy format {found} is not supported: this release has {FORMAT}; upgrade ogv"
+            );
+        }
+        Ok(Some(Self { root: root.into(), settings: serde_json::from_value(value).map_err(unreadable)? }))
+    }
+
+    pub(crate) fn save(&self) -> Result<()> {
+        let Ok(mut value) = serde_json::to_value(&self.settings) else {
+            fail!(Invalid, "the key file's path is not UTF-8; move the key to one that is");
+        };
+        value["format"] = FORMAT.into();
+        self.write(SETTINGS, format!("{value:#}\n").as_bytes())
+    }
+
+    pub(crate) fn file(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.root.join(".ogv").join(name)
+    }
+
+    /// Replaces a file in `.ogv`, all at once and durably.
+    pub(crate) fn write(&self, name: impl AsRef<Path>, bytes: &[u8]) -> Result<()> {
+        let file = self.file(name);
+        let write = || {
+            let directory = file.parent().expect("it is in .ogv");
+            let mut new = tempfile::NamedTempFile::new_in(directory)?;
+            new.write_all(bytes)?;
+            new.as_file().sync_data()?;
+            new.persist(&file)?;
+            File::open(directory)?.sync_all()
+        };
+        write().map_err(failed("write", file.display()))
+    }
+
+    /// `None` if there is no such file in `.ogv`.
+    pub(crate) fn read(&self, name: impl AsRef<Path>) -> Result<Option<Vec<u8>>> {
+        let file = self.file(name);
+        match fs::read(&file) {
+            Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => Ok(None),
+            read => read.map(Some).map_err(failed("read", file.display())),
+        }
+    }
+
+    /// The frontier token: all that commands run here have been shown or had acknowledged.
+    /// The index keeps what `land` and `sync` depend on, so this is not synced to the disk.
+    pub fn token(&self) -> Token {
+        let text = fs::read_to_string(self.file(TOKEN)).unwrap_or_default();
+        text.trim().parse().unwrap_or_default()
+    }
+
+    /// Takes in the token of a client that started from `began`, beside whatever others have added.
+    pub fn remember(&self, began: &Token, now: &Token) -> Result<()> {
+        if began == now {
+            return Ok(());
+        }
+        let write = || {
+            let turn = File::open(self.file(""))?;
+            turn.lock()?;
+            let mut token = self.token();
+            token.advance(began, now);
+            fs::write(self.file("token.new"), format!("{token}\n"))?;
+            fs::rename(self.file("token.new"), self.file(TOKEN))
+        };
+        write().map_err(failed("write", ".ogv/token"))
+    }
+
+    /// The path in the tree that `path` names, for someone in `directory`. No link in the tree is followed.
+    pub fn locate(&self, directory: &Path, path: &Path) -> Result<RepoPath> {
+        let whole = directory.join(path);
+        // An absolute path may reach the root through a link, as the shell's own idea of it does.
+        let is_root = |above: &&Path| above.canonicalize().is_ok_and(|real| real == self.root);
+        let root = if whole.starts_with(&self.root) {
+            Some(&*self.root)
+        } else {
+            whole.ancestors().filter(is_root).last()
+        };
+        match root.and_then(|root| from_root(whole.strip_prefix(root).ok()?).ok()) {
+            Some(inside) => Ok(inside),
+            None => fail!(Invalid, "{path:?} is outside the working copy; give a path inside it"),
+        }
+    }
+}
+
+/// A path as people type it, with `.`, `..` or a slash at either end, counted from the tree's root.
+pub fn from_root(path: &Path) -> Result<RepoPath> {
+    let mut inside = PathBuf::new();
+    for part in path.components() {
+        match part {
+            Component::Normal(name) => inside.push(name),
+            Component::ParentDir if !inside.pop() => {
+                fail!(Invalid, "{path:?} is outside the tree; give a path inside it")
+            }
+            _ => {}
+        }
+    }
+    Ok(RepoPath::new(inside.as_os_str().as_bytes()))
+}

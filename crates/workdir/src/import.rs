@@ -1,0 +1,99 @@
+//! Takes a directory whole, byte for byte, as one change.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ogv_client::Client;
+use ogv_core::{Entry, OpId, RepoPath, Result, fail};
+use ogv_edit::{About, Draft, Sealed};
+use rustc_hash::FxHashSet;
+
+use crate::ignores::Ignores;
+use crate::scan::Scan;
+use crate::tree::{Local, Tree};
+use crate::upload::{Upload, unsent};
+use crate::{Progress, Skipped};
+
+/// What one task reads and signs, and how many such tasks run.
+const BATCH_BYTES: u64 = 4 << 20;
+const BATCHES_AT_ONCE: usize = 8;
+
+pub struct Imported {
+    pub op: OpId,
+    pub files: usize,
+    pub skipped: Vec<Skipped>,
+}
+
+/// Nothing is visible until all of it is. `.gitignore` has no say.
+pub async fn import(
+    client: &Client,
+    directory: &Path,
+    message: &str,
+    progress: Progress<'_>,
+) -> Result<Imported> {
+    let (tree, root) = (Arc::new(Tree::open(directory)?), RepoPath::default());
+    let found = Scan::run(tree.directory(&root, false)?, &Ignores::root(&tree, &BTreeMap::new()), None, &[])?;
+    let Some(stamp) = found.new.iter().map(|(_, local)| local.stamp.changed_at()).max() else {
+        fail!(Invalid, "there are no files in {directory:?} to import; check the path");
+    };
+    let taken: FxHashSet<RepoPath> =
+        client.list(root, false).map_ok(|listed| listed.path).try_collect().await?;
+    let mut tops =
+        found.new.iter().map(|(path, _)| path.directories().next().unwrap_or_else(|| path.clone()));
+    if let Some(top) = tops.find(|top| taken.contains(top)) {
+        fail!(Invalid, "the repository has {top:?} already; to change files, use `ogv clone` and `ogv land`");
+    }
+    // Stamped by the files and not the clock, a repeated import is the same operations, and counts once.
+    let about = client.about(message);
+    let about = About { stamp: stamp.min(about.stamp), ..about };
+    let (files, batches) = (found.new.len(), batches(found.new));
+    if let [batch] = &batches[..] {
+        let sealed = read(client, &tree, batch).await?.seal(client.signer(), &about)?;
+        return Ok(Imported { op: client.send(&sealed).await?.op, files, skipped: found.skipped });
+    }
+    let staging = stream::iter(batches).map(|batch| {
+        let (client, tree, about) = (client.clone(), tree.clone(), about.clone());
+        let task = tokio::spawn(async move {
+            let mut sealed = read(&client, &tree, &batch).await?.seal_staged(client.signer(), &about)?;
+            client.send(&sealed).await.map_err(unsent)?;
+            let parts = sealed.stages.pop().into_iter().flatten().map(|part| part.signed.id);
+            Result::<_>::Ok((batch.len(), Vec::from_iter(parts)))
+        });
+        async { task.await.unwrap_or_else(|failure| std::panic::resume_unwind(failure.into_panic())) }
+    });
+    let (mut staged, mut parts, mut done) = (staging.buffer_unordered(BATCHES_AT_ONCE), Vec::new(), 0);
+    while let Some((count, ids)) = staged.try_next().await? {
+        parts.extend(ids);
+        done += count;
+        progress(done, files);
+    }
+    let publish = client.signer().publish(parts, &about)?;
+    let ack = client.send(&Sealed { op: publish.signed.id, stages: vec![vec![publish]] }).await?;
+    Ok(Imported { op: ack.op, files, skipped: found.skipped })
+}
+
+fn batches(files: Vec<(RepoPath, Local)>) -> Vec<Vec<RepoPath>> {
+    let (mut batches, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+    for (path, local) in files {
+        match batches.last_mut() {
+            Some(batch) if bytes < BATCH_BYTES => batch.push(path),
+            _ => {
+                bytes = 0;
+                batches.push(vec![path]);
+            }
+        }
+        bytes += local.stamp.size + 256;
+    }
+    batches
+}
+
+async fn read(client: &Client, tree: &Tree, paths: &[RepoPath]) -> Result<Draft> {
+    let mut draft = Draft::new();
+    for path in paths {
+        let (local, upload) = Upload::read(client, tree, path).await?;
+        upload.create(&mut draft, Entry { path: path.clone(), mode: local.mode })?;
+    }
+    Ok(draft)
+}

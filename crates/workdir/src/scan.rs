@@ -1,0 +1,185 @@
+//! Finds what differs between the disk and the index, on every core.
+//!
+//! An unchanged tree costs one `stat` a file, relative to its directory's handle, and no listing.
+
+use std::os::fd::OwnedFd;
+
+use ogv_core::{Hash, RepoPath, Result};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+use crate::Skipped;
+use crate::ignores::Ignores;
+use crate::index::{Directory, Index, Tracked, seal};
+use crate::tree::{self, DiskTime, Local, Stamp, failed, join};
+
+/// Every list is sorted by path.
+#[derive(Default)]
+pub struct Found {
+    pub modified: Vec<(RepoPath, Tracked, Local, Hash)>,
+    pub missing: Vec<(RepoPath, Tracked)>,
+    pub new: Vec<(RepoPath, Local)>,
+    pub skipped: Vec<Skipped>,
+    /// Records with newer stamps, which would spare the next scan some reading.
+    pub refreshed: Vec<(RepoPath, Vec<u8>)>,
+}
+
+pub struct Scan<'a> {
+    /// With the time at which the scan began. An import has none, and ignores nothing.
+    index: Option<(&'a Index, DiskTime)>,
+    /// Empty for everything.
+    scopes: &'a [RepoPath],
+    found: Mutex<Found>,
+}
+
+/// A big directory is shared between threads in pieces of at least this many files.
+const PIECE: usize = 256;
+
+impl<'a> Scan<'a> {
+    pub fn run(
+        root: Option<OwnedFd>,
+        ignores: &Ignores,
+        index: Option<(&'a Index, DiskTime)>,
+        scopes: &'a [RepoPath],
+    ) -> Result<Found> {
+        let scan = Self { index, scopes, found: Mutex::default() };
+        scan.visit(root, ignores)?;
+        let mut found = scan.found.into_inner();
+        found.modified.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        found.missing.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        found.new.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        found.skipped.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+        Ok(found)
+    }
+
+    /// Whether `name` is in a scope, or on the way to one.
+    fn wants(&self, directory: &RepoPath, name: &[u8]) -> bool {
+        self.scopes.is_empty() || {
+            let path = join(directory, name);
+            self.scopes.iter().any(|scope| path.is_within(scope) || scope.is_within(&path))
+        }
+    }
+
+    fn visit(&self, handle: Option<OwnedFd>, here: &Ignores) -> Result<()> {
+        let compare = |record: Directory| match &handle {
+            Some(handle) => self.compare(handle, here, record),
+            None => self.miss(here, record),
+        };
+        match self.index {
+            Some((index, _)) => index.with_directory(&here.directory, compare),
+            None => compare(Directory::default()),
+        }
+    }
+
+    fn miss(&self, here: &Ignores, record: Directory) -> Result<()> {
+        let path = &here.directory;
+        let files = record.files.iter().filter(|(name, _)| self.wants(path, name));
+        self.found.lock().missing.extend(files.map(|(name, tracked)| (join(path, name), *tracked)));
+        let mut directories = record.directories.iter().filter(|name| self.wants(path, name));
+        directories.try_for_each(|name| self.visit(None, &here.enter(name)))
+    }
+
+    fn compare(&self, handle: &OwnedFd, here: &Ignores, stored: Directory) -> Result<()> {
+        let path = &here.directory;
+        let stamp = Stamp::of(&rustix::fs::fstat(handle).map_err(failed("read", path))?);
+        let listing = (stored.stamp != Some(stamp)).then(|| tree::list(handle)).transpose();
+        let listing = listing.map_err(failed("list", path))?;
+        // Asking the listing, and not the disk, tells spellings apart where the disk folds them.
+        let listed = |name: &[u8], is_directory: bool| {
+            listing.as_ref().is_none_or(|names| {
+                names.binary_search_by(|entry| (&entry.0[..], entry.1).cmp(&(name, is_directory))).is_ok()
+            })
+        };
+        let mut record = stored;
+        let mut renewed = false;
+        if let Some(listing) = &listing {
+            let tracked = |name: &[u8], is_directory| match is_directory {
+                true => record.directories.binary_search(&name).is_ok(),
+                false => record.files.binary_search_by_key(&name, |file| file.0).is_ok(),
+            };
+            let names = listing.iter().map(|(name, is_directory)| (&name[..], *is_directory));
+            let others: Vec<_> = names.filter(|&(name, is_directory)| !tracked(name, is_directory)).collect();
+            let known = record.files.len() + record.directories.len();
+            let whole = known > 0 && known + others.len() == listing.len();
+            record.stamp = self.index.and_then(|(_, began)| stamp.settled(began)).filter(|_| whole);
+            record.others = others;
+            renewed = record.stamp.is_some();
+        }
+        let files = record.files.par_iter_mut().with_min_len(PIECE).filter(|file| self.wants(path, file.0));
+        let files = files
+            .map(|(name, tracked)| self.check(listed(name, false).then_some(handle), path, name, tracked));
+        renewed |= files.try_reduce(|| false, |a, b| Ok(a | b))?;
+        if renewed {
+            let sealed = seal(&record);
+            self.found.lock().refreshed.push((path.clone(), sealed));
+        }
+        record.directories.par_iter().filter(|name| self.wants(path, name)).try_for_each(|name| {
+            let inner = here.enter(name);
+            let handle = tree::open_directory(handle, name).map_err(failed("open", &inner.directory))?;
+            self.visit(handle.filter(|_| listed(name, true)), &inner)
+        })?;
+        let others = record.others.par_iter().filter(|other| self.wants(path, other.0));
+        others.try_for_each(|&(name, is_directory)| self.discover(handle, here, name, is_directory))
+    }
+
+    /// Compares one tracked file, and returns whether it renewed the stamp.
+    fn check(
+        &self,
+        handle: Option<&OwnedFd>,
+        parent: &RepoPath,
+        name: &[u8],
+        tracked: &mut Tracked,
+    ) -> Result<bool> {
+        let path = || join(parent, name);
+        let stat = handle.map(|handle| tree::stat(handle, name)).transpose();
+        let stat = stat.map_err(|cause| failed("read", path())(cause))?.flatten();
+        let Some((handle, local)) = handle.zip(stat.as_ref().and_then(Local::of)) else {
+            self.found.lock().missing.push((path(), *tracked));
+            return Ok(false);
+        };
+        if tracked.stamp == Some(local.stamp) && local.mode == tracked.mode {
+            return Ok(false);
+        }
+        let hash =
+            tree::reader(handle, name, local.mode).and_then(tree::hash).map_err(failed("read", path()))?;
+        if (hash, local.mode) != (tracked.hash, tracked.mode) {
+            self.found.lock().modified.push((path(), *tracked, local, hash));
+            return Ok(false);
+        }
+        tracked.stamp = self.index.and_then(|(_, began)| local.stamp.settled(began));
+        Ok(tracked.stamp.is_some())
+    }
+
+    fn discover(&self, handle: &OwnedFd, here: &Ignores, name: &[u8], is_directory: bool) -> Result<()> {
+        let path = join(&here.directory, name);
+        if self.index.is_some() && (matches!(name, b".ogv" | b".git") || here.ignores(&path, is_directory)?) {
+            return Ok(());
+        }
+        let skip = |path, reason: &str| {
+            self.found.lock().skipped.push(Skipped { path, reason: reason.into() });
+            Ok(())
+        };
+        if let Err(refusal) = path.check() {
+            let metadata = matches!(name, b".ogv" | b".git");
+            return skip(path, if metadata { "it is version control's own data" } else { &refusal.message });
+        }
+        if is_directory {
+            let inner = tree::open_directory(handle, name).map_err(failed("open", &path))?;
+            let nested = |inner| self.index.is_some() && matches!(tree::stat(inner, b".ogv"), Ok(Some(_)));
+            if inner.as_ref().is_some_and(nested) {
+                return skip(path, "it is another working copy");
+            }
+            if self.index.is_none() && inner.as_ref().is_some_and(|inner| tree::list(inner) == Ok(Vec::new()))
+            {
+                return skip(path, "it is an empty directory");
+            }
+            return self.visit(inner, &here.enter(name));
+        }
+        match tree::stat(handle, name).map_err(failed("read", &path))?.as_ref().map(Local::of) {
+            Some(Some(local)) => self.found.lock().new.push((path, local)),
+            Some(None) => return skip(path, "it is a socket, pipe or device"),
+            None => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,98 @@
+//! What a working copy knows besides its files: the cut at which it last saw each.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use ogv_core::api::Ack;
+use ogv_core::{FileId, Hash, OpId, RepoPath, Token, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::apply::Step;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct State {
+    /// Every file that is not `apart` was last seen exactly at this.
+    pub token: Token,
+    /// All that was seen or landed here. No sync goes back before it.
+    pub frontier: Token,
+    /// The parts of the tree that are here. None lies within another.
+    pub scopes: Vec<RepoPath>,
+    /// The `.gitignore` files above those parts.
+    pub outer_ignores: BTreeMap<RepoPath, Bytes>,
+    /// Files that were landed or moved since the last sync, or that it left alone.
+    pub apart: BTreeMap<FileId, Apart>,
+    /// Those that `apart` refers to. One land gives the same token to any number of files.
+    tokens: BTreeMap<Hash, Token>,
+    /// The last land.
+    pub previous: Option<Ack>,
+    /// What a sync has still to do on the disk.
+    pub steps: Vec<Step>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Apart {
+    /// Where the index has the file, if it does.
+    pub place: Option<RepoPath>,
+    /// The path before an `ogv mv` that has not landed.
+    pub moved_from: Option<RepoPath>,
+    /// Names the last token at which the tree's version of the file was the working copy's.
+    pub seen: Option<Hash>,
+    /// Operations landed from here since then. They were held, or met others' changes, so the index has
+    /// a version that no cut has.
+    pub ahead: Vec<OpId>,
+}
+
+impl State {
+    pub fn new(token: Token, mut scopes: Vec<RepoPath>) -> Self {
+        if scopes.is_empty() {
+            scopes.push(RepoPath::default());
+        }
+        scopes.sort_by_key(|scope| scope.0.len());
+        let mut state = Self { frontier: token.clone(), token, ..Self::default() };
+        scopes.iter().for_each(|scope| state.cover(scope));
+        state
+    }
+
+    pub fn covers(&self, path: &RepoPath) -> bool {
+        self.scopes.iter().any(|scope| path.is_within(scope))
+    }
+
+    pub fn cover(&mut self, path: &RepoPath) {
+        if !self.covers(path) {
+            self.scopes.retain(|scope| !scope.is_within(path));
+            self.scopes.push(path.clone());
+        }
+    }
+
+    /// The cut at which a file's gaps are read.
+    pub fn seen(&self, file: FileId) -> Option<&Token> {
+        match self.apart.get(&file) {
+            Some(apart) => self.tokens.get(&apart.seen?),
+            None => Some(&self.token),
+        }
+    }
+
+    pub fn ahead(&self, file: FileId) -> &[OpId] {
+        self.apart.get(&file).map_or(&[], |apart| &apart.ahead)
+    }
+
+    /// The name for `token` in [`Apart::seen`].
+    pub fn name(&mut self, token: &Token) -> Hash {
+        let name = Hash::of(&codec::encode(token));
+        self.tokens.entry(name).or_insert_with(|| token.clone());
+        name
+    }
+
+    /// The file's own record, so that it stays as it was seen when [`State::token`] moves on.
+    pub fn set_apart(&mut self, file: FileId, place: Option<RepoPath>) -> &mut Apart {
+        let seen = (!self.apart.contains_key(&file)).then(|| self.name(&self.token.clone()));
+        let apart = self.apart.entry(file).or_insert(Apart { seen, ..Apart::default() });
+        apart.place = place;
+        apart
+    }
+
+    pub fn drop_unused_tokens(&mut self) {
+        let used: BTreeSet<Hash> = self.apart.values().filter_map(|apart| apart.seen).collect();
+        self.tokens.retain(|name, _| used.contains(name));
+    }
+}

@@ -1,0 +1,282 @@
+//! The files under a root. Every path is walked from the root's handle without following a link, so
+//! nothing outside it is ever read or written.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
+
+use ogv_core::{Code, Error, Hash, Mode, RepoPath, Result};
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use rustix::fs::{self, AtFlags, FileType, OFlags, Stat};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+/// What changes whenever a file or directory does, provided that the disk's clock has moved on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub size: u64,
+    #[serde(with = "postcard::fixint::le")]
+    modified: i64,
+    #[serde(with = "postcard::fixint::le")]
+    changed: i64,
+    inode: u64,
+}
+
+/// A reading of the disk's own clock, which may be coarser than the system's, or another machine's.
+#[derive(Clone, Copy)]
+pub struct DiskTime(i64);
+
+impl DiskTime {
+    pub fn now(scratch: &File) -> Result<Self> {
+        let now = fs::Timespec { tv_sec: 0, tv_nsec: fs::UTIME_NOW };
+        let touched = fs::futimens(scratch, &fs::Timestamps { last_access: now, last_modification: now });
+        let stat = touched.and_then(|()| fs::fstat(scratch)).map_err(io::Error::from)?;
+        Ok(Self(Stamp::of(&stat).changed))
+    }
+}
+
+impl Stamp {
+    #[allow(clippy::unnecessary_cast, reason = "the fields' types depend on the platform")]
+    pub fn of(stat: &Stat) -> Self {
+        let nanos = |seconds: i64, nanos: i64| seconds.wrapping_mul(1_000_000_000).wrapping_add(nanos);
+        Self {
+            size: stat.st_size as u64,
+            modified: nanos(stat.st_mtime as i64, stat.st_mtime_nsec as i64),
+            changed: nanos(stat.st_ctime as i64, stat.st_ctime_nsec as i64),
+            inode: stat.st_ino as u64,
+        }
+    }
+
+    /// When the file last changed in any way, in milliseconds since 1970.
+    pub fn changed_at(self) -> u64 {
+        self.changed.max(0) as u64 / 1_000_000
+    }
+
+    /// This stamp, if it vouches for bytes read after `time`. One from the same tick does not: the file
+    /// could be written again without changing it.
+    pub fn settled(self, time: DiskTime) -> Option<Self> {
+        (self.changed.max(self.modified) < time.0).then_some(self)
+    }
+}
+
+/// A regular file or a link, as it is on the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Local {
+    pub mode: Mode,
+    pub stamp: Stamp,
+}
+
+impl Local {
+    pub fn of(stat: &Stat) -> Option<Self> {
+        let mode = match FileType::from_raw_mode(stat.st_mode) {
+            FileType::Symlink => Mode::Symlink,
+            FileType::RegularFile if stat.st_mode & 0o100 != 0 => Mode::Executable,
+            FileType::RegularFile => Mode::File,
+            _ => return None,
+        };
+        Some(Self { mode, stamp: Stamp::of(stat) })
+    }
+}
+
+pub type Reader = Box<dyn Read + Send>;
+
+pub struct Tree {
+    root: OwnedFd,
+    /// On a disk that folds case, the paths known to be there in exactly that spelling.
+    spellings: Option<Mutex<FxHashSet<RepoPath>>>,
+}
+
+const DIRECTORY: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
+
+impl Tree {
+    pub fn open(root: &Path) -> Result<Self> {
+        let root = fs::open(root, DIRECTORY, fs::Mode::empty()).map_err(failed("open", root.display()))?;
+        let folds = fs::statat(&root, ".OGV", AtFlags::SYMLINK_NOFOLLOW).is_ok();
+        Ok(Self { root, spellings: folds.then(Mutex::default) })
+    }
+
+    /// The directory at `path`, or `None` if there is none or something else is in its way.
+    pub fn directory(&self, path: &RepoPath, create: bool) -> Result<Option<OwnedFd>> {
+        let open = || -> rustix::io::Result<_> {
+            let mut handle = fs::openat(&self.root, ".", DIRECTORY, fs::Mode::empty())?;
+            for part in path.directories().chain([path.clone()]).filter(|part| !part.0.is_empty()) {
+                let name = split(&part).1;
+                let mut next = open_directory(&handle, name)?;
+                if next.is_none() && create {
+                    match fs::mkdirat(&handle, name, fs::Mode::from_raw_mode(0o777)) {
+                        Ok(()) | Err(Errno::EXIST) => next = open_directory(&handle, name)?,
+                        Err(cause) => return Err(cause),
+                    }
+                }
+                match next {
+                    Some(next) if self.is_spelled(&handle, &part)? => handle = next,
+                    _ => return Ok(None),
+                }
+            }
+            Ok(Some(handle))
+        };
+        open().map_err(failed("open", path))
+    }
+
+    fn is_spelled(&self, parent: &OwnedFd, path: &RepoPath) -> rustix::io::Result<bool> {
+        let Some(mut known) = self.spellings.as_ref().map(Mutex::lock) else { return Ok(true) };
+        if !known.contains(path) {
+            known.extend(list(parent)?.iter().map(|(name, _)| join(&split(path).0, name)));
+        }
+        Ok(known.contains(path))
+    }
+
+    fn find(&self, path: &RepoPath) -> Result<Option<(OwnedFd, Local)>> {
+        let (parent, name) = split(path);
+        let Some(parent) = self.directory(&parent, false)? else { return Ok(None) };
+        let local = stat(&parent, name).map_err(failed("read", path))?.as_ref().and_then(Local::of);
+        let found = local.is_some() && self.is_spelled(&parent, path).map_err(failed("read", path))?;
+        Ok(local.filter(|_| found).map(|local| (parent, local)))
+    }
+
+    pub fn look(&self, path: &RepoPath) -> Result<Option<Local>> {
+        Ok(self.find(path)?.map(|(_, local)| local))
+    }
+
+    /// The file's bytes or the link's target, and its stamp from before they are read.
+    pub fn reader(&self, path: &RepoPath) -> Result<Option<(Local, Reader)>> {
+        let Some((parent, local)) = self.find(path)? else { return Ok(None) };
+        Ok(Some((local, reader(&parent, split(path).1, local.mode).map_err(failed("read", path))?)))
+    }
+
+    pub fn read(&self, path: &RepoPath) -> Result<Option<Vec<u8>>> {
+        let Some((local, mut reader)) = self.reader(path)? else { return Ok(None) };
+        let mut bytes = Vec::with_capacity(local.stamp.size as usize);
+        reader.read_to_end(&mut bytes).map_err(failed("read", path))?;
+        Ok(Some(bytes))
+    }
+
+    /// The file and its hash. Its stamp is from before the reading.
+    pub fn hash(&self, path: &RepoPath) -> Result<Option<(Local, Hash)>> {
+        let Some((local, reader)) = self.reader(path)? else { return Ok(None) };
+        Ok(Some((local, hash(reader).map_err(failed("read", path))?)))
+    }
+
+    /// Moves `name` in `from` to `path`, unless something is there already. An empty directory gives way.
+    pub fn add(&self, from: &OwnedFd, name: &[u8], path: &RepoPath) -> Result<bool> {
+        let (parent, to) = split(path);
+        let Some(parent) = self.directory(&parent, true)? else { return Ok(false) };
+        let free = stat(&parent, to).map_err(failed("write", path))?.is_none()
+            || fs::unlinkat(&parent, to, AtFlags::REMOVEDIR).is_ok();
+        if free {
+            fs::renameat(from, name, &parent, to).map_err(failed("write", path))?;
+        }
+        Ok(free)
+    }
+
+    /// Moves `name` in `from` over `path`, if that is still `expected`.
+    pub fn replace(&self, from: &OwnedFd, name: &[u8], path: &RepoPath, expected: Local) -> Result<bool> {
+        let Some((parent, _)) = self.find(path)?.filter(|found| found.1 == expected) else {
+            return Ok(false);
+        };
+        fs::renameat(from, name, parent, split(path).1).map_err(failed("write", path))?;
+        Ok(true)
+    }
+
+    /// Moves `path` to `name` in `to` if it is still `expected`, and removes the directories left empty.
+    pub fn take(&self, path: &RepoPath, expected: Local, to: &OwnedFd, name: &[u8]) -> Result<bool> {
+        let Some((parent, _)) = self.find(path)?.filter(|found| found.1 == expected) else {
+            return Ok(false);
+        };
+        fs::renameat(parent, split(path).1, to, name).map_err(failed("remove", path))?;
+        let mut gone = path.clone();
+        loop {
+            self.spellings.as_ref().map(|known| known.lock().remove(&gone));
+            gone = split(&gone).0;
+            let (parent, name) = split(&gone);
+            let parent = self.directory(&parent, false)?;
+            if parent.is_none_or(|parent| fs::unlinkat(parent, name, AtFlags::REMOVEDIR).is_err()) {
+                return Ok(true);
+            }
+        }
+    }
+}
+
+/// `None` if `name` is missing, a file or a link.
+pub fn open_directory(parent: impl AsFd, name: &[u8]) -> rustix::io::Result<Option<OwnedFd>> {
+    match fs::openat(parent, name, DIRECTORY | OFlags::NOFOLLOW, fs::Mode::empty()) {
+        Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => Ok(None),
+        opened => opened.map(Some),
+    }
+}
+
+pub fn stat(parent: impl AsFd, name: &[u8]) -> rustix::io::Result<Option<Stat>> {
+    match fs::statat(parent, name, AtFlags::SYMLINK_NOFOLLOW) {
+        Err(Errno::NOENT) => Ok(None),
+        found => found.map(Some),
+    }
+}
+
+/// The names in a directory, sorted, each with whether it is a directory.
+pub fn list(directory: &OwnedFd) -> rustix::io::Result<Vec<(Vec<u8>, bool)>> {
+    let mut names = Vec::new();
+    for entry in fs::Dir::read_from(directory)? {
+        let entry = entry?;
+        let name = entry.file_name().to_bytes();
+        let kind = match entry.file_type() {
+            FileType::Unknown => stat(directory, name)?.map(|stat| FileType::from_raw_mode(stat.st_mode)),
+            known => Some(known),
+        };
+        if !matches!(name, b"." | b"..") {
+            names.push((name.to_vec(), kind == Some(FileType::Directory)));
+        }
+    }
+    names.sort_unstable();
+    Ok(names)
+}
+
+pub fn reader(parent: impl AsFd, name: &[u8], mode: Mode) -> io::Result<Reader> {
+    if mode == Mode::Symlink {
+        return Ok(Box::new(io::Cursor::new(fs::readlinkat(parent, name, Vec::new())?.into_bytes())));
+    }
+    // Not blocking, in case a pipe has taken the file's place.
+    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    Ok(Box::new(File::from(fs::openat(parent, name, flags, fs::Mode::empty())?)))
+}
+
+pub fn hash(reader: impl Read) -> io::Result<Hash> {
+    Ok(Hash(blake3::Hasher::new().update_reader(reader)?.finalize().into()))
+}
+
+/// Makes an empty file where there is nothing.
+pub fn create(parent: impl AsFd, name: &[u8], mode: Mode) -> io::Result<File> {
+    let permissions = fs::Mode::from_raw_mode(if mode == Mode::Executable { 0o777 } else { 0o666 });
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    Ok(fs::openat(parent, name, flags, permissions)?.into())
+}
+
+/// Makes a file or a link where there is nothing.
+pub fn write(parent: impl AsFd, name: &[u8], mode: Mode, bytes: &[u8]) -> io::Result<Stamp> {
+    if mode == Mode::Symlink {
+        fs::symlinkat(bytes, &parent, name)?;
+        return Ok(Stamp::of(&fs::statat(parent, name, AtFlags::SYMLINK_NOFOLLOW)?));
+    }
+    let mut file = create(parent, name, mode)?;
+    io::Write::write_all(&mut file, bytes)?;
+    Ok(Stamp::of(&fs::fstat(file)?))
+}
+
+/// A path's directory and its last part.
+pub fn split(path: &RepoPath) -> (RepoPath, &[u8]) {
+    match path.0.iter().rposition(|&byte| byte == b'/') {
+        Some(slash) => (RepoPath(path.0.slice(..slash)), &path.0[slash + 1..]),
+        None => (RepoPath::default(), &path.0),
+    }
+}
+
+pub fn join(directory: &RepoPath, name: &[u8]) -> RepoPath {
+    let slash: &[u8] = if directory.0.is_empty() { b"" } else { b"/" };
+    RepoPath([&directory.0, slash, name].concat().into())
+}
+
+/// Names the file in an error, which the system does not.
+pub fn failed<E: Into<io::Error>>(verb: &str, path: impl std::fmt::Display) -> impl FnOnce(E) -> Error {
+    move |cause| Error::new(Code::Io, format!("cannot {verb} {:?}: {}", path.to_string(), cause.into()))
+}

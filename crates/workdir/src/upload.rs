@@ -1,0 +1,100 @@
+//! Reads a file to be landed. A large one is sent ahead in chunks, and is never all in memory.
+
+use std::io::Read;
+
+use bytes::Bytes;
+use ogv_client::Client;
+use ogv_core::api::Submission;
+use ogv_core::{Blob, Code, Entry, Error, FileView, Hash, RepoPath, Result, fail, limits};
+use ogv_edit::Draft;
+
+use crate::blocking;
+use crate::tree::{Local, Reader, Tree, failed};
+
+/// Chunks that are cut while as many are being sent.
+const CHUNKS_AT_ONCE: usize = 16;
+
+pub enum Upload {
+    Bytes(Bytes),
+    /// Its chunks are saved.
+    Blob(Blob),
+}
+
+impl Upload {
+    /// The stamp is from before the reading.
+    pub async fn read(client: &Client, tree: &Tree, path: &RepoPath) -> Result<(Local, Self)> {
+        let (local, mut reader) = open(tree, path)?;
+        if !is_large(local.stamp.size) {
+            let mut bytes = Vec::with_capacity(local.stamp.size as usize);
+            reader.read_to_end(&mut bytes).map_err(failed("read", path))?;
+            return Ok((local, Self::Bytes(bytes.into())));
+        }
+        let (mut chunks, mut ready) = (client.signer().chunks(reader), Vec::<Submission>::new());
+        loop {
+            let cutting = blocking(move || {
+                let next = chunks.by_ref().take(CHUNKS_AT_ONCE).map(|chunk| Ok(chunk?.submission()));
+                (next.collect::<Result<Vec<_>>>(), chunks)
+            });
+            let ((next, rest), sent) = futures::join!(cutting, client.submit_unordered(ready));
+            sent.map_err(unsent)?;
+            (ready, chunks) = (next?, rest);
+            if ready.is_empty() {
+                return Ok((local, Self::Blob(chunks.finish()?)));
+            }
+        }
+    }
+
+    pub fn hash(&self) -> Hash {
+        match self {
+            Self::Bytes(bytes) => Hash::of(bytes),
+            Self::Blob(blob) => blob.hash,
+        }
+    }
+
+    pub fn text(&self) -> Option<&Bytes> {
+        match self {
+            Self::Bytes(bytes) => Some(bytes),
+            Self::Blob(_) => None,
+        }
+    }
+
+    pub fn create(self, draft: &mut Draft, entry: Entry) -> Result<()> {
+        match self {
+            Self::Bytes(bytes) => draft.create(entry, bytes),
+            Self::Blob(blob) => draft.create_blob(entry, blob),
+        }
+    }
+
+    pub fn write(self, draft: &mut Draft, view: &FileView) -> Result<()> {
+        match self {
+            Self::Bytes(bytes) => draft.write(view, bytes),
+            Self::Blob(blob) => draft.write_blob(view, blob),
+        }
+    }
+}
+
+pub fn is_large(size: u64) -> bool {
+    size > limits::TEXT_FILE_BYTES as u64
+}
+
+fn open(tree: &Tree, path: &RepoPath) -> Result<(Local, Reader)> {
+    match tree.reader(path)? {
+        Some((local, _)) if local.stamp.size > limits::FILE_BYTES => {
+            let (size, limit) = (local.stamp.size, limits::FILE_BYTES);
+            fail!(TooLarge, "{path:?} has {size} bytes, and the limit is {limit}; split it or leave it out")
+        }
+        Some(opened) => Ok(opened),
+        None => fail!(Unavailable, "{path:?} vanished while it was being read; run the command again"),
+    }
+}
+
+/// What goes ahead of a change is invisible, so failing to confirm it leaves no doubt about the change.
+pub fn unsent(cause: Error) -> Error {
+    match cause.code {
+        Code::NotConfirmed => Error::new(
+            Code::Unavailable,
+            "the cluster stopped taking data, and nothing has landed; run the command again",
+        ),
+        _ => cause,
+    }
+}

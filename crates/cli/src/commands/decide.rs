@@ -1,9 +1,6 @@
-use std::ffi::OsStr;
 use std::fs;
 use std::io::Read;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
@@ -15,7 +12,8 @@ use ogv_core::{
 use ogv_edit::{Decision, Versions, versions};
 
 use crate::context::Context;
-use crate::output::{hint, shell};
+use crate::merge_tool;
+use crate::output::hint;
 use crate::session::LabelArgs;
 
 /// Close a conflict, with a signed decision
@@ -23,7 +21,7 @@ use crate::session::LabelArgs;
 #[command(after_help = "Examples:
   ogv decide 7c41 --keep 3fa9
   ogv decide 7c41 --all
-  ogv decide 7c41 --tool 'meld \"$LOCAL\" \"$BASE\" \"$REMOTE\" -o \"$MERGED\"'")]
+  ogv decide 7c41 --tool 'meld \"$OURS\" \"$BASE\" \"$THEIRS\" -o \"$MERGED\"'")]
 pub struct Args {
     /// The conflict's id, or the start of it
     id: String,
@@ -51,7 +49,7 @@ struct Choice {
     /// Record these bytes as the whole merged file; `-` is standard input
     #[arg(long)]
     file: Option<PathBuf>,
-    /// Run a shell command that merges $BASE, $LOCAL and $REMOTE into $MERGED, once for each held edit
+    /// Run a shell command that merges $BASE, $OURS and $THEIRS into $MERGED, once for each held edit
     #[arg(long, value_name = "CMD")]
     tool: Option<String>,
 }
@@ -122,28 +120,11 @@ fn merge_with(tool: &str, view: &FileView, conflict: &Conflict) -> Result<Bytes>
     if conflict.kind != ConflictKind::Contended(TrackKind::Content) || held.is_empty() {
         bail!("this conflict has no lines for a tool to merge; use --keep or --file");
     }
-    let scratch = tempfile::tempdir()?;
-    // Tools choose their highlighting by the extension. The rest of the name is someone else's text.
-    let extension = Path::new(OsStr::from_bytes(&view.last_entry.path.0)).extension().and_then(OsStr::to_str);
-    let extension = extension.filter(|text| text.len() < 16 && text.chars().all(char::is_alphanumeric));
-    let file = |role: &str| scratch.path().join(role).with_extension(extension.unwrap_or_default());
     let mut merged = view.lines.text.clone();
     for contender in held {
-        let Versions { base, theirs, .. } = versions(view, view.source(contender.source).edit)?;
-        let mut command = shell(tool);
-        for (role, bytes) in [("BASE", &base), ("LOCAL", &merged), ("REMOTE", &theirs), ("MERGED", &merged)] {
-            fs::write(file(role), bytes)?;
-            command.env(role, file(role));
-        }
-        fs::File::open(file("MERGED"))?.set_modified(SystemTime::UNIX_EPOCH)?;
-        let status = command.stdout(std::io::stderr()).status().context("cannot run the merge tool")?;
-        if !status.success() {
-            bail!("the merge tool failed ({status}), so nothing was decided; run it again, or use --keep");
-        }
-        if fs::metadata(file("MERGED"))?.modified()? == SystemTime::UNIX_EPOCH {
-            bail!("the merge tool did not write $MERGED, so nothing was decided; see `ogv decide --help`");
-        }
-        merged = read(&file("MERGED"))?;
+        let versions = Versions { ours: merged, ..versions(view, view.source(contender.source).edit)? };
+        let result = merge_tool::run(tool, &view.last_entry.path, &versions)?;
+        merged = result.context("the merge tool failed, so nothing was decided; run it again, or use --keep")?;
     }
     Ok(merged)
 }

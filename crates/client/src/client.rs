@@ -33,11 +33,14 @@ pub(crate) struct Session {
     pub(crate) signer: Signer,
     pub(crate) token: Mutex<Token>,
     pub(crate) writes: Mutex<Writes>,
+    /// So that changes made at once after an outage do not each send all the kept ones.
+    pub(crate) resending: tokio::sync::Mutex<()>,
 }
 
 impl Client {
     pub(crate) fn new(cluster: Cluster, signer: Signer, turn: Turn) -> Self {
-        let session = Arc::new(Session { signer, token: Mutex::default(), writes: Mutex::default() });
+        let (token, writes, resending) = Default::default();
+        let session = Arc::new(Session { signer, token, writes, resending });
         let timeout = cluster.0.options.timeout;
         Self {
             cluster,

@@ -28,7 +28,7 @@ const ROUTED_PATHS: usize = 2_000_000;
 pub struct Options {
     /// How long one request is retried.
     pub timeout: Duration,
-    /// Whether connecting waits for a node to come up. Otherwise each address is tried once.
+    /// Whether connecting waits for a node to come up. Otherwise it fails once every address has refused.
     pub wait_for_node: bool,
     /// Milliseconds since 1970, for stamps.
     pub clock: Arc<dyn Fn() -> u64 + Send + Sync>,
@@ -100,8 +100,9 @@ async fn first_welcome(
         let asking = hedged(0..peers.len(), 3 * HEDGE_DELAY, |index| async move {
             Ok((peers[index].clone(), *reply!(peers[index].call(key, request).await?.reply, Welcome)))
         });
+        let is_worth_waiting = || options.wait_for_node || peers.iter().any(|peer| peer.link.is_silent());
         match retry.bound(asking).await {
-            Err(error) if options.wait_for_node || error.code != Code::Unavailable => {
+            Err(error) if is_worth_waiting() || error.code != Code::Unavailable => {
                 retry.pause(error, random.r#gen()).await?;
             }
             outcome => return outcome,

@@ -82,10 +82,15 @@ impl Client {
 
     /// Sends again each change that [`Client::land`] could not confirm.
     pub async fn resend(&self) -> Result<Vec<Landed>> {
-        let kept = Vec::from_iter(self.session.writes.lock().unconfirmed.values().cloned());
+        let kept = || self.session.writes.lock().unconfirmed.values().next().cloned();
         let mut landed = Vec::new();
-        for sealed in kept {
-            landed.push(self.land_kept(sealed).await?);
+        while kept().is_some() {
+            let Ok(_turn) = tokio::time::timeout(self.timeout, self.session.resending.lock()).await else {
+                fail!(NotConfirmed, "a write is still being sent again; it may yet land");
+            };
+            if let Some(sealed) = kept() {
+                landed.push(self.land_kept(sealed).await?);
+            }
         }
         Ok(landed)
     }

@@ -19,7 +19,7 @@ use crate::reply;
 const SUSPICION: Duration = Duration::from_secs(2);
 
 pub(crate) struct Peer {
-    link: Link,
+    pub(crate) link: Link,
     slots: Mutex<Option<Slots>>,
     /// Kept apart from writes, because a node with a stalled disk or group still answers reads.
     pub(crate) reads: Liveness,
@@ -64,10 +64,6 @@ impl Peer {
     pub(crate) fn new(link: Link) -> Arc<Self> {
         let (slots, reads, writes) = Default::default();
         Arc::new(Self { link, slots, reads, writes })
-    }
-
-    pub(crate) fn address(&self) -> &str {
-        self.link.address()
     }
 
     pub(crate) async fn call(&self, key: &SecretKey, request: &Request) -> Result<Response> {

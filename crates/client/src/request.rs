@@ -10,7 +10,7 @@ use rand::Rng;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Client;
-use crate::peer::Peer;
+use crate::peer::{Liveness, Peer};
 use crate::routes::{Route, Turn};
 
 /// Before hedging a call that is slow by nature, or any call once the budget for hedges is spent.
@@ -80,12 +80,8 @@ impl Client {
         let attempt = |rank: usize| {
             let peer = routes.peer(candidates[rank]);
             async move {
-                if rank > 0 && !failed.load(Relaxed) && delay < LONG_DELAY {
-                    if first.answers() == answers {
-                        first.suspect();
-                    } else if !hedges.spend() {
-                        sleep(LONG_DELAY).await;
-                    }
+                if rank > 0 && delay < LONG_DELAY {
+                    hedges.hold(first, answers, failed).await;
                 }
                 self.attempt(peer, route, request).await.inspect_err(|_| failed.store(true, Relaxed))
             }
@@ -98,7 +94,11 @@ impl Client {
         match &outcome {
             Err(error) if error.code == Code::NoMajority => peer.writes.suspect(),
             Err(error) if error.code == Code::Untrusted => {
-                fail!(Unavailable, "a server of another cluster has taken the address {}", peer.address())
+                fail!(
+                    Unavailable,
+                    "a server of another cluster has taken the address {}",
+                    peer.link.address()
+                )
             }
             Err(error) if error.code == Code::Unavailable => {}
             _ => route.liveness(peer).note_answer(),
@@ -164,6 +164,20 @@ impl HedgeBudget {
     fn earn(&self) {
         if self.0.load(Relaxed) < Self::FULL {
             self.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Returns once a hedge may go. `answers` is what the first node had given when the call began.
+    /// A node that froze with many calls in hand looks merely slow at first, so it is watched.
+    async fn hold(&self, first: &Liveness, mut answers: u64, failed: &AtomicBool) {
+        let deadline = Instant::now() + LONG_DELAY;
+        while !failed.load(Relaxed) && Instant::now() < deadline {
+            if std::mem::replace(&mut answers, first.answers()) == answers {
+                return first.suspect();
+            } else if self.spend() {
+                return;
+            }
+            sleep(HEDGE_DELAY / 4).await;
         }
     }
 

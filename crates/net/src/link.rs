@@ -42,6 +42,8 @@ enum State {
     Idle,
     Connecting,
     Up(Rpc),
+    /// It neither answers nor refuses.
+    Silent,
     Down(Error),
 }
 
@@ -53,6 +55,11 @@ impl Link {
 
     pub fn address(&self) -> &str {
         &self.shared.address
+    }
+
+    /// Whether calls fail because nothing is heard, rather than because the address refused.
+    pub fn is_silent(&self) -> bool {
+        matches!(*self.shared.state.lock(), State::Silent)
     }
 
     pub async fn call(&self, request: Bytes) -> Result<Bytes> {
@@ -67,6 +74,7 @@ impl Link {
                 match &*state {
                     State::Up(rpc) => return Ok(rpc.clone()),
                     State::Down(error) => return Err(error.clone()),
+                    State::Silent => return Err(self.shared.silent()),
                     State::Connecting => {}
                     State::Idle => {
                         *state = State::Connecting;
@@ -85,7 +93,7 @@ impl Link {
 impl Shared {
     async fn keep(self: Arc<Self>) {
         if let Err(error) = self.stay_up().await {
-            self.set(State::Down(error));
+            self.set(if error == self.silent() { State::Silent } else { State::Down(error) });
             sleep(BACK_OFF).await;
         }
         self.set(State::Idle);
@@ -97,7 +105,7 @@ impl Shared {
         let mut rpc = match tokio::time::timeout(PATIENCE, &mut dial).await {
             Ok(dialled) => dialled?,
             Err(_) => {
-                self.set(State::Down(self.silent()));
+                self.set(State::Silent);
                 dial.await?
             }
         };
@@ -106,7 +114,7 @@ impl Shared {
             tokio::select! {
                 biased;
                 () = rpc.closed() => return Ok(()),
-                () = rpc.gone_silent() => self.set(State::Down(self.silent())),
+                () = rpc.gone_silent() => self.set(State::Silent),
             }
             let fresh = tokio::select! {
                 biased;

@@ -8,7 +8,7 @@ use ogv_client::{Client, Options};
 use ogv_core::api::{Ack, Author, Call, Frame, Reply, Response, Target, Welcome};
 use ogv_core::*;
 use ogv_edit::Draft;
-use ogv_net::{Connection, Network, serve};
+use ogv_net::{Condition, Connection, Network, Shaped, serve};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -124,6 +124,36 @@ async fn a_frozen_node_costs_one_stall() {
     sleep(Duration::from_secs(3)).await;
     client.call(read_in(255)).await.unwrap();
     assert_eq!(script.asked(), [4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_freezes_with_many_calls_in_hand_stalls_none_for_long() {
+    let (script, client) = Script::start().await;
+    script.moods.lock()[4] = Mood::Slow;
+    let last_answered = client.on_node(NodeId(4));
+    let caught = async {
+        sleep(Duration::from_millis(490)).await;
+        script.moods.lock()[4] = Mood::Frozen;
+        let began = Instant::now();
+        assert!(join_all((0..1000).map(|_| client.call(read_in(255)))).await.iter().all(Result::is_ok));
+        began.elapsed().as_millis()
+    };
+    let (_, stall) = tokio::join!(biased; last_answered.call(read_in(255)), caught);
+    assert!(stall < 300, "the longest stall was {stall} ms");
+}
+
+#[tokio::test(start_paused = true)]
+async fn connecting_waits_for_a_node_that_is_only_slow() {
+    let (script, client) = Script::start().await;
+    let network = Shaped::new(Arc::new(script));
+    network.set("1", Condition { cut: true, ..Condition::default() });
+    let (key, addresses) = (client.signer().key.clone(), ["1".into()]);
+    let connecting = Client::connect(Arc::new(network.clone()), &addresses, key, Options::default());
+    let heal = async {
+        sleep(Duration::from_secs(8)).await;
+        network.set("1", Condition::default());
+    };
+    assert_eq!(tokio::join!(biased; connecting, heal).0.unwrap().region(), "r1");
 }
 
 #[tokio::test(start_paused = true)]

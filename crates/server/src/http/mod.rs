@@ -27,7 +27,7 @@ use ogv_net::{Pin, TlsStream};
 use ogv_node::Node;
 use tokio::time::timeout;
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityRequirement, SecurityScheme};
-use utoipa::openapi::{ContentBuilder, InfoBuilder, OpenApi, Ref, ResponseBuilder};
+use utoipa::openapi::{ContentBuilder, InfoBuilder, OpenApi, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -125,6 +125,9 @@ pub fn openapi() -> OpenApi {
     let body = ContentBuilder::new().schema(Some(Ref::from_schema_name("ErrorBody"))).build();
     let error = ResponseBuilder::new().description("An error").content("application/json", body).build();
     for call in api.paths.paths.values_mut().flat_map(|path| path.get.iter_mut().chain(&mut path.post)) {
+        if let Some(RefOr::T(success)) = call.responses.responses.get_mut("200") {
+            success.description = "Done".into();
+        }
         call.responses.responses.insert("default".into(), error.clone().into());
     }
     api

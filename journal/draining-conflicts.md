@@ -1,0 +1,66 @@
+# Making conflicts drain
+
+## The problem
+
+Reduction makes replicas agree, but nothing in it makes conflicts end. The first version of the clients' rules
+passed the small cases and then failed both fleet tests (`crates/edit/tests/cases/fleet.rs`): with 300 agents the
+held edits outgrew what one read can report, and two bots went on answering each other after the load had stopped,
+with 57 and 86 edits open on alternate ticks.
+
+The fleet is three in-memory regions and ticks of 50 ms. 1,000 edits a second go to a 3,000-line file, four in five
+of them to eight places of 40 lines. All figures are from one seed, in simulated time.
+
+## What a drop keeps
+
+A drop needs the edits that it keeps, and it is the deepest edit of its track. So it pulls its region's winners
+into every other region's tree, and displaces what was built there. The answers to that are deeper still.
+
+With operations landing in one tick, and seen elsewhere in two:
+
+| A drop keeps | Authors always withdraw | Authors take half of their held edits |
+|---|---|---|
+| Every contender in the tree | 41 to 44 open, drained in 550 ms | Did not finish. With places of 100 lines it passed 2,500 open. |
+| The first contender in the tree | 41 open, 400 ms | Did not finish |
+| Nothing | 32 to 35 open, 250 ms | 141 to 176 open, 800 ms. With places of 100 lines, 31 to 33. |
+
+With no extra delay between regions, keeping every rival and keeping none both left 12 to 14 open, so the harm
+comes from regions that disagree for a moment.
+
+Keeping is there so that opposite decisions cannot drop both sides. That matters when someone chose the edit in the
+tree, and when an edit is dropped because its text is already there. Those drops keep. A withdrawal, and the drop
+of a lost decision, keep nothing. The price: two authors who each see their own edit held, and each withdraw, leave
+neither edit.
+
+## What did not help
+
+- **Waiting for regions to agree before deciding.** This was my first guess. Waiting 100 ms left 350 to 413 open
+  rather than 141 to 176, and 200 ms left 476 to 676.
+- **Taking every held edit.** It passed 2,500 open within two seconds, even with drops that keep nothing. A place
+  can only take so many edits in a round trip, so some must be withdrawn or merged.
+- **Bots that sit out at random when they see a rival's decision.** It made no clear difference, and is not in the product.
+
+## Two faults of the test
+
+With one fixed latency, each region extended its own chain by exactly one edit a tick, and the tie between them
+never broke. Real latencies vary, so operations now land in one or two ticks. The rule itself has no other way to
+end such a tie.
+
+With that longer latency the 300 agents' conflicts grew again, past 500 open in two seconds. The test's authors were
+breaking the rules: they decided again while their last decision was in flight, and decided an edit and its attempt
+apart. With one draft in flight for each author, and `take` refusing to repeat a decision whose subject is settled,
+103 to 114 edits are open and they drain in 400 ms.
+
+## Where absorbed lines go
+
+Appenders all want a file's last gap, so a decision that puts held blocks there must race them, and may lose. But
+the winner of a contest also made a gap *above* its lines, which no appender wants. Held blocks and the winner's are
+concurrent, so either order is right. At the end of a file they go above, and the decision contends only with other
+decisions on the same conflict. I did not build the other placement, so there is no figure for it.
+
+With no pause between appends, 1,200 agents landed 6,276 a simulated second absorbing each other with chance 2/n,
+and 5,216 with two bots.
+
+## A loss that a test found
+
+Keeping the end of a held chain settled the edits under it, and applied only those of their hunks that it was built
+on, since only those were in its sides. Their other hunks were lost. Sides now show an open edit whole.

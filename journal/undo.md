@@ -17,8 +17,9 @@ amount of other people's work. Restored lines must have their first authors.
 ## Wrong guess
 
 I first put every restored line back at its own place in the weave, which is above the lines that replaced it. When
-A changes `p q` to `a1 a2`, and B changes `a1` to `b`, undoing A then gave `q b`. Where an edit replaced line for line,
-the old line now takes its replacement's place, which gives `b q`.
+A changes `p q` to `a1 a2`, and B changes `a1` to `b`, undoing A then gave `q b`. Putting the old line in its replacement's place
+fixed that, and a random test then found it on the wrong side of a line restored by another undone edit. Now the weave
+itself puts each line of a line-for-line replacement beside the one that it replaced.
 
 ## Choices
 

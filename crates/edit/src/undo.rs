@@ -80,9 +80,9 @@ impl Undo<'_> {
     /// The lines that the file should have.
     fn lines(&self, weave: &Weave, opaque: bool) -> Vec<Written> {
         let written = |at: usize| weave.strands[at].written;
-        let mut shown = Vec::from_iter(weave.strands.iter().map(|it| it.standing.then_some(it.written)));
+        let mut shown = Vec::from_iter(weave.strands.iter().map(|strand| strand.standing));
         let mut places: FxHashMap<Written, usize> =
-            shown.iter().zip(0..).filter_map(|(line, at)| Some(((*line)?, at))).collect();
+            (0..shown.len()).filter(|&at| shown[at]).map(|at| (written(at), at)).collect();
         // Lines that came back some other way, and that someone has rewritten since.
         let mut rewritten = BTreeSet::new();
         for step in weave.steps.iter().rev() {
@@ -92,22 +92,18 @@ impl Undo<'_> {
                 continue;
             }
             let left = Vec::from_iter(step.added.clone().map(|at| places.remove(&written(at))));
-            left.iter().flatten().for_each(|&at| shown[at] = None);
+            left.iter().flatten().for_each(|&at| shown[at] = false);
             let any_left = if left.is_empty() { !opaque } else { left.iter().any(Option::is_some) };
             for (number, &at) in step.removed.iter().enumerate() {
                 // Where it replaced line for line, a line that another has changed since is theirs now.
-                let place =
-                    if left.len() == step.removed.len() { left[number] } else { any_left.then_some(at) };
-                let line = written(at);
-                if let Some(place) =
-                    place.filter(|_| !places.contains_key(&line) && !rewritten.contains(&line))
-                {
-                    places.insert(line, place);
-                    shown[place] = Some(line);
+                let due = if left.len() == step.removed.len() { left[number].is_some() } else { any_left };
+                if due && !places.contains_key(&written(at)) && !rewritten.contains(&written(at)) {
+                    places.insert(written(at), at);
+                    shown[at] = true;
                 }
             }
         }
-        let lines = weave.order().filter_map(|at| shown[at]);
+        let lines = weave.order().filter(|&at| shown[at]).map(written);
         lines.filter(|(writer, _)| !self.undone.contains(&writer.op)).collect()
     }
 

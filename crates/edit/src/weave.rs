@@ -86,7 +86,10 @@ impl Weave {
         let removed = Vec::from_iter(spent[1..].iter().map(|&(above, _)| above));
         removed.iter().for_each(|&at| self.strands[at].standing = false);
         let (first, mut after) = (self.strands.len(), removed.last().copied().unwrap_or(left));
-        for written in lines {
+        let lines = Vec::from_iter(lines);
+        for (number, &written) in lines.iter().enumerate() {
+            // Line for line, each new one goes beside the one that it replaces, so that any can be put back.
+            after = if lines.len() == removed.len() { removed[number] } else { after };
             let at = self.strands.len();
             let next = std::mem::replace(&mut self.strands[after].next, at);
             self.strands.push(Strand { written, standing: true, next });

@@ -9,5 +9,6 @@ mod identical;
 mod lines;
 mod merging;
 mod paths;
+mod random;
 mod story;
 mod undo;

@@ -71,7 +71,7 @@ pub struct Story {
 }
 
 impl Story {
-    fn new(tick: i64) -> Self {
+    pub fn new(tick: i64) -> Self {
         let (ops, all, names, previous) = Default::default();
         Self { ops, all, base: 0, names, previous, stamp: 1_000_000, tick }
     }

@@ -7,7 +7,7 @@ use ogv_edit::{Decision, Draft};
 use crate::story::{Story, check, everything, read};
 
 /// `None` if nothing was left to take back.
-fn undo(s: &mut Story, undone: &[OpId]) -> Option<OpId> {
+pub fn undo(s: &mut Story, undone: &[OpId]) -> Option<OpId> {
     let mut draft = Draft::new();
     let ops = s.ops.iter().filter(|signed| undone.contains(&signed.id));
     for file in ops.flat_map(|signed| signed.op.files(signed.id)).collect::<std::collections::BTreeSet<_>>() {

@@ -37,7 +37,9 @@ pub struct Incarnation {
 pub struct Report {
     /// The latest that the sender knows of each of the group's holders, itself included.
     pub incarnations: Vec<Incarnation>,
-    /// Whether the claims are votes: the sender has a seat, has caught up, and has been answered by the receiver.
+    /// Whether the receiver's incarnation has answered a call of the sender's.
+    pub confirmed: bool,
+    /// Whether the sender has a seat and has caught up. With `confirmed`, its claims are votes.
     pub voting: bool,
     /// Whether anyone has called the sender lately. Nobody calls a process that was replaced.
     pub is_called: bool,

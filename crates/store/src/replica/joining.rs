@@ -20,7 +20,7 @@ pub struct Standing {
     successor: Option<(Incarnation, Duration)>,
     /// It has copied what a majority and every reachable seat held when they were greeted.
     pub voting: bool,
-    /// It has copied that from every seat.
+    /// It has copied that from every seat, and each of them has reached it.
     complete: bool,
     /// What it held when it came that far, and a majority has yet to vote for. Until one has, something
     /// acknowledged could be missing from its frontier.
@@ -108,10 +108,11 @@ impl Replica {
         let copied = 1 + seats().filter(|link| link.is_caught_up_with()).count();
         let waiting = seats().any(|link| !link.is_caught_up_with() && link.is_reachable(self.now));
         let begins_voting = !self.standing.voting && copied >= self.majority && !waiting;
-        if begins_voting || (!self.standing.complete && copied == self.seats) {
+        let complete = copied == self.seats && seats().all(|link| link.session.mutual);
+        if begins_voting || (complete && !self.standing.complete) {
             let held = self.all_kept().map(|(stream, kept)| Position { stream, number: kept.end.packs });
             self.standing.unconfirmed = held.collect();
-            (self.standing.voting, self.standing.complete) = (true, copied == self.seats);
+            (self.standing.voting, self.standing.complete) = (true, complete);
             self.settle_all();
             self.report_to_all_now();
         }

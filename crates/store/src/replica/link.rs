@@ -32,6 +32,8 @@ pub struct Link {
 pub struct Session {
     /// They have answered a call, so they are the process at that node's address, and not one it replaced.
     pub confirmed: bool,
+    /// And we have answered one of theirs, so they do not still call a process that we replaced.
+    pub mutual: bool,
     pub voting: bool,
     /// When they last said that they are being called.
     pub in_place_at: Option<Duration>,
@@ -100,7 +102,8 @@ impl Link {
             let held = session.held.entry(claim.stream).or_default();
             *held = claim.held.max(*held);
         }
-        let began_voting = self.seated && report.voting && !session.voting;
+        session.mutual |= report.confirmed;
+        let began_voting = self.seated && report.confirmed && report.voting && !session.voting;
         session.voting |= began_voting;
         began_voting
     }

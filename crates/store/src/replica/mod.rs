@@ -271,7 +271,8 @@ impl Replica {
         };
         Report {
             incarnations: self.incarnations.clone(),
-            voting: self.standing.voting && session.confirmed,
+            confirmed: session.confirmed,
+            voting: self.standing.voting,
             is_called: is_recent(self.called_at, self.now),
             place_is_filled: is_recent(session.in_place_at, self.now),
             clock: self.clock,
@@ -286,9 +287,8 @@ impl Replica {
 
     fn tell(&mut self, link: usize, push: Option<Push>) {
         let bytes = push.as_ref().map_or(0, |push| total_bytes(&push.records));
-        if !self.is_fenced()
-            && let Some(call) = self.links[link].start_call(bytes, self.tuning.window_bytes, self.now)
-        {
+        // A fenced node goes on calling, or a group whose seats were all fenced would wait for ever.
+        if let Some(call) = self.links[link].start_call(bytes, self.tuning.window_bytes, self.now) {
             self.outputs.push(Output::Tell { call, report: self.report(link), push });
         }
     }

@@ -120,13 +120,13 @@ async fn a_member_that_forgot_a_greeting_does_not_pair_up_with_the_replaced_proc
 async fn a_replaced_process_that_is_called_on_an_old_connection_does_not_take_its_place_back() {
     let mut group = Group::new(14, 3, 0).await;
     let old = group.restart_on(0, MemoryDisk::new(0));
-    group.settle().await;
-
     group.keep_connection(1, &old);
+    group.until("serving", |group| group.store(0).health() != Health::Starting).await;
+
     group.wake(&old);
     for _ in 0..1000 {
         sleep(LONG / 1000).await;
-        assert_eq!(group.store(0).health(), Health::Ready);
+        assert_eq!(group.store(0).health(), Health::Recovering, "a member has yet to reach it");
     }
     assert_eq!(old.store.health(), Health::Starting);
 }

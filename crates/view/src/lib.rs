@@ -6,6 +6,7 @@
 
 mod apply;
 mod archive;
+mod cache;
 mod catalog;
 mod chain;
 mod digest;
@@ -35,11 +36,11 @@ pub use read::Effort;
 use serde::{Deserialize, Serialize};
 pub use timeline::Moment;
 
+use crate::cache::Cache;
 use crate::digest::Hashed;
 use crate::files::Files;
 use crate::index::Index;
 use crate::log::Log;
-use crate::read::Cache;
 use crate::rows::{Key, Rows};
 use crate::timeline::Timeline;
 
@@ -65,6 +66,8 @@ pub struct View {
     state: RwLock<State>,
     catalog: RwLock<Catalog>,
     cache: Cache,
+    /// The cuts that recent tokens stand for, as a checkout asks many times at one.
+    closures: quick_cache::sync::Cache<Cut, Arc<Cut>>,
     /// Of the checkpoints written since the view was opened.
     head_bytes: AtomicU64,
     /// Held while a digest is taken, which moves the running sums to its cut.
@@ -113,7 +116,8 @@ impl View {
                 committed_log_end: log_end,
             }),
             catalog: RwLock::new(Catalog::load(&config.genesis, &rows)?),
-            cache: read::new_cache(config.cache_bytes),
+            cache: cache::new_cache(config.cache_bytes),
+            closures: quick_cache::sync::Cache::new(256),
             digesting: Mutex::new(()),
             head_bytes: AtomicU64::new(0),
             rows,

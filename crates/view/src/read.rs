@@ -7,11 +7,9 @@ use std::time::Duration;
 use ogv_core::api::{Content, Page, Target};
 use ogv_core::{Edit, FileId, FileView, OpId, Piece, Result, Shard, TrackKind, Wanted, fail};
 use ogv_reduce::{Claim, FileState};
-use parking_lot::Mutex;
-use quick_cache::sync::DefaultLifecycle;
-use quick_cache::{OptionsBuilder, Weighter};
-use rustc_hash::FxBuildHasher;
+use parking_lot::MutexGuard;
 
+use crate::cache::{Cached, Loaded};
 use crate::chain::{Chain, Reduced, TrackId};
 use crate::files::FileIx;
 use crate::names::Names;
@@ -29,40 +27,6 @@ pub enum Effort {
     /// Give up, with `None`, rather than hold up the other requests on this thread.
     Quick,
     Full,
-}
-
-/// Both tracks of a file, reduced up to some link of their chains.
-pub struct Loaded {
-    pub names: Reduced,
-    pub content: Reduced,
-}
-
-#[derive(Clone, Default)]
-pub struct Cached {
-    pub loaded: Arc<Mutex<Option<Loaded>>>,
-    weight: u64,
-}
-
-#[derive(Clone)]
-pub struct ByWeight;
-
-impl Weighter<FileIx, Cached> for ByWeight {
-    fn weight(&self, _: &FileIx, cached: &Cached) -> u64 {
-        cached.weight + 512
-    }
-}
-
-pub type Cache = quick_cache::sync::Cache<FileIx, Cached, ByWeight, FxBuildHasher>;
-
-pub fn new_cache(bytes: u64) -> Cache {
-    let mut options = OptionsBuilder::new();
-    options.shards(8).weight_capacity(bytes).estimated_items_capacity((bytes / 16_384).max(64) as usize);
-    Cache::with_options(
-        options.build().expect("both capacities are set"),
-        ByWeight,
-        FxBuildHasher,
-        DefaultLifecycle::default(),
-    )
 }
 
 /// A file's chains at one instant.
@@ -114,7 +78,7 @@ impl View {
                 Effort::Quick => cached.loaded.try_lock_for(QUICK_WAIT),
                 Effort::Full => Some(cached.loaded.lock()),
             };
-            let Some(mut loaded) = loaded else { return Ok(None) };
+            let Some(loaded) = loaded else { return Ok(None) };
             // The moment is chosen with the file locked, so no other reader has taken it further.
             let state = self.state()?;
             let moment = moment.cloned().unwrap_or_else(|| self.now_locked(&state));
@@ -131,11 +95,10 @@ impl View {
                 return Ok(None);
             }
             let view =
-                self.see(&mut loaded, &snapshot, &moment, |seen| match seen.state.content.exists() {
+                self.see(&cached, loaded, &snapshot, &moment, |seen| match seen.state.content.exists() {
                     true => seen.state.view(wanted),
                     false => fail!(NotFound, "there is no file {} at this cut", snapshot.content.0.file),
                 })?;
-            self.reweigh(ix, &cached, &loaded);
             return Ok(Some((moment, view)));
         }
     }
@@ -155,72 +118,40 @@ impl View {
         look: impl FnOnce(Seen) -> Result<T>,
     ) -> Result<T> {
         let cached = self.cache.peek(&ix).unwrap_or_default();
-        let mut loaded = cached.loaded.lock();
+        let loaded = cached.loaded.lock();
         let snapshot = self.with_names(moment, |names| Snapshot::take(&names, ix))?;
-        self.see(&mut loaded, &snapshot, moment, look)
+        self.see(&cached, loaded, &snapshot, moment, look)
     }
 
-    /// `snapshot` must have been taken with `loaded` locked.
+    /// `snapshot` must have been taken with `loaded` locked. A look at the past lets go of the lock first.
     fn see<T>(
         &self,
-        loaded: &mut Option<Loaded>,
+        cached: &Cached,
+        mut loaded: MutexGuard<Option<Loaded>>,
         snapshot: &Snapshot,
         moment: &Moment,
         look: impl FnOnce(Seen) -> Result<T>,
     ) -> Result<T> {
         let Snapshot { names, content, rival } = snapshot;
-        let is_whole = self.is_whole_at(&names.1, moment)? && self.is_whole_at(&content.1, moment)?;
-        let past;
-        let Loaded { names, content } = if is_whole {
-            &*self.catch_up(loaded, snapshot)?
-        } else {
-            let (names, content) =
-                (self.reduce_at(names.0, &names.1, moment)?, self.reduce_at(content.0, &content.1, moment)?);
-            past = Loaded { names, content };
-            &past
+        let look = |names: &Reduced, content: &Reduced, whole| {
+            let (names_archive, content_archive) = (&self.archive(names), &self.archive(content));
+            let (names, content, rival) = (&names.track, &content.track, rival.as_ref());
+            look(Seen { state: FileState { names, content, rival, names_archive, content_archive }, whole })
         };
-        let (names_archive, content_archive) = (&self.archive(names), &self.archive(content));
-        let state = FileState {
-            names: &names.track,
-            content: &content.track,
-            rival: rival.as_ref(),
-            names_archive,
-            content_archive,
-        };
-        look(Seen { state, whole: is_whole.then(|| snapshot.touched()) })
-    }
-
-    /// Brings `loaded` to the ends of the chains in `snapshot`.
-    pub(crate) fn catch_up<'a>(
-        &self,
-        loaded: &'a mut Option<Loaded>,
-        snapshot: &Snapshot,
-    ) -> Result<&'a mut Loaded> {
-        let update = |old: Option<Reduced>, (id, chain): &(TrackId, Chain)| match old {
-            Some(mut reduced) if reduced.head == chain.head => {
-                self.advance(&mut reduced, chain.tail, |_| true).map(|()| reduced)
-            }
-            _ => self.reduce(*id, chain),
-        };
-        let (names, content) = loaded.take().map(|old| (old.names, old.content)).unzip();
-        Ok(loaded.insert(Loaded {
-            names: update(names, &snapshot.names)?,
-            content: update(content, &snapshot.content)?,
-        }))
-    }
-
-    pub(crate) fn cached(&self, ix: FileIx) -> Cached {
-        let Ok(cached) =
-            self.cache.get_or_insert_with(&ix, || Ok::<_, std::convert::Infallible>(Cached::default()));
-        cached
-    }
-
-    pub(crate) fn reweigh(&self, ix: FileIx, cached: &Cached, loaded: &Option<Loaded>) {
-        let weight =
-            loaded.as_ref().map_or(0, |it| it.names.track.weight() + it.content.track.weight()) as u64;
-        if weight.abs_diff(cached.weight) > cached.weight / 8 {
-            self.cache.insert(ix, Cached { loaded: cached.loaded.clone(), weight });
+        if self.is_whole_at(&names.1, moment)? && self.is_whole_at(&content.1, moment)? {
+            let loaded = self.catch_up(&mut loaded, snapshot)?;
+            self.reweigh(content.0.ix, cached, loaded);
+            return look(&loaded.names, &loaded.content, Some(snapshot.touched()));
         }
+        let recent = loaded.as_ref().and_then(|loaded| loaded.content_before(moment.lower));
+        drop(loaded);
+        let past = match recent.map(Arc::unwrap_or_clone) {
+            Some(mut past) => {
+                self.advance(&mut past, content.1.tail, |at| moment.cut.contains(at)).map(|()| past)
+            }
+            None => self.reduce_at(content.0, &content.1, moment),
+        };
+        look(&self.reduce_at(names.0, &names.1, moment)?, &past?, None)
     }
 
     /// The bytes of a file.

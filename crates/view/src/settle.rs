@@ -4,9 +4,10 @@ use ogv_core::Result;
 use ogv_reduce::FileState;
 
 use crate::View;
+use crate::cache::Loaded;
 use crate::files::FileIx;
 use crate::names::Names;
-use crate::read::{Loaded, Snapshot};
+use crate::read::Snapshot;
 
 impl View {
     /// How many files have changed since they were last settled.
@@ -29,7 +30,8 @@ impl View {
         let snapshot =
             Snapshot::take(&Names { view: self, files: &state.files, moment: &self.now_locked(&state) }, ix)?;
         drop(state);
-        let Loaded { names, content } = self.catch_up(&mut loaded, &snapshot)?;
+        let current = self.catch_up(&mut loaded, &snapshot)?;
+        let Loaded { names, content, .. } = current;
         let (names_archive, content_archive) = (&self.archive(names), &self.archive(content));
         let file = FileState {
             names: &names.track,
@@ -42,17 +44,19 @@ impl View {
             self.state()?.files.set_calm(ix, snapshot.touched());
         }
         let covered = &snapshot.content.1;
-        if covered.checkpoint_is_due(self.config.checkpoint_patches) {
+        let is_due = covered.checkpoint_is_due(self.config.checkpoint_patches);
+        if is_due {
             let prepared = self.prepare_checkpoint(content);
             let mut state = self.state.write();
             let chain = &mut state.files.change(ix).content;
-            if chain.head == covered.head {
-                self.install(content, prepared, covered, chain);
-            } else {
+            if chain.head != covered.head {
                 *loaded = None;
+                return Ok(());
             }
+            self.install(content, prepared, covered, chain);
         }
-        self.reweigh(ix, &cached, &loaded);
+        current.remember(covered.patches, if is_due { 0 } else { covered.patches });
+        self.reweigh(ix, &cached, current);
         Ok(())
     }
 }

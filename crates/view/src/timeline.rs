@@ -125,17 +125,23 @@ impl View {
         if !now.cut.covers(&token.packs) {
             fail!(Behind, "this node has not reached the token yet; try again, or ask another node");
         }
-        let mut cut = token.packs.clone();
-        for position in token.packs.iter() {
-            cut.join(&self.rows.get(Key::Base(Position { number: 1, ..position }))?.unwrap_or_default());
-            cut.join(&later_base(position, &self.rows)?);
-        }
+        let cut =
+            self.closures.get_or_insert_with(&token.packs, || self.closure(&token.packs).map(Arc::new))?;
         let state = self.state()?;
         let (inside, beyond) = state.timeline.around(&cut);
         let lower = if cut.covers(&now.cut) { now.lower } else { inside.offset };
         let upper = beyond.map_or(now.upper, |mark| mark.offset.min(now.upper));
         let token = Arc::new(Token { cluster: self.config.cluster, packs: token.packs.clone() });
-        Ok(Moment { token, cut: Arc::new(cut), lower, upper })
+        Ok(Moment { token, cut, lower, upper })
+    }
+
+    fn closure(&self, packs: &Cut) -> Result<Cut> {
+        let mut cut = packs.clone();
+        for position in packs.iter() {
+            cut.join(&self.rows.get(Key::Base(Position { number: 1, ..position }))?.unwrap_or_default());
+            cut.join(&later_base(position, &self.rows)?);
+        }
+        Ok(cut)
     }
 
     /// Notes where the log ends at this cut. Reads at a past cut look through the log between two marks.

@@ -10,7 +10,7 @@ use globset::{GlobBuilder, GlobMatcher};
 use ogv_core::api::{Conflicted, Target};
 use ogv_core::{Code, Conflict, ConflictKind, EditId, Error, FileId, FileView, Hash, RepoPath, Result};
 use ogv_core::{TrackKind, Wanted, WantedConflicts, codec};
-use ogv_edit::{Decision, Draft, Grain, Versions, is_written_merge, lines_needed, versions};
+use ogv_edit::{Decision, Draft, Grain, Versions, edits_to_merge, is_written_merge, lines_needed, versions};
 
 use crate::calls::PARALLEL;
 use crate::{Client, Landed};
@@ -187,16 +187,14 @@ impl Job {
         Ok(edits)
     }
 
-    /// The file once the tool has merged in each held edit, or the end of each held chain.
+    /// The file once the tool has merged in the held edits.
     async fn ask(&self, tool: &Tool, view: &FileView, conflict: &Conflict) -> Result<Option<Bytes>> {
-        let held = Vec::from_iter(conflict.contenders.iter().filter(|each| !each.in_tree));
-        if held.iter().any(|each| !each.settles.is_empty()) {
+        if conflict.contenders.iter().any(is_written_merge) {
             return Ok(None);
         }
-        let built_on = BTreeSet::from_iter(held.iter().flat_map(|each| &each.builds_on));
         let mut ours = view.lines.text.clone();
-        for end in held.iter().filter(|each| !built_on.contains(&each.source)) {
-            let Ok(versions) = versions(view, view.source(end.source).edit) else { return Ok(None) };
+        for edit in edits_to_merge(view, conflict.id)? {
+            let Ok(versions) = versions(view, edit) else { return Ok(None) };
             let Some(merged) = tool(self.path.clone(), Versions { ours, ..versions }).await? else {
                 return Ok(None);
             };

@@ -12,7 +12,7 @@ use ogv_core::{
 use crate::blend::{Blend, credit};
 use crate::contest::{Contest, Held, contenders, find_conflict, in_tree, require_sides, sides};
 use crate::draft::has_lines;
-use crate::hunks::{Replacement, require_whole};
+use crate::hunks::{FileDraft, Replacement, require_whole};
 use crate::line::is_opaque;
 use crate::{Draft, Grain, is_written_merge};
 
@@ -57,6 +57,24 @@ pub fn versions(view: &FileView, contender: EditId) -> Result<Versions> {
         ours: view.lines.text.clone(),
         theirs: with(|side| &side.lines),
     })
+}
+
+/// The held edits for a merge tool to bring in, one after another, before [`Decision::File`]. Between them
+/// they carry the text of all that the decision will settle, and none twice.
+pub fn edits_to_merge(view: &FileView, conflict: ConflictId) -> Result<Vec<EditId>> {
+    let contest = Contest::new(view, &FileDraft::default());
+    let carried = contest.carried(&contest.held_in(find_conflict(view, conflict)?))?;
+    let mut edits = Vec::from_iter(carried.iter().map(|source| contest.held[source].contender));
+    edits.retain(|each| matches!(each.proposal, Proposal::Hunks(_) | Proposal::Omitted));
+    edits.retain(|each| is_written_merge(each) || each.settles.iter().all(|(_, open)| !open));
+    let under =
+        edits.iter().flat_map(|each| each.settles.iter().map(|(source, _)| source).chain(&each.builds_on));
+    let under = BTreeSet::from_iter(under);
+    Ok(edits
+        .iter()
+        .filter(|each| !under.contains(&each.source))
+        .map(|each| view.source(each.source).edit)
+        .collect())
 }
 
 /// The files, besides the view's own, whose whole views a decision on this conflict needs.

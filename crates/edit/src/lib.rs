@@ -20,7 +20,7 @@ mod weave;
 
 pub use chunk::{Chunks, is_binary, is_blob};
 pub use contest::is_written_merge;
-pub use decide::{Decision, Versions, lines_needed, other_files, versions};
+pub use decide::{Decision, Versions, edits_to_merge, lines_needed, other_files, versions};
 pub use diff::{Change, diff, diff_lines};
 pub use draft::Draft;
 pub use merge::{Grain, merge};

@@ -1,7 +1,7 @@
 //! Decisions, and decisions that meet.
 
 use ogv_core::{Code, OpId};
-use ogv_edit::{Decision, Draft, Grain};
+use ogv_edit::{Decision, Draft, Grain, edits_to_merge, versions};
 
 use crate::story::{Story, check, read, text};
 
@@ -203,5 +203,23 @@ fn one_line_merges_only_by_words() {
         s.decide("C", &[a, b], a, Decision::Merge(Grain::Words));
         s.decide("D", &[a, b], a, Decision::Merge(Grain::Words));
         s.expect_one_of("f", &["call(x,b,z)@C", "call(x,b,z)@D"]);
+    });
+}
+
+#[test]
+fn a_merge_tool_is_given_a_held_chain_once_and_whole() {
+    check(&[("f", "p q r s t")], |s| {
+        for words in ["a q r s t", "a1 q r s t", "a2 q r s t"] {
+            s.write("A", &[], "f", words);
+        }
+        s.write("B", &[], "f", "b q r s u");
+        s.write("B", &[], "f", "b c q r s u");
+        let view = read(&s.all, "f");
+        let [end] = edits_to_merge(&view, view.conflicts[0].id).unwrap()[..] else { panic!("one edit") };
+        let three = versions(&view, end).unwrap();
+        assert_eq!(
+            [three.base, three.ours, three.theirs],
+            ["p q r s t", "a2 q r s t", "b c q r s u"].map(text)
+        );
     });
 }

@@ -52,7 +52,8 @@ Open edits stay in the head. With a checkpoint every 256 edits, a held chain of 
 
 The definition and the incremental version are compared on random histories with lying clients, in random orders, with repeats and with
 checkpoints that keep as little as they may. The first 400 seeds passed at once. A run of 20,000 did not: a line could come back into the
-file while its writer's record was spilled, which panicked if the line was a blob. A checkpoint now asserts that in test builds.
+file while its writer's record was spilled, which panicked if the line was a blob. A checkpoint now asserts that in test builds,
+and a run of 40,000 seeds with assertions and overflow checks passed.
 
 Six bugs were then planted, one at a time, and the 400 seeds caught each: no second look at what a displaced edit held; no reopening of a
 quiet copy; a changed record not spilled again; a filing tie broken by arrival; the depth floor off by one; and no check that a chain spends

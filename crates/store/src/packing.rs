@@ -119,3 +119,32 @@ fn parse(position: Position, plain: Vec<u8>) -> Result<Arc<Pack>> {
     let (rests_on, ops): (Cut, Vec<&[u8]>) = codec::decode(&plain)?;
     Ok(Arc::new(Pack { position, rests_on, ops: ops.into_iter().map(|op| plain.slice_ref(op)).collect() }))
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn a_changed_payload_under_a_good_checksum_never_panics_or_hangs() {
+        let (mut rng, stream, mut refused) = (StdRng::seed_from_u64(1), StreamId(1), 0);
+        let ops = [
+            Bytes::from("let x = 1;\n".repeat(40)),
+            Bytes::from_iter((0..200).map(|_| rng.gen_range(0..16))),
+        ];
+        let (record, pack) =
+            Packer::after(Position { stream, number: 0 }, 1).pack(&Cut::default(), &ops).unwrap();
+        let mut unpacker = Unpacker::new(stream);
+        for _ in 0..20_000 {
+            let mut bytes = record.bytes.to_vec();
+            let at = rng.gen_range(HEADER..bytes.len());
+            bytes[at] = rng.r#gen();
+            bytes.resize(if rng.r#gen() { bytes.len() } else { rng.gen_range(HEADER..2 * bytes.len()) }, 0);
+            refused += usize::from(unpacker.unpack(&Record::seal(pack.position, true, bytes)).is_err());
+        }
+        assert!(refused > 5000);
+        assert_eq!(unpacker.unpack(&record).unwrap(), pack);
+    }
+}

@@ -124,7 +124,8 @@ fn merge_with(tool: &str, view: &FileView, conflict: &Conflict) -> Result<Bytes>
     for contender in held {
         let versions = Versions { ours: merged, ..versions(view, view.source(contender.source).edit)? };
         let result = merge_tool::run(tool, &view.last_entry.path, &versions)?;
-        merged = result.context("the merge tool failed, so nothing was decided; run it again, or use --keep")?;
+        merged =
+            result.context("the merge tool failed, so nothing was decided; run it again, or use --keep")?;
     }
     Ok(merged)
 }

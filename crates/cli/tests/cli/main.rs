@@ -5,3 +5,4 @@ mod deciding;
 mod git;
 mod harness;
 mod operating;
+mod sim;

@@ -59,6 +59,18 @@ pub(super) fn combine(view: &FileView, before: &Snapshot, after: &Snapshot) -> O
     Some(Outcome { entry, content })
 }
 
+/// Whether a view that [`combine`]s with Git's change already has some of that change.
+pub(super) fn has_part(view: &FileView, before: &Snapshot, after: &Snapshot) -> bool {
+    let (Some((old, base)), Some((new, theirs)), Some(own)) = (before, after, &view.entry) else {
+        return view.entry.is_some() == after.is_some();
+    };
+    let ours = &view.lines.text;
+    let there_and_back = || merge(theirs, &merge(base, ours, theirs, Grain::Apart)?, base, Grain::Apart);
+    (old.path != new.path && own.path == new.path)
+        || (old.mode != new.mode && own.mode == new.mode)
+        || (base != theirs && !holds(view, base) && there_and_back().is_none_or(|back| back != *ours))
+}
+
 fn pick<'a, T: PartialEq>(base: &T, ours: &'a T, theirs: &'a T) -> Option<&'a T> {
     if ours == base { Some(theirs) } else { (theirs == base || theirs == ours).then_some(ours) }
 }

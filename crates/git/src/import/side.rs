@@ -5,7 +5,7 @@ use ogv_core::{Entry, FileId, RepoPath, Result};
 use ogv_edit::{About, Draft};
 
 use super::files::Known;
-use super::stretch::{Touched, is_text, path_of};
+use super::stretch::{Touched, has_text, is_text, path_of};
 use super::weave::Weave;
 use super::{DRAFT_BYTES, Importer};
 use crate::source::{Change, Commit, Version};
@@ -121,7 +121,7 @@ impl Importer<'_> {
         if file.known.view.entry.is_none() || (file.diverged.is_some() && file.before.is_none()) {
             return Ok(0);
         }
-        if file.has_text() && is_text(&bytes) {
+        if has_text(&file.known.view) && is_text(&bytes) {
             let weave = file.weave.get_or_insert_with(|| Weave::new(&file.known.view));
             draft.splice_pieces(&file.known.view, weave.replay(&parents, &(new.blob, bytes)))?;
             (file.drafted, file.known.blob) = (weave.text(), None);

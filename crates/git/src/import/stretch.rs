@@ -41,13 +41,13 @@ pub(super) fn is_text(bytes: &[u8]) -> bool {
     !is_binary(bytes) && !is_blob(bytes, bytes.len() as u64)
 }
 
+pub(super) fn has_text(view: &FileView) -> bool {
+    view.lines.blob.is_none() && is_text(&view.lines.text)
+}
+
 impl Touched {
     pub fn new(known: Known, before: Option<Version>, path: Option<RepoPath>) -> Self {
         Self { known, before, path, diverged: None, weave: None, drafted: Bytes::new() }
-    }
-
-    pub fn has_text(&self) -> bool {
-        self.known.view.lines.blob.is_none() && is_text(&self.known.view.lines.text)
     }
 
     /// Drafts new bytes by a plain diff, which ends the weave.

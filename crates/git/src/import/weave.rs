@@ -144,6 +144,20 @@ impl Weave {
         self.change_to(target.lines)
     }
 
+    /// Makes the file `after` by one splice, which also covers all that differs between `before` and `after`,
+    /// even where the file has `after`'s lines already.
+    pub fn restate(mut self, before: &[u8], after: &Bytes) -> Splices {
+        let target = self.target(&[], after).lines;
+        let (mut head, mut tail, length) = (target.len(), target.len(), target.len());
+        for change in diff(self.current.iter(), target.iter()).into_iter().chain(diff_lines(before, after)) {
+            (head, tail) = (head.min(change.after.start), tail.min(length - change.after.end));
+        }
+        if self.current == target && before == after {
+            return Vec::new();
+        }
+        vec![(head as u32..(self.current.len() - tail) as u32, self.pieces(&target[head..length - tail]))]
+    }
+
     fn version(&mut self, (blob, text): &Text) -> Vec<LineIx> {
         if let Some(known) = self.versions.get(blob) {
             return known.clone();

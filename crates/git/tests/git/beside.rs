@@ -3,7 +3,7 @@
 use ogv_edit::{Decision, Draft};
 use ogv_git::ObjectId;
 
-use crate::world::{World, tree};
+use crate::world::{World, lines, tree};
 
 async fn imported(files: &[(&str, &str)]) -> (World, ObjectId) {
     let world = World::new().await;
@@ -70,6 +70,23 @@ async fn deletes_moves_and_new_files_that_clash_are_conflicts() {
 
     let expected = ["added: admin ben", "deleted: admin ben", "edited: admin ben", "there: admin ben"];
     assert_eq!(world.conflicts().await, expected);
+}
+
+#[tokio::test]
+async fn a_line_that_git_takes_out_and_brings_back_is_not_mistaken_for_one_that_is_there() {
+    let (world, base) = imported(&[("f", "a b back c")]).await;
+    world.write("f", "mine b back c").await;
+    let out = world.commit("ben", &[base], &tree(&[("f", "a b c")]));
+    world.import(out).await;
+    world.write("f", "mine b more c").await;
+    // Git changes the line that people changed too, so no view since the first takes this commit.
+    world.import(world.commit("cy", &[out], &tree(&[("f", "cy b back c")]))).await;
+
+    let view = world.conflicted().await.remove(0);
+    let mut contenders = view.conflicts.iter().flat_map(|conflict| &conflict.contenders);
+    let own = contenders.find(|each| view.source(each.source).vouched.as_deref() == Some("cy")).unwrap();
+    let versions = ogv_edit::versions(&view, view.source(own.source).edit).unwrap();
+    assert_eq!(versions.theirs, lines("cy b back c"));
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use ogv_git::{Export, Git, Imported};
 use serde_json::json;
 
 use crate::context::Context;
+use crate::describe::count;
 use crate::output::{Out, Safe, hint, progress, style};
 use crate::session::ReadArgs;
 
@@ -110,8 +111,7 @@ fn describe(out: &mut Out, done: &Imported, signer: &str) -> Result<()> {
     if done.commits == 0 {
         return Ok(writeln!(out, "Nothing to import: every commit is already in.")?);
     }
-    let count = |count: u64, what| format!("{count} {what}{}", if count == 1 { "" } else { "s" });
-    let (commits, authors) = (count(done.commits, "commit"), count(done.authors.len() as u64, "author"));
+    let (commits, authors) = (count(done.commits as usize, "commit"), count(done.authors.len(), "author"));
     writeln!(out, "Imported {commits} by {authors}, as of {}", done.token)?;
     let signer = out.palette.paint(style::NAME, Safe::new(signer));
     writeln!(out, "The key of {signer} signed them, and vouches for the authors that Git names.")?;

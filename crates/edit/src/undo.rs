@@ -83,7 +83,7 @@ impl Undo<'_> {
         let mut shown = Vec::from_iter(weave.strands.iter().map(|strand| strand.standing));
         let mut places: FxHashMap<Written, usize> =
             (0..shown.len()).filter(|&at| shown[at]).map(|at| (written(at), at)).collect();
-        // Lines that came back some other way, and that someone has rewritten since.
+        // A deleted line may have come back some other way, and been rewritten since.
         let mut rewritten = BTreeSet::new();
         for step in weave.steps.iter().rev() {
             if !self.covers(step.edit) {
@@ -93,11 +93,15 @@ impl Undo<'_> {
             }
             let left = Vec::from_iter(step.added.clone().map(|at| places.remove(&written(at))));
             left.iter().flatten().for_each(|&at| shown[at] = false);
-            let any_left = if left.is_empty() { !opaque } else { left.iter().any(Option::is_some) };
+            let any_left = left.iter().any(Option::is_some);
             for (number, &at) in step.removed.iter().enumerate() {
-                // Where it replaced line for line, a line that another has changed since is theirs now.
-                let due = if left.len() == step.removed.len() { left[number].is_some() } else { any_left };
-                if due && !places.contains_key(&written(at)) && !rewritten.contains(&written(at)) {
+                let due = match left.len() {
+                    0 => !opaque && !rewritten.contains(&written(at)),
+                    // Where it replaced line for line, a line that another has changed since is theirs now.
+                    added if added == step.removed.len() => left[number].is_some(),
+                    _ => any_left,
+                };
+                if due && !places.contains_key(&written(at)) {
                     places.insert(written(at), at);
                     shown[at] = true;
                 }

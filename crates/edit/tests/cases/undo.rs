@@ -28,6 +28,8 @@ fn later_work_stays_and_earlier_authors_return() {
         assert_eq!(undo(s, &[b]), None);
         undo(s, &[u]);
         s.expect("f", "c@C p b1@B b2@B d@C r");
+        undo(s, &[b]);
+        s.expect("f", "c@C p a@A d@C r s");
     });
 }
 

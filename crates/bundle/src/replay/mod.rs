@@ -19,7 +19,7 @@ pub use self::part::Part;
 use self::spill::{Key, Spill};
 
 const BATCH_BYTES: usize = 16 << 20;
-const SIGNATURES_AT_ONCE: usize = 256;
+const SIGNATURES_AT_ONCE: usize = 512;
 
 /// Marks an id as an operation's own, rather than a parent's.
 const PRESENT: &[u8] = &[1];
@@ -79,11 +79,11 @@ impl Sorter {
                 self.published.extend(parts);
             }
         }
-        operations.into_par_iter().chunks(SIGNATURES_AT_ONCE).try_for_each(|chunk| {
-            let own: Vec<_> = chunk.iter().filter(|signed| self.part.holds(&signed.id.0)).collect();
-            self.authors.check(&own)?;
-            chunk.iter().try_for_each(|signed| self.sort(signed))
-        })
+        // A batch of signatures costs about half as much when few keys made them.
+        let mut own: Vec<_> = operations.iter().filter(|signed| self.part.holds(&signed.id.0)).collect();
+        own.par_sort_by_cached_key(|signed| signed.op.author);
+        own.par_chunks(SIGNATURES_AT_ONCE).try_for_each(|chunk| self.authors.check(chunk))?;
+        operations.into_par_iter().try_for_each(|signed| self.sort(&signed))
     }
 
     fn sort(&self, signed: &Signed) -> Result<()> {

@@ -52,7 +52,7 @@ impl Spill {
             bucket.bytes += part.len();
         }
         if bucket.tail.len() >= BLOCK_BYTES {
-            let full = mem::take(&mut bucket.tail);
+            let full = mem::replace(&mut bucket.tail, Vec::with_capacity(BLOCK_BYTES + BLOCK_BYTES / 4));
             drop(bucket);
             let block = lz4_flex::compress_prepend_size(&full);
             let offset = self.end.fetch_add(block.len() as u64, Ordering::Relaxed);

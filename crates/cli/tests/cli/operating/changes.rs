@@ -1,10 +1,11 @@
 use std::fs;
+use std::net::TcpStream;
 
 use serde_json::{Value, json};
 
 use super::assert_refused;
 use super::load::Load;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, eventually};
 
 fn column(cluster: &Cluster, field: &str) -> Value {
     let status = cluster.ogv.json(&["cluster", "status", "cluster"]);
@@ -38,6 +39,7 @@ fn a_cluster_grows_moves_its_shards_and_retires_a_group_under_load() {
 
     for node in cluster.nodes.clone() {
         node.signal("TERM");
+        eventually("it has stopped", || TcpStream::connect(&node.monitor).err());
         load.goes_on();
         cluster.start(&[]);
     }

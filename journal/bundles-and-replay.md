@@ -1,0 +1,33 @@
+# Bundles and the full replay
+
+## A bundle holds packs, not operations
+
+A tag names a cut, which is a set of packs. A backup of bare operations would be smaller by its duplicates, but restoring
+it would mean admitting each again. That loses every tag's cut, and refuses what a key wrote before it was revoked. So a
+bundle keeps whole packs under their stream ids, and a restored cluster adopts those streams read-only under a new
+cluster id. The cost: a tag that arrives by `bundle import` names packs that the cluster lacks, and cannot be read at.
+
+Frames have a CRC-32 and no compression, so that a second implementation needs only `zlib` to read them. The checksum is
+for damage; signatures and hashes answer forgery. The last record repeats the cut, which turns a missing tail or a missing
+pack into an error. A test cuts a bundle at every byte, flips a bit in every byte, and removes every frame.
+
+`bundle import` first sent operations in plain batches. A test failed because a grant and its key's first operation
+shared a batch, and a node checks every author of a batch before it saves any. The importer now ends a batch there. It
+also holds revocations back, since one would shut out concurrent operations that come later in the file.
+
+## Replay sorts by file through one temporary file
+
+80 million operations are about 64 GB, and the plain definition wants all of a file's edits at once. So one pass writes
+each patch to one of 256 buckets by the hash of its file, and a second reduces a bucket at a time on each core. A bucket
+over 32 MiB is split again by the next byte of the hash. The same sorter finds duplicates and missing parents, by putting
+every id beside each mention of it as a parent. Buckets are lists of blocks in one file, which needs one descriptor
+rather than 768.
+
+Files are independent but for path clashes. Each `--part` therefore reduces every file's name track, which has no text,
+and only its own files' content. The other way, exchanging claims between the machines, needs a second round.
+
+The first version took 9.6 to 11.3 s of processor time for 248,667 operations. In its profile about 30% was curve
+arithmetic, and square roots alone were 13%: in batches of 256 in arrival order nearly every signature had its own key,
+and each key costs a decompression and a term. Sorting each 16 MiB by author, in batches of 512, and giving blocks their
+capacity at once, brought alternating runs to 7.5 to 9.2 s. The two changes were not timed apart. Compressing the blocks
+was 7%, and stays, as disk is the limit at full size.

@@ -92,7 +92,8 @@ impl Node {
     pub(crate) async fn set_layout(self: &Arc<Self>, layout: SignedLayout) -> Result<()> {
         self.latest().await;
         let own = self.layout();
-        if layout != *own && layout.layout.version != own.layout.version + 1 {
+        // A later version is fine: the admin has seen one that has not reached this node.
+        if layout != *own && layout.layout.version <= own.layout.version {
             fail!(
                 Invalid,
                 "the cluster's layout is at version {}; make the change again from that",

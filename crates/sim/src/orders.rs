@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use ogv_core::NodeId;
+use ogv_disk::DiskFaults;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -46,7 +47,8 @@ impl Nemesis {
     pub fn hard_order(&mut self, world: &mut World, node: NodeId) -> Result<()> {
         let mut mates = world.mates(node);
         mates.shuffle(&mut world.rng);
-        match (world.rng.gen_range(0..5), &mates[..]) {
+        match (world.rng.gen_range(0..6), &mates[..]) {
+            (5, _) => failed_syncs(world, node, mates),
             (0, &[voter, third]) => vote_in_flight(world, node, voter, third),
             (1, &[voter, third]) => two_copies_left(world, node, voter, third),
             (2 | 3, &[member, ..]) if world.may_lose_data(node) => {
@@ -81,6 +83,21 @@ impl Nemesis {
         world.processes.entry(old).and_modify(|process| process.is_paused = false);
         Ok(())
     }
+}
+
+/// A whole group's syncs fail for a while. What it then acknowledges must survive a loss of power.
+fn failed_syncs(world: &mut World, node: NodeId, mut group: Vec<NodeId>) -> Result<()> {
+    group.push(node);
+    world.tell(format!("the disks of {group:?} fail for a moment"));
+    for failing in [true, false] {
+        let faults = DiskFaults { failing, ..world.sound_disk };
+        for &seat in &group {
+            world.machine(seat).had_disk_trouble = true;
+            world.machine(seat).disk.set_faults(faults);
+        }
+        world.run_for(300);
+    }
+    world.blackout(group, node)
 }
 
 /// A vote is held up while its sender loses its disk, and arrives afterwards. Then the writer loses its own.

@@ -98,7 +98,6 @@ impl World {
                 catalog_period: Duration::from_millis(pick([300, 2000, 20_000])),
                 scrub_pause: Duration::from_millis(1000),
             },
-            ..Tuning::default()
         };
         let (step, slowest_sync, distance) = (pick([5, 10, 20]), pick([0, 10, 60]), pick([5, 30, 70]));
         let mut network = Network::new(StdRng::seed_from_u64(rng.r#gen()));

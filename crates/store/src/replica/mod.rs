@@ -214,7 +214,8 @@ impl Replica {
     fn told(&mut self, from: NodeId, ticket: Ticket, report: &Report, push: Option<Push>) {
         let link = self.link_to(from).expect("callers check that the sender is a holder");
         self.merge_incarnations(&report.incarnations);
-        self.retake_place(link, report.place_is_filled);
+        let names_another = report.incarnations.get(self.me) != Some(&self.incarnations[self.me]);
+        self.retake_place(link, names_another && report.place_is_filled);
         self.called_at = Some(self.now);
         let holder = self.links[link].holder;
         let current = report.incarnations.get(holder) == Some(&self.incarnations[holder]);

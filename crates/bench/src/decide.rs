@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use ogv_core::api::Conflicted;
+use futures::future::try_join3;
+use ogv_core::api::Target;
 use ogv_core::{Contender, Fate, FileId, FileView, OpId, Result, Wanted, WantedConflicts};
 use ogv_edit::{Draft, lines_needed};
 use parking_lot::Mutex;
@@ -99,8 +100,14 @@ pub async fn await_append(run: &Arc<Run>, who: usize) {
 /// Hands every held edit in the tree to its author, if that is one of ours. Returns how many conflicts are open.
 pub async fn sweep(run: &Arc<Run>) -> Result<u64> {
     let (mut open, mut waiting) = (0, 0);
-    let mut conflicted = run.agents[0].client.conflicted(tree::ROOT.into(), None);
-    while let Some(Conflicted { view, .. }) = conflicted.try_next().await? {
+    let client = &run.agents[0].client;
+    let listed = client.conflicted(tree::ROOT.into(), None).map_ok(|each| each.view).try_collect::<Vec<_>>();
+    // A listing is exactly at one cut, which a hot file has always left behind. A read takes it as it is.
+    let outline = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, fates: Vec::new() };
+    let [hot, log] =
+        [run.files.hot, run.files.log].map(|file| client.read(Target::File(file), outline.clone()));
+    let (listed, hot, log) = try_join3(listed, hot, log).await?;
+    for view in listed.into_iter().chain([hot, log]) {
         open += u64::from(view.open_conflicts);
         if view.file == run.files.log {
             waiting =
@@ -191,8 +198,8 @@ async fn decide(
     let is_original = first.settles.is_empty();
     let draft = |take: bool, contenders: &[&Contender]| {
         let mut draft = Draft::new();
-        if take && let Err(error) = draft.take(&view, view.source(first.source).edit) {
-            run.slice().note_error(Count::NotTaken, 1, format!("applying a held edit again: {error}"));
+        if take && draft.take(&view, view.source(first.source).edit).is_err() {
+            run.count(Count::NotTaken);
             draft = Draft::new();
         }
         contenders

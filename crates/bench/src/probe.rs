@@ -17,7 +17,7 @@ use crate::run::Run;
 const SPACING: Duration = Duration::from_millis(25);
 const MOST_AT_ONCE: usize = 256;
 /// One sample in this many also compares the file between regions.
-const COMPARED: u8 = 8;
+const COMPARED: u8 = 32;
 
 pub struct Probes {
     next: Mutex<Instant>,

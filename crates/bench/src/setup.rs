@@ -93,7 +93,8 @@ impl Survey {
     pub async fn take(sponsor: &Client, files: u32) -> Result<Self> {
         let mut survey = Survey { numbered: vec![None; files as usize], shared: [None; 2] };
         sponsor.latest().await?;
-        let mut listing = sponsor.list(tree::ROOT.into(), true);
+        let mut listing =
+            sponsor.list(tree::ROOT.into(), true).chain(sponsor.list(tree::HOT_ROOT.into(), true));
         while let Some(Listed { path, file }) = listing.try_next().await? {
             let place = match tree::SHARED.iter().position(|(shared, _)| shared.as_bytes() == path.as_bytes())
             {

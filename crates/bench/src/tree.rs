@@ -11,11 +11,13 @@ use rand_distr::StandardNormal;
 use crate::text::Writer;
 
 pub const ROOT: &str = "bench";
+/// Apart from the rest, so that listing the tree's conflicts leaves the hot files out.
+pub const HOT_ROOT: &str = "bench-hot";
 /// A checkout takes one project.
 pub const PROJECT_FILES: u32 = 500;
 pub const HOT_LINES: u32 = 3000;
 /// The hot file and the log, each with its first size.
-pub const SHARED: [(&str, u32); 2] = [("bench/hot/registry.rs", HOT_LINES), ("bench/hot/log.txt", 1)];
+pub const SHARED: [(&str, u32); 2] = [("bench-hot/registry.rs", HOT_LINES), ("bench-hot/log.txt", 1)];
 
 pub fn projects(files: u32) -> u32 {
     files.div_ceil(PROJECT_FILES)

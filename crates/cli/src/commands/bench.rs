@@ -16,7 +16,7 @@ use crate::output::{self, Out, Safe, style};
 
 /// Run a load of agents against a repository, and check every answer
 ///
-/// It grants its own keys and adds a synthetic tree under bench/, and history is never removed:
+/// It grants its own keys and adds files under bench/ and bench-hot/, and history is never removed:
 /// use a repository made for the purpose. It fails if any answer was wrong.
 #[derive(clap::Args)]
 #[command(after_help = "\

@@ -50,7 +50,9 @@ def push_until(clone: Path, paths: list[str], rng: random.Random, end: float) ->
         path = rng.choice(paths)
         text = edited(run("git", "-C", clone, "cat-file", "blob", f"{BRANCH}:{path}"), rng)
         run("git", "-C", clone, "fast-import", "--quiet", stdin=commit(path, text, f"{BRANCH}^0"))
-        push = subprocess.run(["git", "-C", clone, "push", "origin", BRANCH], capture_output=True, check=False)
+        push = subprocess.run(
+            ["git", "-C", clone, "push", "origin", BRANCH], capture_output=True, check=False
+        )
         if push.returncode == 0:
             landed += 1
         else:
@@ -64,7 +66,9 @@ def git_push(origin: Path, paths: list[str], writers: int, seconds: int) -> floa
         run("git", "clone", "--quiet", "--bare", "--shared", origin, clone)
     before, start = commits(origin), time.monotonic()
     with ThreadPoolExecutor(writers) as pool:
-        jobs = [pool.submit(push_until, each, paths, random.Random(each.name), start + seconds) for each in clones]
+        jobs = [
+            pool.submit(push_until, each, paths, random.Random(each.name), start + seconds) for each in clones
+        ]
     took, landed = time.monotonic() - start, sum(job.result() for job in jobs)
     assert commits(origin) - before == landed
     return landed / took
@@ -106,7 +110,17 @@ def measure(ogv: Path, scratch: Path, files: int, seconds: int, writers: list[in
         run("git", "config", "--global", setting, "0")
     git: list[str | Path] = ["git", "-C", tree, f"--git-dir={origin}", f"--work-tree={tree}"]
     run(*git, "add", "bench")
-    run(*git, "-c", "user.name=Bench", "-c", "user.email=bench@example.invalid", "commit", "--quiet", "-m", "Base")
+    run(
+        *git,
+        "-c",
+        "user.name=Bench",
+        "-c",
+        "user.email=bench@example.invalid",
+        "commit",
+        "--quiet",
+        "-m",
+        "Base",
+    )
     run("git", "-C", origin, "repack", "--quiet", "-ad")
     for count in (1, 64):
         print(f"{git_push(origin, paths, count, seconds):9.1f}  git push, {count} writers", flush=True)
@@ -121,7 +135,9 @@ def main() -> None:
     parser.add_argument("--writers", type=int, nargs="+", default=[64, 512], help="for ogv")
     arguments = parser.parse_args()
     cores = len(os.sched_getaffinity(0))
-    print(f"Edits landed a second: {arguments.files} files, {cores} cores, {run('git', '--version').decode()}")
+    print(
+        f"Edits landed a second: {arguments.files} files, {cores} cores, {run('git', '--version').decode()}"
+    )
     with tempfile.TemporaryDirectory() as scratch:
         os.environ.pop("OGV_KEY", None)
         os.environ.update(OGV_HOME=f"{scratch}/home", GIT_CONFIG_GLOBAL=f"{scratch}/gitconfig")

@@ -16,6 +16,9 @@ use rayon::prelude::*;
 use crate::source::{Explain, Git};
 use crate::{record, remote};
 
+/// Loose objects are all made in one directory, and more threads only spin on its lock.
+const WRITERS: usize = 4;
+
 /// What to export, and where to.
 pub struct Export<'a> {
     /// A Git repository. A bare one is made if there is nothing at this path.
@@ -155,10 +158,13 @@ async fn write_blobs(
     };
     let mut batches = client.fetch(files);
     while let Some(batch) = batches.try_next().await? {
-        let texts = batch.par_iter().filter_map(|file| match &file.content {
-            Content::Text(text) => Some((&file.entry, text)),
-            Content::Blob(_) => None,
-        });
+        let texts =
+            batch.par_iter().with_min_len(batch.len().div_ceil(WRITERS)).filter_map(|file| {
+                match &file.content {
+                    Content::Text(text) => Some((&file.entry, text)),
+                    Content::Blob(_) => None,
+                }
+            });
         let texts =
             texts.map_init(|| shared.to_thread_local(), |repo, (entry, text)| write(repo, entry, text));
         written.extend(texts.collect::<Result<Vec<_>>>()?);

@@ -102,7 +102,16 @@ impl Node {
         }
         self.adopt(layout.clone()).await?;
         let call = PeerCall::PutLayout(Box::new(layout));
-        join_all(self.topology().nearest.iter().map(|&id| self.call_within::<()>(PATIENCE, id, &call))).await;
+        let topology = self.topology();
+        let told =
+            join_all(topology.nearest.iter().map(|&id| self.call_within::<()>(PATIENCE, id, &call))).await;
+        // On as many disks as an operation would be, or the loss of one could undo it.
+        if told.iter().flatten().count() < topology.layout().groups[0].majority() {
+            fail!(
+                NotConfirmed,
+                "too few nodes have the new layout, though it may still spread; make the change again"
+            );
+        }
         Ok(())
     }
 

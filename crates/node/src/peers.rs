@@ -99,6 +99,10 @@ impl Peers {
 }
 
 impl ogv_store::Peers for Peers {
+    fn reconnect(&self, to: NodeId) {
+        self.links.lock().remove(&to);
+    }
+
     fn call(&self, to: NodeId, message: Bytes) -> BoxFuture<'static, Result<Bytes>> {
         Box::pin(self.send(to, &PeerCall::Store(message)))
     }

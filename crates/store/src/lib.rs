@@ -26,6 +26,9 @@ pub use store::Store;
 /// for ever or handled out of order. Dropping the future cancels the call.
 pub trait Peers: Send + Sync {
     fn call(&self, to: NodeId, message: Bytes) -> BoxFuture<'static, Result<Bytes>>;
+
+    /// Makes later calls go by a new connection, as the address may lead to another process by now.
+    fn reconnect(&self, _to: NodeId) {}
 }
 
 pub struct Config {

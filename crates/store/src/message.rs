@@ -41,10 +41,6 @@ pub struct Report {
     pub confirmed: bool,
     /// Whether the sender has a seat and has caught up. With `confirmed`, its claims are votes.
     pub voting: bool,
-    /// Whether anyone has called the sender lately. Nobody calls a process that was replaced.
-    pub is_called: bool,
-    /// Whether the incarnation that the sender lists for the receiver has lately said that it is called.
-    pub place_is_filled: bool,
     /// Counts the changes to the sender's streams.
     pub clock: u64,
     /// The latest `clock` that the sender has had from the receiver.

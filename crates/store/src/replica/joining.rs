@@ -66,12 +66,11 @@ impl Replica {
     }
 
     /// A place belongs to the process that is called at its address. If the caller never knew this one, it
-    /// has merely lost count with its disk. Otherwise the call may have come by an old connection, and it
-    /// goes on only if the calls keep coming and nobody calls its successor.
-    pub(super) fn retake_place(&mut self, caller: usize, successor_is_called: bool) {
-        if let Some(since) = self.fenced_since()
-            && (!self.links[caller].session.confirmed || (!successor_is_called && since + RETAKE <= self.now))
-        {
+    /// has merely lost count with its disk. Otherwise the call may have come by a connection from before it
+    /// was replaced, and it goes on only if the calls keep coming.
+    pub(super) fn retake_place(&mut self, caller: usize) {
+        let is_known = self.links[caller].session.confirmed;
+        if self.fenced_since().is_some_and(|since| !is_known || since + RETAKE <= self.now) {
             self.reincarnate();
         }
     }

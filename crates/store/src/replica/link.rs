@@ -1,6 +1,6 @@
 //! What a replica knows of one other holder.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ogv_core::{NodeId, Position, StreamId};
@@ -13,6 +13,7 @@ const REPORT_PERIOD: Duration = Duration::from_millis(200);
 /// A peer that has not answered for this long is out of reach.
 const SILENCE: Duration = Duration::from_millis(1200);
 const CALLS_IN_FLIGHT: usize = 1024;
+const PROCESSES_REMEMBERED: usize = 16;
 
 pub struct Link {
     pub node: NodeId,
@@ -25,6 +26,10 @@ pub struct Link {
     report_at: Duration,
     calls_in_flight: usize,
     bytes_in_flight: usize,
+    /// The processes that have called as this node and been looked for at its address, by their random numbers.
+    looked_for: VecDeque<u64>,
+    /// One that has not been yet, and when it called.
+    newcomer: Option<(u64, Duration)>,
 }
 
 /// What holds between two incarnations, and is forgotten when either ends.
@@ -35,18 +40,13 @@ pub struct Session {
     /// And we have answered one of theirs, so they do not still call a process that we replaced.
     pub mutual: bool,
     pub voting: bool,
-    /// When they last said that they are being called.
-    pub in_place_at: Option<Duration>,
+
     /// Their latest clock, and the latest of ours that they have.
     pub heard: u64,
     pub told: u64,
     held: BTreeMap<StreamId, u64>,
     /// What their first report listed and we still lack.
     pub to_copy: Option<Vec<Position>>,
-}
-
-pub fn is_recent(time: Option<Duration>, now: Duration) -> bool {
-    time.is_some_and(|time| now < time + SILENCE)
 }
 
 impl Link {
@@ -62,6 +62,8 @@ impl Link {
             report_at: now,
             calls_in_flight: 0,
             bytes_in_flight: 0,
+            looked_for: VecDeque::new(),
+            newcomer: None,
         }
     }
 
@@ -70,7 +72,7 @@ impl Link {
     }
 
     pub fn is_reachable(&self, now: Duration) -> bool {
-        !self.failed && is_recent(Some(self.answered_at), now)
+        !self.failed && now < self.answered_at + SILENCE
     }
 
     pub fn is_caught_up_with(&self) -> bool {
@@ -118,6 +120,23 @@ impl Link {
         self.calls_in_flight += 1;
         self.bytes_in_flight += bytes;
         Some(Call { to: self.node, sent_at: now, bytes })
+    }
+
+    pub fn called_by(&mut self, process: u64, now: Duration) {
+        if !self.looked_for.contains(&process) {
+            self.newcomer.get_or_insert((process, now));
+        }
+    }
+
+    /// Whether `call` was answered by another process than one that had called before it. The connection may
+    /// then lead to one that was replaced. Says so once for each, as the caller may be the replaced one.
+    pub fn may_be_stale(&mut self, call: Call, answered_by: u64) -> bool {
+        let Some((newcomer, _)) = self.newcomer.take_if(|(_, called_at)| *called_at < call.sent_at) else {
+            return false;
+        };
+        self.looked_for.push_front(newcomer);
+        self.looked_for.truncate(PROCESSES_REMEMBERED);
+        newcomer != answered_by
     }
 
     pub fn call_ended(&mut self, call: Call, answered: bool, now: Duration) {

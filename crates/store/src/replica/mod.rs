@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use copying::Stream;
 use joining::Standing;
-use link::{Link, is_recent};
+use link::Link;
 use ogv_core::{Group, NodeId, Position, StreamId};
 use writing::Own;
 
@@ -78,6 +78,7 @@ pub enum Output {
         stream: StreamId,
         first: u64,
     },
+    Reconnect(NodeId),
     /// At most one at a time for a stream. `live` records came just now from another writer.
     Write {
         stream: StreamId,
@@ -105,7 +106,7 @@ pub struct Replica {
     /// To every other holder.
     links: Vec<Link>,
     standing: Standing,
-    called_at: Option<Duration>,
+
     streams: BTreeMap<StreamId, Stream>,
     /// Each stream, by the `clock` of its last change, so that dead streams cost a report nothing.
     changes: BTreeMap<u64, StreamId>,
@@ -140,7 +141,7 @@ impl Replica {
             incarnations,
             links: Vec::new(),
             standing: Standing::default(),
-            called_at: None,
+
             streams: BTreeMap::new(),
             changes: BTreeMap::new(),
             clock: 0,
@@ -214,14 +215,11 @@ impl Replica {
     fn told(&mut self, from: NodeId, ticket: Ticket, report: &Report, push: Option<Push>) {
         let link = self.link_to(from).expect("callers check that the sender is a holder");
         self.merge_incarnations(&report.incarnations);
-        let names_another = report.incarnations.get(self.me) != Some(&self.incarnations[self.me]);
-        self.retake_place(link, names_another && report.place_is_filled);
-        self.called_at = Some(self.now);
+        self.retake_place(link);
         let holder = self.links[link].holder;
-        let current = report.incarnations.get(holder) == Some(&self.incarnations[holder]);
-        if current && report.is_called {
-            self.links[link].session.in_place_at = Some(self.now);
-        }
+        let caller = report.incarnations.get(holder).copied().unwrap_or_default();
+        self.links[link].called_by(caller.random, self.now);
+        let current = caller == self.incarnations[holder];
         // The records go in before the claims, which would otherwise start a fetch of them.
         let deferred = current && push.is_some_and(|push| self.pushed(link, ticket, push));
         self.hear(link, report, false);
@@ -234,6 +232,10 @@ impl Replica {
         let link = self.link_to(call.to).expect("links are never removed");
         self.links[link].call_ended(call, report.is_some(), self.now);
         if let Some(report) = report {
+            let callee = report.incarnations.get(self.links[link].holder).copied().unwrap_or_default();
+            if self.links[link].may_be_stale(call, callee.random) {
+                self.outputs.push(Output::Reconnect(call.to));
+            }
             self.merge_incarnations(&report.incarnations);
             self.hear(link, &report, true);
         }
@@ -274,8 +276,7 @@ impl Replica {
             incarnations: self.incarnations.clone(),
             confirmed: session.confirmed,
             voting: self.standing.voting,
-            is_called: is_recent(self.called_at, self.now),
-            place_is_filled: is_recent(session.in_place_at, self.now),
+
             clock: self.clock,
             heard: session.heard,
             claims: self

@@ -70,6 +70,7 @@ impl Store {
                     self.room.notify_waiters();
                 }
             }
+            Output::Reconnect(to) => self.peers.reconnect(to),
             Output::Saved(_) | Output::Reply { .. } => unreachable!("done within the step"),
         }
     }

@@ -63,6 +63,10 @@ async fn travel(wires: &Mutex<Wires>, process: u64, from: u16, to: u16) {
 }
 
 impl Peers for Wire {
+    fn reconnect(&self, to: NodeId) {
+        self.wires.lock().stale.remove(&(self.from, to.0));
+    }
+
     fn call(&self, to: NodeId, message: Bytes) -> BoxFuture<'static, Result<Bytes>> {
         let (from, process, wires) = (self.from, self.process, self.wires.clone());
         Box::pin(async move {

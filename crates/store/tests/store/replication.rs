@@ -126,8 +126,9 @@ async fn a_replaced_process_that_is_called_on_an_old_connection_does_not_take_it
     group.wake(&old);
     for _ in 0..1000 {
         sleep(LONG / 1000).await;
-        assert_eq!(group.store(0).health(), Health::Recovering, "a member has yet to reach it");
+        assert_ne!(group.store(0).health(), Health::Starting);
     }
+    assert_eq!(group.store(0).health(), Health::Ready);
     assert_eq!(old.store.health(), Health::Starting);
 }
 

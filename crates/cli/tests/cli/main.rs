@@ -6,3 +6,4 @@ mod git;
 mod harness;
 mod operating;
 mod sim;
+mod workdir;

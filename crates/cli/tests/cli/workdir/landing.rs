@@ -1,0 +1,165 @@
+use std::fs;
+
+use futures::TryStreamExt;
+use ogv_core::Token;
+use ogv_edit::{About, Draft};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+#[test]
+fn w4_a_rewrite_with_the_same_size_and_time_is_seen() {
+    let (_cluster, ann, _) = story(&[("f", "n=0")]);
+    let time = fs::metadata(ann.at("f")).unwrap().modified().unwrap();
+    for number in 1..=5 {
+        ann.put("f", &format!("n={number}"));
+        fs::File::open(ann.at("f")).unwrap().set_modified(time).unwrap();
+        ann.land();
+        assert_eq!(ann.credited("f"), format!("n={number}@ann"));
+    }
+}
+
+#[test]
+fn a_land_that_merged_with_unseen_work_does_not_undo_it_later() {
+    let (_cluster, ann, bob) = story(&[("f", "a b c d e f g")]);
+    ann.put("f", "A b c d e f g").land();
+    assert!(bob.put("f", "a b c d e f G").land().is_empty());
+    assert_eq!(bob.read("f"), lines("a b c d e f G"), "a land touches no file");
+    bob.assert_clean();
+    assert!(bob.put("f", "a b c D e f G2").land().is_empty());
+    assert_eq!(bob.credited("f"), "A@ann b c D@bob e f G2@bob");
+
+    // Next to the line that he has still not seen, his edit contends with that line alone.
+    assert_eq!(bob.put("f", "a B c D e f G2").land().len(), 1);
+    assert_eq!(strings(&bob.open_conflicts()[0]["contenders"], "author"), ["ann", "bob"]);
+    assert_eq!(bob.credited("f"), "A@ann b c D@bob e f G2@bob");
+}
+
+#[test]
+fn after_a_held_edit_the_next_land_neither_undoes_the_rival_nor_repeats() {
+    let (_cluster, ann, bob) = story(&[("f", "a b c d e")]);
+    ann.put("f", "a b c d e x").land();
+    assert_eq!(bob.put("f", "a b c d e y").land().len(), 1);
+    assert_eq!(bob.json(&["land", "-m", "Again"])["op"], Value::Null);
+
+    assert!(bob.put("f", "A b c d e y").land().is_empty());
+    assert_eq!(bob.credited("f"), "A@bob b c d e x@ann");
+    let id = &strings(&bob.json(&["conflicts"])["conflicts"], "id")[0];
+    bob.ok(&["decide", id, "--all"]);
+    bob.ok(&["sync"]);
+    let mut words = Vec::from_iter(bob.read("f").lines().map(String::from));
+    words.sort();
+    assert_eq!(words, ["A", "b", "c", "d", "e", "x", "y"]);
+}
+
+#[test]
+fn a_second_attempt_at_a_held_edit_replaces_the_first() {
+    let (_cluster, ann, bob) = story(&[("f", "log")]);
+    ann.put("f", "log x").land();
+    bob.put("f", "log y").land();
+    let conflicts = bob.put("f", "log y z").land();
+    assert_eq!(bob.credited("f"), "log x@ann");
+    assert_eq!(strings(&bob.open_conflicts()[0]["contenders"], "author"), ["ann", "bob"]);
+    bob.ok(&["decide", &conflicts[0], "--all"]);
+    assert_eq!(bob.credited("f"), "log y@bob z@bob x@ann");
+}
+
+#[test]
+fn status_shows_an_edit_that_was_displaced_later() {
+    let (cluster, ann, _) = story(&[("f", "off")]);
+    ann.put("f", "low").land();
+    assert_eq!(ann.json(&["status"])["conflicts"], serde_json::json!([]));
+
+    // Of two rivals the earlier stamp wins, so one from a slow clock displaces hers on arrival.
+    with_client(&cluster, async |client| {
+        let imported = client.log(Default::default()).try_collect::<Vec<_>>().await.unwrap();
+        let packs =
+            imported.iter().filter(|each| each.message == "Import").map(|each| each.position).collect();
+        let view = client.at(Token { packs, ..client.token() }).read_path("f").await.unwrap();
+        let mut draft = Draft::new();
+        draft.write(&view, "high\n").unwrap();
+        client.send(&draft.seal(client.signer(), &About::default()).unwrap()).await.unwrap();
+    });
+    assert_eq!(ann.json(&["status"])["conflicts"][0]["in_tree"], false);
+    assert!(ann.ok(&["status"]).contains("displaced f: your "));
+}
+
+#[test]
+fn a_plain_move_keeps_the_file_and_a_concurrent_edit_follows_it() {
+    let (_cluster, ann, bob) = story(&[("a.txt", "n1 n2 n3 n4 n5"), ("other", "o")]);
+    fs::remove_file(ann.at("a.txt")).unwrap();
+    ann.put("b.txt", "m1 n2 n3 n4 n5").put("other", "p");
+    assert_eq!(ann.changes(), ["renamed b.txt", "modified other"]);
+    ann.ok(&["land", "-m", "Move", "b.txt"]);
+    assert_eq!(ann.changes(), ["modified other"]);
+    assert!(bob.put("a.txt", "n1 n2 n3 n4 m5").land().is_empty());
+    assert_eq!(bob.ok(&["ls"]), "b.txt\nother\n");
+    assert_eq!(bob.credited("b.txt"), "m1@ann n2 n3 n4 m5@bob");
+    bob.ok(&["sync"]);
+    assert!(!bob.at("a.txt").exists());
+    assert_eq!(bob.read("b.txt"), lines("m1 n2 n3 n4 m5"));
+}
+
+#[test]
+fn mv_is_remembered_when_the_old_path_is_used_again() {
+    let (_cluster, ann, bob) = story(&[("a", "u v"), ("d/x", "x"), ("d/e/y", "y")]);
+    ann.ok(&["mv", "a", "b"]);
+    ann.cd("d").ok(&["mv", ".", "../moved"]);
+    ann.put("a", "shim");
+    bob.put("a", "u z").land();
+    ann.ok(&["sync"]);
+    assert_eq!(ann.read("b"), lines("u z"));
+    assert_eq!(ann.changes(), ["added a", "renamed b", "renamed moved/e/y", "renamed moved/x"]);
+    assert_eq!(ann.error(&["mv", "a", "b"])["code"], "invalid");
+    assert!(ann.land().is_empty());
+    assert_eq!([ann.credited("a"), ann.credited("b")], ["shim@ann", "u z@bob"]);
+    ann.assert_clean();
+}
+
+#[test]
+fn commands_at_once_take_turns() {
+    let (_cluster, ann, _) = story(&[("f", "a")]);
+    ann.put("f", "a b").put("new", "n");
+    std::thread::scope(|threads| {
+        for command in [&["land", "-m", "Once"][..], &["sync"], &["status"]].repeat(3) {
+            let ann = &ann;
+            threads.spawn(move || ann.ok(command));
+        }
+    });
+    assert_eq!(ann.json(&["log", "--author", "ann"])["operations"].as_array().unwrap().len(), 1);
+    assert_eq!(ann.credited("f"), "a b@ann");
+    ann.assert_clean();
+}
+
+/// Every line is new, so none may be lost or doubled, however the lands and syncs fall.
+#[test]
+fn random_insertions_end_in_the_tree_exactly_once() {
+    for seed in 0..3 {
+        let (_cluster, ann, bob) = story(&[("f", "a b c d e f g h i j k l")]);
+        let (copies, mut random) = ([&ann, &bob], StdRng::seed_from_u64(seed));
+        let mut written = Vec::from_iter(ann.read("f").lines().map(String::from));
+        for number in 0..40 {
+            let copy = copies[random.gen_range(0..2)];
+            let mut words = Vec::from_iter(copy.read("f").lines().map(String::from));
+            written.push(format!("w{number}"));
+            words.insert(random.gen_range(0..=words.len()), format!("w{number}"));
+            copy.put("f", &words.join(" "));
+            match random.gen_range(0..4) {
+                0 => drop(copy.ok(&["sync"])),
+                1 => {}
+                _ => drop(copy.land()),
+            }
+        }
+        copies.iter().for_each(|copy| drop(copy.land()));
+        while let Some(conflict) = ann.open_conflicts().pop() {
+            ann.ok(&["decide", conflict["id"].as_str().unwrap(), "--all"]);
+        }
+        copies.iter().for_each(|copy| drop(copy.ok(&["sync"])));
+        assert_eq!(ann.read("f"), bob.read("f"), "seed {seed}");
+        let mut words = Vec::from_iter(ann.read("f").lines().map(String::from));
+        words.sort();
+        written.sort();
+        assert_eq!(words, written, "seed {seed}");
+    }
+}

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::Client;
 use ogv_core::api::Content;
-use ogv_core::{Entry, Hash, Mode, RepoPath, Result, limits};
+use ogv_core::{Entry, FileId, Hash, Mode, RepoPath, Result, limits};
 use ogv_edit::{Sketch, pair_moves};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -14,7 +15,7 @@ use crate::ignores::Ignores;
 use crate::index::Tracked;
 use crate::scan::{Found, Scan};
 use crate::tree::{DiskTime, Local, split};
-use crate::{Skipped, WorkingCopy, renames};
+use crate::{IN_FLIGHT, Skipped, WorkingCopy, renames};
 
 /// Past this many missing or new files, only those that kept their name are compared for likeness.
 const MOST_COMPARED: usize = 1000;
@@ -200,7 +201,7 @@ impl WorkingCopy {
         }
         let bases = self.bases(client, deleted.iter().filter_map(|&at| files[at].was.as_ref())).await?;
         let removed = deleted.par_iter().zip(bases).filter_map(|(&at, base)| match base {
-            Some(Content::Text(text)) if !text.is_empty() => Some((at, Sketch::new(files[at].path(), &text))),
+            Content::Text(text) if !text.is_empty() => Some((at, Sketch::new(files[at].path(), &text))),
             _ => None,
         });
         let (deleted, removed): (Vec<usize>, Vec<Sketch>) = removed.unzip();
@@ -210,28 +211,28 @@ impl WorkingCopy {
         Ok(())
     }
 
-    /// Each file as it was last seen or landed, or `None` for a large one that no cut has in that version.
+    /// Each file as it was last seen or landed.
     pub async fn bases(
         &self,
         client: &Client,
         files: impl IntoIterator<Item = &Was>,
-    ) -> Result<Vec<Option<Content>>> {
-        let files = Vec::from_iter(files.into_iter().map(|was| was.tracked));
-        let mut bases = vec![None; files.len()];
-        let mut by_token = FxHashMap::<_, Vec<usize>>::default();
-        for (at, tracked) in files.iter().enumerate() {
-            bases[at] = self.landed_text(tracked)?.map(Content::Text);
-            if let (None, Some(token)) = (&bases[at], self.state.seen(tracked.file)) {
-                by_token.entry(token).or_default().push(at);
-            }
+    ) -> Result<Vec<Content>> {
+        let files = Vec::from_iter(files.into_iter().map(|was| was.tracked.file));
+        let mut by_token = FxHashMap::<_, Vec<FileId>>::default();
+        for &file in &files {
+            let token = self.state.seen(file).filter(|_| self.state.ahead(file).is_empty());
+            by_token.entry(token).or_default().push(file);
         }
-        for (token, places) in by_token {
-            let ids = Vec::from_iter(places.iter().map(|&at| files[at].file));
-            for (at, content) in places.into_iter().zip(client.at(token.clone()).contents(&ids).await?) {
-                bases[at] = Some(content).filter(|content| hash_of(content) == files[at].hash);
-            }
+        let ahead = stream::iter(by_token.remove(&None).unwrap_or_default()).map(|file| async move {
+            let lines = self.lineage(client, file, true).await?.view(&mut BTreeSet::new())?.lines;
+            Result::<_>::Ok((file, lines.blob.map_or(Content::Text(lines.text), Content::Blob)))
+        });
+        let mut bases: FxHashMap<FileId, Content> = ahead.buffer_unordered(IN_FLIGHT).try_collect().await?;
+        for (token, ids) in by_token.into_iter().filter_map(|(token, ids)| Some((token?, ids))) {
+            let contents = client.at(token.clone()).contents(&ids).await?;
+            bases.extend(ids.into_iter().zip(contents));
         }
-        Ok(bases)
+        Ok(files.iter().map(|file| bases[file].clone()).collect())
     }
 
     /// The bytes of a changed file, or `None` if it is too large to compare by lines.

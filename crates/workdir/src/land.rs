@@ -1,21 +1,24 @@
 //! Turns local changes into one signed change, each against the version of its file that was last seen.
 
-use bytes::Bytes;
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::{Client, Landed};
 use ogv_core::api::Target;
-use ogv_core::{Entry, FileId, FileView, Hash, RepoPath, Result, Wanted, fail};
-use ogv_edit::{Draft, Grain, merge};
+use ogv_core::{
+    ConflictKind, EditId, Entry, FileId, FileView, RepoPath, Result, Token, Wanted, WantedConflicts,
+};
+use ogv_edit::{Draft, diff_lines, is_binary};
 
-use crate::changes::{Change, Was};
+use crate::changes::{Change, Now, Was};
 use crate::index::Tracked;
+use crate::own::{gaps_of, is_version};
 use crate::pending::{Outcome, Pending};
 use crate::tree::DiskTime;
 use crate::upload::Upload;
 use crate::{IN_FLIGHT, Progress, Skipped, WorkingCopy};
 
 /// What `land` did. With neither land, nothing had changed.
-#[derive(Default)]
 pub struct Landing {
     /// An earlier land, which had not been confirmed.
     pub resent: Option<Landed>,
@@ -23,16 +26,13 @@ pub struct Landing {
     pub skipped: Vec<Skipped>,
 }
 
-/// What one change needs from the disk and the cluster.
-struct Prepared<'a> {
-    change: &'a Change,
-    /// The file's new record, but for its id if it is new.
-    tracked: Option<(RepoPath, Tracked)>,
+/// One change, with what it needs from the disk and the cluster.
+#[derive(Default)]
+struct Prepared {
+    outcome: Outcome,
     upload: Option<Upload>,
-    /// The file at the last cut where it was as in the working copy.
-    seen: Option<FileView>,
-    /// The file now, if lands from here have run ahead of `seen`.
-    current: Option<FileView>,
+    /// What an existing file's edits are made against.
+    view: Option<FileView>,
 }
 
 impl WorkingCopy {
@@ -51,128 +51,117 @@ impl WorkingCopy {
         let mut changes = self.changes(scopes)?;
         self.find_moves(client, &mut changes).await?;
         let changes = changes.chosen();
-        let (mut draft, mut outcomes, mut all_current) = (Draft::new(), Vec::new(), true);
-        let began = DiskTime::now(&self.lock)?;
-        let preparing = stream::iter(&changes.files).map(|change| self.prepare(client, change, began));
+        let mut existing = changes.files.iter().flat_map(|change| &change.was);
+        let any_ahead = existing.any(|was| !self.state.ahead(was.tracked.file).is_empty());
+        if any_ahead {
+            client.latest().await?;
+        }
+        let (current, began) = (client.token(), DiskTime::now(&self.lock)?);
+        let (mut draft, mut outcomes) = (Draft::new(), Vec::new());
+        let preparing =
+            stream::iter(&changes.files).map(|change| self.prepare(client, &current, change, began));
         let mut preparing = preparing.buffered(IN_FLIGHT);
         while let Some(prepared) = preparing.try_next().await? {
-            all_current &= prepared.current.is_none();
-            outcomes.push(self.draft(&mut draft, prepared)?);
+            outcomes.push(prepared.draft(&mut draft)?);
             progress(outcomes.len(), changes.files.len());
         }
         drop(preparing);
         let mut about = client.about(message);
         // A parent lends its depth, which an edit of an older view must not borrow.
-        about.after.extend(self.state.previous.filter(|_| all_current));
-        let sealed = (!draft.is_empty()).then(|| draft.seal(client.signer(), &about)).transpose()?;
-        let landed = match sealed {
-            Some(sealed) => Some(self.send(client, Pending::new(&sealed, outcomes), &sealed).await?),
-            None if outcomes.is_empty() => None,
-            None => self.record(client, &outcomes, None).await.map(|()| None)?,
+        about.after.extend(self.state.previous.filter(|_| !any_ahead));
+        let landed = if draft.is_empty() {
+            self.record(client, &outcomes, &current, None).await.map(|()| None)?
+        } else {
+            let sealed = draft.seal(client.signer(), &about)?;
+            Some(self.send(client, Pending::new(&sealed, outcomes, current), &sealed).await?)
         };
         Ok(Landing { resent, landed, skipped: changes.skipped })
     }
 
-    async fn prepare<'a>(
+    async fn prepare(
         &self,
         client: &Client,
-        change: &'a Change,
+        current: &Token,
+        change: &Change,
         began: DiskTime,
-    ) -> Result<Prepared<'a>> {
-        let mut prepared = Prepared { change, tracked: None, upload: None, seen: None, current: None };
-        if let Some(was) = &change.was {
-            let (file, is_ahead) = (was.tracked.file, !self.state.ahead(was.tracked.file).is_empty());
-            let needs_lines = change.changes_bytes() || is_ahead;
-            let wanted = Wanted { lines: (!needs_lines).then_some(0..0), ..Wanted::default() };
-            if let Some(token) = self.state.seen(file) {
-                prepared.seen =
-                    Some(client.at(token.clone()).read(Target::File(file), wanted.clone()).await?);
+    ) -> Result<Prepared> {
+        let mut prepared = Prepared::default();
+        if let Some(Now { entry: Entry { path, mode }, hash, .. }) = &change.now {
+            let file = change.was.as_ref().map_or(FileId::default(), |was| was.tracked.file);
+            let mut tracked = Tracked { file, mode: *mode, hash: hash.unwrap_or_default(), stamp: None };
+            if change.changes_bytes() {
+                let (local, upload) = Upload::read(client, &self.tree, path).await?;
+                tracked = Tracked {
+                    file,
+                    mode: local.mode,
+                    hash: upload.hash(),
+                    stamp: local.stamp.settled(began),
+                };
+                prepared.upload = Some(upload);
             }
-            if is_ahead {
-                prepared.current = Some(client.read(Target::File(file), wanted).await?);
-            }
+            prepared.outcome.now = Some((path.clone(), tracked));
         }
-        let Some(now) = &change.now else { return Ok(prepared) };
-        let Entry { path, mode } = now.entry.clone();
-        let file = change.was.as_ref().map_or(FileId::default(), |was| was.tracked.file);
-        let mut tracked = Tracked { file, mode, hash: now.hash.unwrap_or_default(), stamp: None };
-        if change.changes_bytes() {
-            let (local, upload) = Upload::read(client, &self.tree, &path).await?;
-            tracked =
-                Tracked { file, mode: local.mode, hash: upload.hash(), stamp: local.stamp.settled(began) };
-            prepared.upload = Some(upload);
-        }
-        Ok(Prepared { tracked: Some((path, tracked)), ..prepared })
-    }
-
-    fn draft(&self, draft: &mut Draft, prepared: Prepared) -> Result<Outcome> {
-        let Prepared { change, tracked, upload, seen, current } = prepared;
-        let entry = tracked.as_ref().map(|(path, tracked)| Entry { path: path.clone(), mode: tracked.mode });
-        let text = upload.as_ref().and_then(Upload::text).cloned();
-        let mut outcome = Outcome { was: None, now: tracked, text, ops: Vec::new(), supersedes: false };
-        let Some(was) = &change.was else {
-            upload.zip(entry).map_or(Ok(()), |(upload, entry)| upload.create(draft, entry))?;
-            return Ok(outcome);
-        };
-        outcome.was = Some((was.place.clone(), was.tracked.file));
-        if let Some(upload) = upload {
-            outcome.supersedes = self.draft_content(draft, was, upload, seen.as_ref(), current.as_ref())?;
-        }
-        if entry.as_ref() == Some(&was.entry) {
-            return Ok(outcome);
-        }
-        // The current name is spent only if the user has seen it, and for a delete, the current lines too.
-        let is_known = |view: &&FileView| {
-            let named = view.entry.as_ref() == Some(&was.entry);
-            view.entry == entry || named && (entry.is_some() || hash_of_view(view) == was.tracked.hash)
-        };
-        let Some(view) = current.as_ref().filter(is_known).or(seen.as_ref()) else { return unseen(was) };
-        match entry {
-            Some(entry) => draft.restore(view, entry)?,
-            None => draft.delete(view)?,
-        }
-        Ok(outcome)
-    }
-
-    /// Returns whether the edit repeats the earlier ones that are ahead, and so replaces any that are held.
-    fn draft_content(
-        &self,
-        draft: &mut Draft,
-        was: &Was,
-        upload: Upload,
-        seen: Option<&FileView>,
-        current: Option<&FileView>,
-    ) -> Result<bool> {
-        if let Some(view) = current.or(seen).filter(|view| hash_of_view(view) == was.tracked.hash) {
-            return upload.write(draft, view).map(|()| false);
-        }
-        // The last land left the tree different from the file here. Only what was changed since then is
-        // carried over: to the tree as it is if that is clean, and else to where it will contend.
-        let unchanged =
-            seen.filter(|view| hash_of_view(view) == was.tracked.hash).map(|view| view.lines.text.clone());
-        let base: Option<Bytes> = self.landed_text(&was.tracked)?.or(unchanged);
-        for view in current.into_iter().chain(seen).filter(|view| view.lines.blob.is_none()) {
-            let texts =
-                base.as_ref().zip(upload.text()).filter(|_| was.tracked.mode != ogv_core::Mode::Symlink);
-            if let Some(merged) =
-                texts.and_then(|(base, ours)| merge(base, ours, &view.lines.text, Grain::Apart))
-            {
-                return draft.write(view, merged).map(|()| false);
+        let Some(was) = &change.was else { return Ok(prepared) };
+        let file = was.tracked.file;
+        prepared.outcome.was = Some((was.place.clone(), file));
+        let lineage = self.lineage(client, file, change.changes_bytes()).await?;
+        let mut view = lineage.view(&mut BTreeSet::new())?;
+        if !self.state.ahead(file).is_empty() {
+            let wanted = Wanted { conflicts: WantedConflicts::Outline, ..Wanted::default() };
+            let now = client.at(current.clone()).read(Target::File(file), wanted).await?;
+            if is_version(&now, Some((&was.entry, was.tracked.hash))) || prepared.outcome.is_in(&now) {
+                // The tree has come to agree with this copy, by a decision say.
+                (view, prepared.outcome.caught_up) = (now, true);
+            } else {
+                // Building on a held edit would be a private chain, whose depth would displace the rival.
+                let held = held_in(&now);
+                let built_on = prepared.built_on(was, &view).into_iter();
+                let mut replaced = built_on
+                    .filter(|edit| held.contains(edit) && self.state.ahead(file).contains(edit))
+                    .collect();
+                view = lineage.view(&mut replaced)?;
+                prepared.outcome.replaced = replaced;
             }
         }
-        match seen {
-            Some(view) => upload.write(draft, view).map(|()| true),
-            None => unseen(was),
-        }
+        Ok(Prepared { view: Some(view), ..prepared })
     }
 }
 
-/// The file was made here, and others had changed it before its land was confirmed.
-fn unseen<T>(was: &Was) -> Result<T> {
-    let path = &was.entry.path;
-    fail!(Invalid, "others changed {path:?} where you did; copy it aside, and run `ogv sync --discard` on it")
+impl Prepared {
+    /// The edits whose gaps or name this change would spend.
+    fn built_on(&self, was: &Was, view: &FileView) -> BTreeSet<EditId> {
+        let gaps = Vec::from_iter(gaps_of(view).map(|(maker, _)| maker));
+        let has_lines =
+            |text: &[u8]| view.lines.blob.is_none() && !is_binary(&view.lines.text) && !is_binary(text);
+        let mut makers = match &self.upload {
+            Some(Upload::Bytes(text)) if has_lines(text) => {
+                let changes = diff_lines(&view.lines.text, text).into_iter();
+                changes.flat_map(|change| &gaps[change.before.start..=change.before.end]).copied().collect()
+            }
+            Some(_) => gaps,
+            None => Vec::new(),
+        };
+        makers.extend((self.outcome.entry().as_ref() != Some(&was.entry)).then_some(view.named_by));
+        makers.into_iter().map(|maker| view.source(maker).edit).collect()
+    }
+
+    fn draft(self, draft: &mut Draft) -> Result<Outcome> {
+        match (&self.view, self.outcome.entry(), self.upload) {
+            (Some(view), Some(entry), upload) => {
+                upload.map_or(Ok(()), |upload| upload.write(draft, view))?;
+                draft.restore(view, entry)?;
+            }
+            (Some(view), None, _) => draft.delete(view)?,
+            (None, Some(entry), Some(upload)) => upload.create(draft, entry)?,
+            (None, ..) => unreachable!("a new file has a path and bytes"),
+        }
+        Ok(self.outcome)
+    }
 }
 
-pub fn hash_of_view(view: &FileView) -> Hash {
-    view.lines.blob.as_ref().map_or_else(|| Hash::of(&view.lines.text), |blob| blob.hash)
+fn held_in(view: &FileView) -> BTreeSet<EditId> {
+    let contended =
+        view.conflicts.iter().filter(|conflict| matches!(conflict.kind, ConflictKind::Contended(_)));
+    let held = contended.flat_map(|conflict| &conflict.contenders).filter(|contender| !contender.in_tree);
+    held.map(|contender| view.source(contender.source).edit).collect()
 }

@@ -12,6 +12,7 @@ mod import;
 mod index;
 mod land;
 mod moves;
+mod own;
 mod pending;
 mod renames;
 mod scan;

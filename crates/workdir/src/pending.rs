@@ -3,63 +3,76 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::{Client, Landed};
 use ogv_core::api::{Ack, Submission, Target};
-use ogv_core::{Code, ConflictKind, Entry, Error, Fate, FileId, Hash, OpId, RepoPath, Result, Signed};
-use ogv_core::{TrackKind, Wanted, WantedConflicts};
+use ogv_core::{Code, Edit, EditId, Entry, Error, FileId, FileView, OpId, RepoPath, Result, Signed, Token};
+use ogv_core::{Wanted, WantedConflicts};
 use ogv_edit::{Draft, Outgoing, Sealed};
 use serde::{Deserialize, Serialize};
 
 use crate::index::{Tracked, Updates, seal, unseal};
-use crate::land::hash_of_view;
+use crate::own::is_version;
 use crate::state::Apart;
 use crate::tree::failed;
 use crate::{IN_FLIGHT, WorkingCopy};
 
 const PENDING: &str = "pending";
-/// Holds, by hash, the versions that were landed from here and that no cut has.
-const LANDED: &str = "landed";
 
 #[derive(Serialize, Deserialize)]
 pub struct Pending {
     op: OpId,
     stages: Vec<Vec<Submission>>,
     outcomes: Vec<Outcome>,
+    /// The cut at which it was drafted.
+    drafted_at: Token,
 }
 
 /// What a land means for one file's record.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Outcome {
     pub was: Option<(RepoPath, FileId)>,
     pub now: Option<(RepoPath, Tracked)>,
-    /// The bytes that were landed, if they are new and not large.
-    pub text: Option<Bytes>,
-    /// The operation that holds the file's edits, if it has any.
-    pub ops: Vec<OpId>,
-    /// Whether those replace the held edits of earlier lands.
-    pub supersedes: bool,
+    /// Its edits in this land, without drops.
+    edits: Vec<EditId>,
+    /// Held edits from earlier lands, which these say again with more.
+    pub replaced: BTreeSet<EditId>,
+    /// Whether the edits are made against the cut at which the land was drafted.
+    pub caught_up: bool,
 }
 
 impl Outcome {
     fn file(&self) -> FileId {
         self.was.as_ref().map(|was| was.1).or(self.now.as_ref().map(|now| now.1.file)).unwrap_or_default()
     }
+
+    pub fn entry(&self) -> Option<Entry> {
+        self.now.as_ref().map(|(path, tracked)| Entry { path: path.clone(), mode: tracked.mode })
+    }
+
+    pub fn is_in(&self, view: &FileView) -> bool {
+        is_version(view, self.entry().as_ref().zip(self.now.as_ref().map(|now| now.1.hash)))
+    }
 }
 
 impl Pending {
-    pub fn new(sealed: &Sealed, mut outcomes: Vec<Outcome>) -> Self {
-        let created = BTreeMap::from_iter(sealed.created());
-        let ops = BTreeMap::from_iter(sealed.edits().map(|(id, edit)| (edit.file(id), id.op)));
+    pub fn new(sealed: &Sealed, mut outcomes: Vec<Outcome>, drafted_at: Token) -> Self {
+        let (created, mut edits) = (BTreeMap::from_iter(sealed.created()), BTreeMap::<_, Vec<_>>::new());
+        for (id, edit) in sealed.edits() {
+            if matches!(edit, Edit::Create { .. } | Edit::Name { change: Some(_), .. })
+                || !edit.hunks().is_empty()
+            {
+                edits.entry(edit.file(id)).or_default().push(id);
+            }
+        }
         for outcome in &mut outcomes {
             if let (None, Some((path, tracked))) = (&outcome.was, &mut outcome.now) {
                 tracked.file = created[&*path];
             }
-            outcome.ops.extend(ops.get(&outcome.file()));
+            outcome.edits = edits.remove(&outcome.file()).unwrap_or_default();
         }
         let stages = sealed.stages.iter().map(|stage| stage.iter().map(Outgoing::submission).collect());
-        Self { op: sealed.op, stages: stages.collect(), outcomes }
+        Self { op: sealed.op, stages: stages.collect(), outcomes, drafted_at }
     }
 
     fn sealed(&self) -> Result<Sealed> {
@@ -87,6 +100,7 @@ impl WorkingCopy {
     pub(crate) async fn resend(&mut self, client: &Client) -> Result<Option<Landed>> {
         client.observe(&self.state.frontier)?;
         let Some(pending) = self.pending()? else { return Ok(None) };
+        client.observe(&pending.drafted_at)?;
         self.deliver(client, &pending, &pending.sealed()?).await.map(Some)
     }
 
@@ -104,23 +118,16 @@ impl WorkingCopy {
         let landed = match client.land_sealed(sealed).await {
             Ok(landed) => landed,
             Err(error) if error.retryable() => {
-                let message = format!(
-                    "land {} is not confirmed, and is kept: the next `ogv land` or `ogv sync` sends it again\ncause: {error}",
-                    pending.op.short()
-                );
+                let (op, next) = (pending.op.short(), "the next `ogv land` or `ogv sync` sends it again");
+                let message = format!("land {op} is not confirmed, and is kept: {next}\ncause: {error}");
                 return Err(Error::new(Code::NotConfirmed, message));
             }
             // Sending it again cannot help. The changes are still in the files.
             Err(error) => return self.forget_pending().and(Err(error)),
         };
-        let superseded = pending.outcomes.iter().filter(|outcome| outcome.supersedes);
-        let superseded =
-            Vec::from_iter(superseded.map(|each| (each.file(), self.state.ahead(each.file()).to_vec())));
         let ack = Ack { op: landed.op, receipt: Default::default() };
-        self.record(client, &pending.outcomes, Some(ack)).await?;
+        self.record(client, &pending.outcomes, &pending.drafted_at, Some(ack)).await?;
         self.forget_pending()?;
-        // Failing this leaves both attempts in the conflict, which loses nothing.
-        withdraw(client, superseded).await.ok();
         Ok(landed)
     }
 
@@ -133,78 +140,55 @@ impl WorkingCopy {
         &mut self,
         client: &Client,
         outcomes: &[Outcome],
+        drafted_at: &Token,
         ack: Option<Ack>,
     ) -> Result<()> {
+        if outcomes.is_empty() {
+            return Ok(());
+        }
+        // A refusal leaves both attempts in the conflict, which loses nothing. Anything else is tried again.
+        withdraw(client, outcomes)
+            .await
+            .or_else(|error| if error.retryable() { Err(error) } else { Ok(()) })?;
         let exact = &client.at(client.token());
         let reads = stream::iter(outcomes).map(|outcome| async move {
             let wanted = Wanted { lines: outcome.now.is_none().then_some(0..0), ..Wanted::default() };
-            let view = exact.read(Target::File(outcome.file()), wanted).await?;
-            Result::<_>::Ok(outcome.now.as_ref().map_or(view.entry.is_none(), |(path, tracked)| {
-                let entry = Entry { path: path.clone(), mode: tracked.mode };
-                view.entry == Some(entry) && hash_of_view(&view) == tracked.hash
-            }))
+            exact.read(Target::File(outcome.file()), wanted).await.map(|view| outcome.is_in(&view))
         });
-        // Taking a file to be ahead is always safe, so a saved land does not fail for want of a read.
-        let matches =
+        // Taking a file to be ahead is always right, so a saved land does not fail for want of a read.
+        let in_tree =
             reads.buffered(IN_FLIGHT).try_collect().await.unwrap_or_else(|_| vec![false; outcomes.len()]);
         let mut state = self.state.clone();
-        let here = state.name(&exact.token());
+        let (here, drafted_at) = (state.name(&exact.token()), state.name(drafted_at));
         let mut updates =
             Updates::from_iter(outcomes.iter().filter_map(|each| Some((each.was.clone()?.0, None))));
-        for (outcome, matches) in outcomes.iter().zip(matches) {
+        for (outcome, in_tree) in outcomes.iter().zip(in_tree) {
             let place = outcome.now.as_ref().map(|now| now.0.clone());
             place.iter().for_each(|path| state.cover(path));
             updates.extend(outcome.now.clone().map(|(path, tracked)| (path, Some(tracked))));
-            let apart = state.set_apart(outcome.file(), place.clone());
-            if matches {
-                *apart = Apart { place, seen: Some(here), ..Apart::default() };
-                continue;
-            }
-            (apart.moved_from, apart.seen) = (None, apart.seen.filter(|_| outcome.was.is_some()));
-            apart.ahead.extend(&outcome.ops);
-            if let Some(text) = &outcome.text {
-                fs::create_dir_all(self.home.file(LANDED)).map_err(failed("create", ".ogv/landed"))?;
-                self.home.write(format!("{LANDED}/{}", Hash::of(text)), text)?;
-            }
+            let apart = state.set_apart(outcome.file(), None);
+            let (seen, mut ahead) = match outcome {
+                _ if in_tree => (Some(here), Vec::new()),
+                Outcome { was: None, .. } => (None, Vec::new()),
+                Outcome { caught_up: true, .. } => (Some(drafted_at), Vec::new()),
+                _ => (apart.seen, std::mem::take(&mut apart.ahead)),
+            };
+            ahead.retain(|edit| !outcome.replaced.contains(edit));
+            ahead.extend(outcome.edits.iter().filter(|_| !in_tree));
+            *apart = Apart { place, moved_from: None, seen, ahead };
         }
         (state.frontier, state.previous) = (exact.token(), ack.or(state.previous));
         self.commit(&updates, state)
     }
-
-    /// The file's recorded version, if it is one that only this working copy has.
-    pub(crate) fn landed_text(&self, tracked: &Tracked) -> Result<Option<Bytes>> {
-        if self.state.ahead(tracked.file).is_empty() {
-            return Ok(None);
-        }
-        let text = self.home.read(format!("{LANDED}/{}", tracked.hash))?;
-        Ok(text.filter(|text| Hash::of(text) == tracked.hash).map(Bytes::from))
-    }
-
-    pub(crate) fn drop_unused_texts(&self) -> Result<()> {
-        let ahead = self.state.apart.values().filter(|apart| !apart.ahead.is_empty());
-        let tracked = self.index.get(ahead.filter_map(|apart| apart.place.clone()))?;
-        let used = BTreeSet::from_iter(tracked.values().map(|tracked| tracked.hash.to_string()));
-        for entry in fs::read_dir(self.home.file(LANDED)).into_iter().flatten().flatten() {
-            if !used.contains(&*entry.file_name().to_string_lossy()) {
-                fs::remove_file(entry.path()).map_err(failed("remove", entry.path().display()))?;
-            }
-        }
-        Ok(())
-    }
 }
 
-/// Drops these operations' held edits to each file, so that keeping every contender cannot double them.
-async fn withdraw(client: &Client, superseded: Vec<(FileId, Vec<OpId>)>) -> Result<()> {
+/// Drops the held edits that a land replaces, so that keeping every contender cannot double their lines.
+async fn withdraw(client: &Client, outcomes: &[Outcome]) -> Result<()> {
     let mut draft = Draft::new();
-    for (file, fates) in superseded {
-        let wanted = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, fates };
-        let view = client.read(Target::File(file), wanted).await?;
-        let on_lines =
-            view.conflicts.iter().filter(|each| each.kind == ConflictKind::Contended(TrackKind::Content));
-        let open = Vec::from_iter(on_lines.map(|conflict| Fate::Open(conflict.id)));
-        for (edit, _) in view.fates.iter().filter(|(_, fate)| open.contains(fate)) {
-            draft.give_up(&view, *edit)?;
-        }
+    for outcome in outcomes.iter().filter(|outcome| !outcome.replaced.is_empty()) {
+        let wanted = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
+        let view = client.read(Target::File(outcome.file()), wanted).await?;
+        outcome.replaced.iter().try_for_each(|edit| draft.give_up(&view, *edit))?;
     }
     if !draft.is_empty() {
         client.land(draft, "Withdraw an attempt that a later one replaces").await?;

@@ -163,7 +163,7 @@ impl WorkingCopy {
             let small = self.tree.look(&was.place)?.is_some_and(|local| !is_large(local.stamp.size));
             let ours = if small { self.tree.read(&was.place)? } else { None };
             let merged = match (base, ours, &each.content, &mut each.verdict) {
-                (Some(Content::Text(base)), Some(ours), Content::Text(theirs), Verdict::Step(step)) => {
+                (Content::Text(base), Some(ours), Content::Text(theirs), Verdict::Step(step)) => {
                     // The step must check for the very bytes that went into the merge.
                     step.old.iter_mut().for_each(|old| old.hash = Hash::of(&ours));
                     merge(&base, &ours, theirs, Grain::Apart)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ogv_core::api::Ack;
-use ogv_core::{FileId, Hash, OpId, RepoPath, Token, codec};
+use ogv_core::{EditId, FileId, Hash, RepoPath, Token, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::apply::Step;
@@ -35,11 +35,11 @@ pub struct Apart {
     pub place: Option<RepoPath>,
     /// The path before an `ogv mv` that has not landed.
     pub moved_from: Option<RepoPath>,
-    /// Names the last token at which the tree's version of the file was the working copy's.
+    /// Names the last token at which the tree's version of the file was the working copy's, if there is one.
     pub seen: Option<Hash>,
-    /// Operations landed from here since then. They were held, or met others' changes, so the index has
+    /// Edits landed from here since then. They were held, or met others' changes, so the index has
     /// a version that no cut has.
-    pub ahead: Vec<OpId>,
+    pub ahead: Vec<EditId>,
 }
 
 impl State {
@@ -72,7 +72,7 @@ impl State {
         }
     }
 
-    pub fn ahead(&self, file: FileId) -> &[OpId] {
+    pub fn ahead(&self, file: FileId) -> &[EditId] {
         self.apart.get(&file).map_or(&[], |apart| &apart.ahead)
     }
 

@@ -62,7 +62,6 @@ impl WorkingCopy {
         synced.left.extend(left);
         synced.left.sort_by(|a, b| a.path.cmp(&b.path));
         synced.merged.sort();
-        self.drop_unused_texts()?;
         Ok((resent, synced))
     }
 

@@ -51,13 +51,6 @@ impl Upload {
         }
     }
 
-    pub fn text(&self) -> Option<&Bytes> {
-        match self {
-            Self::Bytes(bytes) => Some(bytes),
-            Self::Blob(_) => None,
-        }
-    }
-
     pub fn create(self, draft: &mut Draft, entry: Entry) -> Result<()> {
         match self {
             Self::Bytes(bytes) => draft.create(entry, bytes),

@@ -70,7 +70,7 @@ async fn local(cx: &Context, scopes: &[RepoPath]) -> Result<Vec<FileDiff>> {
     let diff = |change: Change| {
         let mut texts = None;
         if change.changes_bytes() {
-            let before = change.was.as_ref().map_or(Some(Bytes::new()), |_| text(bases.next()??));
+            let before = change.was.as_ref().map_or(Some(Bytes::new()), |_| text(bases.next()?));
             texts = Some([before, change.now.as_ref().map_or(Ok(Some(Bytes::new())), |now| copy.text(now))?]);
         }
         Ok(FileDiff {

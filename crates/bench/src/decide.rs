@@ -167,7 +167,7 @@ async fn look(
 ) -> Result<FileView> {
     let mut margin = MARGIN;
     loop {
-        let wanted = Wanted { lines, conflicts: WantedConflicts::Naming(ops.to_vec()), fates: Vec::new() };
+        let wanted = Wanted { lines, conflicts: WantedConflicts::Holding(ops.to_vec()), fates: Vec::new() };
         let (view, _) = run.agents[who].read(run, file, wanted).await?;
         if holds_what_it_needs(&view) || margin == u32::MAX {
             return Ok(view);

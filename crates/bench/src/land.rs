@@ -159,7 +159,7 @@ async fn read_back(
     let (agent, (file, EditId { op, .. }, first)) = (&run.agents[who], edits[0]);
     // With hundreds waiting at one gap, their conflict is large. Its id is enough until one's turn comes.
     let appended = file == run.files.log;
-    let conflicts = if appended { WantedConflicts::None } else { WantedConflicts::Naming(vec![op]) };
+    let conflicts = if appended { WantedConflicts::None } else { WantedConflicts::Holding(vec![op]) };
     let (view, token) = agent.read(run, file, Wanted { lines, conflicts, fates: vec![op] }).await?;
     let mut held = false;
     for &(_, id, edit) in edits {

@@ -51,6 +51,8 @@ pub enum WantedConflicts {
     /// The conflicts that name one of these operations, and those that hold other attempts at them.
     Naming(Vec<OpId>),
     Only(ConflictId),
+    /// As `Naming`, but not the conflicts that these operations have won: all that their author must decide.
+    Holding(Vec<OpId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use ogv_core::Result;
+use ogv_core::{Error, Result};
 use parking_lot::Mutex;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
@@ -15,42 +15,44 @@ use crate::chain::{Chain, Reduced, TrackId};
 use crate::files::FileIx;
 use crate::read::Snapshot;
 
-/// A file that gets this many patches between two settlings is busy, and this many of its states are kept.
-const BUSY_PATCHES: u32 = 32;
-const RECENT_STATES: usize = 8;
+/// A busy file's state is kept every so many patches, up to so many states.
+const PATCHES_PER_STATE: u32 = 256;
+const RECENT_STATES: usize = 16;
 
-/// Both tracks of a file, reduced up to some link of their chains.
+/// Both tracks of a file, reduced up to some link of their chains. A reader takes a share of each and lets
+/// go of the lock; whoever then moves a track on copies it first.
 pub struct Loaded {
-    pub names: Reduced,
-    pub content: Reduced,
-    /// A busy file's content at its last settlings, oldest first. A read that spans shards is always a
-    /// moment behind such a file, and would otherwise start from its checkpoint.
+    pub names: Arc<Reduced>,
+    pub content: Arc<Reduced>,
+    /// Earlier states of the content, oldest first. A read that spans shards is always a moment behind a
+    /// busy file, and would otherwise start from its checkpoint.
     recent: VecDeque<Arc<Reduced>>,
-    /// [`Chain::patches`] at the last settling.
-    settled_patches: Option<u32>,
+    /// [`Reduced::added`] when a state was last kept.
+    kept_at: u32,
 }
 
 impl Loaded {
-    /// Call at each settling, with the count of patches before and after any checkpoint.
-    pub fn remember(&mut self, before: u32, after: u32) {
-        let settled = self.settled_patches.replace(after);
-        if settled.is_none_or(|settled| before < settled + BUSY_PATCHES) {
-            self.recent = VecDeque::new();
-            return;
-        }
-        if self.recent.len() == RECENT_STATES {
-            self.recent.pop_front();
-        }
-        self.recent.push_back(Arc::new(self.content.clone()));
+    /// The newest kept content with no link from `offset` on.
+    pub fn content_before(&self, offset: u64) -> Option<Arc<Reduced>> {
+        self.recent.iter().chain([&self.content]).rfind(|state| state.through < offset).cloned()
     }
 
-    /// The newest remembered content with no link from `offset` on.
-    pub fn content_before(&self, offset: u64) -> Option<Arc<Reduced>> {
-        self.recent.iter().rfind(|state| state.through < offset).cloned()
+    /// Forgets the states that only a read from before `offset` could use.
+    pub fn forget_before(&mut self, offset: u64) {
+        while self.recent.pop_front_if(|state| state.through < offset).is_some() {}
+    }
+
+    fn keep_state(&mut self) {
+        if self.content.added.wrapping_sub(self.kept_at) >= PATCHES_PER_STATE {
+            self.kept_at = self.content.added;
+            self.recent.push_back(self.content.clone());
+            self.recent.drain(..self.recent.len().saturating_sub(RECENT_STATES));
+        }
     }
 
     fn weight(&self) -> usize {
-        self.names.track.weight() + self.content.track.weight() * (1 + self.recent.len())
+        let tracks = [&self.names, &self.content].into_iter().chain(&self.recent);
+        tracks.map(|reduced| size_of::<Reduced>() + reduced.track.weight()).sum()
     }
 }
 
@@ -95,17 +97,27 @@ impl View {
         snapshot: &Snapshot,
     ) -> Result<&'a mut Loaded> {
         let (names, content) = (&snapshot.names, &snapshot.content);
-        let update = |reduced: &mut Reduced, (id, chain): &(TrackId, Chain)| match reduced.head == chain.head
-        {
-            true => self.advance(reduced, chain.tail, |_| true),
-            false => self.reduce(*id, chain).map(|fresh| *reduced = fresh),
+        let update = |reduced: &mut Arc<Reduced>, (id, chain): &(TrackId, Chain)| {
+            if reduced.head != chain.head {
+                *reduced = Arc::new(self.reduce(*id, chain)?);
+            } else if reduced.through != chain.tail {
+                self.advance(Arc::make_mut(reduced), chain.tail, |_| true)?;
+            }
+            Ok::<_, Error>(())
         };
         if let Some(old) = loaded {
+            old.keep_state();
             let updated = update(&mut old.names, names).and_then(|()| update(&mut old.content, content));
             updated.inspect_err(|_| *loaded = None)?;
         } else {
             let (names, content) = (self.reduce(names.0, &names.1)?, self.reduce(content.0, &content.1)?);
-            *loaded = Some(Loaded { names, content, recent: VecDeque::new(), settled_patches: None });
+            let kept_at = content.added;
+            *loaded = Some(Loaded {
+                names: names.into(),
+                content: content.into(),
+                recent: VecDeque::new(),
+                kept_at,
+            });
         }
         Ok(loaded.as_mut().expect("it was just loaded"))
     }

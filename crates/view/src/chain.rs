@@ -60,6 +60,8 @@ pub struct Reduced {
     pub track: Track,
     pub id: TrackId,
     pub through: u64,
+    /// How many patches it has taken since it was restored.
+    pub added: u32,
     /// The checkpoint that it grew from.
     pub head: u64,
 }
@@ -160,7 +162,7 @@ impl View {
             let head: Head = self.log.read(offset)?;
             (Track::restore(&expand(&self.log.read::<Bytes>(head.state)?)?)?, head.through)
         };
-        Ok(Reduced { track, id, through, head: offset })
+        Ok(Reduced { track, id, through, added: 0, head: offset })
     }
 
     /// Adds the wanted links up to `tail`. After an error, `reduced` must be thrown away.
@@ -182,6 +184,7 @@ impl View {
             });
             reduced.track.add_all(oldest_first, &archive)?;
         }
+        reduced.added = reduced.added.wrapping_add(links.len() as u32);
         reduced.through = tail;
         Ok(())
     }

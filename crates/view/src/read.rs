@@ -123,7 +123,7 @@ impl View {
         self.see(&cached, loaded, &snapshot, moment, look)
     }
 
-    /// `snapshot` must have been taken with `loaded` locked. A look at the past lets go of the lock first.
+    /// `snapshot` must have been taken with `loaded` locked. It lets go of the lock before it looks.
     fn see<T>(
         &self,
         cached: &Cached,
@@ -139,9 +139,11 @@ impl View {
             look(Seen { state: FileState { names, content, rival, names_archive, content_archive }, whole })
         };
         if self.is_whole_at(&names.1, moment)? && self.is_whole_at(&content.1, moment)? {
-            let loaded = self.catch_up(&mut loaded, snapshot)?;
-            self.reweigh(content.0.ix, cached, loaded);
-            return look(&loaded.names, &loaded.content, Some(snapshot.touched()));
+            let current = self.catch_up(&mut loaded, snapshot)?;
+            self.reweigh(content.0.ix, cached, current);
+            let (names, content) = (current.names.clone(), current.content.clone());
+            drop(loaded);
+            return look(&names, &content, Some(snapshot.touched()));
         }
         let recent = loaded.as_ref().and_then(|loaded| loaded.content_before(moment.lower));
         drop(loaded);

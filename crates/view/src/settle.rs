@@ -1,5 +1,7 @@
 //! Background work on changed files: reduce them, note which have no conflict, and checkpoint them.
 
+use std::sync::Arc;
+
 use ogv_core::Result;
 use ogv_reduce::FileState;
 
@@ -8,6 +10,9 @@ use crate::cache::Loaded;
 use crate::files::FileIx;
 use crate::names::Names;
 use crate::read::Snapshot;
+
+/// How far back a file's earlier states are kept in memory.
+const RECENT_MARKS: usize = 16;
 
 impl View {
     /// How many files have changed since they were last settled.
@@ -29,6 +34,7 @@ impl View {
         let state = self.state()?;
         let snapshot =
             Snapshot::take(&Names { view: self, files: &state.files, moment: &self.now_locked(&state) }, ix)?;
+        let recent = state.timeline.marks_ago(RECENT_MARKS);
         drop(state);
         let current = self.catch_up(&mut loaded, &snapshot)?;
         let Loaded { names, content, .. } = current;
@@ -44,8 +50,8 @@ impl View {
             self.state()?.files.set_calm(ix, snapshot.touched());
         }
         let covered = &snapshot.content.1;
-        let is_due = covered.checkpoint_is_due(self.config.checkpoint_patches);
-        if is_due {
+        if covered.checkpoint_is_due(self.config.checkpoint_patches) {
+            let content = Arc::make_mut(content);
             let prepared = self.prepare_checkpoint(content);
             let mut state = self.state.write();
             let chain = &mut state.files.change(ix).content;
@@ -55,7 +61,7 @@ impl View {
             }
             self.install(content, prepared, covered, chain);
         }
-        current.remember(covered.patches, if is_due { 0 } else { covered.patches });
+        current.forget_before(recent);
         self.reweigh(ix, &cached, current);
         Ok(())
     }

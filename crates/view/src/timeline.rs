@@ -91,6 +91,11 @@ impl Timeline {
         }
     }
 
+    /// Where the log ended so many marks ago.
+    pub fn marks_ago(&self, count: usize) -> u64 {
+        self.marks[self.marks.len().saturating_sub(count + 1)].offset
+    }
+
     /// The newest mark inside `cut`, and the oldest that holds all of it.
     pub fn around(&self, cut: &Cut) -> (&Mark, Option<&Mark>) {
         let inside = self.marks.partition_point(|mark| cut.covers(&mark.cut));

@@ -65,7 +65,8 @@ impl Reading<'_> {
         for reader in [&mut self.content, &mut self.names] {
             let ids = match wanted {
                 WantedConflicts::Only(id) => BTreeSet::from([*id]),
-                WantedConflicts::Naming(ops) => reader.conflicts_naming(ops)?,
+                WantedConflicts::Naming(ops) => reader.conflicts_naming(ops, true)?,
+                WantedConflicts::Holding(ops) => reader.conflicts_naming(ops, false)?,
                 _ => reader.track.ledger.conflicts.keys().copied().collect(),
             };
             for id in ids {
@@ -75,7 +76,7 @@ impl Reading<'_> {
         if let Some(clash) = self.clash.clone() {
             let is_wanted = match wanted {
                 WantedConflicts::Only(id) => *id == clash.id,
-                WantedConflicts::Naming(ops) => {
+                WantedConflicts::Naming(ops) | WantedConflicts::Holding(ops) => {
                     self.ids(&clash)?.iter().flatten().any(|id| ops.contains(&id.op))
                 }
                 _ => true,
@@ -122,8 +123,7 @@ impl Reading<'_> {
                     if matches!(contender.proposal, Proposal::Hunks(_)) && *wanted != WantedConflicts::Outline
                     {
                         let record = self.content.record(edit)?;
-                        let named =
-                            matches!(wanted, WantedConflicts::Naming(ops) if ops.contains(&record.id().op));
+                        let named = matches!(wanted, WantedConflicts::Naming(ops) | WantedConflicts::Holding(ops) if ops.contains(&record.id().op));
                         with_hunks.push((
                             Reverse((named, record.header.rank())),
                             edit,
@@ -189,7 +189,7 @@ impl Reader<'_> {
     }
 
     /// May also give ids of conflicts that are not open.
-    fn conflicts_naming(&mut self, ops: &[OpId]) -> Result<BTreeSet<ConflictId>> {
+    fn conflicts_naming(&mut self, ops: &[OpId], won: bool) -> Result<BTreeSet<ConflictId>> {
         let (ledger, mut ids) = (&self.track.ledger, BTreeSet::new());
         for &op in ops.iter().filter(|_| self.track.has_open_conflicts()) {
             for edit in self.edits_of(op)? {
@@ -199,7 +199,7 @@ impl Reader<'_> {
                     ids.extend(ledger.conflict_of(original));
                     ledger.spending(right_of(original), |attempt| ids.extend(ledger.conflict_of(attempt)));
                 }
-                for slots in record.shape.slots(edit).filter(|_| record.applied()) {
+                for slots in record.shape.slots(edit).filter(|_| won && record.applied()) {
                     let among = |slot: ogv_core::Span<Ref>| {
                         slot.edit == slots.edit && slot.start.wrapping_sub(slots.start) < slots.count
                     };

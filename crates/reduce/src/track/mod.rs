@@ -97,7 +97,7 @@ impl Track {
     /// Puts old edits and dead text out of memory. The track stays usable.
     pub fn checkpoint(&mut self) -> Checkpoint {
         // The busier a file, the further back its late edits reach.
-        self.checkpoint_keeping((self.records.count() / 16).clamp(8, 512))
+        self.checkpoint_keeping((self.records.count() / 16).clamp(8, 8192))
     }
 
     /// A checkpoint that keeps this many of the latest edits in memory, beside those that it must.

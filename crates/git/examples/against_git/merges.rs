@@ -57,7 +57,11 @@ pub fn replay(oracle: &Oracle) -> Result<()> {
             );
             for merge in merges.iter().filter(|_| !matches!(verdict, Verdict::Same | Verdict::BothConflict)) {
                 let paths = &merge.verdicts[way].1;
-                let odd = Vec::from_iter(paths.iter().filter(|path| merge.unexplained.contains(*path)));
+                let odd = Vec::from_iter(
+                    paths
+                        .iter()
+                        .filter(|path| verdict > Verdict::Conflict || merge.unexplained.contains(*path)),
+                );
                 let cause = if odd.is_empty() {
                     "both sides made one change".into()
                 } else {
@@ -156,7 +160,7 @@ fn reduce(git: &Git, start: &Listing, sides: [Vec<ObjectId>; 2]) -> Result<(List
     let genesis = Operation::genesis(key.public(), "replay", 0, 0).sign(&key)?;
     let signer = Signer { repository: genesis.id, author: genesis.id, key };
     let (mut tree, mut draft, mut blobs) = (start.clone(), Draft::new(), HashMap::new());
-    let mut read = |id| git.blob(id).inspect(|bytes| drop(blobs.insert(Hash::of(bytes), id)));
+    let mut read = |id| git.blob(id).inspect(|bytes| blobs.extend([(Hash::of(bytes), id)]));
     for &path in left.union(&right) {
         if let Some((mode, blob)) = tree.remove(path) {
             draft.create(ogv_core::Entry { path: path.clone(), mode }, read(blob)?)?;

@@ -1,0 +1,36 @@
+"""Reads the operations of a bundle (docs/formats.md)."""
+
+import struct
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+
+from .operations import FormatError, Operation, Reader, decode
+
+HEADER = b"ogvbundl\x01"
+GENESIS, PACK, END = range(3)
+
+
+def operations(path: Path) -> Iterator[Operation]:
+    """Parents come first, and an operation may come more than once."""
+    bundle = Reader(path.read_bytes())
+    if bundle.take(len(HEADER)) != HEADER:
+        raise FormatError("this is not a bundle of version 1")
+    packs: dict[bytes, int] = {}
+    while True:
+        length, checksum = struct.unpack("<II", bundle.take(8))
+        record = Reader(bundle.take(length))
+        if zlib.crc32(record.data) != checksum:
+            raise FormatError("a frame is damaged")
+        kind = record.choice(3)
+        if kind == GENESIS:
+            yield decode(record.string())
+        elif kind == PACK:
+            (stream, number), _rests_on = record.position(), record.cut()
+            packs[stream] = number
+            yield from map(decode, record.each(record.string))
+        elif record.cut() == packs:
+            return bundle.end()
+        else:
+            raise FormatError("the closing cut is not that of the packs")
+        record.end()

@@ -1,0 +1,68 @@
+"""The running cluster that the Python tests share."""
+
+import json
+import os
+import signal
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+
+
+class Cluster:
+    """Three nodes in three regions, each a real process. Its own user is the admin."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.home = {"OGV_HOME": str(directory / "home")}
+        self.url = ""
+        self.nodes = self.json("cluster", "up", directory / "cluster")["nodes"]
+        self.url = ",".join(node["url"] for node in self.nodes)
+
+    def env(self, key=None):
+        """The environment in which a program uses this cluster: as the admin, or with a key file."""
+        others = {name: value for name, value in os.environ.items() if not name.startswith("OGV_")}
+        chosen = {"OGV_URL": self.url, "OGV_KEY": key, "TOKIO_WORKER_THREADS": 2}
+        return others | self.home | {name: str(value) for name, value in chosen.items() if value}
+
+    def run(self, *args, key=None, cwd=None):
+        """What an `ogv` command prints, as bytes. It must succeed."""
+        command = ["ogv", *map(str, args)]
+        done = subprocess.run(
+            command, env=self.env(key), cwd=cwd or self.directory, capture_output=True, check=False
+        )
+        assert done.returncode == 0, (command, done.stdout, done.stderr)
+        return done.stdout
+
+    def json(self, *args, key=None, cwd=None):
+        return json.loads(self.run("--json", *args, key=key, cwd=cwd))
+
+    def key(self, name, agent=True):
+        """The file of the key with this name, which is granted on first use."""
+        file = self.directory / f"{name}.key"
+        if not file.exists():
+            self.run("key", "new", file, "--name", name, *["--agent"] * agent)
+        return file
+
+    @contextmanager
+    def frozen(self):
+        """Meanwhile, no node answers."""
+        for node in self.nodes:
+            os.kill(node["pid"], signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for node in self.nodes:
+                os.kill(node["pid"], signal.SIGCONT)
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """One for the whole run, so each test keeps to paths of its own."""
+    running = Cluster(tmp_path_factory.mktemp("ogv"))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("OGV_HOME", running.home["OGV_HOME"])
+        for name in ("OGV_URL", "OGV_KEY", "OGV_LABELS"):
+            patch.delenv(name, raising=False)
+        yield running
+    running.run("cluster", "down", running.directory / "cluster")

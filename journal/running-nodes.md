@@ -14,7 +14,9 @@ There is no orderly shutdown. SIGTERM exits at once, so the path that a crash ne
 A file with a process id goes stale, and signalling a stale id hits a stranger. A local node holds a POSIX lock instead,
 and `F_GETLK` asks the kernel who has it. A killed process keeps its lock until its last thread ends, so `kill -9` followed
 at once by `cluster up` could count it as running; `up` also looks for a pending SIGKILL in `/proc`. Ports come from
-below the range of outgoing connections, so that a peer's retries cannot take a stopped node's port.
+below the range of outgoing connections, so that a peer's retries cannot take a stopped node's port. Probing a port and letting
+go of it was not enough: of 22 clusters started ten or twelve at a time, four lost a port before their node listened. The
+prober now keeps the port bound, without listening, until it exits.
 
 ## A token from both sides of a cut
 

@@ -1,13 +1,13 @@
 //! The machines of a cluster: read from a file, or made up on loopback.
 
 use std::collections::BTreeSet;
-use std::net::TcpListener;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use ogv_core::{Layout, fail};
 use ogv_net::Url;
 use rand::seq::SliceRandom;
+use tokio::net::TcpSocket;
 
 const REGIONS: [&str; 3] = ["east", "west", "north"];
 /// Below the ports that Linux hands to outgoing connections, so that none takes a stopped node's.
@@ -69,11 +69,12 @@ impl Host {
     /// `count` nodes on free loopback ports, dealt out to `regions` in turn after those of `existing`.
     pub fn local(count: usize, regions: &[String], existing: Option<&Layout>) -> Result<Vec<Host>> {
         let existing = existing.map_or(&[][..], |layout| &layout.nodes);
+        crate::process::raise_file_limit();
         let mut ports: Vec<u16> = PORTS.collect();
         ports.shuffle(&mut rand::thread_rng());
         let mut free = (ports.iter().map(|port| format!("127.0.0.1:{port}")))
             .filter(|address| existing.iter().all(|node| node.address != *address))
-            .filter(|address| TcpListener::bind(address).is_ok());
+            .filter(|address| reserve(address).is_ok());
         let host = |index: usize| {
             let (region, rank) = (&regions[index % regions.len()], index / regions.len() + 1);
             let address = free.next().context("this machine has too few free ports")?;
@@ -85,6 +86,18 @@ impl Host {
     pub fn entries(hosts: &[Host]) -> impl Iterator<Item = (String, String, String)> {
         hosts.iter().map(|host| (host.name.clone(), host.region.clone(), host.address.clone()))
     }
+}
+
+/// Fails if any socket has the port, even one that a stopped node left closing. On Linux this process then
+/// keeps it from other callers until it exits, in a way that still lets the node listen there.
+fn reserve(address: &str) -> Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.bind(address.parse()?)?;
+    if cfg!(target_os = "linux") {
+        socket.set_reuseaddr(true)?;
+        std::mem::forget(socket);
+    }
+    Ok(())
 }
 
 /// Refuses two nodes with one name or address. Names are folders, so their case does not tell them apart.

@@ -40,6 +40,7 @@ impl ClusterDir {
     /// Starts each node that is not running, as `program node FOLDER`, and waits until all serve.
     pub async fn up(&self, program: &Path, patience: Duration) -> Result<Vec<Running>> {
         self.check_local()?;
+        crate::process::raise_file_limit();
         let mut children: Vec<Option<Child>> = self.nodes().iter().map(|_| None).collect();
         let (deadline, mut serving_since) = (Instant::now() + patience, None);
         loop {

@@ -22,16 +22,20 @@ fn prepare_process() {
         .with_writer(std::io::stderr)
         .init();
 
-    let files = getrlimit(Resource::Nofile);
-    if let Err(cause) = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }) {
-        tracing::warn!(%cause, "cannot raise the limit on open files");
-    }
+    raise_file_limit();
 
     // A panic is a broken invariant, and the tasks that outlived it could serve a wrong tree.
     std::panic::set_hook(Box::new(|panic| {
         tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::force_capture(), "stopping");
         std::process::abort();
     }));
+}
+
+pub(crate) fn raise_file_limit() {
+    let files = getrlimit(Resource::Nofile);
+    if let Err(cause) = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }) {
+        tracing::warn!(%cause, "cannot raise the limit on open files");
+    }
 }
 
 /// Runs a node, calls `ready` once it answers requests, and ends the process on SIGTERM or SIGINT.

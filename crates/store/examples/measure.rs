@@ -1,24 +1,27 @@
-//! Three stores on real disks in one process: what a pack costs in CPU, latency and bytes.
+//! Three stores on real disks in one process: what a pack costs in CPU, latency and bytes, and how
+//! soon a store is ready again.
 //!
 //! `cargo run --release -p ogv-store --example measure -- TEXT_FILE OPS_A_SECOND ROUND_TRIP_MS [RUN_BYTES]`
 //!
 //! Each store is offered that many operations a second: 800 bytes of the text, a signature and six ids.
 //! As in a node, packs are a sixteenth of the round trip apart.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture, try_join_all};
+use ogv_core::api::Health;
 use ogv_core::{ClusterId, Cut, Hash, Layout, NodeId, Placement, Result};
 use ogv_disk::RealDisk;
 use ogv_store::{Config, Peers, Store, Tuning};
+use parking_lot::RwLock;
 use rand::rngs::StdRng;
 use rand::{Rng, RngCore, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
 
 const SECONDS: u32 = 10;
-static STORES: OnceLock<Vec<Arc<Store>>> = OnceLock::new();
+static STORES: RwLock<Vec<Arc<Store>>> = RwLock::new(Vec::new());
 
 struct Wire {
     from: NodeId,
@@ -31,7 +34,8 @@ impl Peers for Wire {
         Box::pin(async move {
             let travel = || OptionFuture::from((!round_trip.is_zero()).then(|| sleep(round_trip / 2)));
             travel().await;
-            let reply = STORES.wait()[usize::from(to.0)].handle(from, message).await;
+            let store = STORES.read()[usize::from(to.0)].clone();
+            let reply = store.handle(from, message).await;
             travel().await;
             reply
         })
@@ -66,6 +70,12 @@ async fn write(store: Arc<Store>, text: Bytes, rate: u32, gap: Duration) -> Resu
     try_join_all(waits).await.expect("no task panics").into_iter().collect()
 }
 
+async fn until_ready() {
+    while STORES.read().iter().any(|store| store.health() != Health::Ready) {
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let args: Vec<String> = std::env::args().skip(1).collect();
@@ -79,18 +89,18 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let nodes = ["a", "b", "c"].map(|name| (name.into(), name.into(), String::new()));
     let layout = Arc::new(Layout::plan(ClusterId(1), Bytes::new(), Placement::Global, nodes));
     let directory = tempfile::tempdir()?;
-    let start = |me: NodeId| {
-        let disk = Arc::new(RealDisk::new(&directory.path().join(me.0.to_string()))?);
+    let start = |me: NodeId, disk: &str| {
+        let disk = Arc::new(RealDisk::new(&directory.path().join(disk))?);
         let peers = Arc::new(Wire { from: me, round_trip });
-        Store::start_tuned(Config { me, layout: layout.clone(), disk, peers, seed: me.0.into() }, tuning)
+        Store::start_tuned(Config { me, layout: layout.clone(), disk, peers, seed: rand::random() }, tuning)
     };
-    let stores = layout.ids().map(start).collect::<Result<Vec<_>>>()?;
-    for store in STORES.get_or_init(|| stores.clone()) {
-        while store.writable().await.is_err() {
-            sleep(Duration::from_millis(10)).await;
-        }
+    {
+        let mut stores = STORES.write();
+        *stores = layout.ids().map(|me| start(me, &layout.node(me).name)).collect::<Result<_>>()?;
     }
+    until_ready().await;
 
+    let stores = STORES.read().clone();
     let writers =
         stores.iter().map(|store| tokio::spawn(write(store.clone(), text.clone(), rate, round_trip / 16)));
     let mut waits = try_join_all(writers).await?.into_iter().collect::<Result<Vec<_>>>()?.concat();
@@ -104,5 +114,13 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         waits[waits.len() * 99 / 100],
         bytes / f64::from(3 * rate * SECONDS),
     );
+
+    drop(stores);
+    for (disk, what) in [("a", "its own disk"), ("new", "an empty disk")] {
+        let began = Instant::now();
+        STORES.write()[0] = start(NodeId(0), disk)?;
+        until_ready().await;
+        println!("ready on {what} in {:.2?}, with {:.0} MB", began.elapsed(), bytes / 1e6);
+    }
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::try_join3;
 use ogv_core::api::Target;
-use ogv_core::{Contender, Fate, FileId, FileView, OpId, Result, Wanted, WantedConflicts};
+use ogv_core::{Contender, Fate, FileId, FileView, OpId, Proposal, Result, Wanted, WantedConflicts};
 use ogv_edit::{Draft, lines_needed};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -28,6 +28,7 @@ const POLL: Duration = Duration::from_millis(50);
 /// Past this many authors and files, held edits wait for a later sweep.
 const MOST_AT_WORK: usize = 20_000;
 const MOST_NAMED: usize = 64;
+const NAMED_AT_ONCE: usize = 3;
 
 /// Who is deciding what. One task at a time decides for an author on a file.
 #[derive(Default)]
@@ -167,7 +168,8 @@ async fn look(
 ) -> Result<FileView> {
     let mut margin = MARGIN;
     loop {
-        let wanted = Wanted { lines, conflicts: WantedConflicts::Holding(ops.to_vec()), fates: Vec::new() };
+        let which = if file == run.files.log { WantedConflicts::Naming } else { WantedConflicts::Holding };
+        let wanted = Wanted { lines, conflicts: which(ops.to_vec()), fates: Vec::new() };
         let (view, _) = run.agents[who].read(run, file, wanted).await?;
         if holds_what_it_needs(&view) || margin == u32::MAX {
             return Ok(view);
@@ -183,18 +185,24 @@ async fn decide(
     run: &Arc<Run>,
     who: usize,
     file: FileId,
-    ops: Vec<OpId>,
+    mut ops: Vec<OpId>,
     view: Option<FileView>,
     rng: &mut SmallRng,
 ) -> Result<Vec<OpId>> {
     let (agent, is_hot) = (&run.agents[who], file == run.files.hot);
+    // A round decides one edit, so reading about all that wait would make a backlog slow itself down.
+    let later = ops.split_off(if view.is_some() { ops.len() } else { ops.len().min(NAMED_AT_ONCE) });
     // A parent lends its depth, so the previous operation is named only if the view is as new as it.
     let (previous, view) = match view.filter(holds_what_it_needs) {
         Some(view) => (None, view),
         None => (agent.previous(), look(run, who, file, &ops, is_hot.then_some(0..0)).await?),
     };
-    let own = own(run, who, &view);
-    let Some(first) = own.first() else { return Ok(Vec::new()) };
+    let mut own = own(run, who, &view);
+    own.sort_by_key(|each| each.proposal == Proposal::Omitted);
+    let Some(first) = own.first() else { return Ok(later) };
+    if first.proposal == Proposal::Omitted {
+        return Ok([view.source(first.source).edit.op].into_iter().chain(later).collect());
+    }
     let is_original = first.settles.is_empty();
     let draft = |take: bool, contenders: &[&Contender]| {
         let mut draft = Draft::new();
@@ -225,7 +233,7 @@ async fn decide(
     }
     agent.submit(run, &sealed, false).await?;
     run.count(Count::Decisions);
-    Ok(own.iter().map(|each| view.source(each.source).edit.op).chain([sealed.op]).collect())
+    Ok(own.iter().map(|each| view.source(each.source).edit.op).chain([sealed.op]).chain(later).collect())
 }
 
 /// With n appends held at one gap, keeps them all with chance 2/n. The chance is drawn first, so that

@@ -30,11 +30,17 @@ pub async fn edit(run: &Arc<Run>, who: usize, rng: &mut SmallRng) -> Result<Inst
     } else {
         rng.gen_range(0..HOT_LINES)
     };
-    let window = Some(line.saturating_sub(MARGIN)..line + MARGIN);
+    let mut window = Some(line.saturating_sub(MARGIN)..line + MARGIN);
     let context = run.files.numbered[run.skew.file(run.skew.project(rng), rng) as usize];
     let previous = agent.previous();
     let read = agent.read(run, run.files.hot, Wanted { lines: window.clone(), ..Wanted::default() });
-    let ((view, _), _) = try_join(read, agent.read(run, context, Wanted::default())).await?;
+    let ((mut view, _), _) = try_join(read, agent.read(run, context, Wanted::default())).await?;
+    if view.first_line == view.total_lines {
+        // The file has shrunk to end before the window.
+        window = tail(view.total_lines);
+        (view, _) =
+            agent.read(run, run.files.hot, Wanted { lines: window.clone(), ..Wanted::default() }).await?;
+    }
 
     let (added, total) = (rng.gen_range(1..=3), view.total_lines);
     let removed = added + u32::from(total > HOT_LINES) - u32::from(total < HOT_LINES);

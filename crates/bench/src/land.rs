@@ -157,14 +157,15 @@ async fn read_back(
     lines: Option<Range<u32>>,
 ) -> Result<()> {
     let (agent, (file, EditId { op, .. }, first)) = (&run.agents[who], edits[0]);
-    // With hundreds waiting at one gap, their conflict is large. Its id is enough until one's turn comes.
+    // A crowded file's conflicts cost more to read than its lines. The id of one is enough until it is decided.
     let appended = file == run.files.log;
-    let conflicts = if appended { WantedConflicts::None } else { WantedConflicts::Holding(vec![op]) };
+    let is_crowded = appended || file == run.files.hot;
+    let conflicts = if is_crowded { WantedConflicts::None } else { WantedConflicts::Holding(vec![op]) };
     let (view, token) = agent.read(run, file, Wanted { lines, conflicts, fates: vec![op] }).await?;
     let mut held = false;
     for &(_, id, edit) in edits {
         held |= matches!(
-            run.check(check::read_back(&view, id, edit, agent.grant(), !appended)),
+            run.check(check::read_back(&view, id, edit, agent.grant(), !is_crowded)),
             Some(Fate::Open(_))
         );
     }
@@ -181,7 +182,7 @@ async fn read_back(
     if appended {
         run.desk.note_appended(who, held.then_some(op), view.total_lines);
     } else if held {
-        decide::assign(run, who, file, op, Some(view));
+        decide::assign(run, who, file, op, Some(view).filter(|_| !is_crowded));
     }
     Ok(())
 }

@@ -78,12 +78,16 @@ impl Client {
         let (answers, failed, hedges) = (first.answers(), &AtomicBool::new(false), &self.cluster.0.hedges);
         hedges.earn();
         let attempt = |rank: usize| {
-            let peer = routes.peer(candidates[rank]);
+            let (routes, node) = (&routes, candidates[rank]);
             async move {
                 if rank > 0 && delay < LONG_DELAY {
                     hedges.hold(first, answers, failed).await;
                 }
-                self.attempt(peer, route, request).await.inspect_err(|_| failed.store(true, Relaxed))
+                let sent = Instant::now();
+                let outcome = self.attempt(routes.peer(node), route, request).await;
+                outcome
+                    .inspect(|_| routes.note_round_trip(node, sent.elapsed()))
+                    .inspect_err(|_| failed.store(true, Relaxed))
             }
         };
         hedged(0..candidates.len(), delay, attempt).await

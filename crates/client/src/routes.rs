@@ -1,6 +1,8 @@
 //! Which nodes to ask, in which order. Any node answers any call, so a poor choice only costs time.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use ogv_core::{NodeId, Shard, SignedLayout, StreamId};
 
@@ -31,6 +33,8 @@ pub(crate) struct Region {
     nodes: Vec<NodeId>,
     writers: Vec<NodeId>,
     by_shard: Vec<Vec<NodeId>>,
+    /// Its quickest answer so far, in microseconds. Until there is one it counts as near, so that it gets tried.
+    quickest: AtomicU64,
 }
 
 /// What makes one client's choices differ from another's, and from its own after a failure.
@@ -57,6 +61,7 @@ impl Routes {
                 by_shard: by_shard.collect(),
                 name,
                 nodes,
+                quickest: AtomicU64::new(0),
             }
         };
         let regions = layout.regions().into_iter().map(region).collect();
@@ -76,13 +81,24 @@ impl Routes {
         self.regions[region].by_shard[usize::from(shard.0)].first().copied()
     }
 
-    /// Up to two suitable nodes at home, then one in each other region. Silent nodes go last.
+    pub(crate) fn note_round_trip(&self, node: NodeId, time: Duration) {
+        let micros = time.as_micros() as u64 + 1;
+        for region in self.regions.iter().filter(|region| region.nodes.contains(&node)) {
+            region
+                .quickest
+                .fetch_update(Relaxed, Relaxed, |old| (old == 0 || micros < old).then_some(micros))
+                .ok();
+        }
+    }
+
+    /// Up to two suitable nodes at home, then one in each other region, nearest first. Silent nodes go last.
     pub(crate) fn candidates(&self, route: Route, turn: Turn) -> Vec<NodeId> {
         let layout = &self.layout.layout;
         let (mut chosen, mut holders) = (Vec::with_capacity(self.regions.len() + 2), Vec::new());
         let reach = if matches!(route, Route::Home) { 1 } else { self.regions.len() };
-        for distance in 0..reach {
-            let region = &self.regions[(turn.region + distance) % self.regions.len()];
+        let mut regions: Vec<&Region> = self.regions.iter().cycle().skip(turn.region).take(reach).collect();
+        regions[1..].sort_by_cached_key(|region| region.quickest.load(Relaxed));
+        for (distance, region) in regions.into_iter().enumerate() {
             let (suitable, first) = match route {
                 Route::Any | Route::Home => (&region.nodes, turn.reads),
                 Route::Write => (&region.writers, turn.writes),

@@ -52,6 +52,7 @@ pub enum WantedConflicts {
     Naming(Vec<OpId>),
     Only(ConflictId),
     /// As `Naming`, but not the conflicts that these operations have won: all that their author must decide.
+    /// Only they, their rivals in the tree and the open edits whose text they carry, have their hunks.
     Holding(Vec<OpId>),
 }
 

@@ -198,6 +198,7 @@ impl Node {
         let moment = follower.watch(request.exact.then(|| follower.view.at(&request.token)).transpose())?;
         let mut read = follower.watch(follower.view.read(target, wanted, moment.as_ref(), Effort::Quick))?;
         if read.is_none() {
+            let _turn = follower.turn_for(target, wanted).await?;
             let (target, wanted) = (target.clone(), wanted.clone());
             read = follower
                 .slowly(move |view| view.read(&target, &wanted, moment.as_ref(), Effort::Full))

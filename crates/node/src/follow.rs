@@ -5,13 +5,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use ogv_core::api::Health;
-use ogv_core::{Code, Cut, Error, NodeId, Result, Token, fail};
+use ogv_core::api::{Health, Target};
+use ogv_core::{Code, Cut, Error, Hash, NodeId, Result, Token, Wanted, WantedConflicts, codec, fail};
 use ogv_disk::blocking;
 use ogv_net::{HEDGE_DELAY, hedged};
 use ogv_view::{Moment, View};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::answer::SLOW_HEDGE_DELAY;
@@ -32,6 +32,7 @@ const SETTLE_INTERVAL: Duration = Duration::from_millis(100);
 const SETTLE_FILES: usize = 256;
 /// Slow jobs at once, so that they cannot take all the threads that packs are synced on.
 const SLOW_JOBS: usize = 32;
+const LANES: usize = 64;
 
 pub struct Follower {
     pub view: Arc<View>,
@@ -39,6 +40,8 @@ pub struct Follower {
     received: Notify,
     applied: Notify,
     slow_jobs: Semaphore,
+    /// Each lets two slow reads of conflicts run at a time. A file always has the same one.
+    lanes: [Semaphore; LANES],
     is_ready: AtomicBool,
     failure: Mutex<Option<Error>>,
     failed: Notify,
@@ -62,6 +65,7 @@ impl Follower {
             received,
             applied,
             slow_jobs: Semaphore::new(SLOW_JOBS),
+lanes: std::array::from_fn(|_| Semaphore::new(2)),
             is_ready,
             failure,
             failed,
@@ -99,6 +103,18 @@ impl Follower {
     ) -> Result<T> {
         let (view, _turn) = (self.view.clone(), self.slow_jobs.acquire().await);
         self.watch(blocking(move || read(&view)).await)
+    }
+
+    /// A read of many conflicts waits for its file's lane, so that one contested file cannot take the node.
+    pub async fn turn_for(&self, target: &Target, wanted: &Wanted) -> Result<Option<SemaphorePermit<'_>>> {
+        if wanted.conflicts == WantedConflicts::None {
+            return Ok(None);
+        }
+        let lane = usize::from(Hash::of(&codec::encode(target)).0[0]) % LANES;
+        match timeout(REACH_WAIT, self.lanes[lane].acquire()).await {
+            Ok(turn) => Ok(turn.ok()),
+            Err(_) => fail!(Overloaded, "too many are reading this file's conflicts; wait a moment and try again"),
+        }
     }
 
     pub async fn until(&self, is_enough: impl Fn(&Cut) -> bool) -> Arc<Cut> {
@@ -245,7 +261,7 @@ impl Node {
             };
             let has_room = full.is_empty();
             let call = PeerCall::Feed(FeedRequest { group, shards: follower.view.shards(), after, full });
-            let mut route = topology.holding(group).to_vec();
+            let mut route = self.peers.by_distance(topology.holding(group));
             if let Some((holder, _)) = detour.lock().to.filter(|(_, since)| since.elapsed() < DETOUR) {
                 route.sort_by_key(|&id| id != holder);
             }

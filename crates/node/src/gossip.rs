@@ -46,8 +46,10 @@ impl Node {
         holder: NodeId,
         patience: Duration,
     ) -> Option<(Cut, Health)> {
+        let asked = tokio::time::Instant::now();
         let Frontier { saved, health, layout_version } =
             self.call_within(patience, holder, &PeerCall::Frontier).await.ok()?;
+        self.peers.note_round_trip(holder, asked.elapsed());
         let own = self.layout();
         if layout_version > own.layout.version {
             self.adopt(self.call_within(PATIENCE, holder, &PeerCall::GetLayout).await.ok()?).await.ok()?;

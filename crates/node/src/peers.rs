@@ -69,11 +69,19 @@ pub struct Peers {
     network: Arc<dyn Network>,
     topology: RwLock<Arc<Topology>>,
     links: Mutex<BTreeMap<NodeId, Link>>,
+    /// The quickest answer so far from each region.
+    round_trips: RwLock<BTreeMap<String, Duration>>,
 }
 
 impl Peers {
     pub fn new(me: NodeId, network: Arc<dyn Network>, topology: Topology) -> Self {
-        Self { me, network, topology: RwLock::new(Arc::new(topology)), links: Mutex::default() }
+        Self {
+            me,
+            network,
+            topology: RwLock::new(Arc::new(topology)),
+            links: Mutex::default(),
+            round_trips: RwLock::default(),
+        }
     }
 
     pub fn topology(&self) -> Arc<Topology> {
@@ -84,6 +92,20 @@ impl Peers {
         let mut links = self.links.lock();
         links.retain(|id, link| link.address() == topology.layout().node(*id).address);
         *self.topology.write() = topology;
+    }
+
+    pub fn note_round_trip(&self, node: NodeId, time: Duration) {
+        let region = self.topology().layout().node(node).region.clone();
+        self.round_trips.write().entry(region).and_modify(|least| *least = time.min(*least)).or_insert(time);
+    }
+
+    /// `route`, with the other regions in the order of their distance.
+    pub fn by_distance(&self, route: &[NodeId]) -> Vec<NodeId> {
+        let (topology, round_trips, mut route) = (self.topology(), self.round_trips.read(), route.to_vec());
+        let round_trip =
+            |id| round_trips.get(&topology.layout().node(id).region).copied().unwrap_or(Duration::MAX);
+        route.sort_by_key(|&id| (!topology.is_near(id)).then(|| round_trip(id)));
+        route
     }
 
     fn send<T: DeserializeOwned>(
@@ -178,7 +200,7 @@ impl Node {
         delay: Duration,
         call: &PeerCall,
     ) -> Result<T> {
-        hedged(route.iter().copied(), delay, |to| self.call(to, call)).await
+        hedged(self.peers.by_distance(route), delay, |to| self.call(to, call)).await
     }
 }
 

@@ -3,6 +3,9 @@
 use bytes::Bytes;
 use ogv_core::{OpId, Patch, Result, codec};
 use ogv_reduce::Archive;
+use quick_cache::Weighter;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use rustc_hash::FxBuildHasher;
 
 use crate::chain::{Link, Reduced, TrackId};
 use crate::rows::Key;
@@ -44,8 +47,24 @@ pub struct LogArchive<'a> {
     head: u64,
 }
 
-impl Archive for LogArchive<'_> {
-    fn spilled(&self, key: OpId) -> Result<Option<Vec<u8>>> {
+/// Records that were looked up lately. Deciding a busy file's conflicts asks for the same few again and again.
+pub type Recalled = Cache<(u64, OpId), Option<Bytes>, BySize, FxBuildHasher>;
+
+#[derive(Clone)]
+pub struct BySize;
+
+impl Weighter<(u64, OpId), Option<Bytes>> for BySize {
+    fn weight(&self, _: &(u64, OpId), record: &Option<Bytes>) -> u64 {
+        128 + record.as_ref().map_or(0, Bytes::len) as u64
+    }
+}
+
+pub fn new_recalled(bytes: u64) -> Recalled {
+    Cache::with((bytes / 512).max(64) as usize, bytes, BySize, FxBuildHasher, DefaultLifecycle::default())
+}
+
+impl LogArchive<'_> {
+    fn look_up(&self, key: OpId) -> Result<Option<Bytes>> {
         let row = |page| Key::Spilled(self.id.ix, self.id.kind, key, page);
         let mut before = self.head;
         // A row has only the start of a key, so its page may turn out to hold another.
@@ -56,11 +75,21 @@ impl Archive for LogArchive<'_> {
             let page = expand(&stored)?;
             let records: Vec<(ShortKey, &[u8])> = decode(&page)?;
             if let Some((_, record)) = records.iter().rfind(|(other, _)| *other == short(&key)) {
-                return Ok(Some(record.to_vec()));
+                return Ok(Some(Bytes::copy_from_slice(record)));
             }
             before = offset;
         }
         Ok(None)
+    }
+}
+
+impl Archive for LogArchive<'_> {
+    fn spilled(&self, key: OpId) -> Result<Option<Vec<u8>>> {
+        if self.head == 0 {
+            return Ok(None);
+        }
+        let record = self.view.recalled.get_or_insert_with(&(self.head, key), || self.look_up(key))?;
+        Ok(record.map(|record| record.to_vec()))
     }
 
     fn patch(&self, locator: u64) -> Result<Patch> {

@@ -66,6 +66,7 @@ pub struct View {
     state: RwLock<State>,
     catalog: RwLock<Catalog>,
     cache: Cache,
+    recalled: archive::Recalled,
     /// The cuts that recent tokens stand for, as a checkout asks many times at one.
     closures: quick_cache::sync::Cache<Cut, Arc<Cut>>,
     /// Of the checkpoints written since the view was opened.
@@ -118,6 +119,7 @@ impl View {
             catalog: RwLock::new(Catalog::load(&config.genesis, &rows)?),
             cache: cache::new_cache(config.cache_bytes),
             closures: quick_cache::sync::Cache::new(256),
+            recalled: archive::new_recalled(config.cache_bytes / 64),
             digesting: Mutex::new(()),
             head_bytes: AtomicU64::new(0),
             rows,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::{Content, Page, Target};
-use ogv_core::{Edit, FileId, FileView, OpId, Piece, Result, Shard, TrackKind, Wanted, fail};
+use ogv_core::{Edit, FileId, FileView, OpId, Piece, Result, Shard, TrackKind, Wanted, WantedConflicts, fail};
 use ogv_reduce::{Claim, FileState};
 use parking_lot::MutexGuard;
 
@@ -15,9 +15,10 @@ use crate::files::FileIx;
 use crate::names::Names;
 use crate::{Moment, View};
 
-/// What a quick read will wait for, and how many patches it will reduce.
+/// What a quick read will wait for, and how many patches it will reduce, and among how many conflicts it will look.
 const QUICK_WAIT: Duration = Duration::from_micros(300);
 const QUICK_PATCHES: u32 = 64;
+const QUICK_CONFLICTS: u32 = 8;
 /// One answer must hold a file. Only many edits together can make one so large.
 const LARGEST_TEXT: u64 = 48 << 20;
 
@@ -94,12 +95,14 @@ impl View {
             if effort == Effort::Quick && (is_far || snapshot.touched() >= moment.lower) {
                 return Ok(None);
             }
-            let view =
-                self.see(&cached, loaded, &snapshot, &moment, |seen| match seen.state.content.exists() {
-                    true => seen.state.view(wanted),
-                    false => fail!(NotFound, "there is no file {} at this cut", snapshot.content.0.file),
-                })?;
-            return Ok(Some((moment, view)));
+            let view = self.see(&cached, loaded, &snapshot, &moment, |Seen { state, .. }| {
+                if !state.content.exists() {
+                    fail!(NotFound, "there is no file {} at this cut", snapshot.content.0.file);
+                }
+                let is_long = wanted.conflicts != WantedConflicts::None && state.open_conflicts()? > QUICK_CONFLICTS;
+                if effort == Effort::Quick && is_long { Ok(None) } else { state.view(wanted).map(Some) }
+            })?;
+            return Ok(view.map(|view| (moment, view)));
         }
     }
 

@@ -136,6 +136,16 @@ impl Reading<'_> {
             }
             conflicts.push(Conflict { id: found.id, kind: found.kind, contenders });
         }
+        if let WantedConflicts::Holding(_) = wanted {
+            let named = || with_hunks.iter().filter(|(Reverse((named, _)), ..)| *named);
+            let theirs: BTreeSet<usize> = named().map(|&(_, _, conflict, _)| conflict).collect();
+            let mut needed = self.content.carried(named().map(|&(_, edit, ..)| edit).collect())?;
+            let is_rival = |at: usize, rank: usize| theirs.contains(&at) && conflicts[at].contenders[rank].in_tree;
+            needed.extend(with_hunks.iter().filter(|it| is_rival(it.2, it.3)).map(|it| it.1));
+            for (.., conflict, contender) in with_hunks.extract_if(.., |(_, edit, ..)| !needed.contains(edit)) {
+                conflicts[conflict].contenders[contender].proposal = Proposal::Omitted;
+            }
+        }
         with_hunks.sort_unstable();
         let edits: Vec<Ref> = with_hunks.iter().map(|&(_, edit, ..)| edit).collect();
         for ((.., conflict, contender), proposal) in
@@ -217,6 +227,18 @@ impl Reader<'_> {
             }
         }
         Ok(ids)
+    }
+
+    /// `edits`, with the open edits that they are built on or are attempts at.
+    fn carried(&mut self, mut edits: Vec<Ref>) -> Result<BTreeSet<Ref>> {
+        let mut found = BTreeSet::new();
+        while let Some(edit) = edits.pop() {
+            if self.track.ledger.conflict_of(edit).is_some() && found.insert(edit) {
+                let record = self.record(edit)?;
+                edits.extend(record.shape.needs().chain(record.shape.settles.iter().copied()));
+            }
+        }
+        Ok(found)
     }
 
     /// Hunks are left empty.

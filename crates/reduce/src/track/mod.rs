@@ -96,8 +96,9 @@ impl Track {
 
     /// Puts old edits and dead text out of memory. The track stays usable.
     pub fn checkpoint(&mut self) -> Checkpoint {
-        // The busier a file, the further back its late edits reach.
-        self.checkpoint_keeping((self.records.count() / 16).clamp(8, 8192))
+        // The busier a file, the further back its late edits and its decisions reach.
+        let contested = u32::try_from(self.ledger.conflicts.len()).unwrap_or(u32::MAX).saturating_mul(32);
+        self.checkpoint_keeping((self.records.count() / 16).max(contested).clamp(8, 8192))
     }
 
     /// A checkpoint that keeps this many of the latest edits in memory, beside those that it must.

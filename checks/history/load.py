@@ -1,0 +1,91 @@
+"""Sets up a run's keys and files, and keeps its clients working."""
+
+import math
+import secrets
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+from .access import Api, Shell, Target
+from .agent import Agent, NoAnswer
+from .person import Person
+from .project import ERA_S, NARROW, WIDE, Project
+
+THINKING_S = 0.04
+
+
+class Load:
+    """Needs a cluster that takes writes while it is being made."""
+
+    def __init__(self, target: Target, seed: int, seconds: float, agents: int, people: int, patience: float):
+        self.target, self.patience = target, patience
+        root = f"history-{secrets.token_hex(4)}"
+        names = [f"agent{number}" for number in range(agents)]
+        ledgers = {
+            name: [f"{root}/ledger/{name}/{part}" for part in range(WIDE if number % 3 == 0 else NARROW)]
+            for number, name in enumerate(names[:6])
+        }
+        self.project = project = Project(root, math.ceil(seconds / ERA_S), ledgers)
+        keys = {
+            name: self._grant(name) for name in ["founder", *names, *(f"person{n}" for n in range(people))]
+        }
+        token = self._found(Api(target, "founder", keys.pop("founder")))
+        self.agents = [
+            Agent(Api(target, name, keys.pop(name)), project, token, home, f"{seed} {name}")
+            for name, home in zip(names, target.urls * agents, strict=False)
+        ]
+        self.people = [
+            Person(Shell(target, name, key), project, f"{seed} {name}", patience)
+            for name, key in keys.items()
+        ]
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        stop = threading.Event()
+
+        def work(client: Agent | Person) -> None:
+            while not stop.wait(client.rng.random() * THINKING_S):
+                client.step()
+
+        self.project.began = time.monotonic()
+        with ThreadPoolExecutor(len(self._clients())) as pool:
+            working = pool.map(work, self._clients())
+            try:
+                yield
+            finally:
+                stop.set()
+            list(working)
+
+    def finish(self) -> None:
+        """Sends again all that was not confirmed, until it is."""
+        with ThreadPoolExecutor(len(self._clients())) as pool:
+            list(pool.map(lambda client: client.finish(self.patience), self._clients()))
+
+    def _clients(self) -> list[Agent | Person]:
+        return [*self.agents, *self.people]
+
+    def _grant(self, name: str) -> Path:
+        key = self.target.scratch / f"{name}.json"
+        admin = Shell(self.target, "admin", self.target.key)
+        admin.insist("key", "new", str(key), "--name", name, "--agent", patience=self.patience)
+        return key
+
+    def _found(self, api: Api) -> str:
+        urls, project = self.target.urls, self.project
+        token = api.insist(urls, "latest", {}, None, self.patience)["token"]
+        sizes = project.first_paths()
+        founder = Agent(api, project, token, urls[0], "founder")
+        for _ in range(20):
+            try:
+                operations = founder.draft_creation("founder-0", sizes)
+                break
+            except NoAnswer:
+                time.sleep(0.5)
+        saved = api.insist(urls, "operations", {"after": token}, {"operations": operations}, self.patience)
+        project.ids = {path: f"{operations[-1]['id']}.{index}" for index, path in enumerate(sorted(sizes))}
+        project.reads.append(("digest", {}, saved["token"]))
+        api.close()
+        return str(saved["token"])

@@ -1,0 +1,66 @@
+"""A client of the command line, with a working copy."""
+
+import itertools
+import random
+
+from .access import Shell
+from .project import Project, effect, splice
+from .record import Json
+
+KINDS = ("shared", "hot", "undecided", "journal")
+
+
+class Person:
+    def __init__(self, shell: Shell, project: Project, seed: str, patience: float) -> None:
+        self.shell, self.project, self.rng = shell, project, random.Random(seed)
+        self._copy = shell.target.scratch / shell.name
+        self._marks = (f"{shell.name}-{number}" for number in itertools.count())
+        self._unlanded: list[str] = []
+        parts = [f"{project.root}/{kind}" for kind in KINDS]
+        shell.insist(
+            "clone", ",".join(shell.target.urls), str(self._copy), "--only", *parts, patience=patience
+        )
+
+    def step(self) -> None:
+        if self._unlanded:
+            self._land()
+        else:
+            self.rng.choices((self.edit, self.blame, self.tag), (6, 3, 1))[0]()
+
+    def finish(self, patience: float) -> None:
+        if self._unlanded:
+            self.shell.insist(*self._unlanded, patience=patience, cwd=self._copy)
+
+    def edit(self) -> None:
+        synced = self._run("sync")
+        if synced["status"]:
+            return
+        recorder, token = self.shell.target.recorder, synced["answer"]["token"]
+        mark, effects = next(self._marks), {}
+        for part, kind in enumerate(self.rng.sample(KINDS, self.rng.choice((1, 2)))):
+            path = self.project.pick(self.rng, kind)
+            file, text = self.project.ids[path], (self._copy / path).read_text()
+            recorder.add("checkout", client=self.shell.name, file=file, token=token, text=text)
+            old = text.splitlines(keepends=True)
+            effects[file] = effect(token, old, *splice(self.rng, old, mark, part, append=kind == "journal"))
+            (self._copy / path).write_text(effects[file]["text"])
+        # The operation's id is learned later, from its message.
+        recorder.add("change", client=self.shell.name, mark=mark, op=None, parts=[], files=effects)
+        self._unlanded = ["land", "-m", mark, "--label", f"run={self.project.root}"]
+        self._land()
+
+    def blame(self) -> None:
+        self._run("blame", self.project.pick(self.rng, self.rng.choice(KINDS)))
+
+    def tag(self) -> None:
+        name, token = f"{self.project.root}-{next(self._marks)}", self.rng.choice(self.project.reads)[2]
+        if self._run("tag", name, "--at", token)["status"] == 0:
+            self._run("digest", "--at", name)
+
+    def _land(self) -> None:
+        if self._run(*self._unlanded)["status"] == 0:
+            self._unlanded = []
+
+    def _run(self, *args: str) -> Json:
+        urls = self.shell.target.urls
+        return self.shell.run(*args, urls=self.rng.sample(urls, len(urls)), cwd=self._copy)

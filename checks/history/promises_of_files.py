@@ -1,0 +1,196 @@
+"""Checks of what files hold. They use what clients meant, and no copy of the rule of reduction."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+
+from .model import History, Reading, Violation, violation
+from .project import claim, mark_of
+from .record import Json
+
+Found = Iterator[Violation]
+
+
+def surviving(file: str, changes: Iterable[Json]) -> set[str]:
+    """The lines and names that some of these changes add, and none of them removes."""
+    effects = [change["files"][file] for change in changes]
+    added = {line for effect in effects for line in effect["adds"]}
+    return added - {line for effect in effects for line in effect["removes"]}
+
+
+def decided(file: str, changes: list[Json]) -> bool:
+    return any("decides" in change["files"][file] for change in changes)
+
+
+def distinct(history: History) -> Iterator[Reading]:
+    """Leaves out readings that repeat an earlier one."""
+    seen = set()
+    for reading in history.readings:
+        answer = tuple(reading.content), tuple(reading.credits or ()), reading.open_conflicts
+        if (state := (reading.file, history.mask(reading.file, reading.cut), answer)) not in seen:
+            seen.add(state)
+            yield reading
+
+
+def same_files(history: History) -> Found:
+    first: dict[object, Reading] = {}
+    for reading in history.readings:
+        state = reading.file, history.mask(reading.file, reading.cut)
+        for part in ("lines", "credits", "name", "open_conflicts"):
+            if (value := getattr(reading, part)) is not None:
+                other = first.setdefault((state, part), reading)
+                if getattr(other, part) != value:
+                    yield violation(f"the same edits gave different {part}", other.event, reading.event)
+
+
+def true_authors(history: History) -> Found:
+    for reading in distinct(history):
+        for line in reading.content:
+            change = history.writers.get(line)
+            if line != claim(None) and not (change and history.cuts.holds(reading.cut, change["op"])):
+                yield violation(f"no change in its cut wrote {line!r}", reading.event)
+        if reading.credits is None:
+            continue
+        if len(reading.credits) != len(reading.lines):
+            yield violation("the authors do not cover the lines", reading.event)
+        for line, (author, op) in zip(reading.lines, reading.credits, strict=False):
+            if (change := history.writers.get(line)) and (
+                author != change["client"] or op not in change["parts"]
+            ):
+                yield violation(f"{line!r} is credited to {author} in {op}", reading.event, change)
+
+
+def applied_once(history: History) -> Found:
+    for reading in distinct(history):
+        for line, count in Counter(reading.lines).items():
+            if count > 1:
+                yield violation(f"{line!r} is there {count} times", reading.event)
+
+
+def uncontested_edits_apply(history: History) -> Found:
+    expected = {}
+    for file, changes in history.changes_of.items():
+        for bit, change in enumerate(changes):
+            effect = change["files"][file]
+            base = history.cuts.of(effect["base"]) if "base" in effect else {}
+            if "text" in effect and base is not None:
+                expected[file, history.mask(file, base) | 1 << bit] = change
+    for reading in distinct(history):
+        file, changes = reading.file, history.visible(reading.file, reading.cut)
+        only = expected.get((file, history.mask(file, reading.cut)))
+        if only and "".join(reading.lines) != only["files"][file]["text"]:
+            yield violation(
+                "the one new edit did not give the text that its author meant", reading.event, only
+            )
+        uncontested = reading.open_conflicts == 0 and not decided(file, changes)
+        if uncontested and (wrong := surviving(file, changes) ^ set(reading.content)):
+            yield violation(f"with no conflict, these are missing or extra: {sorted(wrong)}", reading.event)
+
+
+def atomic(history: History) -> Found:
+    ledger_of = {
+        file: name.rpartition("/")[0] for name, file in history.first_names.items() if "/ledger/" in name
+    }
+    first: dict[object, Reading] = {}
+    for reading in history.readings:
+        if reading.file in ledger_of:
+            other = first.setdefault((ledger_of[reading.file], frozenset(reading.cut.items())), reading)
+            if list(map(mark_of, reading.lines)) != list(map(mark_of, other.lines)):
+                yield violation("one cut shows part of a change to several files", other.event, reading.event)
+
+
+def fates_in(events: Iterable[Json]) -> dict[str, list[Json]]:
+    """By operation, in order. After the edit that was asked for, a draft may drop quiet copies."""
+    by_edit = {fate["edit"]: fate for event in events for fate in event["answer"]["fates"]}
+    fates = defaultdict(list)
+    for edit in sorted(by_edit, key=lambda edit: int(edit.partition(".")[2])):
+        fates[edit.partition(".")[0]].append(by_edit[edit])
+    return fates
+
+
+def own_edit_has_a_fate(history: History) -> Found:
+    for event in history.calls("file"):
+        if event["client"] != "auditor" and (op := event["query"].get("fates")):
+            fates = [fate["fate"] for fate in fates_in([event])[op]]
+            if not fates or ("open" in fates and not event["answer"]["open_conflicts"]):
+                yield violation(f"{op} was acknowledged, and is neither applied nor in a conflict", event)
+
+
+def nothing_dropped(history: History) -> Found:
+    """Accounts for every edit and every line, at the final cut."""
+    named = {
+        (conflict["id"], contender["op"])
+        for event in history.final_calls("conflicts")
+        for conflict in event["answer"]["items"]
+        for contender in conflict["contenders"]
+    }
+    last: dict[str, list[Reading]] = defaultdict(list)
+    lines = {event["line"] for event in history.final_calls("file")}
+    for reading in history.readings:
+        if reading.event["line"] in lines:
+            last[reading.file].append(reading)
+    final = history.cuts.of(history.final["token"]) or {}
+    for file in history.changes_of:
+        if changes := history.visible(file, final):
+            if last[file]:
+                yield from account_for(file, changes, last[file], named)
+            else:
+                yield violation(f"the log has nothing on the file {file}", changes[0])
+
+
+def account_for(
+    file: str, changes: list[Json], readings: list[Reading], named: set[tuple[str, str]]
+) -> Found:
+    fates, reading = fates_in(reading.event for reading in readings), readings[0]
+    decisions = {change["op"]: change["files"][file].get("decides") for change in changes}
+    applied, kept, held = [], [], []
+    for change in changes:
+        effect = change["files"][file]
+        op = next((op for op in change["parts"] if op in fates), "")
+        own = fates.get(op, [{}])
+        if "decides" in effect:
+            own = sorted(own, key=lambda fate: fate.get("fate") != "applied")
+        match own[0]:
+            case {"fate": "applied"}:
+                applied.append(change)
+            case {"fate": "open", "conflict": conflict} if (conflict, op) in named:
+                held.append(change)
+            case {"fate": "settled", "by": by} if choice := decisions.get(by.partition(".")[0]):
+                kept += [change] * (choice == "all")
+            case {"fate": "quiet" | "settled"} if set(effect["adds"]) <= {claim(None)}:
+                pass  # Only a decision or a delete can repeat another change here.
+            case fate:
+                yield violation(f"an edit is not applied, in a listed conflict or decided: {fate}", change)
+    content = set(reading.content)
+    # An edit to a deleted file is both applied and open, so what it removes is gone.
+    deleted = reading.name == claim(None)
+    due = surviving(file, applied + kept)
+    if deleted:
+        due &= surviving(file, applied + held)
+    if lost := due - content:
+        yield violation(f"nobody removed these, and they are gone: {sorted(lost)}", reading.event)
+    if not deleted and not decided(file, changes) and (extra := content - due):
+        yield violation(f"these are held or were removed, and are there: {sorted(extra)}", reading.event)
+
+
+def listings_are_whole(history: History) -> Found:
+    final = history.cuts.of(history.final["token"]) or {}
+    listed = [item for event in history.final_calls("list") for item in event["answer"]["items"]]
+    places = {
+        event["answer"]["file"]: event["answer"]["place"]["path"]
+        for event in history.final_calls("file")
+        if event["answer"]["in_tree"]
+    }
+    if sorted((item["file"], item["path"]) for item in listed) != sorted(places.items()):
+        yield violation("the final listing is not the files that are in the tree", history.final)
+    ledgers = [file for name, file in history.first_names.items() if "/ledger/" in name]
+    for event, cut in history.with_cuts(history.calls("changes")):
+        since = history.cuts.of(event["query"]["since"]) or final
+        changed = {file for file in ledgers if history.mask(file, cut) & ~history.mask(file, since)}
+        if missed := changed - {item["file"] for item in event["answer"]["items"]}:
+            yield violation(f"the changes leave out {sorted(missed)}", event)
+    for event, cut in history.with_cuts(history.calls("log")):
+        if file := history.first_names.get(claim(event["query"].get("path", ""))):
+            due = {change["op"] for change in history.visible(file, cut)}
+            shown = {item["op"] for item in event["answer"]["items"]}
+            if not shown <= due or len(shown) != min(len(due), event["query"]["limit"]):
+                yield violation("a file's log is not its operations in that cut", event)

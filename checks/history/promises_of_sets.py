@@ -1,0 +1,178 @@
+"""Checks of which operations are saved, and which an answer holds."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from .access import TRY_AGAIN
+from .cuts import Cut
+from .model import History, Violation, violation
+from .record import Json
+
+Found = Iterator[Violation]
+DIGESTS = ("frontier", "tree", "attribution", "conflicts", "operations")
+
+
+def saved(history: History) -> Found:
+    final = history.cuts.of(history.final["token"]) or {}
+    for event, op in history.acknowledgements:
+        if not history.cuts.holds(final, op):
+            yield violation(f"{op} was acknowledged, and is gone", event)
+    logged = {item["message"] for item in history.logged}
+    for event in history.commands("land"):
+        if event["args"][2] not in logged:
+            yield violation("a land succeeded, and its change is not in the log", event)
+
+
+def tokens_last(history: History) -> Found:
+    for event in history.answered:
+        if history.cuts.of(event["answer"]["token"]) is None:
+            yield violation("its token names a pack that is gone", event)
+
+
+def needs_majority(history: History) -> Found:
+    """Only an operation that no other node has ever been sent can be known to lack a majority."""
+    sends: dict[str, list[Json]] = defaultdict(list)
+    for event in history.events("call"):
+        if event["call"] == "operations":
+            for envelope in event["body"]["operations"]:
+                sends[envelope["id"]].append(event)
+    for fault in history.events("fault"):
+        alone = fault.get("no_majority", ())
+        for event, op in history.acknowledgements if alone else ():
+            if op in sends and fault["start"] < event["start"] and event["end"] < fault["end"]:
+                tries = [send for send in sends[op] if send["start"] < event["end"]]
+                if all(send["node"] in alone and send["start"] > fault["start"] for send in tries):
+                    yield violation(f"{op} was acknowledged without a majority", event, fault)
+
+
+def errors_are_retryable(history: History) -> Found:
+    for event in history.events("call"):
+        if event["status"] in (0, 200):
+            continue
+        error, query = event["answer"]["error"], event["query"]
+        may_lag = error["code"] == "not_found" and "after" not in query and "at" not in query
+        if not (error["retryable"] and event["status"] in (429, 503)) and not may_lag:
+            yield violation(f"a sound request got {error['code']}: {error['message']}", event)
+    for event in history.events("command"):
+        if event["status"] not in (0, TRY_AGAIN):
+            yield violation(f"a sound command exited with {event['status']}", event)
+
+
+def lands_once(history: History) -> Found:
+    final = history.cuts.of(history.final["token"]) or {}
+    for op, count in Counter(item["op"] for item in history.logged).items():
+        if count > 1:
+            yield violation(f"{op} is in the log {count} times")
+    whole = {item["op"]: item["message"] for item in history.logged if item["kind"] != "staged"}
+    for mark, count in Counter(whole.values()).items():
+        if count > 1:
+            yield violation(f"the change {mark} became {count} operations")
+    for change in history.changes:
+        if history.cuts.holds(final, change["op"]) != (change["op"] in whole):
+            yield violation("the log and the bundle disagree on whether it landed", change)
+
+
+def nothing_invented(history: History) -> Found:
+    for pack in history.events("pack"):
+        if any(operation.get("stray") for operation in pack["ops"]):
+            yield violation("a pack holds an operation of this run that nobody sent", pack)
+
+
+def ancestors_first(history: History) -> Found:
+    for pack in history.events("pack"):
+        cut = history.cuts.of_pack.get(tuple(pack["position"]), {})
+        for operation in pack["ops"]:
+            for parent in operation.get("parents", ()):
+                if not history.cuts.holds(cut, parent):
+                    yield violation(f"a cut has {operation['op']} without its parent {parent}", pack)
+
+
+def never_older(history: History) -> Found:
+    def covers(event: Json, cut: Cut, token: str) -> Found:
+        for op in history.cuts.lacking(cut, history.cuts.of(token) or {}):
+            yield violation(f"the answer lacks {op}, which {token} has", event)
+            break
+
+    last: dict[str, str] = {}
+    for event, cut in history.with_cuts(history.answered):
+        if after := event.get("query", {}).get("after"):
+            yield from covers(event, cut, after)
+        if event["type"] == "command" and event["args"][0] in ("sync", "land", "blame"):
+            if event["client"] in last:
+                yield from covers(event, cut, last[event["client"]])
+            last[event["client"]] = event["answer"]["token"]
+    for event, op in history.acknowledgements:
+        own = history.cuts.of(event["answer"]["token"])
+        if own is not None and event.get("args", [""])[0] != "tag" and not history.cuts.holds(own, op):
+            yield violation(f"the acknowledgement's token lacks {op}", event)
+
+
+def exactly_at(history: History) -> Found:
+    tags = {event["args"][1]: event["args"][3] for event in history.commands("tag")}
+    asked = [(event, event["query"].get("at")) for event in history.answered if event["type"] == "call"]
+    asked += [(event, tags[event["args"][2]]) for event in history.commands("digest")]
+    for event, token in asked:
+        wanted, given = token and history.cuts.of(token), history.cuts.of(event["answer"]["token"])
+        if (
+            wanted
+            and given
+            and any([*history.cuts.lacking(given, wanted), *history.cuts.lacking(wanted, given)])
+        ):
+            yield violation(f"the answer is not exactly at {token}", event)
+
+
+def fresh_when_calm(history: History) -> Found:
+    reads = list(history.with_cuts(history.calls("latest") + history.commands("sync", "blame")))
+    for calm in history.events("calm"):
+        for event, cut in reads:
+            if calm["start"] < event["start"] and event["end"] < calm["end"]:
+                for acknowledgement, op in history.acknowledgements:
+                    if acknowledgement["end"] < event["start"] and not history.cuts.holds(cut, op):
+                        yield violation(
+                            f"it lacks {op}, which was acknowledged before", event, acknowledgement
+                        )
+                        break
+
+
+def reads_repeat(history: History) -> Found:
+    """The same question about the same cut has one answer, on any node at any time."""
+    first: dict[object, Json] = {}
+    calls = history.calls("file", "sides", "list", "conflicts", "log", "digest")
+    for event, cut in history.with_cuts(calls):
+        question = frozenset(item for item in event["query"].items() if item[0] not in ("at", "after"))
+        other = first.setdefault((event["call"], question, frozenset(cut.items())), event)
+        if {**event["answer"], "token": ""} != {**other["answer"], "token": ""}:
+            yield violation(f"two answers to {event['call']} differ at one cut", other, event)
+
+
+def same_digests(history: History) -> Found:
+    first: dict[object, Json] = {}
+    for event, cut in history.with_cuts(history.calls("digest") + history.commands("digest", "verify")):
+        answer = event["answer"]
+        for key in (answer["frontier"], frozenset(cut.items())):
+            other = first.setdefault(key, event)
+            if any(answer[name] != other["answer"][name] for name in DIGESTS):
+                yield violation("the same operations have different digests", other, event)
+        if answer["operations"] != (count := history.cuts.count(cut)):
+            yield violation(f"it counts {answer['operations']} operations in a cut of {count}", event)
+
+
+def sound_views_stay(history: History) -> Found:
+    """A view that fails its audit is rebuilt, which would hide from clients that it was ever wrong."""
+    for calm in history.events("calm"):
+        faults = [fault for fault in history.events("fault") if fault["end"] < calm["end"]]
+        damaged = {name for fault in faults if fault.get("damage") for name in fault["nodes"]}
+        for name in set(calm["rebuilds"]) - damaged:
+            yield violation(f"{name} threw away a view that nothing had damaged", calm)
+
+
+def converges(history: History) -> Found:
+    for event in history.events("trouble"):
+        yield violation(event["what"], event)
+    if not history.events("pack"):
+        yield violation("the record has no ending, so nothing else can be checked")
+        return
+    for node in set(history.final["nodes"]) - {event["node"] for event in history.final_calls("digest")}:
+        yield violation(f"{node} never served the final cut")
+    if not history.commands("verify"):
+        yield violation("the full replay did not agree with every region")

@@ -1,0 +1,49 @@
+"""The record: one JSON event on each line. The checks read nothing else.
+
+| `type`     | What happened |
+|------------|---------------|
+| `call`     | An HTTP request and its answer. `status` is 0 if none came. |
+| `command`  | A run of `ogv`, its exit status and its output |
+| `change`   | What a client meant by an operation, written before it is sent |
+| `checkout` | A file as a working copy had it after a sync |
+| `fault`    | A fault, from when it had taken hold until just before it was undone |
+| `calm`     | A time with every node ready and no fault |
+| `trouble`  | Something that should have happened and did not, such as a node becoming ready |
+| `final`    | The token at which the last reads are made, and the nodes |
+| `pack`     | One pack of the bundle that was exported at the end |
+"""
+
+import json
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+
+class Recorder:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self._file = path.open("w", encoding="utf-8")
+        self._lock = threading.Lock()
+        self._began = time.monotonic()
+
+    def now(self) -> float:
+        return time.monotonic() - self._began
+
+    def add(self, kind: str, /, **fields: Any) -> Json:
+        event = {"type": kind, "end": self.now(), **fields}
+        line = json.dumps(event, separators=(",", ":"))
+        with self._lock:
+            print(line, file=self._file, flush=True)
+        return event
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def load(path: Path) -> list[Json]:
+    """Each event gets its `line`, by which a violation cites it."""
+    with path.open(encoding="utf-8") as lines:
+        return [{**json.loads(text), "line": number} for number, text in enumerate(lines, 1)]

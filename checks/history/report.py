@@ -1,0 +1,76 @@
+"""Runs every check on a record, and says what the record covered."""
+
+import json
+from collections import Counter
+from collections.abc import Callable, Iterator
+
+from . import promises_of_files as files
+from . import promises_of_sets as sets
+from .model import History, Violation
+from .record import Json
+
+CHECKS: list[Callable[[History], Iterator[Violation]]] = [
+    sets.converges,
+    sets.errors_are_retryable,
+    sets.saved,
+    sets.tokens_last,
+    sets.needs_majority,
+    sets.lands_once,
+    sets.nothing_invented,
+    sets.ancestors_first,
+    sets.never_older,
+    sets.exactly_at,
+    sets.fresh_when_calm,
+    sets.reads_repeat,
+    sets.same_digests,
+    sets.sound_views_stay,
+    files.same_files,
+    files.true_authors,
+    files.applied_once,
+    files.uncontested_edits_apply,
+    files.atomic,
+    files.own_edit_has_a_fate,
+    files.nothing_dropped,
+    files.listings_are_whole,
+]
+SHOWN = 3
+
+
+def violations(history: History) -> dict[str, list[Violation]]:
+    # All but the first two need the final bundle.
+    checks = CHECKS if history.events("pack") else CHECKS[:2]
+    return {check.__name__: list(check(history)) for check in checks}
+
+
+def coverage(history: History) -> Json:
+    """A pass means little unless these are large."""
+    writes = [event for event in history.events("call") if event["call"] == "operations"]
+    refusals = (
+        event["answer"].get("error") or {"code": "no answer"} for event in writes if event["status"] != 200
+    )
+    return {
+        "calls": len(history.events("call")),
+        "commands": len(history.events("command")),
+        "operations": len({op for _, op in history.acknowledgements}),
+        "in several packs": sum(len(homes) > 1 for homes in history.cuts.homes.values()),
+        "kinds": dict(Counter(item["kind"] for item in history.logged)),
+        "fates": dict(Counter(f["fate"] for e in history.final_calls("file") for f in e["answer"]["fates"])),
+        "file reads": len(history.readings),
+        "digests": len(history.calls("digest")),
+        "unconfirmed writes": dict(Counter(error["code"] for error in refusals)),
+        "faults": dict(Counter(fault["kind"] for fault in history.events("fault"))),
+    }
+
+
+def report(history: History) -> bool:
+    """Prints the verdict. True if every promise was kept."""
+    for name, value in coverage(history).items():
+        print(f"{name}: {value}")
+    found = violations(history)
+    for name, broken in found.items():
+        print(f"{'BROKEN' if broken else 'ok':6} {name}" + (f" ({len(broken)})" if broken else ""))
+        for each in broken[:SHOWN]:
+            print(f"         {each.text[:1000]}")
+            for event in each.events:
+                print(f"           line {event['line']}: {json.dumps(event)[:400]}")
+    return not any(found.values())

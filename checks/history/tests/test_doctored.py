@@ -1,0 +1,267 @@
+"""Each check can fail: a sound record from a real cluster is doctored, one lie at a time."""
+
+import base64
+import copy
+
+import pytest
+
+from ..ending import Ending
+from ..model import History
+from ..record import load
+from ..report import CHECKS, violations
+from ..runs import local_cluster
+
+LIES = []
+
+
+@pytest.fixture(scope="module")
+def sound(plan):
+    """Clients take turns, so that the record has one of everything whatever the timing."""
+    plan = plan(seconds=1, agents=2)
+    with local_cluster(plan, 3, "global", "0") as (_, target):
+        clients = plan.load(target)
+        (ada, bob), (person,), project = clients.agents, clients.people, clients.project
+        for agent in (ada, bob):
+            agent.api.timeout = plan.patience
+        person.shell.timeout = int(plan.patience)
+        start = target.recorder.now()
+        ada.edit("shared")
+        ada.move()
+        ada.write_ledger(publish=True)
+        ada.read_ledger("agent0")
+        for kind in ("undecided", "journal"):
+            base = ada.read(project.ids[f"{project.root}/{kind}/0"])
+            for agent in (ada, bob):
+                wish, effect = agent.splice(base, f"{agent.api.name}-{kind}", 0, append=True)
+                drafted = agent.draft(f"{agent.api.name}-{kind}", {"change": [wish]}, {base["file"]: effect})
+                assert agent.land(drafted, [base["file"]])
+        bob.decide("journal")
+        bob.trace()
+        for call in ("latest", "digest"):
+            bob.survey(call)
+        person.edit()
+        person.blame()
+        person.tag()
+        target.recorder.add("calm", start=start, rebuilds=[])
+        Ending(clients).record()
+    return load(plan.record)
+
+
+def lie(check):
+    def register(doctor):
+        LIES.append(pytest.param(check, doctor, id=doctor.__name__))
+
+    return register
+
+
+def first_token(history):
+    """From before any file was made."""
+    return history.calls("latest")[0]["answer"]["token"]
+
+
+def last_read(history, kind):
+    return next(e for e in history.final_calls("file") if f"/{kind}/" in e["answer"]["place"]["path"])
+
+
+def fate(history, kind, name):
+    return next(fate for fate in last_read(history, kind)["answer"]["fates"] if fate["fate"] == name)
+
+
+def without_line(answer, mark):
+    answer["text"] = "".join(line for line in answer["text"].splitlines(True) if not line.startswith(mark))
+
+
+@lie("converges")
+def a_node_never_catches_up(history, events):
+    node = history.final["nodes"][0]
+    events[:] = [e for e in events if e not in history.final_calls("digest") or e["node"] != node]
+
+
+@lie("converges")
+def the_replay_disagrees(history, events):
+    history.commands("verify")[0]["status"] = 1
+
+
+@lie("converges")
+def the_run_has_no_ending(history, events):
+    del events[history.final["line"] - 1 :]
+
+
+@lie("errors_are_retryable")
+def a_passing_fault_is_called_final(history, events):
+    error = {"code": "unknown_key", "message": "", "retryable": False}
+    history.calls("file")[0].update(status=401, answer={"error": error})
+
+
+@lie("saved")
+def an_acknowledged_operation_is_lost(history, events):
+    for pack in history.events("pack"):
+        pack["ops"] = [each for each in pack["ops"] if each["op"] != history.changes[1]["op"]]
+
+
+@lie("tokens_last")
+def a_reader_saw_a_pack_that_was_then_lost(history, events):
+    token = base64.urlsafe_b64encode(bytes(8) + b"\x01" + bytes(8) + b"\x07").decode()
+    history.calls("file")[0]["answer"]["token"] = f"ogv1_{token}"
+
+
+@lie("needs_majority")
+def a_node_acknowledges_alone(history, events):
+    fault = {"type": "fault", "kind": "cut", "start": 0, "end": history.final["end"], "line": 0}
+    events.append({**fault, "no_majority": history.final["nodes"]})
+
+
+@lie("lands_once")
+def a_retry_becomes_a_second_operation(history, events):
+    history.final_calls("log")[0]["answer"]["items"].append({**history.logged[0], "op": "0" * 64})
+
+
+@lie("nothing_invented")
+def an_operation_appears_that_nobody_sent(history, events):
+    history.events("pack")[-1]["ops"].append({"op": "stray", "stray": True})
+
+
+@lie("ancestors_first")
+def a_pack_does_not_rest_on_a_parent(history, events):
+    history.events("pack")[0]["ops"][0]["parents"].append(history.changes[1]["op"])
+
+
+@lie("never_older")
+def a_read_goes_back_in_time(history, events):
+    history.calls("file")[0]["answer"]["token"] = first_token(history)
+
+
+@lie("never_older")
+def a_working_copy_goes_back_in_time(history, events):
+    history.commands("blame")[0]["answer"]["token"] = first_token(history)
+
+
+@lie("exactly_at")
+def an_exact_read_sees_more(history, events):
+    history.final_calls("file")[0]["query"]["at"] = first_token(history)
+
+
+@lie("exactly_at")
+def a_tag_moves(history, events):
+    history.commands("digest")[0]["answer"]["token"] = history.final["token"]
+
+
+@lie("fresh_when_calm")
+def the_latest_token_is_stale(history, events):
+    history.calls("latest")[1]["answer"]["token"] = first_token(history)
+
+
+@lie("reads_repeat")
+def another_node_lists_other_conflicts(history, events):
+    events.append(again := copy.deepcopy(history.final_calls("conflicts")[0]))
+    again["answer"]["items"][0]["contenders"].reverse()
+
+
+@lie("same_digests")
+def one_region_has_other_authors(history, events):
+    history.final_calls("digest")[1]["answer"]["attribution"] = "0" * 64
+
+
+@lie("same_digests")
+def every_region_counts_a_duplicate(history, events):
+    for event in history.calls("digest") + history.commands("digest", "verify"):
+        event["answer"]["operations"] += 1
+
+
+@lie("sound_views_stay")
+def an_audit_fails_on_a_sound_disk(history, events):
+    history.events("calm")[0]["rebuilds"] = ["east-1"]
+
+
+@lie("same_files")
+def one_node_orders_lines_differently(history, events):
+    answer = last_read(history, "journal")["answer"]
+    answer["text"] = "".join(reversed(answer["text"].splitlines(True)))
+
+
+@lie("true_authors")
+def the_decider_takes_the_credit(history, events):
+    for run in last_read(history, "journal")["answer"]["authors"]:
+        run["author"] = "agent1"
+
+
+@lie("true_authors")
+def a_read_shows_a_line_from_outside_its_cut(history, events):
+    history.calls("file")[0]["answer"]["text"] += "agent0-journal 0.0\n"
+
+
+@lie("applied_once")
+def a_line_is_doubled(history, events):
+    last_read(history, "journal")["answer"]["text"] += "agent0-journal 0.0\n"
+
+
+@lie("uncontested_edits_apply")
+def an_edit_is_not_applied(history, events):
+    for event in history.calls("file"):
+        without_line(event["answer"], "agent0-0 ")
+
+
+@lie("uncontested_edits_apply")
+def a_loser_vanishes_with_no_conflict(history, events):
+    last_read(history, "undecided")["answer"]["open_conflicts"] = 0
+
+
+@lie("uncontested_edits_apply")
+def a_move_is_not_applied(history, events):
+    last_read(history, "moved")["answer"]["place"]["path"] = f"{history.final['root']}/moving/0"
+
+
+@lie("atomic")
+def one_file_of_a_change_lags(history, events):
+    last_read(history, "ledger")["answer"]["text"] = "other-0 0.0\n"
+
+
+@lie("own_edit_has_a_fate")
+def a_client_does_not_see_its_edit(history, events):
+    next(e for e in history.calls("file") if "fates" in e["query"])["answer"]["fates"] = []
+
+
+@lie("nothing_dropped")
+def a_held_edit_is_in_no_conflict(history, events):
+    history.final_calls("conflicts")[0]["answer"]["items"] = []
+
+
+@lie("nothing_dropped")
+def a_held_edit_is_called_a_repeat(history, events):
+    fate(history, "undecided", "open")["fate"] = "quiet"
+
+
+@lie("nothing_dropped")
+def an_edit_is_settled_by_no_decision(history, events):
+    fate(history, "journal", "settled")["by"] = f"{history.changes[1]['op']}.0"
+
+
+@lie("nothing_dropped")
+def keeping_all_loses_a_block(history, events):
+    without_line(last_read(history, "journal")["answer"], "agent1-journal")
+
+
+@lie("listings_are_whole")
+def a_file_is_not_listed(history, events):
+    history.final_calls("list")[0]["answer"]["items"].pop()
+
+
+@lie("listings_are_whole")
+def a_watcher_misses_a_change(history, events):
+    changes = history.calls("changes")[0]
+    changes["query"]["since"], changes["answer"]["items"] = first_token(history), []
+
+
+def test_the_sound_record_passes(sound):
+    assert violations(History(sound)) == {check.__name__: [] for check in CHECKS}
+
+
+@pytest.mark.parametrize(("check", "doctor"), LIES)
+def test_a_lie_is_caught(sound, check, doctor):
+    events = copy.deepcopy(sound)
+    doctor(History(events), events)
+    assert violations(History(events))[check]
+
+
+def test_every_check_is_lied_to():
+    assert {lie.values[0] for lie in LIES} == {check.__name__ for check in CHECKS}

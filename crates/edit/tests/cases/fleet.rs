@@ -121,6 +121,7 @@ impl Fleet {
                 assert!(last <= middle * 3 / 2 + 10, "conflicts grow: {open:?}");
                 let digests = self.regions.each_ref().map(|region| region.sums().unwrap().finish());
                 assert_eq!(digests, [Replay::sums(&self.ops).finish(); 3]);
+                crate::export::export(&self.ops, self.regions[0].sums().unwrap());
                 let [(view, _), ..] = polled;
                 return view;
             }

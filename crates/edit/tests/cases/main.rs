@@ -4,6 +4,8 @@ mod bytes;
 mod decisions;
 mod delivery;
 mod drafts;
+#[path = "../../../../checks/second/export.rs"]
+mod export;
 mod fleet;
 mod identical;
 mod lines;

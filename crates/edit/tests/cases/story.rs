@@ -249,6 +249,7 @@ impl Story {
     fn deliver_in_every_order(&self) {
         let expected = Replay::sums(&self.ops).finish();
         assert_eq!(self.all.sums().unwrap().finish(), expected);
+        crate::export::export(&self.ops, self.all.sums().unwrap());
         self.assert_nothing_is_dropped();
         let mut rng = StdRng::seed_from_u64(7);
         for (round, order) in self.orders(&mut rng).into_iter().enumerate() {

@@ -1,6 +1,8 @@
 //! Holds the two reductions equal, and both to the rule.
 
 mod cost;
+#[path = "../../../../checks/second/export.rs"]
+mod export;
 mod random;
 mod rule;
 mod story;

@@ -45,6 +45,7 @@ fn every_order_repeat_and_restart_equals_the_definition() {
             }
             assert_eq!(views(&repository, &world), expected, "seed {seed}");
         }
+        crate::export::export(&world.log, in_order(&world).sums().unwrap());
     }
 }
 

@@ -5,6 +5,11 @@ use ogv_core::{Digests, Operation, Pack, Position, SecretKey, Signed, StreamId, 
 /// If `OGV_BUNDLES` names a directory, writes `ops` there as a bundle, beside the digests that it must give.
 pub fn export(ops: &[Signed], mut sums: Sums) {
     let Some(directory) = std::env::var_os("OGV_BUNDLES") else { return };
+    // A bundle holds the parents of its operations, and a test may make one up.
+    let ids: std::collections::BTreeSet<_> = ops.iter().map(|signed| signed.id).collect();
+    if !ops.iter().flat_map(|signed| &signed.op.parents).all(|parent| ids.contains(parent)) {
+        return;
+    }
     let directory = std::path::Path::new(&directory).join(env!("CARGO_CRATE_NAME"));
     std::fs::create_dir_all(&directory).unwrap();
 

@@ -181,7 +181,10 @@ impl Node {
         let file = match target {
             Target::File(file) => *file,
             Target::Path(_) if self.views.is_alone() => return Ok(any),
-            Target::Path(_) => any.view.resolve(target, &any.moment(&request.token, request.exact).await?)?,
+            Target::Path(_) => {
+                let moment = any.moment(&request.token, request.exact).await?;
+                any.watch(any.view.resolve(target, &moment))?
+            }
         };
         self.views.serving(Shard::of_file(file))
     }

@@ -65,7 +65,7 @@ impl Follower {
             received,
             applied,
             slow_jobs: Semaphore::new(SLOW_JOBS),
-lanes: std::array::from_fn(|_| Semaphore::new(2)),
+            lanes: std::array::from_fn(|_| Semaphore::new(2)),
             is_ready,
             failure,
             failed,
@@ -113,7 +113,9 @@ lanes: std::array::from_fn(|_| Semaphore::new(2)),
         let lane = usize::from(Hash::of(&codec::encode(target)).0[0]) % LANES;
         match timeout(REACH_WAIT, self.lanes[lane].acquire()).await {
             Ok(turn) => Ok(turn.ok()),
-            Err(_) => fail!(Overloaded, "too many are reading this file's conflicts; wait a moment and try again"),
+            Err(_) => {
+                fail!(Overloaded, "too many are reading this file's conflicts; wait a moment and try again")
+            }
         }
     }
 

@@ -47,6 +47,7 @@ pub struct Store {
     recent: Mutex<Recent>,
     logs: Mutex<BTreeMap<StreamId, OpenLog>>,
     disk_reads: Semaphore,
+    unasked_repair: tokio::sync::Mutex<()>,
     changed: Notify,
     /// Own packs were synced or saved.
     room: Notify,
@@ -152,6 +153,7 @@ impl Store {
             recent: Mutex::new(Recent::new(tuning.cache_bytes)),
             logs: Mutex::default(),
             disk_reads: Semaphore::new(DISK_READS_AT_ONCE),
+            unasked_repair: Default::default(),
             changed: Notify::new(),
             room: Notify::new(),
             counters: Counters::default(),

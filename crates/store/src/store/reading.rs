@@ -19,6 +19,7 @@ const FIRST_READ: usize = 32 << 10;
 const LARGEST_READ: usize = 1 << 20;
 const LARGEST_FETCH: usize = 16 << 20;
 const REPAIR_PATIENCE: Duration = Duration::from_secs(3);
+const REPAIR_REST: Duration = Duration::from_millis(100);
 
 /// What a walk gathered, and the place of the damaged record that stopped it, if one did.
 type Walked<T> = (Vec<T>, Option<Mark>);
@@ -133,9 +134,17 @@ impl Store {
         };
         let (found, damage) = self.on_disk(stream, gather).await?;
         if let (Some(at), Some(store)) = (damage, self.this.upgrade()) {
-            tokio::spawn(async move { store.repair(stream, at).await });
+            tokio::spawn(store.repair_unasked(stream, at));
         }
         Ok(found)
+    }
+
+    /// One at a time and with a rest, or peers with the same damage would set each other off without end.
+    async fn repair_unasked(self: Arc<Self>, stream: StreamId, at: Mark) {
+        if let Ok(_turn) = self.unasked_repair.try_lock() {
+            self.repair(stream, at).await.ok();
+            tokio::time::sleep(REPAIR_REST).await;
+        }
     }
 
     /// Runs `work` on a log and its synced end, off the threads that answer requests.

@@ -103,8 +103,10 @@ async fn a_replaced_process_that_wakes_saves_nothing_even_with_a_member_that_res
 #[tokio::test(start_paused = true)]
 async fn a_member_that_forgot_a_greeting_does_not_pair_up_with_the_replaced_process() {
     let mut group = Group::new(13, 3, 0).await;
-    let old = group.restart_on(0, MemoryDisk::new(0));
-    let unsent = group.append_to(&old.store).await.unwrap();
+    let old = group.stop(0);
+    // No answer that is still on its way may tell it of its successor.
+    sleep(LONG).await;
+    group.start(0);
     group.settle().await;
     group.stop(0);
     group.cut(&[(0, 2), (2, 0), (1, 2), (2, 1)]);
@@ -113,7 +115,8 @@ async fn a_member_that_forgot_a_greeting_does_not_pair_up_with_the_replaced_proc
     group.wake(&old);
     sleep(LONG).await;
     assert_eq!(group.store(1).health(), Health::Starting);
-    assert!(!old.store.frontier().contains(unsent));
+    let pack = group.append_to(&old.store).await.unwrap();
+    assert_eq!(old.store.saved(pack).await.unwrap_err().code, Code::NoMajority);
 }
 
 #[tokio::test(start_paused = true)]
@@ -199,6 +202,18 @@ async fn damage_that_no_peer_can_repair_is_an_error_and_an_alarm() {
     rot_first_pack(&group.disks[0], first);
     assert!(group.store(0).read(first.stream, 1..2, 1).await.is_err());
     assert!(group.store(0).alarms()[0].contains("is damaged"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_same_damage_on_every_holder_starts_no_storm_of_repairs() {
+    let mut group = Group::new(15, 3, 0).await;
+    let saved = group.save(0, 30).await;
+    group.settle().await;
+    group.disks.iter().for_each(|disk| rot_first_pack(disk, saved));
+    group.until("alarmed", |group| group.running().all(|store| !store.alarms().is_empty())).await;
+    let before = group.metric(0, "store_disk_reads_total");
+    sleep(LONG).await;
+    assert!(group.metric(0, "store_disk_reads_total") < before + 500.0);
 }
 
 #[tokio::test(start_paused = true)]

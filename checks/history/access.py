@@ -4,6 +4,7 @@ import hashlib
 import http.client
 import json
 import os
+import signal
 import ssl
 import subprocess
 import time
@@ -62,9 +63,16 @@ class Api:
         except (OSError, http.client.HTTPException) as error:
             status, answer = 0, {"silence": repr(error)}
         return self.target.recorder.add(
-            "call", client=self.name, node=url, call=call, query=query, body=body,
-            start=start, status=status, answer=answer,
-        )  # fmt: skip
+            "call",
+            client=self.name,
+            node=url,
+            call=call,
+            query=query,
+            body=body,
+            start=start,
+            status=status,
+            answer=answer,
+        )
 
     def insist(self, urls: list[str], call: str, query: Json, body: Json | None, patience: float) -> Any:
         """Tries the nodes in turn, until one gives an answer."""
@@ -119,21 +127,37 @@ class Shell:
         self.timeout = 3
 
     def run(
-        self, *args: str, urls: list[str] | None = None, cwd: Path | None = None, timeout: int = 0
+        self,
+        *args: str,
+        urls: list[str] | None = None,
+        cwd: Path | None = None,
+        timeout: int = 0,
+        kill_after: float = COMMAND_LIMIT_S,
     ) -> Json:
         target = self.target
         settings = {"OGV_URL": ",".join(urls or target.urls), "OGV_KEY": str(self.key)}
         start = target.recorder.now()
-        done = subprocess.run(
-            [target.ogv, "--json", "--timeout", str(timeout or self.timeout), *args],
-            env=ogv_environment(target.scratch) | settings, cwd=cwd or target.scratch,
-            capture_output=True, text=True, check=False, timeout=COMMAND_LIMIT_S,
-        )  # fmt: skip
+        try:
+            done = subprocess.run(
+                [target.ogv, "--json", "--timeout", str(timeout or self.timeout), *args],
+                env=ogv_environment(target.scratch) | settings,
+                cwd=cwd or target.scratch,
+                capture_output=True,
+                text=True,
+                check=False,
+                timeout=kill_after,
+            )
+            outcome = {
+                "status": done.returncode,
+                "answer": json.loads(done.stdout or "{}"),
+                "stderr": done.stderr,
+            }
+        except subprocess.TimeoutExpired:
+            outcome = {"status": -signal.SIGKILL, "answer": {}, "stderr": ""}
+        killed = outcome["status"] == -signal.SIGKILL and kill_after < COMMAND_LIMIT_S
         return target.recorder.add(
-            "command", client=self.name, args=args, start=start, status=done.returncode,
-            answer=json.loads(done.stdout or "{}") if done.stdout.count("\n") < 2 else {"text": done.stdout},
-            stderr=done.stderr[-2000:],
-        )  # fmt: skip
+            "command", client=self.name, args=args, start=start, killed=killed, **outcome
+        )
 
     def insist(self, *args: str, patience: float, cwd: Path | None = None) -> Any:
         deadline = time.monotonic() + patience

@@ -142,10 +142,13 @@ class Agent:
         wish = {"message": mark, "labels": {"run": self.project.root}, **wish}
         drafted = self.ask("drafts", {"after": self.token}, wish)
         self.api.target.recorder.add(
-            "change", client=self.api.name, mark=mark, op=drafted["op"],
+            "change",
+            client=self.api.name,
+            mark=mark,
+            op=drafted["op"],
             parts=[envelope["id"] for envelope in drafted["operations"]],
             files={file.replace("new", drafted["op"]): result for file, result in effects.items()},
-        )  # fmt: skip
+        )
         return [self.api.signed(envelope) for envelope in drafted["operations"]]
 
     def land(self, operations: list[Json], read_back: list[str]) -> bool:

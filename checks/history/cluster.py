@@ -31,8 +31,11 @@ class Cluster:
     def command(self, verb: str, *args: str) -> Any:
         done = subprocess.run(
             [self.ogv, "--json", "cluster", verb, str(self.directory), *args],
-            env=ogv_environment(self.scratch), capture_output=True, text=True, check=False,
-        )  # fmt: skip
+            env=ogv_environment(self.scratch),
+            capture_output=True,
+            text=True,
+            check=False,
+        )
         if done.returncode:
             raise GaveUp(f"ogv cluster {verb} failed: {done.stdout} {done.stderr}")
         return json.loads(done.stdout or "null")

@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import itertools
 import time
 from collections import defaultdict
 from typing import Any
@@ -12,6 +13,7 @@ from .load import Load
 from .record import Json, load
 
 FATES_AT_ONCE = 50
+PAGE = 100
 REPEATED_READS = 200
 
 
@@ -22,29 +24,32 @@ class Ending:
         self.shell = Shell(self.target, "auditor", self.target.key)
 
     def record(self) -> None:
-        try:
-            self._await_health()
-            self.run.finish()
-            token = self._ask("latest", {})["token"]
-            self.target.recorder.add("final", token=token, root=self.root, nodes=self.target.urls)
-            self._read_everything(token)
-            self.shell.run("verify", "--every-region", "--at", token, timeout=120)
-            self._await_health()
-            self._export()
-        except GaveUp as trouble:
-            self.target.recorder.add("trouble", what=str(trouble))
-        finally:
-            self.api.close()
+        """Goes on after a stage fails, since the later ones may show why."""
+        for stage in (self._await_health, self.run.finish, self._audit, self._await_health, self._export):
+            try:
+                stage()
+            except GaveUp as trouble:
+                self.target.recorder.add("trouble", what=str(trouble))
+        self.api.close()
+
+    def _audit(self) -> None:
+        token = self._ask("latest", {})["token"]
+        self.target.recorder.add("final", token=token, root=self.root, nodes=self.target.urls)
+        self.shell.run("verify", "--every-region", "--at", token, timeout=120)
+        self._read_everything(token)
 
     def _ask(self, call: str, query: Json, url: str | None = None) -> Any:
         return self.api.insist([url] if url else self.target.urls, call, query, None, self.run.patience)
 
     def _pages(self, call: str, query: Json) -> list[Json]:
-        page = self._ask(call, query)
-        items: list[Json] = page["items"]
-        while page.get("next"):
-            page = self._ask(call, {**query, "cursor": page["next"]})
-            items = items + page["items"]
+        """Asks another node for each page."""
+        items: list[Json] = []
+        cursor = None
+        for url in itertools.cycle(self.target.urls):
+            page = self._ask(call, {**query, "cursor": cursor, "limit": PAGE}, url)
+            items += page["items"]
+            if not (cursor := page.get("next")):
+                break
         return items
 
     def _await_health(self) -> None:
@@ -62,7 +67,7 @@ class Ending:
             self._ask("digest", at, url)
         self._pages("list", {"path": self.root, "recursive": "true", **at})
         self._pages("conflicts", {"path": self.root, **at})
-        self._pages("tags", at)
+        self._ask("tags", at)
         touching = defaultdict(list)
         for operation in self._pages("log", {"label": f"run={self.root}", **at}):
             for touched in operation["files"]:

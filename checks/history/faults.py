@@ -30,6 +30,7 @@ class Faults:
 
     def inject(self, kind: str, hold_s: float) -> None:
         cluster, recorder = self.cluster, self.cluster.recorder
+        began = recorder.now()
         fault = KINDS[kind](self)
         start = recorder.now()
         time.sleep(hold_s)
@@ -38,6 +39,7 @@ class Faults:
         cluster.send(self.names, signal.SIGCONT)
         cluster.restart()
         cluster.await_all("ready", lambda node: node["health"] == "ready")
+        recorder.add("recovery", start=began, split="no_majority" in fault or "cut" in fault)
         if kind == "corrupt-packs":
             # Until it has scrubbed, a damaged node is still its group's one fault.
             cluster.await_all(

@@ -45,6 +45,7 @@ class History:
             self._by_type[event["type"]].append(event)
         self.cuts = Cuts(self.events("pack"))
         self.final: Json = self.events("final")[0] if self.events("final") else {}
+        self.has_ending = bool(self.final and self.events("pack"))
         self.logged = [item for event in self.final_calls("log") for item in event["answer"]["items"]]
         by_message = {item["message"]: item["op"] for item in self.logged}
         self.changes: list[Json] = []

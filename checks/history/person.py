@@ -1,9 +1,9 @@
-"""A client of the command line, with a working copy."""
+"""A client of the command line, with a working copy. Some of its commands are killed part-way."""
 
 import itertools
 import random
 
-from .access import Shell
+from .access import COMMAND_LIMIT_S, Shell
 from .project import Project, effect, splice
 from .record import Json
 
@@ -16,6 +16,7 @@ class Person:
         self._copy = shell.target.scratch / shell.name
         self._marks = (f"{shell.name}-{number}" for number in itertools.count())
         self._unlanded: list[str] = []
+        self.kill_chance, self._last_took = 0.25, 0.0
         parts = [f"{project.root}/{kind}" for kind in KINDS]
         shell.insist(
             "clone", ",".join(shell.target.urls), str(self._copy), "--only", *parts, patience=patience
@@ -63,4 +64,9 @@ class Person:
 
     def _run(self, *args: str) -> Json:
         urls = self.shell.target.urls
-        return self.shell.run(*args, urls=self.rng.sample(urls, len(urls)), cwd=self._copy)
+        doomed = args[0] in ("land", "sync") and self.rng.random() < self.kill_chance
+        limit = self.rng.random() * self._last_took if doomed else COMMAND_LIMIT_S
+        event = self.shell.run(*args, urls=self.rng.sample(urls, len(urls)), cwd=self._copy, kill_after=limit)
+        if not event["status"]:
+            self._last_took = event["end"] - event["start"]
+        return event

@@ -1,10 +1,11 @@
 """Checks of which operations are saved, and which an answer holds."""
 
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from .access import TRY_AGAIN
-from .cuts import Cut
+from .cuts import Cut, Subset
 from .model import History, Violation, violation
 from .record import Json
 
@@ -54,7 +55,7 @@ def errors_are_retryable(history: History) -> Found:
         if not (error["retryable"] and event["status"] in (429, 503)) and not may_lag:
             yield violation(f"a sound request got {error['code']}: {error['message']}", event)
     for event in history.events("command"):
-        if event["status"] not in (0, TRY_AGAIN):
+        if event["status"] not in (0, TRY_AGAIN) and not event["killed"]:
             yield violation(f"a sound command exited with {event['status']}", event)
 
 
@@ -121,17 +122,20 @@ def exactly_at(history: History) -> Found:
             yield violation(f"the answer is not exactly at {token}", event)
 
 
-def fresh_when_calm(history: History) -> Found:
-    reads = list(history.with_cuts(history.calls("latest") + history.commands("sync", "blame")))
-    for calm in history.events("calm"):
-        for event, cut in reads:
-            if calm["start"] < event["start"] and event["end"] < calm["end"]:
-                for acknowledgement, op in history.acknowledgements:
-                    if acknowledgement["end"] < event["start"] and not history.cuts.holds(cut, op):
-                        yield violation(
-                            f"it lacks {op}, which was acknowledged before", event, acknowledgement
-                        )
-                        break
+def fresh_unless_cut(history: History) -> Found:
+    """Needs to know when the groups were all within reach, which only a run that injects its faults does."""
+    if not history.events("calm"):
+        return
+    apart = [event for event in history.events("recovery") if event["split"]]
+    saved_by = sorted(history.acknowledgements, key=lambda acknowledgement: acknowledgement[0]["end"])
+    times = [event["end"] for event, _ in saved_by]
+    acknowledged = Subset(history.cuts, [op for _, op in saved_by])
+    for event, cut in history.with_cuts(history.calls("latest") + history.commands("sync", "blame")):
+        if not any(time["start"] < event["end"] and event["start"] < time["end"] for time in apart):
+            earlier = (1 << bisect_left(times, event["start"])) - 1
+            if missing := earlier & ~acknowledged.within(cut):
+                acknowledgement, op = saved_by[missing.bit_length() - 1]
+                yield violation(f"it lacks {op}, which was acknowledged before", event, acknowledgement)
 
 
 def reads_repeat(history: History) -> Found:
@@ -169,7 +173,7 @@ def sound_views_stay(history: History) -> Found:
 def converges(history: History) -> Found:
     for event in history.events("trouble"):
         yield violation(event["what"], event)
-    if not history.events("pack"):
+    if not history.has_ending:
         yield violation("the record has no ending, so nothing else can be checked")
         return
     for node in set(history.final["nodes"]) - {event["node"] for event in history.final_calls("digest")}:

@@ -7,6 +7,7 @@
 | `change`   | What a client meant by an operation, written before it is sent |
 | `checkout` | A file as a working copy had it after a sync |
 | `fault`    | A fault, from when it had taken hold until just before it was undone |
+| `recovery` | From just before a fault until every node was ready again |
 | `calm`     | A time with every node ready and no fault |
 | `trouble`  | Something that should have happened and did not, such as a node becoming ready |
 | `final`    | The token at which the last reads are made, and the nodes |

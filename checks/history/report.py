@@ -20,7 +20,7 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     sets.ancestors_first,
     sets.never_older,
     sets.exactly_at,
-    sets.fresh_when_calm,
+    sets.fresh_unless_cut,
     sets.reads_repeat,
     sets.same_digests,
     sets.sound_views_stay,
@@ -38,7 +38,7 @@ SHOWN = 3
 
 def violations(history: History) -> dict[str, list[Violation]]:
     # All but the first two need the final bundle.
-    checks = CHECKS if history.events("pack") else CHECKS[:2]
+    checks = CHECKS if history.has_ending else CHECKS[:2]
     return {check.__name__: list(check(history)) for check in checks}
 
 
@@ -51,6 +51,7 @@ def coverage(history: History) -> Json:
     return {
         "calls": len(history.events("call")),
         "commands": len(history.events("command")),
+        "commands killed": sum(event["killed"] for event in history.events("command")),
         "operations": len({op for _, op in history.acknowledgements}),
         "in several packs": sum(len(homes) > 1 for homes in history.cuts.homes.values()),
         "kinds": dict(Counter(item["kind"] for item in history.logged)),

@@ -24,6 +24,7 @@ def sound(plan):
         for agent in (ada, bob):
             agent.api.timeout = plan.patience
         person.shell.timeout = int(plan.patience)
+        person.kill_chance = 0
         start = target.recorder.now()
         ada.edit("shared")
         ada.move()
@@ -146,7 +147,7 @@ def a_tag_moves(history, events):
     history.commands("digest")[0]["answer"]["token"] = history.final["token"]
 
 
-@lie("fresh_when_calm")
+@lie("fresh_unless_cut")
 def the_latest_token_is_stale(history, events):
     history.calls("latest")[1]["answer"]["token"] = first_token(history)
 

@@ -4,7 +4,7 @@ from ..ending import Ending
 from ..faults import KINDS, Faults
 from ..model import History
 from ..record import load
-from ..report import coverage, report
+from ..report import coverage, report, violations
 from ..runs import clients_only, local_cluster
 
 
@@ -27,3 +27,23 @@ def test_clients_alone_check_a_cluster_that_someone_else_runs(plan):
     with local_cluster(theirs, 3, "global", "0") as (_, target):
         clients_only(ours, target.urls, target.ca, target.key)
     assert report(History(load(ours.record)))
+
+
+def test_a_real_loss_is_caught(plan):
+    """Rolls back every disk at once, which no cluster can survive."""
+    plan = plan(seconds=1, agents=1)
+    with local_cluster(plan, 3, "global", "0") as (cluster, target):
+        clients, names = plan.load(target), list(cluster.nodes)
+        for name in names:
+            cluster.copy_disk(name)
+        (agent,) = clients.agents
+        agent.api.timeout = plan.patience
+        agent.edit("shared")
+        cluster.kill(names)
+        for name in names:
+            cluster.roll_back(name)
+        cluster.restart()
+        clients.project.reads.clear()  # To repeat them would only wait for tokens that are gone.
+        Ending(clients).record()
+    found = violations(History(load(plan.record)))
+    assert found["saved"] and found["tokens_last"]

@@ -38,13 +38,18 @@ Examples:
 
 Exit status: 0 done, 1 failed, 2 wrong usage, 75 try again.";
 
-#[tokio::main]
-async fn main() -> ExitCode {
+fn main() -> ExitCode {
     let Cli { command, context } = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(usage) => return failure::report_usage(&usage),
     };
-    let outcome = command.run(&context).await;
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    if let Some(threads) = command.network_threads() {
+        ogv_workdir::reserve_descriptors();
+        runtime.worker_threads(threads);
+    }
+    let runtime = runtime.enable_all().build().map_err(Into::into);
+    let outcome = runtime.and_then(|runtime| runtime.block_on(command.run(&context)));
     context.remember_token();
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

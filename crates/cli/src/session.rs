@@ -117,6 +117,8 @@ impl Context {
         let Some(home) = self.home()? else {
             bail!("this is not a working copy; make one with `ogv clone URL DIR`, and run this inside it")
         };
+        // Only the first call in a process sizes the pool.
+        rayon::ThreadPoolBuilder::new().num_threads(home.useful_threads()).build_global().ok();
         Ok(WorkingCopy::open(home.clone(), self.client_options().timeout).await?)
     }
 

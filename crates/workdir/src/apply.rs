@@ -81,7 +81,11 @@ impl Stage<'_> {
     }
 
     fn still(&self, path: &RepoPath, mode: Mode, hash: Hash) -> Result<Option<Local>> {
-        Ok(self.tree.hash(path)?.filter(|now| (now.0.mode, now.1) == (mode, hash)).map(|now| now.0))
+        Ok(self
+            .tree
+            .hash(path)?
+            .filter(|now| (self.tree.mode(now.0.mode, mode), now.1) == (mode, hash))
+            .map(|now| now.0))
     }
 
     fn clear(&self, step: &Step) -> Result<Progress> {

@@ -14,7 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::ignores::Ignores;
 use crate::index::Tracked;
 use crate::scan::{Found, Scan};
-use crate::tree::{DiskTime, Local, split};
+use crate::tree::{DiskTime, Local, Tree, split};
 use crate::{IN_FLIGHT, Skipped, WorkingCopy, renames};
 
 /// Past this many missing or new files, only those that kept their name are compared for likeness.
@@ -94,9 +94,13 @@ impl Changes {
         !deleted.is_empty() && !new.is_empty()
     }
 
-    fn pair(&mut self, pairs: impl IntoIterator<Item = (usize, usize)>) {
+    fn pair(&mut self, tree: &Tree, pairs: impl IntoIterator<Item = (usize, usize)>) {
         for (deleted, new) in pairs {
-            self.files[new].was = self.files[deleted].was.take();
+            let was = self.files[deleted].was.take();
+            if let (Some(was), Some(now)) = (&was, &mut self.files[new].now) {
+                now.entry.mode = tree.mode(now.entry.mode, was.entry.mode);
+            }
+            self.files[new].was = was;
         }
         self.files.retain(|change| change.entries().count() > 0);
     }
@@ -136,7 +140,8 @@ impl WorkingCopy {
             files.push(Change { was: was(&path, tracked), now: None });
         }
         for (path, tracked) in only_moved {
-            let now = self.tree.look(&path)?.map(|local| Now::new(path.clone(), local, Some(tracked.hash)));
+            let local = self.tree.look(&path)?.map(|local| Local { mode: tracked.mode, ..local });
+            let now = local.map(|local| Now::new(path.clone(), local, Some(tracked.hash)));
             files.push(Change { was: was(&path, tracked), now });
         }
         let new = found.new.into_iter().map(|(path, local)| Now::new(path, local, None));
@@ -178,7 +183,7 @@ impl WorkingCopy {
         };
         let [old, now] = [&deleted, &new].map(|side| Vec::from_iter(side.iter().map(hashed)));
         let pairs = renames::identical(&old, &now);
-        changes.pair(pairs.into_iter().map(|(from, to)| (deleted[from], new[to])));
+        changes.pair(&self.tree, pairs.into_iter().map(|(from, to)| (deleted[from], new[to])));
         Ok(())
     }
 
@@ -207,7 +212,10 @@ impl WorkingCopy {
         let (deleted, removed): (Vec<usize>, Vec<Sketch>) = removed.unzip();
         let sketch = |path| Ok(Sketch::new(path, &self.tree.read(path)?.unwrap_or_default()));
         let added: Vec<Sketch> = new.par_iter().map(|&at| sketch(files[at].path())).collect::<Result<_>>()?;
-        changes.pair(pair_moves(&removed, &added).into_iter().map(|(from, to)| (deleted[from], new[to])));
+        changes.pair(
+            &self.tree,
+            pair_moves(&removed, &added).into_iter().map(|(from, to)| (deleted[from], new[to])),
+        );
         Ok(())
     }
 

@@ -63,6 +63,13 @@ impl Home {
         self.write(SETTINGS, format!("{value:#}\n").as_bytes())
     }
 
+    /// As many as a scan of this tree repays, since starting one costs as much as looking at many files.
+    pub fn useful_threads(&self) -> usize {
+        const INDEX_BYTES_A_THREAD: u64 = 1 << 20;
+        let wanted = self.file("index").metadata().map_or(0, |index| index.len() / INDEX_BYTES_A_THREAD);
+        (3 + wanted as usize).min(std::thread::available_parallelism().map_or(1, usize::from))
+    }
+
     pub(crate) fn file(&self, name: impl AsRef<Path>) -> PathBuf {
         self.root.join(".ogv").join(name)
     }

@@ -15,7 +15,7 @@ pub const FILE: &[u8] = b".gitignore";
 
 /// The rules in force in one directory.
 pub struct Ignores<'a> {
-    tree: &'a Tree,
+    pub tree: &'a Tree,
     /// The rule files that a partial clone does not have on the disk, by path.
     outer: &'a BTreeMap<RepoPath, Bytes>,
     parent: Option<&'a Ignores<'a>>,

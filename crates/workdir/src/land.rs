@@ -93,7 +93,7 @@ impl WorkingCopy {
                 let (local, upload) = Upload::read(client, &self.tree, path).await?;
                 tracked = Tracked {
                     file,
-                    mode: local.mode,
+                    mode: self.tree.mode(local.mode, *mode),
                     hash: upload.hash(),
                     stamp: local.stamp.settled(began),
                 };

@@ -4,7 +4,7 @@
 
 use std::os::fd::OwnedFd;
 
-use ogv_core::{Hash, RepoPath, Result};
+use ogv_core::{Hash, Mode, RepoPath, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
@@ -107,7 +107,7 @@ impl<'a> Scan<'a> {
         }
         let files = record.files.par_iter_mut().with_min_len(PIECE).filter(|file| self.wants(path, file.0));
         let files = files
-            .map(|(name, tracked)| self.check(listed(name, false).then_some(handle), path, name, tracked));
+            .map(|(name, tracked)| self.check(listed(name, false).then_some(handle), here, name, tracked));
         renewed |= files.try_reduce(|| false, |a, b| Ok(a | b))?;
         if renewed {
             let sealed = seal(&record);
@@ -126,17 +126,18 @@ impl<'a> Scan<'a> {
     fn check(
         &self,
         handle: Option<&OwnedFd>,
-        parent: &RepoPath,
+        here: &Ignores,
         name: &[u8],
         tracked: &mut Tracked,
     ) -> Result<bool> {
-        let path = || join(parent, name);
+        let path = || join(&here.directory, name);
         let stat = handle.map(|handle| tree::stat(handle, name)).transpose();
         let stat = stat.map_err(|cause| failed("read", path())(cause))?.flatten();
         let Some((handle, local)) = handle.zip(stat.as_ref().and_then(Local::of)) else {
             self.found.lock().missing.push((path(), *tracked));
             return Ok(false);
         };
+        let local = Local { mode: here.tree.mode(local.mode, tracked.mode), ..local };
         if tracked.stamp == Some(local.stamp) && local.mode == tracked.mode {
             return Ok(false);
         }
@@ -176,7 +177,10 @@ impl<'a> Scan<'a> {
             return self.visit(inner, &here.enter(name));
         }
         match tree::stat(handle, name).map_err(failed("read", &path))?.as_ref().map(Local::of) {
-            Some(Some(local)) => self.found.lock().new.push((path, local)),
+            Some(Some(local)) => {
+                let mode = here.tree.mode(local.mode, Mode::File);
+                self.found.lock().new.push((path, Local { mode, ..local }))
+            }
             Some(None) => return skip(path, "it is a socket, pipe or device"),
             None => {}
         }

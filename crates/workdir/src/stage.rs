@@ -77,8 +77,9 @@ impl WorkingCopy {
     fn old(&self, candidate: &Candidate) -> Result<Option<Old>> {
         let Some((tracked, path)) = &candidate.here else { return Ok(None) };
         Ok(self.tree.hash(path)?.map(|(local, hash)| {
-            let edited = !candidate.discard && (local.mode, hash) != (tracked.mode, tracked.hash);
-            Old { path: path.clone(), mode: local.mode, hash, edited }
+            let mode = self.tree.mode(local.mode, tracked.mode);
+            let edited = !candidate.discard && (mode, hash) != (tracked.mode, tracked.hash);
+            Old { path: path.clone(), mode, hash, edited }
         }))
     }
 

@@ -84,6 +84,8 @@ pub type Reader = Box<dyn Read + Send>;
 
 pub struct Tree {
     root: OwnedFd,
+    /// Whether the disk calls every file executable, as those made for Windows do.
+    loses_modes: bool,
     /// On a disk that folds case, the paths known to be there in exactly that spelling.
     spellings: Option<Mutex<FxHashSet<RepoPath>>>,
 }
@@ -94,7 +96,18 @@ impl Tree {
     pub fn open(root: &Path) -> Result<Self> {
         let root = fs::open(root, DIRECTORY, fs::Mode::empty()).map_err(failed("open", root.display()))?;
         let folds = fs::statat(&root, ".OGV", AtFlags::SYMLINK_NOFOLLOW).is_ok();
-        Ok(Self { root, spellings: folds.then(Mutex::default) })
+        let probe = stat(&root, b".ogv/lock").ok().flatten().as_ref().and_then(Local::of);
+        let loses_modes = probe.is_some_and(|lock| lock.mode == Mode::Executable);
+        Ok(Self { root, loses_modes, spellings: folds.then(Mutex::default) })
+    }
+
+    /// A file's mode, given the one on record, which stands where the disk cannot tell.
+    pub fn mode(&self, found: Mode, recorded: Mode) -> Mode {
+        match (found, recorded) {
+            _ if !self.loses_modes || found == Mode::Symlink => found,
+            (_, Mode::Symlink) => Mode::File,
+            _ => recorded,
+        }
     }
 
     /// The directory at `path`, or `None` if there is none or something else is in its way.

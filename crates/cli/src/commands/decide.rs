@@ -9,7 +9,7 @@ use ogv_core::api::Target;
 use ogv_core::{
     Conflict, ConflictKind, EditId, FileView, Proposal, TrackKind, Wanted, WantedConflicts, fail,
 };
-use ogv_edit::{Decision, Versions, versions};
+use ogv_edit::{Decision, Versions, edits_to_merge, versions};
 
 use crate::context::Context;
 use crate::merge_tool;
@@ -115,14 +115,14 @@ fn read(file: &Path) -> Result<Bytes> {
 }
 
 fn merge_with(tool: &str, view: &FileView, conflict: &Conflict) -> Result<Bytes> {
-    let held = conflict.contenders.iter().filter(|each| !each.in_tree && each.proposal != Proposal::Drop);
-    let held = Vec::from_iter(held.filter(|each| each.proposal != Proposal::Malformed));
-    if conflict.kind != ConflictKind::Contended(TrackKind::Content) || held.is_empty() {
+    let on_lines = conflict.kind == ConflictKind::Contended(TrackKind::Content);
+    let held = if on_lines { edits_to_merge(view, conflict.id)? } else { Vec::new() };
+    if held.is_empty() {
         bail!("this conflict has no lines for a tool to merge; use --keep or --file");
     }
     let mut merged = view.lines.text.clone();
-    for contender in held {
-        let versions = Versions { ours: merged, ..versions(view, view.source(contender.source).edit)? };
+    for edit in held {
+        let versions = Versions { ours: merged, ..versions(view, edit)? };
         let result = merge_tool::run(tool, &view.last_entry.path, &versions)?;
         merged =
             result.context("the merge tool failed, so nothing was decided; run it again, or use --keep")?;

@@ -95,3 +95,17 @@ commands! {
     Completions => completions,
     Man => man,
 }
+
+impl Command {
+    /// For a command that is over in milliseconds, starting a thread for each core would be most of its cost.
+    pub fn network_threads(&self) -> Option<usize> {
+        use Command::*;
+        match self {
+            Status(_) | Diff(_) | Mv(_) | Cat(_) | Ls(_) | Log(_) | Show(_) | Blame(_) => Some(1),
+            Conflicts(_) | Decide(_) | Tag(_) | Watch(_) | Completions(_) | Man(_) => Some(1),
+            Land(_) | Sync(_) => Some(2),
+            Clone(_) => Some(4),
+            _ => None,
+        }
+    }
+}

@@ -9,6 +9,7 @@ mod merge_tool;
 mod output;
 mod patch;
 mod session;
+mod startup;
 
 use std::process::ExitCode;
 
@@ -39,16 +40,12 @@ Examples:
 Exit status: 0 done, 1 failed, 2 wrong usage, 75 try again.";
 
 fn main() -> ExitCode {
+    startup::allow_huge_pages(false);
     let Cli { command, context } = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(usage) => return failure::report_usage(&usage),
     };
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    if let Some(threads) = command.network_threads() {
-        ogv_workdir::reserve_descriptors();
-        runtime.worker_threads(threads);
-    }
-    let runtime = runtime.enable_all().build().map_err(Into::into);
+    let runtime = startup::runtime(command.network_threads()).map_err(Into::into);
     let outcome = runtime.and_then(|runtime| runtime.block_on(command.run(&context)));
     context.remember_token();
     match outcome {

@@ -102,12 +102,6 @@ impl WorkingCopy {
     }
 }
 
-/// Grows the table of open files. Call it before starting any thread: once the table is shared, Linux
-/// stalls every thread for several milliseconds each time that it grows.
-pub fn reserve_descriptors() {
-    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), 511).ok();
-}
-
 async fn lock(home: &Home, patience: Duration) -> Result<File> {
     let file = File::options().create(true).append(true).open(home.file("lock"));
     let file = file.map_err(failed("open", ".ogv/lock"))?;

@@ -1,0 +1,34 @@
+# Landing again before a sync
+
+## The problem
+
+A working copy signs each change against the file's gaps at the cut where it last saw the file. After a land there
+may be no such cut: the edit was held, or it merged with work that the copy has not synced. The file on the disk is
+then a version that the tree never had. The next land must not undo the rival, and must not say the first edit twice.
+
+## Options
+
+1. **Have `land` rewrite the file to the tree's version.** Not built. A script or an editor that writes the file again
+   from its own memory would then undo the unseen work, as a clean edit with no conflict.
+2. **Keep the landed bytes, and merge the next change onto the tree** three ways. If that clashes, merge it onto the
+   version last seen; if that clashes too, sign the whole file against that version. Built first, and it passed every
+   story test. A random test, in which two copies insert unique lines and land or sync at random, failed on its second
+   seed: two lines came out twice. The last fallback repeated hunks that had already applied, and `decide --all` kept
+   both. My wrong guess was that this fallback would be rare and harmless. One clashing hunk sends the whole file there.
+3. **Apply the landed edits to the view that was last seen.** This gives the real gaps of the version on the disk, so
+   the next edit holds only what is new, and contends with exactly what it touches. Chosen. It passed the same test on
+   40 seeds (three run each time). It also needs no saved copies of files, as the edits are fetched by id.
+
+## The one special case
+
+With option 3 alone, changing held lines again would build on the held edit. That is a private chain: its depth would
+displace the rival, just because the loser edited twice. So a held edit that the change would build on is left out of
+the view. The new edit says it again with more, at the same depth, and a second operation drops the old one. The drop
+cannot share an operation with the new edit, because naming the old one as a parent lends its depth.
+
+## What is left
+
+- After deciding for your own edit, changing the same lines before a sync makes a needless conflict, if the tree's file
+  also differs elsewhere. Nothing is lost.
+- If someone absorbs the old attempt between the read and the drop, keeping every block of the new one can double it.
+  This is from reading the code; no test has shown it.

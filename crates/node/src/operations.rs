@@ -1,5 +1,6 @@
 //! Reads of whole operations: the index says where they are, and a store that holds them has their bytes.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -22,6 +23,8 @@ use crate::topology::by_route;
 use crate::{Node, sized};
 
 const OPERATIONS_PER_CALL: usize = 1024;
+/// A page of history first reads this many more patches than it needs, as some are repeats.
+const SPARE_PATCHES: usize = 32;
 /// A scan reads backwards this many packs at a time, and hands back the rest after this many bytes.
 const SCAN_PACKS: u64 = 32;
 const SCAN_BYTES: usize = 32 << 20;
@@ -193,11 +196,26 @@ impl Node {
         token: &Token,
     ) -> Result<Page<Summary>> {
         let (moment, limit) = (owner.moment(token, true).await?, page(limit).min(OPERATIONS_PER_CALL));
-        let at = moment.clone();
-        let ops = owner.slowly(move |view| view.history(&target, skip as usize, limit, &at)).await?;
-        let located = self.locate_all(&ops.items, token).await?;
-        let mut items = self.ask_stores(&ops.items, &located, PeerCall::Summarise, summary_bytes).await?;
-        let more = ops.more || items.len() < ops.items.len();
+        let (skip, mut count) = (skip as usize, skip as usize + limit + SPARE_PATCHES);
+        let Page { items: ops, more } = loop {
+            let (target, at) = (target.clone(), moment.clone());
+            let patches = owner.slowly(move |view| view.history(&target, count, &at)).await?;
+            let located = self.locate_all(&Vec::from_iter(patches.iter().map(|(op, _)| *op)), token).await?;
+            let (is_all, mut seen) = (patches.len() < count, BTreeSet::new());
+            // A late retry of an operation may come after its children, so only its first copy counts.
+            let firsts = patches.into_iter().zip(located).filter(|((op, position), found)| {
+                let is_staged =
+                    !matches!(found.standing, Standing::Counts(counts) if counts == found.position);
+                (is_staged || *position == found.position) && seen.insert(*op)
+            });
+            let page = Page::of(firsts.map(|((op, _), found)| (op, found)).skip(skip).collect(), limit);
+            if page.more || is_all {
+                break page;
+            }
+            count *= 2;
+        };
+        let (ops, located): (Vec<OpId>, Vec<Located>) = ops.into_iter().unzip();
+        let mut items = self.ask_stores(&ops, &located, PeerCall::Summarise, summary_bytes).await?;
         let named = owner.slowly(move |view| {
             items
                 .iter_mut()
@@ -205,7 +223,7 @@ impl Node {
             up_to_answer_size(items.into_iter().map(Ok), summary_bytes)
         });
         let items = named.await?;
-        Ok(Page { more: more || items.len() < ops.items.len(), items })
+        Ok(Page { more: more || items.len() < ops.len(), items })
     }
 
     pub(crate) async fn scan(

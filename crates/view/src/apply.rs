@@ -6,6 +6,7 @@ use crate::chain::Stored;
 use crate::feed::{Item, TrackPatch};
 use crate::files::{FileIx, Files};
 use crate::rows::Key;
+use crate::timeline::Placed;
 use crate::{Slice, State, View};
 
 /// A staged patch: its file, its track, and the offset and size of its bytes in the log.
@@ -21,9 +22,9 @@ impl View {
         state.torn = true;
         self.add_to_index(&mut state.index, additions);
         for slice in slices {
-            state.timeline.add(slice.position, &slice.rests_on, &self.rows)?;
+            let pack = state.timeline.add(slice.position, &slice.rests_on, &self.rows)?;
             for item in slice.items {
-                self.apply_item(&mut state, slice.position, item)?;
+                self.apply_item(&mut state, pack, item)?;
             }
         }
         state.timeline.renew_token();
@@ -32,11 +33,11 @@ impl View {
         self.log.flush_if_full()
     }
 
-    fn apply_item(&self, state: &mut State, position: Position, item: Item) -> Result<()> {
+    fn apply_item(&self, state: &mut State, pack: Placed, item: Item) -> Result<()> {
         match item {
             Item::Patch(TrackPatch { file, track, body }) => {
                 let bytes = body.0.len();
-                self.add_patch(&mut state.files, position, (file, track), Stored::Here(body), bytes)?;
+                self.add_patch(&mut state.files, pack, (file, track), Stored::Here(body), bytes)?;
             }
             Item::Staged(op, patches) => {
                 let park = |it: &TrackPatch| (it.file, it.track, self.log.append(&it.body), it.body.0.len());
@@ -46,16 +47,10 @@ impl View {
                 for part in parts {
                     let Some(parked) = self.rows.get::<Vec<Parked>>(Key::Parked(part))? else { continue };
                     if self.rows.get::<Position>(Key::Published(part))?.is_none() {
-                        self.rows.put(Key::Published(part), &position);
+                        self.rows.put(Key::Published(part), &pack.position);
                     }
                     for (file, track, offset, bytes) in parked {
-                        self.add_patch(
-                            &mut state.files,
-                            position,
-                            (file, track),
-                            Stored::Parked(offset),
-                            bytes,
-                        )?;
+                        self.add_patch(&mut state.files, pack, (file, track), Stored::Parked(offset), bytes)?;
                     }
                 }
             }
@@ -67,7 +62,7 @@ impl View {
     fn add_patch(
         &self,
         files: &mut Files,
-        position: Position,
+        pack: Placed,
         (file, track): (FileId, TrackKind),
         body: Stored,
         bytes: usize,
@@ -75,10 +70,10 @@ impl View {
         let ix = files.find_or_add(file);
         let is_first = files.get(ix).chain(track).tail == 0;
         match track {
-            TrackKind::Content => self.link(&mut files.change(ix).content, position, body, bytes),
+            TrackKind::Content => self.link(&mut files.change(ix).content, pack, body, bytes),
             TrackKind::Name => {
                 let patch = self.patch(&body)?;
-                self.link(&mut files.change(ix).names, position, body, bytes);
+                self.link(&mut files.change(ix).names, pack, body, bytes);
                 self.reduce_name(files, ix, &patch, is_first)?;
             }
         }

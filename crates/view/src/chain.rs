@@ -11,6 +11,7 @@ use crate::feed::PatchBytes;
 use crate::files::FileIx;
 use crate::rows::Key;
 use crate::squeeze::{expand, squeeze};
+use crate::timeline::Placed;
 use crate::{Moment, View};
 
 /// A checkpoint waits until the patches since the last take this many times its size, which bounds the
@@ -30,12 +31,17 @@ pub struct Chain {
     pub patches: u32,
     bytes: u32,
     head_bytes: u32,
+    /// The greatest height of any link.
+    highest: u64,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Link {
     previous: u64,
     pub position: Position,
+    pub height: u64,
+    /// How far above it the highest link before it is.
+    pub overhang: u64,
     pub body: Stored,
 }
 
@@ -88,11 +94,24 @@ impl Chain {
 }
 
 impl View {
-    pub(crate) fn link(&self, chain: &mut Chain, position: Position, body: Stored, bytes: usize) {
+    pub(crate) fn link(
+        &self,
+        chain: &mut Chain,
+        Placed { height, position }: Placed,
+        body: Stored,
+        bytes: usize,
+    ) {
         if chain.tail == 0 {
             chain.head_bytes = bytes as u32;
         }
-        chain.tail = self.log.append(&Link { previous: chain.tail, position, body });
+        chain.highest = chain.highest.max(height);
+        chain.tail = self.log.append(&Link {
+            previous: chain.tail,
+            position,
+            height,
+            overhang: chain.highest - height,
+            body,
+        });
         chain.patches = chain.patches.saturating_add(1);
         chain.bytes = chain.bytes.saturating_add(bytes as u32);
     }

@@ -8,7 +8,7 @@ use crate::log::Log;
 use crate::rows::Key;
 use crate::{Config, Moment, Slice, View};
 
-/// Where an operation is stored.
+/// Where an operation is stored: of several copies, the one that all its children come after.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Located {
     pub position: Position,
@@ -140,7 +140,12 @@ impl View {
     pub fn locate(&self, op: OpId, moment: &Moment) -> Result<Option<Located>> {
         let inside = |position: &Position| moment.cut.contains(*position);
         let Some(Row { staged, copies }) = self.row(op)? else { return Ok(None) };
-        let Some(position) = copies.into_iter().find(inside) else { return Ok(None) };
+        let mut copies: Vec<Position> = copies.into_iter().filter(inside).collect();
+        if copies.len() > 1 {
+            let placed = copies.iter().map(|&copy| self.placed(copy)).collect::<Result<Vec<_>>>()?;
+            copies = placed.into_iter().min().map(|first| first.position).into_iter().collect();
+        }
+        let Some(position) = copies.pop() else { return Ok(None) };
         let counts = if staged { self.rows.get(Key::Published(op))?.filter(inside) } else { Some(position) };
         Ok(Some(Located { position, standing: counts.map_or(Standing::Unpublished, Standing::Counts) }))
     }
@@ -178,7 +183,10 @@ impl View {
         while next > first {
             let tally: Tally = self.log.read(next)?;
             for Sighting { op, position, repeat } in tally.sightings {
-                let first_copy = || Ok::<_, ogv_core::Error>(self.locate(op, moment)?.map(|at| at.position));
+                let first_copy = || {
+                    let copies = self.row(op)?.unwrap_or_default().copies;
+                    Ok::<_, ogv_core::Error>(copies.into_iter().find(|copy| moment.cut.contains(*copy)))
+                };
                 if moment.cut.contains(position) && (!repeat || first_copy()? == Some(position)) {
                     frontier.add(op);
                 }

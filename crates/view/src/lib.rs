@@ -12,6 +12,7 @@ mod chain;
 mod digest;
 mod feed;
 mod files;
+mod history;
 mod index;
 mod log;
 mod names;

@@ -1,11 +1,10 @@
 //! Reading one file, through a cache of reduced files.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::api::{Content, Page, Target};
-use ogv_core::{Edit, FileId, FileView, OpId, Piece, Result, Shard, TrackKind, Wanted, WantedConflicts, fail};
+use ogv_core::api::{Content, Target};
+use ogv_core::{Edit, FileId, FileView, Piece, Result, Shard, TrackKind, Wanted, WantedConflicts, fail};
 use ogv_reduce::{Claim, FileState};
 use parking_lot::MutexGuard;
 
@@ -99,14 +98,15 @@ impl View {
                 if !state.content.exists() {
                     fail!(NotFound, "there is no file {} at this cut", snapshot.content.0.file);
                 }
-                let is_long = wanted.conflicts != WantedConflicts::None && state.open_conflicts()? > QUICK_CONFLICTS;
+                let is_long =
+                    wanted.conflicts != WantedConflicts::None && state.open_conflicts()? > QUICK_CONFLICTS;
                 if effort == Effort::Quick && is_long { Ok(None) } else { state.view(wanted).map(Some) }
             })?;
             return Ok(view.map(|view| (moment, view)));
         }
     }
 
-    fn find_served(&self, target: &Target, moment: &Moment) -> Result<FileIx> {
+    pub(crate) fn find_served(&self, target: &Target, moment: &Moment) -> Result<FileIx> {
         self.with_names(moment, |names| match names.find(target)? {
             ix if self.serves(names.files.get(ix).id) => Ok(ix),
             _ => fail!(Unavailable, "that file is in another node's shard now; ask again"),
@@ -183,32 +183,5 @@ impl View {
             true => Ok(seen.state.content.content()),
             false => fail!(NotFound, "there is no file {file} at this cut"),
         })
-    }
-
-    /// The operations on a file, in the reverse of the order in which they were applied here.
-    pub fn history(&self, target: &Target, skip: usize, limit: usize, moment: &Moment) -> Result<Page<OpId>> {
-        let ix = self.find_served(target, moment)?;
-        let Snapshot { names, content, .. } = self.with_names(moment, |names| Snapshot::take(&names, ix))?;
-        let (mut found, mut ops) = (Vec::new(), BTreeSet::new());
-        for (_, chain) in [names, content] {
-            ops.clear();
-            for link in self.links(chain.tail, 0) {
-                let (offset, link) = link?;
-                if ops.len() > skip + limit {
-                    break;
-                }
-                if moment.cut.contains(link.position) {
-                    let op = self.patch(&link.body)?.op;
-                    ops.insert(op);
-                    found.push((offset, op));
-                }
-            }
-        }
-        found.sort_unstable_by(|a, b| b.cmp(a));
-        ops.clear();
-        Ok(Page::of(
-            found.into_iter().map(|(_, op)| op).filter(|op| ops.insert(*op)).skip(skip).collect(),
-            limit,
-        ))
     }
 }

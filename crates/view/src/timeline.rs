@@ -1,5 +1,6 @@
 //! Cuts: which one a token stands for, and where in the log it lies.
 
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use ogv_core::{ClusterId, Cut, Position, Result, StreamId, Token, fail};
@@ -24,6 +25,20 @@ pub struct Moment {
     pub(crate) upper: u64,
 }
 
+/// A pack, in an order that every view of the cluster agrees on, and that puts it after all that it rests on.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Placed {
+    /// How many packs its closure has.
+    pub height: u64,
+    pub position: Position,
+}
+
+impl Placed {
+    fn on(base: &Cut, position: Position) -> Self {
+        Self { height: base.iter().chain([position]).map(|last| last.number).sum(), position }
+    }
+}
+
 /// The view's cut when its log ended at `offset`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Mark {
@@ -42,9 +57,10 @@ pub struct Timeline {
     rested_on: Cut,
     /// Oldest first. The first is the empty cut.
     marks: Vec<Mark>,
-    /// The newest `Key::Base` row of the streams that have moved since the view was opened.
+    /// For the streams that have moved since the view was opened: the newest `Key::Base` row but for the
+    /// first, and all that the stream rests on.
     #[serde(skip)]
-    bases: FxHashMap<StreamId, Cut>,
+    bases: FxHashMap<StreamId, (Cut, Cut)>,
 }
 
 impl Timeline {
@@ -56,23 +72,23 @@ impl Timeline {
 
     /// The row of a stream's first pack holds all that it rests on, dead streams included. Each later row
     /// holds what has been added since the first, so two rows give any pack's base.
-    pub fn add(&mut self, position: Position, rests_on: &Cut, rows: &Rows) -> Result<()> {
+    pub fn add(&mut self, position: Position, rests_on: &Cut, rows: &Rows) -> Result<Placed> {
         assert!(position.number == self.cut.get(position.stream) + 1, "a stream is applied in order");
         assert!(self.cut.covers(rests_on), "a pack is applied after those that it rests on");
         Arc::make_mut(&mut self.cut).add(position);
-        if rests_on.is_empty() {
-            return Ok(());
+        let (later, whole) = match self.bases.entry(position.stream) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => place.insert((later_base(position, rows)?, base(position, rows)?)),
+        };
+        if !rests_on.is_empty() {
+            self.rested_on.join(rests_on);
+            whole.join(rests_on);
+            if position.number > 1 {
+                later.join(rests_on);
+            }
+            rows.put(Key::Base(position), if position.number > 1 { &*later } else { rests_on });
         }
-        self.rested_on.join(rests_on);
-        if position.number == 1 {
-            rows.put(Key::Base(position), rests_on);
-            return Ok(());
-        }
-        let mut base = self.bases.remove(&position.stream).map_or_else(|| later_base(position, rows), Ok)?;
-        base.join(rests_on);
-        rows.put(Key::Base(position), &base);
-        self.bases.insert(position.stream, base);
-        Ok(())
+        Ok(Placed::on(whole, position))
     }
 
     pub fn renew_token(&mut self) {
@@ -101,6 +117,13 @@ impl Timeline {
         let inside = self.marks.partition_point(|mark| cut.covers(&mark.cut));
         (&self.marks[inside - 1], self.marks.get(self.marks.partition_point(|mark| !mark.cut.covers(cut))))
     }
+}
+
+/// All that a pack rests on in other streams.
+fn base(position: Position, rows: &Rows) -> Result<Cut> {
+    let mut base = later_base(position, rows)?;
+    base.join(&rows.get(Key::Base(Position { number: 1, ..position }))?.unwrap_or_default());
+    Ok(base)
 }
 
 fn later_base(position: Position, rows: &Rows) -> Result<Cut> {
@@ -143,10 +166,13 @@ impl View {
     fn closure(&self, packs: &Cut) -> Result<Cut> {
         let mut cut = packs.clone();
         for position in packs.iter() {
-            cut.join(&self.rows.get(Key::Base(Position { number: 1, ..position }))?.unwrap_or_default());
-            cut.join(&later_base(position, &self.rows)?);
+            cut.join(&base(position, &self.rows)?);
         }
         Ok(cut)
+    }
+
+    pub(crate) fn placed(&self, position: Position) -> Result<Placed> {
+        Ok(Placed::on(&base(position, &self.rows)?, position))
     }
 
     /// Notes where the log ends at this cut. Reads at a past cut look through the log between two marks.

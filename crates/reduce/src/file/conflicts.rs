@@ -140,9 +140,11 @@ impl Reading<'_> {
             let named = || with_hunks.iter().filter(|(Reverse((named, _)), ..)| *named);
             let theirs: BTreeSet<usize> = named().map(|&(_, _, conflict, _)| conflict).collect();
             let mut needed = self.content.carried(named().map(|&(_, edit, ..)| edit).collect())?;
-            let is_rival = |at: usize, rank: usize| theirs.contains(&at) && conflicts[at].contenders[rank].in_tree;
+            let is_rival =
+                |at: usize, rank: usize| theirs.contains(&at) && conflicts[at].contenders[rank].in_tree;
             needed.extend(with_hunks.iter().filter(|it| is_rival(it.2, it.3)).map(|it| it.1));
-            for (.., conflict, contender) in with_hunks.extract_if(.., |(_, edit, ..)| !needed.contains(edit)) {
+            for (.., conflict, contender) in with_hunks.extract_if(.., |(_, edit, ..)| !needed.contains(edit))
+            {
                 conflicts[conflict].contenders[contender].proposal = Proposal::Omitted;
             }
         }

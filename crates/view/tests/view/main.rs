@@ -151,6 +151,40 @@ async fn a_token_drops_the_streams_that_others_rest_on() {
 }
 
 #[tokio::test]
+async fn a_file_has_one_history_in_whatever_order_its_packs_came() {
+    let world = World::new(&mut StdRng::seed_from_u64(3), 120);
+    let [one, other] = [1, 2].map(|seed| open(&MemoryDisk::new(seed), &world, 0).unwrap());
+    feed(&one, &world, 120);
+    while other.cut() != one.cut() {
+        let cut = other.cut();
+        let next = world
+            .packs
+            .iter()
+            .rfind(|pack| {
+                pack.closure.beyond(&cut).iter().eq([pack.position])
+                    && cut.get(pack.position.stream) + 1 == pack.position.number
+            })
+            .unwrap();
+        other
+            .apply(vec![Slice::new(next.position, next.rests_on.clone(), &next.ops, other.shards())])
+            .unwrap();
+    }
+    let files: BTreeSet<FileId> =
+        world.packs.iter().flat_map(|pack| &pack.ops).flat_map(|it| it.op.files(it.id)).collect();
+    let mut longest = 0;
+    for target in files.into_iter().map(Target::File) {
+        let history =
+            |view: &View, count| view.history(&target, count, &view.now().unwrap()).unwrap_or_default();
+        let all = history(&one, ALL);
+        longest = longest.max(all.len());
+        for count in 1..=all.len() {
+            assert_eq!(history(&other, count), all[..count]);
+        }
+    }
+    assert!(longest > 20);
+}
+
+#[tokio::test]
 async fn a_damaged_log_gives_an_error_and_never_another_tree() {
     let world = World::new(&mut StdRng::seed_from_u64(2), 60);
     let mut noticed = 0;

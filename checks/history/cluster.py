@@ -44,7 +44,7 @@ class Cluster:
         return list(self.command("status")["nodes"])
 
     def restart(self) -> None:
-        """Starts what was killed. Returns when every node is ready, so nothing may be paused or cut off."""
+        """Starts what was killed. Returns when every node is ready, which a pause or a cut delays."""
         for name, node in self.nodes.items():
             if name not in self._killed and not is_running(node["pid"]):
                 self.recorder.add("trouble", what=f"{name} stopped by itself: {last_lines(node['log'])}")

@@ -37,6 +37,7 @@ class Ending:
         self.target.recorder.add("final", token=token, root=self.root, nodes=self.target.urls)
         self.shell.run("verify", "--every-region", "--at", token, timeout=120)
         self._read_everything(token)
+        self._ask("welcome", {})  # For the names of the nodes.
 
     def _ask(self, call: str, query: Json, url: str | None = None) -> Any:
         return self.api.insist([url] if url else self.target.urls, call, query, None, self.run.patience)
@@ -54,11 +55,9 @@ class Ending:
 
     def _await_health(self) -> None:
         deadline = time.monotonic() + self.run.patience
-        while ill := [
-            node for node in self._ask("status", {}) if node["health"] != "ready" or node["alarms"]
-        ]:
+        while ill := [node for node in self._ask("status", {}) if node["health"] != "ready"]:
             if time.monotonic() > deadline:
-                raise GaveUp(f"not healthy: {[(n['node'], n['health'], n['alarms']) for n in ill]}")
+                raise GaveUp(f"not ready: {[(n['node'], n['health'], n['alarms']) for n in ill]}")
             time.sleep(0.2)
 
     def _read_everything(self, token: str) -> None:

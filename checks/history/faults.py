@@ -4,6 +4,7 @@ import random
 import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import Cluster
 from .record import Json
@@ -33,11 +34,13 @@ class Faults:
         began = recorder.now()
         fault = KINDS[kind](self)
         start = recorder.now()
-        time.sleep(hold_s)
-        recorder.add("fault", kind=kind, start=start, **fault)
-        cluster.command("heal")
-        cluster.send(self.names, signal.SIGCONT)
-        cluster.restart()
+        with ThreadPoolExecutor(1) as pool:
+            restart = pool.submit(cluster.restart).result if fault.get("starts_at_once") else cluster.restart
+            time.sleep(hold_s)
+            recorder.add("fault", kind=kind, start=start, **fault)
+            cluster.command("heal")
+            cluster.send(self.names, signal.SIGCONT)
+            restart()
         cluster.await_all("ready", lambda node: node["health"] == "ready")
         recorder.add("recovery", start=began, split="no_majority" in fault or "cut" in fault)
         if kind == "corrupt-packs":
@@ -124,7 +127,11 @@ class Faults:
         name = self.rng.choice([name for name in self.names if name not in behind])
         self.cluster.kill([name])
         self.cluster.wipe(name)
-        return {"nodes": [name], "cut": behind}
+        if self.rng.random() < 0.5:
+            # The empty node then finds only the region that is behind.
+            self.cluster.pause([other for other in self.names if other != name and other not in behind])
+            self.cluster.command("heal")
+        return {"nodes": [name], "cut": behind, "starts_at_once": True}
 
 
 KINDS: dict[str, Callable[[Faults], Json]] = {

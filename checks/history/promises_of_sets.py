@@ -161,13 +161,22 @@ def same_digests(history: History) -> Found:
             yield violation(f"it counts {answer['operations']} operations in a cut of {count}", event)
 
 
-def sound_views_stay(history: History) -> Found:
+def sound_disks_stay_sound(history: History) -> Found:
     """A view that fails its audit is rebuilt, which would hide from clients that it was ever wrong."""
+
+    def damaged(before: Json) -> set[str]:
+        faults = (fault for fault in history.events("fault") if fault["end"] < before["end"])
+        return {name for fault in faults if "damage" in fault for name in fault["nodes"]}
+
     for calm in history.events("calm"):
-        faults = [fault for fault in history.events("fault") if fault["end"] < calm["end"]]
-        damaged = {name for fault in faults if fault.get("damage") for name in fault["nodes"]}
-        for name in set(calm["rebuilds"]) - damaged:
+        for name in set(calm["rebuilds"]) - damaged(calm):
             yield violation(f"{name} threw away a view that nothing had damaged", calm)
+    for welcome, status in zip(history.calls("welcome"), reversed(history.calls("status")), strict=False):
+        for node in status["answer"]:
+            if node["alarms"] and (name := welcome["answer"]["nodes"][node["node"]]["name"]) not in damaged(
+                status
+            ):
+                yield violation(f"nothing damaged {name}, and it ends with {node['alarms']}", status)
 
 
 def converges(history: History) -> Found:

@@ -23,7 +23,7 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     sets.fresh_unless_cut,
     sets.reads_repeat,
     sets.same_digests,
-    sets.sound_views_stay,
+    sets.sound_disks_stay_sound,
     files.same_files,
     files.true_authors,
     files.applied_once,

@@ -26,7 +26,9 @@ def test_a_run_on_a_hot_file_has_the_same_digests(tmp_path):
     env = {"PATH": os.environ["PATH"], "OGV_HOME": str(tmp_path / "home"), "USER": "ada"}
 
     def run(*command):
-        return json.loads(subprocess.run(command, env=env, cwd=HERE, stdout=subprocess.PIPE, check=True).stdout)
+        return json.loads(
+            subprocess.run(command, env=env, cwd=HERE, stdout=subprocess.PIPE, check=True).stdout
+        )
 
     serve = ["ogv", "serve", tmp_path / "data", "--listen", "127.0.0.1:0"]
     with subprocess.Popen(serve, env=env, stdout=subprocess.PIPE, text=True) as node:

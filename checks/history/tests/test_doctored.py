@@ -169,9 +169,14 @@ def every_region_counts_a_duplicate(history, events):
         event["answer"]["operations"] += 1
 
 
-@lie("sound_views_stay")
+@lie("sound_disks_stay_sound")
 def an_audit_fails_on_a_sound_disk(history, events):
     history.events("calm")[0]["rebuilds"] = ["east-1"]
+
+
+@lie("sound_disks_stay_sound")
+def an_alarm_has_no_cause(history, events):
+    history.calls("status")[-1]["answer"][0]["alarms"] = ["a view differs"]
 
 
 @lie("same_files")

@@ -30,6 +30,13 @@ across regions would have cost the short stall when a node freezes. Instead, wit
 only once its view has the caller's token, so a write follows its reads to the other side. With global placement only one
 side acknowledges, and nothing waits.
 
+That was not all: the same test stalled twice more on starved cores. Printing each view's cut showed one node of the
+cut-off region a pack ahead of the other two, in a stream from outside. Its feed had gone around a slow local copy just
+before the cut. Its tokens and new packs then rested on a pack that its neighbours could not get. With regional placement a
+view now waits 2 s, not 250 ms, before it goes around its region's copy of another region's group. 17 runs on one core each
+then passed. A copy that is down or 2 s late at the instant of a cut can still stall its region's writers until the heal;
+closing that needs the view to fetch through the local copy.
+
 ## Faults found while specifying the formats
 
 - ZIP 215 accepts keys of small order, such as 64 zeros, and anyone can sign under one. Admission now refuses to grant them.

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::{Health, Target};
-use ogv_core::{Code, Cut, Error, Hash, NodeId, Result, Token, Wanted, WantedConflicts, codec, fail};
+use ogv_core::{
+    Code, Cut, Error, Hash, NodeId, Placement, Result, Token, Wanted, WantedConflicts, codec, fail,
+};
 use ogv_disk::blocking;
 use ogv_net::{HEDGE_DELAY, hedged};
 use ogv_view::{Moment, View};
@@ -267,7 +269,8 @@ impl Node {
             if let Some((holder, _)) = detour.lock().to.filter(|(_, since)| since.elapsed() < DETOUR) {
                 route.sort_by_key(|&id| id != holder);
             }
-            let delay = if is_behind { SLOW_HEDGE_DELAY } else { HEDGE_DELAY.max(2 * FEED_WAIT) };
+            let is_patient = is_behind || self.is_copied_in(group);
+            let delay = if is_patient { SLOW_HEDGE_DELAY } else { HEDGE_DELAY.max(2 * FEED_WAIT) };
             let answer = hedged(route.iter().copied(), delay, |to| {
                 let fed = self.call::<Fed>(to, &call);
                 async move { Ok((to, fed.await?)) }
@@ -294,6 +297,15 @@ impl Node {
         }
     }
 
+    /// Whether `group` votes in another region, and this region's writes go on without it. A view is then slow
+    /// to go around its region's copy: after a cut, the other views here could never get what only it had
+    /// taken, nor apply the packs that rest on that.
+    fn is_copied_in(&self, group: usize) -> bool {
+        let topology = self.topology();
+        let layout = topology.layout();
+        layout.placement == Placement::Regional && !topology.is_near(layout.groups[group].seats[0])
+    }
+
     /// A holder may answer promptly and yet lag, with a slow disk or a cut link. So the others are asked how
     /// far they are, and the feed moves to one whose packs have not come a tick later.
     async fn compare_holders(self: &Arc<Self>, follower: &Follower, group: usize, detour: &Mutex<Detour>) {
@@ -303,7 +315,7 @@ impl Node {
             let others = holders.get(1..).filter(|others| !others.is_empty()).unwrap_or(holders);
             let holder = others[turn % others.len()];
             let theirs = self.frontier_of(holder, TICK).await.map(|(cut, _)| cut).unwrap_or_default();
-            sleep(TICK).await;
+            sleep(if self.is_copied_in(group) { SLOW_HEDGE_DELAY } else { TICK }).await;
             let missed = theirs.beyond(&follower.inbox.lock().received);
             let mut detour = detour.lock();
             if detour.is_drained

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::TryStreamExt;
 use ogv_core::api::Target;
 use ogv_core::{
-    ConflictId, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted, WantedConflicts, fail,
+    Conflict, ConflictId, EditId, FileId, FileView, OpId, Proposal, RepoPath, Result, Signed, Token, Wanted,
+    WantedConflicts, fail,
 };
 use ogv_edit::{Decision, Draft};
 
@@ -74,6 +75,35 @@ impl Client {
         let mut draft = Draft::new();
         draft.decide(view, &others, conflict, decision)?;
         self.land(draft, message).await
+    }
+
+    /// The contender that `name` means: the start of its operation's id, or its author's name.
+    pub async fn contender(&self, view: &FileView, conflict: &Conflict, name: &str) -> Result<EditId> {
+        let (authors, digits) = (self.authors_of(view).await?, name.to_ascii_lowercase());
+        let sources = conflict
+            .contenders
+            .iter()
+            .map(|each| (each.proposal == Proposal::Drop, view.source(each.source)));
+        let is_meant = |source: &ogv_core::Source| {
+            !name.is_empty() && source.edit.op.to_string().starts_with(&digits)
+                || authors.name(source) == name
+        };
+        let mut meant = Vec::from_iter(
+            sources.filter(|(_, source)| is_meant(source)).map(|(drops, source)| (drops, source.edit)),
+        );
+        // One operation may be here as a change and as the drops that go with it.
+        meant.sort();
+        match meant.first() {
+            Some((_, first)) if meant.iter().all(|(_, other)| other.op == first.op) => Ok(*first),
+            Some(_) => {
+                fail!(
+                    Ambiguous,
+                    "{name:?} could be {} contenders; give more of an operation's id",
+                    meant.len()
+                )
+            }
+            None => fail!(NotFound, "{name:?} is no contender in this conflict; choose one that it lists"),
+        }
     }
 
     /// The views, besides the conflict's own file, that a decision on it needs.

@@ -110,12 +110,27 @@ impl Client {
         let ack = self.send(sealed).await?;
         let files = sealed.operations().last().map(|last| last.op.files(last.id)).unwrap_or_default();
         self.session.writes.lock().previous = Some((ack, files));
-        let views = self.live().read_back(sealed).await.ok();
+        Ok(self.outcome(sealed, self.live().read_back(sealed).await.ok()))
+    }
+
+    /// Waits until no open conflict names a change that has landed, and gives its outcome then.
+    pub async fn decided(&self, sealed: &Sealed) -> Result<Landed> {
+        loop {
+            let since = self.live().token();
+            let landed = self.outcome(sealed, Some(self.live().read_back(sealed).await?));
+            if landed.conflicts.is_empty() {
+                return Ok(landed);
+            }
+            futures::join!(self.wait_past(since), tokio::time::sleep(crate::watch::PACE)).0?;
+        }
+    }
+
+    fn outcome(&self, sealed: &Sealed, views: Option<Vec<FileView>>) -> Landed {
         let files = Vec::from_iter(views.iter().flatten().cloned().map(|view| Outcome { view }));
         let own = BTreeSet::from_iter(sealed.operations().map(|signed| signed.id));
         let conflicts = BTreeSet::from_iter(files.iter().flat_map(|file| naming(&file.view, &own)));
         let (conflicts, token) = (conflicts.into_iter().collect(), self.live().token());
-        Ok(Landed { op: sealed.op, token, conflicts, files, read_back: views.is_some() })
+        Landed { op: sealed.op, token, conflicts, files, read_back: views.is_some() }
     }
 
     async fn read_back(&self, sealed: &Sealed) -> Result<Vec<FileView>> {

@@ -5,6 +5,7 @@
 
 mod blame;
 mod calls;
+mod change;
 mod client;
 mod cluster;
 mod conflicts;
@@ -23,6 +24,7 @@ mod undo;
 mod watch;
 
 pub use blame::{Authors, Blame, BlameLine};
+pub use change::{Change, Wish, rewritten};
 pub use client::Client;
 pub use cluster::{Cluster, Options};
 pub use conflicts::Conflicts;

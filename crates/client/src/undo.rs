@@ -24,6 +24,11 @@ impl Client {
     /// Lands one change that takes back what is left of some operations. Everyone else's later work
     /// stays, and restored lines have their earlier authors.
     pub async fn undo(&self, undone: Undone, message: &str) -> Result<Landed> {
+        self.land(self.undoing(undone).await?, message).await
+    }
+
+    /// The draft that [`Client::undo`] lands.
+    pub async fn undoing(&self, undone: Undone) -> Result<Draft> {
         let exact = self.snapshot().await?;
         let (ops, files) = exact.select(undone).await?;
         if files.is_empty() {
@@ -46,7 +51,7 @@ impl Client {
         if draft.is_empty() {
             fail!(Invalid, "nothing is left to undo: it was undone or replaced already; see `ogv blame`");
         }
-        self.land(draft, message).await
+        Ok(draft)
     }
 
     /// The operations, with the parts that they publish, and the files that those change.

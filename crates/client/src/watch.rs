@@ -10,7 +10,7 @@ use crate::request::Retry;
 use crate::{Client, Stream};
 
 /// The least time between two looks, so that a busy repository gives larger updates rather than more.
-const PACE: Duration = Duration::from_millis(50);
+pub(crate) const PACE: Duration = Duration::from_millis(50);
 
 /// What happened between two cuts.
 #[derive(Clone, Debug)]
@@ -39,10 +39,15 @@ impl Client {
         updates.try_filter(|update| future::ready(!update.changed.is_empty())).boxed()
     }
 
+    /// A cut with more than `since`, or after a few seconds, the current one.
+    pub(crate) async fn wait_past(&self, since: Token) -> Result<Token> {
+        let wait = Request { token: since, exact: false, call: Call::Wait };
+        Ok(self.request(&wait, &mut Retry::new(self.timeout)).await?.token)
+    }
+
     /// Waits a few seconds at most for anything after `since`.
     pub async fn next_update(&self, since: Token, scope: RepoPath) -> Result<Update> {
-        let wait = Request { token: since.clone(), exact: false, call: Call::Wait };
-        let token = self.request(&wait, &mut Retry::new(self.timeout)).await?.token;
+        let token = self.wait_past(since.clone()).await?;
         let exact = self.at(token.clone());
         let changed: Vec<Changed> = exact.changed(since.clone(), scope.clone()).try_collect().await?;
         let mut conflicts: Vec<Conflicted> = Vec::new();

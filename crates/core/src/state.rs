@@ -113,6 +113,18 @@ pub enum ConflictKind {
     PathTaken,
 }
 
+impl ConflictKind {
+    /// What every interface calls it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Contended(TrackKind::Content) => "content",
+            Self::Contended(TrackKind::Name) => "name",
+            Self::DeletedAndEdited => "deleted_and_edited",
+            Self::PathTaken => "path_taken",
+        }
+    }
+}
+
 /// An open conflict.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conflict {

@@ -4,11 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
-use ogv_client::Client;
 use ogv_core::api::Target;
-use ogv_core::{
-    Conflict, ConflictKind, EditId, FileView, Proposal, TrackKind, Wanted, WantedConflicts, fail,
-};
+use ogv_core::{Conflict, ConflictKind, FileView, TrackKind, Wanted, WantedConflicts, fail};
 use ogv_edit::{Decision, Versions, edits_to_merge, versions};
 
 use crate::context::Context;
@@ -66,7 +63,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     };
     let (decision, how) = match &args.choice {
         Choice { keep: Some(name), .. } => {
-            let kept = contender(&client, &view, conflict, name).await?;
+            let kept = client.contender(&view, conflict, name).await?;
             (Decision::Keep(kept), format!("Keep {}", kept.op.short()))
         }
         Choice { file: Some(file), .. } => (Decision::File(read(file)?), "Merge".into()),
@@ -81,27 +78,6 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         hint("`ogv sync` brings the result into your files");
     }
     Ok(())
-}
-
-async fn contender(client: &Client, view: &FileView, conflict: &Conflict, name: &str) -> Result<EditId> {
-    let (authors, digits) = (client.authors_of(view).await?, name.to_ascii_lowercase());
-    let sources =
-        conflict.contenders.iter().map(|each| (each.proposal == Proposal::Drop, view.source(each.source)));
-    let is_meant = |source: &ogv_core::Source| {
-        !name.is_empty() && source.edit.op.to_string().starts_with(&digits) || authors.name(source) == name
-    };
-    let mut meant = Vec::from_iter(
-        sources.filter(|(_, source)| is_meant(source)).map(|(drops, source)| (drops, source.edit)),
-    );
-    // One operation may be here as a change and as the drops that go with it.
-    meant.sort();
-    match meant.first() {
-        Some((_, first)) if meant.iter().all(|(_, other)| other.op == first.op) => Ok(*first),
-        Some(_) => {
-            fail!(Ambiguous, "{name:?} could be {} contenders; give more of an operation's id", meant.len())
-        }
-        None => fail!(NotFound, "{name:?} is no contender in this conflict; `ogv conflicts` lists them"),
-    }
 }
 
 fn read(file: &Path) -> Result<Bytes> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::Json;
 use ogv_client::{Authors, reply};
 use ogv_core::api::Call;
-use ogv_core::{ConflictKind, FileView, OpId, Proposal, Signed, TrackKind};
+use ogv_core::{FileView, OpId, Proposal, Signed};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -81,12 +81,7 @@ fn describe(view: &FileView, authors: &Authors, operations: &BTreeMap<OpId, Sign
         id: conflict.id.to_string(),
         file: view.file.to_string(),
         path: Text::of(&view.last_entry.path.0),
-        kind: match conflict.kind {
-            ConflictKind::Contended(TrackKind::Content) => "content",
-            ConflictKind::Contended(TrackKind::Name) => "name",
-            ConflictKind::DeletedAndEdited => "deleted_and_edited",
-            ConflictKind::PathTaken => "path_taken",
-        },
+        kind: conflict.kind.name(),
         contenders: conflict.contenders.iter().map(contender).collect(),
     };
     view.conflicts.iter().map(conflict).collect()

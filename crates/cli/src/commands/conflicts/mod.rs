@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::Conflicts;
 use ogv_core::api::{Conflicted, Target};
-use ogv_core::{Conflict, ConflictKind, Contender, Lines, Operation, Proposal, Side, TrackKind};
+use ogv_core::{Conflict, Contender, Lines, Operation, Proposal, Side};
 use serde_json::{Value, json};
 
 use crate::context::Context;
@@ -97,12 +97,7 @@ fn as_json(file: &Conflicts, conflict: &Conflict) -> Value {
         let rest = json!({"in_tree": contender.in_tree, "stamp": stamp, "message": message, "labels": labels, "does": does, "sides": sides});
         describe::joined(json!({"op": file.view.source(contender.source).edit.op}), who.json(rest))
     };
-    let kind = match conflict.kind {
-        ConflictKind::Contended(TrackKind::Content) => "content",
-        ConflictKind::Contended(TrackKind::Name) => "name",
-        ConflictKind::DeletedAndEdited => "deleted_and_edited",
-        ConflictKind::PathTaken => "path_taken",
-    };
+    let kind = conflict.kind.name();
     let (path, contenders) =
         (file.view.last_entry.path.to_string(), conflict.contenders.iter().map(contender));
     json!({"id": conflict.id, "path": path, "kind": kind, "contenders": Vec::from_iter(contenders)})

@@ -88,13 +88,19 @@ impl Context {
         Options { timeout: self.timeout.unwrap_or(options.timeout), ..options }
     }
 
+    /// From `--url`, or else the working copy's.
+    pub fn repository_url(&self) -> Result<&str> {
+        match self.url.as_ref().or(self.home()?.map(|home| &home.settings.url)) {
+            Some(url) => Ok(url),
+            None => {
+                bail!("this is not a working copy, and no repository is named; give --url or set OGV_URL")
+            }
+        }
+    }
+
     /// Connects to `--url`, or else to the working copy's repository, with that copy's token.
     pub async fn connect(&self) -> Result<Client> {
-        let home = self.home()?;
-        let Some(url) = self.url.as_ref().or(home.map(|home| &home.settings.url)) else {
-            bail!("this is not a working copy, and no repository is named; give --url or set OGV_URL")
-        };
-        let client = self.connect_to(url).await?;
+        let (home, client) = (self.home()?, self.connect_to(self.repository_url()?).await?);
         // `--url` may name another cluster, to which this copy's token means nothing.
         if let Some(token) = home.map(|home| home.token()).filter(|token| client.observe(token).is_ok()) {
             self.session.client.set((client.clone(), token)).ok();

@@ -22,6 +22,7 @@ mod land;
 mod log;
 mod ls;
 mod man;
+mod mcp;
 mod mv;
 mod node;
 mod replay;
@@ -77,6 +78,7 @@ commands! {
     Undo => undo,
     Resolve => resolve,
     Git => git,
+    Mcp => mcp,
 
     // Running one.
     Bench => bench,

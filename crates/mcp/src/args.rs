@@ -1,0 +1,155 @@
+//! What each tool takes. The comments on fields are what a model reads.
+
+use std::collections::BTreeMap;
+
+use ogv_core::RepoPath;
+use rmcp::schemars::JsonSchema;
+use serde::Deserialize;
+
+/// A misspelt argument is refused, as ignoring one could widen an undo.
+macro_rules! arguments {
+    ($($item:item)*) => {$(
+        #[derive(Deserialize, JsonSchema)]
+        #[schemars(crate = "rmcp::schemars", inline)]
+        #[serde(deny_unknown_fields)]
+        $item
+    )*};
+}
+
+/// The arguments of a tool that signs an operation.
+macro_rules! signing {
+    ($(pub struct $name:ident { $($(#[$meta:meta])* pub $field:ident: $kind:ident $(<$($inner:ty),+>)?,)* })*) => {
+        arguments! {$(
+            pub struct $name {
+                $($(#[$meta])* pub $field: $kind $(<$($inner),+>)?,)*
+                /// Why, as in a commit message.
+                pub message: String,
+                /// Your model's name, for the record. Once a session is enough.
+                pub model: Option<String>,
+            }
+        )*}
+    };
+}
+
+arguments! {
+    pub struct Lines {
+        /// From the repository's root.
+        pub path: String,
+        /// The first line, counted from 1.
+        pub start: Option<u32>,
+        /// The last line.
+        pub end: Option<u32>,
+    }
+
+    pub struct List {
+        /// A directory. The default is the root.
+        #[serde(default)]
+        pub path: String,
+        /// List the files of its subdirectories too.
+        #[serde(default)]
+        pub recursive: bool,
+        /// Go on after this path.
+        pub after: Option<String>,
+    }
+
+    pub struct Log {
+        /// Only operations on this file or directory.
+        #[serde(default)]
+        pub path: String,
+        /// Only those by this author.
+        pub author: Option<String>,
+        /// Only those with all these labels, such as model and run.
+        #[serde(default)]
+        pub labels: BTreeMap<String, String>,
+        /// Go on after this operation.
+        pub after: Option<String>,
+    }
+
+    pub struct Conflicts {
+        /// Only in this file or directory.
+        #[serde(default)]
+        pub path: String,
+        /// Only those that name an edit of yours.
+        #[serde(default)]
+        pub mine: bool,
+        /// Show this one conflict whole.
+        pub id: Option<String>,
+        /// The page, counted from 1.
+        pub page: Option<usize>,
+    }
+
+    /// Give `path`, and one of: `old` with `new`, `content`, `move_to` or `delete`.
+    #[derive(Default)]
+    pub struct Step {
+        pub path: String,
+        pub old: Option<String>,
+        pub new: Option<String>,
+        /// Replace `old` everywhere.
+        #[serde(default)]
+        pub all: bool,
+        pub content: Option<String>,
+        pub move_to: Option<String>,
+        #[serde(default)]
+        pub delete: bool,
+    }
+}
+
+signing! {
+    pub struct Edit {
+        pub path: String,
+        /// The exact text to replace, without line numbers. It must stand in the file once.
+        pub old: String,
+        pub new: String,
+        /// Replace it everywhere instead.
+        #[serde(default)]
+        pub all: bool,
+    }
+
+    pub struct Write {
+        pub path: String,
+        /// The whole file.
+        pub content: String,
+    }
+
+    pub struct Move {
+        pub path: String,
+        /// Its new path, which must be free.
+        pub to: String,
+    }
+
+    pub struct Delete {
+        pub path: String,
+    }
+
+    pub struct Land {
+        pub changes: Vec<Step>,
+    }
+
+    pub struct Decide {
+        /// The conflict's id.
+        pub id: String,
+        /// A contender's id, to keep it and drop the others; or "all", to keep every block of lines, one after another; or "merge", to combine changes to different words.
+        pub keep: Option<String>,
+        /// Instead of `keep`: the text in the tree that your own merge replaces.
+        pub old: Option<String>,
+        /// With `old`: your merge of all the contenders.
+        pub new: Option<String>,
+        /// Instead of those: your merge as the whole file, which you must have read.
+        pub content: Option<String>,
+    }
+
+    pub struct Undo {
+        /// One operation's id.
+        pub op: Option<String>,
+        /// Instead: every operation by this author.
+        pub author: Option<String>,
+        /// Instead, or with `author`: every operation with all these labels, such as a run.
+        #[serde(default)]
+        pub labels: BTreeMap<String, String>,
+    }
+}
+
+/// Models often write `.`, `./src` or `src/`.
+pub fn path(text: &str) -> RepoPath {
+    RepoPath::new(Vec::from_iter(text.split('/').filter(|part| !matches!(*part, "" | "."))).join("/"))
+}

@@ -1,0 +1,245 @@
+//! Conflicts as short diffs, and decisions on those that were shown.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use ogv_client::{Client, Conflicts, rewritten};
+use ogv_core::api::Target;
+use ogv_core::{
+    Conflict, ConflictId, Contender, FileId, FileView, Proposal, Result, Side, fail, split_lines,
+};
+use ogv_edit::{Decision, Grain, diff_lines, is_binary};
+
+use crate::Agent;
+use crate::args::{self, path};
+use crate::memory::{Memory, weight};
+use crate::page::{self, LIST_BYTES, Page, one_line, word};
+use crate::writing::{replacement, report_unseen};
+
+/// What a listing shows of one conflict.
+const BRIEF_BYTES: usize = 800;
+/// What is shown of one line.
+const LINE_BYTES: usize = 2000;
+
+/// A page of conflicts, each in brief.
+pub struct Listing {
+    pub page: Page,
+    pub count: usize,
+    skip: usize,
+}
+
+impl Default for Listing {
+    fn default() -> Self {
+        Self { page: Page::new(usize::MAX), count: 0, skip: 0 }
+    }
+}
+
+impl Listing {
+    const LENGTH: usize = 4;
+
+    /// Adds a file's `wanted` conflicts. Gives false if some did not fit.
+    pub async fn add(
+        &mut self,
+        client: &Client,
+        memory: &mut Memory,
+        file: FileId,
+        wanted: &(dyn Fn(&Conflict) -> bool + Sync),
+    ) -> Result<bool> {
+        if self.count == Self::LENGTH {
+            return Ok(false);
+        }
+        let found = Arc::new(client.conflicts(Target::File(file), None).await?);
+        for conflict in
+            found.view.conflicts.iter().filter(|it| wanted(it)).skip(std::mem::take(&mut self.skip))
+        {
+            if self.count == Self::LENGTH {
+                return Ok(false);
+            }
+            let mut brief = Page::new(BRIEF_BYTES);
+            if !rows(&found, conflict).all(|row| brief.add(&row)) {
+                brief.text += &format!("[cut short: `conflicts` with id={:?}]\n", conflict.id.short());
+            }
+            self.page.add(&brief.text);
+            self.count += 1;
+            memory.show_conflict(conflict.id, &found);
+        }
+        Ok(true)
+    }
+}
+
+impl Memory {
+    fn show_conflict(&mut self, id: ConflictId, found: &Arc<Conflicts>) {
+        let operations: usize = found.operations.values().map(|signed| 3 * signed.bytes.len()).sum();
+        self.conflicts.insert(id, found.clone(), weight(&found.view) + operations);
+    }
+
+    fn shown_conflict(&self, prefix: &str) -> Option<(ConflictId, Arc<Conflicts>)> {
+        let digits = prefix.to_ascii_lowercase();
+        let mut meant = self.conflicts.keys().filter(|id| id.to_string().starts_with(&digits));
+        let id = *meant.next().filter(|_| !digits.is_empty() && meant.next().is_none())?;
+        Some((id, self.conflicts.get(&id)?.clone()))
+    }
+}
+
+impl Agent {
+    pub async fn show_conflicts(&self, asked: args::Conflicts) -> Result<String> {
+        let (memory, client) = (&mut *self.memory.lock().await, self.latest().await?);
+        let number = asked.page.unwrap_or(1).clamp(1, u32::MAX as usize);
+        let (text, more) = match &asked.id {
+            Some(id) => whole(client, memory, id, number).await?,
+            None => list(client, memory, &asked, number).await?,
+        };
+        Ok(match more {
+            true => format!("{text}[more: page={}]", number + 1),
+            false if !text.is_empty() => text,
+            false => if number == 1 { "No open conflicts." } else { "No more." }.into(),
+        })
+    }
+
+    /// Contenders that came after the conflict was shown stay open.
+    pub async fn decide_conflict(&self, asked: args::Decide) -> Result<String> {
+        let memory = &mut *self.memory.lock().await;
+        let client = self.writer(memory, asked.model).await?;
+        let Some((id, found)) = memory.shown_conflict(&asked.id) else {
+            fail!(
+                Invalid,
+                "a decision covers what you have seen; call `conflicts` with id={:?} first",
+                asked.id
+            );
+        };
+        let view = &found.view;
+        let decision = match (asked.keep.as_deref(), asked.old, asked.new, asked.content) {
+            (Some("all"), None, None, None) => Decision::All,
+            (Some("merge"), None, None, None) => Decision::Merge(Grain::Words),
+            (Some(name), None, None, None) => {
+                Decision::Keep(client.contender(view, open(view, id)?, name).await?)
+            }
+            (None, Some(old), Some(new), None) => {
+                let tree = in_tree(&client, view, id).await?;
+                let wish = replacement(&tree.lines.text, old, new, false);
+                Decision::File(rewritten(&tree, &tree.lines.text, &[wish])?.unwrap_or_default())
+            }
+            (None, None, None, Some(content)) => {
+                let tree = in_tree(&client, view, id).await?;
+                // A deleted file cannot be read, so its whole text is the agent's to give.
+                Decision::File(match tree.entry {
+                    Some(_) => memory.seen(&tree.last_entry.path)?.onto(&tree, &content.into())?,
+                    None => content.into(),
+                })
+            }
+            _ => fail!(Invalid, "give one of: `keep`, `old` with `new`, or `content`"),
+        };
+        let landed = client.decide_seen(view, id, &decision, &asked.message).await?;
+        memory.conflicts.remove(&id);
+        Ok(report_unseen(&client, memory, &landed).await)
+    }
+}
+
+/// The file that a merge is written into: where two claim a path, the one that has it.
+async fn in_tree(client: &Client, view: &FileView, id: ConflictId) -> Result<FileView> {
+    Ok(client.other_files(view, id).await?.pop().unwrap_or_else(|| view.clone()))
+}
+
+fn open(view: &FileView, id: ConflictId) -> Result<&Conflict> {
+    match view.conflicts.iter().find(|conflict| conflict.id == id) {
+        Some(conflict) => Ok(conflict),
+        None => fail!(NotFound, "conflict {} has been decided; list the conflicts again", id.short()),
+    }
+}
+
+async fn list(
+    client: &Client,
+    memory: &mut Memory,
+    asked: &args::Conflicts,
+    number: usize,
+) -> Result<(String, bool)> {
+    let author = asked.mine.then_some(client.signer().author);
+    let mut outlines = client.conflicted(path(&asked.path), author);
+    let mut listing = Listing { skip: (number - 1) * Listing::LENGTH, ..Listing::default() };
+    while let Some(ogv_core::api::Conflicted { view, .. }) = outlines.try_next().await? {
+        let is_asked = |it: &Contender| author.is_none_or(|author| view.source(it.source).author == author);
+        let ids = view.conflicts.iter().filter(|it| it.contenders.iter().any(is_asked)).map(|it| it.id);
+        let ids = std::collections::BTreeSet::from_iter(ids);
+        if ids.len() <= listing.skip {
+            listing.skip -= ids.len();
+        } else if !listing.add(client, memory, view.file, &|conflict| ids.contains(&conflict.id)).await? {
+            return Ok((listing.page.text, true));
+        }
+    }
+    Ok((listing.page.text, false))
+}
+
+/// The first page fetches the conflict, and the others go on with that same state of it.
+async fn whole(client: &Client, memory: &mut Memory, prefix: &str, number: usize) -> Result<(String, bool)> {
+    let (id, found) = match memory.shown_conflict(prefix) {
+        Some(shown) if number > 1 => shown,
+        shown => {
+            let (file, id) = match shown {
+                Some((id, found)) => (found.view.file, id),
+                None => client.find_conflict(prefix).await?,
+            };
+            (id, Arc::new(client.conflicts(Target::File(file), None).await?))
+        }
+    };
+    let (mut rows, mut page) = (rows(&found, open(&found.view, id)?).peekable(), Page::new(0));
+    for _ in 0..number {
+        page = Page::new(LIST_BYTES);
+        while rows.next_if(|row| page.add(row)).is_some() {}
+        if page.text.is_empty() {
+            break;
+        }
+    }
+    memory.show_conflict(id, &found);
+    Ok((page.text, rows.peek().is_some()))
+}
+
+fn rows<'a>(found: &'a Conflicts, conflict: &'a Conflict) -> impl Iterator<Item = String> + Send + 'a {
+    let (id, path, count) =
+        (conflict.id.short(), one_line(&found.view.last_entry.path), conflict.contenders.len());
+    let title = format!("conflict {id} in {path}: {}, {count} contenders", conflict.kind.name());
+    [title]
+        .into_iter()
+        .chain(conflict.contenders.iter().flat_map(|contender| contender_rows(found, contender)))
+}
+
+fn contender_rows(found: &Conflicts, contender: &Contender) -> Vec<String> {
+    let source = found.view.source(contender.source);
+    let (op, place) = (source.edit.op, if contender.in_tree { "in the tree" } else { "held" });
+    let who = page::who(found.authors.get(source.author), source.vouched.as_deref());
+    let mut rows = vec![format!(
+        "{} {place}, by {who}: {}",
+        op.short(),
+        page::subject(&found.operations[&op].op.message)
+    )];
+    let settled = contender.settles.iter().map(|(settled, _)| found.view.source(*settled).edit.op.short());
+    match &contender.proposal {
+        Proposal::Hunks(sides) => rows.extend(sides.iter().flat_map(side_rows)),
+        Proposal::Name(Some(entry)) => {
+            rows.push(format!("@ names it {:?} ({})", entry.path, word(entry.mode)))
+        }
+        Proposal::Name(None) => rows.push("@ deletes it".into()),
+        Proposal::Drop => rows.push(format!("@ drops {}", page::some(settled))),
+        Proposal::Malformed => rows.push("@ malformed, so it can only be dropped".into()),
+        Proposal::Omitted => rows.push("@ too large to show until others are decided".into()),
+    }
+    rows
+}
+
+fn side_rows(side: &Side) -> Vec<String> {
+    let (base, text) = (&side.base.text, &side.lines.text);
+    if side.base.blob.is_some() || side.lines.blob.is_some() || is_binary(base) || is_binary(text) {
+        return vec!["@ replaces a large or binary file".into()];
+    }
+    let (old, new) = (Vec::from_iter(split_lines(base)), Vec::from_iter(split_lines(text)));
+    let (mut rows, mut done) = (vec![format!("@ line {}", side.at.start + 1)], 0);
+    let marked = |mark, lines: &[&[u8]]| {
+        Vec::from_iter(lines.iter().map(|it| format!("{mark}{}", page::line(it, LINE_BYTES))))
+    };
+    for change in diff_lines(base, text) {
+        rows.extend(marked(' ', &old[done..change.before.start]));
+        done = change.before.end;
+        rows.extend(marked('-', &old[change.before]).into_iter().chain(marked('+', &new[change.after])));
+    }
+    rows.extend(marked(' ', &old[done..]));
+    rows
+}

@@ -1,0 +1,153 @@
+//! Files, directories, authors and history, a page at a time.
+
+use std::ops::Range;
+
+use futures::TryStreamExt;
+use ogv_client::reply;
+use ogv_core::api::{Call, Filter, Listed, OpKind, Target};
+use ogv_core::{FileView, Mode, Result, fail, split_lines};
+use ogv_edit::is_binary;
+
+use crate::Agent;
+use crate::args::{self, path};
+use crate::page::{self, LIST_BYTES, Page, TEXT_BYTES, one_line, word};
+
+/// No page holds more lines or paths than this.
+const MOST_ITEMS: u32 = 2000;
+
+impl args::Lines {
+    /// Counted from 0.
+    fn range(&self) -> Result<Range<u32>> {
+        let (start, end) = (self.start.unwrap_or(1).saturating_sub(1), self.end.unwrap_or(u32::MAX));
+        if end <= start {
+            fail!(Invalid, "`end` is before `start`; lines are counted from 1");
+        }
+        Ok(start..end.min(start.saturating_add(MOST_ITEMS)))
+    }
+
+    /// The line above a page that has the lines `shown`, and the one below if more were asked for.
+    fn frame(&self, view: &FileView, shown: Range<u32>, page: &Page) -> String {
+        let (text, total) = (&view.lines.text, view.total_lines);
+        let mut notes = vec![match &view.lines.blob {
+            Some(blob) => format!("large or binary, {} bytes", blob.size),
+            None if is_binary(text) => format!("binary, {} bytes", text.len()),
+            None if shown.is_empty() => format!("{total} lines"),
+            None => format!("lines {}-{} of {total}", shown.start + 1, shown.end),
+        }];
+        let is_text = !shown.is_empty();
+        let remarks = [
+            (view.last_entry.mode != Mode::File, word(view.last_entry.mode)),
+            (is_text && str::from_utf8(text).is_err(), "not UTF-8".into()),
+            (is_text && shown.end == total && !text.ends_with(b"\n"), "no newline at the end".into()),
+            (view.open_conflicts > 0, format!("{} open conflicts", view.open_conflicts)),
+        ];
+        notes.extend(remarks.into_iter().filter_map(|(holds, remark)| holds.then_some(remark)));
+        let more = is_text && shown.end < self.end.unwrap_or(total).min(total);
+        let rest = if more { format!("[more: start={}]", shown.end + 1) } else { String::new() };
+        format!("{}: {}\n{}{rest}", one_line(&view.last_entry.path), notes.join(", "), page.text)
+    }
+}
+
+impl Agent {
+    /// Fetches the whole file, so that a later change to any of it is against this moment.
+    pub async fn read_lines(&self, asked: args::Lines) -> Result<String> {
+        let (range, mut memory) = (asked.range()?, self.memory.lock().await);
+        let view = self.latest().await?.read_path(path(&asked.path)).await;
+        let view = view.inspect_err(|error| {
+            if !error.retryable() {
+                memory.files.remove(&path(&asked.path));
+            }
+        })?;
+        let (mut page, mut shown) = (Page::new(TEXT_BYTES), range.start..range.start);
+        if is_binary(&view.lines.text) {
+            memory.files.remove(&view.last_entry.path);
+        } else {
+            for line in split_lines(&view.lines.text).skip(range.start as usize).take(range.len()) {
+                if !page.add(&format!("{}\t{}", shown.end + 1, page::line(line, TEXT_BYTES))) {
+                    break;
+                }
+                shown.end += 1;
+            }
+        }
+        let answer = asked.frame(&view, shown.clone(), &page);
+        memory.show(view, shown.start as usize..shown.end as usize);
+        Ok(answer)
+    }
+
+    pub async fn blame_lines(&self, asked: args::Lines) -> Result<String> {
+        let range = asked.range()?;
+        let blame = self.latest().await?.blame(Target::Path(path(&asked.path)), Some(range.clone())).await?;
+        let (mut page, mut shown, mut last) = (Page::new(TEXT_BYTES), range.start..range.start, None);
+        let is_text = blame.view.lines.blob.is_none() && !is_binary(&blame.view.lines.text);
+        for line in blame.lines() {
+            let (op, mut rows) = (line.source.edit.op, Vec::new());
+            if last.replace(op) != Some(op) {
+                rows.push(format!(
+                    "{} {}",
+                    op.short(),
+                    page::who(line.signer, line.source.vouched.as_deref())
+                ));
+            }
+            rows.extend(is_text.then(|| format!("{}\t{}", line.number + 1, page::line(line.text, 200))));
+            if !rows.is_empty() && !page.add(&rows.join("\n")) {
+                break;
+            }
+            shown.end += u32::from(is_text);
+        }
+        Ok(asked.frame(&blame.view, shown, &page))
+    }
+
+    pub async fn list_paths(&self, asked: args::List) -> Result<String> {
+        let (scope, after) = (path(&asked.path), asked.after.as_deref().map(path));
+        let call = Call::List { scope: scope.clone(), recursive: asked.recursive, after, limit: MOST_ITEMS };
+        let found = reply!(self.latest().await?.call(call).await?.reply, List);
+        let mut page = Page::new(LIST_BYTES);
+        let fits = |Listed { path, file }: &&Listed| page.add(&(one_line(path) + file.map_or("/", |_| "")));
+        let shown = found.items.iter().take_while(fits).count();
+        match found.items[..shown].last() {
+            None if scope.0.is_empty() || asked.after.is_some() => Ok("No files.".into()),
+            None => fail!(NotFound, "the repository has nothing at {scope:?}; list its parent"),
+            Some(last) if found.more || shown < found.items.len() => {
+                Ok(format!("{}[more: after={:?}]", page.text, last.path))
+            }
+            Some(_) => Ok(page.text),
+        }
+    }
+
+    pub async fn list_operations(&self, asked: args::Log) -> Result<String> {
+        let (client, scope) = (self.latest().await?, path(&asked.path));
+        let mut skipping = match &asked.after {
+            Some(prefix) => Some(client.find(prefix).await?),
+            None => None,
+        };
+        let scope = (!scope.0.is_empty()).then_some(scope);
+        // A large change is listed once: as what publishes it or, within a path, as its parts.
+        let hidden = if scope.is_some() { OpKind::Publish } else { OpKind::Staged };
+        let mut log = client.log(Filter { author: asked.author, labels: asked.labels, stamps: None, scope });
+        let (mut page, mut last) = (Page::new(LIST_BYTES), String::new());
+        while let Some(op) = log.try_next().await? {
+            if skipping.take_if(|after| *after == op.id).is_some() || skipping.is_some() || op.kind == hidden
+            {
+                continue;
+            }
+            let authors = client.authors([op.author]).await?;
+            let time = i64::try_from(op.stamp).ok().and_then(|it| jiff::Timestamp::from_millisecond(it).ok());
+            let is_plain = matches!(op.kind, OpKind::Edits | OpKind::Staged | OpKind::Publish);
+            let mut parts = vec![
+                op.id.short(),
+                time.map_or(String::new(), |time| time.strftime("%FT%RZ").to_string()),
+                page::who(authors.get(op.author), op.vouched.as_deref()),
+                if is_plain { String::new() } else { word(op.kind) },
+                page::subject(&op.message),
+                page::some(op.labels.iter().map(|(key, value)| one_line(format!("{key}={value}")))),
+                page::some(op.files.iter().map(|(_, path)| one_line(path))),
+            ];
+            parts.retain(|part| !part.is_empty());
+            if !page.add(&parts.join(" ")) {
+                return Ok(format!("{}[more: after={last:?}]", page.text));
+            }
+            last = op.id.short();
+        }
+        Ok(if page.text.is_empty() { "No operations.".into() } else { page.text })
+    }
+}

@@ -1,0 +1,232 @@
+"""`ogv mcp`, through the official client."""
+
+import re
+import time
+from contextlib import asynccontextmanager
+
+import mcp
+import ogv
+import pytest
+
+pytestmark = pytest.mark.anyio
+START = "one\ntwo\nthree\nfour\nfive\n"
+
+
+@pytest.fixture
+def anyio_backend():
+    return "asyncio"
+
+
+class Tools:
+    def __init__(self, client):
+        self.client = client
+
+    async def __call__(self, tool, fails=False, **arguments):
+        if tool not in ("read", "list", "blame", "log", "conflicts"):
+            arguments.setdefault("message", "By tool")
+        result = await self.client.call_tool(tool, arguments)
+        [content] = result.content
+        assert bool(result.is_error) == fails, content.text
+        return content.text
+
+    async def pages(self, tool, **arguments):
+        """Follows each answer's own advice on how to get more."""
+        pages = [await self(tool, **arguments)]
+        while more := re.search(r'\[more: (\w+)=("?)(.*)\2\]$', pages[-1]):
+            pages[-1] = pages[-1][: more.start()]
+            pages.append(await self(tool, **arguments | {more[1]: more[3] if more[2] else int(more[3])}))
+        return pages
+
+
+@pytest.fixture
+def host(cluster):
+    @asynccontextmanager
+    async def start(*args, mode="auto"):
+        env = cluster.env(cluster.key("mcp-agent"))
+        server = mcp.StdioServerParameters(command="ogv", args=["mcp", *args], env=env)
+        async with mcp.Client(server, mode=mode) as client:
+            yield Tools(client)
+
+    return start
+
+
+@pytest.fixture
+async def call(host):
+    async with host() as tools:
+        yield tools
+
+
+@pytest.fixture
+def rival(cluster):
+    return ogv.connect(cluster.url, key=cluster.key("mcp-rival"))
+
+
+@pytest.fixture
+def here(request):
+    return f"mcp/{request.node.name}"
+
+
+@pytest.fixture
+def path(rival, here):
+    rival.land(ogv.create(f"{here}/file", START), message="Start")
+    return f"{here}/file"
+
+
+def change(rival, path, old, new):
+    rival.latest()
+    rival.land(rival.read(path).replace(old, new), message="By rival")
+    time.sleep(0.002)  # Stamps are in milliseconds, and the earlier wins.
+
+
+def text(rival, path):
+    rival.latest()
+    return rival.read(path).text
+
+
+@pytest.mark.parametrize("mode", ["auto", "legacy"])
+async def test_every_tool_is_offered_with_a_plain_schema(host, mode):
+    async with host(mode=mode) as call:
+        tools = (await call.client.list_tools()).tools
+        assert "decide" in call.client.instructions
+    names = {"read", "list", "edit", "write", "move", "delete", "land", "blame", "log", "conflicts"}
+    assert {tool.name for tool in tools} == names | {"decide", "undo"}
+    assert all(tool.description and "$ref" not in str(tool.input_schema) for tool in tools)
+
+
+async def test_an_agent_edits_and_its_run_is_on_record(host, rival, path, here):
+    async with host("--model", "m1", "--run", "r1") as call:
+        assert (
+            await call("read", path=f"./{path}", start=2, end=3)
+            == f"{path}: lines 2-3 of 5\n2\ttwo\n3\tthree\n"
+        )
+        op = (await call("edit", path=path, old="two", new="2", model="ignored"))[len("Landed ") : -1]
+        await call("edit", path=path, old="2\nthree", new="2\n3")
+        assert f"{op} mcp-agent (agent)\n2\t2\n" in await call("blame", path=path)
+        assert f'"By tool" model=m1, run=r1 {path}' in await call("log", path=here)
+        assert text(rival, path) == "one\n2\n3\nfour\nfive\n"
+        await call("undo", labels={"run": "r1"})
+        assert "read" in await call("edit", fails=True, path=path, old="one", new="1")
+    assert text(rival, path) == START
+
+
+async def test_several_files_land_together_or_not_at_all(call, rival, path, here):
+    await call("write", path=f"{here}/old", content="x\n", model="m2")
+    await call("read", path=path)
+    changes = [
+        {"path": path, "old": "one", "new": "1"},
+        {"path": path, "move_to": f"{here}/dir/moved"},
+        {"path": f"{here}/old", "delete": True},
+        {"path": f"{here}/new", "content": "fresh"},
+    ]
+    refusal = await call("land", fails=True, changes=[*changes, {"path": path, "old": "six", "new": "6"}])
+    assert refusal.startswith("not_found: ")
+    assert await call("list", path=here) == f"{path}\n{here}/old\n"
+    await call("land", changes=changes)
+    await call("edit", path=f"{here}/dir/moved", old="five", new="5")
+    await call("move", path=f"{here}/new", to=f"{here}/newer")
+    await call("delete", path=f"{here}/newer")
+    assert await call("list", path=f"{here}/") == f"{here}/dir/\n"
+    assert text(rival, f"{here}/dir/moved") == "1\ntwo\nthree\nfour\n5\n"
+    assert rival.log(here)[0].labels["model"] == "m2"
+
+
+async def test_nothing_is_changed_unread(call, rival, path):
+    assert "read" in await call("edit", fails=True, path=path, old="one", new="1")
+    assert "exists" in await call("write", fails=True, path=path, content="")
+    assert "read" in await call("delete", fails=True, path=path)
+    assert "conflicts" in await call("decide", fails=True, id="ab", keep="all")
+    assert "lables" in await call("undo", fails=True, author="mcp-rival", lables={"run": "1"})
+    assert text(rival, path) == START
+
+
+async def test_a_rewrite_never_undoes_what_the_agent_was_not_shown(call, rival, path):
+    await call("read", path=path)
+    change(rival, path, "five", "5")
+    await call("edit", path=path, old="one", new="1")
+    await call("read", path=path, start=1, end=2)
+    await call("write", path=path, content="1\n2\nthree\nfour\nfive\n")
+    assert text(rival, path) == "1\n2\nthree\nfour\n5\n"
+    assert "line 5" in await call("edit", fails=True, path=path, old="five", new="V")
+    assert "line 5" in await call("delete", fails=True, path=path)
+    await call("read", path=path, start=5)
+    await call("edit", path=path, old="5", new="V")
+    assert text(rival, path) == "1\n2\nthree\nfour\nV\n"
+
+
+@pytest.mark.parametrize(
+    ("decision", "line"),
+    [
+        ({"keep": "mcp-agent"}, "mine"),
+        ({"keep": "all"}, "theirs\nmine"),
+        ({"old": "theirs", "new": "ours"}, "ours"),
+        ({"content": START.replace("two", "ours")}, "ours"),
+    ],
+)
+async def test_an_edit_against_an_old_read_is_a_small_conflict(call, rival, path, decision, line):
+    await call("read", path=path)
+    change(rival, path, "two", "theirs")
+    answer = await call("edit", path=path, old="two", new="mine")
+    assert len(answer) < 1000 and "-two\n+theirs\n" in answer and "-two\n+mine\n" in answer
+    assert await call("conflicts", path=path, mine=True) in answer
+    await call("read", path=path)
+    change(rival, path, "five", "5")
+    await call("decide", id=re.search(r"conflict (\w+) in", answer)[1], **decision)
+    assert text(rival, path) == f"one\n{line}\nthree\nfour\n5\n"
+    assert await call("conflicts", path=path) == "No open conflicts."
+
+
+async def test_a_large_conflict_is_paged_and_later_contenders_stay_open(call, rival, path):
+    file = rival.read(path)
+    for number in range(200):
+        rival.land(file.append(f"entry {number}\n"), message="Append")
+    brief = await call("conflicts", path=path)
+    assert len(brief) < 1000 and "200 contenders" in brief
+    conflict = re.search(r'id="(\w+)"', brief)[1]
+    pages = await call.pages("conflicts", id=conflict)
+    assert max(map(len, pages)) <= 4000
+    assert sorted(map(int, re.findall(r"\+entry (\d+)", "".join(pages)))) == list(range(200))
+    late = rival.land(file.append("late\n"), message="Late")
+    await call("decide", id=conflict, keep="all")
+    assert sorted(text(rival, path).splitlines()[5:]) == sorted(f"entry {number}" for number in range(200))
+    assert late.op[:12] in await call("conflicts", path=path)
+    assert len("".join(await call.pages("log", path=path)).splitlines()) == 203
+
+
+async def test_long_files_and_lists_come_whole_in_pages(call, rival, here):
+    lines = [f"line {number} of a long file" for number in range(5000)]
+    files = [ogv.create(f"{here}/{number:03}", "") for number in range(300)]
+    rival.land(ogv.create(f"{here}/long", "\n".join(lines)), *files, message="Many")
+    for tool in ("read", "blame"):
+        assert re.findall(r"\t(.*)", "".join(await call.pages(tool, path=f"{here}/long"))) == lines
+    assert "".join(await call.pages("list", path=here)).splitlines() == [each.path for each in rival.ls(here)]
+    empty = [rival.read(f"{here}/{number:03}") for number in range(10)]
+    for word in ("a\n", "b\n"):
+        rival.land(*(file.append(word) for file in empty), message="Clash")
+    listed = re.findall(r"conflict \w+ in (.*):", "".join(await call.pages("conflicts", path=here)))
+    assert sorted(listed) == [file.path for file in empty]
+
+
+async def test_files_as_people_save_them_keep_their_bytes(call, rival, here):
+    rival.land(
+        ogv.create(f"{here}/a", b"caf\xe9\r\nb\r\nc\r\n"), ogv.create(f"{here}/b", b"\0\1"), message="Odd"
+    )
+    assert "not UTF-8" in await call("read", path=f"{here}/a")
+    assert "U+FFFD" in await call("write", fails=True, path=f"{here}/a", content="caf\ufffd\r\n")
+    await call("edit", path=f"{here}/a", old="b\nc", new="B\nC\nD")
+    assert text(rival, f"{here}/a") == "caf\udce9\r\nB\r\nC\r\nD\r\n"
+    assert await call("read", path=f"{here}/b") == f"{here}/b: binary, 2 bytes\n"
+    await call("delete", path=f"{here}/b")
+
+
+async def test_repeating_an_unconfirmed_edit_applies_it_once(cluster, host, rival, path):
+    async with host("--timeout", "3") as call:
+        await call("read", path=path)
+        with cluster.frozen():
+            assert (await call("edit", fails=True, path=path, old="one", new="one\nmore")).startswith(
+                "not_conf"
+            )
+        rival.latest()
+        await call("read", path=path)
+        assert "came first. Landed" in await call("edit", fails=True, path=path, old="one", new="one\nmore")
+        assert await call("land", changes=[]) == "No change is waiting to be confirmed."
+    assert text(rival, path) == START.replace("one", "one\nmore")

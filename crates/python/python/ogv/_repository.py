@@ -1,0 +1,169 @@
+"""The same calls twice: blocking, and as coroutines."""
+
+import math
+import os
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
+from typing import Any, Concatenate, ParamSpec, TypeVar
+
+from ogv import _native
+from ogv._loop import run
+from ogv._native import Client, Job
+from ogv._records import Error, Update
+
+P = ParamSpec("P")
+T = TypeVar("T")
+KeyFile = str | os.PathLike[str]
+
+
+class _Session:
+    def __init__(self, client: Client) -> None:
+        self._client = client
+
+    @property
+    def token(self) -> str:
+        """All that this client has read or written."""
+        return self._client.token
+
+    def observe(self, token: str) -> None:
+        """Makes later reads see at least someone else's token too."""
+        self._client.observe(token)
+
+
+def _described(method: T, like: object) -> T:
+    """Gives `help` the native method's name, text and signature."""
+    for name in ("__name__", "__doc__"):
+        setattr(method, name, getattr(like, name))
+    vars(method)["__wrapped__"] = like
+    return method
+
+
+def _blocking(call: Callable[Concatenate[Client, P], Job[T]]) -> Callable[Concatenate[_Session, P], T]:
+    def method(self: _Session, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return call(self._client, *args, **kwargs).wait()
+
+    return _described(method, call)
+
+
+def _awaiting(
+    call: Callable[Concatenate[Client, P], Job[T]],
+) -> Callable[Concatenate[_Session, P], Coroutine[Any, Any, T]]:
+    async def method(self: _Session, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return await run(call(self._client, *args, **kwargs))
+
+    return _described(method, call)
+
+
+class _Watch:
+    """Where a watch has got to. It moves only when an update is handed over."""
+
+    def __init__(self, client: Client, path: str | None, after: str | None, timeout: float | None) -> None:
+        self.client, self.path, self.token = client, path, after or client.token
+        self.deadline = math.inf if timeout is None else time.monotonic() + timeout
+
+    def job(self) -> Job[Update | None]:
+        return self.client.next_update(self.path, self.token, max(0, self.deadline - time.monotonic()))
+
+    def hand_over(self, update: Update | None, end: type[Exception]) -> Update:
+        if update is None:
+            raise end
+        self.token = update.token
+        return update
+
+
+class _BlockingWatch(_Watch, Iterator[Update]):
+    def __next__(self) -> Update:
+        return self.hand_over(self.job().wait(), StopIteration)
+
+
+class _AsyncWatch(_Watch, AsyncIterator[Update]):
+    async def __anext__(self) -> Update:
+        return self.hand_over(await run(self.job()), StopAsyncIteration)
+
+
+class Repository(_Session):
+    """One key's connection, which threads may share. No call holds the interpreter's lock while it waits."""
+
+    latest = _blocking(Client.latest)
+    read = _blocking(Client.read)
+    ls = _blocking(Client.ls)
+    blame = _blocking(Client.blame)
+    log = _blocking(Client.log)
+    conflicts = _blocking(Client.conflicts)
+    land = _blocking(Client.land)
+    sign = _blocking(Client.sign)
+    send = _blocking(Client.send)
+    wait = _blocking(Client.wait)
+    decide = _blocking(Client.decide)
+    undo = _blocking(Client.undo)
+
+    def at(self, token_or_tag: str) -> "Repository":
+        """The same connection, reading exactly at one cut."""
+        return Repository(self._client.at(token_or_tag).wait())
+
+    def watch(
+        self, path: str | None = None, *, after: str | None = None, timeout: float | None = None
+    ) -> Iterator[Update]:
+        """Every change within `path` after a token or tag, or else after `token`. It waits out outages."""
+        return _BlockingWatch(self._client, path, after, timeout)
+
+
+class AsyncRepository(_Session):
+    """`Repository`, for asyncio. Any call can be cancelled."""
+
+    latest = _awaiting(Client.latest)
+    read = _awaiting(Client.read)
+    ls = _awaiting(Client.ls)
+    blame = _awaiting(Client.blame)
+    log = _awaiting(Client.log)
+    conflicts = _awaiting(Client.conflicts)
+    land = _awaiting(Client.land)
+    sign = _awaiting(Client.sign)
+    send = _awaiting(Client.send)
+    wait = _awaiting(Client.wait)
+    decide = _awaiting(Client.decide)
+    undo = _awaiting(Client.undo)
+
+    async def at(self, token_or_tag: str) -> "AsyncRepository":
+        """As `Repository.at`."""
+        return AsyncRepository(await run(self._client.at(token_or_tag)))
+
+    def watch(
+        self, path: str | None = None, *, after: str | None = None, timeout: float | None = None
+    ) -> AsyncIterator[Update]:
+        """As `Repository.watch`."""
+        return _AsyncWatch(self._client, path, after, timeout)
+
+
+def _connecting(
+    url: str | None, key: KeyFile | None, labels: dict[str, str] | None, timeout: float
+) -> Job[Client]:
+    url = url or os.environ.get("OGV_URL")
+    if not url:
+        raise Error("no repository is named; give a URL or set OGV_URL", "invalid", False)
+    return _native.connect(url, key or os.environ.get("OGV_KEY") or None, labels or {}, timeout)
+
+
+def connect(
+    url: str | None = None,
+    *,
+    key: KeyFile | None = None,
+    labels: dict[str, str] | None = None,
+    timeout: float = 30,
+) -> Repository:
+    """Connects to `url` or OGV_URL, with the key file `key`, OGV_KEY or the user's own.
+
+    `labels`, such as model and run, go on every operation. Each request is retried for `timeout` seconds.
+    """
+    return Repository(_connecting(url, key, labels, timeout).wait())
+
+
+async def connect_async(
+    url: str | None = None,
+    *,
+    key: KeyFile | None = None,
+    labels: dict[str, str] | None = None,
+    timeout: float = 30,
+) -> AsyncRepository:
+    """As `connect`."""
+    return AsyncRepository(await run(_connecting(url, key, labels, timeout)))

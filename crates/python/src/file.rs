@@ -1,0 +1,124 @@
+//! A file as it was read, and the edits that can be made against that.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ogv_client::{Change, Wish};
+use ogv_core::{Entry, FileView, Mode, Token};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+
+use crate::records::word;
+use crate::text::Text;
+
+/// One step of a change. Nothing happens until it is given to `land`.
+#[pyclass(frozen, module = "ogv")]
+pub struct Edit(pub Change);
+
+/// A new file, at a path that is free.
+#[pyfunction]
+#[pyo3(signature = (path, content, *, mode = "file"))]
+pub fn create(path: Text, content: Text, mode: &str) -> PyResult<Edit> {
+    Ok(Edit(Change::Create(Entry { path: path.path(), mode: mode_named(mode)? }, content.0)))
+}
+
+fn mode_named(name: &str) -> PyResult<Mode> {
+    serde_json::from_value(name.into()).map_err(|cause| PyValueError::new_err(format!("mode: {cause}")))
+}
+
+/// A file, or some of its lines, as read. It never changes: its methods make edits against it.
+#[pyclass(frozen, module = "ogv")]
+pub struct File {
+    pub view: Arc<FileView>,
+    pub bytes: Bytes,
+    pub token: Token,
+}
+
+impl File {
+    fn edit(&self, wish: Wish) -> Edit {
+        Edit(Change::To(self.view.clone(), wish))
+    }
+}
+
+#[pymethods]
+impl File {
+    #[getter]
+    fn path(&self) -> Text {
+        Text::from(&self.view.last_entry.path)
+    }
+
+    #[getter]
+    fn mode(&self) -> String {
+        word(serde_json::json!(self.view.last_entry.mode))
+    }
+
+    #[getter]
+    fn text(&self) -> Text {
+        Text(self.bytes.clone())
+    }
+
+    #[getter]
+    fn data<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
+        PyBytes::new(py, &self.bytes)
+    }
+
+    #[getter]
+    fn first_line(&self) -> u32 {
+        self.view.first_line
+    }
+
+    #[getter]
+    fn total_lines(&self) -> u32 {
+        self.view.total_lines
+    }
+
+    #[getter]
+    fn open_conflicts(&self) -> u32 {
+        self.view.open_conflicts
+    }
+
+    #[getter]
+    fn token(&self) -> String {
+        self.token.to_string()
+    }
+
+    /// Replaces `old`, which must stand in `text` exactly once, or with `every`, at least once.
+    #[pyo3(signature = (old, new, *, every = false))]
+    fn replace(&self, old: Text, new: Text, every: bool) -> Edit {
+        self.edit(Wish::Replace { old: old.0, new: new.0, every })
+    }
+
+    /// Replaces the lines from `start` up to `end`, counted from 0 in the whole file.
+    fn splice(&self, start: u32, end: u32, text: Text) -> Edit {
+        self.edit(Wish::Splice(start..end, text.0))
+    }
+
+    /// Adds lines at the end. A last line that lacks its newline gets one.
+    fn append(&self, text: Text) -> Edit {
+        self.splice(self.view.total_lines, self.view.total_lines, text)
+    }
+
+    /// Gives the whole file new content. Lines that stay keep their authors.
+    fn write(&self, content: Text) -> Edit {
+        self.edit(Wish::Write(content.0))
+    }
+
+    /// Moves it to a path that is free. Others' edits follow it.
+    #[pyo3(name = "move")]
+    fn move_to(&self, path: Text) -> Edit {
+        self.edit(Wish::Move(path.path()))
+    }
+
+    fn chmod(&self, mode: &str) -> PyResult<Edit> {
+        Ok(self.edit(Wish::Chmod(mode_named(mode)?)))
+    }
+
+    fn delete(&self) -> Edit {
+        self.edit(Wish::Delete)
+    }
+
+    fn __repr__(&self) -> String {
+        format!("<ogv.File {:?}, {} lines>", self.view.last_entry.path, self.view.total_lines)
+    }
+}

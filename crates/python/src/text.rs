@@ -1,0 +1,64 @@
+//! Bytes as Python strings. Those that are not UTF-8 become lone surrogates, and come back unchanged.
+
+use bytes::Bytes;
+use ogv_core::RepoPath;
+use pyo3::exceptions::PyTypeError;
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyString};
+
+#[derive(Clone, Default)]
+pub struct Text(pub Bytes);
+
+impl Text {
+    pub fn path(self) -> RepoPath {
+        RepoPath(self.0)
+    }
+
+    /// A file or directory to look within. The default is the root.
+    pub fn scope(text: Option<Self>) -> RepoPath {
+        let bytes = text.unwrap_or_default().0;
+        RepoPath::new(bytes.strip_suffix(b"/").unwrap_or(&bytes))
+    }
+}
+
+impl<'py> FromPyObject<'_, 'py> for Text {
+    type Error = PyErr;
+
+    fn extract(value: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
+        if let Ok(bytes) = value.cast::<PyBytes>() {
+            return Ok(Self(Bytes::copy_from_slice(bytes.as_bytes())));
+        }
+        let Ok(text) = value.cast::<PyString>() else {
+            return Err(PyTypeError::new_err(format!(
+                "expected str or bytes, not {}",
+                value.get_type().name()?
+            )));
+        };
+        match text.to_str() {
+            Ok(text) => Ok(Self(Bytes::copy_from_slice(text.as_bytes()))),
+            Err(_) => text.call_method1("encode", ("utf-8", "surrogateescape"))?.extract(),
+        }
+    }
+}
+
+pub fn string<'py>(py: Python<'py>, bytes: &[u8]) -> PyResult<Bound<'py, PyString>> {
+    PyString::from_bytes(py, bytes).or_else(|_| {
+        PyString::from_encoded_object(&PyBytes::new(py, bytes), Some(c"utf-8"), Some(c"surrogateescape"))
+    })
+}
+
+impl<'py> IntoPyObject<'py> for Text {
+    type Target = PyString;
+    type Output = Bound<'py, PyString>;
+    type Error = PyErr;
+
+    fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
+        string(py, &self.0)
+    }
+}
+
+impl From<&RepoPath> for Text {
+    fn from(path: &RepoPath) -> Self {
+        Self(path.0.clone())
+    }
+}

@@ -1,0 +1,155 @@
+import pickle
+import time
+
+import ogv
+import pytest
+
+
+def code_of(call, *args, **kwargs):
+    with pytest.raises(ogv.Error) as caught:
+        call(*args, **kwargs)
+    assert not caught.value.retryable
+    return pickle.loads(pickle.dumps(caught.value)).code
+
+
+def test_an_edit_keeps_the_other_lines_and_their_authors(cluster, ada, bob, path):
+    landed = bob.land(bob.read(path).replace("one\ntwo", "one\nTWO"), message="Shout")
+    assert (landed.conflicts, landed.held, landed.files) == ([], False, [ogv.Outcome(path, "applied")])
+    ada.latest()
+    lines = ada.blame(path)
+    assert [line.author for line in lines] == ["py-ada", "py-bob", "py-ada", "py-ada", "py-ada"]
+    assert (lines[1].op, lines[1].number, lines[1].text, lines[1].kind) == (landed.op, 1, "TWO 2\n", "agent")
+    assert cluster.run("cat", path) == ada.read(path).data == b"one\nTWO 2\nthree\nfour\nfive\n"
+
+
+def test_several_files_land_as_one_operation(ada, path, here):
+    ada.land(ogv.create(f"{here}/old", "x\n"), message="More")
+    file, before = ada.read(path), ada.token
+    landed = ada.land(
+        file.replace("one", "1"),
+        file.replace("four", "4"),
+        file.append("six\n"),
+        file.move(f"{here}/dir/moved"),
+        file.chmod("executable"),
+        ada.read(f"{here}/old").delete(),
+        ogv.create(path, "fresh"),
+        message="Tidy",
+    )
+    assert ada.ls(here) == [ogv.Entry(f"{here}/dir/moved", "executable"), ogv.Entry(path, "file")]
+    assert ada.ls(f"{here}/", recursive=False)[0] == ogv.Entry(f"{here}/dir", "directory")
+    assert ada.read(f"{here}/dir/moved").text == "1\ntwo 2\nthree\n4\nfive\nsix\n"
+    assert [op.message for op in ada.log(f"{here}/dir/moved")] == ["Tidy", "Start"]
+    assert ada.log(here, limit=1)[0].op == landed.op
+    assert ada.at(before).read(path).text == file.text
+
+
+def test_a_range_can_be_edited_but_not_written_whole(ada, path):
+    part = ada.read(path, 2, 4)
+    assert (part.text, part.first_line, part.total_lines) == ("three\nfour\n", 2, 5)
+    assert code_of(ada.land, part.write("x\n"), message="") == "invalid"
+    assert code_of(ada.land, part.replace("four\n", "four"), message="") == "invalid"
+    ada.land(part.replace("four", "4\n4"), message="Part")
+    assert ada.read(path).text == "one\ntwo 2\nthree\n4\n4\nfive\n"
+
+
+@pytest.mark.parametrize(
+    "data",
+    [b"", b"caf\xe9\r\nno end", b"\0\1\2", bytes(range(256)) * 20_000],
+    ids=["empty", "latin", "nul", "big"],
+)
+def test_bytes_come_back_unchanged(ada, here, data):
+    ada.land(ogv.create(f"{here}/caf\udce9", data), message="Bytes")
+    [entry] = ada.ls(here)
+    file = ada.read(entry.path)
+    assert (file.path, file.data) == (f"{here}/caf\udce9", data)
+    ada.land(file.write(file.text + "!"), message="More")
+    assert ada.read(entry.path).data == data + b"!"
+
+
+def test_a_mistake_has_a_code_and_saves_nothing(ada, path, here):
+    file = ada.read(path)
+    fine = ogv.create(f"{here}/fine", "")
+    for code, *edits in [
+        ("not_found", file.replace("six", "6")),
+        ("ambiguous", file.replace("o", "0")),
+        ("invalid", file.replace("", "x")),
+        ("invalid", file.replace("one\ntwo", "x"), file.replace("two 2", "y")),
+        ("invalid", file.write("x"), file.append("y\n")),
+        ("invalid", file.replace("one", "1"), file.delete()),
+        ("invalid", file.replace("one", "1"), ada.read(path, 3).replace("five", "5")),
+        ("invalid", file.splice(7, 9, "x\n")),
+        ("invalid", ogv.create(path, "x")),
+        ("invalid", ogv.create(f"{path}/beneath", "x")),
+        ("invalid", ogv.create(here, "x")),
+        ("invalid", file.move(f"{here}/fine")),
+        ("unsafe_path", ogv.create("../up", "x")),
+    ]:
+        assert code_of(ada.land, fine, *edits, message="No") == code
+    assert code_of(ada.read, f"{here}/absent") == "not_found"
+    assert code_of(ada.undo) == "invalid"
+    assert code_of(ada.observe, "nonsense") == "malformed"
+    assert [op.message for op in ada.log(here)] == ["Start"]
+
+
+def test_a_key_that_was_never_granted_is_refused(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("OGV_HOME", str(tmp_path))
+    assert code_of(ogv.connect, cluster.url) == "unknown_key"
+
+
+def rivals(ada, bob, path):
+    hers, his = ada.read(path), bob.read(path)
+    bob.observe(ada.land(hers.replace("two", "TWO"), message="Hers").token)
+    time.sleep(0.002)  # Stamps are in milliseconds, and the earlier wins.
+    return bob.land(his.replace("2", "II"), message="His")
+
+
+@pytest.mark.parametrize(
+    ("decision", "line"),
+    [
+        ({"keep": "py-ada"}, "TWO 2\n"),
+        ({"keep": "py-bob"}, "two II\n"),
+        ({"keep_all": True}, "TWO 2\ntwo II\n"),
+        ({"merge": True}, "TWO II\n"),
+    ],
+)
+def test_a_conflict_is_listed_and_decided(ada, bob, path, decision, line):
+    landed = rivals(ada, bob, path)
+    [conflict] = bob.conflicts(path, mine=True)
+    assert (landed.held, landed.conflicts, conflict.kind) == (True, [conflict.id], "content")
+    assert [(each.author, each.in_tree, each.message, each.sides) for each in conflict.contenders] == [
+        ("py-ada", True, "Hers", [ogv.Side(1, 2, "two 2\n", "TWO 2\n")]),
+        ("py-bob", False, "His", [ogv.Side(1, 2, "two 2\n", "two II\n")]),
+    ]
+    with pytest.raises(TimeoutError):
+        bob.wait(landed, timeout=0.05)
+    ada.observe(landed.token)
+    ada.decide(conflict, **decision)
+    assert bob.wait(landed).files == [ogv.Outcome(path, "settled")]
+    assert bob.read(path).text == f"one\n{line}three\nfour\nfive\n"
+
+
+def test_a_merge_keeps_what_landed_after_the_conflict_was_listed(ada, bob, path):
+    rivals(ada, bob, path)
+    [conflict] = bob.conflicts(path)
+    bob.observe(ada.land(ada.read(path).replace("five", "5"), message="Elsewhere").token)
+    bob.decide(conflict, content=conflict.text.replace("TWO 2", "both"))
+    assert (bob.read(path).text, bob.conflicts(path)) == ("one\nboth\nthree\nfour\n5\n", [])
+
+
+def test_a_run_is_undone_and_others_work_stays(connect, ada, path, here):
+    run = connect("py-bob", labels={"run": here})
+    ada.observe(run.land(run.read(path).replace("one", "1"), message="Run").token)
+    ada.land(ada.read(path).replace("five", "5"), message="Later")
+    assert [(op.message, op.paths) for op in ada.log(labels={"run": here})] == [("Run", [path])]
+    ada.undo(labels={"run": here})
+    assert ada.read(path).text == "one\ntwo 2\nthree\nfour\n5\n"
+    assert {line.author for line in ada.blame(path)} == {"py-ada"}
+
+
+def test_a_watch_goes_on_from_its_token(ada, bob, path, here):
+    bob.latest()
+    updates = bob.watch(here)
+    ada.land(ada.read(path).move(f"{here}/moved"), message="Move")
+    update = next(updates)
+    assert update.changed == [ogv.Changed(ogv.Entry(path, "file"), ogv.Entry(f"{here}/moved", "file"))]
+    assert list(bob.watch(here, after=update.token, timeout=0.1)) == []

@@ -20,6 +20,7 @@ mod request;
 mod resolve;
 mod routes;
 mod submit;
+mod trace;
 mod undo;
 mod watch;
 
@@ -34,6 +35,7 @@ pub use home::{Home, create_key, read_key};
 pub use land::{Landed, Outcome};
 pub use log::Shown;
 pub use resolve::{Remedy, Resolver, Round, Rule, Tool};
+pub use trace::{TracedHunk, Tracer};
 pub use undo::Undone;
 pub use watch::Update;
 

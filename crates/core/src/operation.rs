@@ -107,6 +107,18 @@ impl<R, T> Operation<R, T> {
         }
     }
 
+    /// What it does, in words, unless that is to edit files.
+    pub fn purpose(&self) -> Option<String> {
+        Some(match &self.body {
+            Body::Genesis { admin, .. } => format!("Starts the repository, with {} as its admin", admin.name),
+            Body::Grant(grant) => format!("Grants key {} to {}", grant.key.short(), grant.name),
+            Body::Revoke(key) => format!("Revokes key {}", key.short()),
+            Body::Tag(tag) => format!("Makes the tag {}", tag.name),
+            Body::Chunk(_) => "Holds a part of a large file".into(),
+            Body::Edits(_) | Body::Staged(_) | Body::Publish(_) => return None,
+        })
+    }
+
     pub(crate) fn convert<S, U>(
         &self,
         mut refer: impl FnMut(&R) -> Result<S>,

@@ -33,6 +33,7 @@ mod sim;
 mod status;
 mod sync;
 mod tag;
+mod ui;
 mod undo;
 mod verify;
 mod watch;
@@ -77,6 +78,7 @@ commands! {
     // Changing its history, and other ways in.
     Undo => undo,
     Resolve => resolve,
+    Ui => ui,
     Git => git,
     Mcp => mcp,
 

@@ -1,0 +1,147 @@
+//! The lines that an edit removed. It names only the gaps between them, so they are looked up in its
+//! ancestors. That needs no cut, and so works for a held edit too.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ogv_core::{Edit, EditId, OpId, Piece, Result, Span, split_lines};
+use ogv_edit::is_binary;
+
+use crate::Client;
+
+/// How many edits are followed back for one line, and the most lines shown of one hunk.
+const DEEPEST: usize = 500;
+const LONGEST: usize = 100_000;
+const UNKNOWN: Bytes = Bytes::from_static(b"(a line that could not be traced)\n");
+
+/// A gap or a line: the edit that made it, and its number there.
+type Slot = (EditId, u32);
+
+#[derive(Clone)]
+enum Line {
+    Text(Bytes),
+    Copy(Slot),
+}
+
+/// What lies on one side of a gap: a line, or whatever lay on that side of an earlier gap.
+#[derive(Clone)]
+enum Side {
+    Line(Line),
+    AsBefore(Option<Slot>),
+}
+
+#[derive(Default)]
+struct Made {
+    lines: Vec<Line>,
+    /// Above and below each gap.
+    gaps: Vec<[Side; 2]>,
+}
+
+/// A hunk as in a diff, but with no context or line numbers.
+pub struct TracedHunk {
+    pub removed: Vec<Bytes>,
+    pub added: Vec<Bytes>,
+    pub is_cut_short: bool,
+}
+
+impl TracedHunk {
+    pub fn is_binary(&self) -> bool {
+        self.removed.iter().chain(&self.added).any(|line| is_binary(line))
+    }
+}
+
+/// Keeps the operations that it has fetched, for the next edit.
+pub struct Tracer<'a> {
+    client: &'a Client,
+    operations: BTreeMap<OpId, Vec<Edit>>,
+    made: BTreeMap<EditId, Arc<Made>>,
+}
+
+impl<'a> Tracer<'a> {
+    pub fn new(client: &'a Client) -> Self {
+        Self { client, operations: BTreeMap::new(), made: BTreeMap::new() }
+    }
+
+    pub async fn hunks(&mut self, edit: &Edit) -> Result<Vec<TracedHunk>> {
+        let mut hunks = Vec::new();
+        for (spends, pieces) in Vec::from_iter(hunks_of(edit)) {
+            let (mut removed, mut added) = (Vec::new(), Vec::new());
+            for pair in Vec::from_iter(spends.iter().flat_map(slots).take(LONGEST)).windows(2) {
+                removed.push(self.between(pair[0], pair[1]).await?);
+            }
+            for line in Vec::from_iter(lines_of(pieces).take(LONGEST)) {
+                added.push(self.text(line).await?);
+            }
+            let is_cut_short = removed.len() + 1 >= LONGEST || added.len() == LONGEST;
+            hunks.push(TracedHunk { removed, added, is_cut_short });
+        }
+        Ok(hunks)
+    }
+
+    /// Follows both gaps back in turn, until one has the line that they share beside it.
+    async fn between(&mut self, above: Slot, below: Slot) -> Result<Bytes> {
+        let mut gaps = [Some(below), Some(above)];
+        for side in (0..DEEPEST).map(|step| step % 2) {
+            let Some((edit, number)) = gaps[side] else { continue };
+            match self.made(edit).await?.gaps.get(number as usize).map(|gap| gap[side].clone()) {
+                Some(Side::Line(line)) => return self.text(line).await,
+                Some(Side::AsBefore(earlier)) => gaps[side] = earlier,
+                None => break,
+            }
+        }
+        Ok(UNKNOWN)
+    }
+
+    async fn text(&mut self, line: Line) -> Result<Bytes> {
+        let line = match line {
+            Line::Copy((edit, number)) => self.made(edit).await?.lines.get(number as usize).cloned(),
+            written => Some(written),
+        };
+        Ok(if let Some(Line::Text(text)) = line { text } else { UNKNOWN })
+    }
+
+    async fn made(&mut self, id: EditId) -> Result<Arc<Made>> {
+        if !self.operations.contains_key(&id.op) {
+            self.operations.insert(id.op, self.client.operation(id.op).await?.op.edits().to_vec());
+        }
+        let edit = self.operations[&id.op].get(id.index as usize);
+        Ok(self.made.entry(id).or_insert_with(|| Arc::new(edit.map(Made::by).unwrap_or_default())).clone())
+    }
+}
+
+impl Made {
+    fn by(edit: &Edit) -> Self {
+        let mut made = Self::default();
+        for (spends, pieces) in hunks_of(edit) {
+            let mut above = Side::AsBefore(spends.first().and_then(|span| slots(span).next()));
+            for line in lines_of(pieces) {
+                made.gaps.push([above, Side::Line(line.clone())]);
+                above = Side::Line(line.clone());
+                made.lines.push(line);
+            }
+            made.gaps.push([above, Side::AsBefore(spends.last().and_then(|span| slots(span).next_back()))]);
+        }
+        made
+    }
+}
+
+fn hunks_of(edit: &Edit) -> impl Iterator<Item = (&[Span], &[Piece])> {
+    let created =
+        if let Edit::Create { content, .. } = edit { Some((&[][..], content.as_slice())) } else { None };
+    created.into_iter().chain(edit.hunks().iter().map(|hunk| (&hunk.spends[..], &hunk.lines[..])))
+}
+
+fn slots(span: &Span) -> impl DoubleEndedIterator<Item = Slot> {
+    (span.start..span.start + span.count).map(|number| (span.edit, number))
+}
+
+fn lines_of(pieces: &[Piece]) -> impl Iterator<Item = Line> {
+    pieces.iter().flat_map(|piece| match piece {
+        Piece::Text(text) => Vec::from_iter(split_lines(text).map(|line| Line::Text(text.slice_ref(line)))),
+        Piece::Copy(span) => slots(span).map(Line::Copy).collect(),
+        Piece::Blob(blob) => {
+            vec![Line::Text(format!("(a large or binary file of {} bytes)\n", blob.size).into())]
+        }
+    })
+}

@@ -1,0 +1,82 @@
+//! What has happened since the page last asked. A busy repository is sampled, so the cost is the same at any rate.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use axum::Json;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
+use ogv_client::{Client, wrong_reply};
+use ogv_core::api::{Call, Filter, OpKind, Reply, Summary};
+use ogv_core::{Cut, Result, Token};
+use serde::Deserialize;
+use serde_json::json;
+
+use super::Shared;
+use crate::wire::{self, Answer, Path, Who};
+
+/// Operations looked at in one call, shared among the streams. Each stream gives at least its newest pack.
+const SAMPLE: usize = 512;
+const ROWS: usize = 60;
+const RANKED: usize = 64;
+/// An import or a reformat does not make its files hot.
+const BULK_FILES: usize = 32;
+
+#[derive(Deserialize)]
+pub struct Since {
+    since: Option<String>,
+}
+
+/// What was seen most: each with how often, and with how many operations those sightings stand for.
+fn rank<K: Ord>(sightings: impl Iterator<Item = (K, f64)>) -> Vec<(K, (u32, f64))> {
+    let mut tally = BTreeMap::<K, (u32, f64)>::new();
+    for (key, weight) in sightings {
+        let (seen, estimate) = tally.entry(key).or_default();
+        (*seen, *estimate) = (*seen + 1, *estimate + weight);
+    }
+    let mut ranked = Vec::from_iter(tally);
+    ranked.sort_by(|(_, a), (_, b)| b.1.total_cmp(&a.1));
+    ranked.truncate(RANKED);
+    ranked
+}
+
+pub async fn activity(session: Shared, Json(Since { since }): Json<Since>) -> Answer {
+    let (cut, token) = session.client.cut().await?;
+    let client = session.client.at(token.clone());
+    let sample: Vec<(Summary, f64)> = match since {
+        Some(since) => newest(&client, &since.parse::<Token>()?.packs, &cut).await?,
+        None => client.log(Filter::default()).take(ROWS).map_ok(|op| (op, 1.0)).try_collect().await?,
+    };
+    let authors = client.authors(Vec::from_iter(sample.iter().map(|(op, _)| op.author))).await?;
+    let edits = || {
+        sample
+            .iter()
+            .filter(|(op, _)| op.kind != OpKind::Staged && (1..=BULK_FILES).contains(&op.files.len()))
+    };
+    let files = edits().flat_map(|(op, weight)| op.files.iter().map(|(_, path)| (Path::of(path), *weight)));
+    let busy = edits().map(|(op, weight)| (Who::new(authors.get(op.author), op.vouched.as_deref()), *weight));
+    let (files, busy) = (rank(files), rank(busy));
+    let sampled = sample.iter().any(|(_, weight)| *weight > 1.0);
+    let rows = Vec::from_iter(sample.into_iter().take(ROWS).map(|(op, _)| op));
+    Ok(Json(json!({
+        "cut": Token { packs: cut, ..token }.to_string(), "sampled": sampled,
+        "rows": wire::rows(&client, &rows, false).await?, "files": files, "authors": busy,
+    })))
+}
+
+/// The newest operations of each stream beyond `since`, each with the number that it stands for.
+async fn newest(client: &Client, since: &Cut, cut: &Cut) -> Result<Vec<(Summary, f64)>> {
+    let grown = cut.beyond(since);
+    let limit = SAMPLE.div_ceil(grown.iter().len().max(1)) as u32;
+    let scans = Vec::from_iter(grown.iter().map(|last| async move {
+        let packs = since.get(last.stream) + 1..last.number + 1;
+        let call = Call::Scan { stream: last.stream, packs: packs.clone(), filter: Filter::default(), limit };
+        let Reply::Scan { found, rest } = client.call(call).await?.reply else { return Err(wrong_reply()) };
+        let weight = (packs.end - packs.start) as f64 / packs.end.saturating_sub(rest.end).max(1) as f64;
+        Ok(found.into_iter().map(move |op| (op, weight)))
+    }));
+    let mut seen = BTreeSet::new();
+    let mut sample = Vec::from_iter(try_join_all(scans).await?.into_iter().flatten());
+    sample.retain(|(op, _)| op.kind != OpKind::Chunk && seen.insert(op.id));
+    sample.sort_by_key(|(op, _)| std::cmp::Reverse(op.stamp));
+    Ok(sample)
+}

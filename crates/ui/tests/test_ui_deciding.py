@@ -1,0 +1,76 @@
+"""Deciding conflicts in the browser."""
+
+import pytest
+from playwright.sync_api import expect
+
+
+@pytest.fixture
+def rivals(copy):
+    """Three authors who have each seen only the base."""
+    copy("writer", agent=False).land({"f": b"top\nmode=off\nend\n"})
+    return [copy(name) for name in ("low", "high", "late")]
+
+
+def open_conflict(page, scope):
+    page.goto(f"#/conflicts?path={scope}")
+    page.locator(".conflict").click()
+
+
+def keep(page, name):
+    card = page.locator(".contender").filter(has=page.locator(".who").get_by_text(name, exact=True))
+    card.get_by_role("button", name="Keep this").click()
+
+
+def blame(cluster, path):
+    return [(line["author"], line["text"].strip()) for line in cluster.json("blame", path)["lines"]]
+
+
+def test_a_decision_covers_only_what_was_on_show(page, cluster, rivals, scope):
+    low, high, late = rivals
+    low.land({"f": b"top\nmode=low\nend\n"})
+    high.land({"f": b"top\nmode=high\nend\n"})
+    open_conflict(page, scope)
+    expect(page.locator(".contender .added code")).to_have_text(["mode=low", "mode=high"])
+    expect(page.locator(".contender .removed code")).to_have_text(["mode=off"] * 2)
+    unseen = late.land({"f": b"top\nmode=max\nend\n"})["op"]
+
+    page.get_by_label("Why").fill("High is safer")
+    keep(page, "high")
+    expect(page.get_by_role("status")).to_contain_text("had not seen are still open")
+    assert blame(cluster, f"{scope}/f") == [("writer", "top"), ("high", "mode=high"), ("writer", "end")]
+    [left] = cluster.json("conflicts", scope)["conflicts"]
+    assert [each["op"] for each in left["contenders"] if not each["in_tree"]] == [unseen]
+    decision = cluster.json("show", page.get_by_role("status").locator(".id").inner_text())
+    assert (decision["author"], decision["message"]) == ("decider", "High is safer")
+
+
+def test_a_conflict_that_another_has_closed_is_left_alone(page, cluster, rivals, scope):
+    rivals[0].land({"f": b"top\nmode=low\nend\n"})
+    [conflict] = rivals[1].land({"f": b"top\nmode=high\nend\n"})["conflicts"]
+    open_conflict(page, scope)
+    expect(page.locator(".contender")).to_have_count(2)
+    cluster.run("decide", conflict, "--keep", "low")
+    before = cluster.json("digest")["frontier"]
+    keep(page, "high")
+    expect(page.locator(".pane .notice")).to_contain_text("no longer open")
+    assert cluster.json("digest")["frontier"] == before
+
+
+def test_keep_all_keeps_every_block(page, cluster, rivals, scope):
+    for rival, line in zip(rivals, (b"a\n", b"b\n", b"c\n"), strict=True):
+        rival.land({"f": b"top\n" + line + b"mode=off\nend\n"})
+    open_conflict(page, scope)
+    page.get_by_role("button", name="Keep all").click()
+    expect(page.locator(".outline")).to_have_text("No open conflicts")
+    assert sorted(blame(cluster, f"{scope}/f")[1:-2]) == [("high", "b"), ("late", "c"), ("low", "a")]
+
+
+@pytest.mark.parametrize("name", ["f", "new"], ids=["deleted", "created_twice"])
+def test_conflicts_over_a_whole_file(page, cluster, rivals, scope, name):
+    rivals[0].land({name: None if name == "f" else b"first\n"})
+    rivals[1].land({name: b"second\n"})
+    open_conflict(page, scope)
+    expect(page.locator(".contender", has_text="high").locator(".added code")).to_have_text("second")
+    keep(page, "high")
+    expect(page.locator(".outline")).to_have_text("No open conflicts")
+    assert blame(cluster, f"{scope}/{name}") == [("high", "second")]

@@ -1,0 +1,47 @@
+// Calls to the local process, which holds the key.
+
+async function post(url, body, signal) {
+  const headers = { "Content-Type": "application/json", Authorization: `Bearer ${localStorage.session}` };
+  let response;
+  try {
+    response = await fetch(url, { method: "POST", headers, body: JSON.stringify(body), signal });
+  } catch (error) {
+    throw signal?.aborted ? error : new Error("`ogv ui` is not answering. If it has stopped, start it again and open its new link.");
+  }
+  if (response.ok) return response.json();
+  const isJson = response.headers.get("Content-Type") === "application/json";
+  const { code, message } = isJson ? await response.json() : { message: await response.text() };
+  throw Object.assign(new Error(message), { code });
+}
+
+export const call = (name, body = {}, signal) => post(`/api/${name}`, body, signal);
+
+/** Trades the link's ticket for a session. A used link is good in the browser that used it. */
+export async function enter() {
+  const ticket = location.hash.match(/^#ticket=(\w+)/)?.[1];
+  if (ticket) {
+    history.replaceState(null, "", "#/activity");
+    await post("/enter", { ticket }).then(({ session }) => (localStorage.session = session), () => {});
+  }
+  return call("welcome");
+}
+
+const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
+
+const troubles = new Map();
+
+/** Repeats `step` while the tab is visible. The longer a step takes, the less often it runs. */
+export async function poll(every, signal, step) {
+  const report = (message) => {
+    if (message) troubles.set(step, message);
+    else troubles.delete(step);
+    document.getElementById("trouble").textContent = troubles.values().next().value ?? "";
+  };
+  signal?.addEventListener("abort", () => report(null));
+  while (!signal?.aborted) {
+    const began = performance.now();
+    await step().then(() => report(null), (error) => report(!signal?.aborted && error.message));
+    await pause(Math.max(every, Math.min(3 * (performance.now() - began), 5 * every)));
+    while (document.hidden) await new Promise((resume) => document.addEventListener("visibilitychange", resume, { once: true }));
+  }
+}

@@ -1,0 +1,46 @@
+// What every view shares: the nodes' status with its rates, and the first page of conflicts.
+
+import { call, poll } from "./api.js";
+
+export const POINTS = 90;
+
+export const pulse = Object.assign(new EventTarget(), { status: null, rates: [], conflicts: null });
+
+/** Runs `draw` now, and whenever that part changes. */
+export function follow(part, signal, draw) {
+  pulse.addEventListener(part, () => draw(pulse[part]), { signal });
+  if (pulse[part]) draw(pulse[part]);
+}
+
+async function refreshStatus() {
+  const last = pulse.status;
+  const status = Object.assign(await call("status"), { at: performance.now() });
+  status.nodes.forEach((node, index) => {
+    const rate = (counter) => {
+      const [before, now] = [last?.nodes[index]?.[counter], node[counter]];
+      return before != null && now != null && now >= before ? (1000 * (now - before)) / (status.at - last.at) : null;
+    };
+    node.rates = { acknowledged: rate("acknowledged"), reads: rate("reads"), cpu: rate("cpu") };
+  });
+  status.ready = status.nodes.filter((node) => node.health === "ready").length;
+  status.alarms = status.nodes.flatMap((node) => node.alarms).length;
+  const total = status.nodes.reduce((sum, node) => sum + node.rates.acknowledged, 0);
+  if (last) pulse.rates = [...pulse.rates, total].slice(-POINTS);
+  pulse.status = status;
+  pulse.dispatchEvent(new Event("status"));
+}
+
+let asked = 0;
+
+export async function refreshConflicts() {
+  const turn = ++asked;
+  const page = await call("conflicts");
+  if (turn !== asked) return;
+  pulse.conflicts = { ...page, open: page.files.reduce((sum, file) => sum + file.open, 0) };
+  pulse.dispatchEvent(new Event("conflicts"));
+}
+
+export function startPulse() {
+  poll(1000, null, refreshStatus);
+  poll(3000, null, refreshConflicts);
+}

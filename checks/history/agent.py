@@ -42,7 +42,7 @@ class Agent:
             (2, self.write_ledger),
             (2, lambda: self.read_ledger(rng.choice(list(self.project.ledgers)))),
             (4, self.glance),
-            (3, lambda: self.survey(rng.choice(("digest", "digest", "latest", "list", "conflicts")))),
+            (4, lambda: self.survey(rng.choice(("digest", "digest", "latest", "list", "conflicts", "log")))),
             (1, self.trace),
             (5, self.repeat_a_read),
             (2, self.send_again),
@@ -224,6 +224,7 @@ class Agent:
         root = self.project.root
         queries: dict[str, Json] = {
             "list": {"path": f"{root}/moved", "recursive": "true"},
+            "log": {"limit": 10, **self.rng.choice(({}, {"path": f"{root}/shared"}))},
             "conflicts": {"path": self.project.pick(self.rng, self.rng.choice(("hot", "journal")))},
         }
         # Without `after`, what `latest` gives is all its own doing.

@@ -75,7 +75,7 @@ class Ending:
             for first in range(0, len(operations), FATES_AT_ONCE):
                 fates = ",".join(operations[first : first + FATES_AT_ONCE])
                 self._ask("file", {"file": file, "fates": fates, **at}, urls[(turn + first) % len(urls)])
-        reads = self.run.project.reads
+        reads = [read for read in self.run.project.reads if read[2] != token]
         for turn, (call, query, old) in enumerate(reads[:: 1 + len(reads) // REPEATED_READS]):
             self._ask(call, {**query, "after": None, "at": old}, urls[turn % len(urls)])
 

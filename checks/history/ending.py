@@ -103,7 +103,7 @@ class Ending:
         for event in load(self.target.recorder.path):
             if event.get("call") == "operations":
                 known |= {base64.b64decode(sent["bytes"]): sent["id"] for sent in event["body"]["operations"]}
-            elif event.get("call") in ("log", "tags") and event["status"] == 200:
+            elif event.get("status") == 200 and (event["call"] == "tags" or "label" in event["query"]):
                 wanted |= {item["op"] for item in event["answer"]["items"]}
         wanted |= {parent for unsigned in known for parent in parents_of(unsigned)}
         seen = set(known.values())

@@ -102,8 +102,7 @@ pub async fn await_append(run: &Arc<Run>, who: usize) {
 pub async fn sweep(run: &Arc<Run>) -> Result<u64> {
     let (mut open, mut waiting) = (0, 0);
     let client = &run.agents[0].client;
-    let listed = client.conflicted(tree::ROOT.into(), None).map_ok(|each| each.view).try_collect::<Vec<_>>();
-    // A listing is exactly at one cut, which a hot file has always left behind. A read takes it as it is.
+    let listed = client.contested(tree::ROOT.into(), None).map_ok(|each| each.view).try_collect::<Vec<_>>();
     let outline = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, fates: Vec::new() };
     let [hot, log] =
         [run.files.hot, run.files.log].map(|file| client.read(Target::File(file), outline.clone()));

@@ -130,7 +130,9 @@ impl Client {
             Call::Scan { stream, .. } | Call::Packs { stream, .. } => (Route::Stream(*stream), LONG_DELAY),
             Call::Digest => (Route::Home, 5 * LONG_DELAY),
             Call::Wait | Call::Status | Call::SetLayout(_) => (Route::Any, LONG_DELAY),
-            Call::Changed { .. } | Call::Conflicts { .. } | Call::Latest => (Route::Any, LONG_DELAY / 2),
+            Call::Changed { .. } | Call::Conflicts { .. } | Call::Contested { .. } | Call::Latest => {
+                (Route::Any, LONG_DELAY / 2)
+            }
             _ => (Route::Any, HEDGE_DELAY),
         }
     }

@@ -83,7 +83,7 @@ impl Resolver {
 
     /// Decides what it can of the conflicts that are open now.
     pub async fn round(&mut self) -> Result<Round> {
-        let mut outlines = self.client.conflicted(RepoPath::default(), None);
+        let mut outlines = self.client.contested(RepoPath::default(), None);
         let (mut round, mut jobs, mut before) =
             (Round::default(), Vec::new(), std::mem::take(&mut self.notes));
         while let Some(Conflicted { path, view }) = outlines.try_next().await? {

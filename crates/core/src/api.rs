@@ -128,6 +128,14 @@ pub enum Call {
     Status,
     /// `Done`. For admins.
     SetLayout(Box<SignedLayout>),
+    /// As `Conflicts`, for those who poll: each file as it is now, at least at the token but at no one cut.
+    /// That spares reducing every busy file again as it was a moment ago.
+    Contested {
+        scope: RepoPath,
+        author: Option<OpId>,
+        after: Option<FileId>,
+        limit: u32,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

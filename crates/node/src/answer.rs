@@ -7,7 +7,7 @@ use ogv_core::api::{Call, Reply, Request, Response, Target, Welcome};
 use ogv_core::{Code, Error, NodeId, OpId, PublicKey, Result, Shard, Token, Wanted, fail};
 use ogv_disk::blocking;
 use ogv_net::HEDGE_DELAY;
-use ogv_view::{Effort, Moment};
+use ogv_view::{Effort, Moment, Sought};
 use tokio::time::{Instant, timeout};
 
 use crate::Node;
@@ -274,9 +274,12 @@ impl Node {
                 self.check_token(&since)?;
                 Reply::Changed(self.changed(since, scope, after, limit, moment).await?)
             }
-            Call::Conflicts { scope, author, after, limit } => {
-                Reply::Conflicts(self.conflicts(scope, author, after, limit, moment).await?)
-            }
+            Call::Conflicts { scope, author, after, limit } => Reply::Conflicts(
+                self.conflicts(Sought { scope, author, after, limit, exact: true }, moment).await?,
+            ),
+            Call::Contested { scope, author, after, limit } => Reply::Conflicts(
+                self.conflicts(Sought { scope, author, after, limit, exact: false }, moment).await?,
+            ),
             Call::Digest => Reply::Digest(self.digest(moment).await?),
             Call::History { target, skip, limit } => {
                 let owner = self.follower_for(follower, request, &target).await?;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use ogv_core::api::{Changed, Conflicted, Content, Page};
-use ogv_core::{Code, Digests, Error, FileId, OpId, RepoPath, Result, Shard, ShardSet, Sums, Token};
-use ogv_view::{Moment, PartSums};
+use ogv_core::{Code, Digests, Error, FileId, RepoPath, Result, Shard, ShardSet, Sums, Token};
+use ogv_view::{Moment, PartSums, Sought};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -25,7 +25,7 @@ const NEVER: Duration = Duration::from_secs(24 * 60 * 60);
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Question {
     Changed { since: Token, scope: RepoPath, after: Option<FileId>, limit: u32 },
-    Conflicts { scope: RepoPath, author: Option<OpId>, after: Option<FileId>, limit: u32 },
+    Conflicts(Sought),
     Sums,
 }
 
@@ -45,7 +45,8 @@ impl Node {
         question: Question,
     ) -> Result<Part> {
         let follower = self.views.exactly(shards)?;
-        let moment = follower.moment(token, true).await?;
+        let is_poll = matches!(question, Question::Conflicts(Sought { exact: false, .. }));
+        let moment = follower.moment(token, !is_poll).await?;
         match question {
             Question::Changed { since, scope, after, limit } => {
                 let since = follower.moment(&since, true).await?;
@@ -54,10 +55,8 @@ impl Node {
                     .await?;
                 Ok(Part { changed: found.items, more: found.more, ..Part::default() })
             }
-            Question::Conflicts { scope, author, after, limit } => {
-                let found = follower
-                    .slowly(move |view| view.conflicts(&scope, author, after, page(limit), &moment))
-                    .await?;
+            Question::Conflicts(sought) => {
+                let found = follower.slowly(move |view| view.conflicts(&sought, &moment)).await?;
                 Ok(Part { conflicted: found.items, more: found.more, ..Part::default() })
             }
             Question::Sums => Ok(Part {
@@ -119,16 +118,12 @@ impl Node {
 
     pub(crate) async fn conflicts(
         self: &Arc<Self>,
-        scope: RepoPath,
-        author: Option<OpId>,
-        after: Option<FileId>,
-        limit: u32,
+        sought: Sought,
         moment: &Moment,
     ) -> Result<Page<Conflicted>> {
-        let limit = limit.min(CONFLICTED_FILES_PER_PAGE);
-        let parts = self
-            .gather(Question::Conflicts { scope, author, after, limit }, SLOW_HEDGE_DELAY, moment)
-            .await?;
+        let limit = sought.limit.clamp(1, CONFLICTED_FILES_PER_PAGE);
+        let parts =
+            self.gather(Question::Conflicts(Sought { limit, ..sought }), SLOW_HEDGE_DELAY, moment).await?;
         Ok(merge(parts, limit, |part| part.conflicted, |item| item.view.file))
     }
 

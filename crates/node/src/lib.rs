@@ -76,7 +76,7 @@ impl Default for Tuning {
             cache_bytes: 1 << 30,
             checkpoint_patches: 24,
             commit_interval: Duration::from_secs(10),
-            audit_interval: Duration::from_secs(600),
+            audit_interval: Duration::from_secs(1800),
             store: Default::default(),
         }
     }

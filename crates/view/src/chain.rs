@@ -17,7 +17,7 @@ use crate::{Moment, View};
 /// A checkpoint waits until the patches since the last take this many times its size, which bounds the
 /// disk that checkpoints take.
 const PATCH_BYTES_PER_HEAD_BYTE: u32 = 4;
-/// Past this many, a read at a past cut would replay for too long, and it waits only for its own size.
+/// Past this many, a read at a past cut would replay for too long, and it waits only for twice its size.
 const MANY_PATCHES: u32 = 1024;
 const PATCHES_PER_BATCH: usize = 4096;
 
@@ -88,7 +88,7 @@ pub struct Prepared {
 
 impl Chain {
     pub fn checkpoint_is_due(&self, least_patches: u32) -> bool {
-        let ratio = if self.patches >= MANY_PATCHES { 1 } else { PATCH_BYTES_PER_HEAD_BYTE };
+        let ratio = if self.patches >= MANY_PATCHES { 2 } else { PATCH_BYTES_PER_HEAD_BYTE };
         self.patches >= least_patches && self.bytes / ratio >= self.head_bytes
     }
 }

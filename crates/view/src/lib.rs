@@ -35,6 +35,7 @@ use ogv_disk::{Disk, blocking};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 pub use read::Effort;
 use serde::{Deserialize, Serialize};
+pub use sweep::Sought;
 pub use timeline::Moment;
 
 use crate::cache::Cache;

@@ -126,6 +126,20 @@ impl View {
         self.see(&cached, loaded, &snapshot, moment, look)
     }
 
+    /// Looks at all that a file has so far.
+    pub(crate) fn visit_now<T>(&self, ix: FileIx, look: impl FnOnce(Seen) -> Result<T>) -> Result<T> {
+        let cached = self.cached(ix);
+        let loaded = cached.loaded.lock();
+        let (snapshot, moment) = self.snapshot_now(ix)?;
+        self.see(&cached, loaded, &snapshot, &moment, look)
+    }
+
+    pub(crate) fn snapshot_now(&self, ix: FileIx) -> Result<(Snapshot, Moment)> {
+        let state = self.state()?;
+        let moment = self.now_locked(&state);
+        Ok((Snapshot::take(&Names { view: self, files: &state.files, moment: &moment }, ix)?, moment))
+    }
+
     /// `snapshot` must have been taken with `loaded` locked. It lets go of the lock before it looks.
     fn see<T>(
         &self,

@@ -8,8 +8,6 @@ use ogv_reduce::FileState;
 use crate::View;
 use crate::cache::Loaded;
 use crate::files::FileIx;
-use crate::names::Names;
-use crate::read::Snapshot;
 
 /// How far back a file's earlier states are kept in memory.
 const RECENT_MARKS: usize = 16;
@@ -31,11 +29,8 @@ impl View {
     fn settle_file(&self, ix: FileIx) -> Result<()> {
         let cached = self.cached(ix);
         let mut loaded = cached.loaded.lock();
-        let state = self.state()?;
-        let snapshot =
-            Snapshot::take(&Names { view: self, files: &state.files, moment: &self.now_locked(&state) }, ix)?;
-        let recent = state.timeline.marks_ago(RECENT_MARKS);
-        drop(state);
+        let (snapshot, _) = self.snapshot_now(ix)?;
+        let recent = self.state()?.timeline.marks_ago(RECENT_MARKS);
         let current = self.catch_up(&mut loaded, &snapshot)?;
         let Loaded { names, content, .. } = current;
         let (names_archive, content_archive) = (&self.archive(names), &self.archive(content));

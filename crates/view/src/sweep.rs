@@ -2,14 +2,27 @@
 
 use ogv_core::api::{Changed, Conflicted, Page};
 use ogv_core::{Entry, FileId, OpId, RepoPath, Result, Wanted, WantedConflicts};
+use serde::{Deserialize, Serialize};
 
 use crate::files::{FileIx, Files};
+use crate::read::Seen;
 use crate::{Moment, View};
 
 /// How many files a sweep looks at before it lets packs be applied.
 const FILES_PER_LOCK: FileIx = 4096;
 /// A scope with no more files than this is walked by path.
 const FEW_FILES: usize = 2048;
+
+/// Which files with open conflicts to list.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sought {
+    pub scope: RepoPath,
+    pub author: Option<OpId>,
+    pub after: Option<FileId>,
+    pub limit: u32,
+    /// At the moment given. Otherwise each file is taken as it is when its turn comes.
+    pub exact: bool,
+}
 
 impl View {
     /// The files of this view's shards that are `wanted` or may have a rival, by ascending id. It may leave
@@ -91,27 +104,24 @@ impl View {
         Ok(false)
     }
 
-    pub fn conflicts(
-        &self,
-        scope: &RepoPath,
-        author: Option<OpId>,
-        after: Option<FileId>,
-        limit: usize,
-        moment: &Moment,
-    ) -> Result<Page<Conflicted>> {
-        let is_calm = |files: &Files, ix| files.is_calm_since(ix, moment.lower);
+    pub fn conflicts(&self, sought: &Sought, moment: &Moment) -> Result<Page<Conflicted>> {
+        let &Sought { ref scope, author, after, limit, exact } = sought;
+        let is_calm =
+            |files: &Files, ix| files.is_calm_since(ix, if exact { moment.lower } else { u64::MAX - 1 });
         let mut candidates = self.select(scope, |files, ix| !is_calm(files, ix))?;
         candidates.retain(|(file, _)| Some(*file) > after);
         let outline = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, fates: Vec::new() };
-        let mut items = Vec::new();
+        let (limit, mut items) = (limit as usize, Vec::new());
         for (_, ix) in candidates {
+            let moment = &if exact { moment.clone() } else { self.now()? };
             if self.with_names(moment, |names| Ok(is_calm(names.files, ix) && names.rival(ix)?.is_none()))? {
                 continue;
             }
-            let (view, whole) = self.visit(ix, moment, |seen| {
+            let look = |seen: Seen| {
                 let is_open = seen.state.content.exists() && seen.state.open_conflicts()? > 0;
                 Ok((is_open.then(|| seen.state.view(&outline)).transpose()?, seen.whole))
-            })?;
+            };
+            let (view, whole) = if exact { self.visit(ix, moment, look) } else { self.visit_now(ix, look) }?;
             let Some(view) = view else {
                 whole.inspect(|&touched| self.state.read().files.set_calm(ix, touched));
                 continue;

@@ -111,7 +111,7 @@ async fn within<T>(patience: Duration, work: impl Future<Output = Result<T>>) ->
 
 async fn contested(client: &Client) -> Result<Vec<Contested>> {
     let me = client.signer().author;
-    let (mut files, mut found) = (client.conflicted(RepoPath::default(), Some(me)), Vec::new());
+    let (mut files, mut found) = (client.contested(RepoPath::default(), Some(me)), Vec::new());
     while let Some(file) = files.try_next().await? {
         for conflict in &file.view.conflicts {
             let sources =

@@ -9,7 +9,7 @@ use ogv_core::api::{Content, Target};
 use ogv_core::*;
 use ogv_disk::MemoryDisk;
 use ogv_reduce::Repository;
-use ogv_view::{Config, Effort, Moment, Slice, View};
+use ogv_view::{Config, Effort, Moment, Slice, Sought, View};
 use rand::prelude::*;
 use world::World;
 
@@ -66,6 +66,10 @@ fn walk(view: &View, scope: &RepoPath, moment: &Moment, found: &mut Vec<FileId>)
     }
 }
 
+fn sought(exact: bool) -> Sought {
+    Sought { scope: RepoPath::default(), author: None, after: None, limit: 1000, exact }
+}
+
 fn check(views: &[Arc<View>], world: &World, (token, cut): &(Token, Cut), (since, since_cut): &(Token, Cut)) {
     let (model, root) = (world.repository(cut), RepoPath::default());
     let (now, before) = (tree(&model), tree(&world.repository(since_cut)));
@@ -74,9 +78,8 @@ fn check(views: &[Arc<View>], world: &World, (token, cut): &(Token, Cut), (since
         let moment = view.at(token).unwrap();
         assert_eq!(*moment.cut, *cut);
         sums.merge(&view.sums(&moment).unwrap().sums);
-        conflicted.extend(
-            view.conflicts(&root, None, None, ALL, &moment).unwrap().items.iter().map(|it| it.view.file),
-        );
+        conflicted
+            .extend(view.conflicts(&sought(true), &moment).unwrap().items.iter().map(|it| it.view.file));
         let since = view.at(since).unwrap();
         changed
             .extend(view.changed(&since, &root, None, ALL, &moment).unwrap().items.iter().map(|it| it.file));
@@ -126,6 +129,8 @@ async fn views_equal_the_model_at_every_cut_whatever_they_have_been_through() {
             }
             if random.gen_bool(0.3) {
                 let now = views[0].now().unwrap();
+                let listed = |exact| views[0].conflicts(&sought(exact), &now).unwrap();
+                assert_eq!(listed(false), listed(true));
                 let at = if random.r#gen() {
                     past(random, &world, count)
                 } else {

@@ -49,7 +49,9 @@ class Timings:
         return output
 
     def print(self, title: str) -> None:
-        print(f"\n{title}, in ms: median (least), and the command's CPU time. Load {os.getloadavg()[0]:.0f}.\n")
+        print(
+            f"\n{title}, in ms: median (least), and the command's CPU time. Load {os.getloadavg()[0]:.0f}.\n"
+        )
         print("| Work | ogv | CPU | Git | CPU |\n|---|---|---|---|---|")
         for work, programs in self.taken.items():
             print(f"| {work} | {cells(programs['ogv'])} | {cells(programs['git'])} |", flush=True)
@@ -92,7 +94,9 @@ def line(rng: random.Random) -> str:
 
 def make_tree(root: Path, files: int, rng: random.Random) -> list[str]:
     pool = [line(rng) for _ in range(50_000)]
-    paths = [f"p{n // PROJECT_FILES}/src/m{n % PROJECT_FILES // DIRECTORY_FILES}/f{n}.rs" for n in range(files)]
+    paths = [
+        f"p{n // PROJECT_FILES}/src/m{n % PROJECT_FILES // DIRECTORY_FILES}/f{n}.rs" for n in range(files)
+    ]
     for path in paths:
         (root / path).parent.mkdir(parents=True, exist_ok=True)
         lines = min(2300, 10 + int(rng.lognormvariate(3.7, 1.0)))
@@ -132,7 +136,9 @@ def one_line(times: Timings, root: Path, path: str, rng: random.Random) -> None:
         times.time("Push that commit", git, "git", "push")
     times.time("`sync`, one file", other, "ogv", "sync")
     times.time("`sync`, one file", root / "git1", "git", "pull")
-    assert times.time("`cat`", ogv, "ogv", "cat", path) == (other / path).read_text() == (git / path).read_text()
+    assert (
+        times.time("`cat`", ogv, "ogv", "cat", path) == (other / path).read_text() == (git / path).read_text()
+    )
     times.time("`cat`", git, "git", "show", f"HEAD:{path}")
     assert "+" + text in times.time("`show`", ogv, "ogv", "show", landed["op"])
     times.time("`show`", git, "git", "show")
@@ -200,7 +206,9 @@ def blame(scratch: Path, edits: list[int], repeats: int, rng: random.Random) -> 
                 at, name = rng.randrange(len(lines)), f"author{number % 50}"
                 lines[at], authors[at] = line(rng), name
                 text = "".join(lines)
-                script.append(f"commit refs/heads/main\ncommitter {name} <a@example.invalid> {number} +0000\n")
+                script.append(
+                    f"commit refs/heads/main\ncommitter {name} <a@example.invalid> {number} +0000\n"
+                )
                 script.append("data 4\nEdit\n" + ("from refs/heads/main^0\n" if 0 < done == number else ""))
                 script.append(f"M 100644 inline f\ndata {len(text)}\n{text}\n")
             done = total + 1
@@ -209,7 +217,9 @@ def blame(scratch: Path, edits: list[int], repeats: int, rng: random.Random) -> 
             run(history, "git", "commit-graph", "write", "--reachable", "--changed-paths")
             run(root, "ogv", "git", "import", history, "--url", url)
             found = json.loads(run(root, "ogv", "blame", "f", "--json", "--url", url))["lines"]
-            assert [(each["author"].split()[0], each["text"]) for each in found] == list(zip(authors, lines, strict=True))
+            assert [(each["author"].split()[0], each["text"]) for each in found] == list(
+                zip(authors, lines, strict=True)
+            )
             for _ in range(repeats):
                 work = f"`blame` after {total:,} edits"
                 assert times.time(work, root, "ogv", "blame", "f", "--url", url).count("\n") == len(lines)

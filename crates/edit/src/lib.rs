@@ -14,6 +14,7 @@ mod hunks;
 mod line;
 mod merge;
 mod moves;
+pub mod predict;
 mod seal;
 mod undo;
 mod weave;

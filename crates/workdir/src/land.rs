@@ -8,11 +8,11 @@ use ogv_core::api::Target;
 use ogv_core::{
     ConflictKind, EditId, Entry, FileId, FileView, RepoPath, Result, Token, Wanted, WantedConflicts,
 };
-use ogv_edit::{Draft, diff_lines, is_binary};
+use ogv_edit::{Draft, diff_lines, is_binary, predict};
 
 use crate::changes::{Change, Now, Was};
 use crate::index::Tracked;
-use crate::own::{gaps_of, is_version};
+use crate::own::is_version;
 use crate::pending::{Outcome, Pending};
 use crate::tree::DiskTime;
 use crate::upload::Upload;
@@ -130,7 +130,7 @@ impl WorkingCopy {
 impl Prepared {
     /// The edits whose gaps or name this change would spend.
     fn built_on(&self, was: &Was, view: &FileView) -> BTreeSet<EditId> {
-        let gaps = Vec::from_iter(gaps_of(view).map(|(maker, _)| maker));
+        let gaps = Vec::from_iter(predict::items(&view.gaps).map(|(maker, _)| maker));
         let has_lines =
             |text: &[u8]| view.lines.blob.is_none() && !is_binary(&view.lines.text) && !is_binary(text);
         let mut makers = match &self.upload {

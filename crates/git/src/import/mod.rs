@@ -9,7 +9,6 @@ mod exact;
 mod files;
 mod order;
 mod outbox;
-mod predict;
 mod rival;
 mod side;
 mod stretch;

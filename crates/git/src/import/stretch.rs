@@ -6,12 +6,13 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use gix::ObjectId;
 use ogv_core::{Edit, FileId, FileView, RepoPath, Result};
+use ogv_edit::predict;
 use ogv_edit::{Draft, Sealed, is_binary, is_blob};
 
+use super::Importer;
 use super::combine::holds;
 use super::files::Known;
 use super::weave::{Text, Weave};
-use super::{Importer, predict};
 use crate::remote;
 use crate::source::{Commit, Version};
 

@@ -9,10 +9,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use gix::ObjectId;
 use ogv_core::{EditId, FileId, FileView, Piece, Signed, Span, count_lines, split_lines};
+use ogv_edit::predict::items;
 use ogv_edit::{Change, diff, diff_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
-
-use super::predict::items;
 
 /// Lines in remembered versions of one file. A version that is forgotten is matched up again by its text.
 const REMEMBERED_LINES: usize = 4 << 20;

@@ -163,3 +163,24 @@ fn random_insertions_end_in_the_tree_exactly_once() {
         assert_eq!(words, written, "seed {seed}");
     }
 }
+
+#[test]
+fn a_held_rename_and_a_held_binary_can_each_be_tried_again() {
+    let (_cluster, ann, bob) = story(&[("a", "x y z")]);
+    let binary = |byte| [vec![0], vec![byte; 100_000]].concat();
+    ann.write("data", binary(1));
+    ann.land();
+    bob.ok(&["sync"]);
+    for (copy, from, to, byte) in [(&ann, "a", "b", 2), (&bob, "a", "c", 3), (&bob, "c", "d", 4)] {
+        copy.ok(&["mv", from, to]);
+        copy.write("data", binary(byte));
+        copy.land();
+    }
+    assert_eq!(bob.ok(&["ls"]), "b\ndata\n");
+    for conflict in bob.open_conflicts() {
+        assert_eq!(strings(&conflict["contenders"], "author"), ["ann", "bob"]);
+        bob.ok(&["decide", conflict["id"].as_str().unwrap(), "--keep", "bob"]);
+    }
+    ann.ok(&["sync"]);
+    assert!(snapshot(&ann.dir) == snapshot(&bob.dir));
+}

@@ -1,4 +1,6 @@
-//! What a file's view will be once our own edit has applied, so that the next commit need not wait to read it.
+//! What a file's view will be once our own edit has applied, so that the next can be drafted without a read.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::{
@@ -8,7 +10,7 @@ use ogv_core::{
 type Item = (SourceIx, u32);
 
 /// The view of the file that an edit creates, if it creates one.
-pub(super) fn created(id: EditId, edit: &Edit) -> Option<FileView> {
+pub fn created(id: EditId, edit: &Edit) -> Option<FileView> {
     let Edit::Create { entry, content } = edit else { return None };
     let (text, blob, count) = match content {
         Some(Piece::Text(text)) => (text.clone(), None, count_lines(text)),
@@ -37,7 +39,7 @@ pub(super) fn created(id: EditId, edit: &Edit) -> Option<FileView> {
 }
 
 /// Applies an edit that was drafted on this view. `text` is what its hunks were meant to give.
-pub(super) fn apply(view: &mut FileView, id: EditId, edit: &Edit, text: &Bytes) {
+pub fn apply(view: &mut FileView, id: EditId, edit: &Edit, text: &Bytes) {
     let own = add_source(view, id);
     match edit {
         Edit::Content { hunks, settles, .. } => {
@@ -58,19 +60,30 @@ pub(super) fn apply(view: &mut FileView, id: EditId, edit: &Edit, text: &Bytes) 
     }
 }
 
+/// The lines that each hunk replaces, or `None` unless all its gaps are in the view.
+pub fn places(view: &FileView, hunks: &[Hunk]) -> Option<Vec<Range<usize>>> {
+    let mut gaps = items(&view.gaps).map(|(maker, index)| (view.source(maker).edit, index)).enumerate();
+    let place = |hunk: &Hunk| {
+        let spans = hunk.spends.iter();
+        let mut spent =
+            spans.flat_map(|span| (span.start..span.start + span.count).map(|index| (span.edit, index)));
+        let first = spent.next()?;
+        let (start, _) = gaps.find(|(_, gap)| *gap == first)?;
+        let end =
+            spent.try_fold(start, |_, wanted| Some(gaps.next().filter(|(_, gap)| *gap == wanted)?.0))?;
+        Some(start..end)
+    };
+    hunks.iter().map(place).collect()
+}
+
 fn splice(view: &mut FileView, own: SourceIx, hunks: &[Hunk]) {
     let [old_gaps, old_lines] = [&view.gaps, &view.lines.origins].map(|runs| Vec::from_iter(items(runs)));
     let (mut gaps, mut lines) = (Vec::new(), Vec::new());
     let (mut next_gap, mut next_line, mut gaps_made, mut lines_made) = (0, 0, 0, 0);
-    for hunk in hunks {
-        let first = &hunk.spends[0];
-        let is_first = |&(maker, index): &Item| index == first.start && view.source(maker).edit == first.edit;
-        let at =
-            next_gap + old_gaps[next_gap..].iter().position(is_first).expect("the hunk fits its own view");
-        gaps.extend(&old_gaps[next_gap..at]);
-        lines.extend(&old_lines[next_line..at]);
-        next_gap = at + hunk.spends.iter().map(|span| span.count as usize).sum::<usize>();
-        next_line = next_gap - 1;
+    for (hunk, at) in hunks.iter().zip(places(view, hunks).expect("the hunks fit their own view")) {
+        gaps.extend(&old_gaps[next_gap..at.start]);
+        lines.extend(&old_lines[next_line..at.start]);
+        (next_gap, next_line) = (at.end + 1, at.end);
 
         let kept = lines.len();
         for piece in &hunk.lines {
@@ -92,7 +105,7 @@ fn splice(view: &mut FileView, own: SourceIx, hunks: &[Hunk]) {
 }
 
 /// Each gap or line of some runs.
-pub(super) fn items(runs: &[Span<SourceIx>]) -> impl Iterator<Item = Item> {
+pub fn items(runs: &[Span<SourceIx>]) -> impl Iterator<Item = Item> {
     runs.iter().flat_map(|run| (run.start..run.start + run.count).map(|index| (run.edit, index)))
 }
 
@@ -106,7 +119,7 @@ fn add_source(view: &mut FileView, id: EditId) -> SourceIx {
     view.sources.len() as SourceIx - 1
 }
 
-/// Drafts need only the id. The outbox adds receipts as it learns them.
+/// Drafts need only the id.
 fn source(edit: EditId) -> Source {
     Source { edit, author: OpId::default(), vouched: None, stamp: 0, receipt: Default::default() }
 }

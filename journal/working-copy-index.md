@@ -1,0 +1,37 @@
+# The working copy's index
+
+## The problem
+
+`status` and a one-line land must match a tuned Git in 150,000 files, and a sync must lose nothing when it is killed.
+
+## What we chose
+
+**One LMDB record for each directory.** A scan decodes records in place on several threads, and stats each file relative to its
+directory's handle. A record also has the directory's own times and its untracked names, so an unchanged directory is not listed.
+Ignore rules are applied to those names on every scan, so a changed `.gitignore` invalidates nothing. A land rewrites one record.
+We also weighed a single file with an overlay of changes, and did not build it: LMDB already commits records and state together.
+
+**No file-system monitor.** One `stat` a file is the floor without one. In a profile of `status`, decoding and checksums were about
+3% and nearly all the rest was the kernel. So we match Git's CPU time and cannot halve it. Naming the file in a land skips the scan.
+
+**A sync stages, records its steps, and then renames.** Whether a staged file is still there says whether its step was taken, so
+the next command can finish the job with no log of progress. Each staged file is synced first, which is probably much of why a sync
+of 15,000 files is slower than landing them; we have not profiled that.
+
+## What the measurements changed
+
+I expected the scan to be the cost. On 100 files, every command took 35 ms of CPU or more, against Git's 3 to 8.
+
+| Cause | How we knew | Fix |
+|---|---|---|
+| A runtime thread for each of 32 cores | `ogv --version` took 19 ms of CPU, and 5 ms with two threads | One to four threads for brief commands, and a scan pool sized by the index |
+| The allocator's huge pages | Clearing pages was 44% of a profile of `cat` | Huge pages only for long commands |
+
+`cat` went from 38 ms of CPU to 9, and `status` in 100 files from 67 to 13. We also grow the table of open files before any thread
+starts; that was not measured apart. The lock on that table was 24% of a profile of `status` on an overloaded machine, and remains.
+
+## Found by trying a disk that folds case
+
+On exFAT every file looks executable, so the first land there would have changed every file's mode. We saw that from `ls`, before
+running the product on it. A probe of `.ogv/lock` now tells, and the mode on record stands. Spellings are checked against directory
+listings, as `stat` finds a file under any case.

@@ -52,7 +52,9 @@ pub enum Call {
     /// The layout, which node this is, and the caller's grant.
     Welcome,
     /// Saves operations, parents first, and answers for each. Best sent to a node that takes writes.
-    Submit(Vec<Submission>),
+    Submit(
+        #[serde(deserialize_with = "codec::cut_short::<{ limits::SUBMISSIONS }, _, _, _>")] Vec<Submission>,
+    ),
     /// Best sent to a node that serves the file's shard.
     Read {
         target: Target,
@@ -171,9 +173,16 @@ pub struct Page<T> {
     pub more: bool,
 }
 
-impl<T> Page<T> {
-    /// The first `limit` of `items`.
+impl<T: Serialize> Page<T> {
+    /// The first `limit` of `items`, or fewer once they come to [`limits::PAGE_BYTES`].
     pub fn of(mut items: Vec<T>, limit: usize) -> Self {
+        let mut bytes = 0;
+        let has_room = |item: &&T| {
+            let before = bytes;
+            bytes += codec::size(item);
+            before < limits::PAGE_BYTES
+        };
+        let limit = items.iter().take(limit).take_while(has_room).count();
         let more = items.len() > limit;
         items.truncate(limit);
         Self { items, more }
@@ -235,6 +244,8 @@ pub struct Conflicted {
 pub struct Filter {
     /// The name in the grant, or the vouched name.
     pub author: Option<String>,
+    /// No operation has more than the limit, so a longer list passes none, whole or not.
+    #[serde(deserialize_with = "codec::cut_short::<{ limits::LABELS }, _, _, _>")]
     pub labels: BTreeMap<String, String>,
     pub stamps: Option<Range<u64>>,
     /// It changes a file that is or was within this.

@@ -21,5 +21,9 @@ pub const NAME_BYTES: usize = 1024;
 pub const PATH_BYTES: usize = 4096;
 pub const PATH_PART_BYTES: usize = 255;
 pub const PATH_DEPTH: usize = 256;
+/// The operations in one `Submit`.
+pub const SUBMISSIONS: usize = 4096;
+/// A page ends once it has this many bytes.
+pub const PAGE_BYTES: usize = 8 << 20;
 /// One message between a client and a node, or two nodes.
 pub const FRAME_BYTES: usize = 64 << 20;

@@ -83,7 +83,7 @@ pub struct FileView {
     pub quiet_copies: Vec<(SourceIx, SourceIx)>,
     /// How many conflicts are open, wanted or not.
     pub open_conflicts: u32,
-    /// By ascending id.
+    /// By ascending id. Only the first, if together they have more than 100,000 contenders.
     pub conflicts: Vec<Conflict>,
     pub fates: Vec<(EditId, Fate)>,
 }

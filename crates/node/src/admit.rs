@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{join_all, select_all};
 use ogv_core::api::{Ack, Reply, Response, Submission};
 use ogv_core::{
-    Body, Code, Cut, Error, OpId, Position, PublicKey, Purpose, Receipt, Result, Signed, Token, fail,
+    Body, Code, Cut, Error, OpId, Position, PublicKey, Purpose, Receipt, Result, Signed, Token, fail, limits,
 };
 use ogv_view::{Located, Standing};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -16,7 +16,6 @@ use crate::follow::Follower;
 use crate::packer::Entrant;
 use crate::{Node, sized};
 
-const OPERATIONS_PER_CALL: usize = 4096;
 /// How long an operation that came before its parents waits for them, unacknowledged.
 const PARENTS_WAIT: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -53,6 +52,17 @@ impl Candidate {
     }
 }
 
+/// An operation within the limits, less its edits: admission is done with those, and they can take fifty
+/// times their bytes.
+fn outline(bytes: bytes::Bytes) -> Result<Signed> {
+    let mut signed = Signed::decode(bytes)?;
+    signed.op.check_limits()?;
+    if let Body::Edits(edits) | Body::Staged(edits) = &mut signed.op.body {
+        *edits = Vec::new();
+    }
+    Ok(signed)
+}
+
 pub fn bad_signature(op: OpId) -> Error {
     let message =
         format!("the signature of operation {op} is not its author's; sign it with the key of its grant");
@@ -78,8 +88,8 @@ impl Node {
         if !topology.layout().takes_writes(self.id) {
             fail!(Unavailable, "this node takes no writes; send them to another");
         }
-        if submissions.len() > OPERATIONS_PER_CALL {
-            fail!(TooLarge, "one call carries at most {OPERATIONS_PER_CALL} operations; split it");
+        if submissions.len() > limits::SUBMISSIONS {
+            fail!(TooLarge, "one call carries at most {} operations; split it", limits::SUBMISSIONS);
         }
         if topology.layout().placement == ogv_core::Placement::Regional {
             // Both sides of a cut take writes, and no region could serve a token with packs of both.
@@ -116,9 +126,7 @@ impl Node {
     /// Everything that needs no other node, but for the signature, which the packer checks in a batch.
     async fn examine(self: &Arc<Self>, follower: &Follower, submission: &Submission) -> Result<Candidate> {
         let bytes = submission.op.clone();
-        let signed =
-            sized(bytes.len(), || Signed::decode(bytes).and_then(|it| it.op.check_limits().map(|()| it)))
-                .await?;
+        let signed = sized(bytes.len(), || outline(bytes)).await?;
         if signed.op.repository != self.genesis.id {
             let (theirs, ours) = (signed.op.repository, self.genesis.id);
             fail!(WrongRepository, "the operation is for repository {theirs}, and this is {ours}");

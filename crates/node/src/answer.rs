@@ -1,5 +1,6 @@
 //! Answers to clients' calls: here if this node can, and otherwise from another.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -258,7 +259,7 @@ impl Node {
             }
             Call::Cut => Reply::Cut((*moment.cut).clone()),
             Call::Authors { grants: Some(ids) } => {
-                Reply::Authors(ids.into_iter().filter_map(author).collect())
+                Reply::Authors(BTreeSet::from_iter(ids).into_iter().filter_map(author).collect())
             }
             Call::Authors { grants: None } => {
                 Reply::Authors(blocking(move || follower.view.catalog().authors()).await)

@@ -29,7 +29,8 @@ impl Node {
                 sleep(pause).await;
                 let random = self.random();
                 if let Ok(follower) = self.views.any()
-                    && follower.slowly(move |view| view.check_sample(random, SAMPLE_PATCHES)).await.is_ok()
+                    && follower.slowly(move |view| view.check_sample(random, SAMPLE_PATCHES)).await
+                        == Ok(true)
                 {
                     self.vitals.sampled_files.add(1);
                 }

@@ -169,17 +169,20 @@ fn content_bytes(content: &Content) -> usize {
 }
 
 /// The first page of several views' first pages.
-fn merge<T>(
+fn merge<T: Serialize>(
     parts: Vec<Part>,
     limit: u32,
     items: impl Fn(Part) -> Vec<T>,
     key: impl Fn(&T) -> FileId,
 ) -> Page<T> {
-    let more = parts.iter().any(|part| part.more);
-    let mut items: Vec<T> = parts.into_iter().flat_map(items).collect();
+    let pages = Vec::from_iter(parts.into_iter().map(|part| Page { more: part.more, items: items(part) }));
+    // Past the end of a page that has more, that view's files would be missed.
+    let end = pages.iter().filter(|page| page.more).filter_map(|page| page.items.last()).map(&key).min();
+    let mut items: Vec<T> = pages.into_iter().flat_map(|page| page.items).collect();
+    items.retain(|item| end.is_none_or(|end| key(item) <= end));
     items.sort_by_key(key);
     let page = Page::of(items, page(limit));
-    Page { more: more || page.more, ..page }
+    Page { more: end.is_some() || page.more, ..page }
 }
 
 /// At least one of `items`, and no more once they take [`ANSWER_BYTES`].
@@ -205,4 +208,21 @@ pub fn in_order<T>(answers: Vec<(Vec<usize>, Vec<T>)>, size: impl Fn(&T) -> usiz
     let unbroken =
         all.into_iter().enumerate().map_while(|(place, (index, item))| (place == index).then_some(Ok(item)));
     up_to_answer_size(unbroken, size).expect("no item is an error")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_merged_page_ends_where_a_view_that_has_more_does() {
+        let file = |index| FileId(ogv_core::EditId { op: Default::default(), index });
+        let part = |indexes: &[u32], more| {
+            let changed = indexes.iter().map(|&at| Changed { file: file(at), before: None, after: None });
+            Part { changed: changed.collect(), more, ..Part::default() }
+        };
+        let parts = vec![part(&[1, 3], true), part(&[2, 9], false)];
+        let page = merge(parts, 100, |part| part.changed, |item| item.file);
+        assert!(page.more && page.items.iter().map(|item| item.file).eq([1, 2, 3].map(file)));
+    }
 }

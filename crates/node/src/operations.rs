@@ -70,6 +70,9 @@ impl Node {
     }
 
     pub(crate) async fn find(self: &Arc<Self>, prefix: &str, moment: &Moment) -> Result<OpId> {
+        if prefix.len() > 64 {
+            fail!(Malformed, "an id has 64 hexadecimal digits, and this has {} bytes", prefix.len());
+        }
         let padded = |digit: &str| {
             format!("{prefix}{}", digit.repeat(64_usize.saturating_sub(prefix.len()))).parse::<OpId>()
         };

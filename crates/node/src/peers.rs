@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use ogv_core::api::Request;
 use ogv_core::{
     Code, Error, FileId, NodeId, OpId, Position, PublicKey, Result, ShardSet, SignedLayout, Token, codec,
-    fail,
+    fail, limits,
 };
 use ogv_net::{Connection, Link, Network, hedged};
 use parking_lot::{Mutex, RwLock};
@@ -205,5 +205,11 @@ impl Node {
 }
 
 pub fn reply<T: Serialize>(answer: Result<T>) -> Bytes {
-    codec::encode(&answer).into()
+    let bytes = codec::encode(&answer);
+    // One that does not fit a frame would close a connection that other calls are using.
+    if bytes.len() > limits::FRAME_BYTES - 8 {
+        let message = format!("the answer has {} bytes, too many for one message; ask for less", bytes.len());
+        return reply::<()>(Err(Error::new(Code::TooLarge, message)));
+    }
+    bytes.into()
 }

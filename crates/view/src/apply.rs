@@ -45,6 +45,11 @@ impl View {
             }
             Item::Publish(parts) => {
                 for part in parts {
+                    // A later `Publish` in the same stream is in no cut that the earlier one is not in.
+                    if self.rows.get::<()>(Key::PublishedIn(part, pack.position.stream))?.is_some() {
+                        continue;
+                    }
+                    self.rows.put(Key::PublishedIn(part, pack.position.stream), &());
                     let Some(parked) = self.rows.get::<Vec<Parked>>(Key::Parked(part))? else { continue };
                     if self.rows.get::<Position>(Key::Published(part))?.is_none() {
                         self.rows.put(Key::Published(part), &pack.position);

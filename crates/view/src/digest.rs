@@ -1,6 +1,8 @@
 //! The digests of a view's shards at a cut, and checks of single files against a full replay.
 
-use ogv_core::{FileId, Leaves, RepoPath, Result, Shard, ShardSet, Sums, fail};
+use ogv_core::{
+    Edit, FileId, Leaves, Patch, Piece, RepoPath, Result, Shard, ShardSet, Sums, codec, count_lines, fail,
+};
 use ogv_reduce::plain::Replay;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +12,9 @@ use crate::{Moment, View};
 
 /// Leaves are swapped in this many at a time, so that packs are applied in between.
 const FILES_PER_LOCK: usize = 64;
+/// What the replay of one sampled file may take.
+const REPLAY_BYTES: usize = 128 << 20;
+const REPLAY_BYTES_PER_LINE: usize = 128;
 
 /// Sums over the leaves that each file was last given, whichever cut that was for.
 #[derive(Serialize, Deserialize)]
@@ -86,31 +91,45 @@ impl View {
     }
 
     /// Replays one file, picked by `random`, by the plain definition, and fails with `Corrupt` if it
-    /// differs from what readers get. A file with more than `most_patches` is passed over.
-    pub fn check_sample(&self, random: u64, most_patches: usize) -> Result<()> {
+    /// differs from what readers get. It says whether it did: a file is passed over if it has more than
+    /// `most_patches`, or would take too much memory.
+    pub fn check_sample(&self, random: u64, most_patches: usize) -> Result<bool> {
         let moment = self.now()?;
         let picked = self.with_names(&moment, |names| {
             let start = (random % u64::from(names.files.len().max(1))) as FileIx;
             let served = (start..names.files.len()).find(|&ix| self.serves(names.files.get(ix).id));
             served.map(|ix| Snapshot::take(&names, ix)).transpose()
         })?;
-        let Some(Snapshot { names, content, rival }) = picked else { return Ok(()) };
-        let mut patches = std::collections::BTreeMap::new();
+        let Some(Snapshot { names, content, rival }) = picked else { return Ok(false) };
+        let (mut patches, mut bytes) = (std::collections::BTreeMap::new(), 0);
         for link in self.links(names.1.tail, 0).chain(self.links(content.1.tail, 0)) {
             let (_, link) = link?;
             if moment.cut.contains(link.position) {
                 // A content patch holds the operation's name edits on this file too, so it replaces the name patch.
                 let patch = self.patch(&link.body)?;
+                bytes += replay_bytes(&patch);
                 patches.insert(patch.op, patch);
             }
-            if patches.len() > most_patches {
-                return Ok(());
+            if patches.len() > most_patches || bytes > REPLAY_BYTES {
+                return Ok(false);
             }
         }
         let (file, patches) = (content.0.file, patches.into_values().collect::<Vec<_>>());
         if Replay::new(file, &patches).leaves(rival.as_ref()) != self.hash(content.0.ix, &moment)?.leaves {
             fail!(Corrupt, "file {file} differs from a full replay of its patches");
         }
-        Ok(())
+        Ok(true)
     }
+}
+
+/// Roughly the memory that the plain replay takes for a patch. It spells out every line and gap, copied or not.
+fn replay_bytes(patch: &Patch) -> usize {
+    let edits = || patch.edits.iter().map(|(_, edit)| edit);
+    let spent = edits().flat_map(Edit::hunks).flat_map(|hunk| &hunk.spends).map(|span| span.count as usize);
+    let made = edits().flat_map(Edit::pieces).map(|piece| match piece {
+        Piece::Text(text) => count_lines(text) as usize,
+        Piece::Copy(span) => span.count as usize,
+        Piece::Blob(_) => 1,
+    });
+    codec::size(patch) + REPLAY_BYTES_PER_LINE * (patch.edits.len() + spent.chain(made).sum::<usize>())
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use hashbrown::HashTable;
 use ogv_core::{Entry, FileId, Leaves, RepoPath, Result, Shard, ShardSet, TrackKind};
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -171,8 +171,9 @@ impl Files {
     /// Records the outcome of a file's name chain, and the paths that its newest patch claims.
     pub fn rename(&mut self, ix: FileIx, entry: Option<Entry>, claimed: impl Iterator<Item = RepoPath>) {
         let mut paths: Vec<RepoPath> = self.get(ix).paths().cloned().collect();
+        let mut known: FxHashSet<RepoPath> = paths.iter().cloned().collect();
         for path in claimed {
-            if !paths.contains(&path) {
+            if known.insert(path.clone()) {
                 self.claim(ix, &path);
                 paths.push(path);
             }
@@ -184,8 +185,9 @@ impl Files {
 
     fn claim(&mut self, ix: FileIx, path: &RepoPath) {
         let above_and_here = path.directories().chain([path.clone()]);
+        // Each claimant of a path but the first was marked when it came.
         let mut shared: Vec<FileIx> =
-            above_and_here.flat_map(|path| self.claimants(&path)).copied().collect();
+            above_and_here.filter_map(|path| self.claimants(&path).first()).copied().collect();
         if !self.claimants(path).is_empty() || self.beneath(path).next().is_some() {
             shared.push(ix);
         }

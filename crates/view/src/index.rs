@@ -152,6 +152,9 @@ impl View {
 
     /// The one operation from `first` to `last` that is in `moment`.
     pub fn find(&self, mut first: OpId, last: OpId, moment: &Moment) -> Result<Option<OpId>> {
+        if first > last {
+            return Ok(None);
+        }
         let mut found = Some(self.config.genesis.id).filter(|genesis| (first..=last).contains(genesis));
         while let Some(op) = self.rows.first_operation(first, last)? {
             if self.locate(op, moment)?.is_some()

@@ -1,7 +1,7 @@
 //! Which file has which path, at any cut. Every view can answer, whatever its shards.
 
 use ogv_core::api::{Listed, Page, Target};
-use ogv_core::{Entry, FileId, RepoPath, Result, TrackKind, fail};
+use ogv_core::{Entry, FileId, RepoPath, Result, TrackKind, fail, limits};
 use ogv_reduce::Claim;
 
 use crate::files::{FileIx, Files, prefix_of};
@@ -9,6 +9,8 @@ use crate::{Moment, View};
 
 /// How many paths a listing looks at before it lets packs be applied.
 const PATHS_PER_LOCK: usize = 512;
+/// The best of more claims on one path is remembered, or a sweep would find it again for each of them.
+const FEW_CLAIMANTS: usize = 8;
 
 pub struct Names<'a> {
     pub view: &'a View,
@@ -38,14 +40,26 @@ impl Names<'_> {
         entries.filter(|found| found.as_ref().map_or(true, |(_, entry)| entry.path == *path)).collect()
     }
 
-    /// The files that claim the first claimed path beneath `directory`.
-    fn first_beneath(&self, directory: &RepoPath) -> Result<Vec<(FileIx, Entry)>> {
-        let mut claimed = self.files.beneath(directory).map(|(path, files)| self.claiming(path, files));
-        claimed.find(|found| !found.as_ref().is_ok_and(Vec::is_empty)).unwrap_or(Ok(Vec::new()))
+    /// Of `files`, which have ever claimed `path`, the one with the best claim to it.
+    fn best(&self, path: &RepoPath, files: &[FileIx]) -> Result<Option<(FileIx, Entry)>> {
+        let find = || {
+            let mut claiming = self.claiming(path, files)?;
+            if claiming.len() > 1 {
+                let claims = claiming.iter().filter_map(|(ix, _)| self.claim(*ix).transpose());
+                let best = ogv_reduce::best(&claims.collect::<Result<Vec<_>>>()?).map(|claim| claim.file);
+                claiming.retain(|(ix, _)| Some(self.files.get(*ix).id) == best);
+            }
+            Ok(claiming.pop())
+        };
+        match files.len() {
+            ..=FEW_CLAIMANTS => find(),
+            _ => self.view.best_claims.get_or_insert_with(&(path.clone(), self.moment.cut.clone()), find),
+        }
     }
 
-    fn claims(&self, files: &[(FileIx, Entry)]) -> Result<Vec<Claim>> {
-        files.iter().filter_map(|(ix, _)| self.claim(*ix).transpose()).collect()
+    /// The best claim on the first claimed path beneath `directory`.
+    fn first_beneath(&self, directory: &RepoPath) -> Result<Option<(FileIx, Entry)>> {
+        self.files.beneath(directory).find_map(|(path, files)| self.best(path, files).transpose()).transpose()
     }
 
     /// The claim that keeps the file out of the tree.
@@ -54,13 +68,11 @@ impl Names<'_> {
             return Ok(None);
         }
         let Some(Entry { path, .. }) = self.entry(ix)? else { return Ok(None) };
-        let (same, beneath) =
-            (self.claiming(&path, self.files.claimants(&path))?, self.first_beneath(&path)?);
-        if same.len() == 1 && beneath.is_empty() {
-            return Ok(None);
-        }
-        let (own, same, beneath) = (self.claim(ix)?, self.claims(&same)?, self.claims(&beneath)?);
-        Ok(own.and_then(|own| ogv_reduce::rival(&own, &same, ogv_reduce::best(&beneath))))
+        let winner = match self.first_beneath(&path)? {
+            None => self.best(&path, self.files.claimants(&path))?,
+            beneath => beneath,
+        };
+        winner.filter(|(winner, _)| *winner != ix).map_or(Ok(None), |(winner, _)| self.claim(winner))
     }
 
     /// The file's place in the tree.
@@ -70,16 +82,10 @@ impl Names<'_> {
 
     /// Of `files`, which have ever claimed `path`, the one that has it in the tree.
     fn holder(&self, path: &RepoPath, files: &[FileIx]) -> Result<Option<(FileIx, Entry)>> {
-        let mut claiming = self.claiming(path, files)?;
-        if claiming.iter().any(|(ix, _)| self.files.get(*ix).shared) && !self.first_beneath(path)?.is_empty()
-        {
-            return Ok(None);
+        match self.best(path, files)? {
+            Some((ix, _)) if self.files.get(ix).shared && self.first_beneath(path)?.is_some() => Ok(None),
+            best => Ok(best),
         }
-        if claiming.len() > 1 {
-            let best = ogv_reduce::best(&self.claims(&claiming)?).map(|claim| claim.file);
-            claiming.retain(|(ix, _)| Some(self.files.get(*ix).id) == best);
-        }
-        Ok(claiming.pop())
     }
 
     pub fn find(&self, target: &Target) -> Result<FileIx> {
@@ -89,7 +95,10 @@ impl Names<'_> {
             }
             Target::Path(path) => match self.holder(path, self.files.claimants(path))? {
                 Some((ix, _)) => Ok(ix),
-                None if self.first_beneath(path)?.is_empty() => {
+                None if path.0.len() > limits::PATH_BYTES => {
+                    fail!(NotFound, "there is no file with a path of {} bytes", path.0.len())
+                }
+                None if self.first_beneath(path)?.is_none() => {
                     fail!(NotFound, "there is no file {path:?}; `ogv ls` lists what there is")
                 }
                 None => fail!(NotFound, "{path:?} is a directory; name a file in it"),
@@ -167,7 +176,7 @@ impl View {
         let (prefix, mut items) = (prefix_of(scope), Vec::new());
         let mut next = self.with_names(moment, |names| {
             Ok(Some(match after {
-                Some(last) if !recursive && !names.first_beneath(last)?.is_empty() => past_directory(last),
+                Some(last) if !recursive && names.first_beneath(last)?.is_some() => past_directory(last),
                 Some(last) => [last.as_bytes(), &[0]].concat(),
                 None => {
                     let itself = names.holder(scope, names.files.claimants(scope))?;

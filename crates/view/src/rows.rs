@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 
-use ogv_core::{OpId, Position, Result, TrackKind, codec};
+use ogv_core::{OpId, Position, Result, StreamId, TrackKind, codec};
 use ogv_disk::{Row, Table};
 use parking_lot::RwLock;
 use serde::Serialize;
@@ -28,6 +28,8 @@ pub enum Key {
     Parked(OpId),
     /// The first `Publish` of a staged part.
     Published(OpId),
+    /// That this stream has a `Publish` of a staged part.
+    PublishedIn(OpId, StreamId),
     /// The page at this offset has a record of this track whose key starts like this one. It has no value.
     Spilled(FileIx, TrackKind, OpId, u64),
     Manifest,
@@ -47,6 +49,7 @@ impl Key {
             Key::Operation(op) => join(&[b"o", &op.0]),
             Key::Parked(op) => join(&[b"p", &op.0]),
             Key::Published(op) => join(&[b"q", &op.0]),
+            Key::PublishedIn(op, stream) => join(&[b"r", &op.0, &stream.0.to_be_bytes()]),
             Key::Spilled(ix, kind, key, page) => {
                 join(&[b"s", &ix.to_be_bytes(), &[kind as u8], &key.0[..6], &page.to_be_bytes()])
             }

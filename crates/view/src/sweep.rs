@@ -1,7 +1,7 @@
 //! Questions about all of a view's files: which have changed, and which have conflicts.
 
 use ogv_core::api::{Changed, Conflicted, Page};
-use ogv_core::{Entry, FileId, OpId, RepoPath, Result, Wanted, WantedConflicts};
+use ogv_core::{Entry, FileId, OpId, RepoPath, Result, Wanted, WantedConflicts, codec, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{FileIx, Files};
@@ -111,7 +111,7 @@ impl View {
         let mut candidates = self.select(scope, |files, ix| !is_calm(files, ix))?;
         candidates.retain(|(file, _)| Some(*file) > after);
         let outline = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, fates: Vec::new() };
-        let (limit, mut items) = (limit as usize, Vec::new());
+        let (limit, mut items, mut bytes) = (limit as usize, Vec::new(), 0);
         for (_, ix) in candidates {
             let moment = &if exact { moment.clone() } else { self.now()? };
             if self.with_names(moment, |names| Ok(is_calm(names.files, ix) && names.rival(ix)?.is_none()))? {
@@ -131,9 +131,10 @@ impl View {
             let is_theirs =
                 author.is_none_or(|author| contenders.any(|it| view.source(it.source).author == author));
             if is_theirs && path.is_within(scope) {
+                bytes += items.last().map_or(0, codec::size);
                 items.push(Conflicted { path, view });
             }
-            if items.len() > limit {
+            if items.len() > limit || bytes >= limits::PAGE_BYTES {
                 break;
             }
         }

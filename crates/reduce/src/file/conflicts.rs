@@ -3,6 +3,7 @@
 use alloc::collections::BTreeSet;
 use alloc::{vec, vec::Vec};
 use core::cmp::Reverse;
+use core::ops::ControlFlow;
 
 use ogv_core::{
     Conflict, ConflictId, ConflictKind, Contender, EditId, Fate, OpId, Proposal, Result, TrackKind,
@@ -14,6 +15,9 @@ use super::reader::{Reader, Sources};
 use crate::track::ledger::Status;
 use crate::track::record::{CREATE, Ref, right_of};
 use crate::track::{Filed, Lookup, conflict_id};
+
+/// One answer lists no further conflict once it has this many contenders.
+const CONTENDERS: usize = 100_000;
 
 /// An edit on either of a file's tracks.
 pub type Member = (TrackKind, Ref);
@@ -57,11 +61,16 @@ impl Reading<'_> {
     }
 
     /// By ascending id.
-    pub fn find_conflicts(&mut self, wanted: &WantedConflicts) -> Result<Vec<Found>> {
+    /// Each is spelt out only when its turn comes: n held edits can all name the same m applied ones.
+    pub fn each_conflict(
+        &mut self,
+        wanted: &WantedConflicts,
+        mut visit: impl FnMut(&mut Self, Found) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
         if *wanted == WantedConflicts::None || self.open_conflicts() == 0 {
-            return Ok(Vec::new());
+            return Ok(());
         }
-        let mut found = Vec::new();
+        let mut tracks = Vec::new();
         for reader in [&mut self.content, &mut self.names] {
             let ids = match wanted {
                 WantedConflicts::Only(id) => BTreeSet::from([*id]),
@@ -69,22 +78,43 @@ impl Reading<'_> {
                 WantedConflicts::Holding(ops) => reader.conflicts_naming(ops, false)?,
                 _ => reader.track.ledger.conflicts.keys().copied().collect(),
             };
-            for id in ids {
-                found.extend(reader.contended(id)?);
-            }
+            tracks.extend(ids.into_iter().map(|id| (id, Some(reader.kind()))));
         }
         if let Some(clash) = self.clash.clone() {
             let is_wanted = match wanted {
                 WantedConflicts::Only(id) => *id == clash.id,
                 WantedConflicts::Naming(ops) | WantedConflicts::Holding(ops) => {
+                    let ops = BTreeSet::from_iter(ops);
                     self.ids(&clash)?.iter().flatten().any(|id| ops.contains(&id.op))
                 }
                 _ => true,
             };
-            found.extend(is_wanted.then_some(clash));
+            tracks.extend(is_wanted.then_some((clash.id, None)));
         }
-        found.sort_unstable_by_key(|conflict| conflict.id);
-        Ok(found)
+        tracks.sort_unstable();
+        for (id, track) in tracks {
+            let found = match track {
+                Some(track) => self.reader(track).contended(id)?,
+                None => self.clash.clone(),
+            };
+            if let Some(found) = found
+                && visit(self, found)?.is_break()
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// As many as one answer holds.
+    fn find_conflicts(&mut self, wanted: &WantedConflicts) -> Result<Vec<Found>> {
+        let (mut all, mut contenders) = (Vec::new(), 0);
+        self.each_conflict(wanted, |_, found| {
+            contenders += found.in_tree.len() + found.waiting.len();
+            all.push(found);
+            Ok(if contenders > CONTENDERS { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        Ok(all)
     }
 
     /// The contenders that are in the tree, and those that are not.
@@ -101,6 +131,10 @@ impl Reading<'_> {
 
     pub fn conflicts(&mut self, wanted: &WantedConflicts, sources: &mut Sources) -> Result<Vec<Conflict>> {
         let (mut conflicts, mut with_hunks) = (Vec::new(), Vec::new());
+        let named = match wanted {
+            WantedConflicts::Naming(ops) | WantedConflicts::Holding(ops) => BTreeSet::from_iter(ops),
+            _ => BTreeSet::new(),
+        };
         for found in self.find_conflicts(wanted)? {
             let mut contenders = Vec::new();
             if let Some(claim) = self.rival.filter(|_| found.kind == ConflictKind::PathTaken) {
@@ -123,7 +157,7 @@ impl Reading<'_> {
                     if matches!(contender.proposal, Proposal::Hunks(_)) && *wanted != WantedConflicts::Outline
                     {
                         let record = self.content.record(edit)?;
-                        let named = matches!(wanted, WantedConflicts::Naming(ops) | WantedConflicts::Holding(ops) if ops.contains(&record.id().op));
+                        let named = named.contains(&record.id().op);
                         with_hunks.push((
                             Reverse((named, record.header.rank())),
                             edit,
@@ -159,8 +193,8 @@ impl Reading<'_> {
     }
 
     pub fn fates(&mut self, ops: &[OpId]) -> Result<Vec<(EditId, Fate)>> {
-        let mut fates = Vec::new();
-        for &op in ops {
+        let (mut fates, mut seen) = (Vec::new(), BTreeSet::new());
+        for &op in ops.iter().filter(|op| ops.len() == 1 || seen.insert(**op)) {
             let first = fates.len();
             for kind in [TrackKind::Content, TrackKind::Name] {
                 for edit in self.reader(kind).edits_of(op)? {
@@ -203,7 +237,7 @@ impl Reader<'_> {
     /// May also give ids of conflicts that are not open.
     fn conflicts_naming(&mut self, ops: &[OpId], won: bool) -> Result<BTreeSet<ConflictId>> {
         let (ledger, mut ids) = (&self.track.ledger, BTreeSet::new());
-        for &op in ops.iter().filter(|_| self.track.has_open_conflicts()) {
+        for &op in BTreeSet::from_iter(ops.iter().filter(|_| self.track.has_open_conflicts())) {
             for edit in self.edits_of(op)? {
                 let record = self.record(edit)?;
                 let attempted = record.shape.settles.iter().copied().chain([edit]);

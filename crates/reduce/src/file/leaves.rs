@@ -66,16 +66,16 @@ impl Reading<'_> {
     }
 
     fn conflicts_leaf(&mut self) -> Result<Option<Hash>> {
-        let conflicts = self.find_conflicts(&WantedConflicts::Outline)?;
         let mut hasher = Hasher::new();
         put_edit(hasher.update(b"ogv1 cf:"), self.file.0);
-        for conflict in &conflicts {
+        self.each_conflict(&WantedConflicts::Outline, |reading, conflict| {
             hasher.update(&conflict.id.0);
-            for ids in self.ids(conflict)? {
+            for ids in reading.ids(&conflict)? {
                 hasher.update(&(ids.len() as u32).to_le_bytes());
                 ids.into_iter().for_each(|id| put_edit(&mut hasher, id));
             }
-        }
-        Ok((!conflicts.is_empty()).then(|| finish(&hasher)))
+            Ok(core::ops::ControlFlow::Continue(()))
+        })?;
+        Ok((self.open_conflicts() > 0).then(|| finish(&hasher)))
     }
 }

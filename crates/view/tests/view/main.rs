@@ -124,7 +124,7 @@ async fn views_equal_the_model_at_every_cut_whatever_they_have_been_through() {
                     0 => view.commit().await.unwrap(),
                     1 | 2 => view.mark().unwrap(),
                     3..6 => view.settle(ALL).unwrap(),
-                    _ => view.check_sample(random.r#gen(), ALL).unwrap(),
+                    _ => _ = view.check_sample(random.r#gen(), ALL).unwrap(),
                 }
             }
             if random.gen_bool(0.3) {

@@ -1,0 +1,48 @@
+//! A small history with every kind of operation, piece and conflict, for the seeds.
+
+use std::sync::LazyLock;
+
+use ogv_core::{
+    Blob, Body, Cut, Edit, EditId, Entry, FileId, Grant, Hash, Hunk, Kind, Mode, Piece, Rename, SecretKey,
+    Signed, Span, Tag,
+};
+
+use crate::cluster::sign;
+
+pub static OPS: LazyLock<Vec<Signed>> = LazyLock::new(history);
+
+/// The file `d/a`, on which two edits contend.
+pub fn file() -> FileId {
+    FileId(EditId { op: OPS[1].id, index: 0 })
+}
+
+fn history() -> Vec<Signed> {
+    let mut ops: Vec<Signed> = Vec::new();
+    let mut add = |body| {
+        ops.push(sign(ops.len() as u64, body, &[]).unwrap());
+        EditId { op: ops[ops.len() - 1].id, index: 0 }
+    };
+    let entry = |path: &str| Entry { path: path.into(), mode: Mode::File };
+    let create = |path, piece| Edit::Create { entry: entry(path), content: Some(piece) };
+    let text = |text: &'static str| Piece::Text(text.into());
+
+    let chunks = vec![add(Body::Chunk("\0\x01".into())).op];
+    let blob = Piece::Blob(Blob { size: 2, hash: Hash::of(b"\0\x01"), chunks });
+    let file = add(Body::Edits(vec![create("d/a", text("oak\nelm\nash")), create("b", blob)]));
+    let write = |piece, settles| {
+        let hunks = vec![Hunk { spends: vec![Span { edit: file, start: 1, count: 2 }], lines: vec![piece] }];
+        Body::Edits(vec![Edit::Content { file, hunks, settles, keeps: Vec::new() }])
+    };
+    add(write(text("fir\n"), Vec::new()));
+    let held = add(write(text("yew\n"), Vec::new()));
+    add(write(Piece::Copy(Span { edit: held, start: 0, count: 1 }), vec![held]));
+    let change = Some(Rename { spends: file, entry: Some(entry("d/a")), seen: vec![file] });
+    let rename = Edit::Name { file, change, settles: Vec::new(), keeps: vec![file] };
+    let part = add(Body::Staged(vec![rename, create("d", text("in the way\n"))]));
+    add(Body::Publish(vec![part.op]));
+    let key = SecretKey::from_seed([2; 32]).public();
+    add(Body::Grant(Grant { key, name: "agent".into(), kind: Kind::Agent, admin: false, vouch: false }));
+    add(Body::Revoke(key));
+    add(Body::Tag(Tag { name: "v1".into(), cut: Cut::default(), frontier: Hash::default() }));
+    ops
+}

@@ -37,7 +37,11 @@ pub fn operations() -> Vec<Vec<u8>> {
 }
 
 pub fn patches() -> Vec<Vec<u8>> {
-    OPS.iter().flat_map(|signed| signed.patches().into_values()).map(|patch| codec::encode(&patch)).collect()
+    let sound =
+        OPS.iter().flat_map(|signed| signed.patches().into_values()).map(|patch| codec::encode(&patch));
+    // With its parents out of order, it once decoded and could not be encoded again.
+    let (ids, drop) = ([3, 2, 1].map(|byte| OpId([byte; 32])), [0u8, 1, 0, 0, 0, 0, 0]);
+    sound.chain([codec::encode(&(ids[0], ids[0], None::<()>, 0u64, &ids[..], vec![drop]))]).collect()
 }
 
 pub fn layout(input: &[u8]) {

@@ -88,6 +88,9 @@ impl Serialize for Patch {
 impl<'de> Deserialize<'de> for Patch {
     fn deserialize<D: serde::Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
         let (op, author, vouched, stamp, parents, edits) = Encoded::deserialize(input)?;
+        if !parents.is_sorted_by(|a, b| a < b) {
+            return Err(D::Error::custom("a patch's parents ascend"));
+        }
         let mut refer = |edit: &ParentRef| edit.resolve(&parents);
         let edits = each(&edits, |(index, edit)| Ok((*index, edit.convert(&mut refer, &Bytes::clone)?)));
         Ok(Self { op, author, vouched, stamp, edits: edits.map_err(D::Error::custom)?, parents })

@@ -64,3 +64,18 @@ and 5,216 with two bots.
 
 Keeping the end of a held chain settled the edits under it, and applied only those of their hunks that it was built
 on, since only those were in its sides. Their other hunks were lost. Sides now show an open edit whole.
+
+## A review of those changes to the test
+
+Each change was taken back in turn, by a model that had not written the test.
+
+| Taken back | Result | Now |
+|---|---|---|
+| Appenders think for 8 ticks | Passes without, at three times the rate | No thinking |
+| One decision in flight | Passes without: 110 to 117 open. The fix to `take` was enough. | Kept, as it is the documented rule |
+| Latency varies, 300 agents | Passes with a fixed 1 tick (80 to 96 open) and a fixed 2 (313 to 326) | Run with a fixed tick too |
+| Latency varies, 1,200 appenders | **Fails** with a fixed tick: 1,127, 2,549, 3,962 and 5,336 open at each 750 ms, and 1,720 with two bots. Neither run ended within 100 s of real time. | An ignored test, and a limit in the manual |
+
+So the tie was a fault of the rules and not of the test, and it is not fixed. It needs little variation to end, but more than none:
+with one landing in 20 a tick late, open edits reached 1,888, and drained in 400 ms. With that, and with one in 5, the absorbing
+appenders drained but failed the test's check that open edits stay level. Both passed with two bots. These runs kept the thinking time.

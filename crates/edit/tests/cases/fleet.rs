@@ -1,6 +1,7 @@
 //! Many agents on one file, in three regions that hear of each other's operations late.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use ogv_core::api::Target;
 use ogv_core::*;
@@ -11,7 +12,7 @@ use rand::prelude::*;
 
 use crate::story::{everything, file, signer};
 
-/// An operation lands in one or two ticks, and other regions see it a tick after that.
+/// An operation lands in a few ticks, and other regions see it a tick after that.
 const TICK_MS: u64 = 50;
 const TICKS_A_SECOND: u64 = 1000 / TICK_MS;
 
@@ -26,11 +27,13 @@ struct Fleet {
     tick: u64,
     /// For each region, the tick at which what it is sent now will land.
     landing: [u64; 3],
+    /// How many ticks that takes.
+    latency: RangeInclusive<u64>,
     rng: StdRng,
 }
 
 impl Fleet {
-    fn new(agents: usize, base: String) -> Self {
+    fn new(agents: usize, base: String, latency: RangeInclusive<u64>) -> Self {
         let agents = Vec::from_iter((0..agents).map(|n| signer(&format!("agent {n}"))));
         let ((regions, arrivals, ops), busy_until) = (Default::default(), vec![0; agents.len()]);
         let mut fleet = Self {
@@ -41,6 +44,7 @@ impl Fleet {
             busy_until,
             tick: 0,
             landing: [1; 3],
+            latency,
             rng: StdRng::seed_from_u64(11),
         };
         let mut draft = Draft::new();
@@ -64,7 +68,8 @@ impl Fleet {
 
     fn advance(&mut self) {
         self.tick += 1;
-        self.landing = self.landing.map(|last| last.max(self.tick + self.rng.gen_range(1..=2)));
+        self.landing =
+            self.landing.map(|last| last.max(self.tick + self.rng.gen_range(self.latency.clone())));
         for (index, region) in self.regions.iter_mut().enumerate() {
             for op in self.arrivals.remove(&(self.tick, index)).unwrap_or_default() {
                 region.add(&self.ops[op]).unwrap();
@@ -137,9 +142,8 @@ fn distinct_lines(view: &FileView) -> BTreeSet<&[u8]> {
     lines
 }
 
-#[test]
-fn three_hundred_agents_and_rival_decisions_drain_without_doubling() {
-    let mut fleet = Fleet::new(300, (0..3000).map(|n| format!("base {n}\n")).collect());
+fn three_hundred_agents(latency: RangeInclusive<u64>) {
+    let mut fleet = Fleet::new(300, (0..3000).map(|n| format!("base {n}\n")).collect(), latency);
     let mut written = 0;
     let end = fleet.run(6, |fleet, polled, loaded| {
         for _ in 0..if loaded { 1000 / TICKS_A_SECOND } else { 0 } {
@@ -173,13 +177,23 @@ fn three_hundred_agents_and_rival_decisions_drain_without_doubling() {
     distinct_lines(&end);
 }
 
-/// Each agent appends a line, waits until it is in the tree, thinks, and appends another. `bots`, each in its own
+#[test]
+fn three_hundred_agents_and_rival_decisions_drain_without_doubling() {
+    three_hundred_agents(1..=2);
+}
+
+#[test]
+fn three_hundred_agents_drain_with_regions_in_lockstep() {
+    three_hundred_agents(1..=1);
+}
+
+/// Each agent appends a line, waits until it is in the tree, and appends another. `bots`, each in its own
 /// region, keep every block; with none, the waiting authors do.
-fn append_at_one_place(bots: usize) {
+fn append_at_one_place(bots: usize, latency: RangeInclusive<u64>) {
     const AGENTS: usize = 1200;
     const SECONDS: u64 = 3;
-    const THINKING_TICKS: u32 = 8;
-    let mut fleet = Fleet::new(AGENTS + bots, "log\n".into());
+
+    let mut fleet = Fleet::new(AGENTS + bots, "log\n".into(), latency);
     let mut waiting: Vec<Option<String>> = vec![None; AGENTS];
     let (mut written, mut appends, mut landed) = (Vec::new(), BTreeSet::new(), 0);
     let end = fleet.run(SECONDS, |fleet, polled, loaded| {
@@ -190,7 +204,7 @@ fn append_at_one_place(bots: usize) {
                 landed += u64::from(loaded);
                 *waits = None;
             }
-            if waits.is_none() && loaded && fleet.rng.gen_ratio(1, THINKING_TICKS) {
+            if waits.is_none() && loaded {
                 let line = format!("line {}\n", written.len());
                 draft.splice(view, view.total_lines..view.total_lines, line.clone()).unwrap();
                 appends.extend(fleet.send(agent, draft));
@@ -227,10 +241,16 @@ fn append_at_one_place(bots: usize) {
 
 #[test]
 fn twelve_hundred_appenders_absorb_each_other() {
-    append_at_one_place(0);
+    append_at_one_place(0, 1..=2);
 }
 
 #[test]
 fn twelve_hundred_appenders_are_absorbed_by_two_bots() {
-    append_at_one_place(2);
+    append_at_one_place(2, 1..=2);
+}
+
+#[test]
+#[ignore = "a known fault: each region keeps its own chain, and the open edits grow; see docs/conflicts.md"]
+fn twelve_hundred_appenders_with_regions_in_lockstep() {
+    append_at_one_place(0, 1..=1);
 }

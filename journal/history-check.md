@@ -1,0 +1,54 @@
+# Checking the promises from outside
+
+## The problem
+
+The simulator leaves out TLS, HTTP, the real disk's tables, working copies and true parallelism, and its checks use the
+product's own code. We wanted a check on real processes that shares none of it. It was written from the manual and
+`ogv --help`, without reading the Rust.
+
+## What does a token mean?
+
+Almost every promise is about the set of operations behind a token, and an answer does not list them.
+
+| Option | Verdict |
+|---|---|
+| Infer it from what reads show, as a linearizability checker would | Not built. A held edit shows in no text, and a client sees one file at a time. |
+| Page through the log at each token | Not built. A run has thousands of tokens, and the log would be vouching for itself. |
+| Export a bundle at the end, and decode its packs | Chosen. A token is a few pack positions, so each gets its exact set with no further request. A token whose pack is missing is itself proof of a loss. |
+
+Python's standard library has no BLAKE3, so operations in the bundle are matched to ids by their bytes. Those of other
+users, such as `ogv bench`, are only told apart, which is enough to check each digest's count.
+
+## What should a file hold?
+
+Repeating the rule of reduction would test the rule's code a third time and its purpose not at all. Instead every line
+and path is written once, and each client records what it meant to add and remove. That gives the exact text after an
+edit with no rival, the exact lines of a file with no conflict, and an account of every line at the end, whoever wins.
+The checks took 6 s in all on a record of 29,000 calls, on a busy machine.
+
+## What it found
+
+- **A file's log came in a different order on different nodes, at one cut.** The first run that finished showed it, in 8 s,
+  and then most runs of a minute did. The cursor is an offset, so paging across nodes could skip or repeat an
+  operation. Fixed.
+- **An alarm said that a view "is being rebuilt" over a minute after it had been.**
+- **Many operations are stored twice when nodes are slow.** With `ogv bench --rate 3500` on an overloaded machine, and four
+  faults, 41,498 of 75,331 operations were in more than one pack. Each still counted once.
+- **Two gaps in the manual:** the text form of a file's id, and that a draft of a plain edit may also drop quiet copies.
+
+After the fix to the log, seeds 11 to 17 broke no promise in 830 s of work: 126 faults, 39,222 acknowledged operations and
+129,032 file reads, on 3, 6 and 9 nodes, with both placements, and two of them beside `ogv bench`.
+
+## Wrong guesses
+
+- We assumed one edit for each file in an operation, and that only a decision a client asked for settles anything. That gave
+  six false alarms in the first run: drafts add drops of their own.
+- We required no alarm at the end. The manual promises an alarm after damage, and not that it clears. The check now
+  forbids alarms only on nodes whose disks were left alone.
+- To save time, the checks of text skipped readings that repeated an earlier one, judged without the count of conflicts. A
+  doctored record, in which a conflict vanished, passed. That is the one hole that doctoring found.
+- Freshness was first checked only in calm spells. The records showed it holding through kills, pauses and lost disks too,
+  so it is now checked at all times but cuts and lost majorities.
+- The first `cut-then-wipe` healed the cut before it restarted the empty node, which skipped the hard part.
+- Three clusters once stalled for 15 s after different faults. They stalled in the same seconds, so we put it down to the
+  machine. The check has no limit on time other than its patience.

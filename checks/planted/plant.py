@@ -21,6 +21,7 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 COPY = ROOT / "target/planted"
 BUGS = tomllib.loads((HERE / "bugs.toml").read_text())
+PACKAGES = [f"ogv-{name}" for name in ("fuzz", "reduce", "server", "sim", "store", "view")]
 SWITCH = """
 #[doc(hidden)]
 pub fn planted(bug: &str) -> bool {
@@ -52,7 +53,8 @@ def build() -> dict[str, tuple[str, Path]]:
     """Each test binary that a check needs, with the directory to run it in."""
     names = {about["check"].split()[0] for about in BUGS.values()} - {"second"} | {"reduce"}
     command = ["cargo", "test", "--quiet", "--no-run", "--message-format=json-render-diagnostics"]
-    command += ["--target-dir=target", *(f"--test={name}" for name in names)]
+    command += ["--target-dir=target", *(f"--package={name}" for name in PACKAGES), "--lib"]
+    command += [f"--test={name}" for name in names if not name.startswith("ogv_")]
     built = map(json.loads, subprocess.check_output(command, cwd=COPY).splitlines())
     tests = (it for it in built if it.get("executable"))
     return {it["target"]["name"]: (it["executable"], Path(it["manifest_path"]).parent) for it in tests}

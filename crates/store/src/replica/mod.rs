@@ -7,6 +7,8 @@
 mod copying;
 mod joining;
 mod link;
+#[cfg(test)]
+mod tests;
 mod writing;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,0 +1,62 @@
+//! Single steps that the simulator's faults seldom make matter.
+
+use ogv_core::{Group, NodeId, Position, StreamId};
+
+use super::*;
+use crate::record::HEADER;
+
+const CURRENT: u64 = 2;
+const REPLACED: u64 = 1;
+
+fn stream_of(node: u16) -> StreamId {
+    StreamId::new(NodeId(node), 0)
+}
+
+fn first_record(node: u16) -> Record {
+    Record::seal(Position { stream: stream_of(node), number: 1 }, true, vec![0; HEADER])
+}
+
+/// From a voting seat that takes node 1 to be at `generation`, and holds this much of node 0's stream.
+fn report(generation: u64, held: u64) -> Report {
+    let incarnations = [1, generation, 1].map(|generation| Incarnation { generation, random: 0 }).into();
+    let claims = vec![Claim { stream: stream_of(0), held, saved: 0 }];
+    Report { incarnations, confirmed: true, voting: true, clock: 1, heard: 0, claims }
+}
+
+/// Node 0 of three, once the others have answered its greeting.
+fn ready() -> Replica {
+    let group = &Group { seats: (0..3).map(NodeId).collect(), copies: Vec::new(), retired: false };
+    let (incarnations, streams, tuning) = Default::default();
+    let start = Start { group, stream: stream_of(0), random: 0, incarnations, streams, tuning };
+    let mut replica = Replica::new(Duration::ZERO, start);
+    for output in replica.step(TICK, Input::Tick) {
+        if let Output::Tell { call, .. } = output {
+            replica.step(TICK, Input::Answered { call, report: Some(report(CURRENT, 0)) });
+        }
+    }
+    assert_eq!(replica.health(), ogv_core::api::Health::Ready);
+    replica
+}
+
+#[test]
+fn the_vote_of_a_replaced_process_saves_nothing() {
+    let mut replica = ready();
+    replica.step(TICK, Input::Sealed(first_record(0)));
+    replica.step(TICK, Input::Written { stream: stream_of(0), synced: true });
+    for generation in [REPLACED, CURRENT] {
+        let vote = Input::Told { from: NodeId(1), ticket: 0, report: report(generation, 1), push: None };
+        let is_saved = replica.step(TICK, vote).iter().any(|output| matches!(output, Output::Saved(_)));
+        assert_eq!(is_saved, generation == CURRENT);
+    }
+}
+
+#[test]
+fn the_pack_of_a_replaced_process_is_not_written() {
+    let mut replica = ready();
+    for generation in [REPLACED, CURRENT] {
+        let push = Some(Push { stream: stream_of(1), records: vec![first_record(1)] });
+        let told = Input::Told { from: NodeId(1), ticket: 0, report: report(generation, 0), push };
+        let is_written = replica.step(TICK, told).iter().any(|output| matches!(output, Output::Write { .. }));
+        assert_eq!(is_written, generation == CURRENT);
+    }
+}

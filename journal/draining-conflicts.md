@@ -79,3 +79,6 @@ Each change was taken back in turn, by a model that had not written the test.
 So the tie was a fault of the rules and not of the test, and it is not fixed. It needs little variation to end, but more than none:
 with one landing in 20 a tick late, open edits reached 1,888, and drained in 400 ms. With that, and with one in 5, the absorbing
 appenders drained but failed the test's check that open edits stay level. Both passed with two bots. These runs kept the thinking time.
+
+Real processes did not show it. With three nodes, three equal round trips of 70 ms, and 600 agents appending 900 lines a second for 20 s, at most
+32 conflicts were open, and they drained in 722 ms. That was one run, on a loaded machine, which adds variation of its own.

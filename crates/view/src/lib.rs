@@ -30,7 +30,7 @@ pub use catalog::Catalog;
 pub use digest::PartSums;
 pub use feed::Slice;
 pub use index::{Located, Standing};
-use ogv_core::{ClusterId, Cut, Entry, ReceiptKey, RepoPath, Result, ShardSet, Signed, codec, fail};
+use ogv_core::{ClusterId, Cut, ReceiptKey, Result, ShardSet, Signed, codec, fail};
 use ogv_disk::{Disk, blocking};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 pub use read::Effort;
@@ -40,7 +40,7 @@ pub use timeline::Moment;
 
 use crate::cache::Cache;
 use crate::digest::Hashed;
-use crate::files::{FileIx, Files};
+use crate::files::Files;
 use crate::index::Index;
 use crate::log::Log;
 use crate::rows::{Key, Rows};
@@ -71,8 +71,7 @@ pub struct View {
     recalled: archive::Recalled,
     /// The cuts that recent tokens stand for, as a checkout asks many times at one.
     closures: quick_cache::sync::Cache<Cut, Arc<Cut>>,
-    /// Which file has the best claim on a crowded path, at a cut.
-    best_claims: quick_cache::sync::Cache<(RepoPath, Arc<Cut>), Option<(FileIx, Entry)>>,
+    best_claims: names::BestClaims,
     /// Of the checkpoints written since the view was opened.
     head_bytes: AtomicU64,
     /// Held while a digest is taken, which moves the running sums to its cut.

@@ -1,7 +1,9 @@
 //! Which file has which path, at any cut. Every view can answer, whatever its shards.
 
+use std::sync::Arc;
+
 use ogv_core::api::{Listed, Page, Target};
-use ogv_core::{Entry, FileId, RepoPath, Result, TrackKind, fail, limits};
+use ogv_core::{Cut, Entry, FileId, RepoPath, Result, TrackKind, fail, limits};
 use ogv_reduce::Claim;
 
 use crate::files::{FileIx, Files, prefix_of};
@@ -11,6 +13,9 @@ use crate::{Moment, View};
 const PATHS_PER_LOCK: usize = 512;
 /// The best of more claims on one path is remembered, or a sweep would find it again for each of them.
 const FEW_CLAIMANTS: usize = 8;
+
+/// Which file has the best claim on a crowded path, at a cut.
+pub type BestClaims = quick_cache::sync::Cache<(RepoPath, Arc<Cut>), Option<(FileIx, Entry)>>;
 
 pub struct Names<'a> {
     pub view: &'a View,

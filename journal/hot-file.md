@@ -1,0 +1,31 @@
+# Keeping the hot file from taking the cluster
+
+## The problem
+
+The first run at the peak, on 24 four-core machines, landed ordinary edits with a p99 of 157 ms and the hot file's with 12.8 s.
+The hot file's node was at 300% of a core while the others were at 140%. Every later failure had the same shape: the cost of serving
+a conflict grew with the number of conflicts, so a slow second made more of them, and the run never came back.
+
+## What was tried, in order
+
+| Change | Why | Result |
+|---|---|---|
+| Reduce a past cut outside the file's lock | Each list of conflicts replayed the file from its checkpoint with every reader waiting | Hot p99 still 24 s. The profile moved to the sides of conflicts, and to look-ups of spilled records |
+| Readers share the state and a writer copies it; keep 8,192 edits in memory, not 512; authors ask only for conflicts that they lost | Reads of one file ran one at a time, and 512 edits were 150 ms of history | 30,000 a second held for 45 s, with 520 conflicts open at most |
+| None: the same for 150 s, with a crash and a pause | | Collapsed to 9,000 a second after the pause, with 2,600 conflicts open |
+| Cache spilled records; make only the sides that a decision needs; an author looks at three held edits at a time | 54% of the node was look-ups of the same few records | 1,800 hot edits a second: from 1,431 conflicts and growing, to level at about 1,400 and gone 6 s after the load |
+| Slow reads of conflicts queue by file, two at a time | The hot node's other files and its writes starved | Held for 200 s at the peak, then conflicts climbed to 36,000 by 490 s |
+| Pollers take each file as it is (`Contested`) | A list at one exact cut reduced again every file that had changed since: 27% of *every* node, growing with history | See [the full run](full-run.md) |
+
+## Wrong guesses
+
+- We took copying the state for the cost in the collapse. It was 2% of the profile.
+- We thought that an exact list of conflicts was cheap, because few files have one. But a file that is calm now and was calm
+  before still has to be reduced to prove that it was calm in between.
+- A run of 45 s said nothing about one of 8 minutes. Chains since the last checkpoint take minutes to reach their steady length.
+
+## What is still true
+
+Past its capacity the cluster does not keep its rate. Late edits contend more, each conflict costs reads and a decision, and
+nodes refuse by the number of requests in hand, not by their cost. Refusing new edits of a file while too many of its conflicts
+are open would break that loop.

@@ -1,0 +1,42 @@
+# Where a view keeps its files
+
+## The problem
+
+Each region applies all 42,000 edits a second, serves whole-file reads of about 9 KB three times as often, reads at
+cuts five minutes old, and may keep nothing in memory that grows with history. The disk budget for stores and views
+together is 2 KB an operation.
+
+## Options
+
+The first three were only estimated, from the libraries' published costs.
+
+| Option | Estimate | Why not |
+|---|---|---|
+| Each file's state in an LSM tree, rewritten at each edit | 4 KB × 42,000 = 170 MB/s a region, before compaction | Ten times the bytes of the edits, and no past states |
+| Patches in an LSM tree by (file, number), with checkpoints | About 40 MB/s of compaction a node; a range scan over every level for each cold file | Compaction moves data that never changes |
+| A B-tree | A 4 KB page written for each random insert: 120 MB/s for the index alone | The same |
+| **A log with a backward chain for each track, a small table, and a cache** | One append an edit, and no compaction of text | Chosen |
+
+With chains, applying a pack reduces nothing. That was meant to save work, and it mostly bought isolation: a 60,000-file
+change or a hot file cannot hold up the cut, because reduction happens under each file's own lock. Old checkpoints, which
+would be garbage in any other design, are what makes a read at an old cut cheap.
+
+We meant to reduce a file only when somebody reads it, which spares two regions in three. Listing conflicts needs every
+changed file reduced, though, so a background task settles them within about 100 ms.
+
+## What failed
+
+- **Spilled records as rows.** Each old edit that a track puts out of memory took two rows of 46-byte keys, about 330 bytes
+  an edit before compaction. They are now compressed pages in the log, with a 20-byte key for each.
+- **Sweeping the table of files.** A list of conflicts read 1.5 million entries of 200 bytes. It now reads one 8-byte word a
+  file, which says since when the file is known to be calm.
+- **History in order of arrival.** A file's log was the chain read backwards, so two nodes gave two orders for one cut, and
+  paging across nodes could skip an operation. The history check found it in its first minute. Links now carry the size of their
+  pack's closure, which every node agrees on.
+
+## What it costs
+
+Text is on disk twice, in the store and in the view, and the view's copy compresses badly because each patch is compressed
+alone: about 1,100 bytes an operation, against 570 in the store. That is why the disk target is missed. The way to close it is
+to drop patches that lie under a checkpoint and fetch them from the stores when an old cut or a late edit needs them. It is not
+built: reduction is synchronous, and would have to stop, fetch and start again.

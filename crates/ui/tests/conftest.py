@@ -46,7 +46,9 @@ def page(browser, link):
     faults = []
     tab.on("pageerror", lambda error: faults.append(error))
     tab.on("console", lambda message: "Policy" in message.text and faults.append(message.text))
-    tab.on("request", lambda request: request.url.startswith(link.split("#")[0]) or faults.append(request.url))
+    tab.on(
+        "request", lambda request: request.url.startswith(link.split("#")[0]) or faults.append(request.url)
+    )
     tab.goto(link)
     expect(tab.locator("#me")).to_have_text("decider")
     yield tab

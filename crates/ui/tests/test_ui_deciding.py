@@ -1,5 +1,6 @@
 """Deciding conflicts in the browser."""
 
+import ogv
 import pytest
 from playwright.sync_api import expect
 
@@ -13,7 +14,7 @@ def rivals(copy):
 
 def open_conflict(page, scope):
     page.goto(f"#/conflicts?path={scope}")
-    page.locator(".conflict").click()
+    expect(page.locator(".contender").first).to_be_visible()
 
 
 def keep(page, name):
@@ -63,6 +64,21 @@ def test_keep_all_keeps_every_block(page, cluster, rivals, scope):
     page.get_by_role("button", name="Keep all").click()
     expect(page.locator(".outline")).to_have_text("No open conflicts")
     assert sorted(blame(cluster, f"{scope}/f")[1:-2]) == [("high", "b"), ("late", "c"), ("low", "a")]
+
+
+def test_a_crowd_of_contenders_comes_in_pages(page, cluster, copy, scope):
+    copy("writer", agent=False).land({"f": b"mode=off\n"})
+    agent = ogv.connect(cluster.url, key=cluster.key("crowd"))
+    agent.latest()
+    base = agent.read(f"{scope}/f")
+    for number in range(20):
+        agent.land(base.replace("off", str(number)), message="Set the mode")
+    open_conflict(page, scope)
+    page.get_by_role("button", name="8 more contenders").click()
+    expect(page.locator(".contender")).to_have_count(20)
+    page.locator(".contender", has_text="mode=19").get_by_role("button", name="Keep this").click()
+    expect(page.locator(".outline")).to_have_text("No open conflicts")
+    assert cluster.run("cat", f"{scope}/f") == b"mode=19\n"
 
 
 @pytest.mark.parametrize("name", ["f", "new"], ids=["deleted", "created_twice"])

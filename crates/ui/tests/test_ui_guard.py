@@ -6,7 +6,20 @@ from urllib.parse import urlsplit
 
 from playwright.sync_api import expect
 
-CALLS = "welcome status digests list file lines activity history operation conflicts conflict decide".split()
+CALLS = [
+    "welcome",
+    "status",
+    "digests",
+    "list",
+    "file",
+    "lines",
+    "activity",
+    "history",
+    "operation",
+    "conflicts",
+    "conflict",
+    "decide",
+]
 
 
 def ask(link, path, body=None, method="POST", **headers):

@@ -1,6 +1,7 @@
 """What the page shows."""
 
 import os
+import signal
 
 from playwright.sync_api import expect
 
@@ -85,3 +86,15 @@ def test_the_regions_digests_are_compared_on_request(page, cluster):
     token = page.locator(".digests p .id").inner_text()
     assert cluster.json("digest", "--at", token)["tree"] == tree
     expect(page.locator(f'.digests td:nth-child(3)[title="{tree}"]')).to_have_count(3)
+
+
+def test_a_frozen_node_shows_and_no_other_region_answers_for_it(page, cluster):
+    page.goto("#/cluster")
+    os.kill(cluster.nodes[2]["pid"], signal.SIGSTOP)
+    try:
+        expect(page.locator("#health")).to_have_text("1 of 3 not ready")
+        page.get_by_role("button", name="Compare the regions").click()
+        expect(page.get_by_role("status")).to_have_text("2 of 3 regions answered, and they agree.")
+    finally:
+        os.kill(cluster.nodes[2]["pid"], signal.SIGCONT)
+    expect(page.locator("#health")).to_have_text("healthy")

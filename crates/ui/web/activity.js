@@ -24,11 +24,12 @@ function ranking(buckets, part, length, label) {
     const total = totals.get(JSON.stringify(key)) ?? { key, seen: 0, estimate: 0 };
     totals.set(JSON.stringify(key), { key, seen: total.seen + seen, estimate: total.estimate + estimate });
   }
-  const sound = [...totals.values()].filter(({ seen, estimate }) => seen >= Math.min(SIGHTINGS, estimate));
+  const isExact = buckets.every((bucket) => bucket.exact);
+  const sound = [...totals.values()].filter(({ seen }) => isExact || seen >= SIGHTINGS);
   const top = sound.sort((a, b) => b.estimate - a.estimate).slice(0, length);
-  const row = ({ key, seen, estimate }) =>
+  const row = ({ key, estimate }) =>
     h(".rank", { style: { "--share": `${(100 * estimate) / top[0].estimate}%` } },
-      label(key), h("span.number", estimate > seen ? `≈ ${number(Number(estimate.toPrecision(2)))}` : number(seen)));
+      label(key), h("span.number", isExact ? number(estimate) : `≈ ${number(Number(estimate.toPrecision(2)))}`));
   return top.length ? top.map(row) : h("p.dim.pad", "Nothing stands out yet.");
 }
 

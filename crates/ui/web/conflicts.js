@@ -60,13 +60,13 @@ export function conflicts(main, { path: chosen, params, signal }) {
   const [[file, id], path] = [chosen.split("/"), params.get("path") ?? ""];
   const query = path && `?path=${encodeURIComponent(path)}`;
   const [list, pane] = [h("nav.outline"), h(".pane")];
-  const fail = (error) => fill(pane, problem(error));
+  const fail = (error) => fill(pane, error.code === "not_found" ? empty("Already decided", "This conflict is no longer open.") : problem(error));
   fill(main, h(".split", list, pane));
 
   let isPaged = false;
   list.addEventListener("click", ({ target }) => (isPaged ||= target.matches(".more")));
   const draw = (page) => {
-    if (!isPaged && !list.querySelector("a:focus-visible")) fill(list, page.files.length ? outline(page, path, id, query) : h("p.dim.pad", "No open conflicts"));
+    if (!isPaged && !list.querySelector("a:not(.current):is(:hover, :focus-visible)")) fill(list, page.files.length ? outline(page, path, id, query) : h("p.dim.pad", "No open conflicts"));
     if (!id) fill(pane, page.files.length ? empty("Choose a conflict") : empty("Nothing to decide", "Every edit is in the tree, or was settled."));
   };
   const refresh = () => (path ? call("conflicts", { path }, signal).then(draw) : refreshConflicts()).catch(fail);

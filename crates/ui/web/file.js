@@ -24,12 +24,14 @@ export async function showFile(pane, bar, { path, params, signal }) {
   const chosen = Number(params.get("line"));
   const [about, notice, strip, body] = [h(".legend"), h(""), h(".strip"), h(".text")];
 
+  const fetchWindow = ({ file, token }, start) => call("lines", { file, token, start }, signal);
+
   function windowOf(index) {
     const [start, own] = [index - (index % file.window), windows];
     if (!own.has(start)) {
       if (own.size >= KEPT_WINDOWS) own.delete([...own.keys()].sort((a, b) => Math.abs(b - start) - Math.abs(a - start))[0]);
       own.set(start, null);
-      call("lines", { file: file.file, token: file.token, start }, signal).then(
+      fetchWindow(file, start).then(
         (found) => own.set(start, found) === windows && list.redraw(),
         (error) => own.delete(start) && fill(notice, problem(error)));
     }
@@ -53,7 +55,10 @@ export async function showFile(pane, bar, { path, params, signal }) {
   async function refresh() {
     const fresh = await call("file", { path, version: file?.version }, signal);
     if (!fresh) return;
-    [file, windows] = [fresh, new Map([[0, fresh.first]])];
+    // What is on screen is fetched before the swap, so that a busy file does not flicker.
+    const starts = new Set(list.ends.map((index) => index - (index % fresh.window)).filter((start) => start > 0));
+    const fetched = await Promise.all([...starts].map(async (start) => [start, await fetchWindow(fresh, start)]));
+    [file, windows] = [fresh, new Map([[0, fresh.first], ...fetched])];
     fill(about, legend(file));
     fill(notice, file.conflicts > 0 && h("a.notice.warn", { href: `#/conflicts?path=${encodeURIComponent(path)}` }, `${count(file.conflicts, "open conflict")} in this file`));
     fill(strip, file.strip.map((who) => h("", { style: tint(who) })));

@@ -19,6 +19,11 @@ export class Window {
     new ResizeObserver(() => this.#draw()).observe(this.element);
   }
 
+  /** The first and last rows that are drawn. */
+  get ends() {
+    return [this.#first, Math.max(this.#first, this.#end - 1)];
+  }
+
   redraw(total = this.total) {
     this.total = total;
     this.#space.style.height = `${Math.min(total * this.height, TALLEST)}px`;

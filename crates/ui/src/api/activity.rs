@@ -59,6 +59,7 @@ pub async fn activity(session: Shared, Json(Since { since }): Json<Since>) -> An
     let rows = Vec::from_iter(sample.into_iter().take(ROWS).map(|(op, _)| op));
     Ok(Json(json!({
         "cut": Token { packs: cut, ..token }.to_string(), "sampled": sampled,
+        "exact": !sampled && files.len().max(busy.len()) < RANKED,
         "rows": wire::rows(&client, &rows, false).await?, "files": files, "authors": busy,
     })))
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use ogv_client::{Client, Conflicts, rewritten};
+use ogv_client::{Client, Conflicts, Wish, rewritten};
 use ogv_core::api::Target;
 use ogv_core::{
     Conflict, ConflictId, Contender, FileId, FileView, Proposal, Result, Side, fail, split_lines,
@@ -123,7 +123,10 @@ impl Agent {
                 let tree = in_tree(&client, view, id).await?;
                 // A deleted file cannot be read, so its whole text is the agent's to give.
                 Decision::File(match tree.entry {
-                    Some(_) => memory.seen(&tree.last_entry.path)?.onto(&tree, &content.into())?,
+                    Some(_) => {
+                        let seen = memory.seen(&tree.last_entry.path)?;
+                        seen.onto(&tree, &seen.meant(&[Wish::Write(content.into())])?.unwrap_or_default())?
+                    }
                     None => content.into(),
                 })
             }

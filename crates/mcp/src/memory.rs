@@ -26,6 +26,8 @@ pub struct Seen {
     pub view: Arc<FileView>,
     /// Its text as the agent knows it: without others' changes that were fetched but never shown.
     pub known: Bytes,
+    /// The first line of `view` that the agent has yet to be shown, if it has not seen them all.
+    pub unread: Option<usize>,
 }
 
 impl Memory {
@@ -38,22 +40,40 @@ impl Memory {
 
     /// Notes that the agent was shown these lines of a whole file.
     pub fn show(&mut self, view: FileView, lines: Range<usize>) {
-        let known = match self.files.get(&view.last_entry.path) {
-            Some(before) => learn(&before.known, &view.lines.text, lines),
-            None => view.lines.text.clone(),
-        };
-        self.keep(view, known);
+        let (text, before) = (&view.lines.text, self.files.get(&view.last_entry.path));
+        let known = before.map_or_else(|| text.clone(), |it| learn(&it.known, text, lines.clone()));
+        let unread = before.map_or(Some(0), |it| Some(follow(it.unread?, &it.view.lines.text, text)));
+        let unread = unread.map(|line| if lines.contains(&line) { lines.end } else { line });
+        let unread = unread.filter(|&line| line < view.total_lines as usize);
+        self.keep(view, known, unread);
     }
 
-    pub fn keep(&mut self, view: FileView, known: Bytes) {
-        let weight = weight(&view) + known.len();
-        self.files.insert(view.last_entry.path.clone(), Seen { view: Arc::new(view), known }, weight);
+    pub fn keep(&mut self, view: FileView, known: Bytes, unread: Option<usize>) {
+        let (path, weight) = (view.last_entry.path.clone(), weight(&view) + known.len());
+        self.files.insert(path, Seen { view: Arc::new(view), known, unread }, weight);
+    }
+}
+
+/// Where `line` of `before` is in `now`: at the start of what replaced it, if anything has.
+fn follow(line: usize, before: &[u8], now: &[u8]) -> usize {
+    let changes = if before == now { Vec::new() } else { diff_lines(before, now) };
+    match changes.iter().rfind(|change| change.before.start < line) {
+        Some(change) if change.before.end > line => change.after.start,
+        Some(change) => change.after.end + line - change.before.end,
+        None => line,
     }
 }
 
 impl Seen {
     /// The text that the agent means the file to have, if `wishes` change it.
     pub fn meant(&self, wishes: &[Wish]) -> Result<Option<Bytes>> {
+        if let Some(line) = self.unread.filter(|_| wishes.iter().any(|wish| matches!(wish, Wish::Write(_)))) {
+            let (path, start) = (&self.view.last_entry.path, line + 1);
+            fail!(
+                Invalid,
+                "you have not read all of {path:?}; read on from line {start}, or replace only a part"
+            );
+        }
         let new = rewritten(&self.view, &self.known, wishes)?;
         let marks = |text: &[u8]| text.windows(3).filter(|three| *three == "\u{fffd}".as_bytes()).count();
         if str::from_utf8(&self.known).is_err()
@@ -167,6 +187,12 @@ mod tests {
         assert_eq!(learnt(2..3), "a\nb\nc\nd\ne\n");
         assert_eq!(learnt(1..3), "A2\nb\nc\nd\ne\n");
         assert_eq!(learnt(3..5), "a\nb\nc\ne\n");
+    }
+
+    #[test]
+    fn a_line_is_followed_through_changes() {
+        let places = [0, 1, 2, 3, 4].map(|line| follow(line, b"a\nb\nc\nd\ne\n", b"b\nX\ne\n"));
+        assert_eq!(places, [0, 0, 1, 1, 2]);
     }
 
     #[test]

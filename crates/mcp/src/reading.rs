@@ -59,18 +59,22 @@ impl Agent {
             }
         })?;
         let (mut page, mut shown) = (Page::new(TEXT_BYTES), range.start..range.start);
-        if is_binary(&view.lines.text) {
-            memory.files.remove(&view.last_entry.path);
-        } else {
-            for line in split_lines(&view.lines.text).skip(range.start as usize).take(range.len()) {
-                if !page.add(&format!("{}\t{}", shown.end + 1, page::line(line, TEXT_BYTES))) {
-                    break;
-                }
-                shown.end += 1;
+        if view.lines.blob.is_some() || is_binary(&view.lines.text) {
+            let (answer, known) = (asked.frame(&view, shown, &page), view.lines.text.clone());
+            memory.keep(view, known, None);
+            return Ok(answer);
+        }
+        let mut is_cut = false;
+        for line in split_lines(&view.lines.text).skip(range.start as usize).take(range.len()) {
+            let text = page::line(line, TEXT_BYTES);
+            if !page.add(&format!("{}\t{text}", shown.end + 1)) {
+                break;
             }
+            (shown.end, is_cut) = (shown.end + 1, text.len() > TEXT_BYTES);
         }
         let answer = asked.frame(&view, shown.clone(), &page);
-        memory.show(view, shown.start as usize..shown.end as usize);
+        // A line that is cut short fills a page alone, and does not count as read.
+        memory.show(view, shown.start as usize..shown.end as usize - usize::from(is_cut));
         Ok(answer)
     }
 

@@ -45,7 +45,7 @@ impl Agent {
         answer(self.change(vec![step], Why { message, model }).await)
     }
 
-    /// Create a file, or rewrite the whole of one that you have read. Unchanged lines keep their authors.
+    /// Create a file, or rewrite one that you have read to its end. Unchanged lines keep their authors.
     #[tool]
     async fn write(&self, Parameters(write): Parameters<args::Write>) -> Answer {
         let args::Write { path, content, message, model } = write;

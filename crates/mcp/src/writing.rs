@@ -1,13 +1,13 @@
 //! Changes and undo: from the agent's words to an operation, and from its outcome back to words.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ogv_client::{Change, Client, Landed, Undone, Wish};
 use ogv_core::api::{Filter, Target};
-use ogv_core::{Code, Entry, Error, Hash, Mode, RepoPath, Result, Wanted, fail};
+use ogv_core::{Code, Entry, Hash, Mode, RepoPath, Result, Wanted, fail};
 
 use crate::Agent;
 use crate::args::{self, Step, path};
@@ -29,8 +29,14 @@ struct Plan {
     changes: Vec<Change>,
     /// What it knows of these no longer holds.
     forgotten: Vec<RepoPath>,
-    /// The text that it means each path to have.
-    meant: Vec<(RepoPath, Bytes)>,
+    meant: Vec<Meant>,
+}
+
+/// The text that the agent means a path to have.
+struct Meant {
+    path: RepoPath,
+    known: Bytes,
+    has_read_all: bool,
 }
 
 impl Agent {
@@ -77,10 +83,14 @@ impl Agent {
             plan.forgotten.iter().for_each(|path| memory.files.remove(path));
         }
         let landed = landed?;
-        if landed.read_back {
-            remember(&client, memory, &landed, plan.meant).await;
-        }
-        Ok(report(&client, memory, &landed).await)
+        let places = BTreeSet::from_iter(plan.forgotten);
+        let moved =
+            landed.files.iter().map(|file| &file.view.last_entry.path).filter(|it| !places.contains(*it));
+        let moved = String::from_iter(
+            moved.map(|path| format!("\nSomeone moved a file: it is now {}", one_line(path))),
+        );
+        remember(&client, memory, &landed, plan.meant).await;
+        Ok(report(&client, memory, &landed).await + &moved)
     }
 
     pub async fn take_back(&self, undo: args::Undo) -> Result<String> {
@@ -132,7 +142,7 @@ impl Plan {
         self.forgotten.push(path.clone());
         let seen = match (memory.seen(&path), &wishes[..]) {
             (Err(_), [Wish::Write(bytes)]) => {
-                self.meant.push((path.clone(), bytes.clone()));
+                self.meant.push(Meant { path: path.clone(), known: bytes.clone(), has_read_all: true });
                 self.changes.push(Change::Create(Entry { path, mode: Mode::File }, bytes.clone()));
                 return Ok(());
             }
@@ -160,27 +170,31 @@ impl Plan {
             self.forgotten.extend(place.clone());
             self.changes.push(Change::To(seen.view.clone(), wish));
         }
-        self.meant.extend(place.map(|path| (path, meant.unwrap_or(seen.known.clone()))));
+        let (known, has_read_all) = (meant.unwrap_or(seen.known.clone()), seen.unread.is_none());
+        self.meant.extend(place.map(|path| Meant { path, known, has_read_all }));
         Ok(())
     }
 }
 
 /// Lets the agent go on editing without reading again, except where its edit is not in the tree.
-async fn remember(client: &Client, memory: &mut Memory, landed: &Landed, meant: Vec<(RepoPath, Bytes)>) {
-    let read = |(path, known): (RepoPath, Bytes)| {
+async fn remember(client: &Client, memory: &mut Memory, landed: &Landed, mut meant: Vec<Meant>) {
+    // Of a large change, only contested files are read back.
+    meant.retain(|meant| landed.files.iter().any(|it| it.view.last_entry.path == meant.path));
+    let read = |Meant { path, known, has_read_all }| {
         let client = client.clone();
-        async move { (client.read_path(path).await, known) }
+        async move { (client.read_path(path).await, known, (!has_read_all).then_some(0)) }
     };
     let mut reads = stream::iter(Vec::from_iter(meant.into_iter().map(read))).buffer_unordered(PARALLEL);
-    while let Some((view, known)) = reads.next().await {
+    while let Some((view, known, unread)) = reads.next().await {
         let Ok(view) = view else { continue };
         let is_contested = |it: &ogv_client::Outcome| it.is_held() || !it.view.conflicts.is_empty();
-        if landed.files.iter().any(|it| it.view.last_entry.path == view.last_entry.path && is_contested(it)) {
+        let outcome = landed.files.iter().find(|it| it.view.file == view.file);
+        if outcome.is_none_or(is_contested) {
             continue;
         }
         match &view.lines.blob {
-            None => memory.keep(view, known),
-            Some(blob) if blob.hash == Hash::of(&known) => memory.keep(view, Bytes::new()),
+            None => memory.keep(view, known, unread),
+            Some(blob) if blob.hash == Hash::of(&known) => memory.keep(view, Bytes::new(), None),
             Some(_) => {}
         }
     }
@@ -190,7 +204,8 @@ async fn remember(client: &Client, memory: &mut Memory, landed: &Landed, meant: 
 pub async fn report_unseen(client: &Client, memory: &mut Memory, landed: &Landed) -> String {
     let paths = Vec::from_iter(landed.files.iter().map(|file| &file.view.last_entry.path));
     paths.iter().for_each(|path| memory.files.remove(path));
-    let changed = page::some(paths.into_iter().map(one_line));
+    let changed =
+        if paths.is_empty() { "the files".into() } else { page::some(paths.into_iter().map(one_line)) };
     format!("{}\nRead again before you edit: {changed}", report(client, memory, landed).await)
 }
 
@@ -206,7 +221,7 @@ async fn report(client: &Client, memory: &mut Memory, landed: &Landed) -> String
     let mut listing = Listing::default();
     for file in landed.files.iter().filter(|file| !file.view.conflicts.is_empty()) {
         let is_ours = |conflict: &ogv_core::Conflict| landed.conflicts.contains(&conflict.id);
-        if !listing.add(client, memory, file.view.file, &is_ours).await.unwrap_or_else(|_: Error| false) {
+        if !listing.add(client, memory, file.view.file, &is_ours).await.unwrap_or(false) {
             break;
         }
     }

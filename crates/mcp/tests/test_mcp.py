@@ -139,6 +139,16 @@ async def test_nothing_is_changed_unread(call, rival, path):
     assert text(rival, path) == START
 
 
+async def test_a_rewrite_needs_every_line_read_even_if_they_move(call, rival, path):
+    await call("read", path=path, end=2)
+    change(rival, path, "one\n", "")
+    await call("read", path=path, start=3)
+    assert "from line 2" in await call("write", fails=True, path=path, content="short\n")
+    await call("read", path=path)
+    await call("write", path=path, content="x" * 30_000 + "\n")
+    assert text(rival, path) == "x" * 30_000 + "\n"
+
+
 async def test_a_rewrite_never_undoes_what_the_agent_was_not_shown(call, rival, path):
     await call("read", path=path)
     change(rival, path, "five", "5")
@@ -230,3 +240,16 @@ async def test_repeating_an_unconfirmed_edit_applies_it_once(cluster, host, riva
         assert "came first. Landed" in await call("edit", fails=True, path=path, old="one", new="one\nmore")
         assert await call("land", changes=[]) == "No change is waiting to be confirmed."
     assert text(rival, path) == START.replace("one", "one\nmore")
+
+
+async def test_an_edit_follows_a_move_and_contends_with_a_delete(call, rival, path, here):
+    await call("read", path=path)
+    rival.land(rival.read(path).move(f"{here}/moved"), message="Move")
+    assert f"is now {here}/moved" in await call("edit", path=path, old="one", new="1")
+    await call("read", path=f"{here}/moved")
+    rival.latest()
+    rival.land(rival.read(f"{here}/moved").delete(), message="Delete")
+    answer = await call("edit", path=f"{here}/moved", old="two", new="2")
+    assert "deleted_and_edited" in answer and "@ deletes it" in answer
+    await call("decide", id=re.search(r"conflict (\w+) in", answer)[1], keep="mcp-agent")
+    assert text(rival, f"{here}/moved") == "1\n2\nthree\nfour\nfive\n"

@@ -153,3 +153,26 @@ def test_a_watch_goes_on_from_its_token(ada, bob, path, here):
     update = next(updates)
     assert update.changed == [ogv.Changed(ogv.Entry(path, "file"), ogv.Entry(f"{here}/moved", "file"))]
     assert list(bob.watch(here, after=update.token, timeout=0.1)) == []
+
+
+def test_two_files_that_claim_one_path_are_merged_into_the_one_that_has_it(ada, bob, here):
+    his = bob.sign(ogv.create(f"{here}/new", "his\n"), message="His")
+    time.sleep(0.002)
+    hers = ada.sign(ogv.create(f"{here}/new", "hers\n"), message="Hers")
+    ada.observe(bob.send(his).token)
+    landed = ada.send(hers)
+    [conflict] = ada.conflicts(here)
+    assert (landed.conflicts, landed.held) == ([conflict.id], True)
+    assert (conflict.kind, conflict.text) == ("path_taken", "his\n")
+    ada.decide(conflict, content=conflict.text + "hers\n")
+    assert (ada.read(f"{here}/new").text, ada.conflicts(here)) == ("his\nhers\n", [])
+
+
+def test_an_edit_to_a_deleted_file_is_held_and_can_restore_it(ada, bob, path):
+    his = bob.read(path)
+    bob.observe(ada.land(ada.read(path).delete(), message="Gone").token)
+    landed = bob.land(his.replace("one", "1"), message="His")
+    [conflict] = bob.conflicts(path)
+    assert (landed.conflicts, landed.held, conflict.kind) == ([conflict.id], True, "deleted_and_edited")
+    bob.decide(conflict, keep=landed.op)
+    assert bob.read(path).text == his.text.replace("one", "1")

@@ -120,7 +120,7 @@ impl Cluster {
     ) -> Result<Self> {
         let region = layout.layout.nodes.get(usize::from(entry.0)).ok_or_else(wrong_reply)?.region.clone();
         let repository = Signed::decode(layout.layout.genesis.clone())?.id;
-        let routes = Routes::new(layout, peers, entry);
+        let routes = Routes::new(layout, peers, entry, options.seed);
         Ok(Cluster(Arc::new(Shared {
             network,
             random: Mutex::new(StdRng::seed_from_u64(options.seed)),
@@ -146,7 +146,8 @@ impl Cluster {
     /// A client for a key whose grant is known. It asks no node.
     pub fn client_for(&self, key: SecretKey, grant: OpId) -> Client {
         let reads = self.0.clients.fetch_add(1, Relaxed);
-        let turn = Turn { region: self.0.home, reads, writes: self.0.random.lock().r#gen::<u16>().into() };
+        let turn =
+            Turn { region: self.0.home, reads, writes: self.0.random.lock().r#gen::<u16>().into(), round: 0 };
         Client::new(self.clone(), Signer { repository: self.0.repository, author: grant, key }, turn)
     }
 
@@ -181,7 +182,12 @@ impl Cluster {
             let kept = routes.peers.get(usize::from(node.0)).filter(|_| old.node(node).address == *address);
             kept.cloned().unwrap_or_else(|| Peer::new(Link::new(network.clone(), address)))
         };
-        *routes = Arc::new(Routes::new(signed.clone(), new.ids().map(peer).collect(), self.0.entry));
+        *routes = Arc::new(Routes::new(
+            signed.clone(),
+            new.ids().map(peer).collect(),
+            self.0.entry,
+            self.0.options.seed,
+        ));
     }
 
     pub(crate) fn shard_of(&self, path: &RepoPath) -> Option<Shard> {

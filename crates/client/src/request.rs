@@ -66,7 +66,7 @@ impl Client {
     /// Tries each suitable node once.
     async fn round(&self, request: &Request, round: usize) -> Result<Response> {
         let (routes, (route, delay)) = (self.cluster.routes(), self.route(&request.call));
-        let turn = Turn { reads: self.turn.reads + round, writes: self.turn.writes + round, ..self.turn };
+        let turn = Turn { round, ..self.turn };
         let candidates = match self.node {
             Some(NodeId(node)) if usize::from(node) >= routes.peers.len() => {
                 fail!(NotFound, "the cluster has no node {node}; see `ogv cluster status`")

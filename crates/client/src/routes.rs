@@ -8,6 +8,11 @@ use ogv_core::{NodeId, Shard, SignedLayout, StreamId};
 
 use crate::peer::Peer;
 
+/// Until a call fails, one process reads from this many of the nodes that share a shard, and sends other
+/// calls to this many of a region. That bounds its connections, however large the cluster is.
+const READERS: usize = 4;
+const HELPERS: usize = 32;
+
 #[derive(Clone, Copy)]
 pub(crate) enum Route {
     Any,
@@ -44,10 +49,13 @@ pub(crate) struct Turn {
     /// 0 prefers the entry node, which is connected already.
     pub(crate) reads: usize,
     pub(crate) writes: usize,
+    /// How often the call has failed.
+    pub(crate) round: usize,
 }
 
 impl Routes {
-    pub(crate) fn new(signed: SignedLayout, peers: Vec<Arc<Peer>>, entry: NodeId) -> Self {
+    /// Processes with different `seed`s prefer different nodes, among those that share a shard.
+    pub(crate) fn new(signed: SignedLayout, peers: Vec<Arc<Peer>>, entry: NodeId, seed: u64) -> Self {
         let layout = &signed.layout;
         let region = |name: String| {
             let mut nodes: Vec<NodeId> = layout.in_region(&name).collect();
@@ -55,7 +63,14 @@ impl Routes {
             nodes.rotate_left(first);
             let those =
                 |test: &dyn Fn(NodeId) -> bool| nodes.iter().copied().filter(|&id| test(id)).collect();
-            let by_shard = Shard::all().map(|shard| those(&|id| layout.node(id).shards.contains(shard)));
+            let by_shard = Shard::all().map(|shard| {
+                let mut serving: Vec<NodeId> = those(&|id| layout.node(id).shards.contains(shard));
+                if serving.first().is_some_and(|&first| first != entry) {
+                    let first = seed as usize % serving.len();
+                    serving.rotate_left(first);
+                }
+                serving
+            });
             Region {
                 writers: those(&|id| layout.takes_writes(id)),
                 by_shard: by_shard.collect(),
@@ -100,9 +115,9 @@ impl Routes {
         regions[1..].sort_by_cached_key(|region| region.quickest.load(Relaxed));
         for (distance, region) in regions.into_iter().enumerate() {
             let (suitable, first) = match route {
-                Route::Any | Route::Home => (&region.nodes, turn.reads),
+                Route::Any | Route::Home => (&region.nodes, turn.reads % region.nodes.len().min(HELPERS)),
                 Route::Write => (&region.writers, turn.writes),
-                Route::Shard(shard) => (&region.by_shard[usize::from(shard.0)], turn.reads),
+                Route::Shard(shard) => (&region.by_shard[usize::from(shard.0)], turn.reads % READERS),
                 Route::Stream(stream) => {
                     let group =
                         layout.group_of(stream).into_iter().flat_map(|at| layout.groups[at].holders());
@@ -112,7 +127,7 @@ impl Routes {
                 }
             };
             let count = suitable.len().min(if distance == 0 { 2 } else { 1 });
-            chosen.extend((0..count).map(|step| suitable[(first + step) % suitable.len()]));
+            chosen.extend((0..count).map(|step| suitable[(first + turn.round + step) % suitable.len()]));
         }
         if !matches!(route, Route::Home) && !chosen.contains(&self.entry) {
             chosen.push(self.entry);

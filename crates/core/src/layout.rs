@@ -1,12 +1,19 @@
 //! Which node holds what.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterId, FileId, OpId, PublicKey, Purpose, Result, SecretKey, Signature, StreamId};
 use crate::{codec, fail};
+
+/// Tokens grow with the seats, and feeds with groups times sets of shards. So a first layout has at most this
+/// many groups, added nodes are seated while fewer than `MOST_GROUPS` take writes, and a region's further
+/// nodes share the sets of its first.
+const PLANNED_GROUPS: usize = 16;
+const MOST_GROUPS: usize = 32;
+const SHARD_SETS: usize = 32;
 
 /// An index into [`Layout::nodes`]. Permanent: a replaced machine keeps it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -123,7 +130,7 @@ impl Layout {
         let (groups, adopted) = Default::default();
         let mut layout =
             Layout { version: 1, cluster, genesis, placement, nodes: Vec::new(), groups, adopted };
-        layout.add_nodes(nodes);
+        layout.add_nodes_up_to(PLANNED_GROUPS, nodes);
         layout.spread_shards();
         layout
     }
@@ -131,6 +138,10 @@ impl Layout {
     /// Adds nodes without shards, and seats them in new groups, as far as those are as safe as the first.
     /// Every region gets a copy of every group.
     pub fn add_nodes(&mut self, nodes: impl IntoIterator<Item = (String, String, String)>) {
+        self.add_nodes_up_to(MOST_GROUPS, nodes);
+    }
+
+    fn add_nodes_up_to(&mut self, groups: usize, nodes: impl IntoIterator<Item = (String, String, String)>) {
         let (first, shards) = (self.nodes.len(), ShardSet::default());
         self.nodes.extend(nodes.into_iter().map(|(name, region, address)| NodeInfo {
             name,
@@ -155,14 +166,21 @@ impl Layout {
             }
         };
         let fewest_seats = self.groups.first().map_or(1, |first| first.seats.len());
-        for pool in &pools {
-            for seats in pool.chunks_exact(pool.len().min(3).max(fewest_seats)) {
+        let mut possible = Vec::new();
+        for (index, pool) in pools.iter().enumerate() {
+            for (row, seats) in pool.chunks_exact(pool.len().min(3).max(fewest_seats)).enumerate() {
                 let spanned = regions.iter().filter(|ids| ids.iter().any(|id| seats.contains(id))).count();
                 if self.placement == Placement::Regional || spanned == regions.len().min(seats.len()) {
-                    self.groups.push(Group { seats: seats.to_vec(), copies: Vec::new(), retired: false });
+                    possible.push((row, index, seats.to_vec()));
                 }
             }
         }
+        // Where there is no room for all, the pools take turns.
+        possible.sort();
+        possible.truncate(groups.saturating_sub(self.groups.iter().filter(|group| !group.retired).count()));
+        possible.sort_by_key(|&(_, index, _)| index);
+        let group = |(_, _, seats)| Group { seats, copies: Vec::new(), retired: false };
+        self.groups.extend(possible.into_iter().map(group));
         for (index, group) in self.groups.iter_mut().enumerate() {
             for ids in &regions {
                 if !group.holders().any(|id| ids.contains(&id)) {
@@ -182,11 +200,29 @@ impl Layout {
         spared.iter().for_each(|id| self.nodes[usize::from(id.0)].shards = ShardSet::default());
         for region in self.regions() {
             let ids: Vec<NodeId> = self.in_region(&region).filter(|id| !spared.contains(id)).collect();
+            let sets = ids.len().min(SHARD_SETS);
             for (rank, id) in ids.iter().enumerate() {
-                let own = |shard: &Shard| usize::from(shard.0) * ids.len() / Shard::COUNT == rank;
+                let own = |shard: &Shard| usize::from(shard.0) * sets / Shard::COUNT == rank % sets;
                 self.nodes[usize::from(id.0)].shards = Shard::all().filter(own).collect();
             }
         }
+    }
+
+    /// For each node, its leader if it is a follower: one that keeps no packs, and has the same shards as an
+    /// earlier node of its region.
+    pub fn leaders(&self) -> Vec<Option<NodeId>> {
+        self.leaders_with(self.nodes.iter().map(|node| node.shards))
+    }
+
+    /// The same, were the nodes to have these `shards`.
+    pub fn leaders_with(&self, shards: impl Iterator<Item = ShardSet>) -> Vec<Option<NodeId>> {
+        let holders: BTreeSet<NodeId> = self.groups.iter().flat_map(Group::holders).collect();
+        let mut firsts = BTreeMap::new();
+        let leader = |(id, shards)| {
+            let first = *firsts.entry((&self.node(id).region, shards)).or_insert(id);
+            (first != id && !holders.contains(&id)).then_some(first)
+        };
+        self.ids().zip(shards).map(leader).collect()
     }
 
     pub fn node(&self, id: NodeId) -> &NodeInfo {

@@ -45,12 +45,13 @@ impl Node {
     }
 
     /// Compares every view that shares a shard with this node's, and says whether there were two to compare.
+    /// Other followers are left out: they would only repeat a leader's fault, and each sees to itself.
     async fn compare(self: &Arc<Self>, token: &Token) -> bool {
         let topology = self.topology();
         let layout = topology.layout();
         let own = layout.node(self.id).shards;
-        let sharing: Vec<NodeId> =
-            layout.ids().filter(|&id| own.iter().any(|it| layout.node(id).shards.contains(it))).collect();
+        let shares = |id: &NodeId| own.iter().any(|it| layout.node(*id).shards.contains(it));
+        let sharing: Vec<NodeId> = topology.principals().filter(shares).collect();
         if sharing.len() < 2 {
             return false;
         }

@@ -28,6 +28,7 @@ enum Job {
 
 impl Node {
     pub async fn serve_client(self: &Arc<Self>, connection: Connection) {
+        let _open = self.vitals.client_connections.open();
         let proofs = Arc::new(Proofs {
             binding: connection.binding,
             gate: connection.gate(),

@@ -11,7 +11,7 @@ use ogv_core::{
 };
 use ogv_disk::blocking;
 use ogv_net::{HEDGE_DELAY, hedged};
-use ogv_view::{Moment, View};
+use ogv_view::{Moment, Slice, View};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
@@ -20,6 +20,8 @@ use crate::answer::SLOW_HEDGE_DELAY;
 use crate::feed::{FEED_WAIT, Fed, FeedRequest};
 use crate::inbox::Inbox;
 use crate::peers::PeerCall;
+use crate::relay::Relay;
+use crate::trail::{Source, Trail};
 use crate::{Node, sized};
 
 /// How long a request waits for this view to reach its token, before it is tried elsewhere.
@@ -38,6 +40,8 @@ const LANES: usize = 64;
 
 pub struct Follower {
     pub view: Arc<View>,
+    pub relay: Relay,
+    pub trail: Trail,
     inbox: Mutex<Inbox>,
     received: Notify,
     applied: Notify,
@@ -63,6 +67,8 @@ impl Follower {
         let (received, applied, is_ready, failure, failed) = Default::default();
         Self {
             view: Arc::new(view),
+            relay: Relay::default(),
+            trail: Trail::default(),
             inbox,
             received,
             applied,
@@ -151,9 +157,17 @@ impl Follower {
         self.watch(if exact { self.view.at(token) } else { self.view.now() })
     }
 
-    async fn keep_applying(self: Arc<Self>) -> Result<()> {
+    pub fn receive(&self, slices: Vec<Slice>) {
+        let mut inbox = self.inbox.lock();
+        slices.into_iter().for_each(|slice| inbox.add(slice));
+        self.received.notify_one();
+    }
+
+    async fn keep_applying(self: Arc<Self>, node: Arc<Node>) -> Result<()> {
         loop {
             let (slices, weight) = self.inbox.lock().take_ready();
+            let room = node.topology().leads.then_some(node.tuning.relay_bytes);
+            self.relay.record(&self.view.cut(), &slices, room);
             if slices.is_empty() {
                 self.received.notified().await;
                 continue;
@@ -203,10 +217,11 @@ impl Node {
     /// Keeps a view current until it fails. Dropping the future stops that.
     pub(crate) async fn follow(self: &Arc<Self>, follower: &Arc<Follower>) -> Error {
         let mut tasks = tokio::task::JoinSet::new();
-        tasks.spawn(follower.clone().keep_applying());
+        tasks.spawn(follower.clone().keep_applying(self.clone()));
         tasks.spawn(follower.clone().keep_settling());
         tasks.spawn(follower.clone().keep_marking());
         tasks.spawn(follower.clone().keep_committing(self.tuning.commit_interval));
+        tasks.spawn(self.clone().keep_trailing(follower.clone()));
         tasks.spawn(self.clone().keep_feeding(follower.clone()));
         tasks.spawn(self.clone().catch_up(follower.clone()));
         loop {
@@ -222,17 +237,24 @@ impl Node {
         }
     }
 
-    /// The view answers once it has what every group had a moment ago.
+    /// The view answers once it has what every group had a moment ago, or what a leader has that is current.
     async fn catch_up(self: Arc<Self>, follower: Arc<Follower>) -> Result<()> {
         loop {
             let is_started = self.store.health() != Health::Starting;
-            let latest = self.latest().await;
-            if is_started && latest.heard_every_group && follower.reach(&latest.cut).await.is_ok() {
+            let has_caught_up = match follower.trail.source() {
+                Source::Awaited => false,
+                Source::Leader { late, is_level } if late.is_empty() => is_level,
+                _ => {
+                    let latest = self.latest().await;
+                    is_started && latest.heard_every_group && follower.reach(&latest.cut).await.is_ok()
+                }
+            };
+            if is_started && has_caught_up {
                 let failure = follower.failure.lock();
                 follower.is_ready.store(failure.is_none(), Ordering::Release);
                 return Ok(());
             }
-            sleep(RETRY).await;
+            sleep(if self.topology().is_follower(self.id) { TICK } else { RETRY }).await;
         }
     }
 
@@ -256,6 +278,7 @@ impl Node {
     async fn pull(self: &Arc<Self>, follower: &Follower, group: usize, detour: &Mutex<Detour>) {
         let mut is_behind = true;
         loop {
+            follower.trail.until_needed(group).await;
             let (topology, asked) = (self.topology(), Instant::now());
             let in_group = |stream| topology.layout().group_of(stream) == Some(group);
             let (after, full): (Cut, Vec<_>) = {
@@ -286,10 +309,9 @@ impl Node {
                 if holder != route[0] {
                     detour.to = Some((holder, Instant::now()));
                 }
-                let mut inbox = follower.inbox.lock();
-                slices.into_iter().for_each(|slice| inbox.add(slice));
             }
-            follower.received.notify_one();
+            follower.receive(slices);
+            follower.relay.hear_from(group);
             is_behind = more;
             if !more {
                 self.packer.pace(asked).await;
@@ -310,6 +332,7 @@ impl Node {
     /// far they are, and the feed moves to one whose packs have not come a tick later.
     async fn compare_holders(self: &Arc<Self>, follower: &Follower, group: usize, detour: &Mutex<Detour>) {
         for turn in 0.. {
+            follower.trail.until_needed(group).await;
             let topology = self.topology();
             let holders = topology.holding(group);
             let others = holders.get(1..).filter(|others| !others.is_empty()).unwrap_or(holders);

@@ -50,16 +50,22 @@ impl Node {
         let Frontier { saved, health, layout_version } =
             self.call_within(patience, holder, &PeerCall::Frontier).await.ok()?;
         self.peers.note_round_trip(holder, asked.elapsed());
+        self.level_layouts(holder, layout_version).await?;
+        self.vitals.hear_of(&saved);
+        (health != Health::Starting).then_some((saved, health))
+    }
+
+    /// Gives the newer layout to this node or to `other`, which has `version`. `None` if this node stays behind.
+    pub(crate) async fn level_layouts(self: &Arc<Self>, other: NodeId, version: u64) -> Option<()> {
         let own = self.layout();
-        if layout_version > own.layout.version {
-            self.adopt(self.call_within(PATIENCE, holder, &PeerCall::GetLayout).await.ok()?).await.ok()?;
-        } else if layout_version < own.layout.version {
-            self.call_within::<()>(PATIENCE, holder, &PeerCall::PutLayout(Box::new((*own).clone())))
+        if version > own.layout.version {
+            self.adopt(self.call_within(PATIENCE, other, &PeerCall::GetLayout).await.ok()?).await.ok()?;
+        } else if version < own.layout.version {
+            self.call_within::<()>(PATIENCE, other, &PeerCall::PutLayout(Box::new((*own).clone())))
                 .await
                 .ok();
         }
-        self.vitals.hear_of(&saved);
-        (health != Health::Starting).then_some((saved, health))
+        Some(())
     }
 
     /// All that has been acknowledged, as far as the nodes within reach know. Every acknowledged pack is on a
@@ -90,7 +96,7 @@ impl Node {
         known.map(|cut| (cut, false))
     }
 
-    /// Takes an admin's new layout, and tells the other nodes. Gossip reaches those that miss it.
+    /// Takes an admin's new layout, and tells the other nodes. Gossip reaches followers, and those that miss it.
     pub(crate) async fn set_layout(self: &Arc<Self>, layout: SignedLayout) -> Result<()> {
         self.latest().await;
         let own = self.layout();
@@ -106,7 +112,7 @@ impl Node {
         let call = PeerCall::PutLayout(Box::new(layout));
         let topology = self.topology();
         let told =
-            join_all(topology.nearest.iter().map(|&id| self.call_within::<()>(PATIENCE, id, &call))).await;
+            join_all(topology.principals().map(|id| self.call_within::<()>(PATIENCE, id, &call))).await;
         // On as many disks as an operation would be, or the loss of one could undo it.
         if told.iter().flatten().count() < topology.layout().groups[0].majority() {
             fail!(

@@ -52,6 +52,12 @@ impl Views {
         self.ready(|shards| shards == wanted)
     }
 
+    /// Ready or not.
+    pub fn kept(&self, shards: ShardSet) -> Result<Arc<Follower>> {
+        let found = self.0.read().iter().find(|it| it.view.shards() == shards).cloned();
+        found.map_or_else(|| fail!(Unavailable, "this node has no view of those shards"), Ok)
+    }
+
     pub fn is_alone(&self) -> bool {
         self.0.read().len() == 1
     }
@@ -97,6 +103,7 @@ impl Node {
                 is_tidy = false;
             }
             sleep(TICK).await;
+            self.peers.close_idle_links();
             if !is_tidy {
                 let (node, names): (_, Vec<String>) =
                     (self.clone(), kept.keys().copied().map(name_of).collect());
@@ -113,8 +120,8 @@ impl Node {
 
     async fn region_serves_its_shards(self: &Arc<Self>) -> bool {
         let topology = self.topology();
-        let near = topology.nearest.iter().filter(|&&id| topology.is_near(id));
-        let answers = near.map(async |&id| {
+        let near = topology.principals().filter(|&id| topology.is_near(id));
+        let answers = near.map(async |id| {
             self.call_within::<()>(PATIENCE, id, &PeerCall::Serves(topology.layout().node(id).shards)).await
         });
         join_all(answers).await.iter().all(Result::is_ok)

@@ -2,6 +2,7 @@
 //!
 //! An operation comes in through `admit`, is checked and sealed in `packer`, and is saved by `ogv_store`.
 //! `feed` cuts saved packs into slices, `follow` pulls those into an `ogv_view`, and `answer` reads from it.
+//! In a large cluster a leader passes its slices on through `relay`, and its followers take them in `trail`.
 
 mod admit;
 mod answer;
@@ -17,8 +18,10 @@ mod limiter;
 mod operations;
 mod packer;
 mod peers;
+mod relay;
 mod status;
 mod topology;
+mod trail;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,6 +70,8 @@ pub struct Tuning {
     pub commit_interval: Duration,
     /// How often, on average, this node compares its digests with the other regions'.
     pub audit_interval: Duration,
+    /// Memory for the slices that a leader keeps for its followers.
+    pub relay_bytes: usize,
     pub store: ogv_store::Tuning,
 }
 
@@ -77,6 +82,8 @@ impl Default for Tuning {
             checkpoint_patches: 24,
             commit_interval: Duration::from_secs(10),
             audit_interval: Duration::from_secs(1800),
+            audit_interval: Duration::from_secs(600),
+            relay_bytes: 32 << 20,
             store: Default::default(),
         }
     }

@@ -5,21 +5,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, FutureExt};
 use ogv_core::api::Request;
 use ogv_core::{
-    Code, Error, FileId, NodeId, OpId, Position, PublicKey, Result, ShardSet, SignedLayout, Token, codec,
-    fail, limits,
+    Code, Cut, Error, FileId, NodeId, OpId, Position, PublicKey, Result, ShardSet, SignedLayout, Token,
+    codec, fail, limits,
 };
 use ogv_net::{Connection, Link, Network, hedged};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::Node;
 use crate::feed::FeedRequest;
 use crate::gather::Question;
+use crate::status::Counter;
 use crate::topology::Topology;
+
+/// A link to or from a follower is closed when it has had no call for this long.
+const IDLE_TIME: Duration = Duration::from_secs(20);
 
 /// Each is answered with a `Result` of what its handler in [`Node::handle`] returns.
 #[derive(Serialize, Deserialize)]
@@ -62,13 +67,20 @@ pub enum PeerCall {
     Status,
     GetLayout,
     PutLayout(Box<SignedLayout>),
+    Relay {
+        shards: ShardSet,
+        cut: Cut,
+    },
 }
 
 pub struct Peers {
     me: NodeId,
     network: Arc<dyn Network>,
     topology: RwLock<Arc<Topology>>,
-    links: Mutex<BTreeMap<NodeId, Link>>,
+    /// Each with the time of its last call.
+    links: Mutex<BTreeMap<NodeId, (Link, Instant)>>,
+    /// The bytes of calls and answers that went to other nodes.
+    pub sent_bytes: Counter,
     /// The quickest answer so far from each region.
     round_trips: RwLock<BTreeMap<String, Duration>>,
 }
@@ -80,6 +92,7 @@ impl Peers {
             network,
             topology: RwLock::new(Arc::new(topology)),
             links: Mutex::default(),
+            sent_bytes: Counter::default(),
             round_trips: RwLock::default(),
         }
     }
@@ -90,8 +103,14 @@ impl Peers {
 
     pub fn set_topology(&self, topology: Arc<Topology>) {
         let mut links = self.links.lock();
-        links.retain(|id, link| link.address() == topology.layout().node(*id).address);
+        links.retain(|id, (link, _)| link.address() == topology.layout().node(*id).address);
         *self.topology.write() = topology;
+    }
+
+    pub fn close_idle_links(&self) {
+        let topology = self.topology();
+        let is_kept = |id| !topology.is_follower(self.me) && !topology.is_follower(id);
+        self.links.lock().retain(|&id, (_, used)| is_kept(id) || used.elapsed() < IDLE_TIME);
     }
 
     pub fn note_round_trip(&self, node: NodeId, time: Duration) {
@@ -114,8 +133,16 @@ impl Peers {
         call: &PeerCall,
     ) -> impl Future<Output = Result<T>> + use<T> {
         let connect = || Link::new(self.network.clone(), &self.topology().layout().node(to).address);
-        let link = self.links.lock().entry(to).or_insert_with(connect).clone();
+        let now = Instant::now();
+        let (link, _) = self
+            .links
+            .lock()
+            .entry(to)
+            .and_modify(|it| it.1 = now)
+            .or_insert_with(|| (connect(), now))
+            .clone();
         let message = codec::encode(&(self.me, to, call));
+        self.sent_bytes.add(message.len());
         async move { codec::decode(&link.call(message.into()).await?)? }
     }
 }
@@ -132,7 +159,12 @@ impl ogv_store::Peers for Peers {
 
 impl Node {
     pub async fn serve_peer(self: &Arc<Self>, connection: Connection) {
-        ogv_net::serve(connection, |message| self.clone().handle_message(message)).await;
+        let _open = self.vitals.peer_connections.open();
+        ogv_net::serve(connection, |message| {
+            let (peers, answer) = (self.peers.clone(), self.clone().handle_message(message));
+            answer.inspect(move |answer| peers.sent_bytes.add(answer.len()))
+        })
+        .await;
     }
 
     fn handle_message(self: Arc<Self>, message: Bytes) -> BoxFuture<'static, Bytes> {
@@ -160,6 +192,7 @@ impl Node {
             PeerCall::Part { shards, token, question } => {
                 reply(self.part_here(shards, &token, question).await)
             }
+            PeerCall::Relay { shards, cut } => reply(self.relay(shards, cut).await),
             PeerCall::Frontier => reply(Ok(self.frontier_here())),
             PeerCall::Serves(shards) => reply(self.views.exactly(shards).map(drop)),
             PeerCall::Distrust { shards, reason } => reply(self.distrust(shards, reason)),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::stream::{self, StreamExt};
 use ogv_core::Cut;
 use ogv_core::api::{Health, NodeStatus};
 use parking_lot::Mutex;
@@ -15,6 +15,8 @@ use crate::peers::PeerCall;
 use crate::{Gauges, Node};
 
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How many nodes are asked at once, so that the wait for a turn is not taken for silence.
+const ASKED: usize = 128;
 /// An alarm stays up this long after its cause, so that someone sees it.
 const ALARM_TIME: Duration = Duration::from_secs(3600);
 const ALARMS: usize = 8;
@@ -26,12 +28,33 @@ impl Counter {
     pub fn add(&self, count: usize) {
         self.0.fetch_add(count as u64, Relaxed);
     }
+
+    fn get(&self) -> f64 {
+        self.0.load(Relaxed) as f64
+    }
+
+    /// Counts one until the result is dropped.
+    pub fn open(&self) -> Open<'_> {
+        self.add(1);
+        Open(self)
+    }
+}
+
+pub struct Open<'a>(&'a Counter);
+
+impl Drop for Open<'_> {
+    fn drop(&mut self) {
+        self.0.0.fetch_sub(1, Relaxed);
+    }
 }
 
 macro_rules! vitals {
     ($($counter:ident),*) => {
         pub struct Vitals {
             $(pub $counter: Counter,)*
+            /// Those that this node has accepted.
+            pub peer_connections: Counter,
+            pub client_connections: Counter,
             gauges: Gauges,
             alarms: Mutex<VecDeque<(Instant, String)>>,
             /// The saved packs that other nodes have spoken of.
@@ -40,11 +63,12 @@ macro_rules! vitals {
 
         impl Vitals {
             pub fn new(gauges: Gauges) -> Self {
-                Self { $($counter: Counter::default(),)* gauges, alarms: Mutex::default(), heard_of: Mutex::default() }
+                let (peer_connections, client_connections, alarms, heard_of) = Default::default();
+                Self { $($counter: Counter::default(),)* peer_connections, client_connections, gauges, alarms, heard_of }
             }
 
             fn counters(&self) -> Vec<(&'static str, f64)> {
-                vec![$((concat!(stringify!($counter), "_total"), self.$counter.0.load(Relaxed) as f64)),*]
+                vec![$((concat!(stringify!($counter), "_total"), self.$counter.get())),*]
             }
         }
     };
@@ -61,6 +85,7 @@ vitals!(
     packs,
     audits,
     sampled_files,
+    relayed_slices,
     rebuilds
 );
 
@@ -101,9 +126,18 @@ impl Node {
         alarms.extend(
             raised.into_iter().filter(|(since, _)| since.elapsed() < ALARM_TIME).map(|(_, alarm)| alarm),
         );
+        let source = follower.as_ref().map(|it| it.trail.source()).unwrap_or_default();
+        let store_feeds = (0..self.topology().layout().groups.len()).filter(|&group| source.pulls(group));
+        let levels = [
+            ("requests_in_hand", self.limiter.in_hand().into()),
+            ("store_feeds", store_feeds.count() as f64),
+            ("peer_connections", self.vitals.peer_connections.get()),
+            ("client_connections", self.vitals.client_connections.get()),
+            ("peer_sent_bytes_total", self.peers.sent_bytes.get()),
+        ];
         let figures = (self.vitals.counters().into_iter().chain(self.store.metrics()))
             .chain(follower.into_iter().flat_map(|it| it.view.metrics()))
-            .chain([("requests_in_hand", self.limiter.in_hand().into())]);
+            .chain(levels);
         let metrics =
             figures.map(|(name, value)| (name.to_owned(), value)).chain((self.vitals.gauges)()).collect();
         NodeStatus {
@@ -129,6 +163,9 @@ impl Node {
                 metrics: BTreeMap::new(),
             })
         });
-        join_all(statuses).await
+        let statuses = stream::iter(Vec::from_iter(statuses)).buffer_unordered(ASKED);
+        let mut statuses: Vec<NodeStatus> = statuses.collect().await;
+        statuses.sort_by_key(|status| status.node);
+        statuses
     }
 }

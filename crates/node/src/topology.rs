@@ -9,6 +9,9 @@ use ogv_disk::Disk;
 const FILE: &str = "layout";
 const FORMAT: u8 = 1;
 
+/// A route has no more nodes of one region with the same shards, so that it soon reaches another region.
+const TWINS: usize = 2;
+
 /// Nodes in the order in which to ask them.
 pub type Route = Arc<[NodeId]>;
 
@@ -21,6 +24,10 @@ pub struct Topology {
     pub nearest: Route,
     shards: Vec<Route>,
     groups: Vec<Route>,
+    /// By node, with the present shards and with the former.
+    leaders: [Vec<Option<NodeId>>; 2],
+    /// Whether any node follows this one.
+    pub leads: bool,
 }
 
 impl Topology {
@@ -33,8 +40,11 @@ impl Topology {
             |wanted: &dyn Fn(NodeId) -> bool| nearest.iter().copied().filter(|&id| wanted(id)).collect();
         let groups =
             layout.groups.iter().map(|group| those(&|id| group.holders().any(|it| it == id))).collect();
+        let leaders = [layout.leaders(), layout.leaders_with(former.iter().copied())];
         let mut topology = Topology {
             me,
+            leads: leaders.iter().any(|leaders| leaders.contains(&Some(me))),
+            leaders,
             former,
             nearest: nearest.into(),
             shards: Vec::new(),
@@ -52,7 +62,29 @@ impl Topology {
         let mut route: Vec<NodeId> =
             self.nearest.iter().copied().filter(|&id| has_now(id) || had(id)).collect();
         route.sort_by_key(|&id| (!self.is_near(id), !has_now(id)));
+        let mut seen = BTreeMap::new();
+        route.retain(|&id| {
+            let node = self.layout().node(id);
+            let shards = if has_now(id) { node.shards } else { self.former[usize::from(id.0)] };
+            *seen.entry((&node.region, has_now(id), shards)).and_modify(|count| *count += 1).or_insert(1)
+                <= TWINS
+        });
         route.into()
+    }
+
+    pub fn is_follower(&self, id: NodeId) -> bool {
+        self.leaders[0][usize::from(id.0)].is_some()
+    }
+
+    /// This node and all that are not followers, nearest first. Their number is bounded.
+    pub fn principals(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.nearest.iter().copied().filter(|&id| id == self.me || !self.is_follower(id))
+    }
+
+    /// The node that feeds this node's view of `shards`, unless the stores do.
+    pub fn leader_for(&self, shards: ShardSet) -> Option<NodeId> {
+        let is_former = shards != self.layout().node(self.me).shards;
+        *self.leaders[usize::from(is_former)].get(usize::from(self.me.0))?
     }
 
     /// The newer of `given` and the layout on the disk.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use ogv_core::api::{Health, NodeStatus};
-use ogv_core::{ClusterId, Layout, NodeId, Operation, Placement, SecretKey, Signed, SignedLayout};
+use ogv_core::{ClusterId, Layout, NodeId, NodeInfo, Operation, Placement, SecretKey, Signed, SignedLayout};
 use ogv_disk::{DiskFaults, MemoryDisk};
 use ogv_node::{Node, Tuning};
 use parking_lot::Mutex;
@@ -21,6 +21,8 @@ use crate::process::{Pid, Process, Site, Time};
 
 /// How long anything may take once nothing is wrong.
 pub const PATIENCE: Time = 60_000;
+/// In one run of this many, the first node has a follower.
+const FOLLOWED: u64 = 4;
 /// Nodes, regions and placement. Small ones come more often, as they are cheaper.
 #[rustfmt::skip]
 const SHAPES: [(usize, usize, Placement); 16] = {
@@ -83,13 +85,18 @@ impl World {
         let genesis =
             Operation::genesis(admin.public(), "admin", 0, seed).sign(&admin).expect("a genesis is sound");
         let nodes = (0..nodes).map(|node| describe(node, node % regions));
-        let layout = Layout::plan(ClusterId(rng.r#gen()), genesis.bytes.clone(), placement, nodes);
+        let mut layout = Layout::plan(ClusterId(rng.r#gen()), genesis.bytes.clone(), placement, nodes);
+        if seed.is_multiple_of(FOLLOWED) {
+            let (name, region, address) = describe(layout.nodes.len(), 0);
+            layout.nodes.push(NodeInfo { name, region, address, shards: layout.nodes[0].shards });
+        }
         let mut pick = |choices: [u64; 3]| choices[rng.gen_range(0..3)];
         let tuning = Tuning {
             cache_bytes: pick([1, 20_000, 1 << 30]),
             checkpoint_patches: pick([1, 3, 24]) as u32,
             commit_interval: Duration::from_millis(pick([200, 1000, 10_000])),
             audit_interval: Duration::from_millis(pick([3000, 600_000, 600_000])),
+            relay_bytes: [2000, 1 << 20][(seed / FOLLOWED % 2) as usize],
             store: ogv_store::Tuning {
                 run_bytes: pick([1, 1500, 128 << 10]) as usize,
                 cache_bytes: pick([0, 4000, 1 << 20]) as usize,

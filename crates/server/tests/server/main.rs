@@ -2,6 +2,7 @@
 
 mod api;
 mod fixture;
+mod followers;
 mod http;
 mod jobs;
 mod refusals;

@@ -92,7 +92,7 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
         layout.layout.ids().skip(old.nodes.len()).filter(|&id| layout.layout.seat_of(id).is_none()).count();
     if seatless > 0 {
         output::hint(format!(
-            "{seatless} of the new nodes make up no whole replica group, and will only serve reads"
+            "{seatless} of the new nodes have no seat in a replica group, and will only serve reads"
         ));
     }
     hand_over(&mut cluster, layout, &hosts, cx).await?;

@@ -21,6 +21,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = super::connect(args.dir.as_deref(), cx).await?;
     let (layout, mut statuses) = (&client.cluster().layout().layout, client.status().await?);
     statuses.truncate(layout.nodes.len());
+    let leaders = layout.leaders();
     let described = statuses.iter().map(|status| {
         let node = layout.node(status.node);
         json!({
@@ -28,6 +29,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "lag": status.lag, "alarms": status.alarms, "layout_version": status.layout_version,
             "group": layout.seat_of(status.node), "takes_writes": layout.takes_writes(status.node),
             "shards": node.shards.iter().count(), "metrics": status.metrics,
+            "follows": leaders[usize::from(status.node.0)].map(|leader| &layout.node(leader).name),
         })
     });
     let value = json!({"placement": layout.placement, "layout_version": layout.version, "nodes": Vec::from_iter(described)});
@@ -38,6 +40,7 @@ fn table(out: &mut Out, layout: &Layout, statuses: &[NodeStatus]) -> Result<()> 
     let width = layout.nodes.iter().map(|node| node.name.len().max(node.region.len())).fold(6, usize::max);
     let (palette, line) = (out.palette, format!("{:width$}  {:width$}", "NODE", "REGION"));
     writeln!(out, "{line}  HEALTH       GROUP       SHARDS       LAG      MEMORY        DISK")?;
+    let leaders = layout.leaders();
     for status in statuses {
         let node = layout.node(status.node);
         let (name, region) = (Safe::new(&node.name), Safe::new(&node.region));
@@ -46,6 +49,7 @@ fn table(out: &mut Out, layout: &Layout, statuses: &[NodeStatus]) -> Result<()> 
         let group = match layout.seat_of(status.node) {
             Some(group) if layout.takes_writes(status.node) => group.to_string(),
             Some(group) => format!("{group}, retired"),
+            None if leaders[usize::from(status.node.0)].is_some() => "follower".into(),
             None => "-".into(),
         };
         let bytes =

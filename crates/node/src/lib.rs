@@ -82,7 +82,6 @@ impl Default for Tuning {
             checkpoint_patches: 24,
             commit_interval: Duration::from_secs(10),
             audit_interval: Duration::from_secs(1800),
-            audit_interval: Duration::from_secs(600),
             relay_bytes: 32 << 20,
             store: Default::default(),
         }

@@ -1,16 +1,13 @@
-mod lines;
-
 use std::collections::BTreeMap;
 use std::io::Write;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::{Client, Shown};
+use ogv_client::{Client, Shown, TracedHunk, Tracer};
 use ogv_core::api::Target;
-use ogv_core::{Body, Edit, EditId, Fate, FileId, Operation, RepoPath, Wanted};
+use ogv_core::{Edit, EditId, Fate, FileId, Operation, RepoPath, Wanted};
 use serde_json::json;
 
-use self::lines::Resolver;
 use crate::context::Context;
 use crate::describe::{self, Who};
 use crate::output::{Safe, style};
@@ -52,7 +49,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         };
         let (edits, Operation { stamp, message, labels, parents, .. }) =
             (Vec::from_iter(edits.iter().map(edit)), op);
-        let rest = json!({"stamp": stamp, "message": message, "labels": labels, "parents": parents, "does": purpose(op), "edits": edits});
+        let rest = json!({"stamp": stamp, "message": message, "labels": labels, "parents": parents, "does": op.purpose(), "edits": edits});
         out.json(&describe::joined(json!({"op": id}), who.json(rest)))?;
         return out.finish();
     }
@@ -64,7 +61,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     }
     writeln!(out)?;
     op.message.lines().try_for_each(|line| writeln!(out, "    {}", Safe::lines(line)))?;
-    purpose(op).iter().try_for_each(|purpose| writeln!(out, "{}", Safe::new(purpose)))?;
+    op.purpose().iter().try_for_each(|purpose| writeln!(out, "{}", Safe::new(purpose)))?;
     for told in &edits {
         let heading = format!("{}: {}", Safe::new(&told.path.0), Safe::new(&told.what));
         write!(out, "\n{}", palette.paint(style::BOLD, heading))?;
@@ -77,15 +74,21 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     out.finish()
 }
 
-fn purpose(op: &Operation) -> Option<String> {
-    Some(match &op.body {
-        Body::Genesis { admin, .. } => format!("Starts the repository, with {} as its admin", admin.name),
-        Body::Grant(grant) => format!("Grants key {} to {}", grant.key.short(), grant.name),
-        Body::Revoke(key) => format!("Revokes key {}", key.short()),
-        Body::Tag(tag) => format!("Makes the tag {}", tag.name),
-        Body::Chunk(bytes) => format!("Holds {} bytes of a large file", bytes.len()),
-        Body::Edits(_) | Body::Staged(_) | Body::Publish(_) => return None,
-    })
+fn as_patch(hunks: &[TracedHunk]) -> Vec<u8> {
+    let mut text = Vec::new();
+    for hunk in hunks {
+        text.extend(b"@@\n");
+        if hunk.is_binary() {
+            text.extend(b" (binary data)\n");
+            continue;
+        }
+        patch::push_lines(&mut text, b'-', &hunk.removed);
+        patch::push_lines(&mut text, b'+', &hunk.added);
+        if hunk.is_cut_short {
+            text.extend(b" (and more)\n");
+        }
+    }
+    text
 }
 
 fn fate(fate: Fate) -> String {
@@ -109,14 +112,14 @@ async fn tell(client: &Client, shown: &Shown, with_lines: bool) -> Result<Vec<To
         client.read(Target::File(file), wanted).await.map(|view| (file, view))
     });
     let views: BTreeMap<_, _> = reads.buffer_unordered(32).try_collect().await?;
-    let (mut resolver, mut told) = (Resolver::new(client), Vec::new());
+    let (mut tracer, mut told) = (Tracer::new(client), Vec::new());
     for (id, edit) in edits {
         let view = views.get(&edit.file(id));
         let entry = view.map(|view| &view.last_entry).or(edit.entry());
         let fate = view.map_or(Some(Fate::Applied), |view| {
             view.fates.iter().find(|each| each.0 == id).map(|each| each.1)
         });
-        let hunks = if with_lines { resolver.hunks(edit).await? } else { Vec::new() };
+        let hunks = if with_lines { as_patch(&tracer.hunks(edit).await?) } else { Vec::new() };
         told.push(Told {
             path: entry.map(|entry| entry.path.clone()).unwrap_or_default(),
             what: what(edit),

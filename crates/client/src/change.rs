@@ -10,8 +10,10 @@ use ogv_core::api::{Call, Listed};
 use ogv_core::{Entry, FileId, FileView, Mode, RepoPath, Result, count_lines, fail, split_lines};
 use ogv_edit::{Draft, diff_lines};
 
-use crate::calls::PARALLEL;
 use crate::{Client, reply};
+
+/// Paths asked about at once. Each answer is tiny.
+const LOOKS: usize = 128;
 
 #[derive(Clone, Debug)]
 pub enum Change {
@@ -83,31 +85,41 @@ impl Client {
     }
 
     async fn require_free(&self, claimed: Vec<RepoPath>, vacated: &BTreeSet<FileId>) -> Result<()> {
-        // For each path, whether a file is to have it, rather than a directory.
-        let mut needed =
-            BTreeMap::from_iter(claimed.iter().flat_map(RepoPath::directories).map(|it| (it, false)));
+        let directories = BTreeSet::from_iter(claimed.iter().flat_map(RepoPath::directories));
+        let mut files = BTreeSet::new();
         for path in claimed {
-            if needed.insert(path.clone(), true).is_some() {
+            if directories.contains(&path) || !files.insert(path.clone()) {
                 fail!(Invalid, "two of the changes need the path {path:?}; give one of them another");
             }
         }
-        let look = |(scope, is_file): (RepoPath, bool)| {
-            let (client, limit) = (self.live(), if is_file { vacated.len() as u32 + 1 } else { 1 });
-            async move {
-                let call = Call::List { scope: scope.clone(), recursive: true, after: None, limit };
-                let mut found = reply!(client.call(call).await?.reply, List).items;
-                found.retain(|listed| is_file || listed.path == scope);
-                Result::<_>::Ok(found)
-            }
-        };
-        let looks = Vec::from_iter(needed.into_iter().map(look));
-        let found: Vec<Listed> = stream::iter(looks).buffer_unordered(PARALLEL).boxed().try_concat().await?;
-        match found.iter().find(|listed| listed.file.is_some_and(|(file, _)| !vacated.contains(&file))) {
+        let mut above = self.first_within(directories, 1).await?;
+        // Every path in a directory that is new is free.
+        files.retain(|path| path.directories().last().is_none_or(|parent| !above[&parent].is_empty()));
+        above.iter_mut().for_each(|(directory, found)| found.retain(|listed| listed.path == *directory));
+        let at = self.first_within(files, vacated.len() as u32 + 1).await?;
+        let mut found = above.into_values().chain(at.into_values()).flatten();
+        match found.find(|listed| listed.file.is_some_and(|(file, _)| !vacated.contains(&file))) {
             Some(Listed { path, .. }) => {
                 fail!(Invalid, "the file {path:?} exists; read it to change it, or choose another path")
             }
             None => Ok(()),
         }
+    }
+
+    async fn first_within(
+        &self,
+        scopes: BTreeSet<RepoPath>,
+        limit: u32,
+    ) -> Result<BTreeMap<RepoPath, Vec<Listed>>> {
+        let look = |scope: RepoPath| {
+            let client = self.live();
+            async move {
+                let call = Call::List { scope: scope.clone(), recursive: true, after: None, limit };
+                Ok((scope, reply!(client.call(call).await?.reply, List).items))
+            }
+        };
+        let looks = Vec::from_iter(scopes.into_iter().map(look));
+        stream::iter(looks).buffer_unordered(LOOKS).boxed().try_collect().await
     }
 }
 

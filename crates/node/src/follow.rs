@@ -48,6 +48,10 @@ pub struct Follower {
     slow_jobs: Semaphore,
     /// Each lets two slow reads of conflicts run at a time. A file always has the same one.
     lanes: [Semaphore; LANES],
+    /// Lists of conflicts at a past cut, and digests, may each take a core for seconds.
+    pub exact_lists: Semaphore,
+    pub digests: Semaphore,
+    pub polls: Semaphore,
     is_ready: AtomicBool,
     failure: Mutex<Option<Error>>,
     failed: Notify,
@@ -73,6 +77,9 @@ impl Follower {
             received,
             applied,
             slow_jobs: Semaphore::new(SLOW_JOBS),
+            exact_lists: Semaphore::new(1),
+            digests: Semaphore::new(1),
+            polls: Semaphore::new(2),
             lanes: std::array::from_fn(|_| Semaphore::new(2)),
             is_ready,
             failure,

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use ogv_core::api::{Changed, Conflicted, Content, Page};
-use ogv_core::{Code, Digests, Error, FileId, RepoPath, Result, Shard, ShardSet, Sums, Token};
+use ogv_core::{Code, Digests, Error, FileId, RepoPath, Result, Shard, ShardSet, Sums, Token, fail};
 use ogv_view::{Moment, PartSums, Sought};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::Node;
 use crate::answer::{SLOW_HEDGE_DELAY, page};
@@ -18,6 +19,7 @@ use crate::topology::by_route;
 pub const ANSWER_BYTES: usize = 8 << 20;
 const FILES_PER_CALL: usize = 4096;
 const CONFLICTED_FILES_PER_PAGE: u32 = 1000;
+const LIST_WAIT: Duration = Duration::from_secs(5);
 /// A digest is this region's own unless a node fails: a frozen one is noticed by its silent connection.
 const NEVER: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -56,13 +58,20 @@ impl Node {
                 Ok(Part { changed: found.items, more: found.more, ..Part::default() })
             }
             Question::Conflicts(sought) => {
+                let lane = if sought.exact { &follower.exact_lists } else { &follower.polls };
+                let Ok(_turn) = timeout(LIST_WAIT, lane.acquire()).await else {
+                    fail!(Overloaded, "too many are listing conflicts; wait a moment and try again");
+                };
                 let found = follower.slowly(move |view| view.conflicts(&sought, &moment)).await?;
                 Ok(Part { conflicted: found.items, more: found.more, ..Part::default() })
             }
-            Question::Sums => Ok(Part {
-                sums: Some(follower.slowly(move |view| view.sums(&moment)).await?),
-                ..Part::default()
-            }),
+            Question::Sums => {
+                let _turn = follower.digests.acquire().await;
+                Ok(Part {
+                    sums: Some(follower.slowly(move |view| view.sums(&moment)).await?),
+                    ..Part::default()
+                })
+            }
         }
     }
 

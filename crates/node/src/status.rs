@@ -17,8 +17,8 @@ use crate::{Gauges, Node};
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How many nodes are asked at once, so that the wait for a turn is not taken for silence.
 const ASKED: usize = 128;
-/// An alarm stays up this long after its cause, so that someone sees it.
-const ALARM_TIME: Duration = Duration::from_secs(3600);
+/// An alarm stays up until the view serves again, and for at least this long, so that someone sees it.
+const ALARM_TIME: Duration = Duration::from_secs(600);
 const ALARMS: usize = 8;
 
 #[derive(Default)]
@@ -124,7 +124,10 @@ impl Node {
         let mut alarms = self.store.alarms();
         let raised = self.vitals.alarms.lock().clone();
         alarms.extend(
-            raised.into_iter().filter(|(since, _)| since.elapsed() < ALARM_TIME).map(|(_, alarm)| alarm),
+            raised
+                .into_iter()
+                .filter(|(since, _)| since.elapsed() < ALARM_TIME || health == Health::Starting)
+                .map(|(_, alarm)| alarm),
         );
         let source = follower.as_ref().map(|it| it.trail.source()).unwrap_or_default();
         let store_feeds = (0..self.topology().layout().groups.len()).filter(|&group| source.pulls(group));

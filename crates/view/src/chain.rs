@@ -87,6 +87,10 @@ pub struct Prepared {
 }
 
 impl Chain {
+    pub fn is_single(&self) -> bool {
+        self.patches == 1 && self.head == 0
+    }
+
     pub fn checkpoint_is_due(&self, least_patches: u32) -> bool {
         let ratio = if self.patches >= MANY_PATCHES { 2 } else { PATCH_BYTES_PER_HEAD_BYTE };
         self.patches >= least_patches && self.bytes / ratio >= self.head_bytes

@@ -51,8 +51,7 @@ impl File {
 
     /// Whether it has nothing but its creation, which contends with nothing.
     pub fn is_new(&self) -> bool {
-        self.entry.is_some()
-            && [self.names, self.content].iter().all(|chain| chain.patches == 1 && chain.head == 0)
+        self.entry.is_some() && self.names.is_single() && self.content.is_single()
     }
 
     pub fn chain(&self, kind: TrackKind) -> &Chain {

@@ -11,6 +11,8 @@ use crate::{Moment, View};
 
 /// How many paths a listing looks at before it lets packs be applied.
 const PATHS_PER_LOCK: usize = 512;
+/// A name that has changed since the cut is read from the log, and costs as much as this many others.
+const PATHS_PER_REDUCTION: usize = 64;
 /// The best of more claims on one path is remembered, or a sweep would find it again for each of them.
 const FEW_CLAIMANTS: usize = 8;
 
@@ -34,6 +36,9 @@ impl Names<'_> {
         let file = self.files.get(ix);
         if file.names.tail < self.moment.lower {
             return Ok(file.entry.clone());
+        }
+        if file.names.is_single() && file.names.tail >= self.moment.upper {
+            return Ok(None);
         }
         Ok(self.claim(ix)?.map(|claim| claim.entry))
     }
@@ -128,11 +133,14 @@ impl Names<'_> {
         recursive: bool,
         items: &mut Vec<Listed>,
     ) -> Result<Option<Vec<u8>>> {
-        for (seen, (path, files)) in self.files.from(start).enumerate() {
+        let mut work = 0;
+        for (path, files) in self.files.from(start) {
             let Some(rest) = path.0.strip_prefix(prefix) else { break };
-            if seen == PATHS_PER_LOCK {
+            if work >= PATHS_PER_LOCK {
                 return Ok(Some(path.0.to_vec()));
             }
+            let is_renamed = |&ix: &FileIx| self.files.get(ix).names.tail >= self.moment.lower;
+            work += if files.iter().any(is_renamed) { PATHS_PER_REDUCTION } else { 1 };
             let Some((ix, entry)) = self.holder(path, files)? else { continue };
             if let Some(slash) = rest.iter().position(|&byte| byte == b'/').filter(|_| !recursive) {
                 let directory = RepoPath(path.0.slice(..prefix.len() + slash));

@@ -178,8 +178,7 @@ impl View {
         let ix = self.find_served(&Target::File(file), moment)?;
         let chain = self.state()?.files.get(ix).content;
         // Most of a checkout has never been edited, and needs no reduction.
-        if chain.patches == 1
-            && chain.head == 0
+        if chain.is_single()
             && let Some((_, link)) = self.links(chain.tail, 0).next().transpose()?
             && moment.cut.contains(link.position)
             && let Some((_, Edit::Create { content, .. })) = self.patch(&link.body)?.edits.pop()

@@ -61,8 +61,9 @@ pub async fn prepare(run: &Run, agent: &Agent, wish: &Wish, rng: &mut SmallRng) 
         draft.delete(&views[files.len() - 1])?;
     }
     if let Some(lines) = wish.create {
+        // Beside the project, so that a checkout of it stays at 500 files however long the run.
         let name = run.nonce ^ rng.r#gen::<u64>();
-        let path = RepoPath::new(format!("{}/new/n{name:016x}.rs", tree::project_path(wish.project)));
+        let path = RepoPath::new(format!("{}-new/n{name:016x}.rs", tree::project_path(wish.project)));
         draft.create(Entry { path, mode: Mode::File }, writer.lines(lines))?;
     }
     Ok(Change { draft, views, window: None })

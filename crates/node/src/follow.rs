@@ -125,7 +125,9 @@ impl Follower {
         if wanted.conflicts == WantedConflicts::None {
             return Ok(None);
         }
-        let lane = usize::from(Hash::of(&codec::encode(target)).0[0]) % LANES;
+        // Those who decide a few conflicts do not wait behind those who read them all.
+        let is_survey = matches!(wanted.conflicts, WantedConflicts::Outline | WantedConflicts::All);
+        let lane = usize::from(Hash::of(&codec::encode(&(target, is_survey))).0[0]) % LANES;
         match timeout(REACH_WAIT, self.lanes[lane].acquire()).await {
             Ok(turn) => Ok(turn.ok()),
             Err(_) => {

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
+use std::cell::RefCell;
+
 use ogv_core::api::{Listed, Page, Target};
 use ogv_core::{Cut, Entry, FileId, RepoPath, Result, TrackKind, fail, limits};
 use ogv_reduce::Claim;
+use rustc_hash::FxHashMap;
 
 use crate::files::{FileIx, Files, prefix_of};
 use crate::{Moment, View};
@@ -12,7 +15,7 @@ use crate::{Moment, View};
 /// How many paths a listing looks at before it lets packs be applied.
 const PATHS_PER_LOCK: usize = 512;
 /// A name that has changed since the cut is read from the log, and costs as much as this many others.
-const PATHS_PER_REDUCTION: usize = 64;
+const PATHS_PER_REDUCTION: usize = 128;
 /// The best of more claims on one path is remembered, or a sweep would find it again for each of them.
 const FEW_CLAIMANTS: usize = 8;
 
@@ -23,6 +26,8 @@ pub struct Names<'a> {
     pub view: &'a View,
     pub files: &'a Files,
     pub moment: &'a Moment,
+    /// The entries worked out so far. A listing meets a file once for each path that it has ever had.
+    pub known: Option<&'a RefCell<FxHashMap<FileIx, Option<Entry>>>>,
 }
 
 impl Names<'_> {
@@ -40,7 +45,12 @@ impl Names<'_> {
         if file.names.is_single() && file.names.tail >= self.moment.upper {
             return Ok(None);
         }
-        Ok(self.claim(ix)?.map(|claim| claim.entry))
+        if let Some(entry) = self.known.and_then(|known| known.borrow().get(&ix).cloned()) {
+            return Ok(entry);
+        }
+        let entry = self.claim(ix)?.map(|claim| claim.entry);
+        self.known.inspect(|known| drop(known.borrow_mut().insert(ix, entry.clone())));
+        Ok(entry)
     }
 
     /// Those of `files` that claim `path`.
@@ -133,14 +143,13 @@ impl Names<'_> {
         recursive: bool,
         items: &mut Vec<Listed>,
     ) -> Result<Option<Vec<u8>>> {
-        let mut work = 0;
-        for (path, files) in self.files.from(start) {
+        let reduced = || self.known.map_or(0, |known| known.borrow().len());
+        let before = reduced();
+        for (seen, (path, files)) in self.files.from(start).enumerate() {
             let Some(rest) = path.0.strip_prefix(prefix) else { break };
-            if work >= PATHS_PER_LOCK {
+            if seen + (reduced() - before) * PATHS_PER_REDUCTION >= PATHS_PER_LOCK {
                 return Ok(Some(path.0.to_vec()));
             }
-            let is_renamed = |&ix: &FileIx| self.files.get(ix).names.tail >= self.moment.lower;
-            work += if files.iter().any(is_renamed) { PATHS_PER_REDUCTION } else { 1 };
             let Some((ix, entry)) = self.holder(path, files)? else { continue };
             if let Some(slash) = rest.iter().position(|&byte| byte == b'/').filter(|_| !recursive) {
                 let directory = RepoPath(path.0.slice(..prefix.len() + slash));
@@ -161,7 +170,7 @@ fn past_directory(directory: &RepoPath) -> Vec<u8> {
 
 impl View {
     pub(crate) fn with_names<T>(&self, moment: &Moment, ask: impl FnOnce(Names) -> Result<T>) -> Result<T> {
-        ask(Names { view: self, files: &self.state()?.files, moment })
+        ask(Names { view: self, files: &self.state()?.files, moment, known: None })
     }
 
     pub fn resolve(&self, target: &Target, moment: &Moment) -> Result<FileId> {
@@ -186,7 +195,7 @@ impl View {
         limit: usize,
         moment: &Moment,
     ) -> Result<Page<Listed>> {
-        let (prefix, mut items) = (prefix_of(scope), Vec::new());
+        let (prefix, mut items, known) = (prefix_of(scope), Vec::new(), RefCell::default());
         let mut next = self.with_names(moment, |names| {
             Ok(Some(match after {
                 Some(last) if !recursive && names.first_beneath(last)?.is_some() => past_directory(last),
@@ -201,7 +210,9 @@ impl View {
         })?;
         while let Some(start) = next.filter(|_| items.len() <= limit) {
             let start = start.as_slice().max(&prefix);
-            next = self.with_names(moment, |names| names.list_some(&prefix, start, recursive, &mut items))?;
+            next = self.with_names(moment, |names| {
+                Names { known: Some(&known), ..names }.list_some(&prefix, start, recursive, &mut items)
+            })?;
         }
         Ok(Page::of(items, limit))
     }

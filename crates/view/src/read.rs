@@ -82,7 +82,7 @@ impl View {
             // The moment is chosen with the file locked, so no other reader has taken it further.
             let state = self.state()?;
             let moment = moment.cloned().unwrap_or_else(|| self.now_locked(&state));
-            let names = Names { view: self, files: &state.files, moment: &moment };
+            let names = Names { view: self, files: &state.files, moment: &moment, known: None };
             if let Target::Path(path) = target
                 && names.place(ix)?.is_none_or(|entry| entry.path != *path)
             {
@@ -137,7 +137,10 @@ impl View {
     pub(crate) fn snapshot_now(&self, ix: FileIx) -> Result<(Snapshot, Moment)> {
         let state = self.state()?;
         let moment = self.now_locked(&state);
-        Ok((Snapshot::take(&Names { view: self, files: &state.files, moment: &moment }, ix)?, moment))
+        Ok((
+            Snapshot::take(&Names { view: self, files: &state.files, moment: &moment, known: None }, ix)?,
+            moment,
+        ))
     }
 
     /// `snapshot` must have been taken with `loaded` locked. It lets go of the lock before it looks.

@@ -23,11 +23,13 @@ pub(crate) struct Blend<'a> {
     standing: Vec<Line<'a>>,
     /// In order, and not overlapping.
     stretches: Vec<(Range<u32>, Vec<Line<'a>>)>,
+    /// Lines that come back, and that no edit which the decision settles wrote.
+    revived: FxHashSet<Origin>,
 }
 
 impl<'a> Blend<'a> {
     pub fn new(view: &'a FileView) -> Self {
-        Self { view, standing: lines_of(&view.lines), stretches: Vec::new() }
+        Self { view, standing: lines_of(&view.lines), stretches: Vec::new(), revived: FxHashSet::default() }
     }
 
     /// Puts a held edit's version in place of its rivals'. Lines that others have since added beside the
@@ -47,13 +49,15 @@ impl<'a> Blend<'a> {
             !side.own.is_empty() || carried.iter().any(has_hunk)
         };
         let taken_sides = Vec::from_iter(require_sides(taken)?.iter().filter(is_open));
-        // It may carry lines of other edits, which a decision has put somewhere else by now.
+        // It may have lines of other edits, which a decision or an undo has put somewhere else by now.
         let mut elsewhere = FxHashSet::default();
-        if !taken.settles.is_empty() || !taken.builds_on.is_empty() {
+        if taken_sides.iter().flat_map(|side| &side.lines.origins).any(|run| run.edit != taken.source) {
             let numbered = (self.view.first_line..).zip(&self.standing);
             let outside = numbered.filter(|(at, _)| !taken_sides.iter().any(|side| side.at.contains(at)));
             elsewhere.extend(outside.filter_map(|(_, line)| line.origin));
         }
+        let settled = FxHashSet::from_iter(carried.iter().map(|edit| edit.source));
+        let mut placed = FxHashSet::default();
         for side in taken_sides {
             let (now, mut lines) = (self.stretch(&side.at)?, lines_of(&side.lines));
             lines.retain(|line| line.origin.is_none_or(|origin| !elsewhere.contains(&origin)));
@@ -66,6 +70,11 @@ impl<'a> Blend<'a> {
                     merge_by([&contested, now, &lines], |line| line, false, |_, _, own| Some(own.to_vec()));
                 lines = merged.expect("every clash is settled");
             }
+            // An earlier decision may have brought back a line that this side has too.
+            lines.retain(|line| line.origin.is_none_or(|origin| placed.insert(origin)));
+            let standing = FxHashSet::from_iter(origins(now));
+            self.revived
+                .extend(origins(&lines).filter(|it| !standing.contains(it) && !settled.contains(&it.0)));
             self.stretches.push((side.at.clone(), lines));
         }
         Ok(self)
@@ -77,6 +86,9 @@ impl<'a> Blend<'a> {
         for original in originals {
             let own = require_sides(original)?.iter().flat_map(own_lines);
             unplaced.extend(own.filter_map(|line| line.origin));
+        }
+        if originals.iter().any(|original| copies_lines(original)) {
+            origins(&self.standing).for_each(|origin| _ = unplaced.remove(&origin));
         }
         for (at, cluster) in clusters(originals) {
             if is_opaque(&self.view.lines) || cluster.iter().any(|side| is_opaque(&side.lines)) {
@@ -92,12 +104,18 @@ impl<'a> Blend<'a> {
         Ok(self)
     }
 
-    /// The least that must be replaced.
+    /// The least that must be replaced, but all of a stretch in which a line comes back. Any other edit that
+    /// revives that line spends one of the stretch's gaps, so only one of them can apply.
     pub fn replacements(self, draft: &mut FileDraft) -> Vec<Replacement> {
         let (mut replacements, first) = (Vec::new(), self.view.first_line);
         for (at, mut lines) in self.stretches {
+            let revives = origins(&lines).any(|origin| self.revived.contains(&origin));
             let followed = lines.len().saturating_sub(usize::from(at.end == self.view.total_lines));
             lines[..followed].iter_mut().for_each(Line::finish);
+            if revives {
+                replacements.push(Replacement { at, pieces: pieces(self.view, draft, &lines) });
+                continue;
+            }
             let now = &self.standing[(at.start - first) as usize..(at.end - first) as usize];
             for change in diff(now.iter().map(|line| line.origin), lines.iter().map(|line| line.origin)) {
                 replacements.push(Replacement {
@@ -116,6 +134,12 @@ impl<'a> Blend<'a> {
         }
         Ok(&self.standing[(at.start - first) as usize..(at.end - first) as usize])
     }
+}
+
+/// Whether its own hunks bring back lines that others wrote, as an undo's do.
+fn copies_lines(contender: &Contender) -> bool {
+    let mut own = sides(contender).iter().flat_map(own_lines);
+    own.any(|line| line.origin.is_some_and(|(writer, _)| writer != contender.source))
 }
 
 fn covers(outer: &Side, inner: &Side) -> bool {

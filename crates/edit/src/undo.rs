@@ -6,7 +6,7 @@ use ogv_core::{
     ConflictKind, Edit, EditId, Entry, FileView, OpId, Piece, Result, Signed, Span, TrackKind, fail,
     split_lines,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Draft;
 use crate::contest::Contest;
@@ -48,7 +48,9 @@ impl Draft {
         // Quiet copies are not dropped: another author made the same change, and has not taken it back.
         if entry.is_some() {
             let standing = weave.order().map(|at| &weave.strands[at]).filter(|strand| strand.standing);
-            let replacements = undo.replacements(&Vec::from_iter(standing.map(|it| it.written)), &lines)?;
+            let before = Vec::from_iter(standing.map(|it| it.written));
+            let mut replacements = undo.replacements(&before, &lines)?;
+            claim_former_places(&weave, &before, &lines, &mut replacements);
             if !replacements.is_empty() {
                 self.file(view).replace(view, replacements, &[])?;
             }
@@ -65,6 +67,22 @@ impl Draft {
         self.drop_with_attempts(&contest, contest.held.keys().copied().filter(|&it| is_undone(it)).collect());
         Ok(())
     }
+}
+
+/// Spends the gap at every other place where a restored line once stood. Another undo or a decision could put
+/// it back there, and must contend with this one.
+fn claim_former_places(weave: &Weave, before: &[Written], after: &[Written], change: &mut Vec<Replacement>) {
+    let restored = &FxHashSet::from_iter(after) - &FxHashSet::from_iter(before);
+    let (mut gap, mut unspent) = (0, BTreeSet::new());
+    for strand in weave.order().map(|at| &weave.strands[at]) {
+        gap += u32::from(strand.standing);
+        let next = change.get(change.partition_point(|each| each.at.end < gap));
+        if restored.contains(&strand.written) && next.is_none_or(|each| each.at.start > gap) {
+            unspent.insert(gap);
+        }
+    }
+    change.extend(unspent.into_iter().map(|gap| Replacement { at: gap..gap, pieces: Vec::new() }));
+    change.sort_by_key(|each| each.at.start);
 }
 
 impl Undo<'_> {

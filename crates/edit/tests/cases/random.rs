@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use ogv_core::{Code, Edit, OpId};
-use ogv_edit::{Decision, Grain};
+use ogv_edit::{Decision, Draft, Grain};
 use rand::prelude::*;
 
-use crate::story::Story;
+use crate::story::{Story, read};
 use crate::undo::undo;
 
 const SEEDS: u64 = 400;
@@ -108,4 +108,41 @@ fn undoing_the_latest_edits_restores_every_line_and_author() {
         undo(&mut s, &[undoing]);
         assert_eq!(s.blame("f"), last, "seed {seed}");
     }
+}
+
+/// Taking a side and undoing both bring back lines that others deleted.
+#[test]
+fn rival_decisions_and_undos_bring_no_line_back_twice() {
+    // It is rare, so these are the seeds that have shown it.
+    for seed in (0..SEEDS).chain([5422, 6283, 9802, 11130, 24381, 27737]) {
+        let (mut rng, (mut s, base)) = (StdRng::seed_from_u64(seed), start());
+        work_apart(&mut s, &mut rng, &base, &["A", "B", "C"]);
+        for _ in 0..4 {
+            s.sync();
+            let (seen, named) = (s.seen_by("", &[]), Vec::from_iter(s.conflicts().into_iter().flatten()));
+            let (history, view) = (s.ops.clone(), read(&seen, "f"));
+            for rival in ["D", "E", "F"].map(|name| format!("{name}{}.", s.ops.len())) {
+                match (rng.gen_range(0..4), named.choose(&mut rng)) {
+                    (0, _) => {
+                        let mut lines = Vec::from_iter(words(&view.lines.text));
+                        edit(&mut s, &mut rng, &rival, &mut lines);
+                    }
+                    (1, _) | (_, None) => {
+                        let (mut draft, undone) = (Draft::new(), history[1..].choose(&mut rng).unwrap().id);
+                        draft.undo(&view, &history, &[undone].into()).unwrap();
+                        if !draft.is_empty() {
+                            s.send(&rival, draft, &[]);
+                        }
+                    }
+                    (_, Some(&kept)) => drop(s.keep(&rival, &[], kept)),
+                }
+                let lines = Vec::from_iter(words(&s.bytes("f")));
+                assert_eq!(BTreeSet::from_iter(&lines).len(), lines.len(), "seed {seed}: {lines:?}");
+            }
+        }
+    }
+}
+
+fn words(text: &[u8]) -> impl Iterator<Item = String> {
+    str::from_utf8(text).unwrap().lines().map(str::to_owned)
 }

@@ -121,3 +121,21 @@ fn a_move_is_taken_back_and_a_later_mode_stays() {
         assert_eq!(read(&s.all, "f").entry.unwrap().mode, Mode::Executable);
     });
 }
+
+#[test]
+fn two_undos_do_not_restore_one_line_in_two_places() {
+    check(&[("f", "p gone q")], |s| {
+        let first = s.write("A", &[], "f", "p q");
+        let back = undo(s, &[first]).unwrap();
+        s.write("A", &[back], "f", "p gone a q");
+        let second = s.write("A", &[], "f", "p a q");
+        let (view, history) = (read(&s.all, "f"), s.ops.clone());
+        let rivals = [("B", first), ("C", second)].map(|(author, undone)| {
+            let mut draft = Draft::new();
+            draft.undo(&view, &history, &[undone].into()).unwrap();
+            s.send(author, draft, &[])
+        });
+        assert_eq!(s.blame("f").matches("gone").count(), 1);
+        s.expect_conflict(&rivals);
+    });
+}

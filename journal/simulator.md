@@ -30,10 +30,13 @@ Most were rare: between 1 in 400 seeds and 1 in 100,000.
 | Five faults in how a replaced process gives way | See [incarnations](incarnations.md). |
 | Holders with the same damage set off each other's repairs without end. Two planted bugs made a run hang. | One such repair at a time. |
 
-Three failures were the checks' own. A receipt for a staged part rightly names the pack that publishes it. Keeping all of a clash over a path rightly
-copies lines as new ones, so agents no longer do that. And two concurrent decisions, on different conflicts, each took a side whose text held a line
-that a third edit had deleted. They did not contend, so the line came back twice. No edit was applied twice, and the check now allows a line
-that a decision revived. A user would still call it a blemish, and it is not fixed.
+Two failures were the checks' own. A receipt for a staged part rightly names the pack that publishes it, and keeping all of a clash over a path
+rightly writes lines anew. The first repairs were too wide: any pack that rested on the operation passed, and agents stopped making that decision.
+Each check now excuses exactly its one case. A third, a line that two decisions each brought back, was excused too, and was
+[a real fault](reviving-lines.md).
+
+The floor on activity is 30 acknowledgements a run. One version fell just under it (4,495 in 150 runs), and for a while 200 runs had only to reach
+the old total. That was a looser test. The floor is 30 a run again, and 1,500 seeds average 33.
 
 ## Planted bugs
 

@@ -9,8 +9,7 @@ use futures::future::join_all;
 use ogv_client::Client;
 use ogv_core::api::{Ack, Submission, Tagged, Target};
 use ogv_core::{
-    Body, Code, ConflictKind, Entry, FileId, FileView, Mode, NodeId, RepoPath, Signed, Tag, Token, Wanted,
-    WantedConflicts,
+    Body, Code, Entry, FileId, FileView, Mode, NodeId, RepoPath, Signed, Tag, Token, Wanted, WantedConflicts,
 };
 use ogv_edit::{Decision, Draft, Outgoing};
 use parking_lot::Mutex;
@@ -162,8 +161,7 @@ impl Agent {
         let Some(others) = excuse(self.client.other_files(&view, conflict.id).await)? else { return Ok(()) };
         let kept = conflict.contenders.choose(&mut self.rng).expect("a conflict has contenders");
         let mut draft = Draft::new();
-        // Keeping all of a clash over a path would copy a file's lines as new ones.
-        let decision = if conflict.kind == ConflictKind::PathTaken || self.rng.gen_bool(0.7) {
+        let decision = if self.rng.gen_bool(0.7) {
             Decision::Keep(view.source(kept.source).edit)
         } else {
             Decision::All

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail, ensure};
 use ogv_core::api::{Content, Target};
 use ogv_core::{
-    Cut, Digests, Edit, EditId, Fate, FileId, FileView, OpId, Pack, Piece, Position, Receipt, RepoPath,
-    Signed, Token, Wanted,
+    Body, Cut, Digests, Edit, Fate, FileId, FileView, OpId, Pack, Position, Receipt, RepoPath, Signed, Token,
+    Wanted,
 };
 use ogv_reduce::Repository;
 use ogv_reduce::plain::Replay;
@@ -134,8 +134,8 @@ impl<'a> Truth<'a> {
         match &read.answer {
             Answer::File(target, wanted, view) => {
                 for source in view.sources.iter().filter(|source| source.receipt != Receipt::default()) {
-                    let vouched = self.close(&Cut::from_iter([source.receipt.position]))?;
-                    ensure!(self.holds(&vouched, source.edit.op), "Causal: {source:?} has a false receipt");
+                    let is_true = self.is_vouched_for(source.edit.op, source.receipt.position);
+                    ensure!(is_true, "Causal: {source:?} has a false receipt");
                 }
                 same(&without_receipts(view), &self.repository(&cut)?.read(target, wanted)?)?;
                 self.check_nothing_dropped(view, wanted, &cut)
@@ -163,14 +163,19 @@ impl<'a> Truth<'a> {
         }
     }
 
-    /// Whether a decision copied this line back without absorbing the edit that wrote it. Taking a side
-    /// does that to lines which a rival deleted, and two such decisions need not contend.
-    fn is_revived(&self, writer: EditId, line: u32) -> bool {
-        let edits = self.packs.iter().flat_map(|(_, ops)| ops).flat_map(|signed| signed.op.edits());
-        let is_decision_on_others = |edit: &&Edit| matches!(edit, Edit::Content { settles, .. } if !settles.is_empty() && !settles.contains(&writer));
-        edits.filter(is_decision_on_others).flat_map(Edit::pieces).any(|piece| {
-            matches!(piece, Piece::Copy(span) if span.edit == writer && (span.start..span.start + span.count).contains(&line))
-        })
+    /// A receipt names a pack that holds the operation or, for a staged part, the one that publishes it.
+    fn is_vouched_for(&self, op: OpId, position: Position) -> bool {
+        let publishes =
+            |signed: &Signed| matches!(&signed.op.body, Body::Publish(parts) if parts.contains(&op));
+        let ops = self.packs.iter().filter(|(at, _)| *at == position).flat_map(|(_, ops)| ops);
+        ops.into_iter().any(|signed| signed.id == op || publishes(signed))
+    }
+
+    /// Keeping all of a clash over a path writes one file's lines anew in the other. Nothing else that agents
+    /// do has both a name and new text.
+    fn joins_files(&self, op: OpId) -> bool {
+        let mut ops = self.packs.iter().flat_map(|(_, ops)| ops).filter(|signed| signed.id == op);
+        ops.any(|signed| signed.op.edits().iter().any(|edit| matches!(edit, Edit::Name { .. })))
     }
 
     /// Every line that agents write is different, so a repeated one was applied twice.
@@ -179,11 +184,10 @@ impl<'a> Truth<'a> {
         let origins = origins.flat_map(|run| {
             (run.start..run.start + run.count).map(|line| (view.source(run.edit).edit, line))
         });
-        let mut seen = BTreeSet::new();
+        let (mut written, mut texts) = (BTreeSet::new(), BTreeSet::new());
         for (text, (writer, line)) in view.lines.text.split_inclusive(|byte| *byte == b'\n').zip(origins) {
-            let is_new = seen.insert(text);
             ensure!(
-                is_new || self.is_revived(writer, line),
+                written.insert((writer, line)) && (self.joins_files(writer.op) || texts.insert(text)),
                 "Nothing dropped: line {line} of {writer:?} is applied twice"
             );
         }

@@ -9,8 +9,8 @@ fn the_promises_hold() {
         assert!(run.broken.is_none(), "seed {seed}:\n{}\n{:?}", run.story.join("\n"), run.broken);
     }
     // Agents that got nothing done would keep every promise.
-    assert!(runs.iter().map(|run| run.acknowledged).sum::<usize>() > 4500);
-    assert!(runs.iter().map(|run| run.reads_checked).sum::<usize>() > 4500);
+    assert!(runs.iter().map(|run| run.acknowledged).sum::<usize>() > 30 * runs.len());
+    assert!(runs.iter().map(|run| run.reads_checked).sum::<usize>() > 30 * runs.len());
 }
 
 #[test]

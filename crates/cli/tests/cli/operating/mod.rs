@@ -2,6 +2,7 @@
 
 mod backups;
 mod changes;
+mod delivery;
 mod faults;
 mod keys;
 mod load;

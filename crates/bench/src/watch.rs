@@ -130,8 +130,7 @@ pub async fn compare_regions(run: &Run) -> Result<Digests> {
     run.sponsor.latest().await?;
     let exact = run.sponsor.snapshot().await?.with_timeout(DIGEST_PATIENCE);
     let regions = exact.cluster().layout().layout.regions();
-    let clients: Vec<Client> = regions.iter().map(|region| exact.in_region(region)).collect::<Result<_>>()?;
-    let digests = try_join_all(clients.iter().map(Client::digest)).await?;
+    let digests = try_join_all(regions.iter().map(|region| exact.digest_in(region))).await?;
     if digests.iter().any(|(each, _)| *each != digests[0].0) {
         let each = Vec::from_iter(regions.iter().zip(digests.iter().map(|(digests, _)| digests)));
         run.slice().note_wrong(format!("the regions' digests differ at {}: {each:?}", exact.token()));

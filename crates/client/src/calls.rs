@@ -206,7 +206,13 @@ impl Client {
         Ok(reply!(self.call(Call::Tags).await?.reply, Tags))
     }
 
-    /// As this client's region computes them, and never another.
+    /// As one region computes them, with no help from another. It fails, retryably, while that region cannot.
+    pub async fn digest_in(&self, region: &str) -> Result<(Digests, Token)> {
+        let response = self.in_region(region)?.call(Call::OwnDigest).await?;
+        Ok((reply!(response.reply, Digest), response.token))
+    }
+
+    /// From this client's region, but from another where a node of this one is down or behind.
     pub async fn digest(&self) -> Result<(Digests, Token)> {
         let response = self.call(Call::Digest).await?;
         Ok((reply!(response.reply, Digest), response.token))

@@ -128,7 +128,7 @@ impl Client {
             }
             Call::Operations { ids } => (ids.first().map_or(Route::Any, of_op), LONG_DELAY / 2),
             Call::Scan { stream, .. } | Call::Packs { stream, .. } => (Route::Stream(*stream), LONG_DELAY),
-            Call::Digest => (Route::Home, 5 * LONG_DELAY),
+            Call::Digest | Call::OwnDigest => (Route::Home, 5 * LONG_DELAY),
             Call::Wait | Call::Status | Call::SetLayout(_) => (Route::Any, LONG_DELAY),
             Call::Changed { .. } | Call::Conflicts { .. } | Call::Contested { .. } | Call::Latest => {
                 (Route::Any, LONG_DELAY / 2)

@@ -124,7 +124,7 @@ pub enum Call {
         grants: Option<Vec<OpId>>,
     },
     Tags,
-    /// As this node's region computes them.
+    /// From this node's region, but from another where a node of this one is down or behind.
     Digest,
     /// Of every node, as far as this one can tell.
     Status,
@@ -138,6 +138,8 @@ pub enum Call {
         after: Option<FileId>,
         limit: u32,
     },
+    /// As `Digest`, but from this node's region alone, for those who compare regions.
+    OwnDigest,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

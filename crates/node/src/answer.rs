@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::Node;
 use crate::follow::Follower;
+use crate::gather::Reach;
 use crate::limiter::Permit;
 use crate::peers::PeerCall;
 
@@ -118,6 +119,7 @@ impl Node {
                 (topology.holding_stream(*stream).map_or(Vec::new(), |route| route.to_vec()), true)
             }
             Call::Submit(_) => (nearest.filter(|&id| topology.layout().takes_writes(id)).collect(), true),
+            Call::OwnDigest => (nearest.filter(|&id| topology.is_near(id)).collect(), true),
             _ => (nearest.collect(), true),
         }
     }
@@ -281,7 +283,8 @@ impl Node {
             Call::Contested { scope, author, after, limit } => Reply::Conflicts(
                 self.conflicts(Sought { scope, author, after, limit, exact: false }, moment).await?,
             ),
-            Call::Digest => Reply::Digest(self.digest(moment).await?),
+            Call::Digest => Reply::Digest(self.digest(Reach::Anywhere, moment).await?),
+            Call::OwnDigest => Reply::Digest(self.digest(Reach::OwnRegion, moment).await?),
             Call::History { target, skip, limit } => {
                 let owner = self.follower_for(follower, request, &target).await?;
                 Reply::History(self.history(&owner, target, skip, limit, &moment.token).await?)

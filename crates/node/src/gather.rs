@@ -31,6 +31,13 @@ pub enum Question {
     Sums,
 }
 
+/// Whose views may answer.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reach {
+    OwnRegion,
+    Anywhere,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Part {
     changed: Vec<Changed>,
@@ -80,11 +87,13 @@ impl Node {
         self: &Arc<Self>,
         question: Question,
         delay: Duration,
+        reach: Reach,
         moment: &Moment,
     ) -> Result<Vec<Part>> {
         let topology = self.topology();
         let mut regions = topology.layout().regions();
         regions.sort_by_key(|region| *region != topology.layout().node(self.id).region);
+        regions.truncate(if reach == Reach::OwnRegion { 1 } else { regions.len() });
         let mut outcome =
             Err(Error::new(Code::Unavailable, "the layout's shards overlap; run `ogv cluster rebalance`"));
         let mut tried = Vec::new();
@@ -96,7 +105,9 @@ impl Node {
                         token: Token::clone(&moment.token),
                         question: question.clone(),
                     };
-                    self.call_any(&topology.route(|set| *set == shards), delay, &call).await
+                    let mut route = topology.route(|set| *set == shards).to_vec();
+                    route.retain(|&id| reach == Reach::Anywhere || topology.is_near(id));
+                    self.call_any(&route, delay, &call).await
                 });
                 outcome = try_join_all(parts).await;
                 tried.push(split);
@@ -105,9 +116,9 @@ impl Node {
         outcome
     }
 
-    pub(crate) async fn digest(self: &Arc<Self>, moment: &Moment) -> Result<Digests> {
+    pub(crate) async fn digest(self: &Arc<Self>, reach: Reach, moment: &Moment) -> Result<Digests> {
         let mut sums = Sums::default();
-        let parts = self.gather(Question::Sums, NEVER, moment).await?;
+        let parts = self.gather(Question::Sums, NEVER, reach, moment).await?;
         parts.iter().flat_map(|part| &part.sums).for_each(|part| sums.merge(&part.sums));
         Ok(sums.finish())
     }
@@ -120,8 +131,14 @@ impl Node {
         limit: u32,
         moment: &Moment,
     ) -> Result<Page<Changed>> {
-        let parts =
-            self.gather(Question::Changed { since, scope, after, limit }, SLOW_HEDGE_DELAY, moment).await?;
+        let parts = self
+            .gather(
+                Question::Changed { since, scope, after, limit },
+                SLOW_HEDGE_DELAY,
+                Reach::Anywhere,
+                moment,
+            )
+            .await?;
         Ok(merge(parts, limit, |part| part.changed, |item| item.file))
     }
 
@@ -131,8 +148,14 @@ impl Node {
         moment: &Moment,
     ) -> Result<Page<Conflicted>> {
         let limit = sought.limit.clamp(1, CONFLICTED_FILES_PER_PAGE);
-        let parts =
-            self.gather(Question::Conflicts(Sought { limit, ..sought }), SLOW_HEDGE_DELAY, moment).await?;
+        let parts = self
+            .gather(
+                Question::Conflicts(Sought { limit, ..sought }),
+                SLOW_HEDGE_DELAY,
+                Reach::Anywhere,
+                moment,
+            )
+            .await?;
         Ok(merge(parts, limit, |part| part.conflicted, |item| item.view.file))
     }
 

@@ -148,7 +148,7 @@ impl Node {
             };
             failed_before = !is_damaged;
             let remedy = if is_damaged { "rebuilt from the stores" } else { "reopened" };
-            self.vitals.raise(format!("the view failed and is being {remedy}: {error}"));
+            self.vitals.raise(format!("the view failed, so it was set aside to be {remedy}: {error}"));
             if is_damaged {
                 self.vitals.rebuilds.add(1);
                 let node = self.clone();

@@ -145,7 +145,7 @@ impl Demo<'_> {
         let replayed = super::verify::replay(exact, ogv_bundle::Part::WHOLE).await?.finish();
         let mut rows = Vec::new();
         for region in self.cluster.layout.layout.regions() {
-            rows.push((exact.in_region(&region)?.digest().await?.0, region));
+            rows.push((exact.digest_in(&region).await?.0, region));
         }
         for (digests, place) in rows.into_iter().chain([(replayed, "replay".into())]) {
             let Digests { frontier, tree, attribution, conflicts, operations } = digests;

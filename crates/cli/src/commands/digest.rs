@@ -9,7 +9,8 @@ use crate::session::ReadArgs;
 
 /// Show the four digests and the count of operations
 ///
-/// The region of the node that you name computes them. Replicas that hold the same operations agree on all.
+/// The region of the node that you name computes them, unless one of its nodes is down or behind.
+/// Replicas that hold the same operations agree on all.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  ogv digest --at v1.0 --url URL_OF_ANOTHER_REGION")]
 pub struct Args {

@@ -64,7 +64,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         if args.every_region { client.cluster().layout().layout.regions() } else { vec![client.region()] };
     let (replayed, token) = (sums.finish(), client.token());
     for region in regions {
-        let (served, _) = client.in_region(&region)?.digest().await?;
+        let (served, _) = client.digest_in(&region).await?;
         if served != replayed {
             fail!(
                 Corrupt,

@@ -70,7 +70,7 @@ pub async fn digests(session: Shared) -> Answer {
         if let Some(status) = here.find(|status| status.health != Health::Ready) {
             fail!(Unavailable, "not asked, because {} is not ready", layout.node(status.node).name);
         }
-        client.in_region(region)?.digest().await
+        client.digest_in(region).await
     };
     let digests = &digests;
     let regions = join_all(layout.regions().into_iter().map(|region| async move {

@@ -116,3 +116,19 @@ fn a_client_that_reaches_both_sides_of_a_cut_still_reads_its_writes() {
     wait(roamer.send(&roamer.seal(creating("own", "mine\n"), "").unwrap())).unwrap();
     assert_eq!(wait(roamer.cat("own")).unwrap(), "mine\n");
 }
+
+#[test]
+fn no_region_is_verified_by_the_answer_of_another() {
+    let cluster = Cluster::up(&["--nodes", "6"]);
+    let east = cluster.at(0);
+    wait(client(&east).land(creating("f", "m\n"), "")).unwrap();
+    let digests = agreed(&cluster);
+    let down = &cluster.nodes[3];
+    assert_eq!(down.region, "east");
+    down.signal("KILL");
+    eventually("it is down", || {
+        (east.json(&["cluster", "status"])["nodes"][3]["health"] == "unreachable").then_some(())
+    });
+    assert_eq!(east.json(&["digest"])["tree"], digests["tree"]);
+    assert_eq!(east.error(&["--timeout", "3", "verify", "--every-region"])["retryable"], true);
+}

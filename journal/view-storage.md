@@ -40,3 +40,13 @@ Text is on disk twice, in the store and in the view, and the view's copy compres
 alone: about 1,100 bytes an operation, against 570 in the store. That is why the disk target is missed. The way to close it is
 to drop patches that lie under a checkpoint and fetch them from the stores when an old cut or a late edit needs them. It is not
 built: reduction is synchronous, and would have to stop, fetch and start again.
+
+## Checked against Fjall's source (3.1.13)
+
+A commit is an ingestion. It syncs each table file and their directory, writes and syncs a new version file, and then renames `current`
+and syncs that directory. So it is durable on return, and all or nothing, as we had assumed. Two things we had not:
+
+- Sequence numbers are recovered only if the journal file exists, though we never write to it. With that file deleted, a scan gave
+  an old row after a newer commit. Such a table is now refused, and the view is rebuilt.
+- A version file counts a level's runs in one byte, and ingestion never waits for compaction. Overflowing it would take 256 commits with no
+  compaction, over 40 minutes at our pace. That is not guarded.

@@ -84,6 +84,11 @@ impl Disk for RealDisk {
     }
 
     fn table(&self, name: &str) -> io::Result<Arc<dyn Table>> {
+        // The journal stays empty. Yet without one Fjall numbers commits from 0 again, and old rows hide new ones.
+        let files = self.list(name)?;
+        if !files.is_empty() && !files.iter().any(|file| file.ends_with(".jnl")) {
+            return Err(io::Error::new(ErrorKind::InvalidData, format!("{name} has lost its journal file")));
+        }
         let builder = Database::builder(self.prepare(name)?).cache_size(TABLE_CACHE_BYTES).worker_threads(1);
         let database = builder.open().map_err(io::Error::other)?;
         let rows = database.keyspace("rows", KeyspaceCreateOptions::default).map_err(io::Error::other)?;
@@ -154,5 +159,45 @@ impl Table for RealTable {
             ingestion.write(key, value).map_err(io::Error::other)?;
         }
         ingestion.finish().map_err(io::Error::other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Bound;
+
+    use super::*;
+
+    fn put(table: &dyn Table, value: u32) {
+        let value = value.to_be_bytes();
+        table.commit(&mut [(&b"a"[..], &value[..]), (b"z", &value)].into_iter()).unwrap();
+    }
+
+    /// As a look-up and as a scan give them.
+    fn values(table: &dyn Table) -> Vec<u32> {
+        let scanned = table.range((Bound::Unbounded, Bound::Unbounded)).map(|row| row.unwrap().1);
+        let all = scanned.chain(table.get(b"a").unwrap());
+        all.map(|value| u32::from_be_bytes(value.try_into().unwrap())).collect()
+    }
+
+    #[test]
+    fn the_last_commit_wins_across_restarts() {
+        let root = tempfile::tempdir().unwrap();
+        let open = || RealDisk::new(root.path()).unwrap().table("table").unwrap();
+        for first in [0, 20, 40] {
+            let table = open();
+            (first..first + 20).for_each(|value| put(&*table, value));
+            drop(table);
+            assert_eq!(values(&*open()), [first + 19; 3]);
+        }
+    }
+
+    #[test]
+    fn a_table_that_lost_its_journal_is_damaged() {
+        let root = tempfile::tempdir().unwrap();
+        let open = || RealDisk::new(root.path()).unwrap().table("table");
+        put(&*open().unwrap(), 1);
+        fs::remove_file(root.path().join("table/0.jnl")).unwrap();
+        assert_eq!(open().err().unwrap().kind(), ErrorKind::InvalidData);
     }
 }

@@ -13,6 +13,9 @@ use crate::peer::Peer;
 const READERS: usize = 4;
 const HELPERS: usize = 32;
 
+/// A region that has not answered yet is tried before one that is known to be further than this.
+const UNTRIED_MICROS: u64 = 20_000;
+
 #[derive(Clone, Copy)]
 pub(crate) enum Route {
     Any,
@@ -38,7 +41,7 @@ pub(crate) struct Region {
     nodes: Vec<NodeId>,
     writers: Vec<NodeId>,
     by_shard: Vec<Vec<NodeId>>,
-    /// Its quickest answer so far, in microseconds. Until there is one it counts as near, so that it gets tried.
+    /// Its quickest answer so far, in microseconds. 0 until there is one.
     quickest: AtomicU64,
 }
 
@@ -112,7 +115,10 @@ impl Routes {
         let (mut chosen, mut holders) = (Vec::with_capacity(self.regions.len() + 2), Vec::new());
         let reach = if matches!(route, Route::Home) { 1 } else { self.regions.len() };
         let mut regions: Vec<&Region> = self.regions.iter().cycle().skip(turn.region).take(reach).collect();
-        regions[1..].sort_by_cached_key(|region| region.quickest.load(Relaxed));
+        regions[1..].sort_by_cached_key(|region| match region.quickest.load(Relaxed) {
+            0 => UNTRIED_MICROS,
+            micros => micros,
+        });
         for (distance, region) in regions.into_iter().enumerate() {
             let (suitable, first) = match route {
                 Route::Any | Route::Home => (&region.nodes, turn.reads % region.nodes.len().min(HELPERS)),

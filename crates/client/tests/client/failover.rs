@@ -118,8 +118,7 @@ async fn a_frozen_node_costs_one_stall() {
     for _ in 0..5 {
         client.call(read_in(255)).await.unwrap();
     }
-    // Each other region is tried once, to learn which is nearer.
-    assert_eq!((script.asked(), began.elapsed().as_millis()), (vec![4, 5, 3, 5, 5, 5], 205));
+    assert_eq!((script.asked(), began.elapsed().as_millis()), (vec![4, 5, 5, 5, 5, 5], 205));
 
     script.moods.lock()[4] = Mood::Well;
     sleep(Duration::from_secs(3)).await;

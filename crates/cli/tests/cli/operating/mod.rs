@@ -7,6 +7,7 @@ mod faults;
 mod keys;
 mod load;
 mod processes;
+mod stored;
 
 use std::sync::LazyLock;
 

@@ -25,15 +25,15 @@ pub fn get(nodes: &[Node], name: &str, path: &str) -> Result<String, String> {
 }
 
 /// `ogv serve` or `ogv node`, killed when dropped.
-struct Process(Child);
+pub struct Process(Child);
 
 impl Process {
-    fn start(ogv: &Ogv, args: &[&str]) -> Self {
+    pub fn start(ogv: &Ogv, args: &[&str]) -> Self {
         Self(ogv.command(args).arg("--json").stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
     }
 
     /// Waits until it is ready.
-    fn url(&mut self) -> String {
+    pub fn url(&mut self) -> String {
         let line = BufReader::new(self.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
         serde_json::from_str::<Value>(&line).unwrap()["url"].as_str().expect(&line).into()
     }

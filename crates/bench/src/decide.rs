@@ -29,6 +29,8 @@ const POLL: Duration = Duration::from_millis(50);
 const MOST_AT_WORK: usize = 20_000;
 const MOST_NAMED: usize = 64;
 const NAMED_AT_ONCE: usize = 3;
+/// An author with more than this to look at on one file has fallen behind.
+const BACKLOG: usize = 5;
 
 /// Who is deciding what. One task at a time decides for an author on a file.
 #[derive(Default)]
@@ -136,6 +138,9 @@ async fn work(run: &Arc<Run>, who: usize, file: FileId, first: OpId, mut view: O
     while run.desk.refill(who, file, &mut ops) {
         let round = if file == run.files.log {
             absorb(run, who, ops, &mut rng).await
+        } else if ops.len() > BACKLOG {
+            view = None;
+            give_up_all(run, who, file, ops).await
         } else {
             decide(run, who, file, ops, view.take(), &mut rng).await
         };
@@ -233,6 +238,24 @@ async fn decide(
     agent.submit(run, &sealed, false).await?;
     run.count(Count::Decisions);
     Ok(own.iter().map(|each| view.source(each.source).edit.op).chain([sealed.op]).chain(later).collect())
+}
+
+/// Withdraws all of an author's held edits in one decision. Applying stale edits again, one a round, makes
+/// conflicts faster than it closes them.
+async fn give_up_all(run: &Arc<Run>, who: usize, file: FileId, ops: Vec<OpId>) -> Result<Vec<OpId>> {
+    let (agent, mut draft) = (&run.agents[who], Draft::new());
+    let wanted =
+        Wanted { lines: Some(0..0), conflicts: WantedConflicts::HoldingOutline(ops), fates: Vec::new() };
+    let (view, _) = agent.read(run, file, wanted).await?;
+    let own = own(run, who, &view);
+    draft.give_up_all(&view, own.iter().map(|each| view.source(each.source).edit));
+    if draft.is_empty() {
+        return Ok(Vec::new());
+    }
+    let sealed = agent.seal(draft, None)?;
+    agent.submit(run, &sealed, false).await?;
+    run.count(Count::Decisions);
+    Ok(vec![sealed.op])
 }
 
 /// With n appends held at one gap, keeps them all with chance 2/n. The chance is drawn first, so that

@@ -34,6 +34,7 @@ pub async fn sweep_beside(run: &Arc<Run>, load: impl Future<Output = ()>) -> (Op
         sleep_until(run.start).await;
         let mut clear_since = None;
         loop {
+            let began = Instant::now();
             let swept = run.note("listing conflicts", decide::sweep(run).await);
             let now = Instant::now();
             open = swept.unwrap_or(open);
@@ -42,7 +43,14 @@ pub async fn sweep_beside(run: &Arc<Run>, load: impl Future<Output = ()>) -> (Op
                 Some((since, &ended)) if now - since.max(ended) >= QUIET && run.is_idle() => {
                     return since.saturating_duration_since(run.end);
                 }
-                _ => sleep(if now < run.end { SWEEP } else { SWEEP / 2 }).await,
+                // A long list is asked for less often, so that it leaves the nodes time to shorten it.
+                _ => {
+                    sleep(
+                        (if now < run.end { SWEEP } else { SWEEP / 2 })
+                            .max((2 * (now - began)).min(8 * SWEEP)),
+                    )
+                    .await
+                }
             }
         }
     };

@@ -54,6 +54,8 @@ pub enum WantedConflicts {
     /// As `Naming`, but not the conflicts that these operations have won: all that their author must decide.
     /// Only they, their rivals in the tree and the open edits whose text they carry, have their hunks.
     Holding(Vec<OpId>),
+    /// The same conflicts in outline, which is enough to give the edits up.
+    HoldingOutline(Vec<OpId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -154,9 +154,15 @@ impl Draft {
     /// Withdraws one held edit and the held attempts at it, whatever becomes of its rivals. The view may be an outline with no lines.
     /// Does nothing unless the edit is open.
     pub fn give_up(&mut self, view: &FileView, held: EditId) -> Result<()> {
-        let contest = Contest::new(view, self.file(view));
-        self.drop_with_attempts(&contest, Vec::from_iter(contest.find(held).map(|it| it.contender.source)));
+        self.give_up_all(view, [held]);
         Ok(())
+    }
+
+    /// [`Draft::give_up`] for many edits at once, as an author who has fallen behind should.
+    pub fn give_up_all(&mut self, view: &FileView, held: impl IntoIterator<Item = EditId>) {
+        let contest = Contest::new(view, self.file(view));
+        let open = held.into_iter().filter_map(|edit| contest.find(edit)).map(|it| it.contender.source);
+        self.drop_with_attempts(&contest, open.collect());
     }
 
     /// For an author who waits on a held insertion: with n held at its gap, keeps them all if

@@ -18,6 +18,8 @@ use crate::{Node, sized};
 pub const FEED_WAIT: Duration = Duration::from_millis(100);
 /// Of packs, before they are cut down.
 const FEED_BYTES: usize = 4 << 20;
+/// How many feeds are read and cut at once, which bounds their memory however many views catch up.
+pub const FEEDS: usize = 32;
 const DECODED_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -101,6 +103,7 @@ impl Node {
             }
         };
         let ahead = timeout(FEED_WAIT, news).await.unwrap_or_default();
+        let _turn = self.feeding.acquire().await;
         let (mut packs, mut more) = (Vec::new(), false);
         for last in &ahead {
             let wanted = request.after.get(last.stream) + 1..last.number + 1;

@@ -75,7 +75,9 @@ impl Reading<'_> {
             let ids = match wanted {
                 WantedConflicts::Only(id) => BTreeSet::from([*id]),
                 WantedConflicts::Naming(ops) => reader.conflicts_naming(ops, true)?,
-                WantedConflicts::Holding(ops) => reader.conflicts_naming(ops, false)?,
+                WantedConflicts::Holding(ops) | WantedConflicts::HoldingOutline(ops) => {
+                    reader.conflicts_naming(ops, false)?
+                }
                 _ => reader.track.ledger.conflicts.keys().copied().collect(),
             };
             tracks.extend(ids.into_iter().map(|id| (id, Some(reader.kind()))));
@@ -83,7 +85,9 @@ impl Reading<'_> {
         if let Some(clash) = self.clash.clone() {
             let is_wanted = match wanted {
                 WantedConflicts::Only(id) => *id == clash.id,
-                WantedConflicts::Naming(ops) | WantedConflicts::Holding(ops) => {
+                WantedConflicts::Naming(ops)
+                | WantedConflicts::Holding(ops)
+                | WantedConflicts::HoldingOutline(ops) => {
                     let ops = BTreeSet::from_iter(ops);
                     self.ids(&clash)?.iter().flatten().any(|id| ops.contains(&id.op))
                 }
@@ -154,7 +158,8 @@ impl Reading<'_> {
             for (members, in_tree) in [(&found.in_tree, true), (&found.waiting, false)] {
                 for &(kind, edit) in members {
                     let contender = self.reader(kind).contender(edit, in_tree, sources)?;
-                    if matches!(contender.proposal, Proposal::Hunks(_)) && *wanted != WantedConflicts::Outline
+                    if matches!(contender.proposal, Proposal::Hunks(_))
+                        && !matches!(wanted, WantedConflicts::Outline | WantedConflicts::HoldingOutline(_))
                     {
                         let record = self.content.record(edit)?;
                         let named = named.contains(&record.id().op);

@@ -83,9 +83,10 @@ class Cluster:
         return int(counts[counts.index("write_bytes:") + 1]) >> 20
 
 
-def history(cluster: Cluster, sizes: list[int], rate: int) -> None:
+def history(cluster: Cluster, sizes: list[int], most: int) -> None:
     operations = 0
     for size in sizes:
+        rate = min(most, size // 2)
         seconds = max(1, round((size - operations) / rate))
         print("growing:", summary(cluster.bench(f"--rate {rate} --seconds {seconds}")))
         file = run(cluster.ogv, "ls", "bench").splitlines()[0]
@@ -135,7 +136,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--round-trips", default="0")
     parser.add_argument("--files", type=int, default=50_000)
-    parser.add_argument("--rate", type=int, default=20_000, help="at which a history is made")
+    parser.add_argument("--rate", type=int, default=14_000, help="at which a history is made")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("job", choices=["loads", "history", "replay", "appends"])
     parser.add_argument("values", nargs=argparse.REMAINDER)

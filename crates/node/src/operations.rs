@@ -28,6 +28,8 @@ const SPARE_PATCHES: usize = 32;
 /// A scan reads backwards this many packs at a time, and hands back the rest after this many bytes.
 const SCAN_PACKS: u64 = 32;
 const SCAN_BYTES: usize = 32 << 20;
+/// Once it has found something, it reads only this much for each operation wanted.
+const SCAN_BYTES_EACH: usize = 32 << 10;
 
 impl Node {
     /// For each of `ops`, what the index has of it.
@@ -262,6 +264,9 @@ impl Node {
             let passed = passed.await?;
             answer += passed.iter().map(summary_bytes).sum::<usize>();
             found.extend(passed);
+            if !found.is_empty() && read >= page(limit) * SCAN_BYTES_EACH {
+                break;
+            }
         }
         Ok(Reply::Scan { found, rest })
     }

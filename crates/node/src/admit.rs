@@ -137,7 +137,7 @@ impl Node {
         }
         let (key, granted_at) = follower.view.catalog().authorise(&signed)?;
         let (mut needs, mut missing) = (Cut::from_iter([granted_at]), Vec::new());
-        let receipts = submission.receipts.iter().take(0).map(Some).chain(std::iter::repeat(None));
+        let receipts = submission.receipts.iter().map(Some).chain(std::iter::repeat(None));
         for (&parent, receipt) in signed.op.parents.iter().zip(receipts) {
             match receipt.filter(|receipt| self.receipts.accepts(parent, receipt)) {
                 Some(receipt) => needs.add(receipt.position),

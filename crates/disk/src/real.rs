@@ -7,13 +7,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use futures::future::BoxFuture;
-use redb::{Database, ReadOnlyTable, ReadableDatabase, TableDefinition};
 
 use crate::{Disk, File, KeyRange, Row, Table, blocking};
 
-const TABLE_CACHE_BYTES: usize = 256 << 20;
-const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
+const TABLE_CACHE_BYTES: u64 = 256 << 20;
 
 pub struct RealDisk {
     root: PathBuf,
@@ -90,12 +89,10 @@ impl Disk for RealDisk {
         if !files.is_empty() && !files.iter().any(|file| file.ends_with(".jnl")) {
             return Err(io::Error::new(ErrorKind::InvalidData, format!("{name} has lost its journal file")));
         }
-        let path = self.prepare(name)?;
-        let database =
-            Database::builder().set_cache_size(TABLE_CACHE_BYTES).create(path).map_err(io::Error::other)?;
-        let table = RealTable(database);
-        table.commit(&mut std::iter::empty())?;
-        Ok(Arc::new(table))
+        let builder = Database::builder(self.prepare(name)?).cache_size(TABLE_CACHE_BYTES).worker_threads(1);
+        let database = builder.open().map_err(io::Error::other)?;
+        let rows = database.keyspace("rows", KeyspaceCreateOptions::default).map_err(io::Error::other)?;
+        Ok(Arc::new(RealTable { rows, _database: database }))
     }
 }
 
@@ -138,37 +135,69 @@ impl File for RealFile {
     }
 }
 
-struct RealTable(Database);
-
-impl RealTable {
-    fn rows(&self) -> io::Result<ReadOnlyTable<&'static [u8], &'static [u8]>> {
-        self.0.begin_read().map_err(io::Error::other)?.open_table(ROWS).map_err(io::Error::other)
-    }
+struct RealTable {
+    rows: Keyspace,
+    _database: Database,
 }
 
 impl Table for RealTable {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.rows()?.get_owned(key).map_err(io::Error::other)?.map(|value| value.value().to_vec()))
+        Ok(self.rows.get(key).map_err(io::Error::other)?.map(|value| value.to_vec()))
     }
 
     fn range(&self, keys: KeyRange) -> Box<dyn DoubleEndedIterator<Item = io::Result<Row>> + '_> {
-        let keys = (keys.0.as_ref().map(Vec::as_slice), keys.1.as_ref().map(Vec::as_slice));
-        match self.rows().and_then(|rows| rows.range_owned(keys).map_err(io::Error::other)) {
-            Ok(rows) => Box::new(rows.map(|row| {
-                let (key, value) = row.map_err(io::Error::other)?;
-                Ok((key.value().to_vec(), value.value().to_vec()))
-            })),
-            Err(error) => Box::new(std::iter::once(Err(error))),
+        Box::new(self.rows.range(keys).map(|row| {
+            let (key, value) = row.into_inner().map_err(io::Error::other)?;
+            Ok((key.to_vec(), value.to_vec()))
+        }))
+    }
+
+    /// Sorted rows go straight into a new file of the tree, past its journal and its table in memory.
+    fn commit(&self, rows: &mut dyn Iterator<Item = (&[u8], &[u8])>) -> io::Result<()> {
+        let mut ingestion = self.rows.start_ingestion().map_err(io::Error::other)?;
+        for (key, value) in rows {
+            ingestion.write(key, value).map_err(io::Error::other)?;
+        }
+        ingestion.finish().map_err(io::Error::other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Bound;
+
+    use super::*;
+
+    fn put(table: &dyn Table, value: u32) {
+        let value = value.to_be_bytes();
+        table.commit(&mut [(&b"a"[..], &value[..]), (b"z", &value)].into_iter()).unwrap();
+    }
+
+    /// As a look-up and as a scan give them.
+    fn values(table: &dyn Table) -> Vec<u32> {
+        let scanned = table.range((Bound::Unbounded, Bound::Unbounded)).map(|row| row.unwrap().1);
+        let all = scanned.chain(table.get(b"a").unwrap());
+        all.map(|value| u32::from_be_bytes(value.try_into().unwrap())).collect()
+    }
+
+    #[test]
+    fn the_last_commit_wins_across_restarts() {
+        let root = tempfile::tempdir().unwrap();
+        let open = || RealDisk::new(root.path()).unwrap().table("table").unwrap();
+        for first in [0, 20, 40] {
+            let table = open();
+            (first..first + 20).for_each(|value| put(&*table, value));
+            drop(table);
+            assert_eq!(values(&*open()), [first + 19; 3]);
         }
     }
 
-    fn commit(&self, rows: &mut dyn Iterator<Item = (&[u8], &[u8])>) -> io::Result<()> {
-        let transaction = self.0.begin_write().map_err(io::Error::other)?;
-        let mut table = transaction.open_table(ROWS).map_err(io::Error::other)?;
-        for (key, value) in rows {
-            table.insert(key, value).map_err(io::Error::other)?;
-        }
-        drop(table);
-        transaction.commit().map_err(io::Error::other)
+    #[test]
+    fn a_table_that_lost_its_journal_is_damaged() {
+        let root = tempfile::tempdir().unwrap();
+        let open = || RealDisk::new(root.path()).unwrap().table("table");
+        put(&*open().unwrap(), 1);
+        fs::remove_file(root.path().join("table/0.jnl")).unwrap();
+        assert_eq!(open().err().unwrap().kind(), ErrorKind::InvalidData);
     }
 }

@@ -25,6 +25,7 @@ Most were rare: between 1 in 400 seeds and 1 in 100,000.
 | A cut-off node that had not seen a grant refused the key for good | It is unknown only when every group has been heard. Otherwise the error is retryable. |
 | A layout given at a start was not kept, so a later start went back | It is saved. |
 | A layout was confirmed on one disk, and lost with it | It needs as many disks as an operation. |
+| Once in 100,000 fresh seeds, those disks were not seats, and so could all be lost | It needs a majority of one group's seats. |
 | A node one layout behind refused the next for good | Any later version is taken. |
 | Damage found while resolving a path reached the client as a final error | The view rebuilds, and the read goes elsewhere. |
 | Five faults in how a replaced process gives way | See [incarnations](incarnations.md). |

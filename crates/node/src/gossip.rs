@@ -113,8 +113,11 @@ impl Node {
         let topology = self.topology();
         let told =
             join_all(topology.principals().map(|id| self.call_within::<()>(PATIENCE, id, &call))).await;
-        // On as many disks as an operation would be, or the loss of one could undo it.
-        if told.iter().flatten().count() < topology.layout().groups[0].majority() {
+        // On a majority of one group's seats, as an operation would be. Any other disks may all be lost at once.
+        let has_it =
+            |seat: &&NodeId| topology.nearest.iter().zip(&told).any(|(id, it)| id == *seat && it.is_ok());
+        let is_saved = |group: &Group| group.seats.iter().filter(has_it).count() >= group.majority();
+        if !topology.layout().groups.iter().any(is_saved) {
             fail!(
                 NotConfirmed,
                 "too few nodes have the new layout, though it may still spread; make the change again"

@@ -20,3 +20,9 @@ fn a_seed_replays_its_run_exactly() {
     assert_eq!(first, traces());
     assert_ne!(first[0], first[1]);
 }
+
+/// The group's one seat is paused, and the only other node confirms a layout and then loses its disk.
+#[test]
+fn a_layout_is_not_confirmed_by_a_node_with_no_seat() {
+    assert_eq!(ogv_sim::run(1_064_680).broken, None);
+}

@@ -12,7 +12,7 @@ use ogv_core::{
 use ogv_view::{Located, Standing};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::follow::Follower;
+use crate::follow::LiveView;
 use crate::packer::Entrant;
 use crate::{Node, sized};
 
@@ -80,7 +80,7 @@ pub fn missing_parents(op: OpId, missing: Vec<OpId>) -> Error {
 impl Node {
     pub(crate) async fn submit(
         self: &Arc<Self>,
-        follower: &Follower,
+        live: &LiveView,
         submissions: &[Submission],
         token: &Token,
     ) -> Result<Response> {
@@ -93,11 +93,11 @@ impl Node {
         }
         if topology.layout().placement == ogv_core::Placement::Regional {
             // Both sides of a cut take writes, and no region could serve a token with packs of both.
-            follower.reach(&token.packs).await?;
+            live.reach(&token.packs).await?;
         }
         let mut candidates = Vec::with_capacity(submissions.len());
         for submission in submissions {
-            candidates.push(self.examine(follower, submission).await);
+            candidates.push(self.examine(live, submission).await);
         }
         // One look-up serves the whole call. Parents within it are found as they enter the packer's queue.
         let own: BTreeSet<OpId> = candidates.iter().flatten().map(|it| it.signed.id).collect();
@@ -108,7 +108,7 @@ impl Node {
             candidates.iter_mut().flatten().for_each(|candidate| candidate.take_located(&located));
         }
         let outcomes =
-            join_all(candidates.into_iter().map(async |it| self.save(follower, it?, &own).await)).await;
+            join_all(candidates.into_iter().map(async |it| self.save(live, it?, &own).await)).await;
 
         if let [Err(error), ..] = &outcomes[..]
             && outcomes.iter().all(|it| it.as_ref().is_err_and(|error| error.code == Code::Unavailable))
@@ -124,18 +124,18 @@ impl Node {
     }
 
     /// Everything that needs no other node, but for the signature, which the packer checks in a batch.
-    async fn examine(self: &Arc<Self>, follower: &Follower, submission: &Submission) -> Result<Candidate> {
+    async fn examine(self: &Arc<Self>, live: &LiveView, submission: &Submission) -> Result<Candidate> {
         let bytes = submission.op.clone();
         let signed = sized(bytes.len(), || outline(bytes)).await?;
         if signed.op.repository != self.genesis.id {
             let (theirs, ours) = (signed.op.repository, self.genesis.id);
             fail!(WrongRepository, "the operation is for repository {theirs}, and this is {ours}");
         }
-        let is_known = || follower.view.catalog().name(signed.op.author).is_some();
+        let is_known = || live.view.catalog().name(signed.op.author).is_some();
         if !is_known() {
-            Box::pin(self.learn_keys(follower, is_known)).await?;
+            Box::pin(self.learn_keys(live, is_known)).await?;
         }
-        let (key, granted_at) = follower.view.catalog().authorise(&signed)?;
+        let (key, granted_at) = live.view.catalog().authorise(&signed)?;
         let (mut needs, mut missing) = (Cut::from_iter([granted_at]), Vec::new());
         let receipts = submission.receipts.iter().map(Some).chain(std::iter::repeat(None));
         for (&parent, receipt) in signed.op.parents.iter().zip(receipts) {
@@ -145,7 +145,7 @@ impl Node {
             }
         }
         if let Body::Tag(tag) = &signed.op.body {
-            needs.join(&tag.cut.meet(&follower.view.cut()));
+            needs.join(&tag.cut.meet(&live.view.cut()));
         }
         let earlier = self.packer.take_known(&mut missing);
         Ok(Candidate { signed, key, needs, earlier, missing })
@@ -161,7 +161,7 @@ impl Node {
 
     async fn save(
         self: &Arc<Self>,
-        follower: &Follower,
+        live: &LiveView,
         mut candidate: Candidate,
         own: &BTreeSet<OpId>,
     ) -> Result<Ack> {
@@ -172,7 +172,7 @@ impl Node {
             return Err(candidate.refusal());
         }
         let Candidate { signed, key, needs, earlier, .. } = candidate;
-        let seen = follower.reach(&needs).await?;
+        let seen = live.reach(&needs).await?;
         let (op, is_staged) = (signed.id, matches!(signed.op.body, Body::Staged(_)));
         let Signed { bytes, signature, .. } = signed;
         let position: Position =

@@ -12,7 +12,7 @@ use ogv_view::{Effort, Moment, Sought};
 use tokio::time::{Instant, timeout};
 
 use crate::Node;
-use crate::follow::Follower;
+use crate::follow::LiveView;
 use crate::gather::Reach;
 use crate::limiter::Permit;
 use crate::peers::PeerCall;
@@ -125,13 +125,13 @@ impl Node {
     }
 
     async fn answer_here(self: &Arc<Self>, key: PublicKey, request: &Request) -> Result<Response> {
-        let follower = self.views.any()?;
-        let caller = self.authenticate(&follower, key).await?;
+        let live = self.views.any()?;
+        let caller = self.authenticate(&live, key).await?;
         self.check_token(&request.token)?;
         match &request.call {
-            Call::Submit(submissions) => self.submit(&follower, submissions, &request.token).await,
-            Call::Read { target, wanted } => self.read(follower, request, target, wanted).await,
-            _ => Box::pin(self.answer_rarer(follower, caller, request)).await,
+            Call::Submit(submissions) => self.submit(&live, submissions, &request.token).await,
+            Call::Read { target, wanted } => self.read(live, request, target, wanted).await,
+            _ => Box::pin(self.answer_rarer(live, caller, request)).await,
         }
     }
 
@@ -143,11 +143,11 @@ impl Node {
     }
 
     /// The grant that `key` acts under.
-    async fn authenticate(self: &Arc<Self>, follower: &Follower, key: PublicKey) -> Result<OpId> {
-        let caller = follower.view.catalog().caller(key);
+    async fn authenticate(self: &Arc<Self>, live: &LiveView, key: PublicKey) -> Result<OpId> {
+        let caller = live.view.catalog().caller(key);
         if caller.as_ref().is_err_and(|error| error.code == Code::UnknownKey) {
-            Box::pin(self.learn_keys(follower, || follower.view.catalog().caller(key).is_ok())).await?;
-            return follower.view.catalog().caller(key);
+            Box::pin(self.learn_keys(live, || live.view.catalog().caller(key).is_ok())).await?;
+            return live.view.catalog().caller(key);
         }
         caller
     }
@@ -156,14 +156,14 @@ impl Node {
     /// Fails, retryably, if the wanted grant is still unknown and could be where this node cannot see.
     pub(crate) async fn learn_keys(
         self: &Arc<Self>,
-        follower: &Follower,
+        live: &LiveView,
         is_known: impl Fn() -> bool,
     ) -> Result<()> {
         let arrived = Instant::now();
         let mut asked = self.asked_for_keys.lock().await;
         if asked.is_none_or(|(began, _)| began <= arrived) {
             let (began, latest) = (Instant::now(), self.latest().await);
-            *asked = Some((began, follower.reach(&latest.cut).await.is_ok() && latest.is_complete));
+            *asked = Some((began, live.reach(&latest.cut).await.is_ok() && latest.is_complete));
         }
         if !asked.is_some_and(|(_, heard_all)| heard_all) && !is_known() {
             fail!(
@@ -175,12 +175,12 @@ impl Node {
     }
 
     /// The view that has the content of `target`, once it has reached the request's token.
-    async fn follower_for(
+    async fn view_for(
         &self,
-        any: Arc<Follower>,
+        any: Arc<LiveView>,
         request: &Request,
         target: &Target,
-    ) -> Result<Arc<Follower>> {
+    ) -> Result<Arc<LiveView>> {
         let file = match target {
             Target::File(file) => *file,
             Target::Path(_) if self.views.is_alone() => return Ok(any),
@@ -194,21 +194,20 @@ impl Node {
 
     async fn read(
         &self,
-        any: Arc<Follower>,
+        any: Arc<LiveView>,
         request: &Request,
         target: &Target,
         wanted: &Wanted,
     ) -> Result<Response> {
-        let follower = self.follower_for(any, request, target).await?;
-        follower.reach(&request.token.packs).await?;
-        let moment = follower.watch(request.exact.then(|| follower.view.at(&request.token)).transpose())?;
-        let mut read = follower.watch(follower.view.read(target, wanted, moment.as_ref(), Effort::Quick))?;
+        let live = self.view_for(any, request, target).await?;
+        live.reach(&request.token.packs).await?;
+        let moment = live.watch(request.exact.then(|| live.view.at(&request.token)).transpose())?;
+        let mut read = live.watch(live.view.read(target, wanted, moment.as_ref(), Effort::Quick))?;
         if read.is_none() {
-            let _turn = follower.turn_for(target, wanted).await?;
+            let _turn = live.turn_for(target, wanted).await?;
             let (target, wanted) = (target.clone(), wanted.clone());
-            read = follower
-                .slowly(move |view| view.read(&target, &wanted, moment.as_ref(), Effort::Full))
-                .await?;
+            read =
+                live.slowly(move |view| view.read(&target, &wanted, moment.as_ref(), Effort::Full)).await?;
         }
         let (moment, view) = read.expect("a full effort does not give up");
         self.vitals.reads.add(1);
@@ -217,7 +216,7 @@ impl Node {
 
     async fn answer_rarer(
         self: &Arc<Self>,
-        follower: Arc<Follower>,
+        live: Arc<LiveView>,
         caller: OpId,
         request: &Request,
     ) -> Result<Response> {
@@ -225,32 +224,32 @@ impl Node {
         match &request.call {
             Call::Latest => {
                 token.packs.join(&self.latest().await.cut);
-                if follower.reach(&token.packs).await.is_err() {
+                if live.reach(&token.packs).await.is_err() {
                     token.cluster = self.topology().layout().cluster;
                     return Ok(Response { token, reply: Reply::Done });
                 }
             }
             Call::Wait => {
-                let known = follower.moment(&token, true).await?.cut;
-                timeout(LONGEST_WAIT, follower.until(|cut| !known.covers(cut))).await.ok();
+                let known = live.moment(&token, true).await?.cut;
+                timeout(LONGEST_WAIT, live.until(|cut| !known.covers(cut))).await.ok();
             }
             _ => {}
         }
         let exact = request.exact && !matches!(request.call, Call::Latest | Call::Wait);
-        let moment = follower.moment(&token, exact).await?;
-        let reply = self.reply_at(follower, caller, request, &moment).await?;
+        let moment = live.moment(&token, exact).await?;
+        let reply = self.reply_at(live, caller, request, &moment).await?;
         Ok(Response { token: Token::clone(&moment.token), reply })
     }
 
     async fn reply_at(
         self: &Arc<Self>,
-        follower: Arc<Follower>,
+        live: Arc<LiveView>,
         caller: OpId,
         request: &Request,
         moment: &Moment,
     ) -> Result<Reply> {
         let at = moment.clone();
-        let author = |id: OpId| follower.view.catalog().author(id);
+        let author = |id: OpId| live.view.catalog().author(id);
         Ok(match request.call.clone() {
             Call::Status => Reply::Status(self.cluster_status().await),
             Call::Submit(_) | Call::Read { .. } => unreachable!("answered before a moment is chosen"),
@@ -264,12 +263,11 @@ impl Node {
                 Reply::Authors(BTreeSet::from_iter(ids).into_iter().filter_map(author).collect())
             }
             Call::Authors { grants: None } => {
-                Reply::Authors(blocking(move || follower.view.catalog().authors()).await)
+                Reply::Authors(blocking(move || live.view.catalog().authors()).await)
             }
-            Call::Tags => Reply::Tags(follower.view.catalog().tags(moment)),
+            Call::Tags => Reply::Tags(live.view.catalog().tags(moment)),
             Call::List { scope, recursive, after, limit } => Reply::List(
-                follower
-                    .slowly(move |view| view.list(&scope, recursive, after.as_ref(), page(limit), &at))
+                live.slowly(move |view| view.list(&scope, recursive, after.as_ref(), page(limit), &at))
                     .await?,
             ),
             Call::Contents { files } => Reply::Contents(self.contents(&files, moment).await?),
@@ -286,17 +284,17 @@ impl Node {
             Call::Digest => Reply::Digest(self.digest(Reach::Anywhere, moment).await?),
             Call::OwnDigest => Reply::Digest(self.digest(Reach::OwnRegion, moment).await?),
             Call::History { target, skip, limit } => {
-                let owner = self.follower_for(follower, request, &target).await?;
+                let owner = self.view_for(live, request, &target).await?;
                 Reply::History(self.history(&owner, target, skip, limit, &moment.token).await?)
             }
             Call::Scan { stream, packs, filter, limit } => {
-                self.scan(&follower, stream, packs, filter, limit, moment).await?
+                self.scan(&live, stream, packs, filter, limit, moment).await?
             }
             Call::Operations { ids } => Reply::Operations(self.operations(&ids, moment).await?),
             Call::Find { prefix } => Reply::Find(self.find(&prefix, moment).await?),
             Call::Packs { stream, packs } => Reply::Packs(self.packs(stream, packs, moment).await?),
             Call::SetLayout(layout) => {
-                let signer = follower.view.catalog().caller(layout.key)?;
+                let signer = live.view.catalog().caller(layout.key)?;
                 if ![caller, signer].into_iter().all(|id| author(id).is_some_and(|it| it.grant.admin)) {
                     fail!(Forbidden, "only an admin may change the layout");
                 }

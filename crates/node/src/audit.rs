@@ -28,14 +28,13 @@ impl Node {
             for _ in 0..wait.as_millis().div_ceil(pause.as_millis()) {
                 sleep(pause).await;
                 let random = self.random();
-                if let Ok(follower) = self.views.any()
-                    && follower.slowly(move |view| view.check_sample(random, SAMPLE_PATCHES)).await
-                        == Ok(true)
+                if let Ok(live) = self.views.any()
+                    && live.slowly(move |view| view.check_sample(random, SAMPLE_PATCHES)).await == Ok(true)
                 {
                     self.vitals.sampled_files.add(1);
                 }
             }
-            if let Ok(moment) = self.views.any().and_then(|follower| follower.view.now())
+            if let Ok(moment) = self.views.any().and_then(|live| live.view.now())
                 && compared.as_ref() != Some(&moment.token)
                 && self.compare(&moment.token).await
             {

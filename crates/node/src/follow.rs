@@ -38,7 +38,7 @@ const SETTLE_FILES: usize = 256;
 const SLOW_JOBS: usize = 32;
 const LANES: usize = 64;
 
-pub struct Follower {
+pub struct LiveView {
     pub view: Arc<View>,
     pub relay: Relay,
     pub trail: Trail,
@@ -65,7 +65,7 @@ struct Detour {
     is_drained: bool,
 }
 
-impl Follower {
+impl LiveView {
     pub fn new(view: View) -> Self {
         let inbox = Mutex::new(Inbox::new(&view.cut()));
         let (received, applied, is_ready, failure, failed) = Default::default();
@@ -224,21 +224,21 @@ impl Follower {
 
 impl Node {
     /// Keeps a view current until it fails. Dropping the future stops that.
-    pub(crate) async fn follow(self: &Arc<Self>, follower: &Arc<Follower>) -> Error {
+    pub(crate) async fn follow(self: &Arc<Self>, live: &Arc<LiveView>) -> Error {
         let mut tasks = tokio::task::JoinSet::new();
-        tasks.spawn(follower.clone().keep_applying(self.clone()));
-        tasks.spawn(follower.clone().keep_settling());
-        tasks.spawn(follower.clone().keep_marking());
-        tasks.spawn(follower.clone().keep_committing(self.tuning.commit_interval));
-        tasks.spawn(self.clone().keep_trailing(follower.clone()));
-        tasks.spawn(self.clone().keep_feeding(follower.clone()));
-        tasks.spawn(self.clone().catch_up(follower.clone()));
+        tasks.spawn(live.clone().keep_applying(self.clone()));
+        tasks.spawn(live.clone().keep_settling());
+        tasks.spawn(live.clone().keep_marking());
+        tasks.spawn(live.clone().keep_committing(self.tuning.commit_interval));
+        tasks.spawn(self.clone().keep_trailing(live.clone()));
+        tasks.spawn(self.clone().keep_feeding(live.clone()));
+        tasks.spawn(self.clone().catch_up(live.clone()));
         loop {
             tokio::select! {
                 biased;
-                () = follower.failed.notified() => return follower.failure.lock().clone().expect("it has failed"),
+                () = live.failed.notified() => return live.failure.lock().clone().expect("it has failed"),
                 Some(ended) = tasks.join_next() => match ended {
-                    Ok(outcome) => outcome.unwrap_or_else(|error| follower.fail(error)),
+                    Ok(outcome) => outcome.unwrap_or_else(|error| live.fail(error)),
                     Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
                     Err(_shutting_down) => std::future::pending().await,
                 },
@@ -247,36 +247,36 @@ impl Node {
     }
 
     /// The view answers once it has what every group had a moment ago, or what a leader has that is current.
-    async fn catch_up(self: Arc<Self>, follower: Arc<Follower>) -> Result<()> {
+    async fn catch_up(self: Arc<Self>, live: Arc<LiveView>) -> Result<()> {
         loop {
             let is_started = self.store.health() != Health::Starting;
-            let has_caught_up = match follower.trail.source() {
+            let has_caught_up = match live.trail.source() {
                 Source::Awaited => false,
                 Source::Leader { late, is_level } if late.is_empty() => is_level,
                 _ => {
                     let latest = self.latest().await;
-                    is_started && latest.heard_every_group && follower.reach(&latest.cut).await.is_ok()
+                    is_started && latest.heard_every_group && live.reach(&latest.cut).await.is_ok()
                 }
             };
             if is_started && has_caught_up {
-                let failure = follower.failure.lock();
-                follower.is_ready.store(failure.is_none(), Ordering::Release);
+                let failure = live.failure.lock();
+                live.is_ready.store(failure.is_none(), Ordering::Release);
                 return Ok(());
             }
             sleep(if self.topology().is_follower(self.id) { TICK } else { RETRY }).await;
         }
     }
 
-    async fn keep_feeding(self: Arc<Self>, follower: Arc<Follower>) -> Result<()> {
+    async fn keep_feeding(self: Arc<Self>, live: Arc<LiveView>) -> Result<()> {
         let mut groups = FuturesUnordered::new();
         loop {
             for group in groups.len()..self.topology().layout().groups.len() {
-                let (node, follower) = (&self, &follower);
+                let (node, live) = (&self, &live);
                 groups.push(async move {
                     let detour = Mutex::default();
                     futures::join!(
-                        node.pull(follower, group, &detour),
-                        node.compare_holders(follower, group, &detour)
+                        node.pull(live, group, &detour),
+                        node.compare_holders(live, group, &detour)
                     )
                 });
             }
@@ -284,19 +284,19 @@ impl Node {
         }
     }
 
-    async fn pull(self: &Arc<Self>, follower: &Follower, group: usize, detour: &Mutex<Detour>) {
+    async fn pull(self: &Arc<Self>, live: &LiveView, group: usize, detour: &Mutex<Detour>) {
         let mut is_behind = true;
         loop {
-            follower.trail.until_needed(group).await;
+            live.trail.until_needed(group).await;
             let (topology, asked) = (self.topology(), Instant::now());
             let in_group = |stream| topology.layout().group_of(stream) == Some(group);
             let (after, full): (Cut, Vec<_>) = {
-                let inbox = follower.inbox.lock();
+                let inbox = live.inbox.lock();
                 let after = inbox.received.iter().filter(|last| in_group(last.stream)).collect();
                 (after, inbox.full_streams().filter(|&stream| in_group(stream)).collect())
             };
             let has_room = full.is_empty();
-            let call = PeerCall::Feed(FeedRequest { group, shards: follower.view.shards(), after, full });
+            let call = PeerCall::Feed(FeedRequest { group, shards: live.view.shards(), after, full });
             let mut route = self.peers.by_distance(topology.holding(group));
             if let Some((holder, _)) = detour.lock().to.filter(|(_, since)| since.elapsed() < DETOUR) {
                 route.sort_by_key(|&id| id != holder);
@@ -319,8 +319,8 @@ impl Node {
                     detour.to = Some((holder, Instant::now()));
                 }
             }
-            follower.receive(slices);
-            follower.relay.hear_from(group);
+            live.receive(slices);
+            live.relay.hear_from(group);
             is_behind = more;
             if !more {
                 self.packer.pace(asked).await;
@@ -339,16 +339,16 @@ impl Node {
 
     /// A holder may answer promptly and yet lag, with a slow disk or a cut link. So the others are asked how
     /// far they are, and the feed moves to one whose packs have not come a tick later.
-    async fn compare_holders(self: &Arc<Self>, follower: &Follower, group: usize, detour: &Mutex<Detour>) {
+    async fn compare_holders(self: &Arc<Self>, live: &LiveView, group: usize, detour: &Mutex<Detour>) {
         for turn in 0.. {
-            follower.trail.until_needed(group).await;
+            live.trail.until_needed(group).await;
             let topology = self.topology();
             let holders = topology.holding(group);
             let others = holders.get(1..).filter(|others| !others.is_empty()).unwrap_or(holders);
             let holder = others[turn % others.len()];
             let theirs = self.frontier_of(holder, TICK).await.map(|(cut, _)| cut).unwrap_or_default();
             sleep(if self.is_copied_in(group) { SLOW_HEDGE_DELAY } else { TICK }).await;
-            let missed = theirs.beyond(&follower.inbox.lock().received);
+            let missed = theirs.beyond(&live.inbox.lock().received);
             let mut detour = detour.lock();
             if detour.is_drained
                 && missed.iter().any(|last| topology.layout().group_of(last.stream) == Some(group))

@@ -53,31 +53,28 @@ impl Node {
         token: &Token,
         question: Question,
     ) -> Result<Part> {
-        let follower = self.views.exactly(shards)?;
+        let live = self.views.exactly(shards)?;
         let is_poll = matches!(question, Question::Conflicts(Sought { exact: false, .. }));
-        let moment = follower.moment(token, !is_poll).await?;
+        let moment = live.moment(token, !is_poll).await?;
         match question {
             Question::Changed { since, scope, after, limit } => {
-                let since = follower.moment(&since, true).await?;
-                let found = follower
+                let since = live.moment(&since, true).await?;
+                let found = live
                     .slowly(move |view| view.changed(&since, &scope, after, page(limit), &moment))
                     .await?;
                 Ok(Part { changed: found.items, more: found.more, ..Part::default() })
             }
             Question::Conflicts(sought) => {
-                let lane = if sought.exact { &follower.exact_lists } else { &follower.polls };
+                let lane = if sought.exact { &live.exact_lists } else { &live.polls };
                 let Ok(_turn) = timeout(LIST_WAIT, lane.acquire()).await else {
                     fail!(Overloaded, "too many are listing conflicts; wait a moment and try again");
                 };
-                let found = follower.slowly(move |view| view.conflicts(&sought, &moment)).await?;
+                let found = live.slowly(move |view| view.conflicts(&sought, &moment)).await?;
                 Ok(Part { conflicted: found.items, more: found.more, ..Part::default() })
             }
             Question::Sums => {
-                let _turn = follower.digests.acquire().await;
-                Ok(Part {
-                    sums: Some(follower.slowly(move |view| view.sums(&moment)).await?),
-                    ..Part::default()
-                })
+                let _turn = live.digests.acquire().await;
+                Ok(Part { sums: Some(live.slowly(move |view| view.sums(&moment)).await?), ..Part::default() })
             }
         }
     }
@@ -183,13 +180,12 @@ impl Node {
     }
 
     pub(crate) async fn contents_here(&self, files: Vec<FileId>, token: &Token) -> Result<Vec<Content>> {
-        let follower = self.views.covering(files.iter().map(|&file| Shard::of_file(file)).collect())?;
-        let moment = follower.moment(token, true).await?;
-        follower
-            .slowly(move |view| {
-                up_to_answer_size(files.iter().map(|&file| view.content(file, &moment)), content_bytes)
-            })
-            .await
+        let live = self.views.covering(files.iter().map(|&file| Shard::of_file(file)).collect())?;
+        let moment = live.moment(token, true).await?;
+        live.slowly(move |view| {
+            up_to_answer_size(files.iter().map(|&file| view.content(file, &moment)), content_bytes)
+        })
+        .await
     }
 }
 

@@ -13,7 +13,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::Node;
-use crate::follow::Follower;
+use crate::follow::LiveView;
 use crate::peers::PeerCall;
 
 const DIRECTORY: &str = "views";
@@ -22,12 +22,12 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 /// One view, or two while shards move.
 #[derive(Default)]
-pub struct Views(RwLock<Vec<Arc<Follower>>>);
+pub struct Views(RwLock<Vec<Arc<LiveView>>>);
 
 impl Views {
-    fn ready(&self, wanted: impl Fn(ShardSet) -> bool) -> Result<Arc<Follower>> {
+    fn ready(&self, wanted: impl Fn(ShardSet) -> bool) -> Result<Arc<LiveView>> {
         match self.0.read().iter().rev().find(|it| it.is_ready() && wanted(it.view.shards())) {
-            Some(follower) => Ok(follower.clone()),
+            Some(live) => Ok(live.clone()),
             None => fail!(
                 Unavailable,
                 "this node is catching up, or does not serve that; try again, or ask another"
@@ -36,24 +36,24 @@ impl Views {
     }
 
     /// For names and keys, which every view has.
-    pub fn any(&self) -> Result<Arc<Follower>> {
+    pub fn any(&self) -> Result<Arc<LiveView>> {
         self.ready(|_| true)
     }
 
-    pub fn serving(&self, shard: Shard) -> Result<Arc<Follower>> {
+    pub fn serving(&self, shard: Shard) -> Result<Arc<LiveView>> {
         self.ready(|shards| shards.contains(shard))
     }
 
-    pub fn covering(&self, wanted: ShardSet) -> Result<Arc<Follower>> {
+    pub fn covering(&self, wanted: ShardSet) -> Result<Arc<LiveView>> {
         self.ready(|shards| shards.covers(&wanted))
     }
 
-    pub fn exactly(&self, wanted: ShardSet) -> Result<Arc<Follower>> {
+    pub fn exactly(&self, wanted: ShardSet) -> Result<Arc<LiveView>> {
         self.ready(|shards| shards == wanted)
     }
 
     /// Ready or not.
-    pub fn kept(&self, shards: ShardSet) -> Result<Arc<Follower>> {
+    pub fn kept(&self, shards: ShardSet) -> Result<Arc<LiveView>> {
         let found = self.0.read().iter().find(|it| it.view.shards() == shards).cloned();
         found.map_or_else(|| fail!(Unavailable, "this node has no view of those shards"), Ok)
     }
@@ -63,13 +63,13 @@ impl Views {
     }
 
     /// Ready or not.
-    pub fn newest(&self) -> Option<Arc<Follower>> {
+    pub fn newest(&self) -> Option<Arc<LiveView>> {
         self.0.read().last().cloned()
     }
 }
 
 /// Lists a view for as long as it is kept current.
-struct Listed<'a>(&'a Views, Arc<Follower>);
+struct Listed<'a>(&'a Views, Arc<LiveView>);
 
 impl Drop for Listed<'_> {
     fn drop(&mut self) {
@@ -172,7 +172,7 @@ impl Node {
 
     /// Returns why the view failed, once its last reader has let go of it.
     async fn serve_view(self: &Arc<Self>, view: View) -> Error {
-        let listed = Listed(&self.views, Arc::new(Follower::new(view)));
+        let listed = Listed(&self.views, Arc::new(LiveView::new(view)));
         let view = Arc::downgrade(&listed.1.view);
         self.views.0.write().push(listed.1.clone());
         let error = self.follow(&listed.1).await;

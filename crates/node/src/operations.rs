@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 
 use crate::answer::{SLOW_HEDGE_DELAY, page};
 use crate::feed::bytes_of;
-use crate::follow::Follower;
+use crate::follow::LiveView;
 use crate::gather::{ANSWER_BYTES, in_order, up_to_answer_size};
 use crate::peers::PeerCall;
 use crate::topology::by_route;
@@ -64,9 +64,9 @@ impl Node {
         token: &Token,
         exact: bool,
     ) -> Result<Vec<Option<Located>>> {
-        let follower = self.views.covering(ops.iter().map(|&op| Shard::of_op(op)).collect())?;
-        let (moment, view) = (follower.moment(token, exact).await?, follower.view.clone());
-        follower.watch(
+        let live = self.views.covering(ops.iter().map(|&op| Shard::of_op(op)).collect())?;
+        let (moment, view) = (live.moment(token, exact).await?, live.view.clone());
+        live.watch(
             sized(ops.len() * 4096, move || ops.iter().map(|&op| view.locate(op, &moment)).collect()).await,
         )
     }
@@ -89,9 +89,9 @@ impl Node {
     }
 
     pub(crate) async fn find_here(&self, first: OpId, last: OpId, token: &Token) -> Result<Option<OpId>> {
-        let follower = self.views.serving(Shard::of_op(first))?;
-        let moment = follower.moment(token, true).await?;
-        follower.slowly(move |view| view.find(first, last, &moment)).await
+        let live = self.views.serving(Shard::of_op(first))?;
+        let moment = live.moment(token, true).await?;
+        live.slowly(move |view| view.find(first, last, &moment)).await
     }
 
     async fn locate_all(self: &Arc<Self>, ops: &[OpId], token: &Token) -> Result<Vec<Located>> {
@@ -194,7 +194,7 @@ impl Node {
 
     pub(crate) async fn history(
         self: &Arc<Self>,
-        owner: &Follower,
+        owner: &LiveView,
         target: Target,
         skip: u32,
         limit: u32,
@@ -233,7 +233,7 @@ impl Node {
 
     pub(crate) async fn scan(
         &self,
-        follower: &Follower,
+        live: &LiveView,
         stream: StreamId,
         packs: Range<u64>,
         filter: Filter,
@@ -253,7 +253,7 @@ impl Node {
             (rest.end, step) = (first, SCAN_PACKS.min(2 * step));
             read += packs.iter().map(|pack| bytes_of(pack)).sum::<usize>();
             let (filter, moment) = (filter.clone(), moment.clone());
-            let passed = follower.slowly(move |view| {
+            let passed = live.slowly(move |view| {
                 let ops = packs
                     .iter()
                     .rev()

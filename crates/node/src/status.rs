@@ -105,8 +105,8 @@ impl Vitals {
 
 impl Node {
     pub fn status(&self) -> NodeStatus {
-        let follower = self.views.any().ok().or_else(|| self.views.newest());
-        let cut = follower.as_ref().map(|it| Cut::clone(&it.view.cut())).unwrap_or_default();
+        let live = self.views.any().ok().or_else(|| self.views.newest());
+        let cut = live.as_ref().map(|it| Cut::clone(&it.view.cut())).unwrap_or_default();
         self.vitals.hear_of(&self.store.frontier());
         let lag = self
             .vitals
@@ -129,7 +129,7 @@ impl Node {
                 .filter(|(since, _)| since.elapsed() < ALARM_TIME || health == Health::Starting)
                 .map(|(_, alarm)| alarm),
         );
-        let source = follower.as_ref().map(|it| it.trail.source()).unwrap_or_default();
+        let source = live.as_ref().map(|it| it.trail.source()).unwrap_or_default();
         let store_feeds = (0..self.topology().layout().groups.len()).filter(|&group| source.pulls(group));
         let levels = [
             ("requests_in_hand", self.limiter.in_hand().into()),
@@ -139,7 +139,7 @@ impl Node {
             ("peer_sent_bytes_total", self.peers.sent_bytes.get()),
         ];
         let figures = (self.vitals.counters().into_iter().chain(self.store.metrics()))
-            .chain(follower.into_iter().flat_map(|it| it.view.metrics()))
+            .chain(live.into_iter().flat_map(|it| it.view.metrics()))
             .chain(levels);
         let metrics =
             figures.map(|(name, value)| (name.to_owned(), value)).chain((self.vitals.gauges)()).collect();

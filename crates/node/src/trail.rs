@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Node;
-use crate::follow::Follower;
+use crate::follow::LiveView;
 use crate::peers::PeerCall;
 use crate::relay::{RELAY_WAIT, Relayed};
 
@@ -75,20 +75,20 @@ impl Trail {
 }
 
 impl Node {
-    pub(crate) async fn keep_trailing(self: Arc<Self>, follower: Arc<Follower>) -> Result<()> {
+    pub(crate) async fn keep_trailing(self: Arc<Self>, live: Arc<LiveView>) -> Result<()> {
         let began = Instant::now();
         loop {
-            let Some(leader) = self.topology().leader_for(follower.view.shards()) else {
-                follower.trail.set(Source::Stores);
+            let Some(leader) = self.topology().leader_for(live.view.shards()) else {
+                live.trail.set(Source::Stores);
                 sleep(PATIENCE).await;
                 continue;
             };
-            let within = |grace| match !follower.is_ready() && began.elapsed() < grace {
+            let within = |grace| match !live.is_ready() && began.elapsed() < grace {
                 true => Source::Awaited,
                 false => Source::Stores,
             };
             let asked = Instant::now();
-            let (source, pause) = match self.take_from(leader, &follower).await {
+            let (source, pause) = match self.take_from(leader, &live).await {
                 Err(_) => (within(ABSENT_GRACE), RELAY_WAIT),
                 Ok(Relayed { batches: None, .. }) => (Source::Stores, RELAY_WAIT),
                 Ok(it) if it.layout_version < self.topology().layout().version => {
@@ -100,14 +100,14 @@ impl Node {
                     (Source::Leader { late, is_level }, if is_level { PACE } else { Duration::ZERO })
                 }
             };
-            follower.trail.set(source);
+            live.trail.set(source);
             sleep_until(asked + pause).await;
         }
     }
 
     /// Returns once the answer is applied, so the inbox holds one at most.
-    async fn take_from(self: &Arc<Self>, leader: NodeId, follower: &Follower) -> Result<Relayed> {
-        let call = PeerCall::Relay { shards: follower.view.shards(), cut: Cut::clone(&follower.view.cut()) };
+    async fn take_from(self: &Arc<Self>, leader: NodeId, live: &LiveView) -> Result<Relayed> {
+        let call = PeerCall::Relay { shards: live.view.shards(), cut: Cut::clone(&live.view.cut()) };
         let relayed: Relayed = self.call_within(PATIENCE, leader, &call).await?;
         let mut slices = Vec::new();
         for batch in relayed.batches.iter().flatten() {
@@ -116,8 +116,8 @@ impl Node {
         let sent: Cut = slices.iter().map(|slice| slice.position).collect();
         self.vitals.hear_of(&relayed.ahead);
         self.vitals.relayed_slices.add(slices.len());
-        follower.receive(slices);
-        follower.until(|cut| cut.covers(&sent)).await;
+        live.receive(slices);
+        live.until(|cut| cut.covers(&sent)).await;
         self.level_layouts(leader, relayed.layout_version).await;
         Ok(relayed)
     }

@@ -15,7 +15,8 @@ a conflict grew with the number of conflicts, so a slow second made more of them
 | None: the same for 150 s, with a crash and a pause | | Collapsed to 9,000 a second after the pause, with 2,600 conflicts open |
 | Cache spilled records; make only the sides that a decision needs; an author looks at three held edits at a time | 54% of the node was look-ups of the same few records | 1,800 hot edits a second: from 1,431 conflicts and growing, to level at about 1,400 and gone 6 s after the load |
 | Slow reads of conflicts queue by file, two at a time | The hot node's other files and its writes starved | Held for 200 s at the peak, then conflicts climbed to 36,000 by 490 s |
-| Pollers take each file as it is (`Contested`) | A list at one exact cut reduced again every file that had changed since: 27% of *every* node, growing with history | See [the full run](full-run.md) |
+| Pollers take each file as it is (`Contested`) | A list at one exact cut reduced again every file that had changed since: 27% of *every* node, growing with history | 60,000 a second held for 5 minutes, where it had collapsed at 200 s. The peak still collapsed at 350 s, from checkouts ([the full run](full-run.md)) |
+| An author with a backlog withdraws it all in one decision | After one region lagged for seconds, authors closed one edit a round and applied half of them again, which made conflicts faster than it closed them: 29,000 open within 200 s | The peak came through a 12 s backlog with 3,000 conflicts open at most |
 
 ## Wrong guesses
 
@@ -26,6 +27,6 @@ a conflict grew with the number of conflicts, so a slow second made more of them
 
 ## What is still true
 
-Past its capacity the cluster does not keep its rate. Late edits contend more, each conflict costs reads and a decision, and
+Whether conflicts drain depends on clients that behave like this one; no node enforces it. And past its capacity the cluster does not keep its rate. Late edits contend more, each conflict costs reads and a decision, and
 nodes refuse by the number of requests in hand, not by their cost. Refusing new edits of a file while too many of its conflicts
 are open would break that loop.

@@ -44,3 +44,17 @@ We expected the zeros to remove most of the cost, and they did not: 0.83 became 
 
 Fewer packs did it. With packs 5 ms apart, 165 a second, a node used 0.28 of a core, and a write waited about 10 ms beyond a 60 ms round trip.
 The store did that spacing at first. It is now the packer's, which also spaces feeds and batches signatures by it.
+
+## A false alarm of loss
+
+On separate machines, under overload and across a 60 s cut of one region, stores said that no holder had a saved pack of
+several live streams. Afterwards every region's digests agreed, and no operation was missing.
+
+How far a stream is saved spreads by hearsay, but what a holder has comes only from that holder. The alarm compared the
+two, so fresh hearsay from a peer that was behind, set against old reports from the seats, looked like a hole. A test of
+single steps raises the alarm that way. The run itself was not repeated.
+
+Asking that every holder be within reach was weighed, but a holder that answers may still have a stale report on record.
+Instead a holder counts as lacking a pack only if its own report also says that the pack is saved. That report was made
+after a majority held the pack, so if all holders send one, it is really gone. No timer is involved. The cost is that a
+real loss raises no alarm until every holder has been heard.

@@ -125,12 +125,12 @@ impl Replica {
         self.busy.iter().map(|&stream| self.on_offer(stream).saturating_sub(self.held(stream))).sum()
     }
 
-    /// Of each stream that has one, the first saved pack that no holder has, once all have reported.
+    /// Of each stream that has one, the first saved pack that every holder knows of and none has.
     pub fn lost(&self) -> impl Iterator<Item = Position> + '_ {
-        let all_heard = self.links.iter().all(|link| link.session.to_copy.is_some());
-        self.streams.iter().filter(move |_| all_heard).filter_map(|(&id, stream)| {
-            let held = stream.accepted().max(self.on_offer(id));
-            (held < stream.saved).then_some(Position { stream: id, number: held + 1 })
+        self.streams.iter().filter_map(|(&id, stream)| {
+            let next = Position { stream: id, number: stream.accepted().max(self.on_offer(id)) + 1 };
+            (next.number <= stream.saved && self.links.iter().all(|link| link.lacks_saved(next)))
+                .then_some(next)
         })
     }
 

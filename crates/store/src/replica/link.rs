@@ -45,6 +45,8 @@ pub struct Session {
     pub heard: u64,
     pub told: u64,
     held: BTreeMap<StreamId, u64>,
+    /// What they knew to be saved when they last said what they hold.
+    saved: BTreeMap<StreamId, u64>,
     /// What their first report listed and we still lack.
     pub to_copy: Option<Vec<Position>>,
 }
@@ -69,6 +71,12 @@ impl Link {
 
     pub fn holds(&self, stream: StreamId) -> u64 {
         self.session.held.get(&stream).copied().unwrap_or(0)
+    }
+
+    /// Whether they lacked a pack even after it was saved. A report from before that proves nothing.
+    pub fn lacks_saved(&self, pack: Position) -> bool {
+        self.holds(pack.stream) < pack.number
+            && self.session.saved.get(&pack.stream).is_some_and(|saved| *saved >= pack.number)
     }
 
     pub fn is_reachable(&self, now: Duration) -> bool {
@@ -103,6 +111,8 @@ impl Link {
         for claim in &report.claims {
             let held = session.held.entry(claim.stream).or_default();
             *held = claim.held.max(*held);
+            let saved = session.saved.entry(claim.stream).or_default();
+            *saved = claim.saved.max(*saved);
         }
         session.mutual |= report.confirmed;
         let began_voting = self.seated && report.confirmed && report.voting && !session.voting;

@@ -51,6 +51,23 @@ fn the_vote_of_a_replaced_process_saves_nothing() {
 }
 
 #[test]
+fn a_pack_is_lost_only_if_every_holder_lacks_it_after_hearing_that_it_was_saved() {
+    let mut replica = ready();
+    let mut lost_after = |from, held, saved| {
+        let claims = vec![Claim { stream: stream_of(2), held, saved }];
+        let report = Report { claims, ..report(CURRENT, 0) };
+        replica.step(TICK, Input::Told { from: NodeId(from), ticket: 0, report, push: None });
+        Vec::from_iter(replica.lost().map(|pack| pack.number))
+    };
+    assert_eq!(lost_after(2, 3, 3), [0; 0]);
+    // Node 2 goes on writing, and only hearsay of that gets here.
+    assert_eq!(lost_after(1, 3, 9), [0; 0]);
+    assert_eq!(lost_after(2, 5, 5), [0; 0]);
+    assert_eq!(lost_after(2, 5, 9), [6]);
+    assert_eq!(lost_after(1, 9, 9), [0; 0]);
+}
+
+#[test]
 fn the_pack_of_a_replaced_process_is_not_written() {
     let mut replica = ready();
     for generation in [REPLACED, CURRENT] {

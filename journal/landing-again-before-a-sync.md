@@ -26,9 +26,16 @@ displace the rival, just because the loser edited twice. So a held edit that the
 the view. The new edit says it again with more, at the same depth, and a second operation drops the old one. The drop
 cannot share an operation with the new edit, because naming the old one as a parent lends its depth.
 
+The drop was first sent after the new edit. A test that reads the conflict at every cut of such a land counted 2, 3 and 2
+contenders: in the middle one both attempts were open, and `decide --all` would keep both. Now the two are signed and saved
+together, and the drop is acknowledged before the new edit is sent, which gives 2, 0 and 2. One batch for both was weighed, but
+a node admits a batch's operations in no fixed order.
+
 ## What is left
 
 - After deciding for your own edit, changing the same lines before a sync makes a needless conflict, if the tree's file
   also differs elsewhere. Nothing is lost.
 - If someone absorbs the old attempt between the read and the drop, keeping every block of the new one can double it.
   This is from reading the code; no test has shown it.
+- The new edit does not name the drop, which would lend it depth. If the client changes node between the two, a reader that
+  lags on the first node's stream can still see both attempts for a moment. This too is from reading the code.

@@ -18,6 +18,8 @@ use crate::tree::DiskTime;
 use crate::upload::Upload;
 use crate::{IN_FLIGHT, Progress, Skipped, WorkingCopy};
 
+const WITHDRAWAL: &str = "Withdraw an attempt that a later one replaces";
+
 /// What `land` did. With neither land, nothing had changed.
 pub struct Landing {
     /// An earlier land, which had not been confirmed.
@@ -33,6 +35,8 @@ struct Prepared {
     upload: Option<Upload>,
     /// What an existing file's edits are made against.
     view: Option<FileView>,
+    /// The file in the tree, if the change replaces edits that are held there.
+    contested: Option<FileView>,
 }
 
 impl WorkingCopy {
@@ -57,22 +61,31 @@ impl WorkingCopy {
             client.latest().await?;
         }
         let (current, began) = (client.token(), DiskTime::now(&self.lock)?);
-        let (mut draft, mut outcomes) = (Draft::new(), Vec::new());
+        let (mut draft, mut withdrawal, mut outcomes) = (Draft::new(), Draft::new(), Vec::new());
         let preparing =
             stream::iter(&changes.files).map(|change| self.prepare(client, &current, change, began));
         let mut preparing = preparing.buffered(IN_FLIGHT);
         while let Some(prepared) = preparing.try_next().await? {
-            outcomes.push(prepared.draft(&mut draft)?);
+            outcomes.push(prepared.draft(&mut draft, &mut withdrawal)?);
             progress(outcomes.len(), changes.files.len());
         }
         drop(preparing);
         let mut about = client.about(message);
         // A parent lends its depth, which an edit of an older view must not borrow.
         about.after.extend(self.state.previous.filter(|_| !any_ahead));
+        let withdrawal = (!withdrawal.is_empty())
+            .then(|| withdrawal.seal(client.signer(), &client.about(WITHDRAWAL)))
+            .transpose()?;
         let landed = if draft.is_empty() {
+            if let Some(withdrawal) = &withdrawal {
+                client.send(withdrawal).await?;
+            }
             self.record(client, &outcomes, &current, None).await.map(|()| None)?
         } else {
-            let sealed = draft.seal(client.signer(), &about)?;
+            let mut sealed = draft.seal(client.signer(), &about)?;
+            // Just before the change shows: if both attempts were open at once, keeping all would double lines.
+            let last = sealed.stages.len() - 1;
+            sealed.stages.splice(last..last, withdrawal.into_iter().flat_map(|it| it.stages));
             Some(self.send(client, Pending::new(&sealed, outcomes, current), &sealed).await?)
         };
         Ok(Landing { resent, landed, skipped: changes.skipped })
@@ -120,6 +133,7 @@ impl WorkingCopy {
                     .filter(|edit| held.contains(edit) && self.state.ahead(file).contains(edit))
                     .collect();
                 view = lineage.view(&mut replaced)?;
+                prepared.contested = (!replaced.is_empty()).then_some(now);
                 prepared.outcome.replaced = replaced;
             }
         }
@@ -145,7 +159,10 @@ impl Prepared {
         makers.into_iter().map(|maker| view.source(maker).edit).collect()
     }
 
-    fn draft(self, draft: &mut Draft) -> Result<Outcome> {
+    fn draft(self, draft: &mut Draft, withdrawal: &mut Draft) -> Result<Outcome> {
+        if let Some(contested) = &self.contested {
+            withdrawal.give_up_all(contested, self.outcome.replaced.iter().copied());
+        }
         match (&self.view, self.outcome.entry(), self.upload) {
             (Some(view), Some(entry), upload) => {
                 upload.map_or(Ok(()), |upload| upload.write(draft, view))?;

@@ -6,9 +6,10 @@ use std::fs;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::{Client, Landed};
 use ogv_core::api::{Ack, Submission, Target};
-use ogv_core::{Code, Edit, EditId, Entry, Error, FileId, FileView, OpId, RepoPath, Result, Signed, Token};
-use ogv_core::{Wanted, WantedConflicts};
-use ogv_edit::{Draft, Outgoing, Sealed};
+use ogv_core::{
+    Code, Edit, EditId, Entry, Error, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted,
+};
+use ogv_edit::{Outgoing, Sealed};
 use serde::{Deserialize, Serialize};
 
 use crate::index::{Tracked, Updates, seal, unseal};
@@ -146,10 +147,6 @@ impl WorkingCopy {
         if outcomes.is_empty() {
             return Ok(());
         }
-        // A refusal leaves both attempts in the conflict, which loses nothing. Anything else is tried again.
-        withdraw(client, outcomes)
-            .await
-            .or_else(|error| if error.retryable() { Err(error) } else { Ok(()) })?;
         let exact = &client.at(client.token());
         let reads = stream::iter(outcomes).map(|outcome| async move {
             let wanted = Wanted { lines: outcome.now.is_none().then_some(0..0), ..Wanted::default() };
@@ -180,18 +177,4 @@ impl WorkingCopy {
         (state.frontier, state.previous) = (exact.token(), ack.or(state.previous));
         self.commit(&updates, state)
     }
-}
-
-/// Drops the held edits that a land replaces, so that keeping every contender cannot double their lines.
-async fn withdraw(client: &Client, outcomes: &[Outcome]) -> Result<()> {
-    let mut draft = Draft::new();
-    for outcome in outcomes.iter().filter(|outcome| !outcome.replaced.is_empty()) {
-        let wanted = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
-        let view = client.read(Target::File(outcome.file()), wanted).await?;
-        outcome.replaced.iter().try_for_each(|edit| draft.give_up(&view, *edit))?;
-    }
-    if !draft.is_empty() {
-        client.land(draft, "Withdraw an attempt that a later one replaces").await?;
-    }
-    Ok(())
 }

@@ -65,6 +65,26 @@ fn a_second_attempt_at_a_held_edit_replaces_the_first() {
     assert_eq!(bob.credited("f"), "log y@bob z@bob x@ann");
 }
 
+/// Keeping all at such a cut would double their lines.
+#[test]
+fn no_cut_holds_both_attempts_at_an_edit() {
+    let (cluster, ann, bob) = story(&[("f", "log")]);
+    ann.put("f", "log x").land();
+    bob.put("f", "log y").land();
+    let first: ogv_core::Token = bob.json(&["digest"])["token"].as_str().unwrap().parse().unwrap();
+    bob.put("f", "log y z").land();
+    with_client(&cluster, async |client| {
+        let (last, mut token) = (client.cut().await.unwrap().0.iter().next().unwrap(), first.clone());
+        let mut contenders = Vec::new();
+        for number in first.packs.iter().next().unwrap().number..=last.number {
+            token.packs.add(ogv_core::Position { number, ..last });
+            let at = bob.json(&["conflicts", "--at", &token.to_string()]);
+            contenders.push(at["conflicts"][0]["contenders"].as_array().map_or(0, Vec::len));
+        }
+        assert_eq!(contenders, [2, 0, 2]);
+    });
+}
+
 #[test]
 fn status_shows_an_edit_that_was_displaced_later() {
     let (cluster, ann, _) = story(&[("f", "off")]);

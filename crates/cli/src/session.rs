@@ -147,6 +147,25 @@ impl Context {
         cut.aim(self.connect().await?).await
     }
 
+    /// As [`Context::read`], for a result that is kept or vouched for. With no cut named, every group must answer.
+    pub async fn read_everything(&self, cut: &ReadArgs) -> Result<Client> {
+        if cut.at.is_some() || cut.after.is_some() {
+            return self.read(cut).await;
+        }
+        let client = self.connect().await?;
+        client.everything().await.map_err(|cause| {
+            if !cause.retryable() {
+                return cause;
+            }
+            let message = format!(
+                "not every replica group was heard, so acknowledged work could be left out; \
+                 see `ogv cluster status` and try again, or name a cut with --at or --after\ncause: {cause}"
+            );
+            ogv_core::Error { message, ..cause }
+        })?;
+        Ok(client)
+    }
+
     /// A path argument: from the current directory in a working copy, and otherwise from the root.
     pub fn path(&self, path: &Path) -> Result<RepoPath> {
         Ok(match self.home()? {

@@ -29,6 +29,11 @@ impl Client {
         Ok(self.call(Call::Latest).await?.token)
     }
 
+    /// As [`Client::latest`], for a backup or a tag: it fails, retryably, rather than leave a group out.
+    pub async fn everything(&self) -> Result<Token> {
+        Ok(self.call(Call::Everything).await?.token)
+    }
+
     /// Returns once the cluster has more than this client has seen, or after a few seconds.
     pub async fn wait(&self) -> Result<Token> {
         Ok(self.live().call(Call::Wait).await?.token)

@@ -29,7 +29,12 @@ impl Client {
     pub(crate) async fn call_within(&self, call: Call, retry: &mut Retry) -> Result<Response> {
         let timeless = matches!(
             call,
-            Call::Welcome | Call::Submit(_) | Call::Latest | Call::Status | Call::SetLayout(_)
+            Call::Welcome
+                | Call::Submit(_)
+                | Call::Latest
+                | Call::Everything
+                | Call::Status
+                | Call::SetLayout(_)
         );
         let request = match (&call, self.exact.clone().filter(|_| !timeless)) {
             // These must work on a node that is behind.
@@ -130,9 +135,11 @@ impl Client {
             Call::Scan { stream, .. } | Call::Packs { stream, .. } => (Route::Stream(*stream), LONG_DELAY),
             Call::Digest | Call::OwnDigest => (Route::Home, 5 * LONG_DELAY),
             Call::Wait | Call::Status | Call::SetLayout(_) => (Route::Any, LONG_DELAY),
-            Call::Changed { .. } | Call::Conflicts { .. } | Call::Contested { .. } | Call::Latest => {
-                (Route::Any, LONG_DELAY / 2)
-            }
+            Call::Changed { .. }
+            | Call::Conflicts { .. }
+            | Call::Contested { .. }
+            | Call::Latest
+            | Call::Everything => (Route::Any, LONG_DELAY / 2),
             _ => (Route::Any, HEDGE_DELAY),
         }
     }

@@ -140,6 +140,8 @@ pub enum Call {
     },
     /// As `Digest`, but from this node's region alone, for those who compare regions.
     OwnDigest,
+    /// As `Latest`, but fails retryably unless every group says what it has acknowledged.
+    Everything,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -222,8 +222,12 @@ impl Node {
     ) -> Result<Response> {
         let mut token = request.token.clone();
         match &request.call {
-            Call::Latest => {
-                token.packs.join(&self.latest().await.cut);
+            Call::Latest | Call::Everything => {
+                let latest = self.latest().await;
+                if matches!(request.call, Call::Everything) {
+                    latest.require_complete()?;
+                }
+                token.packs.join(&latest.cut);
                 if live.reach(&token.packs).await.is_err() {
                     token.cluster = self.topology().layout().cluster;
                     return Ok(Response { token, reply: Reply::Done });
@@ -235,7 +239,7 @@ impl Node {
             }
             _ => {}
         }
-        let exact = request.exact && !matches!(request.call, Call::Latest | Call::Wait);
+        let exact = request.exact && !matches!(request.call, Call::Latest | Call::Everything | Call::Wait);
         let moment = live.moment(&token, exact).await?;
         let reply = self.reply_at(live, caller, request, &moment).await?;
         Ok(Response { token: Token::clone(&moment.token), reply })
@@ -253,7 +257,7 @@ impl Node {
         Ok(match request.call.clone() {
             Call::Status => Reply::Status(self.cluster_status().await),
             Call::Submit(_) | Call::Read { .. } => unreachable!("answered before a moment is chosen"),
-            Call::Latest | Call::Wait => Reply::Done,
+            Call::Latest | Call::Everything | Call::Wait => Reply::Done,
             Call::Welcome => {
                 let caller = author(caller).expect("the caller's grant is in the catalog");
                 Reply::Welcome(Box::new(Welcome { layout: (*self.layout()).clone(), node: self.id, caller }))

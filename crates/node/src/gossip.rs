@@ -28,6 +28,18 @@ pub struct Latest {
     pub heard_every_group: bool,
     /// Enough seats of every group answered, so nothing acknowledged is missing from `cut`.
     pub is_complete: bool,
+    /// The first group of which too few did.
+    unheard: Option<usize>,
+}
+
+impl Latest {
+    pub fn require_complete(&self) -> Result<()> {
+        match self.unheard {
+            Some(group) => fail!(Unavailable, "too few seats of replica group {group} answered"),
+            None if !self.is_complete => fail!(Unavailable, "the cluster's layout has just changed"),
+            None => Ok(()),
+        }
+    }
 }
 
 impl Node {
@@ -76,8 +88,8 @@ impl Node {
         let is_same_layout = topology.layout().version == self.topology().layout().version;
         let cut = heard.iter().flatten().flat_map(|(cut, _)| cut.iter()).collect();
         let heard_every_group = is_same_layout && heard.iter().all(Option::is_some);
-        let is_complete = heard_every_group && heard.iter().flatten().all(|(_, is_complete)| *is_complete);
-        Latest { cut, heard_every_group, is_complete }
+        let unheard = heard.iter().position(|group| !matches!(group, Some((_, true))));
+        Latest { cut, heard_every_group, is_complete: is_same_layout && unheard.is_none(), unheard }
     }
 
     async fn latest_of(self: &Arc<Self>, group: &Group) -> Option<(Cut, bool)> {

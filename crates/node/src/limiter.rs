@@ -66,7 +66,13 @@ fn units(call: &Call) -> u32 {
         Call::Submit(all) => {
             1 + (all.iter().map(|it| it.op.len() + 2048).sum::<usize>() / BYTES_PER_UNIT) as u32
         }
-        Call::Read { .. } | Call::Welcome | Call::Cut | Call::Latest | Call::Wait | Call::Find { .. } => 1,
+        Call::Read { .. }
+        | Call::Welcome
+        | Call::Cut
+        | Call::Latest
+        | Call::Everything
+        | Call::Wait
+        | Call::Find { .. } => 1,
         _ => SWEEP_UNITS,
     }
 }

@@ -44,7 +44,9 @@ enum Command {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     match args.command {
-        Command::Export { file, read } => export(&cx.read(&read).await?.snapshot().await?, &file, cx).await,
+        Command::Export { file, read } => {
+            export(&cx.read_everything(&read).await?.snapshot().await?, &file, cx).await
+        }
         Command::Import { files } => import(&cx.connect_latest().await?, &files, cx).await,
     }
 }

@@ -142,7 +142,7 @@ fn describe(out: &mut Out, done: &Imported, signer: &str) -> Result<()> {
 }
 
 async fn export(cx: &Context, to: &Export<'_>, cut: &ReadArgs) -> Result<()> {
-    let client = cx.read(cut).await?.snapshot().await?;
+    let client = cx.read_everything(cut).await?.snapshot().await?;
     let done = ogv_git::export(&client, to, counting("Writing files")).await?;
     let value = json!({
         "commit": done.commit.to_string(),

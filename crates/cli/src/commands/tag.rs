@@ -21,12 +21,11 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let client = cx.read(&args.cut).await?;
-    let Some(name) = args.name else { return list(&client, cx).await };
+    let Some(name) = args.name else { return list(&cx.read(&args.cut).await?, cx).await };
     if name.parse::<Token>().is_ok() {
         fail!(Invalid, "that name is a token, so --at could never reach the tag; choose another");
     }
-    let (ack, token) = client.tag(&name).await?;
+    let (ack, token) = cx.read_everything(&args.cut).await?.tag(&name).await?;
     cx.print(&json!({"name": name, "op": ack.op, "token": token.to_string()}), |out| {
         Ok(writeln!(out, "Tagged {} at {token}", Safe::new(&name))?)
     })

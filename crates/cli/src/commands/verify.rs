@@ -46,14 +46,13 @@ struct Partial {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let client = cx.read(&args.read).await?;
     let (client, sums) = if args.sum.is_empty() {
-        let client = client.snapshot().await?;
+        let client = cx.read_everything(&args.read).await?.snapshot().await?;
         let sums = replay(&client, args.part.unwrap_or(Part::WHOLE)).await?;
         (client, sums)
     } else {
         let (token, sums) = add_up(&args.sum)?;
-        (client.at(token), sums)
+        (cx.connect().await?.at(token), sums)
     };
     if let Some(part) = args.part {
         let partial =

@@ -1,6 +1,6 @@
 use std::fs;
 
-use ogv_core::{Operation, SecretKey};
+use ogv_core::{NodeId, Operation, SecretKey};
 
 use super::load::Load;
 use super::{agreed, assert_refused, client, creating, wait, without_token};
@@ -53,6 +53,36 @@ fn a_backup_restores_into_another_shape_with_the_same_digests_and_tags() {
         assert_eq!(new.ogv.json(&["replay", &export(&new, "again")]), agreed(&new));
         assert_refused(&new.ogv, &["cluster", "up", "cluster", "--restore", &backup], "invalid", "already");
     }
+}
+
+#[test]
+fn nothing_that_is_kept_leaves_out_a_group_unless_its_cut_is_named() {
+    let cluster = Cluster::up(&["--placement", "regional"]);
+    let (east, north) = (cluster.at(0), client(&cluster.at(2)).on_node(NodeId(2)));
+    agreed(&cluster);
+    cluster.ogv.ok(&["cluster", "cut", "cluster", "north"]);
+    wait(north.land(creating("far", "acknowledged\n"), "")).unwrap();
+    cluster.nodes[2].signal("STOP");
+
+    let partial = east.json(&["digest"]);
+    for command in
+        [&["bundle", "export", "backup"][..], &["tag", "v1"], &["verify"], &["git", "export", "out"]]
+    {
+        let args = [&["--timeout", "3"], command].concat();
+        assert_refused(&east, &args, "unavailable", "not every replica group was heard");
+    }
+    assert!(!east.dir.join("backup").exists());
+    for option in ["--at", "--after"] {
+        east.ok(&["bundle", "export", "backup", option, partial["token"].as_str().unwrap()]);
+        assert_eq!(east.json(&["replay", "backup"])["tree"], partial["tree"]);
+    }
+
+    cluster.nodes[2].signal("CONT");
+    cluster.ogv.ok(&["cluster", "heal", "cluster"]);
+    east.ok(&["bundle", "export", "backup"]);
+    let whole = east.json(&["replay", "backup"]);
+    assert_ne!(whole["tree"], partial["tree"]);
+    assert_eq!(whole, agreed(&cluster));
 }
 
 #[test]

@@ -52,3 +52,27 @@ After the fix to the log, seeds 11 to 17 broke no promise in 830 s of work: 126 
 - The first `cut-then-wipe` healed the cut before it restarted the empty node, which skipped the hard part.
 - Three clusters once stalled for 15 s after different faults. They stalled in the same seconds, so we put it down to the
   machine. The check has no limit on time other than its patience.
+
+## Again, after the last fixes
+
+One release build of `bb88b90`, on seeds that nothing had used. Everything ran side by side on one 32-core machine, at a load
+of about 60. No check was changed, and none gave a wrong result.
+
+| Seed | 120 s of the history check on | Faults | Its clients' operations | File reads | Checks passed |
+|---|---|---|---|---|---|
+| 90411 | 3 nodes, global | 22 | 6,885 | 22,605 | 22 of 22 |
+| 90412 | 9 nodes, global, round trips of 60, 100 and 150 ms | 18 | 4,838 | 15,759 | 22 of 22 |
+| 90413 | 9 nodes, regional | 20 | 5,613 | 18,209 | 22 of 22 |
+| 90414 | 3 nodes, global, `--bench 500` | 18 | 8,839 | 29,573 | 22 of 22 |
+
+Each run had all ten kinds of fault. None was on separate machines.
+
+- **The simulator.** `ogv sim --seed 770000000 --runs 100000` kept the promises in every run.
+- **The hot file.** Nine nodes with those round trips took `ogv bench --rate 2000 --seconds 25 --hot-agents 300 --hot-rate 1000 --seed 90417`,
+  with nothing wrong, failed or missed. It sent 487 operations twice and 234 early. `digest` through each node, `verify --every-region` and
+  `replay` gave the same four digests for 69,395 operations, and again after SIGKILL of all nine and a restart.
+- **The second implementation** gave those digests from the bundle made after the restart. Its first start had failed at an import, before
+  `blake3` was installed. That run's conflicts had all drained, so it proved little about the fourth digest. A bundle of 11,120 operations
+  from the middle of another run (seed 90418) had open ones, and there too it agreed with `replay`.
+
+Reading the manual against [the list of promises](../docs/promises.md) added eight rows to what this check leaves to others.

@@ -27,6 +27,20 @@ costs one keyed hash, and 19 bytes beside each edit that a read names.
 At the peak a node made 1,096 look-ups for 82,417 acknowledged operations, nearly all for the 1% that are sent before their parents.
 We did not run the peak with receipts turned off.
 
+We did run nine local nodes so: `6896b49` ignores receipts, and `ac749d2` reverts it. They took turns on 32 idle cores, on seeds 81 to 83.
+
+```
+TOKIO_WORKER_THREADS=3 benches/local-cluster.py --nodes 9 --files 10000 loads "--rate 8000 --seconds 4"
+```
+
+| | Look-ups an operation | Server CPU an operation, µs | p99, ms |
+|---|---|---|---|
+| Receipts | 0.01 | 2,120; 2,063; 1,992 | 15.4; 15.4; 16.3 |
+| None | 2.7 | 2,218; 2,187; 2,040 | 24.1; 15.7; 19.3 |
+
+Receipts won each pair, by 2 to 6% of the CPU, but the ranges overlap, and that is less than we expected. The test is kind to look-ups: the index fits in memory, a call is
+over loopback, and a third of them stay on the node. Receipts stay.
+
 ## Tags
 
 A tag was to name the heads of its operations. Knowing the heads means marking every parent in the index, five more writes an

@@ -24,6 +24,20 @@ would be garbage in any other design, are what makes a read at an old cut cheap.
 We meant to reduce a file only when somebody reads it, which spares two regions in three. Listing conflicts needs every
 changed file reduced, though, so a background task settles them within about 100 ms.
 
+## The table on a B-tree
+
+`bb83960` puts the table on redb with the same cache, and `cff0308` reverts it. Three local nodes of four threads took 5,000 operations a second for 12 s, in turns,
+on a busy machine (load 46 to 74).
+
+| | Server CPU an operation, µs | p99, ms | Disk an operation, bytes |
+|---|---|---|---|
+| fjall | 826; 1,037; 1,063 | 97; 26; 20 | 1,804; 1,874; 1,875 |
+| redb | 1,019; 1,074; 1,164 | 45; 22; 22 | 1,850; 1,892; 1,877 |
+
+redb took more CPU in each pair, and the p99 follows the machine's load. A table this small does not test the estimate of a page written for each insert. Three runs
+towards 900,000 operations on idle cores were meant to. fjall finished each; redb was still in a restart at the 110 s limit each time, and its figures were lost.
+We do not know why, and a restart of redb at 8,500 operations worked. fjall stays, on this thin evidence.
+
 ## What failed
 
 - **Spilled records as rows.** Each old edit that a track puts out of memory took two rows of 46-byte keys, about 330 bytes

@@ -76,3 +76,9 @@ Each run had all ten kinds of fault. None was on separate machines.
   from the middle of another run (seed 90418) had open ones, and there too it agreed with `replay`.
 
 Reading the manual against [the list of promises](../docs/promises.md) added eight rows to what this check leaves to others.
+## On separate machines
+
+Nine machines in three regions, with round trips of 60, 100 and 150 ms, at `f06eb9f` plus one change to how lists are bounded. The clients ran for 200 s
+beside `ogv bench --rate 2000`. The faults were seven power losses that dropped unsynced writes (once a whole group at the same time, and once two of
+a group's three seats), a wiped disk, a pause, a one-way partition, and a region cut off for 60 s. All 22 checks passed, on 44,545 calls and 7,636
+operations. Two of them test nothing in this mode, as the checker is not told of the faults.

@@ -51,4 +51,5 @@ replays a chain of a hundred patches from pages that are no longer in memory. Th
 | Overload | Refuse new work by the delay in a node's queue, ahead of read-backs and decisions. Slow writes are also hedged into second copies just when there is no room: one faulted run stored 50,167 operations twice. |
 | Disk | See [view storage](view-storage.md). |
 | 1,000 nodes | During the import, leaders said that they were late, so most followers went to the stores, which rose to 5 GiB and stopped confirming writes. A store now reads 32 feeds at once at most, which has not been tried at that size. Followers should stay with a leader that is only busy. |
-| `regional` p99; the heal | Measure them on 24 machines. |
+| `regional` p99 | See [placement](placement.md). |
+| The heal | Measure it on a cluster that is below its capacity. |

@@ -82,3 +82,6 @@ Nine machines in three regions, with round trips of 60, 100 and 150 ms, at `f06e
 beside `ogv bench --rate 2000`. The faults were seven power losses that dropped unsynced writes (once a whole group at the same time, and once two of
 a group's three seats), a wiped disk, a pause, a one-way partition, and a region cut off for 60 s. All 22 checks passed, on 44,545 calls and 7,636
 operations. Two of them test nothing in this mode, as the checker is not told of the faults.
+
+It was repeated after the last fixes, at `bb88b90`, for 70 s beside `ogv bench --rate 1000`, with four power losses (three at once, on one group), a wiped disk,
+a pause, a one-way partition and a 15 s cut. All 22 checks passed, on 14,230 calls and 2,376 operations.

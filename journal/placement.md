@@ -1,0 +1,20 @@
+# Global against regional placement
+
+Both stay, as a setting. `global` is the default, because it survives the loss of a region. The question was what that costs.
+
+Each ran the peak for 45 s on the same 24 four-core machines, once, at `bb88b90`.
+
+| | Landed a second | Median to acknowledge, ms | p99 from due to landed, by region, ms | Disk an operation, bytes |
+|---|---|---|---|---|
+| `global` | 29,955 | 81 | 285; 173; 220 | 2,873 |
+| `regional` | 29,967 | 41 | 934; 154; 358 | 2,478 |
+
+We expected `regional` to acknowledge in a few milliseconds, and so to win everywhere. It halved the median and made the tail worse.
+Neither run was profiled. Two things in the design count against it:
+
+- Eight machines in a region make two groups of three, so six nodes take the region's writes where eight did.
+- Packs and feeds are spaced by a sixteenth of the time that a save takes. Without a round trip there is almost no spacing, so the nodes
+  send more and smaller messages, and they were already at 70% or more. Spacing should follow the load instead.
+
+`regional` also keeps writing through a cut, and pays at the heal: on an overloaded cluster of 12 machines, a 60 s cut ended with 255,000
+conflicts open, against 40,000 with `global`.

@@ -1,6 +1,6 @@
 //! Which file gets a path that several claim.
 
-use ogv_core::{Edit, EditId, Entry, FileId, Patch, Receipt, Source};
+use ogv_core::{EditId, Entry, FileId, Patch, Receipt, Source};
 use serde::{Deserialize, Serialize};
 
 /// What a file's name track came to, unless the file is deleted.
@@ -10,18 +10,6 @@ pub struct Claim {
     pub entry: Entry,
     /// The maker of the live name slot.
     pub source: Source,
-}
-
-impl Claim {
-    /// The claim of a file that `patch` creates, until a name edit arrives.
-    pub fn created(file: FileId, patch: &Patch, receipt: Receipt) -> Option<Claim> {
-        patch.edits.iter().find_map(|(index, edit)| match edit {
-            Edit::Create { entry, .. } if file.0 == (EditId { op: patch.op, index: *index }) => {
-                Some(Claim { file, entry: entry.clone(), source: source_of(patch, *index, receipt) })
-            }
-            _ => None,
-        })
-    }
 }
 
 pub(crate) fn source_of(patch: &Patch, index: u32, receipt: Receipt) -> Source {

@@ -14,6 +14,12 @@ use crate::{codec, fail};
 const PLANNED_GROUPS: usize = 16;
 const MOST_GROUPS: usize = 32;
 const SHARD_SETS: usize = 32;
+/// Each region lays the shards out in steps this many times the last one's, and cuts that order into runs. Of
+/// all strides, it spreads one region's run most evenly over the runs of the next two, whatever their lengths.
+const STRIDE: u8 = 49;
+/// The work of a seat, which takes writes and votes, against that of a copy.
+const SEAT_WORK: usize = 3;
+const COPY_WORK: usize = 2;
 
 /// An index into [`Layout::nodes`]. Permanent: a replaced machine keeps it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -49,6 +55,10 @@ impl ShardSet {
 
     pub fn covers(&self, other: &ShardSet) -> bool {
         self.0.iter().zip(other.0).all(|(own, other)| own & other == other)
+    }
+
+    pub fn meets(&self, other: &ShardSet) -> bool {
+        self.0.iter().zip(other.0).any(|(own, other)| own & other != 0)
     }
 
     pub fn iter(self) -> impl Iterator<Item = Shard> {
@@ -181,16 +191,27 @@ impl Layout {
         possible.sort_by_key(|&(_, index, _)| index);
         let group = |(_, _, seats)| Group { seats, copies: Vec::new(), retired: false };
         self.groups.extend(possible.into_iter().map(group));
-        for (index, group) in self.groups.iter_mut().enumerate() {
-            for ids in &regions {
-                if !group.holders().any(|id| ids.contains(&id)) {
-                    group.copies.push(ids[index % ids.len()]);
-                }
+        regions.iter().for_each(|ids| self.place_copies(&ids[..ids.len().min(SHARD_SETS)]));
+    }
+
+    /// Gives each group that a region lacks to the one of its `nodes` that has the least to do for others.
+    fn place_copies(&mut self, nodes: &[NodeId]) {
+        for index in 0..self.groups.len() {
+            let work = |id: &NodeId| {
+                let copies = self.groups.iter().filter(|group| group.copies.contains(id)).count();
+                COPY_WORK * copies + SEAT_WORK * usize::from(self.takes_writes(*id))
+            };
+            let is_held = |id: &NodeId| {
+                self.groups[index].holders().any(|holder| self.node(holder).region == self.node(*id).region)
+            };
+            if let Some(idlest) = nodes.iter().copied().min_by_key(work).filter(|id| !is_held(id)) {
+                self.groups[index].copies.push(idlest);
             }
         }
     }
 
-    /// Gives each region's nodes equal runs of shards.
+    /// Gives each region's nodes equal shares of the shards. Regions deal them differently, so that the reads
+    /// of a node that fails are spread over all the nodes of another region.
     pub fn spread_shards(&mut self) {
         self.spread_shards_sparing(&[]);
     }
@@ -198,11 +219,12 @@ impl Layout {
     /// The same, with none for the `spared`.
     pub fn spread_shards_sparing(&mut self, spared: &[NodeId]) {
         spared.iter().for_each(|id| self.nodes[usize::from(id.0)].shards = ShardSet::default());
-        for region in self.regions() {
+        for (index, region) in (0..).zip(self.regions()) {
+            let place = |shard: &Shard| usize::from(shard.0.wrapping_mul(STRIDE.wrapping_pow(index)));
             let ids: Vec<NodeId> = self.in_region(&region).filter(|id| !spared.contains(id)).collect();
             let sets = ids.len().min(SHARD_SETS);
             for (rank, id) in ids.iter().enumerate() {
-                let own = |shard: &Shard| usize::from(shard.0) * sets / Shard::COUNT == rank % sets;
+                let own = |shard: &Shard| place(shard) * sets / Shard::COUNT == rank % sets;
                 self.nodes[usize::from(id.0)].shards = Shard::all().filter(own).collect();
             }
         }

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ogv_core::{Code, Error, NodeId, Result, Shard, ShardSet, Token};
+use ogv_core::{Code, Error, NodeId, Result, Shard, ShardSet, Sums, Token};
 use ogv_view::PartSums;
 use tokio::time::sleep;
 
 use crate::Node;
 use crate::gather::{Part, Question};
 use crate::peers::PeerCall;
+use crate::topology::Topology;
 
 /// Files replayed between two comparisons, and the most patches that one of them may have.
 const SAMPLES: u32 = 128;
@@ -23,8 +24,9 @@ impl Node {
         let pause = LEAST_PAUSE.max(interval / SAMPLES);
         let mut compared = None;
         loop {
-            // Nodes that start together drift apart, and no region hashes for two others at once.
+            // Nodes that start together drift apart. The first to wake compares all, and the rest then skip a turn.
             let wait = interval.mul_f64(0.5 + (self.random() % 1000) as f64 / 1000.0);
+            let audits = self.vitals.audits.get();
             for _ in 0..wait.as_millis().div_ceil(pause.as_millis()) {
                 sleep(pause).await;
                 let random = self.random();
@@ -34,48 +36,92 @@ impl Node {
                     self.vitals.sampled_files.add(1);
                 }
             }
-            if let Ok(moment) = self.views.any().and_then(|live| live.view.now())
+            if self.vitals.audits.get() == audits
+                && let Ok(moment) = self.views.any().and_then(|live| live.view.now())
                 && compared.as_ref() != Some(&moment.token)
-                && self.compare(&moment.token).await
+                && (self.agrees_with_leader(&moment.token).await || self.compare(&moment.token).await)
             {
                 compared = Some(moment.token);
             }
         }
     }
 
-    /// Compares every view that shares a shard with this node's, and says whether there were two to compare.
-    /// Other followers are left out: they would only repeat a leader's fault, and each sees to itself.
-    async fn compare(self: &Arc<Self>, token: &Token) -> bool {
+    /// The sums of those `nodes` that answer.
+    async fn sums_of(self: &Arc<Self>, nodes: Vec<NodeId>, token: &Token) -> Vec<(NodeId, PartSums)> {
         let topology = self.topology();
-        let layout = topology.layout();
-        let own = layout.node(self.id).shards;
-        let shares = |id: &NodeId| own.iter().any(|it| layout.node(*id).shards.contains(it));
-        let sharing: Vec<NodeId> = topology.principals().filter(shares).collect();
-        if sharing.len() < 2 {
-            return false;
-        }
-        let answers = sharing.into_iter().map(async |id| {
-            let call = PeerCall::Part {
-                shards: layout.node(id).shards,
-                token: token.clone(),
-                question: Question::Sums,
-            };
+        let answers = nodes.into_iter().map(async |id| {
+            let shards = topology.layout().node(id).shards;
+            let call = PeerCall::Part { shards, token: token.clone(), question: Question::Sums };
             Some((id, self.call::<Part>(id, &call).await.ok()?.sums?))
         });
-        let answers: Vec<(NodeId, PartSums)> = join_all(answers).await.into_iter().flatten().collect();
-        for (id, part) in &answers {
-            let others = || answers.iter().filter(|(other, _)| other != id).map(|(_, theirs)| theirs);
-            if is_alone(part, others()) {
-                let reason = format!("its digests at {token} differ from the other regions'");
-                self.call::<()>(*id, &PeerCall::Distrust { shards: part.shards, reason }).await.ok();
-            }
-        }
-        self.vitals.audits.add(usize::from(answers.len() > 1));
-        answers.len() > 1
+        join_all(answers).await.into_iter().flatten().collect()
     }
 
-    pub(crate) fn distrust(&self, shards: ShardSet, reason: String) -> Result<()> {
-        self.views.exactly(shards)?.fail(Error::new(Code::Corrupt, reason));
+    /// A follower troubles the other regions only if it differs from its leader, whom they audit anyway.
+    async fn agrees_with_leader(self: &Arc<Self>, token: &Token) -> bool {
+        let topology = self.topology();
+        let Some(leader) = topology.leader_for(topology.layout().node(self.id).shards) else { return false };
+        let answers = self.sums_of(vec![self.id, leader], token).await;
+        let agrees = matches!(&answers[..], [(_, own), (_, theirs)] if own.sums == theirs.sums);
+        self.vitals.audits.add(usize::from(agrees));
+        agrees
+    }
+
+    /// Compares every view but those of other followers, which would only repeat a leader's fault. Says
+    /// whether any had another to compare with.
+    async fn compare(self: &Arc<Self>, token: &Token) -> bool {
+        let topology = self.topology();
+        let shards = |id: NodeId| topology.layout().node(id).shards;
+        let shares =
+            |id: &NodeId| topology.principals().any(|it| it != *id && shards(it).meets(&shards(*id)));
+        let answers = self.sums_of(topology.principals().filter(shares).collect(), token).await;
+        let others = |id| answers.iter().filter(move |(other, _)| *other != id).map(|(_, theirs)| theirs);
+        let mut odd =
+            Vec::from_iter(answers.iter().filter(|(id, it)| is_alone(it, others(*id))).map(|it| it.0));
+        if odd.is_empty() {
+            odd = self.odd_region(&topology, &answers);
+        }
+        let compared =
+            answers.iter().filter(|(id, part)| others(*id).any(|it| it.shards.meets(&part.shards)));
+        let verdicts = Vec::from_iter(compared.map(|(id, part)| {
+            let fault =
+                odd.contains(id).then(|| format!("its digests at {token} differ from the other regions'"));
+            (*id, PeerCall::Audited { shards: part.shards, fault })
+        }));
+        !join_all(verdicts.iter().map(|(id, call)| self.call::<()>(*id, call))).await.is_empty()
+    }
+
+    /// The index of operations has no sum for each shard, so only whole regions can be compared by it. These
+    /// are the views of one that differs from all others, where two of those agree.
+    fn odd_region(&self, topology: &Topology, answers: &[(NodeId, PartSums)]) -> Vec<NodeId> {
+        let total = |region: String| {
+            let near = || answers.iter().filter(|(id, _)| topology.layout().node(*id).region == region);
+            let (mut sums, mut nodes) = (Sums::default(), Vec::new());
+            for set in topology.splits(&region).first()? {
+                let (id, part) = near().find(|(_, part)| part.shards == *set)?;
+                sums.merge(&part.sums);
+                nodes.push(*id);
+            }
+            Some((sums, nodes))
+        };
+        let totals = Vec::from_iter(topology.layout().regions().into_iter().filter_map(total));
+        let is_unique = |sums: &Sums| totals.iter().filter(|(other, _)| other == sums).count() == 1;
+        let (unique, agreed): (Vec<_>, Vec<_>) = totals.iter().partition(|(sums, _)| is_unique(sums));
+        if agreed.is_empty() {
+            if unique.len() > 1 {
+                self.vitals.raise("the regions' digests differ; run `ogv verify --every-region`".into());
+            }
+            return Vec::new();
+        }
+        unique.into_iter().flat_map(|(_, nodes)| nodes.clone()).collect()
+    }
+
+    /// Takes the outcome of a comparison that this node's view of `shards` was in.
+    pub(crate) fn audited(&self, shards: ShardSet, fault: Option<String>) -> Result<()> {
+        self.vitals.audits.add(1);
+        if let Some(fault) = fault {
+            self.views.exactly(shards)?.fail(Error::new(Code::Corrupt, fault));
+        }
         Ok(())
     }
 }

@@ -1,19 +1,20 @@
 //! Reads that span shards. One exact cut is picked, and every shard answers at it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::{Changed, Conflicted, Content, Page};
 use ogv_core::{Code, Digests, Error, FileId, RepoPath, Result, Shard, ShardSet, Sums, Token, fail};
 use ogv_view::{Moment, PartSums, Sought};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Node;
 use crate::answer::{SLOW_HEDGE_DELAY, page};
 use crate::peers::PeerCall;
-use crate::topology::by_route;
+use crate::scatter::all_of;
 
 /// An answer stops growing once it has this many bytes.
 pub const ANSWER_BYTES: usize = 8 << 20;
@@ -44,6 +45,38 @@ pub struct Part {
     conflicted: Vec<Conflicted>,
     more: bool,
     pub sums: Option<PartSums>,
+}
+
+/// The parts that have come, by the shards of the view that gave each.
+#[derive(Default)]
+struct Cover {
+    parts: BTreeMap<ShardSet, Part>,
+    /// Whether a file may be in two of the parts that make an answer.
+    may_overlap: bool,
+}
+
+impl Cover {
+    fn missing(&self) -> ShardSet {
+        Shard::all().filter(|&shard| !self.parts.keys().any(|set| set.contains(shard))).collect()
+    }
+
+    /// The sets of `split` that are still worth asking.
+    fn lacking(&self, split: &[ShardSet]) -> Vec<ShardSet> {
+        let missing = self.missing();
+        let helps = |set: &ShardSet| {
+            if self.may_overlap { set.meets(&missing) } else { !self.parts.contains_key(set) }
+        };
+        split.iter().copied().filter(helps).collect()
+    }
+
+    /// The parts of a whole answer, if there is one.
+    fn take(&mut self, splits: &[Vec<ShardSet>]) -> Option<Vec<Part>> {
+        match splits.iter().find(|split| split.iter().all(|set| self.parts.contains_key(set))) {
+            Some(whole) => whole.iter().map(|set| self.parts.remove(set)).collect(),
+            None => (self.may_overlap && splits.len() > 1 && self.missing() == ShardSet::default())
+                .then(|| std::mem::take(&mut self.parts).into_values().collect()),
+        }
+    }
 }
 
 impl Node {
@@ -79,7 +112,8 @@ impl Node {
         }
     }
 
-    /// Asks views that hold every shard once: this region's, or where one fails, its like elsewhere.
+    /// Asks views that hold every shard between them: this region's, and where one fails or is silent for
+    /// `delay`, those of the next region that have its shards. Sums add up only over one whole split.
     async fn gather(
         self: &Arc<Self>,
         question: Question,
@@ -91,26 +125,43 @@ impl Node {
         let mut regions = topology.layout().regions();
         regions.sort_by_key(|region| *region != topology.layout().node(self.id).region);
         regions.truncate(if reach == Reach::OwnRegion { 1 } else { regions.len() });
-        let mut outcome =
-            Err(Error::new(Code::Unavailable, "the layout's shards overlap; run `ogv cluster rebalance`"));
-        let mut tried = Vec::new();
+        let mut splits: Vec<Vec<ShardSet>> = Vec::new();
         for split in regions.iter().flat_map(|region| topology.splits(region)) {
-            if outcome.as_ref().is_err_and(Error::retryable) && !tried.contains(&split) {
-                let parts = split.iter().map(async |&shards| {
-                    let call = PeerCall::Part {
-                        shards,
-                        token: Token::clone(&moment.token),
-                        question: question.clone(),
-                    };
-                    let mut route = topology.route(|set| *set == shards).to_vec();
-                    route.retain(|&id| reach == Reach::Anywhere || topology.is_near(id));
-                    self.call_any(&route, delay, &call).await
-                });
-                outcome = try_join_all(parts).await;
-                tried.push(split);
+            if !splits.contains(&split) {
+                splits.push(split);
             }
         }
-        outcome
+        let ask = async |shards: ShardSet| {
+            let call =
+                PeerCall::Part { shards, token: Token::clone(&moment.token), question: question.clone() };
+            let mut route = topology.route(|set| *set == shards).to_vec();
+            route.retain(|&id| reach == Reach::Anywhere || topology.is_near(id));
+            (shards, self.call_any::<Part>(&route, delay, &call).await)
+        };
+        let mut cover = Cover { may_overlap: !matches!(question, Question::Sums), ..Cover::default() };
+        let (mut running, mut failure) = (FuturesUnordered::new(), None);
+        for (index, split) in splits.iter().enumerate() {
+            let asked = cover.lacking(split);
+            running.extend(asked.iter().copied().map(&ask));
+            let is_last = index + 1 == splits.len();
+            let (deadline, mut awaited) = (Instant::now() + if is_last { NEVER } else { delay }, asked);
+            while (is_last || !awaited.is_empty())
+                && let Ok(Some((shards, outcome))) = timeout_at(deadline, running.next()).await
+            {
+                awaited.retain(|set| *set != shards);
+                match outcome {
+                    Ok(part) => drop(cover.parts.insert(shards, part)),
+                    Err(error) if error.retryable() => failure = Some(error),
+                    Err(error) => return Err(error),
+                }
+                if let Some(parts) = cover.take(&splits[..=index]) {
+                    return Ok(parts);
+                }
+            }
+        }
+        Err(failure.unwrap_or_else(|| {
+            Error::new(Code::Unavailable, "the layout's shards overlap; run `ogv cluster rebalance`")
+        }))
     }
 
     pub(crate) async fn digest(self: &Arc<Self>, reach: Reach, moment: &Moment) -> Result<Digests> {
@@ -163,20 +214,18 @@ impl Node {
         moment: &Moment,
     ) -> Result<Vec<Content>> {
         let (topology, files) = (self.topology(), &files[..files.len().min(FILES_PER_CALL)]);
-        let groups = by_route(files.iter().map(|&file| topology.serving(Shard::of_file(file))));
-        if groups.len() <= 1
+        let own = topology.layout().node(self.id).shards;
+        if files.iter().all(|&file| own.contains(Shard::of_file(file)))
             && let Ok(contents) = self.contents_here(files.to_vec(), &moment.token).await
         {
             return Ok(contents);
         }
-        let answers = groups.into_iter().map(async |(route, indexes)| {
-            let call = PeerCall::Contents {
-                files: indexes.iter().map(|&at| files[at]).collect(),
-                token: Token::clone(&moment.token),
-            };
-            Ok::<_, Error>((indexes, self.call_any(route, SLOW_HEDGE_DELAY, &call).await?))
-        });
-        Ok(in_order(try_join_all(answers).await?, content_bytes))
+        let routes = files.iter().map(|&file| topology.serving(Shard::of_file(file))).collect();
+        let ask = |indexes: &[usize]| PeerCall::Contents {
+            files: indexes.iter().map(|&at| files[at]).collect(),
+            token: Token::clone(&moment.token),
+        };
+        Ok(in_order(all_of(self.scatter(routes, SLOW_HEDGE_DELAY, &ask).await)?, content_bytes))
     }
 
     pub(crate) async fn contents_here(&self, files: Vec<FileId>, token: &Token) -> Result<Vec<Content>> {
@@ -208,7 +257,8 @@ fn merge<T: Serialize>(
     let end = pages.iter().filter(|page| page.more).filter_map(|page| page.items.last()).map(&key).min();
     let mut items: Vec<T> = pages.into_iter().flat_map(|page| page.items).collect();
     items.retain(|item| end.is_none_or(|end| key(item) <= end));
-    items.sort_by_key(key);
+    items.sort_by_key(&key);
+    items.dedup_by_key(|item| key(item));
     let page = Page::of(items, page(limit));
     Page { more: end.is_some() || page.more, ..page }
 }
@@ -249,7 +299,7 @@ mod tests {
             let changed = indexes.iter().map(|&at| Changed { file: file(at), before: None, after: None });
             Part { changed: changed.collect(), more, ..Part::default() }
         };
-        let parts = vec![part(&[1, 3], true), part(&[2, 9], false)];
+        let parts = vec![part(&[1, 3], true), part(&[2, 3, 9], false)];
         let page = merge(parts, 100, |part| part.changed, |item| item.file);
         assert!(page.more && page.items.iter().map(|item| item.file).eq([1, 2, 3].map(file)));
     }

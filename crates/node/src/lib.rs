@@ -19,6 +19,7 @@ mod operations;
 mod packer;
 mod peers;
 mod relay;
+mod scatter;
 mod status;
 mod topology;
 mod trail;

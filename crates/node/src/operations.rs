@@ -5,10 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
 use ogv_core::api::{Filter, OpKind, Page, Reply, Stored, Summary, Target};
 use ogv_core::{
-    Body, Edit, Error, OpId, Pack, Position, Receipt, RepoPath, Result, Shard, Signed, StreamId, Token, fail,
+    Body, Edit, OpId, Pack, Position, Receipt, RepoPath, Result, Shard, Signed, StreamId, Token, fail,
 };
 use ogv_net::HEDGE_DELAY;
 use ogv_view::{Located, Moment, Standing, View};
@@ -19,7 +18,7 @@ use crate::feed::bytes_of;
 use crate::follow::LiveView;
 use crate::gather::{ANSWER_BYTES, in_order, up_to_answer_size};
 use crate::peers::PeerCall;
-use crate::topology::by_route;
+use crate::scatter::all_of;
 use crate::{Node, sized};
 
 const OPERATIONS_PER_CALL: usize = 1024;
@@ -40,19 +39,19 @@ impl Node {
         exact: bool,
     ) -> Vec<Result<Option<Located>>> {
         let topology = self.topology();
-        let groups = by_route(ops.iter().map(|&op| topology.serving(Shard::of_op(op))));
-        let answers = groups.into_iter().map(async |(route, indexes)| {
-            let call = PeerCall::Locate {
-                ops: indexes.iter().map(|&at| ops[at]).collect(),
-                token: token.clone(),
-                exact,
-            };
-            (indexes, self.call_any::<Vec<Option<Located>>>(route, HEDGE_DELAY, &call).await)
-        });
+        let routes = ops.iter().map(|&op| topology.serving(Shard::of_op(op))).collect();
+        let ask = |indexes: &[usize]| PeerCall::Locate {
+            ops: indexes.iter().map(|&at| ops[at]).collect(),
+            token: token.clone(),
+            exact,
+        };
         let mut located = vec![Ok(None); ops.len()];
-        for (indexes, answer) in join_all(answers).await {
-            for (rank, index) in indexes.into_iter().enumerate() {
-                located[index] = answer.as_ref().map(|found| found[rank]).map_err(Error::clone);
+        for (indexes, outcome) in self.scatter::<Vec<Option<Located>>>(routes, HEDGE_DELAY, &ask).await {
+            match outcome {
+                Ok(answers) => (answers.into_iter())
+                    .flat_map(|(indexes, found)| indexes.into_iter().zip(found))
+                    .for_each(|(index, found)| located[index] = Ok(found)),
+                Err(error) => indexes.into_iter().for_each(|index| located[index] = Err(error.clone())),
             }
         }
         located
@@ -102,7 +101,7 @@ impl Node {
     }
 
     /// Asks the stores that hold them about a prefix of `ops`.
-    async fn ask_stores<T: DeserializeOwned>(
+    async fn ask_stores<T: DeserializeOwned + Send>(
         self: &Arc<Self>,
         ops: &[OpId],
         located: &[Located],
@@ -114,11 +113,9 @@ impl Node {
             if at.number == 0 { Ok(&topology.nearest) } else { topology.holding_stream(at.stream) }
         };
         let routes = located.iter().map(|found| route(found.position)).collect::<Result<Vec<_>>>()?;
-        let answers = by_route(routes.into_iter()).into_iter().map(async |(route, indexes)| {
-            let call = call(indexes.iter().map(|&at| (ops[at], located[at].position)).collect());
-            Ok::<_, Error>((indexes, self.call_any(route, SLOW_HEDGE_DELAY, &call).await?))
-        });
-        Ok(in_order(try_join_all(answers).await?, size))
+        let ask =
+            |indexes: &[usize]| call(indexes.iter().map(|&at| (ops[at], located[at].position)).collect());
+        Ok(in_order(all_of(self.scatter(routes, SLOW_HEDGE_DELAY, &ask).await)?, size))
     }
 
     pub(crate) async fn operations(self: &Arc<Self>, ids: &[OpId], moment: &Moment) -> Result<Vec<Stored>> {

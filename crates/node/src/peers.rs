@@ -60,9 +60,9 @@ pub enum PeerCall {
     },
     Frontier,
     Serves(ShardSet),
-    Distrust {
+    Audited {
         shards: ShardSet,
-        reason: String,
+        fault: Option<String>,
     },
     Status,
     GetLayout,
@@ -195,7 +195,7 @@ impl Node {
             PeerCall::Relay { shards, cut } => reply(self.relay(shards, cut).await),
             PeerCall::Frontier => reply(Ok(self.frontier_here())),
             PeerCall::Serves(shards) => reply(self.views.exactly(shards).map(drop)),
-            PeerCall::Distrust { shards, reason } => reply(self.distrust(shards, reason)),
+            PeerCall::Audited { shards, fault } => reply(self.audited(shards, fault)),
             PeerCall::Status => reply(Ok(self.status())),
             PeerCall::GetLayout => reply(Ok(self.layout())),
             PeerCall::PutLayout(layout) => reply(self.adopt(*layout).await),

@@ -29,7 +29,7 @@ impl Counter {
         self.0.fetch_add(count as u64, Relaxed);
     }
 
-    fn get(&self) -> f64 {
+    pub fn get(&self) -> f64 {
         self.0.load(Relaxed) as f64
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ogv_core::{Layout, NodeId, Result, Shard, ShardSet, SignedLayout, StreamId, codec, fail};
+use ogv_core::{Group, Layout, NodeId, Result, Shard, ShardSet, SignedLayout, StreamId, codec, fail};
 use ogv_disk::Disk;
 
 const FILE: &str = "layout";
@@ -36,10 +36,15 @@ impl Topology {
         let mut nearest: Vec<NodeId> = layout.ids().collect();
         nearest.rotate_left(me.0.into());
         nearest.sort_by_key(|&id| layout.node(id).region != layout.node(me).region);
-        let those =
-            |wanted: &dyn Fn(NodeId) -> bool| nearest.iter().copied().filter(|&id| wanted(id)).collect();
-        let groups =
-            layout.groups.iter().map(|group| those(&|id| group.holders().any(|it| it == id))).collect();
+        // Where a region has several holders of a group, its nodes share them out.
+        let rank = layout.in_region(&layout.node(me).region).take_while(|&id| id != me).count();
+        let holding = |group: &Group| {
+            let mut route: Vec<NodeId> = group.holders().collect();
+            route.rotate_left(rank % group.seats.len());
+            route.sort_by_key(|&id| (id != me, layout.node(id).region != layout.node(me).region));
+            Route::from(route)
+        };
+        let groups = layout.groups.iter().map(holding).collect();
         let leaders = [layout.leaders(), layout.leaders_with(former.iter().copied())];
         let mut topology = Topology {
             me,
@@ -170,11 +175,4 @@ impl Topology {
         };
         [present, former].into_iter().filter_map(tidy).collect()
     }
-}
-
-/// The indexes of `routes`, gathered by route.
-pub fn by_route<'a>(routes: impl Iterator<Item = &'a Route>) -> BTreeMap<&'a Route, Vec<usize>> {
-    let mut found: BTreeMap<_, Vec<usize>> = BTreeMap::new();
-    routes.enumerate().for_each(|(index, route)| found.entry(route).or_default().push(index));
-    found
 }

@@ -57,3 +57,37 @@ fn past_a_size_further_nodes_are_followers() {
         assert_eq!(layout.groups.len(), 32);
     }
 }
+
+fn plan_of(placement: Placement, sizes: [usize; 3]) -> Layout {
+    let regions = ["a", "b", "c"].iter().zip(sizes).map(|(name, size)| name.repeat(size)).collect::<String>();
+    Layout::plan(ClusterId(1), Default::default(), placement, nodes(&regions))
+}
+
+#[test]
+fn a_nodes_shards_are_spread_over_every_node_of_each_other_region() {
+    for sizes in [[8, 8, 8], [10, 8, 6], [9, 8, 7], [6, 6, 6], [2, 3, 4], [16, 16, 16], [32, 32, 32]] {
+        let layout = plan_of(Placement::Global, sizes);
+        let size = |node: &NodeInfo| layout.in_region(&node.region).count() as f64;
+        for node in &layout.nodes {
+            assert!((node.shards.iter().count() as f64 - 256.0 / size(node)).abs() < 1.0);
+            for other in layout.nodes.iter().filter(|other| other.region != node.region) {
+                let shared = node.shards.iter().filter(|&shard| other.shards.contains(shard)).count() as f64;
+                assert!((shared - 256.0 / size(node) / size(other)).abs() < 2.0, "{sizes:?}: {shared}");
+            }
+        }
+    }
+}
+
+#[test]
+fn unequal_regions_have_as_many_global_groups_as_the_smallest_has_nodes() {
+    assert_eq!(groups(Placement::Global, "aaaaabbbbccc", ""), ["abc+"; 3]);
+}
+
+#[test]
+fn copies_go_first_to_nodes_without_a_seat() {
+    let layout = plan_of(Placement::Regional, [8, 8, 8]);
+    for id in layout.ids() {
+        let copies = layout.groups.iter().filter(|group| group.copies.contains(&id)).count();
+        assert_eq!(copies, if layout.takes_writes(id) { 0 } else { 2 });
+    }
+}

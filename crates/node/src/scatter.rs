@@ -1,0 +1,81 @@
+//! Calls about many things that different nodes have.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, join_all};
+use ogv_core::{NodeId, Result};
+use ogv_net::hedged;
+use serde::de::DeserializeOwned;
+
+use crate::Node;
+use crate::peers::PeerCall;
+use crate::topology::Route;
+
+/// Some items' indexes, and one node's answer about them.
+pub type Answer<T> = (Vec<usize>, T);
+
+/// The items that went to one node first, and their answers from wherever those came.
+pub type Outcome<T> = Answer<Result<Vec<Answer<T>>>>;
+
+/// What to ask about the items with these indexes.
+type Ask<'a> = &'a (dyn Fn(&[usize]) -> PeerCall + Sync);
+
+/// The rest of a route, and the items that have it.
+type Bound<'a> = (&'a [NodeId], &'a [usize]);
+
+impl Node {
+    /// Asks about each item along its route, with one call for all that go to the same node next.
+    pub(crate) async fn scatter<'a, T: DeserializeOwned + Send>(
+        self: &Arc<Self>,
+        routes: Vec<&'a Route>,
+        delay: Duration,
+        ask: Ask<'a>,
+    ) -> Vec<Outcome<T>> {
+        let mut by_route: BTreeMap<&Route, Vec<usize>> = BTreeMap::new();
+        routes
+            .into_iter()
+            .enumerate()
+            .for_each(|(index, route)| by_route.entry(route).or_default().push(index));
+        let routes = Vec::from_iter(by_route.keys().map(|route| self.peers.by_distance(route)));
+        let bound = routes.iter().zip(by_route.values()).map(|(route, items)| (&route[..], &items[..]));
+        self.scatter_on(bound.collect(), delay, ask).await
+    }
+
+    fn scatter_on<'a, T: DeserializeOwned + Send + 'a>(
+        self: &'a Arc<Self>,
+        bound: Vec<Bound<'a>>,
+        delay: Duration,
+        ask: Ask<'a>,
+    ) -> BoxFuture<'a, Vec<Outcome<T>>> {
+        let mut by_node: BTreeMap<Option<NodeId>, Vec<Bound>> = BTreeMap::new();
+        for (route, items) in bound {
+            let rest = route.get(1..).unwrap_or_default();
+            by_node.entry(route.first().copied()).or_default().push((rest, items));
+        }
+        Box::pin(join_all(by_node.into_iter().map(move |(next, rest)| async move {
+            let mut items = Vec::from_iter(rest.iter().flat_map(|(_, items)| items.iter().copied()));
+            items.sort_unstable();
+            // That node, and then whoever comes after it for each item.
+            let attempts = next.into_iter().flat_map(|next| [Some(next), None]).collect::<Vec<_>>();
+            let outcome = hedged(attempts, delay, |to| {
+                let (items, rest) = (&items, &rest);
+                async move {
+                    if let Some(to) = to {
+                        return Ok(vec![(items.clone(), self.call(to, &ask(items)).await?)]);
+                    }
+                    all_of(self.scatter_on(rest.clone(), delay, ask).await)
+                }
+            });
+            let outcome = outcome.await;
+            (items, outcome)
+        })))
+    }
+}
+
+/// Every answer of a scatter, or its first failure.
+pub fn all_of<T>(outcomes: Vec<Outcome<T>>) -> Result<Vec<Answer<T>>> {
+    let answers = outcomes.into_iter().map(|(_, outcome)| outcome).collect::<Result<Vec<_>>>()?;
+    Ok(answers.into_iter().flatten().collect())
+}

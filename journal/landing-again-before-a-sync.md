@@ -31,11 +31,25 @@ contenders: in the middle one both attempts were open, and `decide --all` would 
 together, and the drop is acknowledged before the new edit is sent, which gives 2, 0 and 2. One batch for both was weighed, but
 a node admits a batch's operations in no fixed order.
 
+## Saying a line again was the fault
+
+Two races were left, both found by reading. Someone could absorb the old attempt between the read and the drop, and a reader on another
+node could have the new edit without the drop. A test of the first, which signs a decision, lands again and then sends the decision, gave
+`a b x y y z`. No order of two operations closes them: the new edit and the old each *wrote* `y`, and keeping all goes by who wrote a line.
+
+| Option | Why not |
+|---|---|
+| Keeping all compares text | Two agents' equal lines, such as `end`, are different lines |
+| The new edit copies the old one's lines, or settles it | Either makes the old one a parent, and its depth then displaces the rival |
+| **The new edit builds on the old, and also keeps the rival** | Chosen |
+
+An edit that needs two rivals can never apply, however deep it is, so it waits in their conflict. It is one operation, and writes only what
+is new. The decisions for held chains were there already. The cost is one more contender for each land, so `--keep NAME` now means the end of
+that author's chain. And taking back only the contested hunk no longer lets the other hunks apply by themselves: that takes a decision.
+
+The drop stays for a change that leaves no line of the old attempt, such as another value, a binary or a name. Nothing can double there.
+
 ## What is left
 
-- After deciding for your own edit, changing the same lines before a sync makes a needless conflict, if the tree's file
-  also differs elsewhere. Nothing is lost.
-- If someone absorbs the old attempt between the read and the drop, keeping every block of the new one can double it.
-  This is from reading the code; no test has shown it.
-- The new edit does not name the drop, which would lend it depth. If the client changes node between the two, a reader that
-  lags on the first node's stream can still see both attempts for a moment. This too is from reading the code.
+After deciding for your own edit, changing the same lines before a sync makes a needless conflict, if the tree's file
+also differs elsewhere. Nothing is lost.

@@ -20,7 +20,8 @@ Three of the next 40,000 seeds still failed, with no race at all. An undo had mo
 and left the half that placed it. I first guessed that a held undo was being taken, and that repair changed nothing. A decision now leaves out any
 line that stands elsewhere in what it read. All 40,000 pass.
 
-## What is left
+## Decisions from a range of lines
 
-- A decision made from a range of lines, as `ogv resolve` reads, does not see a line that was moved outside that range.
-- A working copy that lands twice over a held edit [can still be doubled](landing-again-before-a-sync.md#what-is-left) by keeping all.
+`ogv resolve` reads only the lines around a file's conflicts, so it did not see that a line which a held undo brings back stood elsewhere by
+then. A test showed it twice. Keeping all or merging now needs the whole file if a held edit copies lines, which only undos and imports do.
+`Draft::take` on a range is still blind in that way. Every interface gives it the whole file; only the load generator, which moves no lines, does not.

@@ -80,17 +80,16 @@ impl Client {
     /// The contender that `name` means: the start of its operation's id, or its author's name.
     pub async fn contender(&self, view: &FileView, conflict: &Conflict, name: &str) -> Result<EditId> {
         let (authors, digits) = (self.authors_of(view).await?, name.to_ascii_lowercase());
-        let sources = conflict
-            .contenders
-            .iter()
-            .map(|each| (each.proposal == Proposal::Drop, view.source(each.source)));
         let is_meant = |source: &ogv_core::Source| {
             !name.is_empty() && source.edit.op.to_string().starts_with(&digits)
                 || authors.name(source) == name
         };
-        let mut meant = Vec::from_iter(
-            sources.filter(|(_, source)| is_meant(source)).map(|(drops, source)| (drops, source.edit)),
-        );
+        let named = conflict.contenders.iter().filter(|each| is_meant(view.source(each.source)));
+        // The end of a held chain stands for all of it.
+        let under = BTreeSet::from_iter(named.clone().flat_map(|each| &each.builds_on));
+        let ends = named.filter(|each| !under.contains(&each.source));
+        let mut meant =
+            Vec::from_iter(ends.map(|each| (each.proposal == Proposal::Drop, view.source(each.source).edit)));
         // One operation may be here as a change and as the drops that go with it.
         meant.sort();
         match meant.first() {

@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::Grain;
 use crate::contest::{require_sides, sides};
 use crate::diff::diff;
-use crate::hunks::{FileDraft, Replacement, require_lines};
+use crate::hunks::{FileDraft, Replacement, require_lines, require_whole};
 use crate::line::{Line, Origin, is_opaque, join, lines_of, own_lines};
 use crate::merge::{merge_by, merge_lines};
 
@@ -88,6 +88,8 @@ impl<'a> Blend<'a> {
             unplaced.extend(own.filter_map(|line| line.origin));
         }
         if originals.iter().any(|original| copies_lines(original)) {
+            // A line that it brings back may stand anywhere by now.
+            require_whole(self.view)?;
             origins(&self.standing).for_each(|origin| _ = unplaced.remove(&origin));
         }
         for (at, cluster) in clusters(originals) {
@@ -137,7 +139,7 @@ impl<'a> Blend<'a> {
 }
 
 /// Whether its own hunks bring back lines that others wrote, as an undo's do.
-fn copies_lines(contender: &Contender) -> bool {
+pub(crate) fn copies_lines(contender: &Contender) -> bool {
     let mut own = sides(contender).iter().flat_map(own_lines);
     own.any(|line| line.origin.is_some_and(|(writer, _)| writer != contender.source))
 }

@@ -9,7 +9,7 @@ use ogv_core::{
     Side, SourceIx, TrackKind, fail, split_lines,
 };
 
-use crate::blend::{Blend, credit};
+use crate::blend::{Blend, copies_lines, credit};
 use crate::contest::{Contest, Held, contenders, find_conflict, in_tree, require_sides, sides};
 use crate::draft::has_lines;
 use crate::hunks::{FileDraft, Replacement, require_whole};
@@ -85,7 +85,9 @@ pub fn other_files(view: &FileView, conflict: ConflictId) -> Vec<FileId> {
 
 /// The lines that a view must hold for its conflicts to be decided, other than by [`Decision::File`].
 pub fn lines_needed(view: &FileView) -> Range<u32> {
-    if view.conflicts.iter().any(|conflict| conflict.kind != ConflictKind::Contended(TrackKind::Content)) {
+    if view.conflicts.iter().any(|conflict| conflict.kind != ConflictKind::Contended(TrackKind::Content))
+        || contenders(view).any(|each| !each.in_tree && each.settles.is_empty() && copies_lines(each))
+    {
         return 0..view.total_lines;
     }
     let stretches = contenders(view).filter(|each| !each.in_tree).flat_map(sides).map(|side| side.at.clone());

@@ -5,10 +5,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::{
-    Blob, Edit, Entry, FileId, FileView, Hash, Mode, OpId, Piece, Receipt, RepoPath, Result, SourceIx,
-    TrackKind, fail, limits, split_lines,
+    Blob, ConflictKind, Contender, Edit, Entry, FileId, FileView, Hash, Mode, OpId, Piece, Receipt, RepoPath,
+    Result, SourceIx, TrackKind, fail, limits, split_lines,
 };
 
+use crate::contest::in_tree;
 use crate::hunks::{FileDraft, Replacement, require_lines, require_whole};
 use crate::{Change, diff_lines, is_binary, is_blob};
 
@@ -141,6 +142,20 @@ impl Draft {
     /// Brings a deleted file back, with its lines and their authors.
     pub fn restore(&mut self, view: &FileView, entry: Entry) -> Result<()> {
         self.set_entry(view, Some(entry))
+    }
+
+    /// Keeps the change to a file's lines out of the tree until a decision, if it is built on edits that are
+    /// held in `now`. Its depth would otherwise displace their rivals, just because the loser edited twice.
+    /// `now` is a later view of the file, with its conflicts in outline at least.
+    pub fn wait_with_held(&mut self, now: &FileView) {
+        let Some(file) = self.changed.get_mut(&now.file) else { return };
+        let spans = file.edits.iter().flat_map(Edit::hunks).flat_map(|hunk| &hunk.spends);
+        let makers = BTreeSet::from_iter(spans.map(|span| span.edit));
+        let is_under = |each: &Contender| !each.in_tree && makers.contains(&now.source(each.source).edit);
+        let on_lines =
+            now.conflicts.iter().filter(|it| it.kind == ConflictKind::Contended(TrackKind::Content));
+        let rivals = on_lines.filter(|conflict| conflict.contenders.iter().any(is_under)).flat_map(in_tree);
+        file.keep(now, &BTreeSet::from_iter(rivals.map(|rival| rival.source)));
     }
 
     /// Notes the receipt of a parent that came from no view, such as a chunk that the caller sent.

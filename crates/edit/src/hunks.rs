@@ -84,6 +84,18 @@ impl FileDraft {
         Ok(makers)
     }
 
+    /// Makes each edit with hunks need `kept` too. One that needs two rivals can never apply, so it stays open.
+    pub fn keep(&mut self, view: &FileView, kept: &BTreeSet<SourceIx>) {
+        let kept = Vec::from_iter(kept.iter().map(|&source| self.refer(view, source)));
+        for edit in &mut self.edits {
+            if let Edit::Content { hunks, keeps, .. } = edit
+                && !hunks.is_empty()
+            {
+                keeps.extend(&kept);
+            }
+        }
+    }
+
     /// Drops the quiet copies of `makers`, which would otherwise open as conflicts once those are built on.
     pub fn drop_copies(&mut self, view: &FileView, track: TrackKind, makers: &BTreeSet<SourceIx>) {
         for &(applied, copy) in view.quiet_copies.iter().filter(|(applied, _)| makers.contains(applied)) {

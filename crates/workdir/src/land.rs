@@ -1,12 +1,14 @@
 //! Turns local changes into one signed change, each against the version of its file that was last seen.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::{Client, Landed};
 use ogv_core::api::Target;
 use ogv_core::{
-    ConflictKind, EditId, Entry, FileId, FileView, RepoPath, Result, Token, Wanted, WantedConflicts,
+    ConflictKind, EditId, Entry, FileId, FileView, RepoPath, Result, Token, TrackKind, Wanted,
+    WantedConflicts,
 };
 use ogv_edit::{Draft, diff_lines, is_binary, predict};
 
@@ -35,7 +37,7 @@ struct Prepared {
     upload: Option<Upload>,
     /// What an existing file's edits are made against.
     view: Option<FileView>,
-    /// The file in the tree, if the change replaces edits that are held there.
+    /// The file in the tree, if it has not come to agree with this copy.
     contested: Option<FileView>,
 }
 
@@ -83,7 +85,7 @@ impl WorkingCopy {
             self.record(client, &outcomes, &current, None).await.map(|()| None)?
         } else {
             let mut sealed = draft.seal(client.signer(), &about)?;
-            // Just before the change shows: if both attempts were open at once, keeping all would double lines.
+            // Just before the change shows, so that no conflict names both attempts.
             let last = sealed.stages.len() - 1;
             sealed.stages.splice(last..last, withdrawal.into_iter().flat_map(|it| it.stages));
             Some(self.send(client, Pending::new(&sealed, outcomes, current), &sealed).await?)
@@ -126,15 +128,16 @@ impl WorkingCopy {
                 // The tree has come to agree with this copy, by a decision say.
                 (view, prepared.outcome.caught_up) = (now, true);
             } else {
-                // Building on a held edit would be a private chain, whose depth would displace the rival.
-                let held = held_in(&now);
-                let built_on = prepared.built_on(was, &view).into_iter();
-                let mut replaced = built_on
-                    .filter(|edit| held.contains(edit) && self.state.ahead(file).contains(edit))
-                    .collect();
-                view = lineage.view(&mut replaced)?;
-                prepared.contested = (!replaced.is_empty()).then_some(now);
-                prepared.outcome.replaced = replaced;
+                let (held, built_on) = (held_in(&now), prepared.built_on(was, &view));
+                let own = |edit: &&EditId| held.contains_key(edit) && self.state.ahead(file).contains(edit);
+                let mut replaced = BTreeSet::from_iter(built_on.iter().filter(own).copied());
+                let mut without = lineage.view(&mut replaced)?;
+                // A line that two edits wrote could be kept twice, so the change then builds on the first.
+                if prepared.keeps_lines_of(&replaced, &view) {
+                    replaced.retain(|edit| held.get(edit) == Some(&TrackKind::Name));
+                    without = lineage.view(&mut replaced)?;
+                }
+                (view, prepared.outcome.replaced, prepared.contested) = (without, replaced, Some(now));
             }
         }
         Ok(Prepared { view: Some(view), ..prepared })
@@ -142,27 +145,37 @@ impl WorkingCopy {
 }
 
 impl Prepared {
+    /// The lines of `view` that this change replaces.
+    fn replaced_lines(&self, view: &FileView) -> Vec<Range<usize>> {
+        let has_lines =
+            |text: &[u8]| view.lines.blob.is_none() && !is_binary(&view.lines.text) && !is_binary(text);
+        match &self.upload {
+            Some(Upload::Bytes(text)) if has_lines(text) => {
+                diff_lines(&view.lines.text, text).into_iter().map(|change| change.before).collect()
+            }
+            whole => whole.iter().map(|_| 0..view.total_lines as usize).collect(),
+        }
+    }
+
+    fn keeps_lines_of(&self, edits: &BTreeSet<EditId>, view: &FileView) -> bool {
+        if edits.is_empty() {
+            return false;
+        }
+        let mut theirs = Vec::from_iter(view.authors(&view.lines).map(|author| edits.contains(&author.edit)));
+        self.replaced_lines(view).into_iter().for_each(|lines| theirs[lines].fill(false));
+        theirs.contains(&true)
+    }
+
     /// The edits whose gaps or name this change would spend.
     fn built_on(&self, was: &Was, view: &FileView) -> BTreeSet<EditId> {
         let gaps = Vec::from_iter(predict::items(&view.gaps).map(|(maker, _)| maker));
-        let has_lines =
-            |text: &[u8]| view.lines.blob.is_none() && !is_binary(&view.lines.text) && !is_binary(text);
-        let mut makers = match &self.upload {
-            Some(Upload::Bytes(text)) if has_lines(text) => {
-                let changes = diff_lines(&view.lines.text, text).into_iter();
-                changes.flat_map(|change| &gaps[change.before.start..=change.before.end]).copied().collect()
-            }
-            Some(_) => gaps,
-            None => Vec::new(),
-        };
+        let spent = self.replaced_lines(view).into_iter().flat_map(|lines| &gaps[lines.start..=lines.end]);
+        let mut makers = Vec::from_iter(spent.copied());
         makers.extend((self.outcome.entry().as_ref() != Some(&was.entry)).then_some(view.named_by));
         makers.into_iter().map(|maker| view.source(maker).edit).collect()
     }
 
     fn draft(self, draft: &mut Draft, withdrawal: &mut Draft) -> Result<Outcome> {
-        if let Some(contested) = &self.contested {
-            withdrawal.give_up_all(contested, self.outcome.replaced.iter().copied());
-        }
         match (&self.view, self.outcome.entry(), self.upload) {
             (Some(view), Some(entry), upload) => {
                 upload.map_or(Ok(()), |upload| upload.write(draft, view))?;
@@ -172,13 +185,20 @@ impl Prepared {
             (None, Some(entry), Some(upload)) => upload.create(draft, entry)?,
             (None, ..) => unreachable!("a new file has a path and bytes"),
         }
+        if let Some(contested) = &self.contested {
+            withdrawal.give_up_all(contested, self.outcome.replaced.iter().copied());
+            draft.wait_with_held(contested);
+        }
         Ok(self.outcome)
     }
 }
 
-fn held_in(view: &FileView) -> BTreeSet<EditId> {
-    let contended =
-        view.conflicts.iter().filter(|conflict| matches!(conflict.kind, ConflictKind::Contended(_)));
-    let held = contended.flat_map(|conflict| &conflict.contenders).filter(|contender| !contender.in_tree);
-    held.map(|contender| view.source(contender.source).edit).collect()
+fn held_in(view: &FileView) -> BTreeMap<EditId, TrackKind> {
+    let mut held = BTreeMap::new();
+    for conflict in &view.conflicts {
+        let ConflictKind::Contended(track) = conflict.kind else { continue };
+        let waiting = conflict.contenders.iter().filter(|contender| !contender.in_tree);
+        held.extend(waiting.map(|contender| (view.source(contender.source).edit, track)));
+    }
+    held
 }

@@ -36,7 +36,7 @@ pub struct Outcome {
     pub now: Option<(RepoPath, Tracked)>,
     /// Its edits in this land, without drops.
     edits: Vec<EditId>,
-    /// Held edits from earlier lands, which these say again with more.
+    /// Held edits from earlier lands, which these take the place of.
     pub replaced: BTreeSet<EditId>,
     /// Whether the edits are made against the cut at which the land was drafted.
     pub caught_up: bool,

@@ -1,8 +1,8 @@
 //! Undo takes back what is left, and restores the earlier authors.
 
 use ogv_core::api::Target;
-use ogv_core::{Mode, OpId};
-use ogv_edit::{Decision, Draft};
+use ogv_core::{Mode, OpId, Piece, Span, Wanted};
+use ogv_edit::{Decision, Draft, lines_needed};
 
 use crate::story::{Story, check, everything, read};
 
@@ -137,5 +137,30 @@ fn two_undos_do_not_restore_one_line_in_two_places() {
         });
         assert_eq!(s.blame("f").matches("gone").count(), 1);
         s.expect_conflict(&rivals);
+    });
+}
+
+#[test]
+fn keeping_all_from_the_lines_needed_sees_a_line_that_is_back_elsewhere() {
+    check(&[("f", "p gone q r s t")], |s| {
+        let removal = s.write("A", &[], "f", "p q r s t");
+        s.sync();
+        let (view, history) = (read(&s.all, "f"), s.ops.clone());
+        s.write("B", &[], "f", "p b q r s t");
+        s.act("B", &[], |draft, seen| {
+            let now = read(seen, "f");
+            let gone = Piece::Copy(Span { edit: now.file.0, start: 1, count: 1 });
+            draft.splice_pieces(&now, [(6..6, vec![gone])]).unwrap();
+        });
+        s.write("B", &[], "f", "p b2 q r s t gone");
+        let mut draft = Draft::new();
+        draft.undo(&view, &history, &[removal].into()).unwrap();
+        s.send("C", draft, &[]);
+
+        let wanted = Wanted { lines: Some(lines_needed(&read(&s.all, "f"))), ..everything() };
+        let (view, mut draft) = (s.all.read(&Target::Path("f".into()), &wanted).unwrap(), Draft::new());
+        draft.decide(&view, &[], view.conflicts[0].id, &Decision::All).unwrap();
+        s.send("D", draft, &[]);
+        s.expect("f", "p b2@B q r s t gone");
     });
 }

@@ -2,7 +2,8 @@ use std::fs;
 
 use futures::TryStreamExt;
 use ogv_core::Token;
-use ogv_edit::{About, Draft};
+use ogv_core::api::Target;
+use ogv_edit::{About, Decision, Draft};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -54,25 +55,82 @@ fn after_a_held_edit_the_next_land_neither_undoes_the_rival_nor_repeats() {
 }
 
 #[test]
-fn a_second_attempt_at_a_held_edit_replaces_the_first() {
+fn more_work_on_held_lines_waits_with_them() {
+    for (choice, expected) in [
+        (&["--all"][..], "log y@bob z2@bob x@ann"),
+        (&["--keep", "bob"], "log y@bob z2@bob"),
+        (&["--keep", "ann"], "log x@ann"),
+    ] {
+        let (_cluster, ann, bob) = story(&[("f", "log")]);
+        ann.put("f", "log x").land();
+        let conflicts = bob.put("f", "log y").land();
+        for words in ["log y z", "log y z2"] {
+            assert_eq!(bob.put("f", words).land(), conflicts);
+            assert_eq!(bob.credited("f"), "log x@ann");
+        }
+        bob.ok(&[&["decide", &conflicts[0]], choice].concat());
+        assert_eq!(bob.credited("f"), expected);
+        assert!(bob.open_conflicts().is_empty());
+    }
+}
+
+#[test]
+fn keeping_all_during_a_second_land_doubles_nothing() {
+    for (first, second, expected) in
+        [("a b y", "a b y z", "a b x y z"), ("w a b y", "w a b z", "a b w x y z")]
+    {
+        let (cluster, ann, bob) = story(&[("f", "a b")]);
+        ann.put("f", "a b x").land();
+        bob.put("f", first).land();
+        with_client(&cluster, async |client| {
+            let view = client.conflicts(Target::Path("f".into()), None).await.unwrap().view;
+            let mut draft = Draft::new();
+            draft.decide(&view, &[], view.conflicts[0].id, &Decision::All).unwrap();
+            let decision = client.seal(draft, "Keep all").unwrap();
+            bob.put("f", second).land();
+            client.send(&decision).await.unwrap();
+        });
+        while let Some(conflict) = ann.open_conflicts().pop() {
+            ann.ok(&["decide", conflict["id"].as_str().unwrap(), "--all"]);
+        }
+        let mut words = Vec::from_iter(ann.ok(&["cat", "f"]).lines().map(String::from));
+        words.sort();
+        assert_eq!(words.join(" "), expected);
+    }
+}
+
+/// With two operations, a reader could have one without the other.
+#[test]
+fn a_second_land_that_keeps_held_lines_is_one_operation_and_writes_none_again() {
     let (_cluster, ann, bob) = story(&[("f", "log")]);
     ann.put("f", "log x").land();
     bob.put("f", "log y").land();
-    let conflicts = bob.put("f", "log y z").land();
+    bob.put("f", "log y z").land();
+    let log = strings(&bob.json(&["log", "f", "--author", "bob"])["operations"], "op");
+    let added =
+        |op: &String| bob.ok(&["show", op]).lines().filter(|line| matches!(*line, "+y" | "+z")).collect();
+    assert_eq!(Vec::<String>::from_iter(log.iter().map(added)), ["+z", "+y"]);
+}
+
+#[test]
+fn a_second_attempt_that_keeps_no_held_line_replaces_the_first() {
+    let (_cluster, ann, bob) = story(&[("f", "log")]);
+    ann.put("f", "log x").land();
+    bob.put("f", "log y").land();
+    let conflicts = bob.put("f", "log z").land();
     assert_eq!(bob.credited("f"), "log x@ann");
     assert_eq!(strings(&bob.open_conflicts()[0]["contenders"], "author"), ["ann", "bob"]);
     bob.ok(&["decide", &conflicts[0], "--all"]);
-    assert_eq!(bob.credited("f"), "log y@bob z@bob x@ann");
+    assert_eq!(bob.credited("f"), "log z@bob x@ann");
 }
 
-/// Keeping all at such a cut would double their lines.
 #[test]
 fn no_cut_holds_both_attempts_at_an_edit() {
     let (cluster, ann, bob) = story(&[("f", "log")]);
     ann.put("f", "log x").land();
     bob.put("f", "log y").land();
     let first: ogv_core::Token = bob.json(&["digest"])["token"].as_str().unwrap().parse().unwrap();
-    bob.put("f", "log y z").land();
+    bob.put("f", "log z").land();
     with_client(&cluster, async |client| {
         let (last, mut token) = (client.cut().await.unwrap().0.iter().next().unwrap(), first.clone());
         let mut contenders = Vec::new();

@@ -6,6 +6,7 @@ mod describe;
 mod failure;
 mod landed;
 mod merge_tool;
+mod outbox;
 mod output;
 mod patch;
 mod session;

@@ -71,10 +71,20 @@ impl Client {
         decision: &Decision,
         message: &str,
     ) -> Result<Landed> {
+        self.land(self.deciding(view, conflict, decision).await?, message).await
+    }
+
+    /// The draft that [`Client::decide_seen`] lands.
+    pub async fn deciding(
+        &self,
+        view: &FileView,
+        conflict: ConflictId,
+        decision: &Decision,
+    ) -> Result<Draft> {
         let others = self.other_files(view, conflict).await?;
         let mut draft = Draft::new();
         draft.decide(view, &others, conflict, decision)?;
-        self.land(draft, message).await
+        Ok(draft)
     }
 
     /// The contender that `name` means: the start of its operation's id, or its author's name.

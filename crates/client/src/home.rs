@@ -52,10 +52,8 @@ pub fn create_key(path: &Path) -> Result<SecretKey> {
     let file = KeyFile { format: KEY_FORMAT, public: key.public(), secret: hex::encode(key.seed()) };
     let text = serde_json::to_string_pretty(&file).expect("these fields are plain") + "\n";
     let write = || {
-        beside(path, &text)?.persist_noclobber(path)?;
-        #[cfg(unix)]
-        std::fs::File::open(directory_of(path)?)?.sync_all()?;
-        Ok::<_, std::io::Error>(())
+        beside(path, text.as_bytes())?.persist_noclobber(path)?;
+        sync_directory_of(path)
     };
     match write() {
         Err(cause) if cause.kind() == ErrorKind::AlreadyExists && path.exists() => {
@@ -63,6 +61,15 @@ pub fn create_key(path: &Path) -> Result<SecretKey> {
         }
         written => written.map(|()| key).map_err(io_error("write the key file", path)),
     }
+}
+
+/// Replaces a file, all at once and durably, by one that only its owner can read.
+pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
+    let write = || {
+        beside(path, bytes)?.persist(path)?;
+        sync_directory_of(path)
+    };
+    write().map_err(io_error("write", path))
 }
 
 /// The user's own directory: `OGV_HOME`, or `ogv` in the platform's configuration directory.
@@ -119,10 +126,8 @@ impl Home {
 
     /// Lets `https://address` stand for the URL with this pin.
     pub fn remember(&self, address: &str, pin: Pin) -> Result<()> {
-        let path = self.pin_path(address);
         if self.remembered(address) != Some(pin) {
-            let written = beside(&path, &format!("{pin}\n")).and_then(|file| Ok(file.persist(&path)?));
-            written.map_err(io_error("write", &path))?;
+            write_private(&self.pin_path(address), format!("{pin}\n").as_bytes())?;
         }
         Ok(())
     }
@@ -140,12 +145,16 @@ fn directory_of(path: &Path) -> std::io::Result<PathBuf> {
     Ok(std::path::absolute(path)?.parent().ok_or(ErrorKind::IsADirectory)?.into())
 }
 
-/// A synced file with this text that only its owner can read, ready to be moved to `path`.
-fn beside(path: &Path, text: &str) -> std::io::Result<NamedTempFile> {
+fn sync_directory_of(path: &Path) -> std::io::Result<()> {
+    if cfg!(unix) { std::fs::File::open(directory_of(path)?)?.sync_all() } else { Ok(()) }
+}
+
+/// A synced file with these bytes that only its owner can read, ready to be moved to `path`.
+fn beside(path: &Path, bytes: &[u8]) -> std::io::Result<NamedTempFile> {
     let directory = directory_of(path)?;
     std::fs::create_dir_all(&directory)?;
     let mut file = NamedTempFile::new_in(directory)?;
-    file.write_all(text.as_bytes())?;
+    file.write_all(bytes)?;
     file.as_file().sync_all()?;
     Ok(file)
 }

@@ -31,7 +31,7 @@ pub use cluster::{Cluster, Options};
 pub use conflicts::Conflicts;
 pub use embedded::Embedded;
 pub use files::CheckedOut;
-pub use home::{Home, create_key, read_key};
+pub use home::{Home, create_key, read_key, write_private};
 pub use land::{Landed, Outcome};
 pub use log::Shown;
 pub use resolve::{Remedy, Resolver, Round, Rule, Tool};

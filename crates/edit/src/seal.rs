@@ -65,6 +65,19 @@ impl Outgoing {
 }
 
 impl Sealed {
+    /// Its stages in a form that can be stored.
+    pub fn submissions(&self) -> Vec<Vec<Submission>> {
+        self.stages.iter().map(|stage| stage.iter().map(Outgoing::submission).collect()).collect()
+    }
+
+    pub fn of_submissions(op: OpId, stages: &[Vec<Submission>]) -> Result<Self> {
+        let outgoing = |sent: &Submission| {
+            Ok(Outgoing { signed: Signed::decode(sent.op.clone())?, receipts: sent.receipts.clone() })
+        };
+        let stages = stages.iter().map(|stage| stage.iter().map(outgoing).collect());
+        Ok(Self { op, stages: stages.collect::<Result<_>>()? })
+    }
+
     /// Every operation, parents first.
     pub fn operations(&self) -> impl Iterator<Item = &Signed> {
         self.stages.iter().flatten().map(|outgoing| &outgoing.signed)

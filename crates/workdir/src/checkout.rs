@@ -11,15 +11,16 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use ogv_client::{CheckedOut, Client};
 use ogv_core::api::Content;
-use ogv_core::{Blob, Code, Entry, FileId, Mode, RepoPath, Result, fail};
+use ogv_core::{Blob, Code, Entry, Error, FileId, Hash, Mode, RepoPath, Result, fail};
 use rustix::io::Errno;
 
 use crate::apply::IN_THE_WAY;
 use crate::changes::hash_of;
 use crate::index::{Index, Tracked, Updates};
+use crate::resume::{Earlier, Goal, JOURNAL, Journal, clear_remains};
 use crate::state::State;
 use crate::tree::{self, DiskTime, Stamp, Tree, failed, join, split};
-use crate::{Home, Progress, Skipped, blocking, ignores, lock};
+use crate::{Home, Progress, Skipped, WorkingCopy, blocking, ignores, lock};
 
 const BLOBS_AT_ONCE: usize = 4;
 
@@ -32,8 +33,8 @@ pub struct Cloned {
 /// A file, and its record or why it is not there.
 type Written = (FileId, RepoPath, Result<Tracked, String>);
 
-/// Checks out `scopes`, or with none everything, into `home.root`, which must be empty or missing.
-/// If it fails, it leaves the directory as it was.
+/// Checks out `scopes`, or with none everything, into `home.root`. That must be empty or missing, or hold a clone
+/// that was cut short, which this finishes. A new clone that fails for good leaves the directory as it was.
 pub async fn clone(
     client: &Client,
     home: &Home,
@@ -43,42 +44,97 @@ pub async fn clone(
     let root = &home.root;
     let existed = root.exists();
     fs::create_dir_all(root).map_err(failed("create", root.display()))?;
-    let is_empty = fs::read_dir(root).map_err(failed("list", root.display()))?.next().is_none();
-    if !is_empty {
-        fail!(Invalid, "{root:?} is not empty; clone into a new directory");
+    let entries = || fs::read_dir(root).map(Iterator::flatten).map_err(failed("list", root.display()));
+    // Until its journal is there, a clone has written nothing but `.ogv`.
+    let is_fresh = || -> Result<bool> {
+        Ok(entries()?.all(|entry| entry.file_name() == ".ogv") && !home.file("index").exists())
+    };
+    let refusal = || Error::new(Code::Invalid, format!("{root:?} is not empty; clone into a new directory"));
+    if !home.file(JOURNAL).exists() && !is_fresh()? {
+        return Err(refusal());
     }
-    // Of two clones at once, only one makes this.
-    fs::create_dir(home.file("")).map_err(failed("create", home.file("").display()))?;
-    let cloned = fill(client, home, scopes, progress).await;
-    if cloned.is_err() {
-        for entry in fs::read_dir(root).into_iter().flatten().flatten() {
-            fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path())).ok();
+    fs::create_dir_all(home.file("")).map_err(failed("create", home.file("").display()))?;
+    let lock = lock(home, Duration::ZERO).await?;
+    let is_finished = home.file("index").exists() && Index::open(&home.file("index"))?.state()?.is_some();
+    let earlier = if is_fresh()? {
+        None
+    } else {
+        Some(Journal::read(home)?.filter(|_| !is_finished).ok_or_else(refusal)?)
+    };
+    let Some(earlier) = earlier else {
+        let cloned =
+            async { fill(&client.snapshot().await?, home, &lock, scopes, None, progress).await }.await;
+        if cloned.as_ref().is_err_and(|error| !error.retryable() || is_fresh().unwrap_or(false)) {
+            for entry in entries()? {
+                fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path())).ok();
+            }
+            (!existed).then(|| fs::remove_dir(root));
         }
-        (!existed).then(|| fs::remove_dir(root));
+        return cloned;
+    };
+    let (wanted, goal) = (client.snapshot().await?, &earlier.goal);
+    if goal.token.cluster != wanted.token().cluster
+        || goal.scopes != State::new(wanted.token(), scopes.clone()).scopes
+    {
+        fail!(Invalid, "{root:?} holds part of a clone of something else; finish that one, or remove it");
     }
-    cloned
+    let cloned = fill(&client.at(goal.token.clone()), home, &lock, scopes, Some(&earlier), progress).await?;
+    if goal.token == wanted.token() {
+        return Ok(cloned);
+    }
+    drop(lock);
+    let mut copy = WorkingCopy::open(home.clone(), Duration::ZERO).await?;
+    let (_, synced) = copy.sync(&wanted, &[], progress).await?;
+    home.remember(&goal.token, &wanted.token())?;
+    Ok(Cloned { files: copy.index.count_files(&RepoPath::default())?, skipped: synced.left })
 }
 
-async fn fill(client: &Client, home: &Home, scopes: Vec<RepoPath>, progress: Progress<'_>) -> Result<Cloned> {
-    let lock = lock(home, Duration::ZERO).await?;
+async fn fill(
+    exact: &Client,
+    home: &Home,
+    lock: &fs::File,
+    scopes: Vec<RepoPath>,
+    earlier: Option<&Earlier>,
+    progress: Progress<'_>,
+) -> Result<Cloned> {
     home.save()?;
-    let (exact, tree) = (client.snapshot().await?, Arc::new(Tree::open(&home.root)?));
-    let mut state = State::new(exact.token(), scopes);
-    state.outer_ignores = outer_ignores(&exact, &state.scopes).await?;
-    let batches = stream::iter(state.scopes.clone()).flat_map(|scope| exact.checkout(scope));
-    let writing = batches.map_ok(|batch| write_batch(&exact, &tree, batch));
+    let (tree, mut state) = (Arc::new(Tree::open(&home.root)?), State::new(exact.token(), scopes));
+    state.outer_ignores = outer_ignores(exact, &state.scopes).await?;
+    let mut written: Vec<Written> = Vec::new();
+    let batches = match earlier {
+        None => stream::iter(state.scopes.clone()).flat_map(|scope| exact.checkout(scope)).boxed(),
+        Some(earlier) => {
+            let mut missing = Vec::new();
+            for (file, entry, whole) in earlier.survey(exact, &tree).await? {
+                match whole {
+                    Some(tracked) => written.push((file, entry.path, Ok(tracked))),
+                    None => missing.push((file, entry)),
+                }
+            }
+            exact.fetch(missing)
+        }
+    };
+    let goal = Goal { token: exact.token(), scopes: state.scopes.clone() };
+    let mut journal = Journal::begin(home, &goal, &hashes(&written))?;
+    let writing = batches.map_ok(|batch| async {
+        for each in batch.iter().filter(|_| earlier.is_some()) {
+            clear_remains(exact, &tree, each).await?;
+        }
+        write_batch(exact, &tree, batch).await
+    });
     let mut writing = writing.try_buffer_unordered(rayon::current_num_threads().max(2));
-    let mut written = Vec::new();
     while let Some(batch) = writing.try_next().await? {
+        journal.note(&hashes(&batch))?;
         written.extend(batch);
         progress(written.len(), 0);
     }
+    drop(writing);
     for scope in state.scopes.iter().filter(|scope| !scope.0.is_empty()) {
         if !written.iter().any(|(_, path, _)| path.is_within(scope)) {
             fail!(NotFound, "the repository has nothing at {scope:?}; see what there is with `ogv ls`");
         }
     }
-    let (now, mut files, mut skipped) = (DiskTime::now(&lock)?, Vec::new(), Vec::new());
+    let (now, mut files, mut skipped) = (DiskTime::now(lock)?, Vec::new(), Vec::new());
     for (file, path, outcome) in written {
         match outcome {
             Ok(tracked) => {
@@ -94,7 +150,12 @@ async fn fill(client: &Client, home: &Home, scopes: Vec<RepoPath>, progress: Pro
     let files = Updates::from_iter(files);
     Index::open(&home.file("index"))?.commit(&files, &state)?;
     home.remember(&Default::default(), &state.token)?;
+    Journal::end(home)?;
     Ok(Cloned { files: files.len(), skipped })
+}
+
+fn hashes(written: &[Written]) -> Vec<(FileId, Hash)> {
+    written.iter().filter_map(|(file, _, outcome)| Some((*file, outcome.as_ref().ok()?.hash))).collect()
 }
 
 async fn write_batch(client: &Client, tree: &Arc<Tree>, batch: Vec<CheckedOut>) -> Result<Vec<Written>> {

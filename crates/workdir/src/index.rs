@@ -11,7 +11,7 @@ use ogv_core::{Code, Error, FileId, Hash, Mode, RepoPath, Result, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::state::State;
-use crate::tree::{Stamp, split};
+use crate::tree::{Stamp, join, split};
 
 /// A file as it was last seen or landed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +66,13 @@ impl Index {
 
     pub fn state(&self) -> Result<Option<State>> {
         self.with_record(STATE, |record| record.map(unseal).transpose())
+    }
+
+    pub fn count_files(&self, path: &RepoPath) -> Result<usize> {
+        self.with_directory(path, |directory| {
+            let beneath = directory.directories.iter().map(|name| self.count_files(&join(path, name)));
+            Ok(directory.files.len() + beneath.sum::<Result<usize>>()?)
+        })
     }
 
     /// Lends the record of a directory, which is empty if nothing beneath it is tracked.

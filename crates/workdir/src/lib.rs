@@ -15,6 +15,7 @@ mod moves;
 mod own;
 mod pending;
 mod renames;
+mod resume;
 mod scan;
 mod stage;
 mod state;
@@ -67,7 +68,11 @@ impl WorkingCopy {
         let lock = lock(&home, patience).await?;
         let index = Index::open(&home.file("index"))?;
         let Some(state) = index.state()? else {
-            fail!(Invalid, "the clone into {:?} did not finish; remove it and clone again", home.root);
+            fail!(
+                Invalid,
+                "the clone into {:?} did not finish; run the same `ogv clone` again to finish it",
+                home.root
+            );
         };
         let mut copy = Self { tree: Tree::open(&home.root)?, home, index, state, lock };
         if !copy.state.steps.is_empty() {

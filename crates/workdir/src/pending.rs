@@ -6,10 +6,8 @@ use std::fs;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::{Client, Landed};
 use ogv_core::api::{Ack, Submission, Target};
-use ogv_core::{
-    Code, Edit, EditId, Entry, Error, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted,
-};
-use ogv_edit::{Outgoing, Sealed};
+use ogv_core::{Code, Edit, EditId, Entry, Error, FileId, FileView, OpId, RepoPath, Result, Token, Wanted};
+use ogv_edit::Sealed;
 use serde::{Deserialize, Serialize};
 
 use crate::index::{Tracked, Updates, seal, unseal};
@@ -72,16 +70,7 @@ impl Pending {
             }
             outcome.edits = edits.remove(&outcome.file()).unwrap_or_default();
         }
-        let stages = sealed.stages.iter().map(|stage| stage.iter().map(Outgoing::submission).collect());
-        Self { op: sealed.op, stages: stages.collect(), outcomes, drafted_at }
-    }
-
-    fn sealed(&self) -> Result<Sealed> {
-        let outgoing = |sent: &Submission| {
-            Ok(Outgoing { signed: Signed::decode(sent.op.clone())?, receipts: sent.receipts.clone() })
-        };
-        let stages = self.stages.iter().map(|stage| stage.iter().map(outgoing).collect());
-        Ok(Sealed { op: self.op, stages: stages.collect::<Result<_>>()? })
+        Self { op: sealed.op, stages: sealed.submissions(), outcomes, drafted_at }
     }
 }
 
@@ -102,7 +91,7 @@ impl WorkingCopy {
         client.observe(&self.state.frontier)?;
         let Some(pending) = self.pending()? else { return Ok(None) };
         client.observe(&pending.drafted_at)?;
-        self.deliver(client, &pending, &pending.sealed()?).await.map(Some)
+        self.deliver(client, &pending, &Sealed::of_submissions(pending.op, &pending.stages)?).await.map(Some)
     }
 
     pub(crate) async fn send(

@@ -12,7 +12,7 @@ use crate::session::ReadArgs;
 
 /// Make a working copy of all or part of the tree
 ///
-/// It holds no history, and remembers the URL and the key.
+/// It holds no history, and remembers the URL and the key. If it is cut short, run it again: it goes on from there.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  ogv clone URL work\n  ogv clone URL work --only services/billing docs")]
 pub struct Args {

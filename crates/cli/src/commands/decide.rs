@@ -4,12 +4,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
+use ogv_client::Client;
 use ogv_core::api::Target;
 use ogv_core::{Conflict, ConflictKind, FileView, TrackKind, Wanted, WantedConflicts, fail};
-use ogv_edit::{Decision, Versions, edits_to_merge, versions};
+use ogv_edit::{Decision, Draft, Versions, edits_to_merge, versions};
 
 use crate::context::Context;
 use crate::merge_tool;
+use crate::outbox::Outbox;
 use crate::output::hint;
 use crate::session::LabelArgs;
 
@@ -54,6 +56,20 @@ struct Choice {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = cx.connect_latest().await?.with_labels(args.labels.map());
     client.observe(&args.after.as_deref().map(str::parse).transpose()?.unwrap_or_default())?;
+    let Choice { keep, all, file, tool } = &args.choice;
+    let merged = file.as_deref().map(read).transpose()?;
+    let request = ("decide", &args.id, keep, all, &merged, tool);
+    let landed =
+        Outbox::of(&client)?.land(&request, async || draft(&args, merged.clone(), &client).await).await?;
+    cx.print_landed(&landed)?;
+    if cx.home()?.is_some() && !cx.json {
+        hint("`ogv sync` brings the result into your files");
+    }
+    Ok(())
+}
+
+/// The decision, and its message.
+async fn draft(args: &Args, merged: Option<Bytes>, client: &Client) -> Result<(Draft, String)> {
     let (file, id) = client.find_conflict(&args.id).await?;
     let view = client
         .read(Target::File(file), Wanted { conflicts: WantedConflicts::All, ..Wanted::default() })
@@ -61,23 +77,17 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let Some(conflict) = view.conflicts.iter().find(|conflict| conflict.id == id) else {
         fail!(NotFound, "conflict {} has just been decided; see `ogv conflicts`", id.short());
     };
-    let (decision, how) = match &args.choice {
-        Choice { keep: Some(name), .. } => {
+    let (decision, how) = match (&args.choice.keep, merged, &args.choice.tool) {
+        (Some(name), ..) => {
             let kept = client.contender(&view, conflict, name).await?;
             (Decision::Keep(kept), format!("Keep {}", kept.op.short()))
         }
-        Choice { file: Some(file), .. } => (Decision::File(read(file)?), "Merge".into()),
-        Choice { tool: Some(tool), .. } => {
-            (Decision::File(merge_with(tool, &view, conflict)?), "Merge".into())
-        }
+        (_, Some(merged), _) => (Decision::File(merged), "Merge".into()),
+        (.., Some(tool)) => (Decision::File(merge_with(tool, &view, conflict)?), "Merge".into()),
         _ => (Decision::All, "Keep every block".into()),
     };
-    let message = args.message.unwrap_or_else(|| format!("{how} in {}", view.last_entry.path));
-    cx.print_landed(&client.decide_seen(&view, id, &decision, &message).await?)?;
-    if cx.home()?.is_some() && !cx.json {
-        hint("`ogv sync` brings the result into your files");
-    }
-    Ok(())
+    let message = args.message.clone().unwrap_or_else(|| format!("{how} in {}", view.last_entry.path));
+    Ok((client.deciding(&view, id, &decision).await?, message))
 }
 
 fn read(file: &Path) -> Result<Bytes> {

@@ -5,6 +5,7 @@ use anyhow::Result;
 use serde_json::json;
 
 use crate::context::Context;
+use crate::outbox::Outbox;
 use crate::output::{follow, hint, progress, warn_skipped};
 use crate::session::LabelArgs;
 
@@ -31,6 +32,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let mut copy = cx.working_copy().await?;
     copy.check_known(&scopes)?;
     let client = cx.connect().await?.with_labels(args.labels.map());
+    Outbox::of(&client)?.resend().await?;
     let landing = copy.land(&client, &scopes, &args.message, &follow(&progress("Landing"))).await?;
     warn_skipped("skipped", &landing.skipped);
     match (landing.resent, landing.landed) {

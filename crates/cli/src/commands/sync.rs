@@ -7,6 +7,7 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::describe;
+use crate::outbox::Outbox;
 use crate::output::{Safe, follow, progress, warn_skipped};
 
 /// Bring the working copy up to date, keeping every local edit
@@ -31,6 +32,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     copy.check_known(&discard)?;
     let client = cx.connect().await?;
     client.observe(&after.unwrap_or_default())?;
+    Outbox::of(&client)?.resend().await?;
     let (resent, synced) = copy.sync(&client, &discard, &follow(&progress("Syncing"))).await?;
     if let Some(landed) = resent.as_ref().filter(|_| !cx.json) {
         cx.print_landed(landed)?;

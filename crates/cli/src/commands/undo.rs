@@ -1,8 +1,10 @@
 use anyhow::Result;
-use ogv_client::Undone;
+use ogv_client::{Client, Undone};
 use ogv_core::api::Filter;
+use ogv_edit::Draft;
 
 use crate::context::Context;
+use crate::outbox::Outbox;
 use crate::session::label;
 
 /// Take back an operation, an author's work or a run
@@ -29,6 +31,12 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = cx.connect_latest().await?;
+    let request = ("undo", &args.op, &args.author, &args.labels);
+    cx.print_landed(&Outbox::of(&client)?.land(&request, async || draft(&args, &client).await).await?)
+}
+
+/// The undo, and its message.
+async fn draft(args: &Args, client: &Client) -> Result<(Draft, String)> {
     let (undone, what) = match &args.op {
         Some(prefix) => {
             let op = client.find(prefix).await?;
@@ -38,9 +46,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             let by = args.author.iter().map(|name| format!(" by {name}"));
             let with = args.labels.iter().map(|(key, value)| format!(" with {key}={value}"));
             let what = format!("the operations{}", String::from_iter(by.chain(with)));
-            let labels = args.labels.into_iter().collect();
-            (Undone::Passing(Filter { author: args.author, labels, ..Filter::default() }), what)
+            let labels = args.labels.iter().cloned().collect();
+            (Undone::Passing(Filter { author: args.author.clone(), labels, ..Filter::default() }), what)
         }
     };
-    cx.print_landed(&client.undo(undone, &args.message.unwrap_or(format!("Undo {what}"))).await?)
+    Ok((client.undoing(undone).await?, args.message.clone().unwrap_or(format!("Undo {what}"))))
 }

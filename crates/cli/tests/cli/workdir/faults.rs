@@ -1,5 +1,8 @@
 use std::fs;
 
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
+
 use super::*;
 use crate::harness::eventually;
 
@@ -26,6 +29,73 @@ fn an_unconfirmed_land_is_sent_again_and_later_work_follows_as_one_edit() {
     assert_eq!(ann.credited("f"), "a b@ann c@ann d@ann");
     assert_eq!(ann.ok(&["ls"]), "f\nnew\n");
     ann.assert_clean();
+}
+
+#[test]
+fn an_unconfirmed_decision_or_undo_is_sent_again_as_the_same_operation() {
+    let (cluster, ann, bob) = story_on(Cluster::up(&[]), &[("f", "log")]);
+    ann.put("f", "log x").land();
+    let id = bob.put("f", "log y").land().remove(0);
+    let (decide, undo) = (["decide", &id, "--all"], ["undo", "--author", "ann"]);
+    // Sent again by the same command, outside any working copy; and then by a sync.
+    let admin = cluster.at(0);
+    for (who, first, again) in [(&admin, &decide[..], &decide[..]), (&bob, &undo[..], &["sync"][..])] {
+        admin.ok(&["digest"]);
+        cluster.nodes[1..].iter().for_each(|node| node.signal("STOP"));
+        let message = eventually("it is signed", || {
+            let error = who.with("OGV_TIMEOUT", 2).error(first);
+            (error["code"] == "not_confirmed").then(|| error["message"].to_string())
+        });
+        cluster.nodes[1..].iter().for_each(|node| node.signal("CONT"));
+        let ran = who.run(again);
+        let op = strings(&admin.json(&["log", "f", "-n", "1"])["operations"], "op").remove(0);
+        assert!(message.contains(&op[..8]) && ran.stderr.contains(&op[..8]), "{op}: {message}, then {ran:?}");
+        assert_eq!(ran.code, Some(0));
+        assert!(!bob.run(&["sync"]).stderr.contains("confirmed"));
+    }
+    assert_eq!(bob.read("f"), lines("log y"));
+    assert_eq!(admin.json(&["log", "f"])["operations"].as_array().unwrap().len(), 5);
+}
+
+#[test]
+fn a_clone_that_is_killed_goes_on_from_where_it_was() {
+    let paths = Vec::from_iter((0..1200).map(|number| format!("d{}/f{number}", number % 7)));
+    let (cluster, ann, _) = story(&Vec::from_iter(paths.iter().map(|path| (&**path, &**path))));
+    let mut large = vec![0; 24 << 20];
+    StdRng::seed_from_u64(1).fill_bytes(&mut large);
+    ann.write("large", large);
+    ann.land();
+    let (clone, copy) = (["clone", &cluster.nodes[0].url, "copy"], cluster.ogv.cd("copy"));
+    let size = |path| fs::metadata(copy.at(path)).map_or(0, |found| found.len());
+    eventually("a clone is killed inside the large file, with others done", || {
+        fs::remove_dir_all(&copy.dir).ok();
+        let mut running = cluster.ogv.command(&clone).spawn().unwrap();
+        while (size("large") == 0 || size(".ogv/cloning") < 1000) && running.try_wait().unwrap().is_none() {}
+        running.kill().unwrap();
+        running.wait().unwrap();
+        (size("large") < 24 << 20).then_some(())
+    });
+    assert!(copy.error(&["status"])["message"].to_string().contains("`ogv clone` again"));
+    assert_eq!(cluster.ogv.error(&[&clone[..], &["--only", "d1"]].concat())["code"], "invalid");
+
+    // Meanwhile a file is torn, someone writes two, and the repository moves on.
+    let written_at =
+        || paths.iter().map(|path| fs::metadata(copy.at(path)).and_then(|it| it.modified()).ok());
+    let before = Vec::from_iter(written_at());
+    copy.write(&paths[0], "d0");
+    copy.put(&paths[1], "mine").put("notes", "mine");
+    fs::remove_file(ann.at(&paths[2])).unwrap();
+    ann.put(&paths[3], "newer").land();
+    let cloned = cluster.ogv.json(&clone);
+    assert_eq!(strings(&cloned["skipped"], "path"), [paths[1].clone()]);
+    assert_eq!(cloned["files"], paths.len() - 1);
+    assert!(
+        written_at().zip(before).filter(|(now, before)| now == before).count() > 100,
+        "all was written again"
+    );
+    ann.put(&paths[1], "mine").put("notes", "mine");
+    assert!(snapshot(&copy.dir) == snapshot(&ann.dir));
+    assert_eq!(cluster.ogv.error(&clone)["code"], "invalid");
 }
 
 #[test]

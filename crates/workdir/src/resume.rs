@@ -1,0 +1,117 @@
+//! What a clone has written so far, so that one which was cut short goes on from there.
+//!
+//! The journal is never synced, so it only says which files are worth checking on the disk.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{Read, Write};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ogv_client::{CheckedOut, Client};
+use ogv_core::api::{Content, Listed};
+use ogv_core::{Entry, FileId, Hash, RepoPath, Result, Token};
+use rayon::prelude::*;
+use rustix::fs::AtFlags;
+use serde::{Deserialize, Serialize};
+
+use crate::Home;
+use crate::index::{Tracked, seal, unseal};
+use crate::tree::{Tree, failed, split};
+
+pub const JOURNAL: &str = "cloning";
+
+/// The journal's first record. Each of the others lists some files that are written.
+#[derive(Serialize, Deserialize)]
+pub struct Goal {
+    pub token: Token,
+    pub scopes: Vec<RepoPath>,
+}
+
+pub struct Journal(File);
+
+/// What the journal of an earlier run says.
+pub struct Earlier {
+    pub goal: Goal,
+    pub hashes: BTreeMap<FileId, Hash>,
+}
+
+impl Journal {
+    /// Replaces any earlier one, which may have a torn end.
+    pub fn begin(home: &Home, goal: &Goal, done: &[(FileId, Hash)]) -> Result<Self> {
+        home.write(JOURNAL, &[record(goal), record(&done)].concat())?;
+        File::options()
+            .append(true)
+            .open(home.file(JOURNAL))
+            .map(Self)
+            .map_err(failed("open", ".ogv/cloning"))
+    }
+
+    pub fn note(&mut self, done: &[(FileId, Hash)]) -> Result<()> {
+        self.0.write_all(&record(&done)).map_err(failed("write", ".ogv/cloning"))
+    }
+
+    pub fn read(home: &Home) -> Result<Option<Earlier>> {
+        let Some(bytes) = home.read(JOURNAL)? else { return Ok(None) };
+        let mut rest = &bytes[..];
+        let mut records = std::iter::from_fn(|| {
+            let length = u32::from_le_bytes(*rest.split_off(..4)?.first_chunk()?);
+            rest.split_off(..length as usize)
+        });
+        let goal = unseal(records.next().unwrap_or_default())?;
+        let hashes =
+            records.map_while(|record| unseal::<Vec<(FileId, Hash)>>(record).ok()).flatten().collect();
+        Ok(Some(Earlier { goal, hashes }))
+    }
+
+    pub fn end(home: &Home) -> Result<()> {
+        fs::remove_file(home.file(JOURNAL)).map_err(failed("remove", ".ogv/cloning"))
+    }
+}
+
+fn record(value: &impl Serialize) -> Vec<u8> {
+    let sealed = seal(value);
+    [&(sealed.len() as u32).to_le_bytes()[..], &sealed].concat()
+}
+
+/// A file of the cut, with its record if it is whole on the disk.
+pub type Surveyed = (FileId, Entry, Option<Tracked>);
+
+impl Earlier {
+    pub async fn survey(&self, exact: &Client, tree: &Tree) -> Result<Vec<Surveyed>> {
+        let listed = stream::iter(self.goal.scopes.clone()).flat_map(|scope| exact.list(scope, true));
+        let listed: Vec<Listed> = listed.try_collect().await?;
+        let files = listed.into_par_iter().filter_map(|Listed { path, file }| Some((path, file?)));
+        let check = |(path, (file, mode)): (RepoPath, (FileId, _))| {
+            path.check()?;
+            let found = if self.hashes.contains_key(&file) { tree.hash(&path)? } else { None };
+            let whole = found
+                .filter(|(local, hash)| (tree.mode(local.mode, mode), hash) == (mode, &self.hashes[&file]));
+            // No stamp, as the file may have been written again within the same tick.
+            Ok((file, Entry { path, mode }, whole.map(|(_, hash)| Tracked { file, mode, hash, stamp: None })))
+        };
+        files.map(check).collect()
+    }
+}
+
+/// Removes the file at this one's path if it holds only the start of its content. Anything else is someone's work.
+pub async fn clear_remains(client: &Client, tree: &Tree, each: &CheckedOut) -> Result<()> {
+    let path = &each.entry.path;
+    let Some((local, mut remains)) = tree.reader(path)? else { return Ok(()) };
+    let mut pieces = match &each.content {
+        Content::Text(text) => stream::iter([Ok(text.clone())]).boxed(),
+        Content::Blob(blob) => client.blob(blob),
+    };
+    let mut left = local.stamp.size;
+    while left > 0 {
+        let Some(piece) = pieces.try_next().await? else { return Ok(()) };
+        let mut found = vec![0; left.min(piece.len() as u64) as usize];
+        remains.read_exact(&mut found).map_err(failed("read", path))?;
+        if !piece.starts_with(&found) {
+            return Ok(());
+        }
+        left -= found.len() as u64;
+    }
+    let (parent, name) = split(path);
+    let Some(parent) = tree.directory(&parent, false)? else { return Ok(()) };
+    rustix::fs::unlinkat(parent, name, AtFlags::empty()).map_err(failed("remove", path))
+}

@@ -36,8 +36,16 @@ pub trait File: Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Makes the writes so far durable. After a failure, nothing is known of them, even if a later sync succeeds.
-    fn sync(&self) -> BoxFuture<'static, io::Result<()>>;
+    fn sync(&self) -> BoxFuture<'static, io::Result<()>> {
+        self.sync_after(Box::new(|| Ok(())))
+    }
+    /// Runs `writes` where the sync runs, so that a disk which stalls holds up no thread that answers requests.
+    fn sync_after(&self, writes: Writes) -> BoxFuture<'static, io::Result<()>>;
+    /// Advises that the bytes before `offset` are not worth keeping in memory.
+    fn uncache_before(&self, _offset: u64) {}
 }
+
+pub type Writes = Box<dyn FnOnce() -> io::Result<()> + Send>;
 
 pub type Row = (Vec<u8>, Vec<u8>);
 pub type KeyRange = (Bound<Vec<u8>>, Bound<Vec<u8>>);

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Disk, File, KeyRange, Row, Table};
+use crate::{Disk, File, KeyRange, Row, Table, Writes};
 
 /// Unsynced writes survive a power loss in pieces of this size: far below a sector, to tear small writes too.
 const PIECE: usize = 48;
@@ -235,9 +235,10 @@ impl File for MemoryFile {
         Ok(())
     }
 
-    fn sync(&self) -> BoxFuture<'static, io::Result<()>> {
+    fn sync_after(&self, writes: Writes) -> BoxFuture<'static, io::Result<()>> {
         let (content, weather) = (self.content.clone(), self.weather.clone());
         Box::pin(async move {
+            writes()?;
             let (covered, size, delay) = {
                 let (content, mut weather) = (content.lock(), weather.lock());
                 let delay = weather.faults.slowest_sync.mul_f64(weather.rng.r#gen());

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use futures::future::BoxFuture;
 
-use crate::{Disk, File, KeyRange, Row, Table, blocking};
+use crate::{Disk, File, KeyRange, Row, Table, Writes, blocking};
 
 const TABLE_CACHE_BYTES: u64 = 256 << 20;
 
@@ -122,9 +122,17 @@ impl File for RealFile {
         self.0.file.set_len(size)
     }
 
-    fn sync(&self) -> BoxFuture<'static, io::Result<()>> {
+    #[cfg(target_os = "linux")]
+    fn uncache_before(&self, offset: u64) {
+        if let Some(length) = std::num::NonZeroU64::new(offset) {
+            rustix::fs::fadvise(&self.0.file, 0, Some(length), rustix::fs::Advice::DontNeed).ok();
+        }
+    }
+
+    fn sync_after(&self, writes: Writes) -> BoxFuture<'static, io::Result<()>> {
         let open = self.0.clone();
         Box::pin(blocking(move || {
+            writes()?;
             open.file.sync_data()?;
             if !open.named.load(Ordering::Acquire) {
                 sync_directories(&open.directories)?;

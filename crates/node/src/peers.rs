@@ -23,7 +23,7 @@ use crate::gather::Question;
 use crate::status::Counter;
 use crate::topology::Topology;
 
-/// A link to or from a follower is closed when it has had no call for this long.
+/// A link to or from a follower, or for bulk, is closed when it has had no call for this long.
 const IDLE_TIME: Duration = Duration::from_secs(20);
 
 /// Each is answered with a `Result` of what its handler in [`Node::handle`] returns.
@@ -73,12 +73,19 @@ pub enum PeerCall {
     },
 }
 
+/// Each has its own connection, so that votes never queue behind megabytes of history.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lane {
+    Usual,
+    Bulk,
+}
+
 pub struct Peers {
     me: NodeId,
     network: Arc<dyn Network>,
     topology: RwLock<Arc<Topology>>,
     /// Each with the time of its last call.
-    links: Mutex<BTreeMap<NodeId, (Link, Instant)>>,
+    links: Mutex<BTreeMap<(NodeId, Lane), (Link, Instant)>>,
     /// The bytes of calls and answers that went to other nodes.
     pub sent_bytes: Counter,
     /// The quickest answer so far from each region.
@@ -103,14 +110,16 @@ impl Peers {
 
     pub fn set_topology(&self, topology: Arc<Topology>) {
         let mut links = self.links.lock();
-        links.retain(|id, (link, _)| link.address() == topology.layout().node(*id).address);
+        links.retain(|(id, _), (link, _)| link.address() == topology.layout().node(*id).address);
         *self.topology.write() = topology;
     }
 
     pub fn close_idle_links(&self) {
         let topology = self.topology();
         let is_kept = |id| !topology.is_follower(self.me) && !topology.is_follower(id);
-        self.links.lock().retain(|&id, (_, used)| is_kept(id) || used.elapsed() < IDLE_TIME);
+        self.links.lock().retain(|&(id, lane), (_, used)| {
+            (lane == Lane::Usual && is_kept(id)) || used.elapsed() < IDLE_TIME
+        });
     }
 
     pub fn note_round_trip(&self, node: NodeId, time: Duration) {
@@ -130,6 +139,7 @@ impl Peers {
     fn send<T: DeserializeOwned>(
         &self,
         to: NodeId,
+        lane: Lane,
         call: &PeerCall,
     ) -> impl Future<Output = Result<T>> + use<T> {
         let connect = || Link::new(self.network.clone(), &self.topology().layout().node(to).address);
@@ -137,7 +147,7 @@ impl Peers {
         let (link, _) = self
             .links
             .lock()
-            .entry(to)
+            .entry((to, lane))
             .and_modify(|it| it.1 = now)
             .or_insert_with(|| (connect(), now))
             .clone();
@@ -149,11 +159,15 @@ impl Peers {
 
 impl ogv_store::Peers for Peers {
     fn reconnect(&self, to: NodeId) {
-        self.links.lock().remove(&to);
+        self.links.lock().retain(|(id, _), _| *id != to);
     }
 
     fn call(&self, to: NodeId, message: Bytes) -> BoxFuture<'static, Result<Bytes>> {
-        Box::pin(self.send(to, &PeerCall::Store(message)))
+        Box::pin(self.send(to, Lane::Usual, &PeerCall::Store(message)))
+    }
+
+    fn call_for_bulk(&self, to: NodeId, message: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        Box::pin(self.send(to, Lane::Bulk, &PeerCall::Store(message)))
     }
 }
 
@@ -211,7 +225,7 @@ impl Node {
         if to == self.id {
             return codec::decode(&self.clone().handle_message(codec::encode(&(to, to, call)).into()).await)?;
         }
-        self.peers.send(to, call).await
+        self.peers.send(to, Lane::Usual, call).await
     }
 
     pub(crate) async fn call_within<T: DeserializeOwned>(

@@ -102,6 +102,7 @@ impl World {
                 cache_bytes: pick([0, 4000, 1 << 20]) as usize,
                 fetch_bytes: pick([1000, 4000, 1 << 20]) as usize,
                 window_bytes: pick([2000, 1 << 20, 1 << 20]) as usize,
+                longest_gathering: Duration::from_millis(20),
                 catalog_period: Duration::from_millis(pick([300, 2000, 20_000])),
                 scrub_pause: Duration::from_millis(1000),
             },

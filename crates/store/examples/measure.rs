@@ -1,12 +1,13 @@
 //! Three stores on real disks in one process: what a pack costs in CPU, latency and bytes, and how
 //! soon a store is ready again.
 //!
-//! `cargo run --release -p ogv-store --example measure -- TEXT_FILE OPS_A_SECOND ROUND_TRIP_MS [RUN_BYTES]`
+//! `cargo run --release -p ogv-store --example measure -- TEXT_FILE OPS_A_SECOND 60,100,150 [GATHERING_MS]`
 //!
 //! Each store is offered that many operations a second: 800 bytes of the text, a signature and six ids.
-//! As in a node, packs are a sixteenth of the round trip apart.
+//! The round trips are in milliseconds. As in a node, packs are a sixteenth of the shortest apart.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,16 +22,18 @@ use rand::{Rng, RngCore, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
 
 const SECONDS: u32 = 10;
+static CALLS: AtomicU64 = AtomicU64::new(0);
 static STORES: RwLock<Vec<Arc<Store>>> = RwLock::new(Vec::new());
 
 struct Wire {
     from: NodeId,
-    round_trip: Duration,
+    round_trips: [Duration; 3],
 }
 
 impl Peers for Wire {
     fn call(&self, to: NodeId, message: Bytes) -> BoxFuture<'static, Result<Bytes>> {
-        let Wire { from, round_trip } = *self;
+        let (from, round_trip) = (self.from, self.round_trips[usize::from(self.from.0 + to.0 - 1)]);
+        CALLS.fetch_add(1, Relaxed);
         Box::pin(async move {
             let travel = || OptionFuture::from((!round_trip.is_zero()).then(|| sleep(round_trip / 2)));
             travel().await;
@@ -79,19 +82,22 @@ async fn until_ready() {
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let args: Vec<String> = std::env::args().skip(1).collect();
-    let [text, rate, round_trip, rest @ ..] = &args[..] else {
+    let [text, rate, round_trips, rest @ ..] = &args[..] else {
         return Err("see the top of measure.rs".into());
     };
     let (text, rate) = (Bytes::from(std::fs::read(text)?), rate.parse()?);
-    let (round_trip, mut tuning) = (Duration::from_millis(round_trip.parse()?), Tuning::default());
-    tuning.run_bytes = rest.first().map_or(Ok(tuning.run_bytes), |bytes| bytes.parse())?;
+    let millis = |text: &str| text.parse().map(Duration::from_millis);
+    let round_trips: Vec<_> = round_trips.split(',').map(millis).collect::<Result<_, _>>()?;
+    let round_trips: [Duration; 3] = round_trips.try_into().map_err(|_| "give three round trips")?;
+    let mut tuning = Tuning::default();
+    tuning.longest_gathering = rest.first().map_or(Ok(tuning.longest_gathering), |text| millis(text))?;
 
     let nodes = ["a", "b", "c"].map(|name| (name.into(), name.into(), String::new()));
     let layout = Arc::new(Layout::plan(ClusterId(1), Bytes::new(), Placement::Global, nodes));
     let directory = tempfile::tempdir()?;
     let start = |me: NodeId, disk: &str| {
         let disk = Arc::new(RealDisk::new(&directory.path().join(disk))?);
-        let peers = Arc::new(Wire { from: me, round_trip });
+        let peers = Arc::new(Wire { from: me, round_trips });
         Store::start_tuned(Config { me, layout: layout.clone(), disk, peers, seed: rand::random() }, tuning)
     };
     {
@@ -101,12 +107,20 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     until_ready().await;
 
     let stores = STORES.read().clone();
-    let writers =
-        stores.iter().map(|store| tokio::spawn(write(store.clone(), text.clone(), rate, round_trip / 16)));
+    let writers = stores
+        .iter()
+        .map(|store| tokio::spawn(write(store.clone(), text.clone(), rate, round_trips[0] / 16)));
     let mut waits = try_join_all(writers).await?.into_iter().collect::<Result<Vec<_>>>()?.concat();
     waits.sort();
-    let bytes =
-        stores[0].metrics().iter().find(|(name, _)| *name == "store_bytes").map_or(0.0, |(_, it)| *it);
+    let metric = |store: &Store, name| store.metrics().iter().find(|it| it.0 == name).map_or(0.0, |it| it.1);
+    let bytes = metric(&stores[0], "store_bytes");
+    let syncs: f64 = stores.iter().map(|store| metric(store, "store_syncs_total")).sum();
+    let packs = waits.len() as f64;
+    println!(
+        "{:.2} syncs and {:.2} messages a pack",
+        syncs / packs,
+        2.0 * CALLS.load(Relaxed) as f64 / packs
+    );
     println!(
         "{} packs a second a stream; saved in {:.1?} (median), {:.1?} (p99); {:.0} of 1,056 bytes an operation",
         waits.len() / 3 / SECONDS as usize,

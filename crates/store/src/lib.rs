@@ -27,6 +27,11 @@ pub use store::Store;
 pub trait Peers: Send + Sync {
     fn call(&self, to: NodeId, message: Bytes) -> BoxFuture<'static, Result<Bytes>>;
 
+    /// The same, by a connection of its own, so that no other call waits behind a large answer.
+    fn call_for_bulk(&self, to: NodeId, message: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        self.call(to, message)
+    }
+
     /// Makes later calls go by a new connection, as the address may lead to another process by now.
     fn reconnect(&self, _to: NodeId) {}
 }
@@ -51,6 +56,8 @@ pub struct Tuning {
     pub fetch_bytes: usize,
     /// Own packs that are not saved yet; also what may wait for the disk, or for one peer.
     pub window_bytes: usize,
+    /// Pushes that no acknowledgement waits for are spaced by an eighth of their round trip, up to this.
+    pub longest_gathering: Duration,
     /// A restart scans what was written in about this long.
     pub catalog_period: Duration,
     /// Between two passes of the scrub.
@@ -62,8 +69,9 @@ impl Default for Tuning {
         Self {
             run_bytes: 128 << 10,
             cache_bytes: 64 << 20,
-            fetch_bytes: 2 << 20,
+            fetch_bytes: 4 << 20,
             window_bytes: 32 << 20,
+            longest_gathering: Duration::from_millis(20),
             catalog_period: Duration::from_secs(2),
             scrub_pause: Duration::from_secs(600),
         }

@@ -3,24 +3,29 @@
 //! Nothing is ever cut off a log. A given offset can only ever hold one record, so whatever lies past a
 //! torn or damaged one is either that stream's true bytes or fails its checksum.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use ogv_core::{Result, StreamId};
 use ogv_disk::{Disk, File, blocking};
 
-use crate::record::{HEADER, Mark, Record, checksum, total_bytes};
+use crate::record::{HEADER, Mark, Record, checksum};
 
 const DIRECTORY: &str = "packs";
 /// The packs and bytes before a run, and a checksum. The first run has no entry.
 const ENTRY: usize = 20;
 /// Work on less than this is cheaper than handing it to another thread.
-const INLINE_BYTES: usize = 64 << 10;
+pub const INLINE_BYTES: usize = 64 << 10;
 const SCAN_BYTES: usize = 1 << 20;
 /// Zeros are written ahead of small appends, up to this many and a quarter of the log. Syncing blocks that
 /// a file already has spares the file system's journal, which is most of the cost.
-const AHEAD_BYTES: u64 = 256 << 10;
+const AHEAD_BYTES: u64 = 512 << 10;
+/// Linux caches a file in pieces as large as its writes, and each sync walks the whole of a changed piece.
+static ZEROS: [u8; 8 << 10] = [0; _];
+/// The end of a log that is left in the page cache, for views and peers that are a minute or two behind.
+const CACHED_BYTES: u64 = 128 << 20;
 
 pub struct Log {
     stream: StreamId,
@@ -29,9 +34,10 @@ pub struct Log {
     /// Only a hint: a reader steps over a bad entry, and the scrub rewrites it.
     index: OnceLock<Arc<dyn File>>,
     index_unsynced: AtomicBool,
-    /// A size that the file is known to have. Held from a write to its sync, as a failed sync is reported
-    /// to one caller only.
-    writing: tokio::sync::Mutex<u64>,
+    /// Held from a write to its sync, as a failed sync is reported to one caller only.
+    writing: tokio::sync::Mutex<()>,
+    /// How far zeros have been written, or tried.
+    padded: AtomicU64,
 }
 
 /// Runs work on so many bytes where it is cheapest.
@@ -42,8 +48,8 @@ pub async fn by_size<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T +
 impl Log {
     pub fn open(disk: &Arc<dyn Disk>, stream: StreamId) -> Result<Arc<Self>> {
         let records = disk.open(&format!("{DIRECTORY}/{stream:?}.log"))?;
-        let (index, index_unsynced, writing) = Default::default();
-        Ok(Arc::new(Self { stream, disk: disk.clone(), records, index, index_unsynced, writing }))
+        let (index, index_unsynced, writing, padded) = Default::default();
+        Ok(Arc::new(Self { stream, disk: disk.clone(), records, index, index_unsynced, writing, padded }))
     }
 
     /// The streams that have a log on `disk`.
@@ -54,22 +60,38 @@ impl Log {
 
     /// Puts `records` at `at`, durably. After an error, the same call may be made again.
     pub async fn write(self: &Arc<Self>, at: Mark, records: Vec<Record>) -> Result<()> {
-        let mut size = self.writing.lock().await;
-        let (log, bytes) = (self.clone(), total_bytes(&records));
-        by_size(bytes, move || log.write_unsynced(at, &records)).await?;
-        let end = at.bytes + bytes as u64;
-        if end > *size && bytes < INLINE_BYTES {
-            *size = self.records.size()?;
-            let ahead = AHEAD_BYTES.min(end / 4);
-            // A disk with no room for the zeros has still taken the records.
-            if end == *size && self.records.write_at(end, &vec![0; ahead as usize]).is_ok() {
-                *size += ahead;
-            }
-        }
-        Ok(self.records.sync().await?)
+        let (log, _turn) = (self.clone(), self.writing.lock().await);
+        Ok(self.records.sync_after(Box::new(move || log.write_unsynced(at, &records))).await?)
     }
 
-    pub fn write_unsynced(&self, at: Mark, records: &[Record]) -> Result<()> {
+    /// Adds zeros if few are left after `end`. Call it between two packs, so that neither waits for them.
+    pub async fn pad(&self, end: Mark) {
+        let ahead = AHEAD_BYTES.min(end.bytes / 4);
+        if end.runs < 2 || end.bytes + ahead / 4 <= self.padded.load(Ordering::Relaxed) {
+            return;
+        }
+        let (file, _turn) = (self.records.clone(), self.writing.lock().await);
+        let wanted = end.bytes + ahead;
+        self.padded.store(wanted, Ordering::Relaxed);
+        let write = move || {
+            let mut at = file.size()?;
+            while at < wanted {
+                let piece = (ZEROS.len() as u64 - at % ZEROS.len() as u64).min(wanted - at);
+                file.write_at(at, &ZEROS[..piece as usize])?;
+                at += piece;
+            }
+            Ok(())
+        };
+        // A disk with no room for the zeros may still take records.
+        self.records.sync_after(Box::new(write)).await.ok();
+    }
+
+    /// Old records are seldom read twice, and would push the views' files out of memory.
+    pub fn uncache(&self, end: Mark) {
+        self.records.uncache_before(end.bytes.saturating_sub(CACHED_BYTES));
+    }
+
+    pub fn write_unsynced(&self, at: Mark, records: &[Record]) -> io::Result<()> {
         match records {
             [record] => self.records.write_at(at.bytes, &record.bytes)?,
             _ => {
@@ -155,7 +177,7 @@ impl Log {
     }
 
     /// Gives each run that starts among `records` its entry, unless it has it.
-    pub fn index_runs(&self, mut at: Mark, records: &[Record]) -> Result<()> {
+    pub fn index_runs(&self, mut at: Mark, records: &[Record]) -> io::Result<()> {
         for record in records {
             if record.starts_run() && at.runs > 0 && self.entry(at.runs) != Some(at) {
                 let counts = [at.packs.to_le_bytes(), at.bytes.to_le_bytes()];
@@ -176,7 +198,7 @@ impl Log {
         (start.packs > 0 && checksum(self.stream, runs, counts.as_flattened()) == sum).then_some(start)
     }
 
-    fn index(&self) -> Result<&Arc<dyn File>> {
+    fn index(&self) -> io::Result<&Arc<dyn File>> {
         if let Some(index) = self.index.get() {
             return Ok(index);
         }

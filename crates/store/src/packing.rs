@@ -72,16 +72,30 @@ pub struct Unpacker {
     zstd: Option<raw::Decoder<'static>>,
     /// The record that continues the open run.
     next: Option<u64>,
+    /// The last record that [`Unpacker::follow`] was shown.
+    followed: u64,
 }
 
 impl Unpacker {
     pub fn new(stream: StreamId) -> Self {
-        Self { stream, zstd: None, next: None }
+        Self { stream, zstd: None, next: None, followed: 0 }
     }
 
     /// Whether it has seen all of the run before `record`.
-    pub fn can_unpack(&self, record: &Record) -> bool {
+    fn can_unpack(&self, record: &Record) -> bool {
         record.starts_run() || self.next == Some(record.number)
+    }
+
+    /// The first record that [`Unpacker::follow`] has not been shown.
+    pub fn unfollowed(&self) -> u64 {
+        self.followed + 1
+    }
+
+    /// Unpacks a record of the end of a log once, unless the start of its run went by unseen.
+    pub fn follow(&mut self, record: &Record) -> Option<Arc<Pack>> {
+        let is_new = record.number > self.followed;
+        self.followed = self.followed.max(record.number);
+        is_new.then(|| self.unpack(record).ok())?
     }
 
     pub fn unpack(&mut self, record: &Record) -> Result<Arc<Pack>> {

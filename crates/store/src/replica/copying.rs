@@ -17,6 +17,13 @@ const EARLY_LIFE: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(100);
 /// A fetch is repeated at another peer after this long, doubled for each failure in a row.
 const FETCH_PATIENCE: Duration = Duration::from_millis(700);
+/// A stream that lacks this many packs is fetched in bulk, with this much patience.
+const BULK_PACKS: u64 = 16;
+const BULK_PATIENCE: Duration = Duration::from_secs(3);
+/// No more is synced at once, as the small packs of other streams wait for the same disk.
+const SYNC_BYTES: usize = 1 << 20;
+/// A stream with less than this queued is taken to have caught up, even while it is fetched.
+const LIVE_BYTES: usize = 64 << 10;
 const STREAMS_FETCHED_AT_ONCE: usize = 8;
 const REPLIES_OWED: usize = 4096;
 
@@ -44,6 +51,8 @@ pub struct Stream {
     /// The first pack asked for, and when to give up on it.
     fetching: Option<(u64, Duration)>,
     failed_fetches: u32,
+    /// Fetched records are queued.
+    is_catching_up: bool,
 }
 
 impl Stream {
@@ -58,6 +67,11 @@ impl Stream {
     /// The last pack that is on the disk or queued for it.
     pub fn accepted(&self) -> u64 {
         self.end.packs + self.queue.len() as u64
+    }
+
+    /// Whether its queue is new packs, which views are waiting for, and not history.
+    pub fn is_live(&self) -> bool {
+        !self.is_catching_up || self.queue_bytes < LIVE_BYTES
     }
 
     pub fn disk_is_failing(&self) -> bool {
@@ -116,8 +130,14 @@ impl Replica {
         let holding =
             self.links.iter().filter(|link| link.holds(stream) >= number && link.is_reachable(self.now));
         let mut holding: Vec<_> = holding.collect();
-        holding.sort_by_key(|link| link.round_trip);
+        holding.sort_by_key(|link| link.distance);
         holding.iter().map(|link| link.node).collect()
+    }
+
+    /// The records from `first` on that wait for the disk.
+    pub fn queued_from(&self, stream: StreamId, first: u64) -> Vec<Record> {
+        let queue = self.streams.get(&stream).map_or(&[][..], |stream| &stream.queue);
+        queue[queue.partition_point(|record| record.number < first)..].to_vec()
     }
 
     /// Packs that a peer holds and this node does not.
@@ -166,7 +186,9 @@ impl Replica {
                 stream.failed_fetches = 0;
             }
         }
+        let before = stream.accepted();
         stream.accept(records);
+        stream.is_catching_up |= stream.accepted() > before;
         self.work_on(id);
         if let Some(&next) = self.busy.iter().find(|other| self.may_fetch(**other)) {
             self.work_on(next);
@@ -180,6 +202,7 @@ impl Replica {
         let records: Vec<Record> = stream.queue.drain(..if synced { count } else { 0 }).collect();
         stream.queue_bytes -= total_bytes(&records);
         stream.end = stream.end.past_all(&records);
+        stream.is_catching_up &= stream.queue_bytes >= LIVE_BYTES;
         let held = stream.end.packs;
         let due: Vec<_> = stream.owed.extract_if(.., |(number, ..)| !synced || *number <= held).collect();
         if synced {
@@ -212,14 +235,16 @@ impl Replica {
         let stream = self.streams.entry(id).or_default();
         if stream.writing == 0 && !stream.queue.is_empty() && stream.write_again_at.is_none_or(|at| at <= now)
         {
-            stream.writing = stream.queue.len();
-            let live = id != self.own.stream && (stream.fetching.is_none() || stream.queue_bytes < 64 << 10);
-            self.outputs.push(Output::Write {
-                stream: id,
-                at: stream.end,
-                records: stream.queue.clone(),
-                live,
-            });
+            let mut bytes = 0;
+            let has_room = |record: &&Record| {
+                let before = bytes;
+                bytes += record.bytes.len();
+                before < SYNC_BYTES
+            };
+            let records: Vec<Record> = stream.queue.iter().take_while(has_room).cloned().collect();
+            stream.writing = records.len();
+            let live = id != self.own.stream && stream.is_live();
+            self.outputs.push(Output::Write { stream: id, at: stream.end, records, live });
         }
         if on_offer.max(stream.accepted()) > stream.end.packs || !stream.early.is_empty() {
             self.busy.insert(id);
@@ -247,13 +272,16 @@ impl Replica {
 
     fn fetch(&mut self, id: StreamId) {
         let first = self.streams[&id].accepted() + 1;
-        let sources = self.sources(id, first);
+        let (sources, lacking) = (self.sources(id, first), self.on_offer(id) + 1 - first);
         let stream = self.streams.entry(id).or_default();
         match sources.get(stream.failed_fetches as usize % sources.len().max(1)) {
             Some(&from) => {
-                stream.fetching =
-                    Some((first, self.now + FETCH_PATIENCE * (1 << stream.failed_fetches.min(3))));
-                self.outputs.push(Output::Fetch { from, stream: id, first });
+                // Only the usual connection is known to lead to the process that made the offer.
+                let bulk = lacking >= BULK_PACKS && (stream.failed_fetches as usize) < sources.len();
+                let patience =
+                    if bulk { BULK_PATIENCE } else { FETCH_PATIENCE * (1 << stream.failed_fetches.min(3)) };
+                stream.fetching = Some((first, self.now + patience));
+                self.outputs.push(Output::Fetch { from, stream: id, first, bulk });
             }
             None => stream.fetch_not_before = self.now + RETRY,
         }

@@ -7,6 +7,7 @@ use ogv_core::{NodeId, Position, StreamId};
 
 use super::Call;
 use crate::message::Report;
+use crate::record::Record;
 
 /// A link that carries no packs gets a bare report this often.
 const REPORT_PERIOD: Duration = Duration::from_millis(200);
@@ -20,7 +21,12 @@ pub struct Link {
     pub holder: usize,
     pub seated: bool,
     pub session: Session,
-    pub round_trip: Duration,
+    /// About the least round trip of late: it falls at once, and rises slowly.
+    pub distance: Duration,
+    /// Own records that wait to be pushed together, at `push_at`.
+    pub gathered: Vec<Record>,
+    pub push_at: Duration,
+    pub pushed_at: Duration,
     answered_at: Duration,
     failed: bool,
     report_at: Duration,
@@ -58,7 +64,10 @@ impl Link {
             holder,
             seated,
             session: Session::default(),
-            round_trip: Duration::MAX,
+            distance: Duration::MAX,
+            gathered: Vec::new(),
+            push_at: now,
+            pushed_at: now,
             answered_at: now,
             failed: false,
             report_at: now,
@@ -153,7 +162,8 @@ impl Link {
         self.calls_in_flight -= 1;
         self.bytes_in_flight -= call.bytes;
         if answered {
-            (self.failed, self.answered_at, self.round_trip) = (false, now, now - call.sent_at);
+            let risen = self.distance.saturating_add(self.distance / 64 + Duration::from_micros(10));
+            (self.failed, self.answered_at, self.distance) = (false, now, risen.min(now - call.sent_at));
         } else if call.sent_at >= self.answered_at {
             self.failed = true;
         }

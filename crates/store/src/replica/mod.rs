@@ -79,7 +79,11 @@ pub enum Output {
         from: NodeId,
         stream: StreamId,
         first: u64,
+        /// Whether to ask for much, by a connection that nothing urgent uses.
+        bulk: bool,
     },
+    /// An [`Input::Tick`] is due at this time too.
+    TickAt(Duration),
     Reconnect(NodeId),
     /// At most one at a time for a stream. `live` records came just now from another writer.
     Write {
@@ -177,7 +181,10 @@ impl Replica {
     pub fn step(&mut self, now: Duration, input: Input) -> Vec<Output> {
         self.now = self.now.max(now);
         match input {
-            Input::Tick => self.busy.clone().into_iter().for_each(|stream| self.work_on(stream)),
+            Input::Tick => {
+                self.busy.clone().into_iter().for_each(|stream| self.work_on(stream));
+                (0..self.links.len()).for_each(|link| self.push_if_due(link));
+            }
             Input::Sealed(record) => self.sealed(record),
             Input::Told { from, ticket, report, push } => self.told(from, ticket, &report, push),
             Input::Answered { call, report } => self.answered(call, report),
@@ -330,10 +337,13 @@ impl Replica {
     /// Works out again how much of a stream is saved. Once true that stays true, so hearsay counts.
     fn settle(&mut self, id: StreamId, hearsay: u64) {
         let saved = self.voted(id).max(hearsay);
+        // A seat's slow disk holds up no view. A copy is all that its region has, so it syncs first.
+        let from_memory = self.is_seated() && id != self.own.stream;
         let stream = self.streams.entry(id).or_default();
         let grew = saved > stream.saved;
         stream.saved = stream.saved.max(saved);
-        let readable = stream.saved.min(stream.end.packs);
+        let is_live = from_memory && stream.is_live();
+        let readable = stream.saved.min(if is_live { stream.accepted() } else { stream.end.packs });
         if readable > stream.announced {
             stream.announced = readable;
             self.outputs.push(Output::Saved(Position { stream: id, number: readable }));

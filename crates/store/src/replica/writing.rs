@@ -6,13 +6,17 @@ use std::time::Duration;
 use ogv_core::api::Health;
 use ogv_core::{Result, StreamId, fail};
 
-use super::Replica;
+use super::link::Link;
+use super::{Output, Replica};
 use crate::message::Push;
 use crate::record::{Record, total_bytes};
 
 /// No more packs are sealed while one has waited this long for a majority.
 const STALL: Duration = Duration::from_secs(2);
 const UNSAVED_PACKS: usize = 4096;
+const GATHERING_SHARE: u32 = 8;
+/// Holders in one region are never made to wait, as they feed the views that writers read back from.
+const SHORTEST_GATHERING: Duration = Duration::from_millis(4);
 
 pub struct Own {
     pub stream: StreamId,
@@ -89,11 +93,38 @@ impl Replica {
 
     /// Sends own records to the other seats, or to the copies.
     pub(super) fn push_to(&mut self, seated: bool, records: Vec<Record>) {
-        let push = Push { stream: self.own.stream, records };
         for link in 0..self.links.len() {
             if self.links[link].seated == seated {
-                self.tell(link, Some(push.clone()));
+                let is_first = self.links[link].gathered.is_empty();
+                self.links[link].gathered.extend_from_slice(&records);
+                if is_first {
+                    self.links[link].push_at = self.links[link].pushed_at + self.gathering(link);
+                }
+                self.push_if_due(link);
+                if is_first && !self.links[link].gathered.is_empty() {
+                    self.outputs.push(Output::TickAt(self.links[link].push_at));
+                }
             }
         }
+    }
+
+    pub(super) fn push_if_due(&mut self, link: usize) {
+        let to = &mut self.links[link];
+        if to.push_at <= self.now && !to.gathered.is_empty() {
+            to.pushed_at = self.now;
+            let records = std::mem::take(&mut to.gathered);
+            self.tell(link, Some(Push { stream: self.own.stream, records }));
+        }
+    }
+
+    /// How long to leave between two pushes to a holder: no time, unless a majority is clearly nearer.
+    fn gathering(&self, link: usize) -> Duration {
+        let to = &self.links[link];
+        let is_nearer = |it: &&Link| {
+            it.session.voting && it.is_reachable(self.now) && it.distance < to.distance - to.distance / 4
+        };
+        let is_awaited = to.seated && 1 + self.links.iter().filter(is_nearer).count() < self.majority;
+        let time = self.tuning.longest_gathering.min(to.distance / GATHERING_SHARE);
+        if is_awaited || time < SHORTEST_GATHERING { Duration::ZERO } else { time }
     }
 }

@@ -4,19 +4,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use ogv_core::{NodeId, Position, Result, StreamId, fail};
-use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tokio::time::{sleep_until, timeout};
 
-use super::{OpenLog, Store, Trouble, count};
-use crate::log::by_size;
+use super::{Store, Trouble, count};
+use crate::log::{INLINE_BYTES, by_size};
 use crate::message::{self, Message};
-use crate::record::{Mark, Record, total_bytes};
+use crate::record::{Record, total_bytes};
 use crate::replica::{Input, Output};
 
 /// These only free what a lost call holds. Replicas stop counting on a call much sooner.
 const TELL_TIMEOUT: Duration = Duration::from_secs(5);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// A fetch on the connection that pushes and votes use asks for this share of a bulk one.
+const SMALL_FETCH_SHARE: usize = 16;
 
 impl Store {
     pub(super) fn step(&self, group: u16, input: Input) {
@@ -55,35 +57,44 @@ impl Store {
     async fn perform(self: Arc<Self>, group: u16, output: Output) {
         match output {
             Output::Tell { call, report, push } => {
-                let report = self.call(call.to, &Message::Tell { group, report, push }, TELL_TIMEOUT).await;
+                let answer =
+                    self.peers.call(call.to, message::encode(&Message::Tell { group, report, push }));
+                let report = within(TELL_TIMEOUT, call.to, answer).await.and_then(|it| message::decode(&it));
                 self.step(group, Input::Answered { call, report: report.ok() });
             }
-            Output::Fetch { from, stream, first } => {
-                let records = self.fetch(from, stream, first, FETCH_TIMEOUT).await.unwrap_or_default();
-                self.step(group, Input::Fetched { stream, first, records });
+            Output::Fetch { from, stream, first, bulk } => {
+                let records = self.fetch(from, Position { stream, number: first }, bulk, FETCH_TIMEOUT).await;
+                self.step(group, Input::Fetched { stream, first, records: records.unwrap_or_default() });
             }
             Output::Write { stream, at, records, live } => {
-                let outcome = self.write(stream, at, records, live).await;
+                let end = at.past_all(&records);
+                let outcome = async {
+                    let log = self.open(stream)?.log;
+                    log.write(at, records).await.map(|()| log)
+                };
+                let outcome = outcome.await;
+                count(&self.counters.syncs, 1);
+                if live {
+                    self.unpack_queued(stream).await;
+                }
                 self.watch(Trouble::Write(stream), &outcome);
                 self.step(group, Input::Written { stream, synced: outcome.is_ok() });
+                self.written.notify_waiters();
                 if stream == self.stream {
                     self.room.notify_waiters();
                 }
+                if let Ok(log) = outcome
+                    && end.bytes - at.bytes < INLINE_BYTES as u64
+                {
+                    log.pad(end).await;
+                }
+            }
+            Output::TickAt(time) => {
+                sleep_until(self.started + time).await;
+                self.step(group, Input::Tick);
             }
             Output::Reconnect(to) => self.peers.reconnect(to),
             Output::Saved(_) | Output::Reply { .. } => unreachable!("done within the step"),
-        }
-    }
-
-    async fn call<T: DeserializeOwned>(
-        &self,
-        to: NodeId,
-        message: &Message,
-        patience: Duration,
-    ) -> Result<T> {
-        match timeout(patience, self.peers.call(to, message::encode(message))).await {
-            Ok(reply) => message::decode(&reply?),
-            Err(_) => fail!(Unavailable, "node {} did not answer", to.0),
         }
     }
 
@@ -91,13 +102,21 @@ impl Store {
     pub(super) async fn fetch(
         &self,
         from: NodeId,
-        stream: StreamId,
-        first: u64,
+        Position { stream, number: first }: Position,
+        bulk: bool,
         patience: Duration,
     ) -> Result<Vec<Record>> {
-        let message = Message::Fetch { stream, first, max_bytes: self.tuning.fetch_bytes as u32 };
-        let records: Vec<Record> = self.call(from, &message, patience).await?;
-        message::check_records(stream, &records)?;
+        let ask = |max_bytes| message::encode(&Message::Fetch { stream, first, max_bytes: max_bytes as u32 });
+        let answer = match bulk {
+            true => self.peers.call_for_bulk(from, ask(self.tuning.fetch_bytes)),
+            false => self.peers.call(from, ask(self.tuning.fetch_bytes / SMALL_FETCH_SHARE)),
+        };
+        let answer = within(patience, from, answer).await?;
+        let records = by_size(answer.len(), move || {
+            let records: Vec<Record> = message::decode(&answer)?;
+            message::check_records(stream, &records).map(|()| records)
+        });
+        let records = records.await?;
         if records.first().is_none_or(|record| record.number != first) {
             fail!(Unavailable, "node {} does not have pack {first} of stream {stream:?}", from.0);
         }
@@ -105,27 +124,26 @@ impl Store {
         Ok(records)
     }
 
-    async fn write(
-        self: &Arc<Self>,
-        stream: StreamId,
-        at: Mark,
-        records: Vec<Record>,
-        live: bool,
-    ) -> Result<()> {
-        let OpenLog { log, unpacker } = self.open(stream)?;
-        log.write(at, records.clone()).await?;
-        count(&self.counters.syncs, 1);
-        if live {
-            let store = self.clone();
-            by_size(total_bytes(&records), move || {
-                let mut unpacker = unpacker.lock();
-                // Records in a run whose start went by unseen are left for readers to take from the disk.
-                for pack in records.iter().filter_map(|record| unpacker.unpack(record).ok()) {
-                    store.recent.lock().add(pack);
-                }
-            })
-            .await;
-        }
-        Ok(())
+    /// Puts the records that wait for the disk among the recent packs. Those in a run whose start went by
+    /// unseen are left for readers to take from the disk.
+    pub(super) async fn unpack_queued(&self, stream: StreamId) {
+        let (Ok(open), Some(store)) = (self.open(stream), self.this.upgrade()) else { return };
+        let first = open.unpacker.lock().unfollowed();
+        let queued = self.state.lock().replica_of(stream).map(|(_, it)| it.queued_from(stream, first));
+        let records = queued.unwrap_or_default();
+        by_size(total_bytes(&records), move || {
+            let mut unpacker = open.unpacker.lock();
+            for pack in records.iter().filter_map(|record| unpacker.follow(record)) {
+                store.recent.lock().add(pack);
+            }
+        })
+        .await
+    }
+}
+
+async fn within(patience: Duration, to: NodeId, call: impl Future<Output = Result<Bytes>>) -> Result<Bytes> {
+    match timeout(patience, call).await {
+        Ok(answer) => answer,
+        Err(_) => fail!(Unavailable, "node {} did not answer", to.0),
     }
 }

@@ -20,10 +20,11 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::catalog::{Catalog, Kept};
-use crate::log::Log;
+use crate::log::{Log, by_size};
 use crate::message::{self, Message, Report};
 use crate::packing::{Packer, Unpacker};
 use crate::recent::Recent;
+use crate::record::total_bytes;
 use crate::replica::{Input, Replica, Start, Ticket};
 use crate::{Config, Peers, Tuning};
 
@@ -51,6 +52,8 @@ pub struct Store {
     changed: Notify,
     /// Own packs were synced or saved.
     room: Notify,
+    /// A write to any log ended.
+    written: Notify,
     counters: Counters,
 }
 
@@ -156,6 +159,7 @@ impl Store {
             unasked_repair: Default::default(),
             changed: Notify::new(),
             room: Notify::new(),
+            written: Notify::new(),
             counters: Counters::default(),
         });
         tokio::spawn(upkeep::run(Arc::downgrade(&store), catalog));
@@ -166,7 +170,8 @@ impl Store {
     pub async fn handle(&self, from: NodeId, message: Bytes) -> Result<Bytes> {
         match message::decode(&message)? {
             Message::Fetch { stream, first, max_bytes } => {
-                Ok(message::encode(&self.records_for_peer(stream, first, max_bytes as usize).await?))
+                let records = self.records_for_peer(stream, first, max_bytes as usize).await?;
+                Ok(by_size(total_bytes(&records), move || message::encode(&records)).await)
             }
             Message::Tell { group, report, push } => {
                 push.iter().try_for_each(|push| message::check_records(push.stream, &push.records))?;
@@ -314,7 +319,7 @@ impl Store {
         }
     }
 
-    /// The packs that are saved and held here. It only grows.
+    /// The packs that are saved and held here, if only in memory so far. It only grows.
     pub fn frontier(&self) -> Cut {
         self.state.lock().frontier.clone()
     }

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use ogv_core::{Pack, Position, Result, StreamId, fail};
 use ogv_disk::blocking;
+use tokio::time::{Instant, timeout_at};
 
-use super::{Store, Trouble, count};
+use super::{PATIENCE, Store, Trouble, count};
 use crate::log::Log;
 use crate::packing::Unpacker;
 use crate::recent::weight;
@@ -62,9 +63,25 @@ impl Store {
         max_bytes: usize,
     ) -> Result<Vec<Arc<Pack>>> {
         let packs = packs.start.max(1)..packs.end.min(self.state.lock().frontier.get(stream) + 1);
-        let recent = self.recent.lock().get(stream, packs.clone(), max_bytes);
-        if packs.is_empty() || !recent.is_empty() {
-            return Ok(recent);
+        let recent = || self.recent.lock().get(stream, packs.clone(), max_bytes);
+        let found = recent();
+        if packs.is_empty() || !found.is_empty() {
+            return Ok(found);
+        }
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let written = self.written.notified();
+            if packs.start <= self.state.lock().kept(stream).end.packs {
+                break;
+            }
+            // The other seats have saved it, and this one's disk is slow.
+            self.unpack_queued(stream).await;
+            if let found @ [_, ..] = &recent()[..] {
+                return Ok(found.into());
+            }
+            if timeout_at(deadline, written).await.is_err() {
+                fail!(Unavailable, "this node's disk is not keeping up; ask another node");
+            }
         }
         let mut repaired = None;
         loop {
@@ -178,11 +195,12 @@ impl Store {
         outcome
     }
 
-    async fn copy_over(&self, Position { stream, number }: Position, at: Mark) -> Result<()> {
+    async fn copy_over(&self, damaged: Position, at: Mark) -> Result<()> {
+        let Position { stream, number } = damaged;
         let sources =
             self.state.lock().replica_of(stream).map(|(_, replica)| replica.sources(stream, number));
         for from in sources.unwrap_or_default() {
-            if let Ok(mut records) = self.fetch(from, stream, number, REPAIR_PATIENCE).await {
+            if let Ok(mut records) = self.fetch(from, damaged, false, REPAIR_PATIENCE).await {
                 records.truncate(self.state.lock().kept(stream).end.packs.saturating_sub(at.packs) as usize);
                 if let Err(cause) = self.open(stream)?.log.write(at, records).await {
                     fail!(

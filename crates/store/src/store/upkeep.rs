@@ -3,11 +3,11 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use ogv_core::{Position, Result, StreamId};
+use ogv_core::{Cut, Position, Result, StreamId};
 use ogv_disk::blocking;
 use tokio::time::sleep;
 
-use super::{Store, Trouble, count};
+use super::{OpenLog, Store, Trouble, count};
 use crate::catalog::Catalog;
 use crate::log::Log;
 use crate::record::Mark;
@@ -46,6 +46,7 @@ async fn keep_catalog(store: Weak<Store>) {
         let Some(store) = store.upgrade() else { return };
         let catalog = store.catalog();
         if catalog != written {
+            store.uncache(&catalog).await;
             let outcome = store.write_catalog(catalog.clone()).await;
             store.watch(Trouble::Catalog, &outcome);
             written = outcome.map_or_else(|_| Catalog::default(), |()| catalog);
@@ -57,8 +58,8 @@ async fn keep_catalog(store: Weak<Store>) {
 async fn scrub(store: Weak<Store>) -> Option<()> {
     sleep(RETRY).await;
     loop {
-        let (frontier, mut sound) = (store.upgrade()?.frontier(), true);
-        for last in frontier.iter() {
+        let (on_disk, mut sound) = (store.upgrade()?.saved_on_disk(), true);
+        for last in on_disk.iter() {
             let mut at = Mark::default();
             while at.packs < last.number {
                 let step = store.upgrade()?.scrub_from(last.stream, at).await;
@@ -99,6 +100,20 @@ impl Store {
             state.replicas.keys().copied().collect()
         };
         groups.into_iter().for_each(|group| self.step(group, Input::Tick));
+    }
+
+    fn saved_on_disk(&self) -> Cut {
+        let state = self.state.lock();
+        let synced =
+            |last: Position| Position { number: state.kept(last.stream).end.packs.min(last.number), ..last };
+        state.frontier.iter().map(synced).collect()
+    }
+
+    async fn uncache(&self, catalog: &Catalog) {
+        let with_end =
+            |(stream, open): (_, &OpenLog)| Some((open.log.clone(), catalog.streams.get(stream)?.end));
+        let logs: Vec<_> = self.logs.lock().iter().filter_map(with_end).collect();
+        blocking(move || logs.iter().for_each(|(log, end)| log.uncache(*end))).await
     }
 
     fn catalog(&self) -> Catalog {

@@ -41,6 +41,8 @@ struct Wires {
     cut: BTreeSet<(u16, u16)>,
     /// The share of messages that come seconds late.
     stragglers: f64,
+    /// If set, nodes 0 and 1, 0 and 2, and 1 and 2 are so many milliseconds apart, there and back.
+    round_trips: Option<[u64; 3]>,
 }
 
 struct Wire {
@@ -54,7 +56,8 @@ async fn travel(wires: &Mutex<Wires>, process: u64, from: u16, to: u16) {
         let wires = &mut *wires.lock();
         let longest = if wires.rng.gen_bool(wires.stragglers) { 4000 } else { 10 };
         let lost = wires.silenced.contains(&process) || wires.cut.contains(&(from, to));
-        (!lost).then(|| Duration::from_millis(wires.rng.gen_range(1..longest)))
+        let fixed = wires.round_trips.map(|round_trips| round_trips[usize::from(from + to - 1)] / 2);
+        (!lost).then(|| Duration::from_millis(fixed.unwrap_or_else(|| wires.rng.gen_range(1..longest))))
     };
     match delay {
         Some(delay) => sleep(delay).await,
@@ -96,13 +99,21 @@ pub fn layout(seats: u16, copies: u16) -> Layout {
 impl Group {
     pub fn stopped(seed: u64, layout: Layout) -> Self {
         let (listening, stale, silenced, cut) = Default::default();
-        let wires =
-            Wires { rng: StdRng::seed_from_u64(seed), listening, stale, silenced, cut, stragglers: 0.0 };
+        let wires = Wires {
+            rng: StdRng::seed_from_u64(seed),
+            listening,
+            stale,
+            silenced,
+            cut,
+            stragglers: 0.0,
+            round_trips: None,
+        };
         let tuning = Tuning {
             run_bytes: 300,
             cache_bytes: 1000,
             fetch_bytes: 400,
             window_bytes: 20_000,
+            longest_gathering: Duration::from_millis(20),
             catalog_period: Duration::from_millis(700),
             scrub_pause: Duration::from_secs(1),
         };
@@ -177,6 +188,16 @@ impl Group {
 
     pub fn set_stragglers(&self, share: f64) {
         self.wires.lock().stragglers = share;
+    }
+
+    /// Three seats in three regions, with the usual tuning.
+    pub async fn far_apart(seed: u64, longest_gathering: Duration) -> Self {
+        let mut group = Self::stopped(seed, layout(3, 0));
+        group.tuning = Tuning { longest_gathering, ..Tuning::default() };
+        group.wires.lock().round_trips = Some([60, 100, 150]);
+        (0..3).for_each(|node| group.start(node));
+        group.settle().await;
+        group
     }
 
     pub async fn append_to(&mut self, store: &Store) -> Result<Position> {

@@ -4,3 +4,4 @@ mod faults;
 mod formats;
 mod group;
 mod replication;
+mod stalls;

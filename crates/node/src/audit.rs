@@ -59,8 +59,7 @@ impl Node {
 
     /// A follower troubles the other regions only if it differs from its leader, whom they audit anyway.
     async fn agrees_with_leader(self: &Arc<Self>, token: &Token) -> bool {
-        let topology = self.topology();
-        let Some(leader) = topology.leader_for(topology.layout().node(self.id).shards) else { return false };
+        let Some(leader) = self.topology().leader() else { return false };
         let answers = self.sums_of(vec![self.id, leader], token).await;
         let agrees = matches!(&answers[..], [(_, own), (_, theirs)] if own.sums == theirs.sums);
         self.vitals.audits.add(usize::from(agrees));

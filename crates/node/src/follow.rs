@@ -148,10 +148,14 @@ impl LiveView {
 
     /// Waits briefly until the view has `packs`, and gives its cut.
     pub async fn reach(&self, packs: &Cut) -> Result<Arc<Cut>> {
+        if self.trail.is_lagging() {
+            fail!(Behind, "this node has fallen behind its region; try again, or ask another");
+        }
         let cut = self.view.cut();
         if cut.covers(packs) {
             return Ok(cut);
         }
+        let _waiting = self.trail.hurry();
         match timeout(REACH_WAIT, self.until(|cut| cut.covers(packs))).await {
             Ok(cut) => Ok(cut),
             Err(_) => fail!(

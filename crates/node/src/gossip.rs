@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::peers::PeerCall;
+use crate::trail::Source;
 
 /// How long a seat is waited for. It is more than the longest round trip between regions.
 const PATIENCE: Duration = Duration::from_millis(600);
@@ -23,6 +24,7 @@ pub struct Frontier {
     layout_version: u64,
 }
 
+#[derive(Serialize, Deserialize)]
 pub struct Latest {
     pub cut: Cut,
     pub heard_every_group: bool,
@@ -83,6 +85,29 @@ impl Node {
     /// All that has been acknowledged, as far as the nodes within reach know. Every acknowledged pack is on a
     /// majority of its group's seats, so any majority has heard of it, unless one of them is recovering.
     pub(crate) async fn latest(self: &Arc<Self>) -> Latest {
+        match self.latest_from_leader().await {
+            Some(latest) => latest,
+            None => self.latest_of_groups().await,
+        }
+    }
+
+    /// A follower leaves the asking to a sound leader, which has links to every store already.
+    async fn latest_from_leader(self: &Arc<Self>) -> Option<Latest> {
+        let leader = self.topology().leader()?;
+        if !matches!(self.views.newest()?.trail.source(), Source::Leader { late, .. } if late.is_empty()) {
+            return None;
+        }
+        let (version, latest) = self.call_within(2 * PATIENCE, leader, &PeerCall::Latest).await.ok()?;
+        self.level_layouts(leader, version).await?;
+        (version == self.topology().layout().version).then_some(latest)
+    }
+
+    /// With the version of the layout whose groups were asked.
+    pub(crate) async fn latest_for_follower(self: &Arc<Self>) -> (u64, Latest) {
+        (self.topology().layout().version, self.latest_of_groups().await)
+    }
+
+    async fn latest_of_groups(self: &Arc<Self>) -> Latest {
         let topology = self.topology();
         let heard = join_all(topology.layout().groups.iter().map(|group| self.latest_of(group))).await;
         let is_same_layout = topology.layout().version == self.topology().layout().version;

@@ -71,6 +71,7 @@ pub enum PeerCall {
         shards: ShardSet,
         cut: Cut,
     },
+    Latest,
 }
 
 /// Each has its own connection, so that votes never queue behind megabytes of history.
@@ -206,8 +207,9 @@ impl Node {
             PeerCall::Part { shards, token, question } => {
                 reply(self.part_here(shards, &token, question).await)
             }
-            PeerCall::Relay { shards, cut } => reply(self.relay(shards, cut).await),
+            PeerCall::Relay { shards, cut } => reply(self.relay(from, shards, cut).await),
             PeerCall::Frontier => reply(Ok(self.frontier_here())),
+            PeerCall::Latest => reply(Ok(self.latest_for_follower().await)),
             PeerCall::Serves(shards) => reply(self.views.exactly(shards).map(drop)),
             PeerCall::Audited { shards, fault } => reply(self.audited(shards, fault)),
             PeerCall::Status => reply(Ok(self.status())),

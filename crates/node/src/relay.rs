@@ -1,11 +1,10 @@
 //! A leader's side of its followers' feed: the slices that its view took last, in the order of applying.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ogv_core::{Cut, Position, Result, ShardSet, codec};
+use ogv_core::{Cut, NodeId, Position, Result, ShardSet, codec};
 use ogv_view::Slice;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -14,16 +13,19 @@ use tokio::time::{Instant, timeout};
 
 use crate::Node;
 
-/// A leader with nothing to send says so after this long, so that silence means trouble.
-pub const RELAY_WAIT: Duration = Duration::from_millis(200);
-/// A leader stops vouching for a group that it has not heard from, or for all if it cannot keep up.
-const LATE: Duration = Duration::from_secs(1);
+/// A leader with nothing to send says so after this long.
+const RELAY_WAIT: Duration = Duration::from_millis(500);
+/// A leader stops vouching for a group that it has not heard from for this long. Being busy is no reason to:
+/// its followers have the same work to do, and would add to the stores'.
+const LATE: Duration = Duration::from_secs(3);
+/// A follower keeps its turn at the stores for as long as it asks this often.
+const TURN: Duration = Duration::from_secs(3);
 const ANSWER_BYTES: usize = 1 << 20;
+const RUN_BYTES: usize = 64 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub struct Relayed {
-    /// Each an encoded `Vec<Slice>`. `None` if the leader has forgotten what comes next.
-    pub batches: Option<Vec<Bytes>>,
+    pub next: Next,
     /// What the leader has, and the follower will still lack.
     pub ahead: Cut,
     pub is_ready: bool,
@@ -32,79 +34,99 @@ pub struct Relayed {
     pub layout_version: u64,
 }
 
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum Next {
+    /// Each an encoded `Vec<Slice>`.
+    Batches { batches: Vec<Bytes>, more: bool },
+    /// The follower needs the stores, and may go to them if it is its turn.
+    Forgotten { may_pull: bool },
+}
+
 #[derive(Default)]
 pub struct Relay {
-    /// Only a view that has followers keeps one.
+    /// Only a view that may have to feed others keeps one.
     ring: Mutex<Option<Ring>>,
     grown: Notify,
     /// When each group's feed last answered.
     heard: Mutex<BTreeMap<usize, Instant>>,
-    /// Since when there has always been more to apply.
-    busy_since: Mutex<Option<Instant>>,
+    /// The follower that is catching up from the stores, and when it last asked.
+    straggler: Mutex<Option<(NodeId, Instant)>>,
 }
 
 #[derive(Default)]
 struct Ring {
-    /// The cut before the oldest batch.
+    /// The cut before the oldest run.
     base: Cut,
-    /// Each is encoded once for all followers, and has the cut that it leads to.
-    batches: VecDeque<(Cut, Bytes)>,
+    runs: VecDeque<Run>,
+    /// No follower has been sent the newest run, so it may still grow.
+    is_open: bool,
     bytes: usize,
 }
 
-fn weight((end, batch): &(Cut, Bytes)) -> usize {
-    64 + size_of::<Position>() * end.iter().len() + batch.len()
+/// Batches that are sent together. Each is encoded once for all followers.
+struct Run {
+    batches: Vec<Bytes>,
+    /// The cut that they lead to, which is often larger than they are.
+    end: Cut,
+    bytes: usize,
 }
 
 impl Ring {
-    fn end(&self) -> &Cut {
-        self.batches.back().map_or(&self.base, |(end, _)| end)
+    fn at(cut: &Cut) -> Ring {
+        Ring { base: cut.clone(), ..Ring::default() }
     }
 
-    fn push(&mut self, slices: &[Slice], room: usize) {
-        let mut end = self.end().clone();
-        end.extend(slices.iter().map(|slice| slice.position));
-        let batch = (end, Bytes::copy_from_slice(&codec::encode(&slices)));
-        self.bytes += weight(&batch);
-        self.batches.push_back(batch);
+    fn end(&self) -> &Cut {
+        self.runs.back().map_or(&self.base, |run| &run.end)
+    }
+
+    fn push(&mut self, batch: Bytes, positions: impl Iterator<Item = Position>, room: usize) {
+        let mut bytes = size_of::<Bytes>() + batch.len();
+        if !self.is_open {
+            let end = self.end().clone();
+            bytes += size_of::<Run>() + size_of::<Position>() * end.iter().len();
+            self.runs.push_back(Run { batches: Vec::new(), end, bytes: 0 });
+        }
+        let run = self.runs.back_mut().expect("an open ring has a run");
+        run.batches.push(batch);
+        run.end.extend(positions);
+        (run.bytes, self.bytes) = (run.bytes + bytes, self.bytes + bytes);
+        self.is_open = run.bytes < RUN_BYTES.min(room / 4);
         while self.bytes > room
-            && let Some(oldest) = self.batches.pop_front()
+            && let Some(oldest) = self.runs.pop_front()
         {
-            self.bytes -= weight(&oldest);
-            self.base = oldest.0;
+            (self.bytes, self.base) = (self.bytes - oldest.bytes, oldest.end);
         }
     }
 
-    /// The next batches for a view at `cut`, and what is left beyond them.
-    fn after(&self, cut: &Cut) -> (Option<Vec<Bytes>>, Cut) {
+    /// The next batches for a view at `cut`, unless they are forgotten, and what is left beyond them.
+    fn after(&mut self, cut: &Cut) -> (Option<Vec<Bytes>>, Cut) {
         if !cut.covers(&self.base) {
             return (None, self.end().beyond(cut));
         }
+        self.is_open = false;
         let (mut batches, mut bytes, mut reached) = (Vec::new(), 0, cut);
-        for (end, batch) in self.batches.range(self.batches.partition_point(|(end, _)| cut.covers(end))..) {
+        for run in self.runs.range(self.runs.partition_point(|run| cut.covers(&run.end))..) {
             if bytes >= ANSWER_BYTES {
                 break;
             }
-            (bytes, reached) = (bytes + batch.len(), end);
-            batches.push(batch.clone());
+            (bytes, reached) = (bytes + run.bytes, &run.end);
+            batches.extend_from_slice(&run.batches);
         }
         (Some(batches), self.end().beyond(reached))
     }
 }
 
 impl Relay {
-    /// Notes what a view at `cut` applies next, which is nothing once it has caught up. With no `room`,
-    /// nothing is kept.
+    /// Notes what a view at `cut` applies next. With no `room`, nothing is kept.
     pub fn record(&self, cut: &Cut, slices: &[Slice], room: Option<usize>) {
-        if slices.is_empty() {
-            return *self.busy_since.lock() = None;
+        let Some(room) = room else { return *self.ring.lock() = None };
+        if !slices.is_empty() {
+            let batch = Bytes::copy_from_slice(&codec::encode(&slices));
+            let positions = slices.iter().map(|slice| slice.position);
+            self.ring.lock().get_or_insert_with(|| Ring::at(cut)).push(batch, positions, room);
+            self.grown.notify_waiters();
         }
-        self.busy_since.lock().get_or_insert_with(Instant::now);
-        let mut ring = self.ring.lock();
-        let Some(room) = room else { return *ring = None };
-        ring.get_or_insert_with(|| Ring { base: cut.clone(), ..Ring::default() }).push(slices, room);
-        drop(ring);
-        self.grown.notify_waiters();
     }
 
     pub fn hear_from(&self, group: usize) {
@@ -112,20 +134,29 @@ impl Relay {
     }
 
     fn late(&self, groups: usize) -> Vec<usize> {
-        let is_swamped = self.busy_since.lock().is_some_and(|since| since.elapsed() > LATE);
-        let heard = self.heard.lock();
-        let is_silent = |group: &usize| heard.get(group).is_none_or(|at| at.elapsed() > LATE);
-        (0..groups).filter(|group| is_swamped || is_silent(group)).collect()
+        let (heard, now) = (self.heard.lock(), Instant::now());
+        (0..groups).filter(|group| heard.get(group).is_none_or(|&at| now > at + LATE)).collect()
+    }
+
+    fn next_for(&self, follower: NodeId, batches: Option<Vec<Bytes>>, more: bool) -> Next {
+        let mut straggler = self.straggler.lock();
+        straggler.take_if(|(id, asked)| *id == follower || asked.elapsed() > TURN);
+        match batches {
+            Some(batches) => Next::Batches { batches, more },
+            None => Next::Forgotten {
+                may_pull: straggler.get_or_insert((follower, Instant::now())).0 == follower,
+            },
+        }
     }
 }
 
 impl Node {
-    /// Answers a follower whose view of `shards` is at `cut`.
-    pub(crate) async fn relay(self: &Arc<Self>, shards: ShardSet, cut: Cut) -> Result<Relayed> {
+    /// Answers a `follower` whose view of `shards` is at `cut`.
+    pub(crate) async fn relay(&self, follower: NodeId, shards: ShardSet, cut: Cut) -> Result<Relayed> {
         let leader = self.views.kept(shards)?;
-        let next = || match &*leader.relay.ring.lock() {
+        let next = || match &mut *leader.relay.ring.lock() {
             Some(ring) => ring.after(&cut),
-            None => Ring { base: Cut::clone(&leader.view.cut()), ..Ring::default() }.after(&cut),
+            None => Ring::at(&leader.view.cut()).after(&cut),
         };
         let grown = leader.relay.grown.notified();
         let (mut batches, mut ahead) = next();
@@ -133,8 +164,49 @@ impl Node {
             (batches, ahead) = next();
         }
         let topology = self.topology();
-        let (late, layout_version) =
-            (leader.relay.late(topology.layout().groups.len()), topology.layout().version);
-        Ok(Relayed { batches, ahead, is_ready: leader.is_ready(), late, layout_version })
+        Ok(Relayed {
+            next: leader.relay.next_for(follower, batches, !ahead.is_empty()),
+            ahead,
+            is_ready: leader.is_ready(),
+            late: leader.relay.late(topology.layout().groups.len()),
+            layout_version: topology.layout().version,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ogv_core::StreamId;
+
+    use super::*;
+
+    fn pack(number: u64) -> Position {
+        Position { stream: StreamId(1), number }
+    }
+
+    #[test]
+    fn a_ring_gives_what_comes_after_a_cut_until_it_forgets() {
+        let (mut ring, batch) = (Ring::default(), |number: u64| Bytes::from(vec![number as u8; 100]));
+        let mut sent = Vec::new();
+        for number in 1..=100 {
+            ring.push(batch(number), [pack(number)].into_iter(), 4000);
+            if number % 10 == 0 {
+                sent.extend(ring.after(&Cut::from_iter([pack(number - 10)])).0.unwrap());
+            }
+        }
+        assert_eq!(sent, Vec::from_iter((1..=100).map(batch)));
+        assert!(ring.bytes <= 4000);
+        assert_eq!(ring.after(&Cut::from_iter([pack(10)])), (None, Cut::from_iter([pack(100)])));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn forgotten_followers_take_turns_at_the_stores() {
+        let relay = Relay::default();
+        let may_pull = |id| relay.next_for(NodeId(id), None, true) == Next::Forgotten { may_pull: true };
+        assert_eq!([1, 2, 3, 1].map(may_pull), [true, false, false, true]);
+        relay.next_for(NodeId(1), Some(Vec::new()), false);
+        assert_eq!([3, 2].map(may_pull), [true, false]);
+        tokio::time::advance(2 * TURN).await;
+        assert_eq!([2, 3].map(may_pull), [true, false]);
     }
 }

@@ -26,7 +26,9 @@ pub struct Topology {
     groups: Vec<Route>,
     /// By node, with the present shards and with the former.
     leaders: [Vec<Option<NodeId>>; 2],
-    /// Whether any node follows this one.
+    /// Likewise, the first follower of this node's leader.
+    deputies: [Option<NodeId>; 2],
+    /// Whether any node follows this one, or would if their leader failed.
     pub leads: bool,
 }
 
@@ -46,9 +48,16 @@ impl Topology {
         };
         let groups = layout.groups.iter().map(holding).collect();
         let leaders = [layout.leaders(), layout.leaders_with(former.iter().copied())];
+        let siblings = leaders.each_ref().map(|leaders| {
+            let own = leaders.get(usize::from(me.0)).copied().flatten();
+            let follows_it = |(id, leader): (NodeId, &Option<NodeId>)| (own? == (*leader)?).then_some(id);
+            Vec::from_iter(layout.ids().zip(leaders).filter_map(follows_it))
+        });
         let mut topology = Topology {
             me,
-            leads: leaders.iter().any(|leaders| leaders.contains(&Some(me))),
+            leads: leaders.iter().any(|leaders| leaders.contains(&Some(me)))
+                || siblings.iter().any(|all| all.len() > 1 && all[0] == me),
+            deputies: siblings.map(|all| all.first().copied()),
             leaders,
             former,
             nearest: nearest.into(),
@@ -60,13 +69,14 @@ impl Topology {
         topology
     }
 
-    /// The nodes whose shards, present or former, are `wanted`. Within a region the present come first.
+    /// The nodes whose shards, present or former, are `wanted`. Within a region the present come first, and
+    /// leaders before other nodes' followers, which may lag.
     pub fn route(&self, wanted: impl Fn(&ShardSet) -> bool) -> Route {
         let has_now = |id: NodeId| wanted(&self.layout().node(id).shards);
         let had = |id: NodeId| self.former.get(usize::from(id.0)).is_some_and(&wanted);
         let mut route: Vec<NodeId> =
             self.nearest.iter().copied().filter(|&id| has_now(id) || had(id)).collect();
-        route.sort_by_key(|&id| (!self.is_near(id), !has_now(id)));
+        route.sort_by_key(|&id| (!self.is_near(id), !has_now(id), id != self.me && self.is_follower(id)));
         let mut seen = BTreeMap::new();
         route.retain(|&id| {
             let node = self.layout().node(id);
@@ -86,10 +96,17 @@ impl Topology {
         self.nearest.iter().copied().filter(|&id| id == self.me || !self.is_follower(id))
     }
 
-    /// The node that feeds this node's view of `shards`, unless the stores do.
-    pub fn leader_for(&self, shards: ShardSet) -> Option<NodeId> {
-        let is_former = shards != self.layout().node(self.me).shards;
-        *self.leaders[usize::from(is_former)].get(usize::from(self.me.0))?
+    /// The leader that feeds this node's view of `shards`, unless the stores do, and its deputy, unless that
+    /// is this node.
+    pub fn upstream(&self, shards: ShardSet) -> Option<(NodeId, Option<NodeId>)> {
+        let which = usize::from(shards != self.layout().node(self.me).shards);
+        let leader = (*self.leaders[which].get(usize::from(self.me.0))?)?;
+        Some((leader, self.deputies[which].filter(|&id| id != self.me)))
+    }
+
+    /// The leader of this node's present shards.
+    pub fn leader(&self) -> Option<NodeId> {
+        self.leaders[0][usize::from(self.me.0)]
     }
 
     /// The newer of `given` and the layout on the disk.

@@ -1,4 +1,7 @@
 //! A follower's side of the feed from its leader, and which groups it must pull from the stores instead.
+//!
+//! The stores are spared a herd. A leader's first follower is its deputy, and goes to them for the rest when
+//! the leader fails. Followers that have fallen too far behind go one at a time.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,27 +10,38 @@ use ogv_core::{Cut, NodeId, Result, codec};
 use ogv_view::Slice;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::Node;
 use crate::follow::LiveView;
 use crate::peers::PeerCall;
-use crate::relay::{RELAY_WAIT, Relayed};
+use crate::relay::{Next, Relayed};
+use crate::status::{Counter, Open};
 
-/// A leader answers each follower at most this often, whatever the rate of packs.
-const PACE: Duration = Duration::from_millis(10);
-const PATIENCE: Duration = Duration::from_millis(600);
+/// How often a follower asks: while a reader waits for a pack, while it has clients, and otherwise.
+const HURRIED_PACE: Duration = Duration::from_millis(4);
+const PACE: Duration = Duration::from_millis(25);
+const UNUSED_PACE: Duration = Duration::from_millis(100);
+const UNUSED_TIME: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_millis(200);
+/// For a leader that is busy. One that is dead or frozen is noticed sooner, by its link.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// How long a follower stays with the deputy before it tries the leader again.
+const DETOUR: Duration = Duration::from_secs(2);
+/// How long it waits for the deputy to take over, before it goes to the stores itself.
+const DEPUTY_GRACE: Duration = Duration::from_secs(3);
 /// How long a view that is starting waits for a leader that is absent, and for one that is starting too.
-/// Without that, a whole cluster's followers would descend on the stores when it starts.
 const ABSENT_GRACE: Duration = Duration::from_secs(3);
 const STARTING_GRACE: Duration = Duration::from_secs(20);
+/// A follower that has been behind its leader for this long passes its reads on.
+const LAG: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default, PartialEq)]
 pub enum Source {
-    /// Nothing is pulled from the stores yet.
+    /// Nothing is pulled from the stores for now.
     #[default]
     Awaited,
-    /// The leader, but for the groups that it is late with.
+    /// The leader or its deputy, but for the groups that are `late`.
     Leader {
         late: Vec<usize>,
         is_level: bool,
@@ -39,6 +53,17 @@ pub enum Source {
 pub struct Trail {
     source: Mutex<Source>,
     changed: Notify,
+    /// Since when the leader has always had more.
+    behind_since: Mutex<Option<Instant>>,
+    waiting_readers: Counter,
+    hurried: Notify,
+}
+
+/// What a follower remembers from one round to the next.
+#[derive(Default)]
+struct Course {
+    with_deputy_since: Option<Instant>,
+    stranded_since: Option<Instant>,
 }
 
 impl Source {
@@ -47,6 +72,18 @@ impl Source {
             Source::Awaited => false,
             Source::Leader { late, .. } => late.contains(&group),
             Source::Stores => true,
+        }
+    }
+
+    /// After an answer from a node that is ready.
+    fn after(relayed: Relayed, pulls_late: bool) -> Source {
+        match relayed.next {
+            Next::Forgotten { may_pull: true } => Source::Stores,
+            Next::Forgotten { may_pull: false } => Source::Awaited,
+            Next::Batches { more, .. } => Source::Leader {
+                is_level: !more && relayed.late.is_empty(),
+                late: if pulls_late { relayed.late } else { Vec::new() },
+            },
         }
     }
 }
@@ -67,58 +104,128 @@ impl Trail {
         }
     }
 
+    /// Whether the leader is known to be well ahead, so that a reader is better off there.
+    pub fn is_lagging(&self) -> bool {
+        self.behind_since.lock().is_some_and(|since| since.elapsed() > LAG)
+    }
+
+    /// Has the leader asked often, until the result is dropped.
+    pub fn hurry(&self) -> Open<'_> {
+        let waiting = self.waiting_readers.open();
+        self.hurried.notify_waiters();
+        waiting
+    }
+
     fn set(&self, source: Source) {
         if std::mem::replace(&mut *self.source.lock(), source.clone()) != source {
             self.changed.notify_waiters();
+        }
+    }
+
+    async fn rest(&self, asked: Instant, pace: Duration) {
+        let hurried = self.hurried.notified();
+        if self.waiting_readers.get() > 0.0 || timeout_at(asked + pace, hurried).await.is_ok() {
+            sleep_until(asked + HURRIED_PACE).await;
         }
     }
 }
 
 impl Node {
     pub(crate) async fn keep_trailing(self: Arc<Self>, live: Arc<LiveView>) -> Result<()> {
-        let began = Instant::now();
+        let (mut course, mut used) = (Course::default(), (0.0, Instant::now()));
         loop {
-            let Some(leader) = self.topology().leader_for(live.view.shards()) else {
+            let Some((leader, deputy)) = self.topology().upstream(live.view.shards()) else {
+                *live.trail.behind_since.lock() = None;
                 live.trail.set(Source::Stores);
-                sleep(PATIENCE).await;
+                sleep(3 * RETRY).await;
                 continue;
             };
-            let within = |grace| match !live.is_ready() && began.elapsed() < grace {
-                true => Source::Awaited,
-                false => Source::Stores,
-            };
             let asked = Instant::now();
-            let (source, pause) = match self.take_from(leader, &live).await {
-                Err(_) => (within(ABSENT_GRACE), RELAY_WAIT),
-                Ok(Relayed { batches: None, .. }) => (Source::Stores, RELAY_WAIT),
-                Ok(it) if it.layout_version < self.topology().layout().version => {
-                    (Source::Stores, RELAY_WAIT)
-                }
-                Ok(Relayed { is_ready: false, .. }) => (within(STARTING_GRACE), PACE),
-                Ok(Relayed { late, ahead, .. }) => {
-                    let is_level = ahead.is_empty();
-                    (Source::Leader { late, is_level }, if is_level { PACE } else { Duration::ZERO })
-                }
-            };
+            let (source, has_more) = self.trail_once(leader, deputy, &live, &mut course).await;
+            let is_fed = matches!(source, Source::Leader { .. });
             live.trail.set(source);
-            sleep_until(asked + pause).await;
+            if self.vitals.requests.get() != used.0 {
+                used = (self.vitals.requests.get(), asked);
+            }
+            match (has_more, is_fed) {
+                (true, _) => {}
+                (_, true) if used.1.elapsed() < UNUSED_TIME => live.trail.rest(asked, PACE).await,
+                (_, true) => live.trail.rest(asked, UNUSED_PACE).await,
+                (_, false) => sleep_until(asked + RETRY).await,
+            }
         }
     }
 
-    /// Returns once the answer is applied, so the inbox holds one at most.
-    async fn take_from(self: &Arc<Self>, leader: NodeId, live: &LiveView) -> Result<Relayed> {
-        let call = PeerCall::Relay { shards: live.view.shards(), cut: Cut::clone(&live.view.cut()) };
-        let relayed: Relayed = self.call_within(PATIENCE, leader, &call).await?;
-        let mut slices = Vec::new();
-        for batch in relayed.batches.iter().flatten() {
-            slices.extend(codec::decode::<Vec<Slice>>(batch)?);
+    /// Takes what comes next from the leader, or else its deputy. Gives the source, and whether more is waiting.
+    async fn trail_once(
+        self: &Arc<Self>,
+        leader: NodeId,
+        deputy: Option<NodeId>,
+        live: &LiveView,
+        course: &mut Course,
+    ) -> (Source, bool) {
+        course.with_deputy_since.take_if(|since| since.elapsed() > DETOUR || deputy.is_none());
+        let of_leader = match course.with_deputy_since {
+            None => self.take_from(leader, live).await.ok(),
+            Some(_) => None,
+        };
+        let of_deputy = match deputy {
+            Some(deputy) if !of_leader.as_ref().is_some_and(|it| it.is_ready && it.late.is_empty()) => {
+                self.take_from(deputy, live).await.ok()
+            }
+            _ => None,
+        };
+        let is_more = |it: &Relayed| matches!(it.next, Next::Batches { more: true, .. });
+        let has_more = of_leader.iter().chain(&of_deputy).any(is_more);
+        let (heard_leader, heard_deputy) = (of_leader.is_some(), of_deputy.is_some());
+        let since = course.with_deputy_since.take().unwrap_or_else(Instant::now);
+        let stranded_since = course.stranded_since.take().unwrap_or_else(Instant::now);
+        if let Some(relayed) = of_deputy.filter(|it| it.is_ready) {
+            course.with_deputy_since = Some(since);
+            return (Source::after(relayed, false), has_more);
         }
-        let sent: Cut = slices.iter().map(|slice| slice.position).collect();
+        if let Some(relayed) = of_leader.filter(|it| it.is_ready) {
+            return (Source::after(relayed, true), has_more);
+        }
+        *live.trail.behind_since.lock() = None;
+        course.stranded_since = Some(stranded_since);
+        let grace = match (live.is_ready(), heard_leader, heard_deputy) {
+            (true, ..) => Duration::ZERO,
+            // The deputy is starting too, and will go to the stores if it must.
+            (false, _, true) => return (Source::Awaited, has_more),
+            (false, true, _) => STARTING_GRACE,
+            (false, false, _) => ABSENT_GRACE,
+        };
+        let is_early = stranded_since.elapsed() < grace + deputy.map_or(Duration::ZERO, |_| DEPUTY_GRACE);
+        (if is_early { Source::Awaited } else { Source::Stores }, has_more)
+    }
+
+    /// Returns once the answer is applied, so the inbox holds one at most.
+    async fn take_from(self: &Arc<Self>, upstream: NodeId, live: &LiveView) -> Result<Relayed> {
+        let call = PeerCall::Relay { shards: live.view.shards(), cut: Cut::clone(&live.view.cut()) };
+        let mut relayed: Relayed = self.call_within(PATIENCE, upstream, &call).await?;
         self.vitals.hear_of(&relayed.ahead);
-        self.vitals.relayed_slices.add(slices.len());
-        live.receive(slices);
-        live.until(|cut| cut.covers(&sent)).await;
-        self.level_layouts(leader, relayed.layout_version).await;
+        live.trail.behind_since.lock().get_or_insert_with(Instant::now);
+        if let Next::Batches { batches, more } = &relayed.next {
+            let mut slices = Vec::new();
+            for batch in batches {
+                slices.extend(codec::decode::<Vec<Slice>>(batch)?);
+            }
+            let sent: Cut = slices.iter().map(|slice| slice.position).collect();
+            self.vitals.relayed_slices.add(slices.len());
+            if !slices.is_empty() {
+                live.receive(slices);
+                live.until(|cut| cut.covers(&sent)).await;
+            }
+            live.trail.behind_since.lock().take_if(|_| !more);
+            let groups = 0..self.topology().layout().groups.len();
+            groups
+                .filter(|group| !relayed.late.contains(group))
+                .for_each(|group| live.relay.hear_from(group));
+        }
+        self.level_layouts(upstream, relayed.layout_version).await;
+        // It knows nothing of the groups that a newer layout has added.
+        relayed.is_ready &= relayed.layout_version >= self.topology().layout().version;
         Ok(relayed)
     }
 }

@@ -21,7 +21,7 @@ use crate::process::{Pid, Process, Site, Time};
 
 /// How long anything may take once nothing is wrong.
 pub const PATIENCE: Time = 60_000;
-/// In one run of this many, the first node has a follower.
+/// In one run of this many, the first node has a follower, or two.
 const FOLLOWED: u64 = 4;
 /// Nodes, regions and placement. Small ones come more often, as they are cheaper.
 #[rustfmt::skip]
@@ -86,7 +86,8 @@ impl World {
             Operation::genesis(admin.public(), "admin", 0, seed).sign(&admin).expect("a genesis is sound");
         let nodes = (0..nodes).map(|node| describe(node, node % regions));
         let mut layout = Layout::plan(ClusterId(rng.r#gen()), genesis.bytes.clone(), placement, nodes);
-        if seed.is_multiple_of(FOLLOWED) {
+        let followers = if seed.is_multiple_of(FOLLOWED) { 2 - seed / FOLLOWED / 2 % 2 } else { 0 };
+        for _ in 0..followers {
             let (name, region, address) = describe(layout.nodes.len(), 0);
             layout.nodes.push(NodeInfo { name, region, address, shards: layout.nodes[0].shards });
         }

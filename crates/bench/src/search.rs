@@ -20,7 +20,7 @@ impl Bench {
         let (mut best, mut steps) = (None::<Summary>, Vec::new());
         loop {
             let load = options.load(rate, STEP_SECONDS)?;
-            let summary = Summary::of(&[self.run(&load, None, None).await?])?;
+            let summary = Summary::of(&[self.run(&load, None, None).await?], &Default::default())?;
             let whole = &summary.whole;
             floor_ms =
                 floor_ms.min(whole.regions.iter().map(|each| each.from_submit.p50_ms).fold(0.0, f64::max));

@@ -1,16 +1,59 @@
 //! The figures of a run, from the records of all its processes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
 use ogv_core::{Digests, Result, fail};
 use serde::Serialize;
 
-use crate::histogram::Percentiles;
+use crate::histogram::{Histogram, Percentiles};
 use crate::load::Load;
 use crate::meter::{self, Usage};
 use crate::record::{Count, Record, RegionTimes, Slice, Timing};
 
 const LAST_SECONDS: u32 = 300;
+
+/// What to work out, beyond the usual figures.
+#[derive(Default)]
+pub struct Questions {
+    /// In seconds from the start.
+    pub windows: Vec<Range<u32>>,
+    /// In milliseconds, for the pairs of regions 1-2, 1-3, 2-3, 1-4 and so on.
+    pub round_trips: Vec<u32>,
+}
+
+impl Questions {
+    /// Fails if a run of this length and this many regions could not answer them.
+    pub fn check(&self, seconds: u32, regions: usize) -> Result<()> {
+        if self.windows.iter().any(|window| window.start >= seconds) {
+            fail!(Invalid, "the run ends at second {seconds}; give a window that begins before that");
+        }
+        self.nearest(regions).map(drop)
+    }
+
+    /// Each region's round trip to the nearest other, or nothing if none were given.
+    fn nearest(&self, regions: usize) -> Result<Vec<Duration>> {
+        let pairs = Vec::from_iter((0..regions).flat_map(|high| (0..high).map(move |low| [low, high])));
+        if !self.round_trips.is_empty() && self.round_trips.len() != pairs.len() {
+            fail!(Invalid, "the run has {regions} regions; give {} round trips", pairs.len());
+        }
+        let nearest = |region| {
+            let own = pairs.iter().zip(&self.round_trips).filter(|(pair, _)| pair.contains(&region));
+            own.map(|(_, &ms)| Duration::from_millis(ms.into())).min()
+        };
+        Ok((0..regions).filter_map(nearest).collect())
+    }
+}
+
+/// What ended in a stretch of the run, widened to whole slices.
+#[derive(Debug, Serialize)]
+pub struct Window {
+    pub from_second: u32,
+    pub to_second: u32,
+    #[serde(flatten)]
+    pub figures: Figures,
+}
 
 #[derive(Debug, Serialize)]
 pub struct Summary {
@@ -27,6 +70,7 @@ pub struct Summary {
     pub last_5_minutes: Option<Figures>,
     /// The small writers, while the uneven work went on.
     pub meanwhile: Option<Figures>,
+    pub windows: Vec<Window>,
     pub generator_cores: f64,
     pub servers: Option<Servers>,
     pub timeline: Vec<Moment>,
@@ -43,6 +87,8 @@ pub struct Figures {
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub p999_ms: f64,
+    /// Less the round trip from each operation's region to the nearest other, if those are known.
+    pub beyond_round_trip: Option<Percentiles>,
     pub submit_p99_ms: f64,
     pub hot_p99_ms: f64,
     pub ordinary_p99_ms: f64,
@@ -63,6 +109,7 @@ pub struct Region {
     pub name: String,
     pub from_due: Percentiles,
     pub from_submit: Percentiles,
+    pub beyond_round_trip: Option<Percentiles>,
 }
 
 #[derive(Debug, Serialize)]
@@ -82,6 +129,7 @@ pub struct Moment {
     pub landed_per_s: f64,
     pub p50_ms: f64,
     pub p99_ms: f64,
+    pub p999_ms: f64,
     pub max_ms: f64,
     pub open_conflicts: u64,
     /// Failed or missed.
@@ -97,7 +145,7 @@ pub struct Step {
 }
 
 impl Summary {
-    pub fn of(records: &[Record]) -> Result<Self> {
+    pub fn of(records: &[Record], questions: &Questions) -> Result<Self> {
         let Some(Record { header, .. }) = records.first() else { fail!(Invalid, "give at least one report") };
         let (load, width) = (header.load.clone(), header.slice_seconds);
         let clients: u32 = records.iter().map(|record| record.header.clients).sum();
@@ -123,7 +171,14 @@ impl Summary {
             }
             (sum, seconds)
         };
-        let figures = |(sum, seconds): (Slice, u32)| Figures::of(&sum, seconds, &header.regions);
+        questions.check(slices.len() as u32 * width, header.regions.len())?;
+        let nearest = questions.nearest(header.regions.len())?;
+        let figures = |(sum, seconds): (Slice, u32)| Figures::of(&sum, seconds, &header.regions, &nearest);
+        let window = |asked: &Range<u32>| {
+            let within = asked.start / width..asked.end.div_ceil(width).min(slices.len() as u32);
+            let figures = figures(over(&|at, _| within.contains(&(at as u32))));
+            Window { from_second: within.start * width, to_second: within.end * width, figures }
+        };
 
         let endings: Vec<_> = records.iter().filter_map(|record| record.ending.as_ref()).collect();
         let complete = clients == load.clients && endings.len() == records.len();
@@ -157,7 +212,8 @@ impl Summary {
         });
         let generator: f64 = endings.iter().map(|ending| ending.generator_cpu_seconds).sum();
         let drains: Option<Vec<f64>> = endings.iter().map(|ending| ending.drain_ms).collect();
-        let last = |at: usize, _: &Slice| at as u32 * width + LAST_SECONDS >= load.seconds;
+        let reached = load.seconds.min(slices.len() as u32 * width);
+        let last = |at: usize, _: &Slice| at as u32 * width + LAST_SECONDS >= reached;
         Ok(Summary {
             open_conflicts: match endings.iter().map(|ending| ending.open_conflicts).max() {
                 Some(open) => open,
@@ -166,8 +222,9 @@ impl Summary {
             drain_ms: drains.and_then(|drains| drains.into_iter().reduce(f64::max)),
             complete,
             digests,
-            last_5_minutes: (load.seconds > LAST_SECONDS).then(|| figures(over(&last))),
+            last_5_minutes: (reached > LAST_SECONDS).then(|| figures(over(&last))),
             meanwhile: load.beside.map(|_| figures(over(&|_, slice| slice.count(Count::BesideActive) > 0))),
+            windows: questions.windows.iter().map(window).collect(),
             generator_cores: generator / f64::from(load.seconds),
             servers,
             timeline: (0..)
@@ -194,16 +251,24 @@ fn landed_per_s(slice: &Slice, seconds: u32) -> f64 {
 }
 
 impl Figures {
-    fn of(sum: &Slice, seconds: u32, names: &[String]) -> Self {
+    fn of(sum: &Slice, seconds: u32, names: &[String], nearest: &[Duration]) -> Self {
         let all = all_regions(sum);
         let Percentiles { p50_ms, p99_ms, p999_ms, .. } = all.from_due.percentiles();
         let times: BTreeMap<_, _> =
             sum.times.iter().map(|(&what, times)| (what, times.percentiles())).collect();
         let p99 = |what| times.get(&what).map_or(0.0, |times| times.p99_ms);
+        let beyond = |wanted: &dyn Fn(usize) -> bool| {
+            let mut beyond = Histogram::default();
+            for (&at, times) in sum.regions.iter().filter(|(at, _)| wanted(**at)) {
+                beyond.merge_less(&times.from_due, *nearest.get(at)?);
+            }
+            Some(beyond.percentiles()).filter(|times| times.count > 0)
+        };
         let regions = sum.regions.iter().map(|(&at, times)| Region {
             name: names.get(at).cloned().unwrap_or_default(),
             from_due: times.from_due.percentiles(),
             from_submit: times.from_submit.percentiles(),
+            beyond_round_trip: beyond(&|region| region == at),
         });
         let regions: Vec<Region> = regions.collect();
         let stalls = regions.iter().map(|region| region.from_due.max_ms - region.from_due.p50_ms);
@@ -212,6 +277,7 @@ impl Figures {
             p50_ms,
             p99_ms,
             p999_ms,
+            beyond_round_trip: beyond(&|_| true),
             submit_p99_ms: all.from_submit.percentiles().p99_ms,
             hot_p99_ms: p99(Timing::Hot),
             ordinary_p99_ms: p99(Timing::Ordinary),
@@ -230,15 +296,53 @@ impl Figures {
 
 impl Moment {
     pub(crate) fn of(slice: &Slice, second: u32, seconds: u32) -> Self {
-        let Percentiles { p50_ms, p99_ms, max_ms, .. } = all_regions(slice).from_due.percentiles();
+        let Percentiles { p50_ms, p99_ms, p999_ms, max_ms, .. } = all_regions(slice).from_due.percentiles();
         Moment {
             second,
             landed_per_s: landed_per_s(slice, seconds),
             p50_ms,
             p99_ms,
+            p999_ms,
             max_ms,
             open_conflicts: slice.open_conflicts,
             not_landed: slice.count(Count::Failed) + slice.count(Count::Missed),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::load::Options;
+    use crate::record::{Header, RECORD_FORMAT};
+
+    #[test]
+    fn a_window_has_its_own_rate_and_times_beyond_each_regions_round_trip() {
+        let slice = |second: u64| {
+            let mut slice = Slice::default();
+            slice.add(Count::Landed, second);
+            for region in 0..3 {
+                let time = Duration::from_micros(if second == 7 { 1 << 19 } else { 1 << 17 });
+                slice.regions.entry(region).or_default().from_due.record(time);
+            }
+            slice
+        };
+        let header = Header {
+            format: RECORD_FORMAT,
+            load: Options::default().load(100.0, 10).unwrap(),
+            share: Default::default(),
+            regions: ["a", "b", "c"].map(String::from).into(),
+            clients: 64,
+            slice_seconds: 1,
+            operations: None,
+        };
+        let records = [Record { header, slices: (0..10).map(slice).collect(), ending: None }];
+        let questions = Questions { windows: vec![2..5, 7..100], round_trips: vec![60, 100, 150] };
+        let windows = Summary::of(&records, &questions).unwrap().windows;
+        let [calm, fault] = [&windows[0].figures, &windows[1].figures];
+        let beyond = calm.regions.iter().map(|region| region.beyond_round_trip.unwrap().p99_ms);
+        assert_eq!((calm.landed_per_s, Vec::from_iter(beyond)), (3.0, vec![71.072, 71.072, 31.072]));
+        assert_eq!((fault.landed_per_s, fault.p999_ms, windows[1].to_second), (8.0, 524.288, 10));
+        assert!(Summary::of(&records, &Questions { windows: vec![0..1, 10..11], ..questions }).is_err());
     }
 }

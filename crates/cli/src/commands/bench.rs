@@ -2,13 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::{IsTerminal, Write};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context as _, Result, bail};
 use ogv_bench::{Bench, Beside, Count, Event, Figures, Options, Percentiles, Record, Shape, Share};
-use ogv_bench::{Summary, Timing, Watcher};
+use ogv_bench::{Questions, Summary, Timing, Watcher};
 use serde_json::json;
 
 use crate::context::Context;
@@ -25,7 +26,7 @@ Examples:
   ogv bench --rate 5000 --seconds 30 --json
   ogv bench --rate 3000 --hot-agents 300 --hot-rate 1000
   ogv bench --rate 30000 --region east --part 0/5 --start-at 1800000000 --report east-0.jsonl
-  ogv bench --merge *.jsonl")]
+  ogv bench --merge *.jsonl --round-trips 60,100,150 --window 600..660")]
 pub struct Args {
     /// Operations due each second, over all parts [default: the highest that holds]
     #[arg(long, value_name = "N")]
@@ -57,6 +58,12 @@ pub struct Args {
     /// Leave out the final comparison of the regions' digests and of the count of operations
     #[arg(long)]
     no_digests: bool,
+    /// Give the figures for this stretch too, in seconds from the start; may be repeated
+    #[arg(long, value_name = "FROM..TO", value_parser = window)]
+    window: Vec<Range<u32>>,
+    /// Give times beyond each region's nearest round trip, from those between regions 1-2, 1-3, 2-3 and so on
+    #[arg(long, value_delimiter = ',', value_name = "MS,...")]
+    round_trips: Vec<u32>,
     /// Run only this part of the clients, counted from 0
     #[arg(long, value_name = "I/N", value_parser = part, default_value = "0/1", help_heading = SPLIT)]
     part: (u32, u32),
@@ -86,11 +93,19 @@ fn part(text: &str) -> Result<(u32, u32)> {
     }
 }
 
+fn window(text: &str) -> Result<Range<u32>> {
+    match text.split_once("..").map(|(from, to)| (from.parse(), to.parse())) {
+        Some((Ok(from), Ok(to))) if from < to => Ok(from..to),
+        _ => bail!("write a window as FROM..TO, in seconds, such as 600..660"),
+    }
+}
+
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let questions = Questions { windows: args.window, round_trips: args.round_trips };
     if !args.merge.is_empty() {
         let read = |file| Result::<_>::Ok(Record::parse(&fs::read(file)?)?);
         let records = args.merge.iter().map(|file| read(file).with_context(|| format!("reading {file:?}")));
-        return conclude(&Summary::of(&records.collect::<Result<Vec<_>>>()?)?, cx);
+        return conclude(&Summary::of(&records.collect::<Result<Vec<_>>>()?, &questions)?, cx);
     }
     let Args { shape, seconds, files, clients, hot_agents, hot_rate, seed, beside, .. } = args;
     let options = Options { shape, seconds, files, clients, hot_agents, hot_rate, seed, beside };
@@ -99,11 +114,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if searches && (share != Share::default() || args.start_at.is_some() || args.report.is_some()) {
         bail!("a run in parts, or with a report, needs a fixed rate; give --rate");
     }
+    if searches && !(questions.windows.is_empty() && questions.round_trips.is_empty()) {
+        bail!("--window and --round-trips need a fixed rate; give --rate");
+    }
     if shape == Shape::Simple && args.rate.is_some() {
         bail!("simple writers never pause, so they have no rate; leave out --rate");
     }
     let load = options.load(args.rate.unwrap_or(hot_rate.unwrap_or(0.0).max(1000.0)), 10)?;
     let sponsor = cx.connect().await?;
+    questions.check(load.seconds, sponsor.cluster().layout().layout.regions().len())?;
     let bench = Bench { sponsor, share, digests: !args.no_digests, watcher: watcher() };
     if args.setup_only {
         bench.set_up(&load).await?;
@@ -117,7 +136,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let report =
             args.report.map(|file| File::create(&file).with_context(|| format!("creating {file:?}")));
         let start = args.start_at.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into()));
-        Summary::of(&[bench.run(&load, start, report.transpose()?).await?])?
+        Summary::of(&[bench.run(&load, start, report.transpose()?).await?], &questions)?
     };
     drop(bench);
     conclude(&summary, cx)
@@ -175,6 +194,9 @@ fn show(summary: &Summary, out: &mut Out) -> Result<()> {
     {
         figures.as_ref().map_or(Ok(()), |figures| headline(out, title, figures))?;
     }
+    for window in &summary.windows {
+        headline(out, &format!("From {} to {} s", window.from_second, window.to_second), &window.figures)?;
+    }
     writeln!(
         out,
         "\n{:34}{:>10}{:>9}{:>9}{:>9}{:>9}",
@@ -231,7 +253,16 @@ fn headline(out: &mut Out, title: &str, figures: &Figures) -> Result<()> {
     let Figures { landed_per_s, p99_ms, submit_p99_ms, longest_stall_ms, .. } = figures;
     let rate = out.palette.paint(style::BOLD, format!("{landed_per_s:.0} a second"));
     write!(out, "{title}: {rate}; p99 {p99_ms:.1} ms from due, {submit_p99_ms:.1} ms from submit; ")?;
-    Ok(writeln!(out, "longest stall {longest_stall_ms} ms")?)
+    writeln!(out, "p99.9 {:.1} ms; longest stall {longest_stall_ms} ms", figures.p999_ms)?;
+    if let Some(all) = figures.beyond_round_trip {
+        write!(out, "  p99 beyond the nearest round trip: {:.1} ms", all.p99_ms)?;
+        for region in &figures.regions {
+            let p99 = region.beyond_round_trip.unwrap_or_default().p99_ms;
+            write!(out, "; {} {p99:.1}", Safe::new(&region.name))?;
+        }
+        writeln!(out)?;
+    }
+    Ok(())
 }
 
 fn row(out: &mut Out, name: &str, times: &Percentiles) -> Result<()> {

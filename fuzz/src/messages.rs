@@ -55,8 +55,11 @@ async fn sample_cluster(nodes: usize) -> (Running, Token) {
 
 pub fn frames() -> Vec<Vec<u8>> {
     let token = simulate(async { sample_cluster(1).await.1 });
-    let frame =
-        |call| Frame::Request { slot: 0, request: Request { token: token.clone(), exact: true, call } };
+    let frame = |call| Frame::Request {
+        slot: 0,
+        approach: Default::default(),
+        request: Request { token: token.clone(), exact: true, call },
+    };
     calls(&token).into_iter().map(frame).chain([hello()]).map(|frame| codec::encode(&frame)).collect()
 }
 

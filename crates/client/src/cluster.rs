@@ -16,8 +16,9 @@ use rand::{Rng, SeedableRng};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::time::Instant;
 
+use crate::liveness::HedgeBudget;
 use crate::peer::Peer;
-use crate::request::{HedgeBudget, Retry};
+use crate::request::Retry;
 use crate::routes::{Routes, Turn};
 use crate::{Client, reply, wrong_reply};
 
@@ -98,7 +99,10 @@ async fn first_welcome(
     loop {
         // Longer than usual, since a handshake takes three round trips and the first address is preferred.
         let asking = hedged(0..peers.len(), 3 * HEDGE_DELAY, |index| async move {
-            Ok((peers[index].clone(), *reply!(peers[index].call(key, request).await?.reply, Welcome)))
+            Ok((
+                peers[index].clone(),
+                *reply!(peers[index].call(key, Default::default(), request).await?.reply, Welcome),
+            ))
         });
         let is_worth_waiting = || options.wait_for_node || peers.iter().any(|peer| peer.link.is_silent());
         match retry.bound(asking).await {

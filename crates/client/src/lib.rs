@@ -13,6 +13,7 @@ mod embedded;
 mod files;
 mod home;
 mod land;
+mod liveness;
 mod log;
 mod packs;
 mod peer;

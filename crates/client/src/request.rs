@@ -1,20 +1,25 @@
 //! One call, from start to finish: routing, hedging, retries and the token.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use ogv_core::api::{Call, Reply, Request, Response, Target};
+use ogv_core::api::{Approach, Call, Reply, Request, Response, Submission, Target};
 use ogv_core::{Code, Error, NodeId, OpId, Result, Shard, Token, fail};
 use ogv_net::{HEDGE_DELAY, hedged};
 use rand::Rng;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::Client;
-use crate::peer::{Liveness, Peer};
-use crate::routes::{Route, Turn};
+use crate::liveness::{LONG_DELAY, MEMORY, hold};
+use crate::peer::Peer;
+use crate::routes::{Route, Routes, Turn};
 
-/// Before hedging a call that is slow by nature, or any call once the budget for hedges is spent.
-const LONG_DELAY: Duration = Duration::from_secs(2);
+/// A node's toll is waited out without asking it again, if it is this fresh.
+const FRESH: Duration = Duration::from_millis(100);
+/// A call goes to a node that has no toll, rather than wait 1 to 3 times this for the first.
+const WORTH_A_DETOUR: Duration = Duration::from_millis(100);
+/// The largest write whose time says how busy its node is.
+const SMALL_WRITE: usize = 16 << 10;
 /// A new grant may take this long to reach every node.
 const GRANT_TRAVEL: Duration = Duration::from_secs(1);
 /// How often the layout is fetched while calls succeed, and while they fail.
@@ -56,7 +61,11 @@ impl Client {
         }
         loop {
             self.refresh_layout(LAYOUT_AGES[usize::from(retry.rounds > 0)]);
-            match retry.bound(self.round(request, retry.rounds)).await {
+            match retry.bound(self.round(request, retry)).await {
+                Ok(Response { reply: Reply::Later { waited_ms }, .. }) if self.retries => {
+                    retry.wait_out(Duration::from_millis(waited_ms.into())).await?;
+                }
+                Ok(Response { reply: Reply::Later { .. }, .. }) => return Err(overloaded()),
                 Err(error) if self.retries => retry.pause(error, self.chance()).await?,
                 outcome => return outcome,
             }
@@ -68,28 +77,37 @@ impl Client {
         self.cluster.0.random.lock().r#gen()
     }
 
-    /// Tries each suitable node once.
-    async fn round(&self, request: &Request, round: usize) -> Result<Response> {
+    /// Tries each suitable node once. A node's `Later` ends the round, as to try the next would spread the load.
+    async fn round(&self, request: &Request, retry: &Retry) -> Result<Response> {
         let (routes, (route, delay)) = (self.cluster.routes(), self.route(&request.call));
-        let turn = Turn { round, ..self.turn };
-        let candidates = match self.node {
+        let mut candidates = match self.node {
             Some(NodeId(node)) if usize::from(node) >= routes.peers.len() => {
                 fail!(NotFound, "the cluster has no node {node}; see `ogv cluster status`")
             }
             Some(node) => vec![node],
-            None => routes.candidates(route, turn),
+            None => routes.candidates(route, Turn { round: retry.rounds, ..self.turn }),
         };
-        let first = route.liveness(routes.peer(candidates[0]));
-        let (answers, failed, hedges) = (first.answers(), &AtomicBool::new(false), &self.cluster.0.hedges);
-        hedges.earn();
+        if request.call.is_new_work()
+            && let Some(toll) = self.avoid_toll(&routes, &mut candidates, retry)
+        {
+            return Ok(Response {
+                token: Token::default(),
+                reply: Reply::Later { waited_ms: toll.as_millis() as u32 },
+            });
+        }
+        let (first, began, failed) = (routes.peer(candidates[0]), Instant::now(), &AtomicBool::new(false));
+        self.cluster.0.hedges.earn();
         let attempt = |rank: usize| {
             let (routes, node) = (&routes, candidates[rank]);
+            let has_choice = retry.rounds == 0 && rank + 1 < candidates.len();
             async move {
                 if rank > 0 && delay < LONG_DELAY {
-                    hedges.hold(first, answers, failed).await;
+                    let may_go = || self.may_hedge(first, route, began, rank);
+                    Box::pin(hold(began + delay * rank as u32, failed, may_go)).await;
                 }
-                let sent = Instant::now();
-                let outcome = self.attempt(routes.peer(node), route, request).await;
+                let (sent, waited_ms) = (Instant::now(), retry.began.elapsed().as_millis() as u32);
+                let outcome =
+                    self.attempt(routes.peer(node), route, Approach { waited_ms, has_choice }, request).await;
                 outcome
                     .inspect(|_| routes.note_round_trip(node, sent.elapsed()))
                     .inspect_err(|_| failed.store(true, Relaxed))
@@ -98,8 +116,43 @@ impl Client {
         hedged(0..candidates.len(), delay, attempt).await
     }
 
-    async fn attempt(&self, peer: &Peer, route: Route, request: &Request) -> Result<Response> {
-        let outcome = peer.call(&self.signer().key, request).await.and_then(unless_all_must_retry);
+    /// If the first node has a high toll and another has none, puts that one first. Otherwise gives the
+    /// toll, if it is sure to be asked.
+    fn avoid_toll(&self, routes: &Routes, candidates: &mut [NodeId], retry: &Retry) -> Option<Duration> {
+        let toll = routes.peer(candidates[0]).toll(FRESH).filter(|&toll| toll > retry.began.elapsed())?;
+        // By client, so that the reads for one edit choose alike.
+        let patience = WORTH_A_DETOUR.mul_f64(1.0 + (self.turn.writes % 64) as f64 / 32.0);
+        let has_room = |peer: &Peer| peer.toll(3 * MEMORY).is_none() && !peer.reads.is_suspect();
+        match candidates.iter().position(|&node| has_room(routes.peer(node))) {
+            Some(other) if toll > patience && retry.last.is_none() => candidates[..=other].rotate_right(1),
+            _ => return Some(toll).filter(|_| self.retries),
+        }
+        None
+    }
+
+    /// A second copy of a write is stored twice, so it goes only if the first node has stopped. A read may
+    /// also leave one that is slow, unless that is from overload.
+    fn may_hedge(&self, first: &Peer, route: Route, began: Instant, rank: usize) -> bool {
+        let (liveness, enough) = (route.liveness(first), HEDGE_DELAY * rank as u32);
+        let is_write = matches!(route, Route::Write);
+        // A node that still answers reads is most likely waiting for another region, as would the next.
+        let is_waiting = is_write && first.reads.silence(began) < HEDGE_DELAY / 2;
+        if liveness.silence(began) >= enough * (1 + u32::from(is_waiting)) {
+            liveness.suspect();
+            return true;
+        }
+        !is_write && first.toll(MEMORY).is_none() && self.cluster.0.hedges.spend()
+    }
+
+    async fn attempt(
+        &self,
+        peer: &Peer,
+        route: Route,
+        approach: Approach,
+        request: &Request,
+    ) -> Result<Response> {
+        let (sent, liveness) = (Instant::now(), route.liveness(peer));
+        let outcome = peer.call(&self.signer().key, approach, request).await.and_then(unless_all_must_retry);
         match &outcome {
             Err(error) if error.code == Code::NoMajority => peer.writes.suspect(),
             Err(error) if error.code == Code::Untrusted => {
@@ -109,8 +162,21 @@ impl Client {
                     peer.link.address()
                 )
             }
-            Err(error) if error.code == Code::Unavailable => {}
-            _ => route.liveness(peer).note_answer(),
+            Err(error) if error.code == Code::Unavailable => {
+                if approach.has_choice {
+                    liveness.suspect_for(HEDGE_DELAY);
+                }
+            }
+            _ => liveness.note_answer(),
+        }
+        match (outcome.as_ref().map(|response| &response.reply), &request.call) {
+            (Ok(Reply::Later { waited_ms }), call) if call.is_new_work() => {
+                peer.note_toll(Duration::from_millis((*waited_ms).into()));
+            }
+            (Ok(Reply::Submit(_)), Call::Submit(ops)) if bytes_of(ops) <= SMALL_WRITE => {
+                liveness.note_latency(sent.elapsed())
+            }
+            _ => {}
         }
         outcome
     }
@@ -124,8 +190,7 @@ impl Client {
         let of_op = |op: &OpId| Route::Shard(Shard::of_op(*op));
         match call {
             Call::Submit(ops) => {
-                let bytes: usize = ops.iter().map(|submission| submission.op.len()).sum();
-                (Route::Write, HEDGE_DELAY + Duration::from_micros(2 * bytes as u64))
+                (Route::Write, HEDGE_DELAY + Duration::from_micros(2 * bytes_of(ops) as u64))
             }
             Call::Read { target, .. } | Call::History { target, .. } => (of_target(target), HEDGE_DELAY),
             Call::Contents { files } => {
@@ -155,6 +220,14 @@ impl Client {
     }
 }
 
+fn bytes_of(ops: &[Submission]) -> usize {
+    ops.iter().map(|submission| submission.op.len()).sum()
+}
+
+fn overloaded() -> Error {
+    Error::new(Code::Overloaded, "the cluster has more work than it can do; try again later, or add nodes")
+}
+
 /// A node that took none of a batch has failed, so that another is tried.
 fn unless_all_must_retry(response: Response) -> Result<Response> {
     if let Reply::Submit(results) = &response.reply
@@ -164,45 +237,6 @@ fn unless_all_must_retry(response: Response) -> Result<Response> {
         return Err(first.clone());
     }
     Ok(response)
-}
-
-/// Keeps hedges against nodes that are slow but answering to one call in twenty, as more would turn
-/// an overload into a collapse. Hedges against silent nodes are free.
-pub(crate) struct HedgeBudget(AtomicU32);
-
-impl HedgeBudget {
-    const PRICE: u32 = 20;
-    const FULL: u32 = 200 * Self::PRICE;
-
-    fn earn(&self) {
-        if self.0.load(Relaxed) < Self::FULL {
-            self.0.fetch_add(1, Relaxed);
-        }
-    }
-
-    /// Returns once a hedge may go. `answers` is what the first node had given when the call began.
-    /// A node that froze with many calls in hand looks merely slow at first, so it is watched.
-    async fn hold(&self, first: &Liveness, mut answers: u64, failed: &AtomicBool) {
-        let deadline = Instant::now() + LONG_DELAY;
-        while !failed.load(Relaxed) && Instant::now() < deadline {
-            if std::mem::replace(&mut answers, first.answers()) == answers {
-                return first.suspect();
-            } else if self.spend() {
-                return;
-            }
-            sleep(HEDGE_DELAY / 4).await;
-        }
-    }
-
-    fn spend(&self) -> bool {
-        self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(Self::PRICE)).is_ok()
-    }
-}
-
-impl Default for HedgeBudget {
-    fn default() -> Self {
-        Self(Self::FULL.into())
-    }
 }
 
 /// A deadline, and the pauses between rounds.
@@ -232,6 +266,16 @@ impl Retry {
                 fail!(Unavailable, "no node answered within {:?}; check `ogv cluster status`", self.timeout)
             }
         }
+    }
+
+    /// Waits until the call is as old as `toll`, or fails at once if that is past the deadline.
+    async fn wait_out(&mut self, toll: Duration) -> Result<()> {
+        if toll >= self.timeout {
+            return Err(overloaded());
+        }
+        self.last = Some(overloaded());
+        sleep_until(self.began + toll).await;
+        Ok(())
     }
 
     /// Waits before the next round, or gives `error` back if there is to be none.

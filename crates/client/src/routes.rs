@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ogv_core::{NodeId, Shard, SignedLayout, StreamId};
 
+use crate::liveness::Liveness;
 use crate::peer::Peer;
 
 /// Until a call fails, one process reads from this many of the nodes that share a shard, and sends other
@@ -15,6 +16,8 @@ const HELPERS: usize = 32;
 
 /// A region that has not answered yet is tried before one that is known to be further than this.
 const UNTRIED_MICROS: u64 = 20_000;
+/// A client writes to its second choice if that has been quicker by 1 to 16 times this.
+const LEAST_MARGIN: Duration = Duration::from_millis(3);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Route {
@@ -133,7 +136,17 @@ impl Routes {
                 }
             };
             let count = suitable.len().min(if distance == 0 { 2 } else { 1 });
-            chosen.extend((0..count).map(|step| suitable[(first + turn.round + step) % suitable.len()]));
+            // Second choices differ, so that a node's writers do not all move to one other.
+            let stride =
+                if matches!(route, Route::Write) { 1 + first / 61 % (suitable.len().max(2) - 1) } else { 1 };
+            chosen.extend(
+                (0..count).map(|step| suitable[(first + turn.round + step * stride) % suitable.len()]),
+            );
+            if let (Route::Write, 0, &[own, other]) = (route, distance, &chosen[..])
+                && self.is_slower(own, other, turn)
+            {
+                chosen.swap(0, 1);
+            }
         }
         if !matches!(route, Route::Home) && !chosen.contains(&self.entry) {
             chosen.push(self.entry);
@@ -141,10 +154,17 @@ impl Routes {
         chosen.sort_by_cached_key(|&node| route.liveness(self.peer(node)).is_suspect());
         chosen
     }
+
+    /// Each client has its own margin, so the slower a writer is, the more of its clients leave it.
+    fn is_slower(&self, own: NodeId, other: NodeId, turn: Turn) -> bool {
+        let margin = LEAST_MARGIN * (1 + turn.writes as u32 / 4096);
+        let [own, other] = [own, other].map(|node| self.peer(node).writes.latency());
+        own.zip(other).is_some_and(|(own, other)| own > other + margin)
+    }
 }
 
 impl Route {
-    pub(crate) fn liveness(self, peer: &Peer) -> &crate::peer::Liveness {
+    pub(crate) fn liveness(self, peer: &Peer) -> &Liveness {
         if matches!(self, Route::Write) { &peer.writes } else { &peer.reads }
     }
 }

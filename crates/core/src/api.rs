@@ -19,8 +19,18 @@ pub enum Frame {
     },
     Request {
         slot: u32,
+        approach: Approach,
         request: Request,
     },
+}
+
+/// How a request came to a node, which decides whether it is taken now. It changes no answer.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Approach {
+    /// How long the client has been trying to make this call.
+    pub waited_ms: u32,
+    /// It has another node to ask, so one that is catching up need not pass the request on.
+    pub has_choice: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,6 +154,21 @@ pub enum Call {
     Everything,
 }
 
+impl Call {
+    /// What an overloaded node puts off first. Writes, read-backs and the reads for a decision finish
+    /// something, and the later they are, the more edits collide.
+    pub fn is_new_work(&self) -> bool {
+        use Call::*;
+        match self {
+            Read { wanted, .. } => wanted.fates.is_empty() && wanted.conflicts == WantedConflicts::None,
+            _ => matches!(
+                self,
+                List { .. } | Contents { .. } | Changed { .. } | History { .. } | Scan { .. } | Packs { .. }
+            ),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Slot(u32),
@@ -169,6 +194,10 @@ pub enum Reply {
     Tags(Vec<Tagged>),
     Digest(Digests),
     Status(Vec<NodeStatus>),
+    /// To any frame's request: the node is overloaded, and takes this one once it has waited so long in all.
+    Later {
+        waited_ms: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

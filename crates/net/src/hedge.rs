@@ -1,8 +1,10 @@
 //! Slow is worse than dead: no call waits for a failure detector.
 
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::{Code, Error, Result};
 
 /// The silence after which a call is also sent elsewhere.
@@ -20,16 +22,20 @@ where
     F: Future<Output = Result<T>>,
 {
     let mut candidates = candidates.into_iter();
-    let mut running = FuturesUnordered::new();
+    let mut running = Vec::new();
     let mut failure: Option<Error> = None;
     loop {
         let outcome = match candidates.next() {
             Some(candidate) => {
-                running.push(attempt(candidate));
-                let Ok(outcome) = tokio::time::timeout(delay, running.next()).await else { continue };
+                running.push(Box::pin(attempt(candidate)));
+                let Ok(outcome) =
+                    tokio::time::timeout(delay, poll_fn(|cx| next_ended(&mut running, cx))).await
+                else {
+                    continue;
+                };
                 outcome
             }
-            None => running.next().await,
+            None => poll_fn(|cx| next_ended(&mut running, cx)).await,
         };
         match outcome {
             Some(Err(error)) if error.retryable() => {
@@ -39,4 +45,15 @@ where
             None => return Err(failure.unwrap_or_else(|| crate::unavailable("no node can answer this now"))),
         }
     }
+}
+
+/// Nearly always there is one attempt, for which `FuturesUnordered` would wake the task twice as often.
+fn next_ended<F: Future>(running: &mut Vec<Pin<Box<F>>>, cx: &mut Context) -> Poll<Option<F::Output>> {
+    for at in 0..running.len() {
+        if let Poll::Ready(outcome) = running[at].as_mut().poll(cx) {
+            running.remove(at);
+            return Poll::Ready(Some(outcome));
+        }
+    }
+    if running.is_empty() { Poll::Ready(None) } else { Poll::Pending }
 }

@@ -1,6 +1,7 @@
 //! A connection to one address that makes and mends itself.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +37,8 @@ struct Shared {
     address: String,
     state: Mutex<State>,
     changed: Notify,
+    /// A call has failed on its silence since the last round of dialling ended.
+    is_wanted: AtomicBool,
 }
 
 enum State {
@@ -50,7 +53,10 @@ enum State {
 impl Link {
     pub fn new(network: Arc<dyn Network>, address: impl Into<String>) -> Self {
         let (address, state, changed) = (address.into(), Mutex::new(State::Idle), Notify::new());
-        Self { shared: Arc::new(Shared { network, address, state, changed }), keeper: Arc::default() }
+        Self {
+            shared: Arc::new(Shared { network, address, state, changed, is_wanted: false.into() }),
+            keeper: Arc::default(),
+        }
     }
 
     pub fn address(&self) -> &str {
@@ -74,7 +80,10 @@ impl Link {
                 match &*state {
                     State::Up(rpc) => return Ok(rpc.clone()),
                     State::Down(error) => return Err(error.clone()),
-                    State::Silent => return Err(self.shared.silent()),
+                    State::Silent => {
+                        self.shared.is_wanted.store(true, Relaxed);
+                        return Err(self.shared.silent());
+                    }
                     State::Connecting => {}
                     State::Idle => {
                         *state = State::Connecting;
@@ -92,9 +101,14 @@ impl Link {
 
 impl Shared {
     async fn keep(self: Arc<Self>) {
-        if let Err(error) = self.stay_up().await {
-            self.set(if error == self.silent() { State::Silent } else { State::Down(error) });
+        while let Err(error) = self.stay_up().await {
+            let is_silent = error == self.silent();
+            self.set(if is_silent { State::Silent } else { State::Down(error) });
             sleep(BACK_OFF).await;
+            // To start afresh would have calls wait again, on an address that is known to be silent.
+            if !is_silent || !self.is_wanted.swap(false, Relaxed) {
+                break;
+            }
         }
         self.set(State::Idle);
     }

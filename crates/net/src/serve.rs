@@ -1,9 +1,13 @@
 //! The answering end of a connection.
 
+use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
 
 use bytes::{Buf, Bytes};
+use futures::future::BoxFuture;
 use ogv_core::{Result, limits};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -15,6 +19,8 @@ use crate::{Connection, Receiver, Sender};
 const BUDGET: usize = 2 * limits::FRAME_BYTES;
 /// A request is charged at least its share of the budget, which bounds their number to this.
 const REQUESTS: usize = 8192;
+/// Requests started in one turn, so that the node's own tasks never stand behind a long queue of them.
+const STARTS: usize = 64;
 /// A caller that leaves this many bytes of answers unread loses its connection.
 const UNREAD_BYTES: usize = 4 * limits::FRAME_BYTES;
 
@@ -41,31 +47,59 @@ where
     let (unread, wrote, hang_up) = Default::default();
     let shared =
         Arc::new(Shared { budget: Arc::new(Semaphore::new(BUDGET)), answers, unread, wrote, hang_up });
-    let activity = receiver.activity.clone();
+    let (activity, mut waiting) = (receiver.activity.clone(), Waiting(VecDeque::new()));
     tokio::select! {
         biased;
         _ = shared.hang_up.notified() => {}
         _ = write_answers(sender, queue, &shared) => {}
         _ = beat(&activity, &shared) => {}
-        _ = run_requests(receiver, handler, &shared) => {}
+        _ = run_requests(receiver, handler, &mut waiting, &shared) => {}
     }
+    waiting.start(REQUESTS);
 }
 
 async fn run_requests<F>(
     mut receiver: Receiver,
     handler: impl Fn(Bytes) -> F,
+    waiting: &mut Waiting,
     shared: &Arc<Shared>,
 ) -> Option<()>
 where
     F: Future<Output = Bytes> + Send + 'static,
 {
     loop {
-        let mut request = receiver.recv().await?;
+        // All that has come is read before more is started, so that the handler sees how long its queue is.
+        let mut request = loop {
+            if waiting.0.is_empty() {
+                break receiver.recv().await?;
+            } else if let Poll::Ready(request) = futures::poll!(pin!(receiver.recv())) {
+                break request?;
+            }
+            waiting.start(STARTS);
+            if !waiting.0.is_empty() {
+                tokio::task::yield_now().await;
+            }
+        };
         let number = request.try_get_u64_le().ok()?;
         let charge = request.len().clamp(BUDGET / REQUESTS, BUDGET) as u32;
-        let permit = shared.budget.clone().acquire_many_owned(charge).await.ok()?;
+        let permit = match shared.budget.clone().try_acquire_many_owned(charge) {
+            Ok(permit) => permit,
+            Err(_) => {
+                waiting.start(REQUESTS);
+                shared.budget.clone().acquire_many_owned(charge).await.ok()?
+            }
+        };
         let (work, debt) = (handler(request), Debt { shared: shared.clone(), paid: false });
-        tokio::spawn(async move { debt.pay(number, work.await, permit) });
+        waiting.0.push_back(Box::pin(async move { debt.pay(number, work.await, permit) }));
+    }
+}
+
+/// Requests that have been read and not started. Bounded by the budget.
+struct Waiting(VecDeque<BoxFuture<'static, ()>>);
+
+impl Waiting {
+    fn start(&mut self, most: usize) {
+        self.0.drain(..most.min(self.0.len())).for_each(|request| drop(tokio::spawn(request)));
     }
 }
 

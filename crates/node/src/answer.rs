@@ -33,7 +33,7 @@ impl Node {
     /// Answers for a key that the caller has proved.
     pub async fn answer(self: &Arc<Self>, key: PublicKey, request: Request) -> Result<Response> {
         let _permit = self.permit(key, &request.call)?;
-        self.answer_admitted(key, request).await
+        self.answer_after(self.toll.for_call(&request.call), key, request).await
     }
 
     pub(crate) fn permit(&self, key: PublicKey, call: &Call) -> Result<Permit> {

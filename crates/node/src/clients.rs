@@ -1,18 +1,22 @@
 //! A client's connection: which keys it has proved, and its requests.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use ogv_core::api::{Call, Frame, Reply, Request, Response};
-use ogv_core::{PublicKey, Purpose, Result, Signature, Token, codec, fail};
+use ogv_core::api::{Approach, Call, Frame, Reply, Request, Response, Target};
+use ogv_core::{PublicKey, Purpose, Result, Shard, Signature, Token, codec, fail};
 use ogv_net::{Connection, Gate};
 use parking_lot::RwLock;
+use tokio::time::{Instant, sleep};
 
 use crate::Node;
 use crate::limiter::Permit;
 use crate::peers::reply;
 
 const KEYS_PER_CONNECTION: usize = 65_536;
+/// A request that has no more than this left of its toll waits here, which costs less than coming again.
+const LONGEST_HOLD: Duration = Duration::from_millis(40);
 
 struct Proofs {
     binding: [u8; 32],
@@ -23,7 +27,7 @@ struct Proofs {
 
 enum Job {
     Hello(PublicKey, Signature),
-    Answer(PublicKey, Request),
+    Answer(PublicKey, Approach, Request),
 }
 
 impl Node {
@@ -36,11 +40,13 @@ impl Node {
         });
         ogv_net::serve(connection, |frame| {
             // Taken on arrival, so that requests which wait for a thread are counted too.
-            let job = self.take_job(&proofs, &frame);
+            let (job, arrived) = (self.take_job(&proofs, &frame), Instant::now());
             let (node, proofs) = (self.clone(), proofs.clone());
             async move {
                 reply(match job {
-                    Ok((Job::Answer(key, request), _permit)) => node.answer_admitted(key, request).await,
+                    Ok((Job::Answer(key, approach, request), _permit)) => {
+                        node.receive(key, approach, request, arrived).await
+                    }
                     Ok((Job::Hello(key, signature), _permit)) => {
                         Box::pin(node.greet(&proofs, key, signature)).await
                     }
@@ -57,7 +63,7 @@ impl Node {
             Frame::Hello { key, signature } => {
                 Ok((Job::Hello(key, signature), self.permit(PublicKey::default(), &Call::Welcome)?))
             }
-            Frame::Request { slot, request } => {
+            Frame::Request { slot, approach, request } => {
                 let Some(&key) = proofs.keys.read().get(slot as usize) else {
                     fail!(
                         Forbidden,
@@ -65,9 +71,53 @@ impl Node {
                     );
                 };
                 let permit = self.permit(key, &request.call)?;
-                Ok((Job::Answer(key, request), permit))
+                Ok((Job::Answer(key, approach, request), permit))
             }
         }
+    }
+
+    async fn receive(
+        self: &Arc<Self>,
+        key: PublicKey,
+        approach: Approach,
+        request: Request,
+        arrived: Instant,
+    ) -> Result<Response> {
+        let queued = arrived.elapsed();
+        self.toll.note(queued);
+        if approach.has_choice {
+            self.views.any()?;
+        }
+        let toll = self.toll.for_call(&request.call);
+        let left = toll.saturating_sub(queued + Duration::from_millis(approach.waited_ms.into()));
+        if left > LONGEST_HOLD {
+            self.vitals.overloads.add(1);
+            let reply = Reply::Later { waited_ms: toll.as_millis() as u32 };
+            return Ok(Response { token: Token::default(), reply });
+        }
+        self.answer_after(left, key, request).await
+    }
+
+    pub(crate) async fn answer_after(
+        self: &Arc<Self>,
+        toll: Duration,
+        key: PublicKey,
+        request: Request,
+    ) -> Result<Response> {
+        if !toll.is_zero() {
+            sleep(toll).await;
+        }
+        let began = self.is_plain_read(&request).then(Instant::now);
+        let answer = self.answer_admitted(key, request).await;
+        began.inspect(|began| self.toll.note_service(began.elapsed()));
+        answer
+    }
+
+    /// Such a read waits for nothing but this node's own threads and disk, so its time shows their queues.
+    fn is_plain_read(&self, request: &Request) -> bool {
+        let Call::Read { target: Target::File(file), .. } = request.call else { return false };
+        let live = self.views.serving(Shard::of_file(file));
+        request.call.is_new_work() && live.is_ok_and(|live| live.view.cut().covers(&request.token.packs))
     }
 
     async fn greet(

@@ -21,6 +21,7 @@ mod peers;
 mod relay;
 mod scatter;
 mod status;
+mod toll;
 mod topology;
 mod trail;
 
@@ -102,6 +103,7 @@ pub struct Node {
     feeding: tokio::sync::Semaphore,
     views: Views,
     limiter: Arc<Limiter>,
+    toll: toll::Toll,
     vitals: Vitals,
     random: Mutex<StdRng>,
     /// Held while the layout is replaced.
@@ -140,6 +142,7 @@ impl Node {
             feeding: tokio::sync::Semaphore::new(feed::FEEDS),
             views: Views::default(),
             limiter: Arc::default(),
+            toll: Default::default(),
             vitals: Vitals::new(gauges),
             random: Mutex::new(random),
             adopting: Default::default(),

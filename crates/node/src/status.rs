@@ -133,6 +133,7 @@ impl Node {
         let store_feeds = (0..self.topology().layout().groups.len()).filter(|&group| source.pulls(group));
         let levels = [
             ("requests_in_hand", self.limiter.in_hand().into()),
+            ("toll_seconds", self.toll.level().as_secs_f64()),
             ("store_feeds", store_feeds.count() as f64),
             ("peer_connections", self.vitals.peer_connections.get()),
             ("client_connections", self.vitals.client_connections.get()),

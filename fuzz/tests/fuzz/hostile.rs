@@ -73,7 +73,11 @@ fn an_id_that_is_repeated_is_answered_once() {
 #[test]
 fn a_frame_of_empty_submissions_is_refused_without_being_spelt_out() {
     let call = Call::Submit(vec![Submission { op: Default::default(), receipts: vec![] }; 100_000]);
-    let frame = Frame::Request { slot: 0, request: Request { token: Token::default(), exact: false, call } };
+    let frame = Frame::Request {
+        slot: 0,
+        approach: Default::default(),
+        request: Request { token: Token::default(), exact: false, call },
+    };
     let Ok(Frame::Request { request, .. }) = codec::decode(&codec::encode(&frame)) else { panic!() };
     assert!(matches!(&request.call, Call::Submit(kept) if kept.len() < 5000));
     let answer = simulate(async { Running::new(1).await.ask(&request.token, request.call).await });

@@ -18,6 +18,8 @@ enum Mood {
     Frozen,
     Slow,
     Refusing(Code),
+    /// It has a toll of a second.
+    Overloaded,
 }
 
 /// Six nodes in three regions. A node's address is its number, and node `n` is in region `n % 3`.
@@ -51,7 +53,7 @@ impl Script {
     }
 
     async fn answer(&self, node: usize, frame: Frame) -> Result<Response> {
-        let Frame::Request { request, .. } = frame else {
+        let Frame::Request { request, approach, .. } = frame else {
             return Ok(Response { token: Token::default(), reply: Reply::Slot(0) });
         };
         let reply = match &request.call {
@@ -69,7 +71,10 @@ impl Script {
         self.heard.lock().push((node, request.call));
         let mood = self.moods.lock()[node];
         match mood {
-            Mood::Well => sleep(Duration::from_millis(1)).await,
+            Mood::Overloaded if approach.waited_ms < 1000 => {
+                return Ok(Response { token: Token::default(), reply: Reply::Later { waited_ms: 1000 } });
+            }
+            Mood::Well | Mood::Overloaded => sleep(Duration::from_millis(1)).await,
             Mood::Slow => sleep(Duration::from_millis(500)).await,
             Mood::Frozen => std::future::pending().await,
             Mood::Refusing(code) => return Err(Error::new(code, "scripted")),
@@ -167,6 +172,47 @@ async fn an_overloaded_cluster_is_not_sent_everything_twice() {
     join_all(calls).await;
     let sent = script.asked().len();
     assert!(sent < 11_500, "10,000 calls were sent {sent} times");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_toll_is_waited_out_unless_another_node_has_none() {
+    let (script, client) = Script::start().await;
+    script.moods.lock()[4] = Mood::Overloaded;
+    let (began, read) = (Instant::now(), || client.call(read_in(255)));
+    let after = async |ms| {
+        sleep(Duration::from_millis(ms)).await;
+        read().await.unwrap();
+    };
+    tokio::join!(biased; after(0), after(10));
+    assert_eq!((script.asked(), began.elapsed().as_millis()), (vec![4, 5, 4], 1001));
+
+    *script.moods.lock() = [Mood::Overloaded; 6];
+    join_all((0..1000).map(after)).await;
+    let sent = script.asked().len();
+    assert!(sent < 1030, "1,000 calls were sent {sent} times");
+    let hasty = client.with_timeout(Duration::from_millis(500));
+    assert_eq!(hasty.call(read_in(255)).await.unwrap_err().code, Code::Overloaded);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_writer_is_left_and_its_writes_are_not_sent_twice() {
+    let (script, client) = Script::start().await;
+    let key = &client.signer().key;
+    let clients = Vec::from_iter((0..50).map(|_| client.cluster().client_for(key.clone(), script.admin.id)));
+    let sealed = client.seal(new_file("a"), "").unwrap();
+    let write = async |turn: u64| {
+        sleep(Duration::from_millis(10 * turn)).await;
+        clients[turn as usize % clients.len()].send(&sealed).await.unwrap();
+    };
+    script.moods.lock()[4] = Mood::Slow;
+    let steady = client.on_node(NodeId(4));
+    let keep_answering = join_all((0..100).map(async |turn| {
+        sleep(Duration::from_millis(20 * turn)).await;
+        steady.send(&sealed).await.unwrap();
+    }));
+    tokio::join!(biased; keep_answering, join_all((60..160).map(write)));
+    let asked = script.asked();
+    assert_eq!((asked.len(), asked.iter().filter(|&&node| node == 4).count()), (200, 100));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,156 @@
+//! Keeps an overloaded node's queue short, by having new work wait at its clients.
+//!
+//! The toll is how long new work must have waited before it is let in. While it rises by half a second each
+//! second, half of the arrivals get in, so steering it by the delay in the queue steers the rate. Those who
+//! came first get in first, and the reads that make one edit get in together.
+
+use std::time::Duration;
+
+use ogv_core::api::Call;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+const TICK: Duration = Duration::from_millis(50);
+/// The delay that a toll aims for, in seconds. About as much again is spent unseen, in the socket.
+const TARGET: f64 = 0.008;
+/// There is no toll until the delay has mostly been half as high again for this long, so a hiccup costs none.
+const ONSET: Duration = Duration::from_secs(1);
+/// Fewer requests in hand than this are not a queue, however slow each is, as with a cold disk.
+const SHORT_QUEUE: f64 = 32.0;
+/// Requests come in bursts, so the delay is averaged over about this many seconds.
+const SMOOTHING: f64 = 0.1;
+/// How fast the toll moves for each second of delay off the target. Much more would swing, as the write and
+/// the read-back come a round trip after the reads that were let in.
+const GAIN: f64 = 10.0;
+const STEEPEST: f64 = 0.7;
+/// The share of the toll that goes each second while there is no queue.
+const RELIEF: f64 = 0.5;
+const LONGEST_SAMPLE: Duration = Duration::from_millis(250);
+const HIGHEST: Duration = Duration::from_secs(10);
+/// Work that finishes something pays only what is above this.
+const HEAD_START: Duration = Duration::from_secs(3);
+
+pub struct Toll(Mutex<State>);
+
+struct State {
+    steered: Instant,
+    /// The seconds that requests have stood, and their number. Both fade.
+    stood: f64,
+    requests: f64,
+    /// For how long the delay has been high. A toll that has just ended comes back without another wait.
+    standing: Duration,
+    seconds: f64,
+}
+
+impl Default for Toll {
+    fn default() -> Self {
+        let (stood, requests, standing, seconds) = Default::default();
+        Self(Mutex::new(State { steered: Instant::now(), stood, requests, standing, seconds }))
+    }
+}
+
+impl Toll {
+    /// Notes how long a request stood in this node's queues.
+    pub fn note(&self, delay: Duration) {
+        let mut state = self.0.lock();
+        state.stood += delay.min(LONGEST_SAMPLE).as_secs_f64();
+        state.requests += 1.0;
+    }
+
+    /// Adds a wait that came later, for a request that has been noted.
+    pub fn note_service(&self, delay: Duration) {
+        self.0.lock().stood += delay.min(LONGEST_SAMPLE).as_secs_f64();
+    }
+
+    /// For new work.
+    pub fn level(&self) -> Duration {
+        let (mut state, now) = (self.0.lock(), Instant::now());
+        if now >= state.steered + TICK {
+            state.steer(now);
+        }
+        Duration::from_secs_f64(state.seconds)
+    }
+
+    pub fn for_call(&self, call: &Call) -> Duration {
+        let level = self.level();
+        match call {
+            Call::Welcome | Call::Status | Call::SetLayout(_) => Duration::ZERO,
+            call if call.is_new_work() => level,
+            _ => level.saturating_sub(HEAD_START),
+        }
+    }
+}
+
+impl State {
+    fn steer(&mut self, now: Instant) {
+        let span = now - std::mem::replace(&mut self.steered, now);
+        let fewest = SHORT_QUEUE / TARGET * (span.as_secs_f64() + SMOOTHING);
+        let delay = self.stood / self.requests.max(fewest);
+        let kept = SMOOTHING / (SMOOTHING + span.as_secs_f64());
+        (self.stood, self.requests) = (kept * self.stood, kept * self.requests);
+        // A pause of the whole process is not a long time of overload.
+        let busy = span.min(2 * TICK);
+        if self.standing < ONSET {
+            self.standing =
+                if delay > 1.5 * TARGET { self.standing + busy } else { self.standing.saturating_sub(span) };
+            return;
+        }
+        let change = match delay - TARGET {
+            excess if excess > 0.0 => STEEPEST.min(GAIN * excess) * busy.as_secs_f64(),
+            lack => lack * (GAIN + RELIEF * self.seconds / TARGET) * span.as_secs_f64(),
+        };
+        self.seconds = (self.seconds + change).clamp(0.0, HIGHEST.as_secs_f64());
+        self.standing = if self.seconds > 0.0 { 2 * ONSET } else { self.standing.saturating_sub(span) };
+        if self.standing < ONSET {
+            self.standing = Duration::ZERO;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// A node that serves four requests a millisecond, with clients that come back a while after each answer.
+    /// Gives what it served, its longest queue and its highest toll, over the last half of 20 seconds.
+    async fn serve(clients: usize, is_paused: impl Fn(u32) -> bool) -> (u32, u32, Duration) {
+        const THINKING: u32 = 250;
+        let (toll, ms) = (Toll::default(), |count: u32| Duration::from_millis(count.into()));
+        let mut due = VecDeque::from_iter((0..clients).map(|at| (at * THINKING as usize / clients) as u32));
+        let (mut queue, mut served, mut longest, mut highest) = (VecDeque::new(), 0, 0, Duration::ZERO);
+        for now in 0..20_000 {
+            tokio::time::advance(ms(1)).await;
+            if is_paused(now) {
+                continue;
+            }
+            let level = toll.level();
+            while let Some(since) = due.pop_front_if(|since| ms(*since) + level <= ms(now)) {
+                queue.push_back(since + level.as_millis() as u32);
+            }
+            for arrived in queue.drain(..queue.len().min(4)) {
+                toll.note(ms(now - arrived));
+                due.push_back(now + THINKING);
+                if now >= 10_000 {
+                    (served, longest, highest) = (served + 1, longest.max(now - arrived), highest.max(level));
+                }
+            }
+        }
+        (served, longest, highest)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_overloaded_node_keeps_its_rate_and_a_short_queue() {
+        for clients in [2000, 4000] {
+            let (served, longest, _) = serve(clients, |_| false).await;
+            assert!(served > 39_000 && longest < 50, "{served} were served, after up to {longest} ms");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn hiccups_below_capacity_cost_no_toll() {
+        assert_eq!(serve(600, |now| now % 2000 < 300).await.2, Duration::ZERO);
+        assert_eq!(serve(600, |now| now % 30 < 10).await.2, Duration::ZERO);
+    }
+}

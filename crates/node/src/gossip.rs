@@ -152,7 +152,7 @@ impl Node {
             join_all(topology.principals().map(|id| self.call_within::<()>(PATIENCE, id, &call))).await;
         // On a majority of one group's seats, as an operation would be. Any other disks may all be lost at once.
         let has_it =
-            |seat: &&NodeId| topology.nearest.iter().zip(&told).any(|(id, it)| id == *seat && it.is_ok());
+            |seat: &&NodeId| topology.principals().zip(&told).any(|(id, it)| id == **seat && it.is_ok());
         let is_saved = |group: &Group| group.seats.iter().filter(has_it).count() >= group.majority();
         if !topology.layout().groups.iter().any(is_saved) {
             fail!(

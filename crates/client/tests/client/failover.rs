@@ -212,7 +212,8 @@ async fn a_slow_writer_is_left_and_its_writes_are_not_sent_twice() {
     }));
     tokio::join!(biased; keep_answering, join_all((60..160).map(write)));
     let asked = script.asked();
-    assert_eq!((asked.len(), asked.iter().filter(|&&node| node == 4).count()), (200, 100));
+    // One write goes to the slow node before the other's speed is known.
+    assert_eq!((asked.len(), asked.iter().filter(|&&node| node == 4).count()), (200, 101));
 }
 
 #[tokio::test(start_paused = true)]

@@ -34,7 +34,7 @@ pub struct Identity {
 
 impl Authority {
     pub fn generate() -> Result<Self> {
-        let key = KeyPair::generate().map_err(unusable)?;
+        let key = new_key()?;
         let certificate = authority_params().self_signed(&key).map_err(unusable)?;
         Ok(Self { certificate: certificate.pem(), key: key.serialize_pem() })
     }
@@ -51,10 +51,16 @@ impl Authority {
         params.extended_key_usages = vec![Use::ServerAuth, Use::ClientAuth];
         params.use_authority_key_identifier_extension = true;
         let issuer = Issuer::new(authority_params(), KeyPair::from_pem(&self.key).map_err(unusable)?);
-        let key = KeyPair::generate().map_err(unusable)?;
+        let key = new_key()?;
         let certificate = params.signed_by(&key, &issuer).map_err(unusable)?.pem();
         Ok(Identity { authority: self.certificate.clone(), certificate, key: key.serialize_pem() })
     }
+}
+
+/// P-256 is as strong as the pin and the key exchange. With the library's default curve, handshakes can take
+/// all of a busy node's time.
+fn new_key() -> Result<KeyPair> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(unusable)
 }
 
 fn authority_params() -> CertificateParams {

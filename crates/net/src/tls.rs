@@ -1,18 +1,21 @@
 //! The real network: TLS 1.3 over TCP. One port serves clients, peers and HTTP, told apart by ALPN.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use ogv_core::{Code, Error, Result, fail};
+use parking_lot::Mutex;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig};
-use tokio::io::BufReader;
+use tokio::io::{BufReader, Interest};
 use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::certificates::{NODE_NAME, unusable};
@@ -22,13 +25,20 @@ const CLIENT: &[u8] = b"ogv/1";
 const PEER: &[u8] = b"ogv-peer/1";
 const BINDING_LABEL: &[u8] = b"EXPORTER-ogv-binding";
 const HANDSHAKE: Duration = Duration::from_secs(10);
+/// After this, the earlier handshake may be one that the network has lost.
+const TURN_WAIT: Duration = Duration::from_secs(3);
 
 /// Buffered, because rustls asks the socket for only 4 KiB at a time.
 pub type TlsStream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
 
 /// Connects to the nodes of one cluster.
 #[derive(Clone)]
-pub struct Tls(TlsConnector);
+pub struct Tls {
+    connector: TlsConnector,
+    /// By address. Attempts to connect overlap, but a node that takes the socket is only busy, and more
+    /// handshakes would make it busier. So they wait here for the first.
+    turns: Arc<Mutex<BTreeMap<String, Weak<Semaphore>>>>,
+}
 
 impl Tls {
     /// For a client of the cluster with this pin.
@@ -50,13 +60,18 @@ impl Tls {
 
     fn speaking(protocol: &[u8], mut config: ClientConfig) -> Self {
         config.alpn_protocols = vec![protocol.into()];
-        Self(Arc::new(config).into())
+        Self { connector: Arc::new(config).into(), turns: Arc::default() }
     }
 
     pub async fn stream(&self, address: &str) -> Result<TlsStream> {
+        self.stream_in_turn(address, &Semaphore::new(1)).await
+    }
+
+    async fn stream_in_turn(&self, address: &str, turns: &Semaphore) -> Result<TlsStream> {
         let connecting = async {
-            let name = ServerName::try_from(NODE_NAME).expect("it is a DNS name");
-            self.0.connect(name, prepare(TcpStream::connect(address).await?)?).await
+            let socket = prepare(TcpStream::connect(address).await?)?;
+            let _turn = tokio::time::timeout(TURN_WAIT, turns.acquire()).await;
+            self.connector.connect(ServerName::try_from(NODE_NAME).expect("it is a DNS name"), socket).await
         };
         connecting.await.map(TlsStream::Client).map_err(|cause| self.explain(address, cause))
     }
@@ -65,7 +80,7 @@ impl Tls {
         match cause.get_ref().and_then(|inner| inner.downcast_ref()) {
             Some(rustls::Error::InvalidCertificate(_)) => {
                 // To a node, a stranger at a peer's address only means that the peer is not there.
-                let is_peer = self.0.config().alpn_protocols == [PEER];
+                let is_peer = self.connector.config().alpn_protocols == [PEER];
                 let message = format!(
                     "the server at {address} is not of the cluster that the pin names; \
                      if the cluster was made anew, use the URL that it printed"
@@ -79,8 +94,12 @@ impl Tls {
 
 impl Network for Tls {
     fn connect(&self, address: &str) -> BoxFuture<'static, Result<Connection>> {
+        let mut by_address = self.turns.lock();
+        let known = by_address.entry(address.to_owned()).or_default();
+        let turns = known.upgrade().unwrap_or_else(|| Arc::new(Semaphore::new(1)));
+        *known = Arc::downgrade(&turns);
         let (tls, address) = (self.clone(), address.to_owned());
-        Box::pin(async move { connection(tls.stream(&address).await?, true) })
+        Box::pin(async move { connection(tls.stream_in_turn(&address, &turns).await?, true) })
     }
 }
 
@@ -112,7 +131,13 @@ impl Acceptor {
 
     /// Shakes hands, for ten seconds at most. Run it in the connection's own task.
     pub async fn accept(&self, socket: TcpStream) -> Result<Accepted> {
-        let shaking = tokio::time::timeout(HANDSHAKE, self.0.accept(prepare(socket)?));
+        let shaking = tokio::time::timeout(HANDSHAKE, async {
+            // A backlog is mostly of callers that have given up. Signing for them would keep it from clearing.
+            if socket.ready(Interest::READABLE).await?.is_read_closed() {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            self.0.accept(prepare(socket)?).await
+        });
         let stream = TlsStream::Server(shaking.await.map_err(io::Error::from)??);
         let session = stream.get_ref().1;
         Ok(match session.alpn_protocol() {

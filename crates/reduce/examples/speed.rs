@@ -260,11 +260,45 @@ fn appends(rng: &mut StdRng) {
     println!("  ms to read a conflict of 1,200: {:.1} at first, {:.1} at last", reads[0], reads[79]);
 }
 
+/// Hunks that alternate between the two halves of a file, working inwards: in one edit, which a rival then
+/// displaces, and in an operation each.
+fn jumps(rng: &mut StdRng, count: u32) {
+    let mut times = Vec::new();
+    for apart in [false, true] {
+        let mut file = File::new(rng, 2 * count);
+        let (base, line) = (file.id.0, Piece::Text("x\n".into()));
+        let gaps = (0..count).map(|n| if n % 2 == 0 { n } else { 2 * count - n });
+        let hunk =
+            |start| Hunk { spends: vec![Span { edit: base, start, count: 1 }], lines: vec![line.clone()] };
+        let edit = |hunks: &[Hunk]| Edit::Content {
+            file: base,
+            hunks: hunks.into(),
+            settles: vec![],
+            keeps: vec![],
+        };
+        let hunks = Vec::from_iter(gaps.map(hunk));
+        for hunks in hunks.chunks(if apart { 1 } else { hunks.len() }) {
+            file.add(patch(rng, edit(hunks), None));
+        }
+        times.push(std::mem::take(&mut file.spent)[0] / f64::from(count));
+        if !apart {
+            file.add(Patch { stamp: 0, ..patch(rng, edit(&hunks[..1]), None) });
+            times.push(file.spent[0] / f64::from(count));
+        }
+        file.check();
+    }
+    println!(
+        "{count} hunks that jump, µs a hunk: in one edit {:.1}, taken out {:.1}, apart {:.1}",
+        times[0], times[1], times[2]
+    );
+}
+
 fn main() {
     let rng =
         &mut StdRng::seed_from_u64(std::env::args().nth(1).map_or(1, |seed| seed.parse().expect("a seed")));
     [50, 450].into_iter().for_each(|lines| typical(rng, lines));
     [1_000, 10_000, 100_000].into_iter().for_each(|length| chains(rng, length));
     appends(rng);
+    [30_000, 300_000].into_iter().for_each(|count| jumps(rng, count));
     hot(rng);
 }

@@ -3,11 +3,13 @@
 mod filing;
 mod form;
 pub(crate) mod ledger;
+mod linked;
 mod place;
 pub(crate) mod pool;
 pub(crate) mod record;
 mod records;
 pub(crate) mod runs;
+mod spending;
 mod work;
 
 use alloc::{format, sync::Arc, vec::Vec};

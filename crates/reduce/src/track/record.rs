@@ -10,6 +10,7 @@ use ogv_core::{Blob, EditId, Entry, Source, Span};
 use serde::{Deserialize, Serialize};
 
 use super::runs::{NONE, Run};
+use super::spending::{Spending, Spent};
 
 /// An edit, by its order of arrival. All that an edit refers to has a lower number. No answer depends on it.
 pub type Ref = u32;
@@ -47,8 +48,7 @@ pub struct Record {
     pub header: Header,
     pub shape: Shape,
     pub standing: Standing,
-    /// Which applied edits spend its gaps, by ascending gap.
-    pub spent: Vec<Spent>,
+    pub spent: Spending,
     /// The applied edit, other than itself, that spends its right to apply.
     pub settled_by: Option<Ref>,
     /// The applied edits that keep it.
@@ -69,14 +69,6 @@ pub enum Standing {
     /// With all that it needs, it spends a slot twice. Not every such edit is found out.
     Contradictory,
     Malformed,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Spent {
-    pub start: u32,
-    pub count: u32,
-    pub by: Ref,
-    pub hunk: u32,
 }
 
 /// Empty for a malformed edit.
@@ -173,8 +165,7 @@ impl Record {
 
     /// Which applied hunks spend any of these gaps of its own.
     pub fn spent_among(&self, gaps: Span<Ref>) -> impl Iterator<Item = &Spent> {
-        let first = self.spent.partition_point(|spent| spent.start + spent.count <= gaps.start);
-        self.spent[first..].iter().take_while(move |spent| spent.start < gaps.start + gaps.count)
+        self.spent.from(gaps.start).take_while(move |spent| spent.start < gaps.start + gaps.count)
     }
 
     /// The applied edits that spend any of these slots of its own, each with the lowest slot that it has.
@@ -186,7 +177,7 @@ impl Record {
 
     /// The applied edits that need it, with repeats.
     pub fn dependents(&self) -> impl Iterator<Item = Ref> {
-        self.spent.iter().map(|spent| spent.by).chain(self.kept_by.iter().copied())
+        self.spent.from(0).map(|spent| spent.by).chain(self.kept_by.iter().copied())
     }
 }
 

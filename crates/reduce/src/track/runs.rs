@@ -1,13 +1,18 @@
 //! A file's gaps and lines in order, as runs around a cursor, so that edits near the last one are cheap.
 
-use alloc::vec::Vec;
+use alloc::{boxed::Box, vec::Vec};
 
 use ogv_core::Span;
 use serde::{Deserialize, Serialize};
 
+use super::linked::Linked;
 use super::record::Ref;
 
 pub const NONE: u32 = u32::MAX;
+/// A move of the cursor over this many runs costs about as much as the rest of an edit.
+const NEAR: usize = 4096;
+/// Linking the runs costs about as much as moving the cursor over them all this often.
+const CROSSINGS: usize = 64;
 
 /// Consecutive gaps of one maker, each with the line after it. The file's last gap has origin `NONE`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -56,20 +61,30 @@ pub struct Runs {
     /// Those after the cursor, last first.
     after: Vec<Run>,
     gaps: u64,
+    /// The runs that the cursor has passed in moves that were not near.
+    #[serde(skip)]
+    travelled: usize,
+    /// Takes the place of both lists once the cursor has travelled too far, until [`Runs::shrink`].
+    #[serde(skip)]
+    linked: Option<Box<Linked>>,
 }
 
 impl Runs {
     pub fn new(runs: Vec<Run>) -> Self {
-        Self { gaps: runs.iter().map(|run| u64::from(run.count)).sum(), before: runs, after: Vec::new() }
+        Self { gaps: runs.iter().map(|run| u64::from(run.count)).sum(), before: runs, ..Self::default() }
     }
 
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Run> {
+    pub fn iter(&self) -> impl Iterator<Item = &Run> {
+        self.around_cursor().chain(self.linked.iter().flat_map(|linked| linked.iter()))
+    }
+
+    fn around_cursor(&self) -> impl DoubleEndedIterator<Item = &Run> {
         self.before.iter().chain(self.after.iter().rev())
     }
 
     /// The runs from the one that holds this gap of the file, and how far into it that gap is.
     pub fn iter_from(&self, gap: u32) -> (impl Iterator<Item = &Run>, u32) {
-        let (gap, forwards) = (u64::from(gap), u64::from(gap) < self.gaps / 2);
+        let (gap, forwards) = (u64::from(gap), u64::from(gap) < self.gaps / 2 || self.linked.is_some());
         let (mut index, mut start) = if forwards { (0, 0) } else { (self.len(), self.gaps) };
         if forwards {
             for run in self.iter() {
@@ -79,7 +94,7 @@ impl Runs {
                 (index, start) = (index + 1, start + u64::from(run.count));
             }
         }
-        let mut backwards = self.iter().rev();
+        let mut backwards = self.around_cursor().rev();
         while start > gap {
             (index, start) = (index - 1, start - backwards.next().map_or(start, |run| run.count.into()));
         }
@@ -88,11 +103,14 @@ impl Runs {
 
     /// In no particular order.
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Run> {
-        self.before.iter_mut().chain(&mut self.after)
+        self.before
+            .iter_mut()
+            .chain(&mut self.after)
+            .chain(self.linked.iter_mut().flat_map(|linked| linked.iter_mut()))
     }
 
     pub fn len(&self) -> usize {
-        self.before.len() + self.after.len()
+        self.before.len() + self.after.len() + self.linked.as_ref().map_or(0, |linked| linked.len())
     }
 
     pub fn line_count(&self) -> u64 {
@@ -101,9 +119,14 @@ impl Runs {
 
     pub fn weight(&self) -> usize {
         (self.before.capacity() + self.after.capacity()) * size_of::<Run>()
+            + self.linked.as_ref().map_or(0, |linked| linked.weight())
     }
 
+    /// Call this before encoding them.
     pub fn shrink(&mut self) {
+        if let Some(linked) = self.linked.take() {
+            linked.iter().for_each(|&run| self.push(run));
+        }
         self.before.shrink_to_fit();
         self.after.shrink_to_fit();
     }
@@ -111,6 +134,22 @@ impl Runs {
     /// Puts `new` in place of the gaps `old` and the lines between them. The line after the last gap stays.
     /// `None` if those gaps do not stand in a row, and then the runs are of no further use.
     pub fn replace(&mut self, old: &[Span<Ref>], new: &[Run]) -> Option<()> {
+        if self.travelled > CROSSINGS * self.len() {
+            let linked = Some(Box::new(Linked::new(self.iter().copied())));
+            *self = Self { gaps: self.gaps, linked, ..Self::default() };
+        }
+        let Some(linked) = &mut self.linked else { return self.replace_at_cursor(old, new) };
+        let spent = old.iter().map(|span| u64::from(span.count)).sum();
+        let (runs, hole) = linked.take(old.first()?.edit, old[0].start, spent)?;
+        let mut stretch = Runs::new(runs);
+        self.gaps -= stretch.gaps;
+        stretch.replace_at_cursor(old, new)?;
+        self.gaps += stretch.gaps;
+        linked.put(hole, stretch.around_cursor());
+        Some(())
+    }
+
+    fn replace_at_cursor(&mut self, old: &[Span<Ref>], new: &[Run]) -> Option<()> {
         self.seek(old.first()?.edit, old[0].start)?;
         let mut staying = None;
         for &(mut span) in old {
@@ -157,6 +196,7 @@ impl Runs {
             }
             near = far;
         }
+        self.travelled += near.saturating_sub(NEAR);
         let skip = gap - self.after.last()?.gap;
         if skip > 0 {
             let skipped = self.take(skip)?;

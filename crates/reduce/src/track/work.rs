@@ -5,8 +5,9 @@ use alloc::{sync::Arc, vec::Vec};
 
 use ogv_core::{Edit, EditId, Patch, Receipt, Result, Span};
 
-use super::record::{CREATE, Header, Rank, Record, Ref, Spent, Standing};
+use super::record::{CREATE, Header, Rank, Record, Ref, Standing};
 use super::runs::{NONE, Run, Runs};
+use super::spending::Spent;
 use super::{Lookup, Track, form};
 use crate::{Archive, claim::source_of};
 
@@ -162,9 +163,8 @@ impl<'a> Work<'a> {
             self.splice(shape.spends_of(hunk))?;
             for &span in shape.spends_of(hunk) {
                 self.touch_copies_of(span.edit)?;
-                let spent = &mut self.change(span.edit)?.spent;
-                let at = spent.partition_point(|spent| spent.start < span.start);
-                spent.insert(at, Spent { start: span.start, count: span.count, by: edit, hunk: index });
+                let spent = Spent { start: span.start, count: span.count, by: edit, hunk: index };
+                self.change(span.edit)?.spent.insert(spent);
             }
         }
         for &settled in &shape.settles {
@@ -184,8 +184,7 @@ impl<'a> Work<'a> {
         for hunk in &shape.hunks {
             for &span in shape.spends_of(hunk) {
                 self.load(span.edit)?.shape.lay_out(span, &mut self.scratch);
-                let spent = &mut self.change(span.edit)?.spent;
-                spent.remove(spent.partition_point(|spent| spent.start < span.start));
+                self.change(span.edit)?.spent.remove(span.start, span.count);
                 self.touch_copies_of(span.edit)?;
             }
             self.splice(&[hunk.gaps(edit)])?;

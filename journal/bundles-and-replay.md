@@ -5,7 +5,7 @@
 A tag names a cut, which is a set of packs. A backup of bare operations would be smaller by its duplicates, but restoring
 it would mean admitting each again. That loses every tag's cut, and refuses what a key wrote before it was revoked. So a
 bundle keeps whole packs under their stream ids, and a restored cluster adopts those streams read-only under a new
-cluster id. The cost: a tag that arrives by `bundle import` names packs that the cluster lacks, and cannot be read at.
+cluster id. The cost: a tag that arrives by `bundle import` names packs that the cluster lacks; see [below](#imported-tags).
 
 Frames have a CRC-32 and no compression, so that a second implementation needs only `zlib` to read them. The checksum is
 for damage; signatures and hashes answer forgery. The last record repeats the cut, which turns a missing tail or a missing
@@ -14,6 +14,21 @@ pack into an error. A test cuts a bundle at every byte, flips a bit in every byt
 `bundle import` first sent operations in plain batches. A test failed because a grant and its key's first operation
 shared a batch, and a node checks every author of a batch before it saves any. The importer now ends a batch there. It
 also holds revocations back, since one would shut out concurrent operations that come later in the file.
+
+## Imported tags
+
+Reading at an imported tag asked for packs that would never come, and was told to try again. Three ways were weighed.
+
+| Option | Outcome |
+|---|---|
+| A running cluster adopts the bundle's streams, as a restore does | The only way that serves every tag, but a second path into the store that skips admission. Not built. |
+| The importer signs a second tag with the local cut | That operation is in no later tag of the source, so the next import could match none. Not built. |
+| **The importer sends a tag's operations first, and the tag straight after** | Chosen. The cut is then the one just before the tag's own pack, and nothing more is stored. |
+
+The reader checks that cut's frontier hash against the tag's, so it can be refused but never wrong. A cluster with operations of its
+own has no such cut, as its packs rest on all that it had.
+
+Reading by name also took the oldest of two tags that shared one, so a late arrival from another region could move a tag. It is now refused.
 
 ## Replay sorts by file through one temporary file
 

@@ -45,7 +45,7 @@ over loopback, and a third of them stay on the node. Receipts stay.
 
 A tag was to name the heads of its operations. Knowing the heads means marking every parent in the index, five more writes an
 operation, or scanning all history. A tag instead holds a cut and its frontier hash, and a backup keeps packs as they are, so the cut
-means the same after a restore. The price is that a tag which `bundle import` carries into another cluster cannot be read at.
+means the same after a restore. The price is that a tag which `bundle import` carries into another cluster [must be found again](bundles-and-replay.md#imported-tags).
 
 ## Large changes
 

@@ -44,6 +44,21 @@ The first was the worst: every node that serves the file audits it sooner or lat
 
 An answer over a frame used to close its connection, which between nodes also carries replication. It is now `too_large`.
 
-**Left as it is.** 300,000 hunks that alternate between a file's ends took 6 s, as the cursor crosses the file for each. Sorting an edit's hunks
-would cure that input and not the same thing spread over many edits, which needs a tree in place of the cursor. `docs/fuzzing.md` lists this and the
-other costs that remain.
+## Hunks that jump
+
+300,000 hunks that alternate between a file's ends took 6 s, as the cursor crosses the file for each. Sorting an edit's hunks would cure that input, and
+not the same thing spread over many edits. Reading for the same shape found a second square: each hunk shifts the list of its maker's spent gaps, which also
+hits an ordinary large edit when it is displaced.
+
+A tree for every file would cost the common case memory and time. So the cursor counts how far it has travelled, and once that equals 64 crossings the runs
+move to a linked list with an index by gap, until the next checkpoint. The list of spent gaps becomes a tree when a change would shift 2,048 entries.
+Neither shows in a stored form. With both forced on from the start, the random comparison with the definition passed too.
+
+| µs a hunk, on a loaded machine | In one edit | Displacing that edit | An operation each |
+|---|---|---|---|
+| 30,000 hunks, before | 2.4 | 58 | 4.1 |
+| 30,000, after | 0.6 | 1.1 | 2.5 |
+| 300,000, before | The three had not ended after 8 minutes | | |
+| 300,000, after | 0.9 | 1.8 | 3.8 |
+
+`docs/fuzzing.md` lists the costs that remain.

@@ -264,7 +264,16 @@ impl Script<'_> {
                 prefix: self.op()?.to_string()[..self.below(65)?].to_owned() + self.either("", "é")?,
             },
             8 => Call::Packs { stream, packs },
-            9 => self.input.choose(&[Call::Digest, Call::Tags, Call::Wait, Call::Latest, Call::Cut])?.clone(),
+            9 => self
+                .input
+                .choose(&[
+                    Call::Digest,
+                    Call::Tags { name: None, after: None },
+                    Call::Wait,
+                    Call::Latest,
+                    Call::Cut,
+                ])?
+                .clone(),
             _ => {
                 let kinds = [WantedConflicts::Naming(ids.clone()), WantedConflicts::Holding(ids.clone())];
                 let conflicts = kinds.get(self.below(4)?).cloned().unwrap_or(WantedConflicts::All);

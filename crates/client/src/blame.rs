@@ -73,7 +73,7 @@ impl Client {
         let unknown =
             Vec::from_iter(grants.iter().copied().filter(|grant| !cache.read().contains_key(grant)));
         if !unknown.is_empty() {
-            let fetched = reply!(self.call(Call::Authors { grants: Some(unknown) }).await?.reply, Authors);
+            let fetched = reply!(self.call(Call::Authors { grants: unknown }).await?.reply, Authors);
             cache.write().extend(fetched.into_iter().map(|author| (author.id, Arc::new(author))));
         }
         let cache = cache.read();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{Author, Call, Changed, Conflicted, Listed, NodeStatus, Page, Reply};
-use ogv_core::api::{Summary, Tagged, Target, Welcome};
+use ogv_core::api::{Summary, Target, Welcome};
 use ogv_core::{Cut, Digests, FileView, NodeId, OpId, RepoPath, Result, Shard, Signed};
 use ogv_core::{Receipt, SignedLayout, Token, Wanted, fail};
 
@@ -117,7 +117,7 @@ impl Client {
     }
 
     /// `call` gets the last item so far, and their count. Later pages are read exactly at the first's cut.
-    fn pages<T: Send + 'static>(
+    pub(crate) fn pages<T: Send + 'static>(
         &self,
         call: impl Fn(Option<&T>, u32) -> Call + Clone + Send + 'static,
         page_of: fn(Reply) -> Result<Page<T>>,
@@ -203,12 +203,8 @@ impl Client {
 
     /// Every grant, as it stands now.
     pub async fn all_authors(&self) -> Result<Vec<Author>> {
-        Ok(reply!(self.call(Call::Authors { grants: None }).await?.reply, Authors))
-    }
-
-    /// Oldest first.
-    pub async fn tags(&self) -> Result<Vec<Tagged>> {
-        Ok(reply!(self.call(Call::Tags).await?.reply, Tags))
+        let call = |last: Option<&Author>, _| Call::Grants { after: last.map(|author| author.id) };
+        self.pages(call, |reply| Ok(reply!(reply, Grants))).try_concat().await
     }
 
     /// As one region computes them, with no help from another. It fails, retryably, while that region cannot.

@@ -85,19 +85,6 @@ impl Client {
         Client { exact: Some(token), ..self.clone() }
     }
 
-    /// Reads exactly at a token, given as text, or at the tag of that name.
-    pub async fn at_named(&self, token_or_tag: &str) -> Result<Client> {
-        if let Ok(token) = token_or_tag.parse() {
-            return Ok(self.at(token));
-        }
-        match self.live().tags().await?.into_iter().find(|tagged| tagged.tag.name == token_or_tag) {
-            Some(tagged) => Ok(self.at(tagged.token)),
-            None => {
-                fail!(NotFound, "{token_or_tag:?} is neither a whole token nor a tag; check its spelling")
-            }
-        }
-    }
-
     /// Reads exactly at one cut: this client's own if it has one, or else the current one.
     pub async fn snapshot(&self) -> Result<Client> {
         match self.exact {

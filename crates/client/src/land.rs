@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::{TryStreamExt, future};
 use ogv_core::api::{Ack, Target};
 use ogv_core::{Body, Code, ConflictId, Error, Fate, FileId, FileView, Grant, OpId, PublicKey, RepoPath};
-use ogv_core::{Result, Tag, Token, Wanted, WantedConflicts, fail};
+use ogv_core::{Result, Token, Wanted, WantedConflicts, fail};
 use ogv_edit::{About, Draft, Sealed};
 
 use crate::Client;
@@ -162,17 +162,7 @@ impl Client {
         self.write(Body::Revoke(key)).await
     }
 
-    /// Names the operations in this client's cut. Gives the tag's operation, and the token that it names.
-    pub async fn tag(&self, name: &str) -> Result<(Ack, Token)> {
-        if self.live().tags().await?.iter().any(|tagged| tagged.tag.name == name) {
-            fail!(Invalid, "the tag {name:?} exists, and a tag never moves; choose another name");
-        }
-        let (cut, token) = self.cut().await?;
-        let frontier = self.at(token.clone()).digest().await?.0.frontier;
-        Ok((self.write(Body::Tag(Tag { name: name.into(), cut, frontier })).await?, token))
-    }
-
-    async fn write(&self, body: Body) -> Result<Ack> {
+    pub(crate) async fn write(&self, body: Body) -> Result<Ack> {
         let outgoing = self.signer().sign(body, &self.about(""))?;
         Ok(self.submit(vec![outgoing.submission()]).await?[0])
     }

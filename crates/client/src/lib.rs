@@ -21,6 +21,7 @@ mod request;
 mod resolve;
 mod routes;
 mod submit;
+mod tags;
 mod trace;
 mod undo;
 mod watch;

@@ -129,11 +129,18 @@ pub enum Call {
     Latest,
     /// `Done`, as soon as the node has more than the token, or after a few seconds.
     Wait,
-    /// These grants, or all.
     Authors {
-        grants: Option<Vec<OpId>>,
+        grants: Vec<OpId>,
     },
-    Tags,
+    /// Every grant, by ascending id.
+    Grants {
+        after: Option<OpId>,
+    },
+    /// Every tag or those of one name, by ascending stamp and id.
+    Tags {
+        name: Option<String>,
+        after: Option<(u64, OpId)>,
+    },
     /// From this node's region, but from another where a node of this one is down or behind.
     Digest,
     /// Of every node, as far as this one can tell.
@@ -191,7 +198,8 @@ pub enum Reply {
     Packs(Vec<Pack>),
     Cut(Cut),
     Authors(Vec<Author>),
-    Tags(Vec<Tagged>),
+    Grants(Page<Author>),
+    Tags(Page<Tagged>),
     Digest(Digests),
     Status(Vec<NodeStatus>),
     /// To any frame's request: the node is overloaded, and takes this one once it has waited so long in all.
@@ -334,15 +342,18 @@ pub struct Author {
     pub revoked: bool,
 }
 
-/// Tags come oldest first. Where two share a name, the first is the one that the name means.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tagged {
     pub op: OpId,
     pub author: OpId,
     pub stamp: u64,
     pub tag: Tag,
-    /// For reading at it in this cluster.
+    /// For reading at it in the cluster where it was made.
     pub token: Token,
+    /// Whether the cut that was read has its packs. They may be on their way, or another cluster's.
+    pub is_here: bool,
+    /// Where its own operation is stored.
+    pub copies: Vec<Position>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

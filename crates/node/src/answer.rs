@@ -263,13 +263,15 @@ impl Node {
                 Reply::Welcome(Box::new(Welcome { layout: (*self.layout()).clone(), node: self.id, caller }))
             }
             Call::Cut => Reply::Cut((*moment.cut).clone()),
-            Call::Authors { grants: Some(ids) } => {
+            Call::Authors { grants: ids } => {
                 Reply::Authors(BTreeSet::from_iter(ids).into_iter().filter_map(author).collect())
             }
-            Call::Authors { grants: None } => {
-                Reply::Authors(blocking(move || live.view.catalog().authors()).await)
+            Call::Grants { after } => {
+                Reply::Grants(blocking(move || live.view.catalog().authors(after, page(u32::MAX))).await)
             }
-            Call::Tags => Reply::Tags(live.view.catalog().tags(moment)),
+            Call::Tags { name, after } => {
+                Reply::Tags(live.view.catalog().tags(name.as_deref(), after, page(1000), moment))
+            }
             Call::List { scope, recursive, after, limit } => Reply::List(
                 live.slowly(move |view| view.list(&scope, recursive, after.as_ref(), page(limit), &at))
                     .await?,

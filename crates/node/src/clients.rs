@@ -129,11 +129,8 @@ impl Node {
         if !key.verifies(Purpose::Connection, &proofs.binding, &signature) {
             fail!(BadSignature, "the signature does not prove the key {key} on this connection");
         }
-        let nothing = Request {
-            token: Token::default(),
-            exact: false,
-            call: Call::Authors { grants: Some(Vec::new()) },
-        };
+        let nothing =
+            Request { token: Token::default(), exact: false, call: Call::Authors { grants: Vec::new() } };
         self.answer_admitted(key, nothing).await?;
         let mut keys = proofs.keys.write();
         if keys.len() == KEYS_PER_CONNECTION {

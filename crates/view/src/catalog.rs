@@ -1,8 +1,9 @@
 //! Keys and tags. They are few, so every view has them all, in memory.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
-use ogv_core::api::{Author, Tagged};
+use ogv_core::api::{Author, Page, Tagged};
 use ogv_core::{Body, Grant, Kind, OpId, Position, PublicKey, Result, Signed, Tag, Token, fail};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,7 @@ pub struct Catalog {
     revoked: BTreeSet<PublicKey>,
     /// By stamp and id, with the author and every copy's position.
     tags: BTreeMap<(u64, OpId), (Tag, OpId, Vec<Position>)>,
+    tags_by_name: BTreeMap<String, BTreeSet<(u64, OpId)>>,
     events: u64,
 }
 
@@ -80,6 +82,7 @@ impl Catalog {
             }
             Change::Revoke(key) => drop(self.revoked.insert(key)),
             Change::Tag(tag) => {
+                self.tags_by_name.entry(tag.name.clone()).or_default().insert((stamp, op));
                 self.tags.entry((stamp, op)).or_insert((tag, author, Vec::new())).2.push(position)
             }
         }
@@ -104,9 +107,9 @@ impl Catalog {
     }
 
     /// By ascending id.
-    pub fn authors(&self) -> Vec<Author> {
-        let ids: BTreeSet<OpId> = self.grants.keys().copied().collect();
-        ids.into_iter().filter_map(|id| self.author(id)).collect()
+    pub fn authors(&self, after: Option<OpId>, limit: usize) -> Page<Author> {
+        let ids = BTreeSet::from_iter(self.grants.keys().copied().filter(|id| Some(*id) > after));
+        Page::of(ids.into_iter().take(limit + 1).filter_map(|id| self.author(id)).collect(), limit)
     }
 
     pub fn name(&self, id: OpId) -> Option<&str> {
@@ -180,18 +183,36 @@ impl Catalog {
     }
 
     fn tag_is_taken(&self, name: &str, by_other_than: OpId) -> bool {
-        let mut same_name = self.tags.iter().filter(|(_, (tag, ..))| tag.name == name).peekable();
-        same_name.peek().is_some() && same_name.all(|((_, op), _)| *op != by_other_than)
+        self.tags_by_name.get(name).is_some_and(|same| same.iter().all(|(_, op)| *op != by_other_than))
     }
 
     /// Oldest first.
-    pub fn tags(&self, moment: &Moment) -> Vec<Tagged> {
-        let inside =
-            self.tags.iter().filter(|(_, (.., copies))| copies.iter().any(|copy| moment.cut.contains(*copy)));
-        let tagged = inside.map(|(&(stamp, op), (tag, author, _))| {
-            let token = Token { cluster: moment.token.cluster, packs: tag.cut.clone() };
-            Tagged { op, author: *author, stamp, tag: tag.clone(), token }
-        });
-        tagged.collect()
+    pub fn tags(
+        &self,
+        name: Option<&str>,
+        after: Option<(u64, OpId)>,
+        limit: usize,
+        moment: &Moment,
+    ) -> Page<Tagged> {
+        let later = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let all = name.is_none().then(|| self.tags.range(later).map(|(key, _)| key));
+        let named = name.and_then(|name| self.tags_by_name.get(name)).map(|keys| keys.range(later));
+        let tagged =
+            all.into_iter().flatten().chain(named.into_iter().flatten()).filter_map(|&(stamp, op)| {
+                let (tag, author, copies) = &self.tags[&(stamp, op)];
+                let copies = Vec::from_iter(copies.iter().copied().filter(|copy| moment.cut.contains(*copy)));
+                let token = Token { cluster: moment.token.cluster, packs: tag.cut.clone() };
+                let is_here = moment.cut.covers(&tag.cut);
+                (!copies.is_empty()).then(|| Tagged {
+                    op,
+                    author: *author,
+                    stamp,
+                    tag: tag.clone(),
+                    token,
+                    is_here,
+                    copies,
+                })
+            });
+        Page::of(tagged.take(limit + 1).collect(), limit)
     }
 }

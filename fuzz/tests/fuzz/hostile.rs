@@ -65,7 +65,7 @@ fn an_id_that_is_repeated_is_answered_once() {
         let view =
             read(&cluster, &token, file, Wanted { fates: vec![many.id; 5000], ..Wanted::default() }).await;
         assert_eq!(view.fates.len(), 5000);
-        let authors = cluster.ask(&token, Call::Authors { grants: Some(vec![GENESIS.id; 5000]) }).await;
+        let authors = cluster.ask(&token, Call::Authors { grants: vec![GENESIS.id; 5000] }).await;
         assert!(matches!(authors.unwrap().reply, Reply::Authors(authors) if authors.len() == 1));
     })
 }

@@ -36,7 +36,7 @@ async fn list(client: &Client, cx: &Context) -> Result<()> {
     let authors = client.authors(Vec::from_iter(tags.iter().map(|tagged| tagged.author))).await?;
     let who = |tagged: &Tagged| Who { signer: authors.get(tagged.author), vouched: None };
     let as_json = |each: &Tagged| {
-        let (author, token) = (who(each).name(), each.token.to_string());
+        let (author, token) = (who(each).name(), each.is_here.then(|| each.token.to_string()));
         json!({"name": each.tag.name, "op": each.op, "author": author, "stamp": each.stamp, "token": token})
     };
     cx.print(&json!({"tags": Vec::from_iter(tags.iter().map(as_json))}), |out| {

@@ -18,7 +18,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::error::Failure;
 
-const CLOCK_SKEW: Duration = Duration::from_secs(300);
+/// Also how long a header can be used again, so no longer than clocks need.
+const CLOCK_SKEW: Duration = Duration::from_secs(30);
 const BODY_BYTES: usize = 32 << 20;
 const BODY_TIME: Duration = Duration::from_secs(60);
 /// The large bodies in hand on one node. Smaller ones are bounded by the number of requests, so that
@@ -131,7 +132,7 @@ impl Guard {
             fail!(TooLarge, "the body has {size} bytes, and the limit is {BODY_BYTES}; send it in parts");
         }
         if size > 0 {
-            client.call(Call::Authors { grants: Some(Vec::new()) }).await?;
+            client.call(Call::Authors { grants: Vec::new() }).await?;
         }
         let Ok(room) =
             (size > SMALL_BYTES as u64).then(|| self.room.try_acquire_many(size as u32)).transpose()

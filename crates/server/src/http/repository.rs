@@ -89,7 +89,8 @@ pub struct Tag {
     stamp: u64,
     /// The frontier hash of the operations that it names.
     frontier: String,
-    token: String,
+    /// Null if this node lacks its packs, as it does those of an imported tag. Give the name as `at` instead.
+    token: Option<String>,
 }
 
 /// Every tag, oldest first.
@@ -100,7 +101,7 @@ pub async fn tags(Caller(client): Caller) -> Answer<Page<Tag>> {
         op: tagged.op.to_string(),
         stamp: tagged.stamp,
         frontier: tagged.tag.frontier.to_string(),
-        token: tagged.token.to_string(),
+        token: tagged.is_here.then(|| tagged.token.to_string()),
     });
     Ok(Json(Page { items: items.collect(), next: None, token: client.token().to_string() }))
 }

@@ -167,7 +167,7 @@ async fn a_captured_request_cannot_be_turned_into_another() {
         (target, body, captured.replace(&time.to_string(), &(time + 1).to_string())),
         (target, body, header(pin, "GET", time)),
         (target, body, header("0".repeat(32).parse().unwrap(), "POST", time)),
-        (target, body, header(pin, "POST", time - 400_000)),
+        (target, body, header(pin, "POST", time - 40_000)),
         (target, body, header(pin, "POST", u64::MAX)),
     ];
     for (target, body, header) in others {
@@ -176,6 +176,67 @@ async fn a_captured_request_cannot_be_turned_into_another() {
             "401 bad_signature"
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_is_repeated_changes_nothing_and_ends_with_its_key() {
+    let fixture = Fixture::start(3, 3).await;
+    let (admin, agent) = (&fixture.admin, fixture.agent("bot").await);
+    let at = create(admin, "f", "log\n").await.token.to_string();
+    let wish = json!({"message": "", "change": [{"path": "f", "at": at, "text": "log\nx\n"}]}).to_string();
+    let (key, pin) = (agent.signer().key.clone(), fixture.http(0, &agent, "h2").await.pin);
+    // The answers to one header, from each node twice.
+    let repeat = async |method, target, body: String| {
+        let (header, mut answers) =
+            (authorization(&key, pin, method, target, body.as_bytes(), now()), Vec::new());
+        for node in [0, 1, 2, 0, 1, 2] {
+            let mut http = fixture.http(node, &agent, "h2").await;
+            answers.push(outcome(http.send(method, target, body.clone().into(), &header).await));
+        }
+        (header, answers)
+    };
+    let before = operations(admin).await;
+    let mut draft = repeat("POST", "/v1/drafts", wish).await.1.pop().unwrap().unwrap();
+    let id: OpId = draft["op"].as_str().unwrap().parse().unwrap();
+    let unsigned = repeat("POST", "/v1/operations", draft.to_string()).await.1;
+    assert!(unsigned.iter().all(|answer| *answer == Err("400 malformed".into())));
+    assert_eq!(operations(admin).await, before);
+
+    draft["operations"][0]["signature"] = hex::encode(key.sign(Purpose::Operation, &id.0).as_bytes()).into();
+    assert!(repeat("POST", "/v1/operations", draft.to_string()).await.1.iter().all(Result::is_ok));
+    assert_eq!(operations(admin).await, before + 1);
+    assert_eq!(admin.cat("f").await.unwrap(), "log\nx\n");
+
+    let (header, _) = repeat("GET", "/v1/file?path=f", String::new()).await;
+    admin.revoke(key.public()).await.unwrap();
+    admin.on_node(NodeId(0)).cut().await.unwrap();
+    let again =
+        fixture.http(0, &agent, "h2").await.send("GET", "/v1/file?path=f", Bytes::new(), &header).await;
+    assert!(outcome(again).unwrap_err().starts_with("401"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tags_are_listed_whatever_their_size_and_a_shared_name_means_none() {
+    let fixture = Fixture::start(1, 1).await;
+    let admin = &fixture.admin;
+    let tag = |name: &str, cut: &Cut, frontier: &[u8]| {
+        let tag = Tag { name: name.into(), cut: cut.clone(), frontier: Hash::of(frontier) };
+        admin.signer().sign(Body::Tag(tag), &admin.about("")).unwrap().submission()
+    };
+    admin.tag("v1").await.unwrap();
+    // In one batch neither knows of the other, as in two regions.
+    admin
+        .submit(vec![tag("twice", &Cut::default(), b"a"), tag("twice", &Cut::default(), b"b")])
+        .await
+        .unwrap();
+    assert_eq!(admin.at_named("twice").await.err().unwrap().code, Code::Ambiguous);
+
+    let wide =
+        Cut::from_iter((0..400_000).map(|stream| Position { stream: StreamId(stream), number: u64::MAX }));
+    admin.submit(Vec::from_iter((0..10).map(|n| tag(&format!("wide {n}"), &wide, b"")))).await.unwrap();
+    assert_eq!(admin.tags().await.unwrap().len(), 13);
+    admin.at_named("v1").await.unwrap().digest().await.unwrap();
+    assert_eq!(admin.at_named("wide 0").await.err().unwrap().code, Code::NotFound);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -110,6 +110,35 @@ fn an_import_brings_a_restored_copy_up_to_date_and_can_be_repeated() {
 }
 
 #[test]
+fn imported_tags_can_be_read_at_unless_the_copy_has_gone_its_own_way() {
+    let origin = Cluster::up(&[]);
+    let first = export(&origin, "first");
+    let [copy, strayed] = [(); 2].map(|()| origin.another(&["--nodes", "1", "--restore", &first]));
+    wait(client(&strayed.ogv).land(creating("own", "\n"), "")).unwrap();
+    let mut names = Vec::new();
+    for round in 0..2 {
+        for name in ["a", "b"].map(|name| format!("{name}{round}")) {
+            for node in 0..3 {
+                wait(client(&origin.at(node)).land(creating(&format!("{name}/{node}"), "\n"), "")).unwrap();
+            }
+            origin.at(round).ok(&["tag", &name]);
+            names.push(name);
+        }
+        wait(client(&origin.ogv).land(creating(&format!("untagged{round}"), "\n"), "")).unwrap();
+        copy.ogv.ok(&["bundle", "import", &export(&origin, "next")]);
+        for name in &names {
+            let [here, there] =
+                [&copy, &origin].map(|it| it.ogv.json(&["digest", "--at", name])["frontier"].take());
+            assert_eq!(here, there, "{name} in round {round}");
+            assert_eq!(copy.ogv.ok(&["ls", "--at", name]), origin.ogv.ok(&["ls", "--at", name]));
+        }
+    }
+    assert_eq!(agreed(&copy), agreed(&origin));
+    assert!(strayed.ogv.run(&["bundle", "import", &export(&origin, "next")]).stderr.contains("\"b1\""));
+    assert_refused(&strayed.ogv, &["ls", "--at", "b1"], "not_found", "--restore");
+}
+
+#[test]
 fn parts_of_a_verification_add_up_and_a_wrong_sum_fails() {
     let cluster = Cluster::single();
     Load::start(&cluster).finish(&cluster);

@@ -1,6 +1,6 @@
 //! What one operation does to one file: the unit that views store and reduction takes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::Error as _, ser::Error as _};
@@ -54,6 +54,19 @@ impl Signed {
 impl Patch {
     pub fn touches(&self, track: TrackKind) -> bool {
         self.edits.iter().any(|(_, edit)| edit.is_on(track))
+    }
+
+    /// Forgets the parents that one track has no use for, given the deepest operation among all that the
+    /// track has, which must include every parent that is on it. If that one is a parent it sets the depth,
+    /// and the others count only where an edit refers to them.
+    pub fn narrow_parents(&mut self, deepest: OpId) {
+        if self.parents.binary_search(&deepest).is_ok() {
+            let mut used = BTreeSet::from([deepest]);
+            for (_, edit) in &self.edits {
+                edit.convert(&mut |id| Ok(used.insert(id.op)), &|_| ()).expect("noting an id cannot fail");
+            }
+            self.parents.retain(|parent| used.contains(parent));
+        }
     }
 
     /// The part that the name track needs, without any text.

@@ -2,6 +2,7 @@
 
 mod memory;
 mod real;
+mod threads;
 
 use std::io;
 use std::ops::Bound;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 pub use memory::{DiskFaults, MemoryDisk};
 pub use real::RealDisk;
-use tokio::runtime::{Handle, RuntimeFlavor};
+pub use threads::{background, blocking};
 
 /// Names are relative, with `/` between their parts. Directories are made as needed.
 pub trait Disk: Send + Sync {
@@ -56,17 +57,4 @@ pub trait Table: Send + Sync {
     fn range(&self, keys: KeyRange) -> Box<dyn DoubleEndedIterator<Item = io::Result<Row>> + '_>;
     /// Writes rows, ascending and without repeats: durably, and all or none.
     fn commit(&self, rows: &mut dyn Iterator<Item = (&[u8], &[u8])>) -> io::Result<()>;
-}
-
-/// Runs slow work off the threads that answer requests. On a single-threaded runtime, as in the
-/// simulator, it runs in place, which keeps a run repeatable.
-pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
-        return work();
-    }
-    match tokio::task::spawn_blocking(work).await {
-        Ok(value) => value,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        Err(_shutting_down) => std::future::pending().await,
-    }
 }

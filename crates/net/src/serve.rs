@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 
 use bytes::{Buf, Bytes};
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use ogv_core::{Result, limits};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
@@ -37,7 +38,7 @@ struct Shared {
 }
 
 /// Answers calls until the connection ends. `handler` is called in the order of arrival, and each of its
-/// futures runs to its end in a task of its own, even if the caller has gone.
+/// futures runs to its end, even if the caller has gone.
 pub async fn serve<F>(connection: Connection, handler: impl Fn(Bytes) -> F)
 where
     F: Future<Output = Bytes> + Send + 'static,
@@ -99,7 +100,12 @@ struct Waiting(VecDeque<BoxFuture<'static, ()>>);
 
 impl Waiting {
     fn start(&mut self, most: usize) {
-        self.0.drain(..most.min(self.0.len())).for_each(|request| drop(tokio::spawn(request)));
+        for mut request in self.0.drain(..most.min(self.0.len())) {
+            // Most answers are ready at once. A task for each would wake another thread, which costs more.
+            if (&mut request).now_or_never().is_none() {
+                tokio::spawn(request);
+            }
+        }
     }
 }
 

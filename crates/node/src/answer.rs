@@ -9,6 +9,7 @@ use ogv_core::{Code, Error, NodeId, OpId, PublicKey, Result, Shard, Token, Wante
 use ogv_disk::blocking;
 use ogv_net::HEDGE_DELAY;
 use ogv_view::{Effort, Moment, Sought};
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout};
 
 use crate::Node;
@@ -20,6 +21,7 @@ use crate::peers::PeerCall;
 /// The most items in a page, whatever limit is asked for.
 const PAGE: u32 = 20_000;
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
+const LOAD_WAIT: Duration = Duration::from_millis(25);
 /// How many other nodes are tried for a call that this one cannot answer.
 const FORWARDS: usize = 4;
 /// The silence after which a call that may take long anywhere is also sent elsewhere.
@@ -205,6 +207,7 @@ impl Node {
         let mut read = live.watch(live.view.read(target, wanted, moment.as_ref(), Effort::Quick))?;
         if read.is_none() {
             let _turn = live.turn_for(target, wanted).await?;
+            let _load = if live.view.is_cold(target) { self.turn_to_load(&live).await? } else { None };
             let (target, wanted) = (target.clone(), wanted.clone());
             read =
                 live.slowly(move |view| view.read(&target, &wanted, moment.as_ref(), Effort::Full)).await?;
@@ -212,6 +215,17 @@ impl Node {
         let (moment, view) = read.expect("a full effort does not give up");
         self.vitals.reads.add(1);
         Ok(Response { token: Token::clone(&moment.token), reply: Reply::Read(Box::new(view)) })
+    }
+
+    /// A node that has just started has most files to load. It passes on the reads that it has no time for.
+    async fn turn_to_load<'a>(&self, live: &'a LiveView) -> Result<Option<SemaphorePermit<'a>>> {
+        if self.topology().layout().regions().len() == 1 {
+            return Ok(live.loads.acquire().await.ok());
+        }
+        match timeout(LOAD_WAIT, live.loads.acquire()).await {
+            Ok(turn) => Ok(turn.ok()),
+            Err(_) => fail!(Unavailable, "this node is busy loading files; try again, or ask another"),
+        }
     }
 
     async fn answer_rarer(

@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use ogv_core::api::Health;
 use ogv_core::{Cut, Pack, Position, Result, ShardSet, Signed, StreamId, fail};
+use ogv_disk::background;
 use ogv_view::Slice;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
+use crate::packer::pause_until;
 use crate::{Node, sized};
 
 /// A feed with nothing to send says so after this long, so that silence means trouble.
@@ -20,7 +22,7 @@ pub const FEED_WAIT: Duration = Duration::from_millis(100);
 const FEED_BYTES: usize = 4 << 20;
 /// How many feeds are read and cut at once, which bounds their memory however many views catch up.
 pub const FEEDS: usize = 32;
-const DECODED_BYTES: usize = 16 << 20;
+const DECODED_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FeedRequest {
@@ -54,12 +56,16 @@ pub fn bytes_of(pack: &Pack) -> usize {
     pack.ops.iter().map(|op| op.len()).sum()
 }
 
+fn decode(pack: &Pack) -> Result<Arc<[Signed]>> {
+    pack.ops.iter().cloned().map(Signed::decode).collect()
+}
+
 impl Decoded {
     pub fn of(&self, pack: &Pack) -> Result<Arc<[Signed]>> {
         if let Some(ops) = self.0.lock().packs.get(&pack.position) {
             return Ok(ops.clone());
         }
-        let ops = pack.ops.iter().cloned().map(Signed::decode).collect::<Result<Arc<[Signed]>>>()?;
+        let ops = decode(pack)?;
         let (bytes, mut forgotten) = (bytes_of(pack), Vec::new());
         let mut recent = self.0.lock();
         recent.packs.insert(pack.position, ops.clone());
@@ -92,17 +98,24 @@ impl Node {
                 && !request.full.contains(&last.stream)
                 && topology.layout().group_of(last.stream) == Some(request.group)
         };
-        let news = async {
-            loop {
-                let changed = self.store.changed().notified();
-                let ahead: Vec<Position> = self.store.frontier().iter().filter(is_wanted).collect();
-                if !ahead.is_empty() {
-                    return ahead;
-                }
-                changed.await;
+        let ahead = || Vec::from_iter(self.store.frontier().iter().filter(is_wanted));
+        let until = async |is_enough: &(dyn Fn(&Position) -> bool + Sync)| loop {
+            let changed = self.store.changed().notified();
+            if ahead().iter().any(is_enough) {
+                return;
             }
+            changed.await;
         };
-        let ahead = timeout(FEED_WAIT, news).await.unwrap_or_default();
+        // Authors in this region are waiting to read their own packs back. The others' can ride along.
+        let (asked, is_own) = (Instant::now(), |last: &Position| topology.is_near(last.stream.writer()));
+        if timeout(FEED_WAIT, until(&|_| true)).await.is_ok() {
+            tokio::select! {
+                biased;
+                () = until(&is_own) => {}
+                () = pause_until(asked + self.pace()) => {}
+            }
+        }
+        let ahead = ahead();
         let _turn = self.feeding.acquire().await;
         let (mut packs, mut more) = (Vec::new(), false);
         for last in &ahead {
@@ -110,13 +123,13 @@ impl Node {
             packs.extend(self.store.read(last.stream, wanted, FEED_BYTES / ahead.len()).await?);
             more |= packs.last().is_none_or(|pack| pack.position != *last);
         }
-        let node = self.clone();
-        let slices = sized(packs.iter().map(|pack| bytes_of(pack)).sum(), move || {
-            let slice = |pack: &Arc<Pack>| {
-                Ok(Slice::new(pack.position, pack.rests_on.clone(), &node.decoded.of(pack)?, request.shards))
-            };
-            packs.iter().map(slice).collect::<Result<_>>()
-        });
-        Ok(Fed { slices: slices.await?, more })
+        let (node, bytes) = (self.clone(), packs.iter().map(|pack| bytes_of(pack)).sum());
+        let slice = move |pack: &Arc<Pack>| {
+            // No other view wants the packs that one is catching up on.
+            let ops = if more { decode(pack) } else { node.decoded.of(pack) }?;
+            Ok(Slice::new(pack.position, pack.rests_on.clone(), &ops, request.shards))
+        };
+        let cut = move || packs.iter().map(slice).collect::<Result<_>>();
+        Ok(Fed { slices: if more { background(cut).await } else { sized(bytes, cut).await }?, more })
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::{Health, Target};
 use ogv_core::{
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::answer::SLOW_HEDGE_DELAY;
 use crate::feed::{FEED_WAIT, Fed, FeedRequest};
 use crate::inbox::Inbox;
+use crate::packer::pause_until;
 use crate::peers::PeerCall;
 use crate::relay::Relay;
 use crate::trail::{Source, Trail};
@@ -34,6 +36,9 @@ const RETRY: Duration = Duration::from_millis(50);
 const DETOUR: Duration = Duration::from_secs(2);
 const SETTLE_INTERVAL: Duration = Duration::from_millis(100);
 const SETTLE_FILES: usize = 256;
+const SETTLERS: usize = 3;
+/// Files that are loaded from the log at once, for reads.
+const LOADS: usize = 8;
 /// Slow jobs at once, so that they cannot take all the threads that packs are synced on.
 const SLOW_JOBS: usize = 32;
 const LANES: usize = 64;
@@ -52,6 +57,7 @@ pub struct LiveView {
     pub exact_lists: Semaphore,
     pub digests: Semaphore,
     pub polls: Semaphore,
+    pub loads: Semaphore,
     is_ready: AtomicBool,
     failure: Mutex<Option<Error>>,
     failed: Notify,
@@ -80,6 +86,7 @@ impl LiveView {
             exact_lists: Semaphore::new(1),
             digests: Semaphore::new(1),
             polls: Semaphore::new(2),
+            loads: Semaphore::new(LOADS),
             lanes: std::array::from_fn(|_| Semaphore::new(2)),
             is_ready,
             failure,
@@ -192,14 +199,16 @@ impl LiveView {
         }
     }
 
-    /// While the view catches up, files pile up changes, and each is then reduced once for all of them.
+    /// A view that is catching up has its cores to itself, and so comes to serve with its files reduced.
     async fn keep_settling(self: Arc<Self>) -> Result<()> {
         loop {
             sleep(SETTLE_INTERVAL).await;
-            let waiting = if self.is_ready() { self.view.unsettled() } else { 0 };
-            for _ in 0..waiting.div_ceil(SETTLE_FILES) {
-                let view = self.view.clone();
-                blocking(move || view.settle(SETTLE_FILES)).await?;
+            let mut batches = self.view.unsettled().div_ceil(SETTLE_FILES);
+            while batches > 0 {
+                let at_once = batches.min(if self.is_ready() { 1 } else { SETTLERS });
+                let views = std::iter::repeat_n(&self.view, at_once).cloned();
+                try_join_all(views.map(|view| blocking(move || view.settle(SETTLE_FILES)))).await?;
+                batches -= at_once;
             }
         }
     }
@@ -215,6 +224,10 @@ impl LiveView {
         let (mut committed, mut synced) = (Instant::now(), self.view.log_bytes());
         loop {
             sleep(TICK).await;
+            if self.view.can_learn() {
+                let view = self.view.clone();
+                blocking(move || view.learn()).await;
+            }
             if committed.elapsed() >= interval && self.view.is_changed() {
                 self.view.commit().await?;
                 committed = Instant::now();
@@ -327,7 +340,7 @@ impl Node {
             live.relay.hear_from(group);
             is_behind = more;
             if !more {
-                self.packer.pace(asked).await;
+                pause_until(asked + self.pace() / 2).await;
             }
         }
     }

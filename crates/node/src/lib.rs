@@ -82,7 +82,7 @@ impl Default for Tuning {
         Self {
             cache_bytes: 1 << 30,
             checkpoint_patches: 24,
-            commit_interval: Duration::from_secs(10),
+            commit_interval: Duration::from_secs(20),
             audit_interval: Duration::from_secs(1800),
             relay_bytes: 32 << 20,
             store: Default::default(),

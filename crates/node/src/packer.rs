@@ -26,10 +26,11 @@ const LARGE_BYTES: usize = 8 << 20;
 const REMEMBERED: usize = 16_384;
 /// A pack rests on all that the node has seen at least this often, so that dead streams leave tokens.
 const REST_INTERVAL: Duration = Duration::from_secs(1);
-/// Packs and feeds are spaced by this share of the time that saving a pack takes, up to `LONGEST_PACE`.
-/// Where regions are far apart that is cheap, and it makes for fewer and fuller messages.
-const PACE_SHARE: u32 = 16;
-const LONGEST_PACE: Duration = Duration::from_millis(4);
+/// Packs and feeds are spaced by this share of the time that saving a pack takes, as that is cheap where
+/// regions are far apart; or by this much for each other group, as every view hears from every group.
+const PACE_SHARE: u32 = 8;
+const PACE_PER_GROUP: Duration = Duration::from_millis(1);
+const LONGEST_PACE: Duration = Duration::from_millis(8);
 /// The timer cannot tell a shorter pause from a millisecond.
 const SHORTEST_PACE: Duration = Duration::from_micros(500);
 
@@ -100,14 +101,6 @@ impl Packer {
         woken
     }
 
-    /// Waits until a pace has passed since `last`.
-    pub async fn pace(&self, last: Instant) {
-        let pace = LONGEST_PACE.min(Duration::from_micros(self.micros_to_save.load(Relaxed)) / PACE_SHARE);
-        if last + pace > Instant::now() + SHORTEST_PACE {
-            sleep_until(last + pace - SHORTEST_PACE).await;
-        }
-    }
-
     fn refuse(&self, (entrant, outcome): Queued, error: Error) {
         let mut known = self.known.lock();
         if known.ops.get(&entrant.op) == Some(&None) {
@@ -136,7 +129,21 @@ impl Base {
     }
 }
 
+/// Waits until `due`, unless that is too near for the timer.
+pub async fn pause_until(due: Instant) {
+    if due > Instant::now() + SHORTEST_PACE {
+        sleep_until(due - SHORTEST_PACE).await;
+    }
+}
+
 impl Node {
+    /// The time between two packs of a busy stream, which makes for fewer and fuller messages.
+    pub(crate) fn pace(&self) -> Duration {
+        let for_distance = Duration::from_micros(self.packer.micros_to_save.load(Relaxed)) / PACE_SHARE;
+        let other_groups = self.topology().layout().groups.len().saturating_sub(1) as u32;
+        for_distance.max(PACE_PER_GROUP * other_groups).min(LONGEST_PACE)
+    }
+
     /// Resolves when a majority of the group has the operation on disk.
     pub(crate) async fn enter(&self, entrant: Entrant) -> Result<Position> {
         let packer = &self.packer;
@@ -170,7 +177,7 @@ impl Node {
         let mut base = Base { stream: StreamId::default(), cut: Cut::default(), renewed: None };
         let mut last = Instant::now();
         while let Some(first) = queue.recv().await {
-            self.packer.pace(last).await;
+            pause_until(last + self.pace()).await;
             let writable = self.store.writable().await;
             last = Instant::now();
             let (mut bytes, mut batch) = (first.0.bytes.len(), vec![first]);

@@ -254,7 +254,8 @@ impl Node {
 }
 
 pub fn reply<T: Serialize>(answer: Result<T>) -> Bytes {
-    let bytes = codec::encode(&answer);
+    // Growing the buffer would take longer than measuring first.
+    let bytes = codec::append(&answer, Vec::with_capacity(codec::size(&answer)));
     // One that does not fit a frame would close a connection that other calls are using.
     if bytes.len() > limits::FRAME_BYTES - 8 {
         let message = format!("the answer has {} bytes, too many for one message; ask for less", bytes.len());

@@ -49,7 +49,7 @@ impl Config {
         Ok(Self { data: folder.join(&config.data), folder, ..config })
     }
 
-    /// Unless it is set: 768 MiB a core, up to a quarter of the memory, shared by the nodes of this host.
+    /// Unless it is set: 1 GiB a core, up to a quarter of the memory, shared by the nodes of this host.
     pub(crate) fn cache_bytes(&self, layout: &Layout, id: NodeId) -> u64 {
         let host = |id| layout.node(id).address.rsplit_once(':').map(|(host, _)| host);
         let sharing = layout.ids().filter(|&other| host(other) == host(id)).count() as u64;
@@ -57,7 +57,7 @@ impl Config {
         let mut system = sysinfo::System::new();
         system.refresh_memory();
         let memory = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
-        self.cache_mib.map_or((cores * (768 << 20)).min(memory / 4) / sharing, |mib| u64::from(mib) << 20)
+        self.cache_mib.map_or((cores * (1 << 30)).min(memory / 4) / sharing, |mib| u64::from(mib) << 20)
     }
 }
 

@@ -1,5 +1,7 @@
 //! Moving the view to a larger cut.
 
+use std::sync::Arc;
+
 use ogv_core::{Edit, FileId, Patch, Position, Result, TrackKind};
 
 use crate::chain::Stored;
@@ -15,14 +17,17 @@ type Parked = (FileId, TrackKind, u64, usize);
 impl View {
     /// Applies slices, each after those that it rests on. Readers see all of them or none.
     /// One call at a time. After an error the view answers nothing, and must be opened again.
-    pub fn apply(&self, slices: Vec<Slice>) -> Result<()> {
+    pub fn apply(&self, mut slices: Vec<Slice>) -> Result<()> {
+        self.prepare(&mut slices)?;
         let additions = self.index_additions(&slices)?;
         let mut state = self.state.write();
         state.check()?;
         state.torn = true;
         self.add_to_index(&mut state.index, additions);
         for slice in slices {
-            let pack = state.timeline.add(slice.position, &slice.rests_on, &self.rows)?;
+            let position = slice.position;
+            state.timeline.add(position, &slice.rests_on);
+            let pack = Placed { height: self.bases.add(position, &slice.rests_on, &self.rows)?, position };
             for item in slice.items {
                 self.apply_item(&mut state, pack, item)?;
             }
@@ -35,7 +40,7 @@ impl View {
 
     fn apply_item(&self, state: &mut State, pack: Placed, item: Item) -> Result<()> {
         match item {
-            Item::Patch(TrackPatch { file, track, body }) => {
+            Item::Patch(TrackPatch { file, track, body, .. }) => {
                 let bytes = body.0.len();
                 self.add_patch(&mut state.files, pack, (file, track), Stored::Here(body), bytes)?;
             }
@@ -94,12 +99,15 @@ impl View {
             [(_, Edit::Create { entry, .. })] if is_first => Some(entry.clone()),
             _ => {
                 let covered = files.get(ix).names;
-                let mut reduced = self.reduce(files.track(ix, TrackKind::Name), &covered)?;
+                let mut reduced = self.take_names(files.track(ix, TrackKind::Name), &covered)?;
                 if covered.checkpoint_is_due(self.config.checkpoint_patches) {
-                    let prepared = self.prepare_checkpoint(&mut reduced);
-                    self.install(&mut reduced, prepared, &covered, &mut files.change(ix).names);
+                    let reduced = Arc::make_mut(&mut reduced);
+                    let prepared = self.prepare_checkpoint(reduced);
+                    self.install(reduced, prepared, &covered, &mut files.change(ix).names);
                 }
-                reduced.track.claim().map(|claim| claim.entry)
+                let entry = reduced.track.claim().map(|claim| claim.entry);
+                self.renamed.insert(ix, reduced);
+                entry
             }
         };
         let claimed = patch.edits.iter().filter_map(|(_, edit)| edit.entry());

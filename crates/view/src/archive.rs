@@ -9,7 +9,6 @@ use rustc_hash::FxBuildHasher;
 
 use crate::chain::{Link, Reduced, TrackId};
 use crate::rows::Key;
-use crate::squeeze::{expand, squeeze};
 use crate::{View, decode};
 
 /// A look-up decompresses one page.
@@ -29,7 +28,7 @@ impl View {
         for some in records.chunks(RECORDS_PER_PAGE) {
             let page: Vec<(ShortKey, &[u8])> =
                 some.iter().map(|(key, record)| (short(key), &record[..])).collect();
-            let offset = self.log.append(&Bytes::from(squeeze(codec::encode(&page))));
+            let offset = self.log.append(&Bytes::from(self.squeezer.squeeze(codec::encode(&page))));
             rows.extend(some.iter().map(|(key, _)| Key::Spilled(id.ix, id.kind, *key, offset)));
         }
         rows
@@ -72,7 +71,7 @@ impl LogArchive<'_> {
             && let Some(offset) = self.view.rows.last_number(row(0), row(before - 1))?
         {
             let stored: Bytes = self.view.log.read(offset)?;
-            let page = expand(&stored)?;
+            let page = self.view.squeezer.expand(&stored)?;
             let records: Vec<(ShortKey, &[u8])> = decode(&page)?;
             if let Some((_, record)) = records.iter().rfind(|(other, _)| *other == short(&key)) {
                 return Ok(Some(Bytes::copy_from_slice(record)));

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use ogv_core::{Error, Result};
+use ogv_core::Result;
+use ogv_core::api::Target;
 use parking_lot::Mutex;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
@@ -85,6 +86,12 @@ pub fn new_cache(bytes: u64) -> Cache {
 }
 
 impl View {
+    /// Whether a read of `target` would have to load it from the log.
+    pub fn is_cold(&self, target: &Target) -> bool {
+        let Ok(ix) = self.now().and_then(|now| self.find_served(target, &now)) else { return false };
+        self.cache.peek(&ix).is_none_or(|cached| cached.weight == 0)
+    }
+
     pub(crate) fn cached(&self, ix: FileIx) -> Cached {
         let Ok(cached) = self.cache.get_or_insert_with(&ix, || Ok::<_, Infallible>(Cached::default()));
         cached
@@ -97,14 +104,7 @@ impl View {
         snapshot: &Snapshot,
     ) -> Result<&'a mut Loaded> {
         let (names, content) = (&snapshot.names, &snapshot.content);
-        let update = |reduced: &mut Arc<Reduced>, (id, chain): &(TrackId, Chain)| {
-            if reduced.head != chain.head {
-                *reduced = Arc::new(self.reduce(*id, chain)?);
-            } else if reduced.through != chain.tail {
-                self.advance(Arc::make_mut(reduced), chain.tail, |_| true)?;
-            }
-            Ok::<_, Error>(())
-        };
+        let update = |reduced, (id, chain): &(TrackId, Chain)| self.update(reduced, *id, chain);
         if let Some(old) = loaded {
             old.keep_state();
             let updated = update(&mut old.names, names).and_then(|()| update(&mut old.content, content));

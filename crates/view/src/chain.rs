@@ -1,5 +1,6 @@
 //! A track in the log: a backward chain of patches, and another of checkpoints.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
@@ -10,13 +11,12 @@ use serde::{Deserialize, Serialize};
 use crate::feed::PatchBytes;
 use crate::files::FileIx;
 use crate::rows::Key;
-use crate::squeeze::{expand, squeeze};
 use crate::timeline::Placed;
 use crate::{Moment, View};
 
 /// A checkpoint waits until the patches since the last take this many times its size, which bounds the
 /// disk that checkpoints take.
-const PATCH_BYTES_PER_HEAD_BYTE: u32 = 4;
+const PATCH_BYTES_PER_HEAD_BYTE: u32 = 3;
 /// Past this many, a read at a past cut would replay for too long, and it waits only for twice its size.
 const MANY_PATCHES: u32 = 1024;
 const PATCHES_PER_BATCH: usize = 4096;
@@ -134,9 +134,13 @@ impl View {
 
     pub(crate) fn patch(&self, body: &Stored) -> Result<Patch> {
         match body {
-            Stored::Here(bytes) => bytes.patch(),
-            Stored::Parked(offset) => self.log.read::<PatchBytes>(*offset)?.patch(),
+            Stored::Here(bytes) => self.decode_patch(bytes),
+            Stored::Parked(offset) => self.decode_patch(&self.log.read(*offset)?),
         }
+    }
+
+    pub(crate) fn decode_patch(&self, bytes: &PatchBytes) -> Result<Patch> {
+        crate::decode(&self.squeezer.expand(&bytes.0)?)
     }
 
     /// Whether every link of `chain` is in `moment`, so that the track is now as it was then.
@@ -156,7 +160,21 @@ impl View {
     pub(crate) fn reduce(&self, id: TrackId, chain: &Chain) -> Result<Reduced> {
         let mut reduced = self.restore(id, chain.head)?;
         self.advance(&mut reduced, chain.tail, |_| true)?;
+        reduced.track.rest();
         Ok(reduced)
+    }
+
+    /// Brings `reduced` to the end of `chain`, as a copy if others are reading it. After an error, it must be
+    /// thrown away.
+    pub(crate) fn update(&self, reduced: &mut Arc<Reduced>, id: TrackId, chain: &Chain) -> Result<()> {
+        if reduced.head != chain.head {
+            *reduced = Arc::new(self.reduce(id, chain)?);
+        } else if reduced.through != chain.tail {
+            let reduced = Arc::make_mut(reduced);
+            self.advance(reduced, chain.tail, |_| true)?;
+            reduced.track.rest();
+        }
+        Ok(())
     }
 
     /// The track with those links of `chain` that are in `moment`: from the newest checkpoint inside it,
@@ -183,7 +201,7 @@ impl View {
             (Track::new(id.file, id.kind), 0)
         } else {
             let head: Head = self.log.read(offset)?;
-            (Track::restore(&expand(&self.log.read::<Bytes>(head.state)?)?)?, head.through)
+            (Track::restore(&self.squeezer.expand(&self.log.read::<Bytes>(head.state)?)?)?, head.through)
         };
         Ok(Reduced { track, id, through, added: 0, head: offset })
     }
@@ -216,7 +234,7 @@ impl View {
     pub(crate) fn prepare_checkpoint(&self, reduced: &mut Reduced) -> Prepared {
         let checkpoint = reduced.track.checkpoint();
         let rows = self.write_pages(reduced.id, &checkpoint.spilled);
-        let state = Bytes::from(squeeze(checkpoint.head));
+        let state = Bytes::from(self.squeezer.squeeze(checkpoint.head));
         self.head_bytes.fetch_add(state.len() as u64, Ordering::Relaxed);
         let head = Head { previous: reduced.head, through: reduced.through, state: self.log.append(&state) };
         Prepared { head: self.log.append(&head), bytes: state.len() as u32, rows }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::{FileHashes, FileIx, Files};
 use crate::read::Snapshot;
+use crate::sweep::Among;
 use crate::{Moment, View};
 
 /// Leaves are swapped in this many at a time, so that packs are applied in between.
@@ -57,7 +58,7 @@ impl View {
             file.touched() < moment.lower
                 && file.hashed.as_ref().is_some_and(|it| it.of == Some(file.touched()))
         };
-        let stale = self.select(&RepoPath::default(), |files, ix| !is_hashed(files, ix))?;
+        let stale = self.select(&RepoPath::default(), Among::All, |files, ix| !is_hashed(files, ix))?;
         for some in stale.chunks(FILES_PER_LOCK) {
             let mut hashed = Vec::new();
             for &(_, ix) in some {

@@ -1,11 +1,11 @@
-//! The part of a pack that one view needs. A store cuts it, in the form in which the view logs it.
+//! The part of a pack that one view needs. A store cuts it.
 
 use bytes::Bytes;
-use ogv_core::{Body, Cut, FileId, OpId, Patch, Position, Result, Shard, ShardSet, Signed, TrackKind, codec};
+use ogv_core::{Body, Cut, FileId, OpId, Patch, Position, Shard, ShardSet, Signed, TrackKind, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Event;
-use crate::squeeze::{expand, squeeze};
+use crate::squeeze::for_sending;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Slice {
@@ -30,18 +30,16 @@ pub(crate) struct TrackPatch {
     pub file: FileId,
     pub track: TrackKind,
     pub body: PatchBytes,
+    /// It is on one track, of an operation that changes other files too: most of its parents are theirs.
+    pub is_shared: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PatchBytes(pub Bytes);
 
 impl PatchBytes {
-    fn new(patch: &Patch) -> Self {
-        Self(squeeze(codec::encode(patch)).into())
-    }
-
-    pub fn patch(&self) -> Result<Patch> {
-        crate::decode(&expand(&self.0)?)
+    pub fn new(patch: &Patch) -> Self {
+        Self(for_sending(codec::append(patch, Vec::with_capacity(1024))).into())
     }
 }
 
@@ -79,15 +77,15 @@ fn patches(signed: &Signed, shards: ShardSet) -> Vec<TrackPatch> {
     let has_content = |file: FileId| shards.contains(Shard::of_file(file));
     let mut found = Vec::new();
     for (file, patch) in signed.patches_where(|file, edit| has_content(file) || edit.is_on(TrackKind::Name)) {
-        if patch.touches(TrackKind::Name) {
-            found.push(TrackPatch {
-                file,
-                track: TrackKind::Name,
-                body: PatchBytes::new(&patch.names_only()),
-            });
+        let is_shared = patch.edits.len() < signed.op.edits().len() && !patch.parents.is_empty();
+        let renames = patch.touches(TrackKind::Name);
+        if renames {
+            let body = PatchBytes::new(&patch.names_only());
+            found.push(TrackPatch { file, track: TrackKind::Name, body, is_shared });
         }
         if patch.touches(TrackKind::Content) && has_content(file) {
-            found.push(TrackPatch { file, track: TrackKind::Content, body: PatchBytes::new(&patch) });
+            let (body, is_shared) = (PatchBytes::new(&patch), is_shared && !renames);
+            found.push(TrackPatch { file, track: TrackKind::Content, body, is_shared });
         }
     }
     found

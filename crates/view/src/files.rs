@@ -18,6 +18,8 @@ use crate::rows::{Key, Rows};
 pub type FileIx = u32;
 
 const NOT_CALM: u64 = u64::MAX;
+/// A file is settled ahead of its turn each time that it has gathered so many patches.
+const LONG_CHAIN: u32 = 4096;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct File {
@@ -33,6 +35,8 @@ pub struct File {
     /// If not, it has no rival at any cut.
     pub shared: bool,
     pub hashed: Option<Box<FileHashes>>,
+    /// Whether it was known to have no conflict of its own, when this was committed.
+    was_calm: bool,
 }
 
 /// The file's part of the running sums.
@@ -79,6 +83,8 @@ pub struct Files {
     /// For each file, the offset from which on it is known to be unchanged and without a conflict of its own:
     /// [`NOT_CALM`] if there is none, and 0 for another node's file. Sweeps read this instead of `slots`.
     calm_from: Vec<AtomicU64>,
+    /// A bit for each file that is [`NOT_CALM`], which is all that a poll looks at.
+    restless: Vec<AtomicU64>,
     /// The files of this node's shards that are [`File::shared`].
     shared: Vec<FileIx>,
     shards: ShardSet,
@@ -99,13 +105,13 @@ impl Files {
             let ix = files.add(file.id);
             claims.extend(file.paths().map(|path| (path.clone(), ix)));
             let calm = file.hashed.as_ref().filter(|hashed| hashed.leaves.conflicts.is_none());
-            let calm_at = calm.and_then(|hashed| hashed.of).or(file.is_new().then(|| file.touched()));
+            let calm_at = file.was_calm.then(|| file.touched()).or(calm.and_then(|hashed| hashed.of));
             if file.shared && files.serves(ix) {
                 files.shared.push(ix);
             }
             files.slots[ix as usize].file = file;
             if files.serves(ix) {
-                files.calm_from[ix as usize] = NOT_CALM.into();
+                files.set_restless(ix);
                 calm_at.inspect(|&touched| files.set_calm(ix, touched));
             }
         }
@@ -132,6 +138,7 @@ impl Files {
         let ix = self.len();
         self.slots.push(Slot { file: File { id, ..File::default() }, ..Slot::default() });
         self.calm_from.push(AtomicU64::new(0));
+        self.restless.resize_with(self.slots.len().div_ceil(64), AtomicU64::default);
         let hash = |&ix: &FileIx| FxBuildHasher.hash_one(self.slots[ix as usize].file.id);
         self.by_id.insert_unique(hash(&ix), ix, hash);
         ix
@@ -162,7 +169,8 @@ impl Files {
         let take = |ix: FileIx| {
             let slot = &mut self.slots[ix as usize];
             slot.changed = false;
-            (ix, slot.file.clone())
+            let was_calm = *self.calm_from[ix as usize].get_mut() != NOT_CALM;
+            (ix, File { was_calm, ..slot.file.clone() })
         };
         std::mem::take(&mut self.changed).into_iter().map(take).collect()
     }
@@ -232,12 +240,27 @@ impl Files {
     pub fn set_calm(&self, ix: FileIx, touched: u64) {
         if self.get(ix).touched() == touched {
             self.calm_from[ix as usize].store(touched + 1, Ordering::Relaxed);
+            self.restless[ix as usize / 64].fetch_and(!(1 << (ix % 64)), Ordering::Relaxed);
         }
+    }
+
+    fn set_restless(&mut self, ix: FileIx) {
+        *self.calm_from[ix as usize].get_mut() = NOT_CALM;
+        *self.restless[ix as usize / 64].get_mut() |= 1 << (ix % 64);
+    }
+
+    /// The files that are not known to be calm.
+    pub fn restless(&self) -> impl Iterator<Item = FileIx> {
+        let words = (0..).step_by(64).zip(self.restless.iter().map(|word| word.load(Ordering::Relaxed)));
+        let words = words.filter(|&(_, word)| word != 0);
+        words.flat_map(|(first, word)| {
+            (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| first + bit)
+        })
     }
 
     /// Call after each new link of a file of this node's shards.
     pub fn note_link(&mut self, ix: FileIx) {
-        *self.calm_from[ix as usize].get_mut() = NOT_CALM;
+        self.set_restless(ix);
         let file = self.get(ix);
         if file.is_new() {
             return self.set_calm(ix, file.touched());
@@ -245,7 +268,9 @@ impl Files {
         if file.content.tail == 0 {
             return;
         }
-        if !std::mem::replace(&mut self.slots[ix as usize].unsettled, true) {
+        if file.content.patches % LONG_CHAIN == LONG_CHAIN - 1 {
+            self.unsettled.push_front(ix);
+        } else if !std::mem::replace(&mut self.slots[ix as usize].unsettled, true) {
             self.unsettled.push_back(ix);
         }
     }

@@ -6,6 +6,7 @@
 
 mod apply;
 mod archive;
+mod bases;
 mod cache;
 mod catalog;
 mod chain;
@@ -16,6 +17,7 @@ mod history;
 mod index;
 mod log;
 mod names;
+mod prepare;
 mod read;
 mod rows;
 mod settle;
@@ -31,7 +33,7 @@ pub use digest::PartSums;
 pub use feed::Slice;
 pub use index::{Located, Standing};
 use ogv_core::{ClusterId, Cut, ReceiptKey, Result, ShardSet, Signed, codec, fail};
-use ogv_disk::{Disk, blocking};
+use ogv_disk::{Disk, background, blocking};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 pub use read::Effort;
 use serde::{Deserialize, Serialize};
@@ -47,7 +49,7 @@ use crate::rows::{Key, Rows};
 use crate::timeline::Timeline;
 
 /// A view in another format is rebuilt from the stores.
-pub const FORMAT: (u32, u32) = (1, ogv_reduce::CHECKPOINT_FORMAT);
+pub const FORMAT: (u32, u32) = (2, ogv_reduce::CHECKPOINT_FORMAT);
 
 #[derive(Clone)]
 pub struct Config {
@@ -65,10 +67,13 @@ pub struct View {
     config: Config,
     log: Log,
     rows: Rows,
+    bases: bases::Bases,
+    squeezer: squeeze::Squeezer,
     state: RwLock<State>,
     catalog: RwLock<Catalog>,
     cache: Cache,
     recalled: archive::Recalled,
+    renamed: prepare::Renamed,
     /// The cuts that recent tokens stand for, as a checkout asks many times at one.
     closures: quick_cache::sync::Cache<Cut, Arc<Cut>>,
     best_claims: names::BestClaims,
@@ -84,6 +89,8 @@ struct State {
     files: Files,
     index: Index,
     hashed: Hashed,
+    /// Where the log has those that have been learnt.
+    dictionaries: Vec<u64>,
     /// Set while packs are applied. If it is seen set, that failed half way.
     torn: bool,
     committed_log_end: u64,
@@ -96,6 +103,7 @@ struct Manifest {
     timeline: Timeline,
     index: Index,
     hashed: Hashed,
+    dictionaries: Vec<u64>,
 }
 
 impl View {
@@ -107,15 +115,25 @@ impl View {
             timeline: Timeline::new(config.cluster),
             index: Index::new(&config),
             hashed: Hashed::default(),
+            dictionaries: Vec::new(),
         });
-        let Manifest { log_end, timeline, index, hashed } = manifest;
+        let Manifest { log_end, timeline, index, hashed, dictionaries } = manifest;
+        let log = Log::open(disk.open(&format!("{directory}/log"))?, log_end)?;
+        let squeezer = squeeze::Squeezer::default();
+        for (index, &offset) in dictionaries.iter().enumerate() {
+            squeezer.add_dictionary(index, &log.read::<bytes::Bytes>(offset)?);
+        }
         Ok(View {
-            log: Log::open(disk.open(&format!("{directory}/log"))?, log_end)?,
+            log,
+            squeezer,
+            bases: Default::default(),
+            renamed: quick_cache::sync::Cache::new((config.cache_bytes >> 18).max(16) as usize),
             state: RwLock::new(State {
                 timeline,
                 files: Files::load(&rows, config.shards)?,
                 index,
                 hashed,
+                dictionaries,
                 torn: false,
                 committed_log_end: log_end,
             }),
@@ -138,8 +156,9 @@ impl View {
             let mut state = view.state.write();
             state.check()?;
             view.mark_locked(&mut state)?;
-            let State { timeline, index, hashed, .. } = &*state;
-            let manifest = codec::encode(&(view.log.end(), timeline, index, hashed));
+            let State { timeline, index, hashed, dictionaries, .. } = &*state;
+            let manifest = codec::encode(&(view.log.end(), timeline, index, hashed, dictionaries));
+            view.bases.close(&view.rows);
             view.rows.put_bytes(Key::Manifest, manifest);
             view.rows.freeze();
             state.committed_log_end = view.log.end();
@@ -148,7 +167,7 @@ impl View {
         let changed = changed.await?;
         self.sync().await?;
         let view = self.clone();
-        blocking(move || {
+        background(move || {
             view.rows.commit(changed.iter().map(|(ix, file)| (Key::File(*ix), codec::encode(file))))
         })
         .await

@@ -14,10 +14,11 @@ use crate::files::FileIx;
 use crate::names::Names;
 use crate::{Moment, View};
 
-/// What a quick read will wait for, and how many patches it will reduce, and among how many conflicts it will look.
+/// What a quick read will wait for, and among how many conflicts it will look.
 const QUICK_WAIT: Duration = Duration::from_micros(300);
-const QUICK_PATCHES: u32 = 64;
 const QUICK_CONFLICTS: u32 = 8;
+/// So much of the log's end is taken to be in memory.
+const WARM_BYTES: u64 = 256 << 20;
 /// One answer must hold a file. Only many edits together can make one so large.
 const LARGEST_TEXT: u64 = 48 << 20;
 
@@ -90,7 +91,8 @@ impl View {
             }
             let snapshot = Snapshot::take(&names, ix)?;
             drop(state);
-            let is_far = loaded.is_none() && snapshot.content.1.patches > QUICK_PATCHES;
+            let chain = &snapshot.content.1;
+            let is_far = loaded.is_none() && (!chain.is_single() || chain.tail + WARM_BYTES < self.log.end());
             if effort == Effort::Quick && (is_far || snapshot.touched() >= moment.lower) {
                 return Ok(None);
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 
-use ogv_core::{OpId, Position, Result, StreamId, TrackKind, codec};
+use ogv_core::{OpId, Result, StreamId, TrackKind, codec};
 use ogv_disk::{Row, Table};
 use parking_lot::RwLock;
 use serde::Serialize;
@@ -17,8 +17,8 @@ use crate::files::FileIx;
 /// Every kind of row. Numbers are big-endian, so that rows sort by them.
 #[derive(Clone, Copy)]
 pub enum Key {
-    /// What a stream rests on, from this pack on.
-    Base(Position),
+    /// A page of what a stream's packs rest on.
+    Bases(StreamId, u64),
     /// The catalog's events, in the order applied.
     Event(u64),
     File(FileIx),
@@ -43,7 +43,7 @@ impl Key {
             bytes
         };
         match self {
-            Key::Base(at) => join(&[b"b", &at.stream.0.to_be_bytes(), &at.number.to_be_bytes()]),
+            Key::Bases(stream, page) => join(&[b"b", &stream.0.to_be_bytes(), &page.to_be_bytes()]),
             Key::Event(number) => join(&[b"e", &number.to_be_bytes()]),
             Key::File(ix) => join(&[b"f", &ix.to_be_bytes()]),
             Key::Operation(op) => join(&[b"o", &op.0]),
@@ -101,11 +101,6 @@ impl Rows {
         }
         drop(layers);
         self.table.get(&key)?.map(|value| decode(&value)).transpose()
-    }
-
-    /// The value of the last row from `first` to `last`.
-    pub fn last(&self, first: Key, last: Key) -> Result<Option<Vec<u8>>> {
-        Ok(self.edge(first.bytes(), last.bytes(), true)?.map(|(_, value)| value))
     }
 
     /// The number that ends the key of the last row from `first` to `last`.

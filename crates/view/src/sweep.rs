@@ -24,12 +24,20 @@ pub struct Sought {
     pub exact: bool,
 }
 
+/// Where the wanted files all are.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Among {
+    All,
+    Restless,
+}
+
 impl View {
     /// The files of this view's shards that are `wanted` or may have a rival, by ascending id. It may leave
     /// out those that have never claimed a path within `scope`.
     pub(crate) fn select(
         &self,
         scope: &RepoPath,
+        among: Among,
         wanted: impl Fn(&Files, FileIx) -> bool,
     ) -> Result<Vec<(FileId, FileIx)>> {
         let mut found = Vec::new();
@@ -48,6 +56,9 @@ impl View {
             few.into_iter()
                 .filter(|&ix| files.get(ix).shared || wanted(files, ix))
                 .for_each(|ix| take(files, ix));
+        } else if among == Among::Restless {
+            let restless = files.restless().filter(|&ix| wanted(files, ix));
+            files.shared().iter().copied().chain(restless).for_each(|ix| take(files, ix));
         } else {
             files.shared().iter().for_each(|&ix| take(files, ix));
             drop(state);
@@ -71,8 +82,9 @@ impl View {
         moment: &Moment,
     ) -> Result<Page<Changed>> {
         let first = since.lower.min(moment.lower);
-        let mut candidates = self
-            .select(scope, |files, ix| !files.is_calm_since(ix, first) && files.get(ix).touched() >= first)?;
+        let mut candidates = self.select(scope, Among::All, |files, ix| {
+            !files.is_calm_since(ix, first) && files.get(ix).touched() >= first
+        })?;
         candidates.retain(|(file, _)| Some(*file) > after);
         let mut items = Vec::new();
         for (file, ix) in candidates {
@@ -108,7 +120,8 @@ impl View {
         let &Sought { ref scope, author, after, limit, exact } = sought;
         let is_calm =
             |files: &Files, ix| files.is_calm_since(ix, if exact { moment.lower } else { u64::MAX - 1 });
-        let mut candidates = self.select(scope, |files, ix| !is_calm(files, ix))?;
+        let among = if exact { Among::All } else { Among::Restless };
+        let mut candidates = self.select(scope, among, |files, ix| !is_calm(files, ix))?;
         candidates.retain(|(file, _)| Some(*file) > after);
         let outline = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, fates: Vec::new() };
         let (limit, mut items, mut bytes) = (limit as usize, Vec::new(), 0);

@@ -1,14 +1,11 @@
 //! Cuts: which one a token stands for, and where in the log it lies.
 
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
-use ogv_core::{ClusterId, Cut, Position, Result, StreamId, Token, fail};
-use rustc_hash::FxHashMap;
+use ogv_core::{ClusterId, Cut, Position, Result, Token, fail};
 use serde::{Deserialize, Serialize};
 
-use crate::rows::{Key, Rows};
-use crate::{State, View, decode};
+use crate::{State, View};
 
 /// Past this many marks, every second one of the older half is forgotten. That only widens the stretch
 /// of the log that a read at an old cut has to look through.
@@ -33,12 +30,6 @@ pub struct Placed {
     pub position: Position,
 }
 
-impl Placed {
-    fn on(base: &Cut, position: Position) -> Self {
-        Self { height: base.iter().chain([position]).map(|last| last.number).sum(), position }
-    }
-}
-
 /// The view's cut when its log ended at `offset`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Mark {
@@ -57,38 +48,20 @@ pub struct Timeline {
     rested_on: Cut,
     /// Oldest first. The first is the empty cut.
     marks: Vec<Mark>,
-    /// For the streams that have moved since the view was opened: the newest `Key::Base` row but for the
-    /// first, and all that the stream rests on.
-    #[serde(skip)]
-    bases: FxHashMap<StreamId, (Cut, Cut)>,
 }
 
 impl Timeline {
     pub fn new(cluster: ClusterId) -> Self {
         let token = Arc::new(Token { cluster, packs: Cut::default() });
         let marks = vec![Mark { offset: 0, cut: Arc::default(), tally: 0 }];
-        Self { cut: Arc::default(), token, rested_on: Cut::default(), marks, bases: FxHashMap::default() }
+        Self { cut: Arc::default(), token, rested_on: Cut::default(), marks }
     }
 
-    /// The row of a stream's first pack holds all that it rests on, dead streams included. Each later row
-    /// holds what has been added since the first, so two rows give any pack's base.
-    pub fn add(&mut self, position: Position, rests_on: &Cut, rows: &Rows) -> Result<Placed> {
+    pub fn add(&mut self, position: Position, rests_on: &Cut) {
         assert!(position.number == self.cut.get(position.stream) + 1, "a stream is applied in order");
         assert!(self.cut.covers(rests_on), "a pack is applied after those that it rests on");
         Arc::make_mut(&mut self.cut).add(position);
-        let (later, whole) = match self.bases.entry(position.stream) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(place) => place.insert((later_base(position, rows)?, base(position, rows)?)),
-        };
-        if !rests_on.is_empty() {
-            self.rested_on.join(rests_on);
-            whole.join(rests_on);
-            if position.number > 1 {
-                later.join(rests_on);
-            }
-            rows.put(Key::Base(position), if position.number > 1 { &*later } else { rests_on });
-        }
-        Ok(Placed::on(whole, position))
+        self.rested_on.join(rests_on);
     }
 
     pub fn renew_token(&mut self) {
@@ -117,21 +90,6 @@ impl Timeline {
         let inside = self.marks.partition_point(|mark| cut.covers(&mark.cut));
         (&self.marks[inside - 1], self.marks.get(self.marks.partition_point(|mark| !mark.cut.covers(cut))))
     }
-}
-
-/// All that a pack rests on in other streams.
-fn base(position: Position, rows: &Rows) -> Result<Cut> {
-    let mut base = later_base(position, rows)?;
-    base.join(&rows.get(Key::Base(Position { number: 1, ..position }))?.unwrap_or_default());
-    Ok(base)
-}
-
-fn later_base(position: Position, rows: &Rows) -> Result<Cut> {
-    if position.number < 2 {
-        return Ok(Cut::default());
-    }
-    let row = rows.last(Key::Base(Position { number: 2, ..position }), Key::Base(position))?;
-    row.map_or(Ok(Cut::default()), |row| decode(&row))
 }
 
 impl View {
@@ -166,13 +124,15 @@ impl View {
     fn closure(&self, packs: &Cut) -> Result<Cut> {
         let mut cut = packs.clone();
         for position in packs.iter() {
-            cut.join(&base(position, &self.rows)?);
+            cut.join(&self.bases.of(position, &self.rows)?);
         }
         Ok(cut)
     }
 
     pub(crate) fn placed(&self, position: Position) -> Result<Placed> {
-        Ok(Placed::on(&base(position, &self.rows)?, position))
+        let height =
+            self.bases.of(position, &self.rows)?.iter().chain([position]).map(|last| last.number).sum();
+        Ok(Placed { height, position })
     }
 
     /// Notes where the log ends at this cut. Reads at a past cut look through the log between two marks.

@@ -30,7 +30,7 @@ pub struct Overrides {
     /// Serve /metrics, /livez, /readyz and /healthz on this host:port, over plain HTTP
     #[arg(long, value_name = "ADDR")]
     pub monitor: Option<String>,
-    /// Memory for reduced files [default: 768 a core, up to a quarter of the machine's]
+    /// Memory for reduced files [default: 1024 a core, up to a quarter of the machine's]
     #[arg(long, env = "OGV_CACHE_MIB", value_name = "MIB")]
     pub cache_mib: Option<u32>,
 }

@@ -29,7 +29,7 @@ use work::Work;
 use crate::{Archive, Claim, Set};
 
 /// The version of heads and spilled records. They are caches: discard those of any other version.
-pub const CHECKPOINT_FORMAT: u32 = 1;
+pub const CHECKPOINT_FORMAT: u32 = 2;
 
 /// A track as bytes. Store `spilled` in its archive before using the track again.
 #[derive(Clone, Debug)]
@@ -105,7 +105,6 @@ impl Track {
 
     /// A checkpoint that keeps this many of the latest edits in memory, beside those that it must.
     pub fn checkpoint_keeping(&mut self, latest: u32) -> Checkpoint {
-        const DEAD_SEGMENT_BYTES: usize = 8 << 10;
         let first_recent = self.records.count().saturating_sub(latest);
         let active = |edit: Ref| edit >= first_recent || self.ledger.entry(edit).is_some();
         let live = self.runs.iter().flat_map(|run| [run.maker, run.origin]);
@@ -116,6 +115,16 @@ impl Track {
         let spilled =
             self.records.evict(|edit| live.contains(&edit) || active(edit), !self.ledger.is_empty());
 
+        self.drop_dead_text(first_recent);
+        self.runs.shrink();
+        let head = codec::append(&(CHECKPOINT_FORMAT, &*self), Vec::with_capacity(self.weight()));
+        Checkpoint { head, spilled }
+    }
+
+    /// Keeps the live lines, and the short stretches that contested edits or those from `first_recent` on wrote.
+    fn drop_dead_text(&mut self, first_recent: Ref) {
+        const DEAD_SEGMENT_BYTES: usize = 8 << 10;
+        let active = |edit: Ref| edit >= first_recent || self.ledger.entry(edit).is_some();
         let small = |lines: Span<Ref>, at| self.pool.bytes(at, lines.count).len() <= DEAD_SEGMENT_BYTES;
         let wanted = self.pool.segments().filter(|&(lines, at)| active(lines.edit) && small(lines, at));
         self.pool =
@@ -123,9 +132,26 @@ impl Track {
         for run in self.runs.iter_mut().filter(|run| run.has_lines()) {
             run.at = self.pool.find(run.lines()).expect("live lines are kept");
         }
-        self.runs.shrink();
-        let head = codec::append(&(CHECKPOINT_FORMAT, &*self), Vec::with_capacity(self.weight()));
-        Checkpoint { head, spilled }
+    }
+
+    /// Makes the track small while it waits for its next patch: a few flat buffers, which are also quicker to
+    /// read from cold memory. Nothing leaves for the archive. A contested or very long track stays as it is.
+    pub fn rest(&mut self) {
+        const LONG: usize = 1024;
+        const RECENT: u32 = 2;
+        let (decoded, packed) = self.records.forms();
+        if self.has_open_conflicts() || packed > LONG.max(16 * decoded) {
+            return;
+        }
+        self.records.rest();
+        if self.pool.has_grown() {
+            self.drop_dead_text(self.records.count().saturating_sub(RECENT));
+        }
+    }
+
+    /// The operation of its deepest edit.
+    pub fn deepest(&self) -> Option<OpId> {
+        self.exists().then(|| self.records.kept(self.deepest).id().op)
     }
 
     /// The head must be as [`checkpoint`](Self::checkpoint) gave it: whoever stores it keeps a checksum.

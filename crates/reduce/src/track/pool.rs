@@ -18,6 +18,8 @@ pub struct Pool {
     ends: Vec<usize>,
     /// Ascending and apart: some lines of an edit, and the place of the first among `ends`.
     segments: Vec<(Span<Ref>, u32)>,
+    /// How long `text` was when dead lines were last dropped.
+    tidy: usize,
 }
 
 impl Pool {
@@ -56,12 +58,11 @@ impl Pool {
                 Piece::Blob(_) => self.ends.push(self.text.len()),
                 Piece::Text(text) => {
                     let base = self.text.len();
+                    let lines = memchr::memchr_iter(b'\n', text).count() + 1;
+                    make_room(&mut self.ends, lines);
                     self.ends.extend(memchr::memchr_iter(b'\n', text).map(|at| base + at + 1));
                     self.ends.extend(text.last().filter(|&&byte| byte != b'\n').map(|_| base + text.len()));
-                    if self.text.capacity() - base < text.len() {
-                        // Doubling would waste much of a view's memory.
-                        self.text.reserve_exact(text.len() + base / 4);
-                    }
+                    make_room(&mut self.text, text.len());
                     self.text.extend_from_slice(text);
                 }
             }
@@ -92,7 +93,11 @@ impl Pool {
     /// A pool of only these lines, each given with its place here.
     pub fn keeping(&self, mut wanted: Vec<(Span<Ref>, u32)>) -> Pool {
         wanted.sort_unstable();
-        let mut pool = Pool { text: Vec::with_capacity(self.text.len()), ..Pool::default() };
+        let mut pool = Pool::default();
+        let lines = wanted.iter().map(|(span, _)| span.count as usize).sum::<usize>().min(self.ends.len());
+        let bytes = wanted.iter().map(|&(span, at)| self.bytes(at, span.count).len()).sum::<usize>();
+        pool.text.reserve_exact(bytes.min(self.text.len()));
+        pool.ends.reserve_exact(lines);
         for (span, at) in wanted {
             let last = pool.segments.last().filter(|(last, _)| last.edit == span.edit);
             let had = last.map_or(0, |(last, _)| (last.start + last.count).saturating_sub(span.start));
@@ -106,7 +111,13 @@ impl Pool {
             }
         }
         pool.text.shrink_to_fit();
+        pool.tidy = pool.text.len();
         pool
+    }
+
+    /// Whether enough has come since [`Pool::keeping`] to pay for another.
+    pub fn has_grown(&self) -> bool {
+        self.text.len() > 2048 + self.tidy + self.tidy / 3
     }
 
     pub fn weight(&self) -> usize {
@@ -121,6 +132,13 @@ impl Pool {
             }
             _ => self.segments.push((lines, at)),
         }
+    }
+}
+
+/// Doubling would waste much of a view's memory.
+pub fn make_room<T>(list: &mut Vec<T>, more: usize) {
+    if list.capacity() - list.len() < more {
+        list.reserve_exact(more + list.len() / 4);
     }
 }
 

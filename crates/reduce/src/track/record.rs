@@ -159,6 +159,14 @@ impl Record {
         self.standing == Standing::Applied
     }
 
+    /// Whether decoding it would cost more than adding an edit does.
+    pub fn is_large(&self) -> bool {
+        let lists = [&self.kept_by, &self.holds, &self.dropped_by, &self.shape.settles, &self.shape.keeps];
+        let seen = self.shape.name.as_ref().map_or(0, |name| name.seen.len());
+        let items = self.spent.len() + self.shape.spends.len() + self.shape.pieces.len() + seen;
+        items + lists.map(Vec::len).iter().sum::<usize>() > 256
+    }
+
     pub fn malformed(&self) -> bool {
         self.standing == Standing::Malformed
     }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use ogv_core::{Code, EditId, Error, FileId, Hash, OpId, Result, TrackKind, codec};
 use serde::{Deserialize, Serialize};
 
+use super::pool::make_room;
 use super::record::{Header, Record, Ref};
 use crate::{Archive, Map};
 
@@ -22,6 +23,12 @@ pub struct Records {
     floor: Option<u32>,
     /// What the last checkpoint kept. A record is decoded only when needed, which makes restoring cheap.
     packed: Bytes,
+    /// Records packed since, as if they followed `packed`.
+    #[serde(skip)]
+    fresh: Vec<u8>,
+    /// The bytes of both that newer versions have replaced.
+    #[serde(skip)]
+    stale: usize,
     /// By ascending edit.
     directory: Vec<Packed>,
     /// The packed edits by the start of their operation's id, ascending.
@@ -36,8 +43,8 @@ pub struct Records {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Packed {
     edit: Ref,
-    /// Where it ends in `packed`.
-    end: usize,
+    start: usize,
+    length: u32,
     /// The archive has it as it is.
     archived: bool,
 }
@@ -46,6 +53,8 @@ struct Packed {
 struct Decoded {
     record: Arc<Record>,
     archived: bool,
+    /// The directory has it as it is.
+    is_packed: bool,
 }
 
 /// The edits that one operation has on a track.
@@ -69,8 +78,8 @@ fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
 
 impl Records {
     pub fn new(file: FileId, kind: TrackKind) -> Self {
-        let (packed, directory, by_op, added, decoded) = Default::default();
-        Self { file, kind, count: 0, floor: None, packed, directory, by_op, added, decoded }
+        let (packed, fresh, directory, by_op, added, decoded) = Default::default();
+        Self { file, kind, count: 0, floor: None, packed, fresh, stale: 0, directory, by_op, added, decoded }
     }
 
     pub fn count(&self) -> Ref {
@@ -86,7 +95,8 @@ impl Records {
         if record.header.siblings.start == self.count {
             self.added.insert((prefix(record.id().op), self.count));
         }
-        self.decoded.insert(self.count, Decoded { record: Arc::new(record), archived: false });
+        self.decoded
+            .insert(self.count, Decoded { record: Arc::new(record), archived: false, is_packed: false });
         self.count += 1;
     }
 
@@ -118,14 +128,14 @@ impl Records {
         }
     }
 
-    /// Reads a record, and keeps it decoded until the next checkpoint.
+    /// Reads a record, and keeps it decoded until the next rest or checkpoint.
     pub fn load(&mut self, edit: Ref, archive: &dyn Archive) -> Result<Arc<Record>> {
         if let Some(decoded) = self.decoded.get(&edit) {
             return Ok(decoded.record.clone());
         }
         let (bytes, archived) = self.encoded(edit, archive)?;
-        let record = Arc::<Record>::new(take(&bytes)?);
-        self.decoded.insert(edit, Decoded { record: record.clone(), archived });
+        let (record, is_packed) = (Arc::<Record>::new(take(&bytes)?), matches!(bytes, Cow::Borrowed(_)));
+        self.decoded.insert(edit, Decoded { record: record.clone(), archived, is_packed });
         Ok(record)
     }
 
@@ -135,7 +145,7 @@ impl Records {
             self.load(edit, archive)?;
         }
         let decoded = self.decoded.get_mut(&edit).expect("it was just loaded");
-        decoded.archived = false;
+        (decoded.archived, decoded.is_packed) = (false, false);
         Ok(Arc::make_mut(&mut decoded.record))
     }
 
@@ -173,13 +183,58 @@ impl Records {
         Ok(None)
     }
 
+    /// Packs the decoded records behind the others, but for those that would be slow to decode again.
+    pub fn rest(&mut self) {
+        let mut resting = Vec::from_iter(self.decoded.extract_if(|_, decoded| !decoded.record.is_large()));
+        resting.sort_unstable_by_key(|(edit, _)| *edit);
+        let (mut bytes, mut added) = (Vec::with_capacity(256 * resting.len()), Vec::new());
+        for (edit, Decoded { record, archived, is_packed }) in resting {
+            if is_packed {
+                continue;
+            }
+            let before = bytes.len();
+            bytes = codec::append(&record, bytes);
+            let start = self.packed.len() + self.fresh.len() + before;
+            let new = Packed { edit, start, length: (bytes.len() - before) as u32, archived };
+            match self.directory.binary_search_by_key(&edit, |packed| packed.edit) {
+                Ok(at) => self.stale += core::mem::replace(&mut self.directory[at], new).length as usize,
+                Err(_) => added.push(new),
+            }
+        }
+        self.directory.append(&mut added);
+        self.directory.sort_by_key(|packed| packed.edit);
+        make_room(&mut self.fresh, bytes.len());
+        self.fresh.extend_from_slice(&bytes);
+        self.by_op.extend(core::mem::take(&mut self.added));
+        self.by_op.sort();
+        self.decoded.shrink_to_fit();
+        if self.stale > 1024 + (self.packed.len() + self.fresh.len()) / 3 {
+            self.drop_stale();
+        }
+    }
+
+    fn drop_stale(&mut self) {
+        let mut packed = Vec::with_capacity(self.packed.len() + self.fresh.len() - self.stale);
+        for at in 0..self.directory.len() {
+            let start = packed.len();
+            packed.extend_from_slice(self.bytes(&self.directory[at]));
+            self.directory[at].start = start;
+        }
+        (self.packed, self.fresh, self.stale) = (packed.into(), Vec::new(), 0);
+    }
+
+    /// How many records are decoded, and how many packed.
+    pub fn forms(&self) -> (usize, usize) {
+        (self.decoded.len(), self.directory.len())
+    }
+
     /// Packs the records that `keep` picks, and returns what the archive lacks of the others.
     pub fn evict(&mut self, keep: impl Fn(Ref) -> bool, stay_decoded: bool) -> Vec<(OpId, Vec<u8>)> {
         let mut edits: Vec<Ref> = self.decoded.keys().copied().collect();
         edits.extend(self.directory.iter().map(|packed| packed.edit));
         edits.sort_unstable();
         edits.dedup();
-        let mut packed = Vec::with_capacity(self.packed.len() + 256 * self.decoded.len());
+        let mut packed = Vec::with_capacity(self.packed.len() + self.fresh.len() + 256 * self.decoded.len());
         let (mut directory, mut by_op, mut spilled) = (Vec::new(), Vec::new(), Vec::new());
         let mut last_pointed = None;
         for edit in edits {
@@ -199,7 +254,7 @@ impl Records {
             let header: Header = take(&packed[start..]).expect("a record starts with its header");
             let op = header.source.edit.op;
             if keep(edit) {
-                directory.push(Packed { edit, end: packed.len(), archived });
+                directory.push(Packed { edit, start, length: (packed.len() - start) as u32, archived });
                 by_op.push((prefix(op), edit));
                 continue;
             }
@@ -214,6 +269,7 @@ impl Records {
         }
         by_op.sort_unstable();
         (self.packed, self.directory, self.by_op) = (packed.into_boxed_slice().into(), directory, by_op);
+        (self.fresh, self.stale) = (Vec::new(), 0);
         self.added.clear();
         self.decoded.retain(|&edit, _| stay_decoded && keep(edit));
         self.decoded.shrink_to_fit();
@@ -223,13 +279,20 @@ impl Records {
     pub fn weight(&self) -> usize {
         const DECODED: usize = size_of::<Record>() + 320;
         let directory = size_of_val(&self.directory[..]) + size_of_val(&self.by_op[..]);
-        self.packed.len() + directory + self.decoded.len() * DECODED
+        self.packed.len() + self.fresh.capacity() + directory + self.decoded.len() * DECODED
     }
 
     fn packed(&self, edit: Ref) -> Option<(&[u8], bool)> {
-        let at = self.directory.binary_search_by_key(&edit, |packed| packed.edit).ok()?;
-        let start = at.checked_sub(1).map_or(0, |previous| self.directory[previous].end);
-        Some((self.packed.get(start..self.directory[at].end)?, self.directory[at].archived))
+        let packed =
+            &self.directory[self.directory.binary_search_by_key(&edit, |packed| packed.edit).ok()?];
+        Some((self.bytes(packed), packed.archived))
+    }
+
+    fn bytes(&self, &Packed { start, length, .. }: &Packed) -> &[u8] {
+        let from = start
+            .checked_sub(self.packed.len())
+            .map_or_else(|| &self.packed[start..], |at| &self.fresh[at..]);
+        &from[..length as usize]
     }
 
     /// A record's bytes, and whether the archive has the same.

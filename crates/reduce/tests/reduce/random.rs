@@ -71,6 +71,8 @@ fn batches_with_repeats_and_checkpoints_equal_the_definition() {
                     .unwrap();
                 if rng.gen_bool(0.7) {
                     archive.spill(track.checkpoint_keeping(rng.gen_range(0..3)).spilled);
+                } else {
+                    track.rest();
                 }
             }
             done = end;

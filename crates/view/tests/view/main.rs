@@ -8,6 +8,7 @@ use std::sync::Arc;
 use ogv_core::api::{Content, Target};
 use ogv_core::*;
 use ogv_disk::MemoryDisk;
+use ogv_edit::{About, Draft};
 use ogv_reduce::Repository;
 use ogv_view::{Config, Effort, Moment, Slice, Sought, View};
 use rand::prelude::*;
@@ -210,4 +211,38 @@ async fn a_damaged_log_gives_an_error_and_never_another_tree() {
         }
     }
     assert!(noticed > 10);
+}
+
+#[tokio::test]
+async fn text_from_before_and_after_a_dictionary_is_learnt_survives_a_restart() {
+    let (random, mut disk) = (&mut StdRng::seed_from_u64(4), MemoryDisk::new(4));
+    let world = World::new(random, 0);
+    let signer = world::signer(&world.genesis);
+    let mut view = open(&disk, &world, 0).unwrap();
+    let (mut texts, mut grown) = (BTreeMap::new(), Vec::new());
+    for number in 1..=160 {
+        let mut draft = Draft::new();
+        let mut line = |_| format!("    let value_{} = other.len() + {};\n", random.r#gen::<u16>(), number);
+        let new = Vec::from_iter((0..100).map(|_| (0..20).map(&mut line).collect::<String>()));
+        for (at, text) in new.iter().enumerate() {
+            let path = RepoPath::new(format!("{number}/{at}"));
+            draft.create(Entry { path, mode: Mode::File }, text.clone()).unwrap();
+        }
+        let sealed = draft.seal(&signer, &About::default()).unwrap();
+        texts.extend(sealed.created().map(|(_, file)| file).zip(new));
+        let (ops, before) = (Vec::from_iter(sealed.operations().cloned()), view.log_bytes());
+        let position = Position { stream: StreamId(1), number };
+        view.apply(vec![Slice::new(position, Cut::default(), &ops, view.shards())]).unwrap();
+        grown.push(view.log_bytes() - before);
+        if view.can_learn() {
+            view.learn();
+        }
+    }
+    assert!(grown[150..].iter().sum::<u64>() < grown[..10].iter().sum::<u64>() * 9 / 10, "{grown:?}");
+    view.commit().await.unwrap();
+    disk = disk.after_power_loss();
+    view = open(&disk, &world, 0).unwrap();
+    for (file, text) in texts.into_iter().filter(|(file, _)| view.serves(*file)) {
+        assert_eq!(view.content(file, &view.now().unwrap()).unwrap(), Content::Text(text.into()));
+    }
 }

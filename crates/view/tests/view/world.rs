@@ -25,11 +25,17 @@ pub struct World {
     pub packs: Vec<Written>,
 }
 
+const KEY: [u8; 32] = [1; 32];
+
+pub fn signer(genesis: &Signed) -> Signer {
+    Signer { repository: genesis.id, author: genesis.id, key: SecretKey::from_seed(KEY) }
+}
+
 impl World {
     pub fn new(random: &mut StdRng, packs: usize) -> World {
-        let key = SecretKey::from_seed([1; 32]);
+        let key = SecretKey::from_seed(KEY);
         let genesis = Arc::new(Operation::genesis(key.public(), "admin", 0, 0).sign(&key).unwrap());
-        let signer = Signer { repository: genesis.id, author: genesis.id, key };
+        let signer = signer(&genesis);
         let mut world = World { genesis, packs: Vec::new() };
         let mut known: BTreeMap<StreamId, Cut> = BTreeMap::new();
         for stamp in 1..=packs as u64 {

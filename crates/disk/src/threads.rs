@@ -1,0 +1,38 @@
+//! Where slow work runs. On a single-threaded runtime, as in the simulator, that is in place, which keeps a
+//! run repeatable.
+
+use std::sync::LazyLock;
+
+use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
+
+/// Such a thread gets a tenth of the time of one that answers requests, when both want a core.
+const NICENESS: i32 = 10;
+
+static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut pool = Builder::new_current_thread();
+    // Only on Linux is a priority the thread's own.
+    #[cfg(target_os = "linux")]
+    pool.on_thread_start(|| _ = rustix::process::nice(NICENESS));
+    pool.thread_name("background").build().expect("it starts no driver and no thread yet")
+});
+
+/// Runs slow work off the threads that answer requests.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    run_on(Handle::current, work).await
+}
+
+/// As [`blocking`], at a low priority. The work must not hold a lock that requests wait for.
+pub async fn background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    run_on(|| BACKGROUND.handle().clone(), work).await
+}
+
+async fn run_on<T: Send + 'static>(pool: fn() -> Handle, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+        return work();
+    }
+    match pool().spawn_blocking(work).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_shutting_down) => std::future::pending().await,
+    }
+}

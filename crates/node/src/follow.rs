@@ -21,7 +21,7 @@ use crate::answer::SLOW_HEDGE_DELAY;
 use crate::feed::{FEED_WAIT, Fed, FeedRequest};
 use crate::inbox::Inbox;
 use crate::packer::pause_until;
-use crate::peers::PeerCall;
+use crate::peers::{Lane, PeerCall};
 use crate::relay::Relay;
 use crate::trail::{Source, Trail};
 use crate::{Node, sized};
@@ -302,7 +302,7 @@ impl Node {
     }
 
     async fn pull(self: &Arc<Self>, live: &LiveView, group: usize, detour: &Mutex<Detour>) {
-        let mut is_behind = true;
+        let (mut is_behind, mut more_waits) = (true, false);
         loop {
             live.trail.until_needed(group).await;
             let (topology, asked) = (self.topology(), Instant::now());
@@ -321,7 +321,7 @@ impl Node {
             let is_patient = is_behind || self.is_copied_in(group);
             let delay = if is_patient { SLOW_HEDGE_DELAY } else { HEDGE_DELAY.max(2 * FEED_WAIT) };
             let answer = hedged(route.iter().copied(), delay, |to| {
-                let fed = self.call::<Fed>(to, &call);
+                let fed = self.call_in::<Fed>(if more_waits { Lane::Bulk } else { Lane::Usual }, to, &call);
                 async move { Ok((to, fed.await?)) }
             });
             let Ok((holder, Fed { slices, more })) = answer.await else {
@@ -338,7 +338,7 @@ impl Node {
             }
             live.receive(slices);
             live.relay.hear_from(group);
-            is_behind = more;
+            (is_behind, more_waits) = (more, more);
             if !more {
                 pause_until(asked + self.pace() / 2).await;
             }

@@ -76,7 +76,7 @@ pub enum PeerCall {
 
 /// Each has its own connection, so that votes never queue behind megabytes of history.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Lane {
+pub enum Lane {
     Usual,
     Bulk,
 }
@@ -224,10 +224,14 @@ impl Node {
         to: NodeId,
         call: &PeerCall,
     ) -> Result<T> {
+        self.call_in(Lane::Usual, to, call).await
+    }
+
+    pub(crate) async fn call_in<T: DeserializeOwned>(self: &Arc<Self>, lane: Lane, to: NodeId, call: &PeerCall) -> Result<T> {
         if to == self.id {
             return codec::decode(&self.clone().handle_message(codec::encode(&(to, to, call)).into()).await)?;
         }
-        self.peers.send(to, Lane::Usual, call).await
+        self.peers.send(to, lane, call).await
     }
 
     pub(crate) async fn call_within<T: DeserializeOwned>(

@@ -21,6 +21,9 @@ const STRIDE: u8 = 49;
 const SEAT_WORK: usize = 3;
 const COPY_WORK: usize = 2;
 
+/// What a removed node has in place of an address.
+const REMOVED: &str = "removed";
+
 /// An index into [`Layout::nodes`]. Permanent: a replaced machine keeps it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u16);
@@ -93,6 +96,12 @@ pub struct NodeInfo {
     pub shards: ShardSet,
 }
 
+impl NodeInfo {
+    pub fn is_removed(&self) -> bool {
+        self.address == REMOVED
+    }
+}
+
 /// A replica group. A node has a seat in one group at most, for good.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Group {
@@ -120,7 +129,7 @@ pub struct Layout {
     /// The encoded genesis operation.
     pub genesis: Bytes,
     pub placement: Placement,
-    /// Only ever added to.
+    /// Only ever added to. A removed node keeps its place and its name.
     pub nodes: Vec<NodeInfo>,
     /// Only ever added to.
     pub groups: Vec<Group>,
@@ -241,6 +250,9 @@ impl Layout {
         let holders: BTreeSet<NodeId> = self.groups.iter().flat_map(Group::holders).collect();
         let mut firsts = BTreeMap::new();
         let leader = |(id, shards)| {
+            if self.node(id).is_removed() {
+                return None;
+            }
             let first = *firsts.entry((&self.node(id).region, shards)).or_insert(id);
             (first != id && !holders.contains(&id)).then_some(first)
         };
@@ -255,6 +267,17 @@ impl Layout {
         (0..self.nodes.len() as u16).map(NodeId)
     }
 
+    /// The nodes that have not been removed.
+    pub fn members(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.ids().filter(|&id| !self.node(id).is_removed())
+    }
+
+    /// Takes a node out of the cluster, for good. [`Layout::check`] says whether it can be spared.
+    pub fn remove(&mut self, id: NodeId) {
+        let node = &mut self.nodes[usize::from(id.0)];
+        (node.address, node.shards) = (REMOVED.into(), ShardSet::default());
+    }
+
     /// In order of first appearance.
     pub fn regions(&self) -> Vec<String> {
         let mut seen = BTreeSet::new();
@@ -262,7 +285,7 @@ impl Layout {
     }
 
     pub fn in_region<'a>(&'a self, region: &'a str) -> impl Iterator<Item = NodeId> + 'a {
-        self.ids().filter(move |&id| self.node(id).region == region)
+        self.members().filter(move |&id| self.node(id).region == region)
     }
 
     /// The nodes that serve `shard`, in every region.
@@ -288,15 +311,15 @@ impl Layout {
         self.seat_of(node).is_some_and(|group| !self.groups[group].retired)
     }
 
-    /// Refuses a layout that leaves a shard unserved in some region, or seats a node twice.
+    /// Whether every shard has a node in `region`.
+    pub fn is_covered(&self, region: &str) -> bool {
+        let served: ShardSet = self.in_region(region).flat_map(|id| self.node(id).shards.iter()).collect();
+        Shard::all().all(|shard| served.contains(shard))
+    }
+
+    /// Refuses a layout that leaves a shard unserved in some region, seats a node twice or removes one that
+    /// keeps packs.
     pub fn check(&self) -> Result<()> {
-        for region in self.regions() {
-            let served: ShardSet =
-                self.in_region(&region).flat_map(|id| self.node(id).shards.iter()).collect();
-            if !Shard::all().all(|shard| served.contains(shard)) {
-                fail!(Invalid, "some view shards have no node in region {region}; give them one");
-            }
-        }
         let mut seated = BTreeSet::new();
         let sound = |group: &Group| {
             !group.seats.is_empty()
@@ -307,6 +330,17 @@ impl Layout {
             || self.adopted.iter().any(|(_, at)| usize::from(*at) >= self.groups.len())
         {
             fail!(Invalid, "each group needs seats, on known nodes that have no other seat");
+        }
+        if let Some(id) = self.groups.iter().flat_map(Group::holders).find(|&id| self.node(id).is_removed()) {
+            let advice = "move its place to another machine with `ogv cluster replace`";
+            fail!(
+                Invalid,
+                "{} keeps a replica group's packs, so it cannot be removed; {advice}",
+                self.node(id).name
+            );
+        }
+        if let Some(region) = self.regions().into_iter().find(|region| !self.is_covered(region)) {
+            fail!(Invalid, "some view shards have no node in region {region}; give them one");
         }
         if self.groups.iter().all(|group| group.retired) {
             fail!(Invalid, "no group would take writes; add one first");
@@ -326,6 +360,7 @@ impl Layout {
             || old.nodes.iter().zip(&self.nodes).any(|(old, new)| old.region != new.region)
             || self.groups.len() < old.groups.len()
             || !old.groups.iter().zip(&self.groups).all(kept)
+            || old.nodes.iter().zip(&self.nodes).any(|(old, new)| old.is_removed() && old != new)
         {
             fail!(
                 Invalid,

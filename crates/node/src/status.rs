@@ -156,7 +156,8 @@ impl Node {
     }
 
     pub(crate) async fn cluster_status(self: &Arc<Self>) -> Vec<NodeStatus> {
-        let statuses = self.topology().layout().ids().map(async |node| {
+        let topology = self.topology();
+        let statuses = topology.layout().members().map(async |node| {
             self.call_within(PATIENCE, node, &PeerCall::Status).await.unwrap_or(NodeStatus {
                 node,
                 health: Health::Unreachable,

@@ -37,6 +37,7 @@ impl Topology {
         let layout = &signed.layout;
         let mut nearest: Vec<NodeId> = layout.ids().collect();
         nearest.rotate_left(me.0.into());
+        nearest.retain(|&id| id == me || !layout.node(id).is_removed());
         nearest.sort_by_key(|&id| layout.node(id).region != layout.node(me).region);
         // Where a region has several holders of a group, its nodes share them out.
         let rank = layout.in_region(&layout.node(me).region).take_while(|&id| id != me).count();

@@ -64,6 +64,12 @@ impl Config {
 /// The node called `name`.
 pub fn node_named(layout: &Layout, name: &str) -> Result<NodeId> {
     match layout.ids().find(|&id| layout.node(id).name == name) {
+        Some(id) if layout.node(id).is_removed() => {
+            fail!(
+                NotFound,
+                "node {name} has been removed from the cluster; its folder and data can be deleted"
+            )
+        }
         Some(id) => Ok(id),
         None => fail!(NotFound, "the cluster has no node {name:?}; `ogv cluster status` lists them"),
     }

@@ -50,7 +50,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             .print(&value, |out| Ok(writeln!(out, "\nThe nodes are stopped, and their data is removed.")?));
     }
     let _kept = dir.keep();
-    let (url, key) = (cluster.url(&cluster.nodes()[0]).to_string(), home.key_path());
+    let (url, key) = (cluster.url(cluster.nodes()[0]).to_string(), home.key_path());
     cx.print(&json!({"digests": shown?, "url": url, "key": key, "dir": cluster.path}), |out| {
         writeln!(out, "\nThe cluster is still running:\n  export OGV_URL={url} OGV_KEY={}", quoted(&key))?;
         Ok(writeln!(out, "  ogv blame {CONTESTED}\n  ogv cluster down {}", quoted(&cluster.path))?)

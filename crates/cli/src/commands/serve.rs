@@ -36,7 +36,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             args.first_run.found(&args.dir, Placement::Global, vec![host], false, cx).await?
         }
     };
-    let [node] = cluster.nodes() else {
+    let [node] = cluster.nodes()[..] else {
         fail!(
             Invalid,
             "{} holds a cluster of several nodes; start it with `ogv cluster up`",

@@ -91,3 +91,15 @@ fn copies_go_first_to_nodes_without_a_seat() {
         assert_eq!(copies, if layout.takes_writes(id) { 0 } else { 2 });
     }
 }
+
+#[test]
+fn a_removed_leader_is_succeeded_by_its_first_follower_and_never_returns() {
+    let old = plan_of(Placement::Global, [100, 1, 1]);
+    let (leader, mut layout) = (NodeId(1), old.clone());
+    layout.remove(leader);
+    layout.check_follows(&old).unwrap();
+    assert_eq!([1, 33, 65].map(|id| layout.leaders()[id]), [None, None, Some(NodeId(33))]);
+    assert!(old.check_follows(&layout).is_err());
+    layout.remove(layout.groups[0].seats[0]);
+    assert!(layout.check().is_err());
+}

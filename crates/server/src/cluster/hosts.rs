@@ -103,7 +103,8 @@ fn reserve(address: &str) -> Result<()> {
 /// Refuses two nodes with one name or address. Names are folders, so their case does not tell them apart.
 pub fn check_distinct(layout: &Layout) -> Result<()> {
     let mut seen = BTreeSet::new();
-    let mut words = layout.nodes.iter().flat_map(|node| [&node.name, &node.address]);
+    let addresses = layout.members().map(|id| &layout.node(id).address);
+    let mut words = layout.nodes.iter().map(|node| &node.name).chain(addresses);
     match words.find(|word| !seen.insert(word.to_lowercase())) {
         Some(word) => fail!(Invalid, "two nodes would have {word}; give each its own name and address"),
         None => Ok(()),

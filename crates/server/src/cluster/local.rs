@@ -55,7 +55,8 @@ impl ClusterDir {
                 }
             }
             let health = |report: &Option<Report>| report.map_or(Health::Unreachable, |report| report.health);
-            let waiting = self.nodes().iter().zip(&reports).find(|(_, report)| !is_serving(health(report)));
+            let waiting =
+                self.nodes().into_iter().zip(&reports).find(|(_, report)| !is_serving(health(report)));
             if let Some((node, _)) = waiting {
                 if Instant::now() > deadline {
                     let log = self.folder(&node.name).join(LOG);
@@ -75,7 +76,7 @@ impl ClusterDir {
                 && !reports.iter().flatten().any(|report| is_dying(report.pid))
                 && self.reports()? == reports
             {
-                let running = self.nodes().iter().zip(reports.into_iter().flatten());
+                let running = self.nodes().into_iter().zip(reports.into_iter().flatten());
                 return running.map(|(node, report)| self.describe(node, report)).collect();
             }
         }

@@ -58,8 +58,9 @@ impl ClusterDir {
         Ok(Self { path: path.canonicalize()?, layout, pin: root.authority.pin()?, root })
     }
 
-    pub fn nodes(&self) -> &[NodeInfo] {
-        &self.layout.layout.nodes
+    /// Those that have not been removed.
+    pub fn nodes(&self) -> Vec<&NodeInfo> {
+        self.layout.layout.nodes.iter().filter(|node| !node.is_removed()).collect()
     }
 
     /// Whether `cluster up` runs its nodes.

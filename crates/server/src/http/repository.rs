@@ -59,8 +59,11 @@ pub async fn welcome(Caller(client): Caller) -> Answer<Welcome> {
     let welcome = client.welcome().await?;
     let (layout, repository) = (welcome.layout.layout, client.cluster().repository().to_string());
     let node = layout.node(welcome.node).name.clone();
-    let nodes =
-        layout.nodes.into_iter().map(|it| Node { name: it.name, region: it.region, address: it.address });
+    let nodes = layout.nodes.into_iter().filter(|it| !it.is_removed()).map(|it| Node {
+        name: it.name,
+        region: it.region,
+        address: it.address,
+    });
     Ok(Json(Welcome { repository, you: welcome.caller.into(), node, nodes: nodes.collect() }))
 }
 

@@ -3,6 +3,7 @@
 mod report;
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use anyhow::Result;
 pub(crate) use report::Report;
@@ -10,7 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use crate::{Config, Server};
+use crate::{Config, Server, node_named};
 
 /// Logs JSON lines to standard error, raises the limit on open files, and makes any panic end the process.
 fn prepare_process() {
@@ -60,7 +61,11 @@ pub async fn run_until_stopped(
         server.serving().await;
         tracing::info!("serving");
         ready(&server)?;
-        std::future::pending().await
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            // It fails once this node is removed.
+            node_named(&server.node.layout().layout, &server.config.name)?;
+        }
     };
     match reporter {
         Some(reporter) => tokio::select! {

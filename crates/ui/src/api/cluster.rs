@@ -25,7 +25,7 @@ pub async fn welcome(session: Shared) -> Answer {
 async fn statuses(session: &Shared) -> Result<(Layout, Vec<NodeStatus>)> {
     let mut statuses = session.client.with_timeout(STATUS_TIME).status().await?;
     let layout = session.client.cluster().layout().layout.clone();
-    statuses.truncate(layout.nodes.len());
+    statuses.retain(|status| usize::from(status.node.0) < layout.nodes.len());
     Ok((layout, statuses))
 }
 

@@ -1,5 +1,6 @@
 //! Changes to the layout of a running cluster. Each signs the next version and hands it to a node.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use ogv_client::Client;
 use ogv_core::api::{Health, NodeStatus};
-use ogv_core::{Layout, SignedLayout, fail};
+use ogv_core::{Layout, NodeId, SignedLayout, fail};
 use ogv_server::{ClusterDir, Config, Host, check_distinct, node_named};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -66,6 +67,17 @@ pub struct Replace {
     /// Where the new machine serves its metrics
     #[arg(long, value_name = "ADDR")]
     monitor: Option<String>,
+}
+
+/// Take nodes out of the cluster, once the others serve their files
+///
+/// They may be running or dead. One that keeps a replica group's packs cannot be removed, only replaced.
+#[derive(clap::Args)]
+pub struct Remove {
+    /// The cluster's directory
+    dir: PathBuf,
+    #[arg(required = true, value_name = "NODE")]
+    nodes: Vec<String>,
 }
 
 pub async fn add(args: Add, cx: &Context) -> Result<()> {
@@ -138,19 +150,55 @@ pub async fn rebalance(args: Rebalance, cx: &Context) -> Result<()> {
     let drained = args.drain.iter().map(|name| node_named(&wanted, name)).collect::<Result<Vec<_>>>()?;
     wanted.spread_shards_sparing(&drained);
     wanted.check()?;
+    move_shards(&client, &wanted, &[], cx).await?;
+    let value = json!({"layout_version": client.cluster().layout().layout.version});
+    cx.print(&value, |out| Ok(writeln!(out, "Every node serves its share.")?))
+}
+
+pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
+    let (mut cluster, client) = open(&args.dir, cx).await?;
+    let old = cluster.layout.layout.clone();
+    let leaving = args.nodes.iter().map(|name| node_named(&old, name)).collect::<Result<Vec<_>>>()?;
+    let mut wanted = old.clone();
+    leaving.iter().for_each(|&id| wanted.remove(id));
+    // Shares stay as they are where other nodes have the same files.
+    let mut spread = wanted.clone();
+    spread.spread_shards();
+    let short = Vec::from_iter(old.regions().into_iter().filter(|region| !wanted.is_covered(region)));
+    let shares = wanted.nodes.iter_mut().zip(spread.nodes);
+    shares.filter(|(node, _)| short.contains(&node.region)).for_each(|(node, shared)| *node = shared);
+    wanted.check()?;
+    move_shards(&client, &wanted, &leaving, cx).await?;
+    let layout = change(&client, |layout| {
+        leaving.iter().for_each(|&id| layout.remove(id));
+        Ok(())
+    })
+    .await?;
+    let value = json!({"layout_version": layout.layout.version, "removed": args.nodes});
+    cluster.adopt(layout, &[])?;
+    for name in &args.nodes {
+        cluster.kill(name).await?;
+    }
+    cx.print(&value, |out| {
+        let names = args.nodes.join(", ");
+        Ok(writeln!(out, "Removed {names}. Disable the service there; its folder and data can be deleted.")?)
+    })
+}
+
+/// Gives the nodes their `wanted` shards, and waits until all but the `leaving` serve them.
+async fn move_shards(client: &Client, wanted: &Layout, leaving: &[NodeId], cx: &Context) -> Result<()> {
+    let patience = cx.timeout.unwrap_or(local::PATIENCE);
     // One region at a time, so that the others have their whole strength.
     for region in wanted.regions() {
-        await_ready(&client, cx.timeout.unwrap_or(local::PATIENCE)).await?;
-        change(&client, |layout| {
+        await_ready(client, leaving, patience).await?;
+        change(client, |layout| {
             let moved = layout.nodes.iter_mut().zip(&wanted.nodes).filter(|(node, _)| node.region == region);
             moved.for_each(|(node, wanted)| node.shards = wanted.shards);
             Ok(())
         })
         .await?;
     }
-    await_ready(&client, cx.timeout.unwrap_or(local::PATIENCE)).await?;
-    let value = json!({"layout_version": client.cluster().layout().layout.version});
-    cx.print(&value, |out| Ok(writeln!(out, "Every node serves its share.")?))
+    await_ready(client, leaving, patience).await
 }
 
 /// The directory, brought up to the running cluster's layout.
@@ -190,16 +238,17 @@ async fn hand_over(
     local::start(cluster, cx).await
 }
 
-/// Waits until every node has the newest layout, and serves its own shards.
-async fn await_ready(client: &Client, patience: Duration) -> Result<()> {
+/// Waits until every node but the `leaving` has the newest layout, and serves its own shards.
+async fn await_ready(client: &Client, leaving: &[NodeId], patience: Duration) -> Result<()> {
     let (layout, started) = (&client.cluster().layout().layout, Instant::now());
     let bar = output::progress("Nodes that serve their share");
-    bar.set_length(layout.nodes.len() as u64);
+    let staying = BTreeSet::from_iter(layout.members().filter(|id| !leaving.contains(id)));
+    bar.set_length(staying.len() as u64);
     loop {
         let mut late = client.status().await?;
-        late.truncate(layout.nodes.len());
+        late.retain(|status| staying.contains(&status.node));
         late.retain(|status| status.health != Health::Ready || status.layout_version < layout.version);
-        bar.set_position((layout.nodes.len() - late.len()) as u64);
+        bar.set_position((staying.len() - late.len()) as u64);
         match late.first() {
             None => return Ok(()),
             Some(NodeStatus { node, .. }) if started.elapsed() > patience => {

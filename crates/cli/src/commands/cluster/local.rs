@@ -45,7 +45,7 @@ pub async fn up(args: Up, cx: &Context) -> Result<()> {
     let cluster = match args.first_run.existing(&args.dir)? {
         Some(cluster) => {
             let layout = &cluster.layout.layout;
-            let found = (layout.nodes.len(), layout.regions().len(), layout.placement);
+            let found = (layout.members().count(), layout.regions().len(), layout.placement);
             if found
                 != (nodes.unwrap_or(found.0), regions.unwrap_or(found.1), args.placement.unwrap_or(found.2))
             {

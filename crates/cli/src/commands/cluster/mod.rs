@@ -51,6 +51,7 @@ enum Command {
     Rebalance(change::Rebalance),
     Retire(change::Retire),
     Replace(change::Replace),
+    Remove(change::Remove),
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -64,6 +65,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Command::Add(args) => change::add(args, cx).await,
         Command::Rebalance(args) => change::rebalance(args, cx).await,
         Command::Retire(args) => change::retire(args, cx).await,
+        Command::Remove(args) => change::remove(args, cx).await,
         Command::Replace(args) => change::replace(args, cx).await,
     }
 }

@@ -41,7 +41,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 }
 
 pub fn print_folders(cluster: &ClusterDir, hosts: &[Host], cx: &Context) -> Result<()> {
-    let nodes = || cluster.nodes().iter().filter(|node| hosts.iter().any(|host| host.name == node.name));
+    let nodes = || cluster.nodes().into_iter().filter(|node| hosts.iter().any(|host| host.name == node.name));
     let described = nodes().map(|node| {
         let (url, folder) = (cluster.url(node).to_string(), cluster.folder(&node.name));
         json!({"name": node.name, "region": node.region, "url": url, "config": folder.join("node.toml")})

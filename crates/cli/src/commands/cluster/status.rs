@@ -20,7 +20,7 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = super::connect(args.dir.as_deref(), cx).await?;
     let (layout, mut statuses) = (&client.cluster().layout().layout, client.status().await?);
-    statuses.truncate(layout.nodes.len());
+    statuses.retain(|status| usize::from(status.node.0) < layout.nodes.len());
     let leaders = layout.leaders();
     let described = statuses.iter().map(|status| {
         let node = layout.node(status.node);

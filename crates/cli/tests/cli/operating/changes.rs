@@ -66,6 +66,34 @@ fn a_machine_is_replaced_at_another_address_under_load() {
 }
 
 #[test]
+fn nodes_are_removed_alive_or_dead_under_load() {
+    let mut cluster = Cluster::up(&[]);
+    let load = Load::start(&cluster);
+    cluster.ogv.ok(&["cluster", "add", "cluster", "--nodes", "2"]);
+    cluster.start(&[]);
+    cluster.ogv.ok(&["cluster", "rebalance"]);
+    assert_eq!(column(&cluster, "shards"), json!([128, 128, 256, 128, 128]));
+    assert_refused(&cluster.ogv, &["cluster", "remove", "cluster", "east-1"], "invalid", "cluster replace");
+
+    let (alive, dead) = (cluster.nodes[3].clone(), cluster.nodes[4].clone());
+    dead.signal("KILL");
+    cluster.ogv.ok(&["cluster", "remove", "cluster", &dead.name]);
+    load.goes_on();
+    cluster.ogv.ok(&["cluster", "remove", "cluster", &alive.name]);
+    assert_eq!(column(&cluster, "shards"), json!([256, 256, 256]));
+    assert_eq!(column(&cluster, "health"), json!(["ready", "ready", "ready"]));
+    assert_refused(&cluster.ogv, &["cluster", "remove", "cluster", &dead.name], "not_found", "been removed");
+    // It was down when that happened, and learns of it from the others.
+    let folder = dead.dir.parent().unwrap().to_str().unwrap();
+    assert!(cluster.ogv.run(&["node", folder]).stderr.contains("been removed"));
+
+    cluster.start(&[]);
+    assert_eq!(cluster.nodes.len(), 3);
+    load.goes_on();
+    load.finish(&cluster);
+}
+
+#[test]
 fn only_an_admin_changes_the_layout() {
     let cluster = Cluster::single();
     assert_refused(

@@ -20,6 +20,8 @@ const STRIDE: u8 = 49;
 /// The work of a seat, which takes writes and votes, against that of a copy.
 const SEAT_WORK: usize = 3;
 const COPY_WORK: usize = 2;
+/// A region's work on packs, as a percentage of its work on views.
+const PACK_PERCENT: usize = 30;
 
 /// What a removed node has in place of an address.
 const REMOVED: &str = "removed";
@@ -203,23 +205,26 @@ impl Layout {
         regions.iter().for_each(|ids| self.place_copies(&ids[..ids.len().min(SHARD_SETS)]));
     }
 
+    fn pack_work(&self, id: NodeId) -> usize {
+        let copies = self.groups.iter().filter(|group| group.copies.contains(&id)).count();
+        COPY_WORK * copies + SEAT_WORK * usize::from(self.seat_of(id).is_some())
+    }
+
     /// Gives each group that a region lacks to the one of its `nodes` that has the least to do for others.
     fn place_copies(&mut self, nodes: &[NodeId]) {
         for index in 0..self.groups.len() {
-            let work = |id: &NodeId| {
-                let copies = self.groups.iter().filter(|group| group.copies.contains(id)).count();
-                COPY_WORK * copies + SEAT_WORK * usize::from(self.takes_writes(*id))
-            };
             let is_held = |id: &NodeId| {
                 self.groups[index].holders().any(|holder| self.node(holder).region == self.node(*id).region)
             };
-            if let Some(idlest) = nodes.iter().copied().min_by_key(work).filter(|id| !is_held(id)) {
+            if let Some(idlest) =
+                nodes.iter().copied().min_by_key(|&id| self.pack_work(id)).filter(|id| !is_held(id))
+            {
                 self.groups[index].copies.push(idlest);
             }
         }
     }
 
-    /// Gives each region's nodes equal shares of the shards. Regions deal them differently, so that the reads
+    /// Shares the shards out among each region's nodes, so that all have as much to do. Regions deal them differently, so that the reads
     /// of a node that fails are spread over all the nodes of another region.
     pub fn spread_shards(&mut self) {
         self.spread_shards_sparing(&[]);
@@ -231,12 +236,24 @@ impl Layout {
         for (index, region) in (0..).zip(self.regions()) {
             let place = |shard: &Shard| usize::from(shard.0.wrapping_mul(STRIDE.wrapping_pow(index)));
             let ids: Vec<NodeId> = self.in_region(&region).filter(|id| !spared.contains(id)).collect();
-            let sets = ids.len().min(SHARD_SETS);
+            let ends = self.ends_of_runs(&ids);
+            let set = |shard: &Shard| ends.partition_point(|&end| end <= place(shard));
             for (rank, id) in ids.iter().enumerate() {
-                let own = |shard: &Shard| place(shard) * sets / Shard::COUNT == rank % sets;
+                let own = |shard: &Shard| set(shard) == rank % ends.len();
                 self.nodes[usize::from(id.0)].shards = Shard::all().filter(own).collect();
             }
         }
+    }
+
+    /// Where each set of a region's `nodes` ends. One that keeps more packs gets fewer shards, down to half.
+    /// Sets that have followers are equal.
+    fn ends_of_runs(&self, nodes: &[NodeId]) -> Vec<usize> {
+        let work = |&id: &NodeId| if nodes.len() > SHARD_SETS { 0 } else { self.pack_work(id) };
+        let level = (100 + PACK_PERCENT) * nodes.iter().map(work).sum::<usize>().max(1);
+        let share = |id| level.saturating_sub(PACK_PERCENT * nodes.len() * work(id)).max(level / 2);
+        let shares = Vec::from_iter(nodes.iter().take(SHARD_SETS).map(share));
+        let upto = |count: usize| shares[..count].iter().sum::<usize>();
+        (1..=shares.len()).map(|count| (Shard::COUNT * upto(count)).div_ceil(upto(shares.len()))).collect()
     }
 
     /// For each node, its leader if it is a follower: one that keeps no packs, and has the same shards as an

@@ -227,7 +227,12 @@ impl Node {
         self.call_in(Lane::Usual, to, call).await
     }
 
-    pub(crate) async fn call_in<T: DeserializeOwned>(self: &Arc<Self>, lane: Lane, to: NodeId, call: &PeerCall) -> Result<T> {
+    pub(crate) async fn call_in<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        lane: Lane,
+        to: NodeId,
+        call: &PeerCall,
+    ) -> Result<T> {
         if to == self.id {
             return codec::decode(&self.clone().handle_message(codec::encode(&(to, to, call)).into()).await)?;
         }

@@ -67,15 +67,24 @@ fn plan_of(placement: Placement, sizes: [usize; 3]) -> Layout {
 fn a_nodes_shards_are_spread_over_every_node_of_each_other_region() {
     for sizes in [[8, 8, 8], [10, 8, 6], [9, 8, 7], [6, 6, 6], [2, 3, 4], [16, 16, 16], [32, 32, 32]] {
         let layout = plan_of(Placement::Global, sizes);
-        let size = |node: &NodeInfo| layout.in_region(&node.region).count() as f64;
+        let size = |node: &NodeInfo| node.shards.iter().count() as f64;
         for node in &layout.nodes {
-            assert!((node.shards.iter().count() as f64 - 256.0 / size(node)).abs() < 1.0);
             for other in layout.nodes.iter().filter(|other| other.region != node.region) {
                 let shared = node.shards.iter().filter(|&shard| other.shards.contains(shard)).count() as f64;
-                assert!((shared - 256.0 / size(node) / size(other)).abs() < 2.0, "{sizes:?}: {shared}");
+                assert!((shared - size(node) * size(other) / 256.0).abs() < 2.0, "{sizes:?}: {shared}");
             }
         }
     }
+}
+
+#[test]
+fn nodes_without_a_seat_get_more_shards() {
+    let layout = plan_of(Placement::Global, [10, 8, 6]);
+    let shares =
+        |region| Vec::from_iter(layout.in_region(region).map(|id| layout.node(id).shards.iter().count()));
+    assert_eq!(shares("a"), [21, 20, 21, 20, 21, 20, 34, 33, 33, 33]);
+    assert_eq!(shares("b"), [29, 29, 29, 29, 28, 29, 42, 41]);
+    assert_eq!(shares("c"), [43, 43, 42, 43, 43, 42]);
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub struct Add {
     nodes: Option<u16>,
 }
 
-/// Share each region's files evenly among its nodes
+/// Share each region's files out among its nodes
 ///
 /// A node serves its old share until the whole region has built the new ones.
 #[derive(clap::Args)]

@@ -72,7 +72,7 @@ fn nodes_are_removed_alive_or_dead_under_load() {
     cluster.ogv.ok(&["cluster", "add", "cluster", "--nodes", "2"]);
     cluster.start(&[]);
     cluster.ogv.ok(&["cluster", "rebalance"]);
-    assert_eq!(column(&cluster, "shards"), json!([128, 128, 256, 128, 128]));
+    assert_eq!(column(&cluster, "shards"), json!([90, 90, 256, 166, 166]));
     assert_refused(&cluster.ogv, &["cluster", "remove", "cluster", "east-1"], "invalid", "cluster replace");
 
     let (alive, dead) = (cluster.nodes[3].clone(), cluster.nodes[4].clone());

@@ -11,15 +11,17 @@ use ogv_view::Slice;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout};
 
 use crate::packer::pause_until;
+use crate::topology::Topology;
 use crate::{Node, sized};
 
 /// A feed with nothing to send says so after this long, so that silence means trouble.
 pub const FEED_WAIT: Duration = Duration::from_millis(100);
 /// Of packs, before they are cut down.
-const FEED_BYTES: usize = 4 << 20;
+pub const FEED_BYTES: usize = 4 << 20;
 /// How many feeds are read and cut at once, which bounds their memory however many views catch up.
 pub const FEEDS: usize = 32;
 const DECODED_BYTES: usize = 4 << 20;
@@ -32,6 +34,22 @@ pub struct FeedRequest {
     pub after: Cut,
     /// The streams that it has no room for now.
     pub full: Vec<StreamId>,
+}
+
+impl FeedRequest {
+    /// Whether it asks for packs of a stream that ends at `last`.
+    pub fn wants(&self, last: Position, topology: &Topology) -> bool {
+        !self.after.contains(last)
+            && !self.full.contains(&last.stream)
+            && topology.layout().group_of(last.stream) == Some(self.group)
+    }
+}
+
+/// A feed's packs, before they are cut down.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Packs {
+    pub packs: Vec<Arc<Pack>>,
+    pub more: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,6 +103,28 @@ impl Decoded {
 impl Node {
     pub(crate) async fn feed(self: &Arc<Self>, request: FeedRequest) -> Result<Fed> {
         let topology = self.topology();
+        let is_known = request.group < topology.layout().groups.len();
+        let (Packs { packs, more }, _turn) =
+            match is_known && topology.stand_in(request.group) == Some(self.id) {
+                true => (Box::pin(self.borrow(&request)).await?, self.feeding.acquire().await.ok()),
+                false => self.whole_packs(&request).await?,
+            };
+        let (node, bytes) = (self.clone(), packs.iter().map(|pack| bytes_of(pack)).sum());
+        let slice = move |pack: &Arc<Pack>| {
+            // No other view wants the packs that one is catching up on.
+            let ops = if more { decode(pack) } else { node.decoded.of(pack) }?;
+            Ok(Slice::new(pack.position, pack.rests_on.clone(), &ops, request.shards))
+        };
+        let cut = move || packs.iter().map(slice).collect::<Result<_>>();
+        Ok(Fed { slices: if more { background(cut).await } else { sized(bytes, cut).await }?, more })
+    }
+
+    /// Waits a while for the packs that `request` asks for, and reads them from this node's store.
+    pub(crate) async fn whole_packs(
+        &self,
+        request: &FeedRequest,
+    ) -> Result<(Packs, Option<SemaphorePermit<'_>>)> {
+        let topology = self.topology();
         let holds_group = topology
             .layout()
             .groups
@@ -93,11 +133,7 @@ impl Node {
         if !holds_group || self.store.health() == Health::Starting {
             fail!(Unavailable, "this node has not caught up with that group");
         }
-        let is_wanted = |last: &Position| {
-            !request.after.contains(*last)
-                && !request.full.contains(&last.stream)
-                && topology.layout().group_of(last.stream) == Some(request.group)
-        };
+        let is_wanted = |last: &Position| request.wants(*last, &topology);
         let ahead = || Vec::from_iter(self.store.frontier().iter().filter(is_wanted));
         let until = async |is_enough: &(dyn Fn(&Position) -> bool + Sync)| loop {
             let changed = self.store.changed().notified();
@@ -116,20 +152,13 @@ impl Node {
             }
         }
         let ahead = ahead();
-        let _turn = self.feeding.acquire().await;
+        let turn = self.feeding.acquire().await.ok();
         let (mut packs, mut more) = (Vec::new(), false);
         for last in &ahead {
             let wanted = request.after.get(last.stream) + 1..last.number + 1;
             packs.extend(self.store.read(last.stream, wanted, FEED_BYTES / ahead.len()).await?);
             more |= packs.last().is_none_or(|pack| pack.position != *last);
         }
-        let (node, bytes) = (self.clone(), packs.iter().map(|pack| bytes_of(pack)).sum());
-        let slice = move |pack: &Arc<Pack>| {
-            // No other view wants the packs that one is catching up on.
-            let ops = if more { decode(pack) } else { node.decoded.of(pack) }?;
-            Ok(Slice::new(pack.position, pack.rests_on.clone(), &ops, request.shards))
-        };
-        let cut = move || packs.iter().map(slice).collect::<Result<_>>();
-        Ok(Fed { slices: if more { background(cut).await } else { sized(bytes, cut).await }?, more })
+        Ok((Packs { packs, more }, turn))
     }
 }

@@ -7,9 +7,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::{Health, Target};
-use ogv_core::{
-    Code, Cut, Error, Hash, NodeId, Placement, Result, Token, Wanted, WantedConflicts, codec, fail,
-};
+use ogv_core::{Code, Cut, Error, Hash, NodeId, Result, Token, Wanted, WantedConflicts, codec, fail};
 use ogv_disk::blocking;
 use ogv_net::{HEDGE_DELAY, hedged};
 use ogv_view::{Moment, Slice, View};
@@ -314,14 +312,14 @@ impl Node {
             };
             let has_room = full.is_empty();
             let call = PeerCall::Feed(FeedRequest { group, shards: live.view.shards(), after, full });
-            let mut route = self.peers.by_distance(topology.holding(group));
+            let mut route = self.feeders(&topology, group);
             if let Some((holder, _)) = detour.lock().to.filter(|(_, since)| since.elapsed() < DETOUR) {
                 route.sort_by_key(|&id| id != holder);
             }
-            let is_patient = is_behind || self.is_copied_in(group);
-            let delay = if is_patient { SLOW_HEDGE_DELAY } else { HEDGE_DELAY.max(2 * FEED_WAIT) };
+            let delay = if is_behind { SLOW_HEDGE_DELAY } else { HEDGE_DELAY.max(2 * FEED_WAIT) };
             let answer = hedged(route.iter().copied(), delay, |to| {
-                let fed = self.call_in::<Fed>(if more_waits { Lane::Bulk } else { Lane::Usual }, to, &call);
+                let fed =
+                    self.ask_feeder(if more_waits { Lane::Bulk } else { Lane::Usual }, to, group, &call);
                 async move { Ok((to, fed.await?)) }
             });
             let Ok((holder, Fed { slices, more })) = answer.await else {
@@ -345,15 +343,6 @@ impl Node {
         }
     }
 
-    /// Whether `group` votes in another region, and this region's writes go on without it. A view is then slow
-    /// to go around its region's copy: after a cut, the other views here could never get what only it had
-    /// taken, nor apply the packs that rest on that.
-    fn is_copied_in(&self, group: usize) -> bool {
-        let topology = self.topology();
-        let layout = topology.layout();
-        layout.placement == Placement::Regional && !topology.is_near(layout.groups[group].seats[0])
-    }
-
     /// A holder may answer promptly and yet lag, with a slow disk or a cut link. So the others are asked how
     /// far they are, and the feed moves to one whose packs have not come a tick later.
     async fn compare_holders(self: &Arc<Self>, live: &LiveView, group: usize, detour: &Mutex<Detour>) {
@@ -363,8 +352,13 @@ impl Node {
             let holders = topology.holding(group);
             let others = holders.get(1..).filter(|others| !others.is_empty()).unwrap_or(holders);
             let holder = others[turn % others.len()];
-            let theirs = self.frontier_of(holder, TICK).await.map(|(cut, _)| cut).unwrap_or_default();
-            sleep(if self.is_copied_in(group) { SLOW_HEDGE_DELAY } else { TICK }).await;
+            let mut theirs = self.frontier_of(holder, TICK).await.map(|(cut, _)| cut).unwrap_or_default();
+            let stand_in = topology.stand_in(group).filter(|_| !topology.is_near(holder));
+            if let Some(to) = stand_in {
+                theirs.join(&self.call_within(TICK, to, &PeerCall::Borrowed).await.unwrap_or_default());
+            }
+            let holder = stand_in.unwrap_or(holder);
+            sleep(TICK).await;
             let missed = theirs.beyond(&live.inbox.lock().received);
             let mut detour = detour.lock();
             if detour.is_drained

@@ -20,6 +20,7 @@ mod packer;
 mod peers;
 mod relay;
 mod scatter;
+mod standin;
 mod status;
 mod toll;
 mod topology;
@@ -100,6 +101,7 @@ pub struct Node {
     store: Arc<Store>,
     packer: Packer,
     decoded: Decoded,
+    stand_in: standin::StandIn,
     feeding: tokio::sync::Semaphore,
     views: Views,
     limiter: Arc<Limiter>,
@@ -139,6 +141,7 @@ impl Node {
             tuning,
             packer,
             decoded: Decoded::default(),
+            stand_in: Default::default(),
             feeding: tokio::sync::Semaphore::new(feed::FEEDS),
             views: Views::default(),
             limiter: Arc::default(),

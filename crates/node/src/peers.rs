@@ -31,6 +31,10 @@ const IDLE_TIME: Duration = Duration::from_secs(20);
 pub enum PeerCall {
     Store(Bytes),
     Feed(FeedRequest),
+    /// The same packs, whole.
+    Packs(FeedRequest),
+    /// How far a stand-in has got.
+    Borrowed,
     /// A client's request, which may be passed on `hops` more times.
     Answer {
         key: PublicKey,
@@ -196,6 +200,8 @@ impl Node {
         match call {
             PeerCall::Store(message) => reply(self.store.handle(from, message).await),
             PeerCall::Feed(request) => reply(self.feed(request).await),
+            PeerCall::Packs(request) => reply(self.whole_packs(&request).await.map(|(packs, _)| packs)),
+            PeerCall::Borrowed => reply(Ok(self.stand_in.known())),
             PeerCall::Answer { key, request, hops } => {
                 reply(Box::pin(self.answer_for_peer(key, request, hops)).await)
             }

@@ -1,7 +1,7 @@
 //! Orders of events that are hard on replication, and that chance would seldom bring about.
 
-use anyhow::Result;
-use ogv_core::NodeId;
+use anyhow::{Result, ensure};
+use ogv_core::{Cut, NodeId, Placement};
 use ogv_disk::DiskFaults;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -11,6 +11,8 @@ use crate::world::World;
 
 /// How long an order waits for the moment that it wants.
 const WAIT: u64 = 1200;
+/// How long the views of a region that is cut off may take to draw level.
+const LEVELLING: u64 = 4000;
 
 impl World {
     /// Runs until a client is told that a pack of one of these nodes is saved.
@@ -35,6 +37,36 @@ impl World {
             self.lose_disk(unlucky);
         }
         nodes.iter().try_for_each(|&node| self.start(node))
+    }
+
+    /// With regional placement, a region is cut off while its copy of another's group is down. Its writers go on
+    /// only if each of its views gets all that any of them has.
+    pub fn cut_off_without_a_copy(&mut self) -> Result<()> {
+        let layout = self.layout().clone();
+        let Some(&copy) = layout.groups[0].copies.first() else { return Ok(()) };
+        let region = Vec::from_iter(layout.in_region(&layout.node(copy).region));
+        if layout.placement != Placement::Regional || region.len() < 2 {
+            return Ok(());
+        }
+        self.tell(format!("node {}, which keeps its region's copy, loses power", copy.0));
+        self.cut_power(copy)?;
+        self.run_for(2 * WAIT);
+        self.run_until_acknowledged_by(&layout.groups[0].seats);
+        self.tell("its region is cut off");
+        for other in layout.ids().filter(|id| !region.contains(id)) {
+            region.iter().for_each(|&node| self.separate(node, other));
+        }
+        if self.rng.r#gen() {
+            self.tell("it starts");
+            self.start(copy)?;
+        }
+        self.run_for(300);
+        let cuts =
+            |world: &Self| Vec::from_iter(region.iter().filter_map(|&node| Some(world.status(node)?.cut)));
+        let most: Cut = cuts(self).iter().flat_map(Cut::iter).collect();
+        let is_level = self.run_until(LEVELLING, |world| cuts(world).iter().all(|cut| cut.covers(&most)));
+        ensure!(is_level, "Convergent: the views of a region that is cut off stay apart: {:?}", cuts(self));
+        self.mend()
     }
 
     /// The node comes back, on a lost disk if its group can spare it.

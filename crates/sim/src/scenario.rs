@@ -32,6 +32,7 @@ pub fn play(world: &mut World) -> Result<()> {
     let working: Vec<_> =
         working.map(|(it, agent)| world.spawn(it % admins.len(), agent.work(longest_rest))).collect();
 
+    world.cut_off_without_a_copy()?;
     let mut nemesis = Nemesis::new(admins[0].clone());
     nemesis.strike(world)?;
     nemesis.heal(world)?;

@@ -176,8 +176,10 @@ impl Replica {
         waits
     }
 
-    pub(super) fn fetched(&mut self, id: StreamId, first: u64, records: Vec<Record>) {
+    pub(super) fn fetched(&mut self, id: StreamId, first: u64, mut records: Vec<Record>) {
+        let is_seated = self.is_seated();
         let stream = self.streams.entry(id).or_default();
+        records.retain(|record| is_seated || record.number <= stream.saved);
         if stream.fetching.take_if(|(awaited, _)| *awaited == first).is_some() {
             if records.is_empty() {
                 stream.failed_fetches += 1;

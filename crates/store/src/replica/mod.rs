@@ -163,7 +163,8 @@ impl Replica {
         for (id, kept) in streams {
             replica.streams.insert(id, Stream::new(kept));
             replica.note_change(id);
-            replica.settle(id, 0);
+            // A copy takes only saved packs, and its region may need them before it hears from a seat.
+            replica.settle(id, if replica.is_seated() { 0 } else { kept.end.packs });
         }
         replica
     }

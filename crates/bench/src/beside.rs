@@ -20,8 +20,6 @@ use crate::schedule::replaced;
 use crate::text::Writer;
 use crate::{check, checkout, tree};
 
-/// A large change takes one file in this many: 60,000 of 1.5 million.
-const LARGE_SHARE: u32 = 25;
 /// About 3 KB a file, so 190 MB in all at full size.
 const REFORMATTED_LINES: u32 = 250;
 const BINARY_BYTES: usize = 200 << 20;
@@ -109,7 +107,7 @@ async fn land(run: &Arc<Run>, agent: &Agent, draft: Draft) -> Result<Sealed> {
 }
 
 async fn large_change(run: &Arc<Run>, agent: &Agent, work: Beside, rng: &mut SmallRng) -> Result<()> {
-    let count = run.load.files.div_ceil(LARGE_SHARE);
+    let count = run.load.beside_files;
     let (first, directory) =
         (rng.gen_range(0..=run.load.files - count), format!("moved{:08x}", rng.next_u32()));
     let lines = (work == Beside::Move).then_some(0..0);

@@ -9,6 +9,8 @@ const PEAK_CLIENTS: f64 = 9420.0;
 const PEAK_HOT_RATE: f64 = 1000.0;
 const PEAK_HOT_AGENTS: f64 = 300.0;
 const PEAK_CHECKOUTS: f64 = 10.0;
+/// A large change takes one file in this many: 60,000 of 1.5 million.
+const LARGE_SHARE: u32 = 25;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -51,6 +53,7 @@ pub struct Options {
     pub hot_rate: Option<f64>,
     pub seed: u64,
     pub beside: Option<Beside>,
+    pub beside_files: Option<u32>,
 }
 
 /// The whole load, over all the processes that make it.
@@ -68,6 +71,8 @@ pub struct Load {
     pub checkouts_per_s: f64,
     pub seed: u64,
     pub beside: Option<Beside>,
+    /// In a large change.
+    pub beside_files: u32,
 }
 
 impl Options {
@@ -85,9 +90,16 @@ impl Options {
             checkouts_per_s: 0.0,
             seed,
             beside,
+            beside_files: self.beside_files.unwrap_or(files.div_ceil(LARGE_SHARE)),
         };
         if seconds == 0 || files < 20 || load.clients == 0 {
             fail!(Invalid, "a run needs at least 1 second, 20 files and 1 client; raise what is too low");
+        }
+        if !(1..=files).contains(&load.beside_files) {
+            fail!(
+                Invalid,
+                "a large change takes from 1 to all {files} files; change --beside-files or --files"
+            );
         }
         if shape == Shape::Simple {
             return Ok(load);

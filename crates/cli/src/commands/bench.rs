@@ -55,6 +55,9 @@ pub struct Args {
     /// Do large or uneven work as well, through the middle half of the run
     #[arg(long, value_name = "WORK")]
     beside: Option<Beside>,
+    /// Files in a reformat or a move [default: one in 25]
+    #[arg(long, value_name = "N", requires = "beside")]
+    beside_files: Option<u32>,
     /// Leave out the final comparison of the regions' digests and of the count of operations
     #[arg(long)]
     no_digests: bool,
@@ -107,8 +110,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let records = args.merge.iter().map(|file| read(file).with_context(|| format!("reading {file:?}")));
         return conclude(&Summary::of(&records.collect::<Result<Vec<_>>>()?, &questions)?, cx);
     }
-    let Args { shape, seconds, files, clients, hot_agents, hot_rate, seed, beside, .. } = args;
-    let options = Options { shape, seconds, files, clients, hot_agents, hot_rate, seed, beside };
+    let Args { shape, seconds, files, clients, hot_agents, hot_rate, seed, beside, beside_files, .. } = args;
+    let options =
+        Options { shape, seconds, files, clients, hot_agents, hot_rate, seed, beside, beside_files };
     let share = Share { region: args.region, part: args.part.0, parts: args.part.1 };
     let searches = args.rate.is_none() && shape != Shape::Simple && !args.setup_only;
     if searches && (share != Share::default() || args.start_at.is_some() || args.report.is_some()) {

@@ -17,7 +17,7 @@ use crate::routes::{Route, Routes, Turn};
 /// A node's toll is waited out without asking it again, if it is this fresh.
 const FRESH: Duration = Duration::from_millis(100);
 /// A call goes to a node that has no toll, rather than wait 1 to 3 times this for the first.
-const WORTH_A_DETOUR: Duration = Duration::from_millis(100);
+const WORTH_A_DETOUR: Duration = Duration::from_millis(60);
 /// The largest write whose time says how busy its node is.
 const SMALL_WRITE: usize = 16 << 10;
 /// A new grant may take this long to reach every node.

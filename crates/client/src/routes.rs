@@ -117,12 +117,14 @@ impl Routes {
         let layout = &self.layout.layout;
         let (mut chosen, mut holders) = (Vec::with_capacity(self.regions.len() + 2), Vec::new());
         let reach = if matches!(route, Route::Home) { 1 } else { self.regions.len() };
-        let mut regions: Vec<&Region> = self.regions.iter().cycle().skip(turn.region).take(reach).collect();
-        regions[1..].sort_by_cached_key(|region| match region.quickest.load(Relaxed) {
+        let away = |region: &Region| match region.quickest.load(Relaxed) {
             0 => UNTRIED_MICROS,
             micros => micros,
-        });
-        for (distance, region) in regions.into_iter().enumerate() {
+        };
+        let regions = self.regions.iter().cycle().skip(turn.region).take(reach);
+        let mut regions = Vec::from_iter(regions.map(|region| (away(region), region)));
+        regions[1..].sort_by_key(|(micros, _)| *micros);
+        for (distance, (_, region)) in regions.into_iter().enumerate() {
             let (suitable, first) = match route {
                 Route::Any | Route::Home => (&region.nodes, turn.reads % region.nodes.len().min(HELPERS)),
                 Route::Write => (&region.writers, turn.writes),
@@ -151,7 +153,9 @@ impl Routes {
         if !matches!(route, Route::Home) && !chosen.contains(&self.entry) {
             chosen.push(self.entry);
         }
-        chosen.sort_by_cached_key(|&node| route.liveness(self.peer(node)).is_suspect());
+        let silent =
+            Vec::from_iter(chosen.extract_if(.., |node| route.liveness(self.peer(*node)).is_suspect()));
+        chosen.extend(silent);
         chosen
     }
 

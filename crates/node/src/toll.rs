@@ -12,20 +12,20 @@ use tokio::time::Instant;
 
 const TICK: Duration = Duration::from_millis(50);
 /// The delay that a toll aims for, in seconds. About as much again is spent unseen, in the socket.
-const TARGET: f64 = 0.008;
-/// There is no toll until the delay has mostly been half as high again for this long, so a hiccup costs none.
+const TARGET: f64 = 0.015;
+/// There is no toll until the delay has mostly been above it for this long, so a hiccup costs none.
 const ONSET: Duration = Duration::from_secs(1);
 /// Fewer requests in hand than this are not a queue, however slow each is, as with a cold disk.
-const SHORT_QUEUE: f64 = 32.0;
+const SHORT_QUEUE: f64 = 48.0;
 /// Requests come in bursts, so the delay is averaged over about this many seconds.
 const SMOOTHING: f64 = 0.1;
 /// How fast the toll moves for each second of delay off the target. Much more would swing, as the write and
 /// the read-back come a round trip after the reads that were let in.
-const GAIN: f64 = 10.0;
-const STEEPEST: f64 = 0.7;
+const GAIN: f64 = 12.0;
 /// The share of the toll that goes each second while there is no queue.
 const RELIEF: f64 = 0.5;
-const LONGEST_SAMPLE: Duration = Duration::from_millis(250);
+/// A few requests that were caught by a paused thread are not a queue either.
+const LONGEST_SAMPLE: Duration = Duration::from_millis(60);
 const HIGHEST: Duration = Duration::from_secs(10);
 /// Work that finishes something pays only what is above this.
 const HEAD_START: Duration = Duration::from_secs(3);
@@ -92,11 +92,11 @@ impl State {
         let busy = span.min(2 * TICK);
         if self.standing < ONSET {
             self.standing =
-                if delay > 1.5 * TARGET { self.standing + busy } else { self.standing.saturating_sub(span) };
+                if delay > TARGET { self.standing + busy } else { self.standing.saturating_sub(span) };
             return;
         }
         let change = match delay - TARGET {
-            excess if excess > 0.0 => STEEPEST.min(GAIN * excess) * busy.as_secs_f64(),
+            excess if excess > 0.0 => GAIN * excess * busy.as_secs_f64(),
             lack => lack * (GAIN + RELIEF * self.seconds / TARGET) * span.as_secs_f64(),
         };
         self.seconds = (self.seconds + change).clamp(0.0, HIGHEST.as_secs_f64());

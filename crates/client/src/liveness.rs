@@ -11,7 +11,11 @@ use tokio::time::{Instant, sleep};
 pub(crate) const LONG_DELAY: Duration = Duration::from_secs(2);
 /// How long a silent node is tried last. By then its link has noticed if it is frozen or cut off.
 const SUSPICION: Duration = Duration::from_secs(2);
-/// How long it is believed that a node is slow, busy or catching up.
+/// After that, or after a refusal, one call in this long tries the node, until it answers.
+const PROBE: Duration = Duration::from_millis(100);
+/// Clients return over this long to a node that was away, as it has to check their keys and fill its cache.
+const RETURN: Duration = Duration::from_secs(5);
+/// How long it is believed that a node is slow or busy.
 pub(crate) const MEMORY: Duration = Duration::from_secs(1);
 /// Between two looks at a node that holds a call.
 const WATCH: Duration = Duration::from_millis(25);
@@ -23,7 +27,9 @@ pub(crate) struct Liveness(Mutex<Seen>);
 #[derive(Default)]
 struct Seen {
     answered: Option<Instant>,
-    suspected_until: Option<Instant>,
+    /// Since when, and until the next probe.
+    suspected: Option<(Instant, Instant)>,
+    returned: Option<Instant>,
     /// A moving average, and when it last moved.
     latency: Option<(Duration, Instant)>,
 }
@@ -31,8 +37,11 @@ struct Seen {
 impl Liveness {
     /// Any answer clears a node.
     pub(crate) fn note_answer(&self) {
-        let mut seen = self.0.lock();
-        (seen.answered, seen.suspected_until) = (Some(Instant::now()), None);
+        let (mut seen, now) = (self.0.lock(), Instant::now());
+        seen.answered = Some(now);
+        if seen.suspected.take().is_some_and(|(since, _)| now - since > MEMORY) {
+            seen.returned = Some(now);
+        }
     }
 
     pub(crate) fn note_latency(&self, time: Duration) {
@@ -48,12 +57,34 @@ impl Liveness {
         self.suspect_for(SUSPICION);
     }
 
-    pub(crate) fn suspect_for(&self, time: Duration) {
-        self.0.lock().suspected_until = Some(Instant::now() + time);
+    /// It cannot be reached, or is catching up. Finding that out again costs a call no time.
+    pub(crate) fn note_absence(&self) {
+        self.suspect_for(PROBE);
+    }
+
+    fn suspect_for(&self, time: Duration) {
+        let (mut seen, now) = (self.0.lock(), Instant::now());
+        seen.suspected = Some((seen.suspected.map_or(now, |(since, _)| since), now + time));
     }
 
     pub(crate) fn is_suspect(&self) -> bool {
-        self.0.lock().suspected_until.is_some_and(|until| Instant::now() < until)
+        self.0.lock().suspected.is_some()
+    }
+
+    /// Whether a call by the client with this `lot`, from 0 to 1, should try others first.
+    pub(crate) fn is_avoided(&self, lot: f64) -> bool {
+        let seen = &mut *self.0.lock();
+        match &mut seen.suspected {
+            Some((_, probe)) if *probe <= Instant::now() => {
+                *probe = Instant::now() + PROBE;
+                false
+            }
+            Some(_) => true,
+            None => {
+                seen.returned.take_if(|returned| returned.elapsed() > RETURN);
+                seen.returned.is_some_and(|returned| returned.elapsed() < RETURN.mul_f64(lot))
+            }
+        }
     }
 
     /// How long it has answered nothing, as far as the calls since `asked` tell.

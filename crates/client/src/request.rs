@@ -121,7 +121,7 @@ impl Client {
     fn avoid_toll(&self, routes: &Routes, candidates: &mut [NodeId], retry: &Retry) -> Option<Duration> {
         let toll = routes.peer(candidates[0]).toll(FRESH).filter(|&toll| toll > retry.began.elapsed())?;
         // By client, so that the reads for one edit choose alike.
-        let patience = WORTH_A_DETOUR.mul_f64(1.0 + (self.turn.writes % 64) as f64 / 32.0);
+        let patience = WORTH_A_DETOUR.mul_f64(1.0 + 2.0 * self.turn.lot());
         let has_room = |peer: &Peer| peer.toll(3 * MEMORY).is_none() && !peer.reads.is_suspect();
         match candidates.iter().position(|&node| has_room(routes.peer(node))) {
             Some(other) if toll > patience && retry.last.is_none() => candidates[..=other].rotate_right(1),
@@ -164,7 +164,7 @@ impl Client {
             }
             Err(error) if error.code == Code::Unavailable => {
                 if approach.has_choice {
-                    liveness.suspect_for(HEDGE_DELAY);
+                    liveness.note_absence();
                 }
             }
             _ => liveness.note_answer(),

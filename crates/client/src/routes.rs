@@ -59,6 +59,13 @@ pub(crate) struct Turn {
     pub(crate) round: usize,
 }
 
+impl Turn {
+    /// From 0 to 1. Clients with a low one are the first to move.
+    pub(crate) fn lot(&self) -> f64 {
+        self.writes as f64 / f64::from(u16::MAX)
+    }
+}
+
 impl Routes {
     /// Processes with different `seed`s prefer different nodes, among those that share a shard.
     pub(crate) fn new(signed: SignedLayout, peers: Vec<Arc<Peer>>, entry: NodeId, seed: u64) -> Self {
@@ -153,15 +160,16 @@ impl Routes {
         if !matches!(route, Route::Home) && !chosen.contains(&self.entry) {
             chosen.push(self.entry);
         }
-        let silent =
-            Vec::from_iter(chosen.extract_if(.., |node| route.liveness(self.peer(*node)).is_suspect()));
+        let silent = Vec::from_iter(
+            chosen.extract_if(.., |node| route.liveness(self.peer(*node)).is_avoided(turn.lot())),
+        );
         chosen.extend(silent);
         chosen
     }
 
     /// Each client has its own margin, so the slower a writer is, the more of its clients leave it.
     fn is_slower(&self, own: NodeId, other: NodeId, turn: Turn) -> bool {
-        let margin = LEAST_MARGIN * (1 + turn.writes as u32 / 4096);
+        let margin = LEAST_MARGIN.mul_f64(1.0 + 15.0 * turn.lot());
         let [own, other] = [own, other].map(|node| self.peer(node).writes.latency());
         own.zip(other).is_some_and(|(own, other)| own > other + margin)
     }

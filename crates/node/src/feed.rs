@@ -20,6 +20,8 @@ use crate::{Node, sized};
 
 /// A feed with nothing to send says so after this long, so that silence means trouble.
 pub const FEED_WAIT: Duration = Duration::from_millis(100);
+/// Or after this long, if the group has had nothing for a while.
+pub const IDLE_WAIT: Duration = Duration::from_secs(1);
 /// Of packs, before they are cut down.
 pub const FEED_BYTES: usize = 4 << 20;
 /// How many feeds are read and cut at once, which bounds their memory however many views catch up.
@@ -34,6 +36,7 @@ pub struct FeedRequest {
     pub after: Cut,
     /// The streams that it has no room for now.
     pub full: Vec<StreamId>,
+    pub is_idle: bool,
 }
 
 impl FeedRequest {
@@ -144,7 +147,7 @@ impl Node {
         };
         // Authors in this region are waiting to read their own packs back. The others' can ride along.
         let (asked, is_own) = (Instant::now(), |last: &Position| topology.is_near(last.stream.writer()));
-        if timeout(FEED_WAIT, until(&|_| true)).await.is_ok() {
+        if timeout(if request.is_idle { IDLE_WAIT } else { FEED_WAIT }, until(&|_| true)).await.is_ok() {
             tokio::select! {
                 biased;
                 () = until(&is_own) => {}

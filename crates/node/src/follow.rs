@@ -16,7 +16,7 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::answer::SLOW_HEDGE_DELAY;
-use crate::feed::{FEED_WAIT, Fed, FeedRequest};
+use crate::feed::{FEED_WAIT, Fed, FeedRequest, IDLE_WAIT};
 use crate::inbox::Inbox;
 use crate::packer::pause_until;
 use crate::peers::{Lane, PeerCall};
@@ -32,6 +32,8 @@ const TICK: Duration = Duration::from_millis(250);
 const RETRY: Duration = Duration::from_millis(50);
 /// How long a feed stays with another holder before it tries the nearest again.
 const DETOUR: Duration = Duration::from_secs(2);
+/// A group that has had nothing new for this many answers is asked less often.
+const IDLE_ANSWERS: u32 = 20;
 const SETTLE_INTERVAL: Duration = Duration::from_millis(100);
 const SETTLE_FILES: usize = 256;
 const SETTLERS: usize = 3;
@@ -67,6 +69,14 @@ struct Detour {
     to: Option<(NodeId, Instant)>,
     /// The last answer held all that its sender had, and all of it was wanted.
     is_drained: bool,
+    /// How many answers in a row were empty.
+    empty: u32,
+}
+
+impl Detour {
+    fn is_idle(&self) -> bool {
+        self.empty >= IDLE_ANSWERS
+    }
 }
 
 impl LiveView {
@@ -310,13 +320,13 @@ impl Node {
                 let after = inbox.received.iter().filter(|last| in_group(last.stream)).collect();
                 (after, inbox.full_streams().filter(|&stream| in_group(stream)).collect())
             };
-            let has_room = full.is_empty();
-            let call = PeerCall::Feed(FeedRequest { group, shards: live.view.shards(), after, full });
+            let (has_room, is_idle) = (full.is_empty(), detour.lock().is_idle());
+            let call = PeerCall::Feed(FeedRequest { group, shards: live.view.shards(), after, full, is_idle });
             let mut route = self.feeders(&topology, group);
             if let Some((holder, _)) = detour.lock().to.filter(|(_, since)| since.elapsed() < DETOUR) {
                 route.sort_by_key(|&id| id != holder);
             }
-            let delay = if is_behind { SLOW_HEDGE_DELAY } else { HEDGE_DELAY.max(2 * FEED_WAIT) };
+            let delay = if is_behind || is_idle { SLOW_HEDGE_DELAY } else { HEDGE_DELAY.max(2 * FEED_WAIT) };
             let answer = hedged(route.iter().copied(), delay, |to| {
                 let fed =
                     self.ask_feeder(if more_waits { Lane::Bulk } else { Lane::Usual }, to, group, &call);
@@ -330,6 +340,8 @@ impl Node {
             {
                 let mut detour = detour.lock();
                 detour.is_drained = has_room && !more;
+                detour.empty =
+                    if detour.is_drained && slices.is_empty() { detour.empty.saturating_add(1) } else { 0 };
                 if holder != route[0] {
                     detour.to = Some((holder, Instant::now()));
                 }
@@ -358,7 +370,8 @@ impl Node {
                 theirs.join(&self.call_within(TICK, to, &PeerCall::Borrowed).await.unwrap_or_default());
             }
             let holder = stand_in.unwrap_or(holder);
-            sleep(TICK).await;
+            let pause = if detour.lock().is_idle() { IDLE_WAIT } else { TICK };
+            sleep(pause).await;
             let missed = theirs.beyond(&live.inbox.lock().received);
             let mut detour = detour.lock();
             if detour.is_drained

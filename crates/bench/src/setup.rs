@@ -68,13 +68,11 @@ pub async fn agents(sponsor: &Client, numbers: &[u32]) -> Result<Vec<Agent>> {
     Ok(agents)
 }
 
-/// Proves each key to its region's nodes, as a client that has been running has done long ago.
+/// Proves each key to the nodes that it will use, as a client that has been running has done long ago.
 pub async fn greet(agents: &[Agent]) {
-    let signed = agents[0].client.cluster().layout();
-    let regions = signed.layout.regions();
     let mut clients = Vec::new();
     for agent in agents {
-        let nodes = signed.layout.in_region(&regions[agent.region]);
+        let nodes = agent.client.usual_nodes().into_iter();
         clients.extend(nodes.map(|node| agent.client.on_node(node).without_retries()));
     }
     // A node that is down is greeted when it is next used.

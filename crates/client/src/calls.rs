@@ -1,6 +1,6 @@
 //! A typed method for each of a node's calls that reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{Author, Call, Changed, Conflicted, Listed, NodeStatus, Page, Reply};
@@ -8,6 +8,7 @@ use ogv_core::api::{Summary, Target, Welcome};
 use ogv_core::{Cut, Digests, FileView, NodeId, OpId, RepoPath, Result, Shard, Signed};
 use ogv_core::{Receipt, SignedLayout, Token, Wanted, fail};
 
+use crate::routes::Route;
 use crate::{Client, Stream, reply, start, wrong_reply};
 
 const PAGE: u32 = 1000;
@@ -172,6 +173,16 @@ impl Client {
             }
         }
         Ok(found)
+    }
+
+    /// The nodes of its region that this client reads from and writes to while none fails.
+    pub fn usual_nodes(&self) -> BTreeSet<NodeId> {
+        let routes = self.cluster.routes();
+        let layout = &routes.layout.layout;
+        let writers =
+            layout.in_region(&routes.regions[self.turn.region].name).filter(|&id| layout.takes_writes(id));
+        let first = |route| routes.candidates(route, self.turn).first().copied();
+        Shard::all().map(Route::Shard).chain([Route::Any]).filter_map(first).chain(writers).collect()
     }
 
     /// The places of `shards`, in batches of at most `size` that one node can answer alone.

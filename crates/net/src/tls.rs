@@ -25,8 +25,6 @@ const CLIENT: &[u8] = b"ogv/1";
 const PEER: &[u8] = b"ogv-peer/1";
 const BINDING_LABEL: &[u8] = b"EXPORTER-ogv-binding";
 const HANDSHAKE: Duration = Duration::from_secs(10);
-/// After this, the earlier handshake may be one that the network has lost.
-const TURN_WAIT: Duration = Duration::from_secs(3);
 
 /// Buffered, because rustls asks the socket for only 4 KiB at a time.
 pub type TlsStream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
@@ -36,7 +34,7 @@ pub type TlsStream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
 pub struct Tls {
     connector: TlsConnector,
     /// By address. Attempts to connect overlap, but a node that takes the socket is only busy, and more
-    /// handshakes would make it busier. So they wait here for the first.
+    /// sockets would make it busier. So they wait here for the first.
     turns: Arc<Mutex<BTreeMap<String, Weak<Semaphore>>>>,
 }
 
@@ -69,8 +67,9 @@ impl Tls {
 
     async fn stream_in_turn(&self, address: &str, turns: &Semaphore) -> Result<TlsStream> {
         let connecting = async {
+            drop(turns.acquire().await);
             let socket = prepare(TcpStream::connect(address).await?)?;
-            let _turn = tokio::time::timeout(TURN_WAIT, turns.acquire()).await;
+            let _turn = turns.acquire().await;
             self.connector.connect(ServerName::try_from(NODE_NAME).expect("it is a DNS name"), socket).await
         };
         connecting.await.map(TlsStream::Client).map_err(|cause| self.explain(address, cause))

@@ -321,7 +321,8 @@ impl Node {
                 (after, inbox.full_streams().filter(|&stream| in_group(stream)).collect())
             };
             let (has_room, is_idle) = (full.is_empty(), detour.lock().is_idle());
-            let call = PeerCall::Feed(FeedRequest { group, shards: live.view.shards(), after, full, is_idle });
+            let call =
+                PeerCall::Feed(FeedRequest { group, shards: live.view.shards(), after, full, is_idle });
             let mut route = self.feeders(&topology, group);
             if let Some((holder, _)) = detour.lock().to.filter(|(_, since)| since.elapsed() < DETOUR) {
                 route.sort_by_key(|&id| id != holder);
@@ -334,6 +335,7 @@ impl Node {
             });
             let Ok((holder, Fed { slices, more })) = answer.await else {
                 is_behind = false;
+                live.relay.miss(group);
                 sleep(RETRY).await;
                 continue;
             };

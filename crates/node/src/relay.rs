@@ -15,9 +15,10 @@ use crate::Node;
 
 /// A leader with nothing to send says so after this long.
 const RELAY_WAIT: Duration = Duration::from_millis(500);
-/// A leader stops vouching for a group that it has not heard from for this long. Being busy is no reason to:
-/// its followers have the same work to do, and would add to the stores'.
+/// A leader stops vouching for a group that it has failed to reach for this long, or has waited far longer for.
+/// That it or the stores are busy is no reason to: its followers would only add to the stores' work.
 const LATE: Duration = Duration::from_secs(3);
+const STUCK: Duration = Duration::from_secs(30);
 /// A follower keeps its turn at the stores for as long as it asks this often.
 const TURN: Duration = Duration::from_secs(3);
 const ANSWER_BYTES: usize = 1 << 20;
@@ -47,8 +48,8 @@ pub struct Relay {
     /// Only a view that may have to feed others keeps one.
     ring: Mutex<Option<Ring>>,
     grown: Notify,
-    /// When each group's feed last answered.
-    heard: Mutex<BTreeMap<usize, Instant>>,
+    /// When each group's feed last answered, and for how long after that it is vouched for.
+    heard: Mutex<BTreeMap<usize, (Instant, Duration)>>,
     /// The follower that is catching up from the stores, and when it last asked.
     straggler: Mutex<Option<(NodeId, Instant)>>,
 }
@@ -130,12 +131,17 @@ impl Relay {
     }
 
     pub fn hear_from(&self, group: usize) {
-        self.heard.lock().insert(group, Instant::now());
+        self.heard.lock().insert(group, (Instant::now(), STUCK));
+    }
+
+    /// No holder of `group` could be reached.
+    pub fn miss(&self, group: usize) {
+        self.heard.lock().entry(group).and_modify(|(_, grace)| *grace = LATE);
     }
 
     fn late(&self, groups: usize) -> Vec<usize> {
         let (heard, now) = (self.heard.lock(), Instant::now());
-        (0..groups).filter(|group| heard.get(group).is_none_or(|&at| now > at + LATE)).collect()
+        (0..groups).filter(|group| heard.get(group).is_none_or(|&(at, grace)| now > at + grace)).collect()
     }
 
     fn next_for(&self, follower: NodeId, batches: Option<Vec<Bytes>>, more: bool) -> Next {
@@ -197,6 +203,18 @@ mod tests {
         assert_eq!(sent, Vec::from_iter((1..=100).map(batch)));
         assert!(ring.bytes <= 4000);
         assert_eq!(ring.after(&Cut::from_iter([pack(10)])), (None, Cut::from_iter([pack(100)])));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_group_is_late_once_it_cannot_be_reached_and_not_for_being_slow() {
+        let relay = Relay::default();
+        (0..2).for_each(|group| relay.hear_from(group));
+        relay.miss(1);
+        assert_eq!(relay.late(3), [2]);
+        tokio::time::advance(2 * LATE).await;
+        assert_eq!(relay.late(3), [1, 2]);
+        tokio::time::advance(STUCK).await;
+        assert_eq!(relay.late(3), [0, 1, 2]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -228,17 +228,19 @@ impl LiveView {
         }
     }
 
-    async fn keep_committing(self: Arc<Self>, interval: Duration) -> Result<()> {
-        let (mut committed, mut synced) = (Instant::now(), self.view.log_bytes());
+    /// Nodes that started together do not commit together.
+    async fn keep_committing(self: Arc<Self>, interval: Duration, random: u64) -> Result<()> {
+        let first = interval / 16 * (1 + random as u32 % 16);
+        let (mut due, mut synced) = (Instant::now() + first, self.view.log_bytes());
         loop {
             sleep(TICK).await;
             if self.view.can_learn() {
                 let view = self.view.clone();
                 blocking(move || view.learn()).await;
             }
-            if committed.elapsed() >= interval && self.view.is_changed() {
+            if Instant::now() >= due && self.view.is_changed() {
                 self.view.commit().await?;
-                committed = Instant::now();
+                due = Instant::now() + interval;
             } else if self.view.log_bytes() > synced + (1 << 20) {
                 synced = self.view.log_bytes();
                 self.view.sync().await?;
@@ -254,7 +256,7 @@ impl Node {
         tasks.spawn(live.clone().keep_applying(self.clone()));
         tasks.spawn(live.clone().keep_settling());
         tasks.spawn(live.clone().keep_marking());
-        tasks.spawn(live.clone().keep_committing(self.tuning.commit_interval));
+        tasks.spawn(live.clone().keep_committing(self.tuning.commit_interval, self.random()));
         tasks.spawn(self.clone().keep_trailing(live.clone()));
         tasks.spawn(self.clone().keep_feeding(live.clone()));
         tasks.spawn(self.clone().catch_up(live.clone()));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ogv_core::{Code, Error, Hash, Result, Shard, ShardSet, codec, fail};
-use ogv_disk::blocking;
+use ogv_disk::{background, blocking};
 use ogv_view::View;
 use parking_lot::RwLock;
 use tokio::task::JoinHandle;
@@ -137,7 +137,8 @@ impl Node {
         let mut failed_before = false;
         loop {
             let node = self.clone();
-            let (error, is_damaged) = match blocking(move || node.open_view(shards)).await {
+            // The table's own threads start from this one, and so compact at its priority.
+            let (error, is_damaged) = match background(move || node.open_view(shards)).await {
                 Ok(view) => {
                     let error = self.serve_view(view).await;
                     // A disk that is full or fails once leaves the last commit whole. Twice is taken for damage.

@@ -6,8 +6,8 @@ use std::ops::Bound::{Included, Unbounded};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use hashbrown::HashTable;
-use ogv_core::{Entry, FileId, Leaves, RepoPath, Result, Shard, ShardSet, TrackKind};
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use ogv_core::{Entry, FileId, Leaves, RepoPath, Result, Shard, ShardSet, TrackKind, codec};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -35,8 +35,6 @@ pub struct File {
     /// If not, it has no rival at any cut.
     pub shared: bool,
     pub hashed: Option<Box<FileHashes>>,
-    /// Whether it was known to have no conflict of its own, when this was committed.
-    was_calm: bool,
 }
 
 /// The file's part of the running sums.
@@ -73,13 +71,41 @@ impl File {
 #[derive(Default)]
 struct Slot {
     file: File,
-    changed: bool,
+    /// The [`Files::epoch`] of its last change.
+    changed_in: u32,
     unsettled: bool,
+}
+
+/// In blocks, as moving them all to a larger one would hold up every reader.
+#[derive(Default)]
+struct Slots(Vec<Vec<Slot>>);
+
+const SLOTS_PER_BLOCK: usize = 4096;
+
+impl Slots {
+    fn len(&self) -> usize {
+        self.0.last().map_or(0, |last| (self.0.len() - 1) * SLOTS_PER_BLOCK + last.len())
+    }
+
+    fn push(&mut self, slot: Slot) {
+        match self.0.last_mut().filter(|last| last.len() < SLOTS_PER_BLOCK) {
+            Some(last) => last.push(slot),
+            None => self.0.push(vec![slot]),
+        }
+    }
+
+    fn at(&self, ix: FileIx) -> &Slot {
+        &self.0[ix as usize / SLOTS_PER_BLOCK][ix as usize % SLOTS_PER_BLOCK]
+    }
+
+    fn at_mut(&mut self, ix: FileIx) -> &mut Slot {
+        &mut self.0[ix as usize / SLOTS_PER_BLOCK][ix as usize % SLOTS_PER_BLOCK]
+    }
 }
 
 #[derive(Default)]
 pub struct Files {
-    slots: Vec<Slot>,
+    slots: Slots,
     /// For each file, the offset from which on it is known to be unchanged and without a conflict of its own:
     /// [`NOT_CALM`] if there is none, and 0 for another node's file. Sweeps read this instead of `slots`.
     calm_from: Vec<AtomicU64>,
@@ -88,28 +114,33 @@ pub struct Files {
     /// The files of this node's shards that are [`File::shared`].
     shared: Vec<FileIx>,
     shards: ShardSet,
-    by_id: HashTable<FileIx>,
+    /// Each with its [`short_hash`], so that the table grows without a look at any file.
+    by_id: HashTable<(u32, FileIx)>,
     claimants: BTreeMap<RepoPath, SmallVec<[FileIx; 4]>>,
     /// Since the last commit.
     changed: Vec<FileIx>,
+    /// One more than the commits that have begun.
+    epoch: u32,
+    /// While a commit collects its rows: those of the files that have changed again since it began.
+    before: Option<FxHashMap<FileIx, Vec<u8>>>,
     /// Files with patches that have not been reduced, oldest first.
     unsettled: VecDeque<FileIx>,
 }
 
 impl Files {
     pub fn load(rows: &Rows, shards: ShardSet) -> Result<Files> {
-        let mut files = Files { shards, ..Files::default() };
+        let mut files = Files { shards, epoch: 1, ..Files::default() };
         let mut claims = Vec::new();
-        for file in rows.committed::<File>(Key::File(0), Key::File(FileIx::MAX)) {
-            let file = file?;
+        for row in rows.committed::<(File, bool)>(Key::File(0), Key::File(FileIx::MAX)) {
+            let (file, was_calm) = row?;
             let ix = files.add(file.id);
             claims.extend(file.paths().map(|path| (path.clone(), ix)));
             let calm = file.hashed.as_ref().filter(|hashed| hashed.leaves.conflicts.is_none());
-            let calm_at = file.was_calm.then(|| file.touched()).or(calm.and_then(|hashed| hashed.of));
+            let calm_at = was_calm.then(|| file.touched()).or(calm.and_then(|hashed| hashed.of));
             if file.shared && files.serves(ix) {
                 files.shared.push(ix);
             }
-            files.slots[ix as usize].file = file;
+            files.slots.at_mut(ix).file = file;
             if files.serves(ix) {
                 files.set_restless(ix);
                 calm_at.inspect(|&touched| files.set_calm(ix, touched));
@@ -127,7 +158,9 @@ impl Files {
     }
 
     pub fn find(&self, id: FileId) -> Option<FileIx> {
-        self.by_id.find(FxBuildHasher.hash_one(id), |&ix| self.get(ix).id == id).copied()
+        let hash = short_hash(id);
+        let found = self.by_id.find(spread(hash), |&(other, ix)| other == hash && self.get(ix).id == id);
+        found.map(|&(_, ix)| ix)
     }
 
     pub fn find_or_add(&mut self, id: FileId) -> FileIx {
@@ -139,13 +172,13 @@ impl Files {
         self.slots.push(Slot { file: File { id, ..File::default() }, ..Slot::default() });
         self.calm_from.push(AtomicU64::new(0));
         self.restless.resize_with(self.slots.len().div_ceil(64), AtomicU64::default);
-        let hash = |&ix: &FileIx| FxBuildHasher.hash_one(self.slots[ix as usize].file.id);
-        self.by_id.insert_unique(hash(&ix), ix, hash);
+        let hash = short_hash(id);
+        self.by_id.insert_unique(spread(hash), (hash, ix), |&(hash, _)| spread(hash));
         ix
     }
 
     pub fn get(&self, ix: FileIx) -> &File {
-        &self.slots[ix as usize].file
+        &self.slots.at(ix).file
     }
 
     pub fn track(&self, ix: FileIx, kind: TrackKind) -> TrackId {
@@ -154,25 +187,39 @@ impl Files {
 
     /// The next commit saves the change.
     pub fn change(&mut self, ix: FileIx) -> &mut File {
-        let slot = &mut self.slots[ix as usize];
-        if !std::mem::replace(&mut slot.changed, true) {
+        let changed_in = std::mem::replace(&mut self.slots.at_mut(ix).changed_in, self.epoch);
+        if changed_in != self.epoch {
             self.changed.push(ix);
+            if changed_in + 1 == self.epoch && self.before.is_some() {
+                let row = self.row(ix);
+                self.before.get_or_insert_default().insert(ix, row);
+            }
         }
-        &mut slot.file
+        &mut self.slots.at_mut(ix).file
     }
 
     pub fn are_changed(&self) -> bool {
         !self.changed.is_empty()
     }
 
-    pub fn take_changed(&mut self) -> Vec<(FileIx, File)> {
-        let take = |ix: FileIx| {
-            let slot = &mut self.slots[ix as usize];
-            slot.changed = false;
-            let was_calm = *self.calm_from[ix as usize].get_mut() != NOT_CALM;
-            (ix, File { was_calm, ..slot.file.clone() })
-        };
-        std::mem::take(&mut self.changed).into_iter().map(take).collect()
+    /// Gives the files whose rows a commit must save. It can collect them while packs are applied.
+    pub fn begin_commit(&mut self) -> Vec<FileIx> {
+        (self.epoch, self.before) = (self.epoch + 1, Some(FxHashMap::default()));
+        std::mem::take(&mut self.changed)
+    }
+
+    /// As it was when the commit began.
+    pub fn row_to_commit(&self, ix: FileIx) -> Vec<u8> {
+        self.before.as_ref().and_then(|before| before.get(&ix).cloned()).unwrap_or_else(|| self.row(ix))
+    }
+
+    pub fn end_commit(&mut self) {
+        self.before = None;
+    }
+
+    /// The file, and whether it is known to have no conflict of its own.
+    fn row(&self, ix: FileIx) -> Vec<u8> {
+        codec::encode(&(self.get(ix), self.is_calm_since(ix, NOT_CALM - 1)))
     }
 
     /// Records the outcome of a file's name chain, and the paths that its newest patch claims.
@@ -270,7 +317,7 @@ impl Files {
         }
         if file.content.patches % LONG_CHAIN == LONG_CHAIN - 1 {
             self.unsettled.push_front(ix);
-        } else if !std::mem::replace(&mut self.slots[ix as usize].unsettled, true) {
+        } else if !std::mem::replace(&mut self.slots.at_mut(ix).unsettled, true) {
             self.unsettled.push_back(ix);
         }
     }
@@ -281,9 +328,18 @@ impl Files {
 
     pub fn take_unsettled(&mut self, most: usize) -> Vec<FileIx> {
         let taken: Vec<FileIx> = self.unsettled.drain(..most.min(self.unsettled.len())).collect();
-        taken.iter().for_each(|&ix| self.slots[ix as usize].unsettled = false);
+        taken.iter().for_each(|&ix| self.slots.at_mut(ix).unsettled = false);
         taken
     }
+}
+
+fn short_hash(id: FileId) -> u32 {
+    FxBuildHasher.hash_one(id) as u32
+}
+
+/// The table uses both ends of a hash.
+fn spread(hash: u32) -> u64 {
+    u64::from(hash).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
 /// What every path beneath `directory` starts with.

@@ -51,6 +51,9 @@ use crate::timeline::Timeline;
 /// A view in another format is rebuilt from the stores.
 pub const FORMAT: (u32, u32) = (2, ogv_reduce::CHECKPOINT_FORMAT);
 
+/// A commit collects this many rows before it lets packs be applied.
+const ROWS_PER_LOCK: usize = 256;
+
 #[derive(Clone)]
 pub struct Config {
     pub cluster: ClusterId,
@@ -162,15 +165,21 @@ impl View {
             view.rows.put_bytes(Key::Manifest, manifest);
             view.rows.freeze();
             state.committed_log_end = view.log.end();
-            Ok(state.files.take_changed())
+            let mut changed = state.files.begin_commit();
+            drop(state);
+            changed.sort_unstable();
+            let mut rows = Vec::with_capacity(changed.len());
+            for some in changed.chunks(ROWS_PER_LOCK) {
+                let files = &view.state.read().files;
+                rows.extend(some.iter().map(|&ix| (Key::File(ix), files.row_to_commit(ix))));
+            }
+            view.state.write().files.end_commit();
+            Ok(rows)
         });
         let changed = changed.await?;
         self.sync().await?;
         let view = self.clone();
-        background(move || {
-            view.rows.commit(changed.iter().map(|(ix, file)| (Key::File(*ix), codec::encode(file))))
-        })
-        .await
+        background(move || view.rows.commit(changed.into_iter())).await
     }
 
     /// Writes out the log. Doing so often keeps each sync short, so that packs do not wait behind it.

@@ -74,11 +74,34 @@ Each change was taken back in turn, by a model that had not written the test.
 | Appenders think for 8 ticks | Passes without, at three times the rate | No thinking |
 | One decision in flight | Passes without: 110 to 117 open. The fix to `take` was enough. | Kept, as it is the documented rule |
 | Latency varies, 300 agents | Passes with a fixed 1 tick (80 to 96 open) and a fixed 2 (313 to 326) | Run with a fixed tick too |
-| Latency varies, 1,200 appenders | **Fails** with a fixed tick: 1,127, 2,549, 3,962 and 5,336 open at each 750 ms, and 1,720 with two bots. Neither run ended within 100 s of real time. | An ignored test, and a limit in the manual |
+| Latency varies, 1,200 appenders | **Fails** with a fixed tick: 1,127, 2,549, 3,962 and 5,336 open at each 750 ms, and 1,720 with two bots. Neither run ended within 100 s of real time. | [Fixed](#ending-the-tie), and the test is unchanged |
 
-So the tie was a fault of the rules and not of the test, and it is not fixed. It needs little variation to end, but more than none:
+So the tie was a fault of the rules and not of the test. It needs little variation to end, but more than none:
 with one landing in 20 a tick late, open edits reached 1,888, and drained in 400 ms. With that, and with one in 5, the absorbing
 appenders drained but failed the test's check that open edits stay level. Both passed with two bots. These runs kept the thinking time.
 
 Real processes did not show it. With three nodes, three equal round trips of 70 ms, and 600 agents appending 900 lines a second for 20 s, at most
 32 conflicts were open, and they drained in 722 ms. That was one run, on a loaded machine, which adds variation of its own.
+
+## Ending the tie
+
+Depth works as a clock, and in lockstep every region's clock ticks at once, so each sees its own a step ahead. One step of lag is enough for good: the
+lagging region's edits then tie with the leader's older ones, and lose by their stamps. So a region must skip a step, or take two.
+
+**Skipping.** An append spends the last gap, so it always deepens the chain, unless it can never apply. One that also keeps the rival chain cannot, and it names
+no deeper parent. The region's decisions must wait too, as each is deeper than what it settles. One in sixteen goes on, or a rival chain that has ended would stop the file.
+
+| Who pauses | Lockstep, 1,200 absorbing appenders | One or two ticks |
+|---|---|---|
+| The region whose chain began later, for any chain | Drained, on the one seed tried | 4,540 appends a second, from 6,276 |
+| The same, for chains of four | Did not end on one seed of three. Once the chain's start is absorbed, each region takes its own for the older. | 6,276 |
+| One tip in four, by its id, for a rival side with six runs of lines | Six seeds of six | 5,342; one seed failed the check that open edits stay level. Absorbed lines made short chains look long. |
+| The same, if the chains parted 16 runs of gaps ago | Five of six stayed level | Five of six |
+| **8 runs** | Six of six; 8,150 to 10,150 a second | Six of six; 5,600 to 6,700 |
+
+The last row was chosen on those same six seeds, and the level check is noisy, so others may fail it. All of these that ended drained within 400 ms.
+
+**Leaping.** Pausing needs every appender to read every conflict, which real ones do not, and it did not help two bots, whose decisions keep the clock going. But a bot
+does see the tie, and can send a chain of empty edits in one batch. With 60 appends a tick that read no conflicts, the held chain passed 30 lines without
+that, and stayed at 10 with it, for one bot and for three, on six seeds. I first watched for one conflict that stayed open, and it never fired: an edit built on a settled
+one is filed under that one's right, so the id changes each round. Real processes have never shown the tie, so the leap has ended none there.

@@ -10,7 +10,10 @@ use globset::{GlobBuilder, GlobMatcher};
 use ogv_core::api::{Conflicted, Target};
 use ogv_core::{Code, Conflict, ConflictKind, EditId, Error, FileId, FileView, Hash, RepoPath, Result};
 use ogv_core::{TrackKind, Wanted, WantedConflicts, codec};
-use ogv_edit::{Decision, Draft, Grain, Versions, edits_to_merge, is_written_merge, lines_needed, versions};
+use ogv_edit::{
+    Decision, Draft, Grain, Outgoing, TieWatch, Versions, edits_to_merge, is_written_merge, lines_needed,
+    versions,
+};
 
 use crate::calls::PARALLEL;
 use crate::{Client, Landed};
@@ -71,6 +74,7 @@ struct Notes {
     first_line: u32,
     /// The state in which the file had nothing to decide. It is not tried again until that changes.
     given_up: Option<Hash>,
+    ties: TieWatch,
 }
 
 impl Resolver {
@@ -152,6 +156,12 @@ impl Job {
         }
         if draft.is_empty() {
             return Ok(None);
+        }
+        if notes.ties.sees_tie(&view) {
+            let (steps, about) =
+                (2 + (self.client.chance() * 32.0) as usize, self.client.about("End a tie between regions"));
+            let leap = self.client.signer().leap(&view, steps, &about)?;
+            self.client.submit(leap.iter().map(Outgoing::submission).collect()).await?;
         }
         self.client.land(draft, &format!("Resolve conflicts in {}", self.path)).await.map(Some)
     }

@@ -14,6 +14,7 @@ use crate::contest::{Contest, Held, contenders, find_conflict, in_tree, require_
 use crate::draft::has_lines;
 use crate::hunks::{FileDraft, Replacement, require_whole};
 use crate::line::is_opaque;
+use crate::tie::chain_to_pause_for;
 use crate::{Draft, Grain, is_written_merge};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -176,7 +177,9 @@ impl Draft {
         let Some(here) = originals.into_iter().find(|here| here.clone().any(is_mine)) else {
             return Ok(false);
         };
-        if chance * here.clone().count() as f64 >= 2.0 {
+        let odds = chance * here.clone().count() as f64;
+        // A decision is deeper than what it settles, so it would spoil a pause. But the other chain may end.
+        if odds >= 2.0 || odds >= 2.0 / 16.0 && chain_to_pause_for(view).is_some() {
             return Ok(false);
         }
         let contest = Contest::new(view, self.file(view));

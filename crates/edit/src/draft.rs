@@ -11,6 +11,7 @@ use ogv_core::{
 
 use crate::contest::in_tree;
 use crate::hunks::{FileDraft, Replacement, require_lines, require_whole};
+use crate::tie::chain_to_pause_for;
 use crate::{Change, diff_lines, is_binary, is_blob};
 
 /// Past this, a diff's hunks could outgrow an operation, and it is sent as one hunk.
@@ -110,7 +111,11 @@ impl Draft {
             }
             replacements.push(Replacement { at, pieces: Vec::from_iter(text_piece(text)) });
         }
-        self.replace(view, replacements, &[])
+        let appends = matches!(&replacements[..], [only] if only.at.start == end) && !self.changes(view.file);
+        match appends.then(|| chain_to_pause_for(view)).flatten() {
+            Some(rival) => self.file(view).append_behind(view, replacements, rival),
+            None => self.replace(view, replacements, &[]),
+        }
     }
 
     /// Like [`Draft::splice_all`], in order, for a caller that knows which lines to copy and sees to the

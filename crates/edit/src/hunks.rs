@@ -96,6 +96,20 @@ impl FileDraft {
         }
     }
 
+    /// Makes this draft's only edit an append that waits in `rival`'s conflict, and adds no depth of its own.
+    pub fn append_behind(
+        &mut self,
+        view: &FileView,
+        append: Vec<Replacement>,
+        rival: SourceIx,
+    ) -> Result<()> {
+        let makers = self.replace(view, append, &[])?;
+        self.parents.clear();
+        makers.into_iter().chain([0]).for_each(|source| _ = self.refer(view, source));
+        self.keep(view, &BTreeSet::from([rival]));
+        Ok(())
+    }
+
     /// Drops the quiet copies of `makers`, which would otherwise open as conflicts once those are built on.
     pub fn drop_copies(&mut self, view: &FileView, track: TrackKind, makers: &BTreeSet<SourceIx>) {
         for &(applied, copy) in view.quiet_copies.iter().filter(|(applied, _)| makers.contains(applied)) {

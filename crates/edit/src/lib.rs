@@ -16,6 +16,7 @@ mod merge;
 mod moves;
 pub mod predict;
 mod seal;
+mod tie;
 mod undo;
 mod weave;
 
@@ -27,3 +28,4 @@ pub use draft::Draft;
 pub use merge::{Grain, merge};
 pub use moves::{Sketch, pair_moves};
 pub use seal::{About, Outgoing, Sealed, Signer};
+pub use tie::TieWatch;

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use ogv_core::api::Target;
 use ogv_core::*;
-use ogv_edit::{About, Decision, Draft, Signer};
+use ogv_edit::{About, Decision, Draft, Signer, TieWatch};
 use ogv_reduce::Repository;
 use ogv_reduce::plain::Replay;
 use rand::prelude::*;
@@ -64,6 +64,18 @@ impl Fleet {
         self.busy_until[agent] = self.landing[agent % 3];
         self.ops.extend(sealed.operations().cloned());
         sealed.edits().next().map(|(id, _)| id)
+    }
+
+    /// As `ogv resolve` does when it sees a tie.
+    fn leap(&mut self, agent: usize, view: &FileView) {
+        let about = About { stamp: self.tick * TICK_MS, ..About::default() };
+        for step in self.agents[agent].leap(view, self.rng.gen_range(2..34), &about).unwrap() {
+            for region in 0..3 {
+                let due = self.landing[agent % 3] + u64::from(region != agent % 3);
+                self.arrivals.entry((due, region)).or_default().push(self.ops.len());
+            }
+            self.ops.push(step.signed);
+        }
     }
 
     fn advance(&mut self) {
@@ -250,7 +262,49 @@ fn twelve_hundred_appenders_are_absorbed_by_two_bots() {
 }
 
 #[test]
-#[ignore = "a known fault: each region keeps its own chain, and the open edits grow; see docs/conflicts.md"]
 fn twelve_hundred_appenders_with_regions_in_lockstep() {
     append_at_one_place(0, 1..=1);
+}
+
+/// The appenders read no conflicts, so none gives way, and only the bots can end the tie.
+#[test]
+fn bots_end_a_tie_between_regions_in_lockstep() {
+    const AGENTS: usize = 300;
+
+    for bots in [1, 3] {
+        let mut fleet = Fleet::new(AGENTS + bots, "log\n".into(), 1..=1);
+        let (mut watches, mut written) = (Vec::from_iter((0..bots).map(|_| TieWatch::default())), 0);
+        let mut longest_chain = 0;
+        let end = fleet.run(3, |fleet, polled, loaded| {
+            for (region, (view, _)) in polled.iter().enumerate() {
+                let blind = FileView { conflicts: Vec::new(), ..view.clone() };
+                for agent in (region..AGENTS).step_by(3).take(if loaded { 20 } else { 0 }) {
+                    let mut draft = Draft::new();
+                    draft.splice(&blind, view.total_lines..view.total_lines, format!("{written}\n")).unwrap();
+                    fleet.send(agent, draft);
+                    written += 1;
+                }
+                let held = view.conflicts.iter().flat_map(|it| &it.contenders).filter(|each| !each.in_tree);
+                let lengths = held.filter_map(|each| match &each.proposal {
+                    Proposal::Hunks(sides) if each.settles.is_empty() => {
+                        Some(count_lines(&sides[0].lines.text))
+                    }
+                    _ => None,
+                });
+                longest_chain = lengths.fold(longest_chain, u32::max);
+                let Some(watch) = watches.get_mut(region) else { continue };
+                if watch.sees_tie(view) {
+                    fleet.leap(AGENTS + region, view);
+                }
+                let mut draft = Draft::new();
+                for conflict in &view.conflicts {
+                    draft.decide(view, &[], conflict.id, &Decision::All).ok();
+                }
+                fleet.send(AGENTS + region, draft);
+            }
+            assert!(longest_chain < 30, "{bots} bots: the regions stay apart");
+        });
+        println!("{bots} bots: the longest held chain had {longest_chain} lines");
+        assert_eq!(distinct_lines(&end).len(), written + 1, "a line is lost");
+    }
 }

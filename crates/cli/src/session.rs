@@ -159,7 +159,7 @@ impl Context {
             }
             let message = format!(
                 "not every replica group was heard, so acknowledged work could be left out; \
-                 see `ogv cluster status` and try again, or name a cut with --at or --after\ncause: {cause}"
+                 see `ogv cluster status` and try again, or name a cut with --after\ncause: {cause}"
             );
             ogv_core::Error { message, ..cause }
         })?;

@@ -3,6 +3,7 @@
 //! A [`Draft`] gathers changes and decisions, each made against a [`FileView`](ogv_core::FileView), and
 //! [`Draft::seal`] signs them. Nothing here opens a file or a socket, reads a clock or draws a random number.
 
+mod beside;
 mod blend;
 mod chunk;
 mod contest;
@@ -20,6 +21,7 @@ mod tie;
 mod undo;
 mod weave;
 
+pub use beside::{Beside, changes_beside};
 pub use chunk::{Chunks, is_binary, is_blob};
 pub use contest::is_written_merge;
 pub use decide::{Decision, Versions, edits_to_merge, lines_needed, other_files, versions};

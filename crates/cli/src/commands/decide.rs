@@ -6,8 +6,8 @@ use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
 use ogv_client::Client;
 use ogv_core::api::Target;
-use ogv_core::{Conflict, ConflictKind, FileView, TrackKind, Wanted, WantedConflicts, fail};
-use ogv_edit::{Decision, Draft, Versions, edits_to_merge, versions};
+use ogv_core::{Conflict, ConflictId, ConflictKind, FileView, TrackKind, Wanted, WantedConflicts, fail};
+use ogv_edit::{Decision, Draft, Versions, changes_beside, edits_to_merge, versions};
 
 use crate::context::Context;
 use crate::merge_tool;
@@ -32,6 +32,9 @@ pub struct Args {
     /// See at least this token first
     #[arg(long, value_name = "TOKEN")]
     after: Option<String>,
+    /// Decide it as it was at this token, such as the one from `conflicts`; later work is left alone
+    #[arg(long, value_name = "TOKEN|TAG", conflicts_with = "after")]
+    at: Option<String>,
     #[command(flatten)]
     labels: LabelArgs,
 }
@@ -58,9 +61,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     client.observe(&args.after.as_deref().map(str::parse).transpose()?.unwrap_or_default())?;
     let Choice { keep, all, file, tool } = &args.choice;
     let merged = file.as_deref().map(read).transpose()?;
-    let request = ("decide", &args.id, keep, all, &merged, tool);
+    let request = ("decide", &args.id, &args.at, keep, all, &merged, tool);
     let landed =
-        Outbox::of(&client)?.land(&request, async || draft(&args, merged.clone(), &client).await).await?;
+        Outbox::of(&client)?.land(&request, async || draft(&args, merged.clone(), &client, cx).await).await?;
     cx.print_landed(&landed)?;
     if cx.home()?.is_some() && !cx.json {
         hint("`ogv sync` brings the result into your files");
@@ -69,7 +72,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 }
 
 /// The decision, and its message.
-async fn draft(args: &Args, merged: Option<Bytes>, client: &Client) -> Result<(Draft, String)> {
+async fn draft(args: &Args, merged: Option<Bytes>, client: &Client, cx: &Context) -> Result<(Draft, String)> {
+    let client = &match &args.at {
+        Some(at) => client.at_named(at).await?,
+        None => client.clone(),
+    };
     let (file, id) = client.find_conflict(&args.id).await?;
     let view = client
         .read(Target::File(file), Wanted { conflicts: WantedConflicts::All, ..Wanted::default() })
@@ -82,12 +89,39 @@ async fn draft(args: &Args, merged: Option<Bytes>, client: &Client) -> Result<(D
             let kept = client.contender(&view, conflict, name).await?;
             (Decision::Keep(kept), format!("Keep {}", kept.op.short()))
         }
-        (_, Some(merged), _) => (Decision::File(merged), "Merge".into()),
+        (_, Some(merged), _) => {
+            let source =
+                args.choice.file.as_deref().and_then(|file| cx.home().ok().flatten().and(cx.path(file).ok()));
+            if args.at.is_none() {
+                refuse_stale_merge(&view, id, &merged, source.as_ref() == Some(&view.last_entry.path))?;
+            }
+            (Decision::File(merged), "Merge".into())
+        }
         (.., Some(tool)) => (Decision::File(merge_with(tool, &view, conflict)?), "Merge".into()),
         _ => (Decision::All, "Keep every block".into()),
     };
     let message = args.message.clone().unwrap_or_else(|| format!("{how} in {}", view.last_entry.path));
     Ok((client.deciding(&view, id, &decision).await?, message))
+}
+
+/// A whole file says nothing of the version that it was made from, so it could undo work that its author never saw.
+fn refuse_stale_merge(
+    view: &FileView,
+    conflict: ConflictId,
+    merged: &[u8],
+    is_checked_out: bool,
+) -> Result<()> {
+    let changes = changes_beside(view, conflict, merged)?;
+    // A working copy's file may be of any age.
+    if let Some(change) = changes.iter().find(|change| is_checked_out || change.undoes_newer) {
+        fail!(
+            Invalid,
+            "the file also differs from the tree at line {}, outside the conflict, and may undo work there; \
+             merge again from `ogv cat`, or give --at with the token of the version that you started from",
+            change.line + 1
+        );
+    }
+    Ok(())
 }
 
 fn read(file: &Path) -> Result<Bytes> {

@@ -5,7 +5,7 @@ use ogv_edit::Draft;
 
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::session::label;
+use crate::session::{ReadArgs, label};
 
 /// Take back an operation, an author's work or a run
 ///
@@ -24,13 +24,21 @@ pub struct Args {
     /// Every operation with this label
     #[arg(long = "label", group = "undone", value_name = "K=V", value_parser = label)]
     labels: Vec<(String, String)>,
+    /// Go on with this token's work and all within reach, even if a replica group does not answer
+    #[arg(long, value_name = "TOKEN")]
+    after: Option<String>,
     /// Why [default: what is undone]
     #[arg(short, long)]
     message: Option<String>,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let client = cx.connect_latest().await?;
+    let cut = ReadArgs { after: args.after.clone(), at: None };
+    // "Every operation" must not quietly mean some of them.
+    let client = if args.op.is_none() { cx.read_everything(&cut).await? } else { cx.read(&cut).await? };
+    if args.after.is_some() {
+        client.latest().await?;
+    }
     let request = ("undo", &args.op, &args.author, &args.labels);
     cx.print_landed(&Outbox::of(&client)?.land(&request, async || draft(&args, &client).await).await?)
 }

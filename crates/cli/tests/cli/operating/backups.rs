@@ -65,9 +65,13 @@ fn nothing_that_is_kept_leaves_out_a_group_unless_its_cut_is_named() {
     cluster.nodes[2].signal("STOP");
 
     let partial = east.json(&["digest"]);
-    for command in
-        [&["bundle", "export", "backup"][..], &["tag", "v1"], &["verify"], &["git", "export", "out"]]
-    {
+    for command in [
+        &["bundle", "export", "backup"][..],
+        &["tag", "v1"],
+        &["verify"],
+        &["git", "export", "out"],
+        &["undo", "--author", "bot"],
+    ] {
         let args = [&["--timeout", "3"], command].concat();
         assert_refused(&east, &args, "unavailable", "not every replica group was heard");
     }

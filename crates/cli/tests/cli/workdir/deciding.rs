@@ -41,6 +41,24 @@ fn a_file_records_a_merge() {
 }
 
 #[test]
+fn a_merged_file_does_not_undo_work_that_came_since() {
+    let (cluster, ann, bob) = story(&[("f", "a b c off d e f")]);
+    ann.put("f", "a b c low d e f").land();
+    let id = bob.put("f", "a b c high d e f").land().remove(0);
+    let seen = bob.json(&["conflicts"])["token"].as_str().unwrap().to_owned();
+    bob.put("f", "a b c middle d e f");
+    cluster.ogv.put("merged", "a b c middle d e f");
+
+    ann.put("f", "b c low d e f").land();
+    assert_eq!(bob.error(&["decide", &id, "--file", "f"])["code"], "invalid");
+    ann.put("f", "b c low d e F").land();
+    assert_eq!(cluster.ogv.error(&["decide", &id, "--file", "merged"])["code"], "invalid");
+    bob.ok(&["decide", &id, "--file", "f", "--at", &seen]);
+    assert_eq!(bob.credited("f"), "b c middle@bob d e F@ann");
+    assert!(bob.open_conflicts().is_empty());
+}
+
+#[test]
 fn a_tool_gets_three_versions_and_only_its_success_decides() {
     let (_cluster, bob, id) = contested();
     for idle in ["echo half > $MERGED; false", "true"] {

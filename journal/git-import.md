@@ -61,8 +61,10 @@ Of 2,771 merges that Git merges cleanly, none came out clean with other bytes. W
 in 14 of those the tree had Git's bytes anyway. In all 24, both sides had made the same change to the file. Git folds equal hunks into one. We
 hold an edit whole, and call it a quiet copy only if all its hunks are equal, so that backing out one copy cannot lose the other. We kept that.
 
-Commit by commit, two more of flask's files contend. In one, both sides inserted at the same place in some commit, which Git, comparing only the
-ends, does not see. The other is in a branch that had merged its base in again; its cause was not pinned down. The one merge that only Git finds in
+Commit by commit, two more of flask's files contend. In both, the sides inserted at the same gap in some commit, which Git, comparing only the
+ends, does not see. One (`36e24299`) was long taken for an effect of a branch merging its base in again. It is a blank line: one commit added its tests
+after both blank lines before `def suite`, where the other side added a class. Diffed end to end, that block slides up by one, so Git finds a line between them.
+The one merge that only Git finds in
 conflict is over a submodule, which we do not carry.
 
 ## Smaller things

@@ -14,7 +14,11 @@ use serde_json::{Value, json};
 
 use crate::output::{Palette, Safe, style};
 
-static ZONE: LazyLock<TimeZone> = LazyLock::new(TimeZone::system);
+/// `TimeZone::system` lists every zone on the disk to learn this one's name, which is never shown.
+static ZONE: LazyLock<TimeZone> = LazyLock::new(|| {
+    let rules = std::env::var_os("TZ").is_none().then(|| std::fs::read("/etc/localtime").ok()).flatten();
+    rules.and_then(|rules| TimeZone::tzif("local", &rules).ok()).unwrap_or_else(TimeZone::system)
+});
 
 /// Who an operation is by.
 #[derive(Clone, Copy)]

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use ogv_core::api::{Author, Call, Target};
 use ogv_core::{FileView, OpId, Result, Source, Token, Wanted, fail, split_lines};
+use rustc_hash::FxHashSet;
 
 use crate::{Client, reply};
 
@@ -64,7 +65,7 @@ impl Client {
 
     /// The grants of all the edits that `view` refers to.
     pub async fn authors_of(&self, view: &FileView) -> Result<Authors> {
-        self.authors(Vec::from_iter(view.sources.iter().map(|source| source.author))).await
+        self.authors(FxHashSet::from_iter(view.sources.iter().map(|source| source.author))).await
     }
 
     /// These grants. Each is fetched once for the whole [`Cluster`](crate::Cluster).

@@ -1,7 +1,12 @@
 //! Checks that each operation is signed by a granted key that may sign it.
 
-use ogv_core::{Body, Error, Grant, OpId, Purpose, Result, Signed, fail, verify_batch};
+use ogv_core::{Body, Error, Grant, OpId, PublicKey, Purpose, Result, Signature, Signed, fail, verify_batch};
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
+
+const SIGNATURES_AT_ONCE: usize = 2048;
+
+pub type Unverified = (PublicKey, OpId, Signature);
 
 pub struct Authors {
     repository: OpId,
@@ -26,7 +31,8 @@ impl Authors {
         }
     }
 
-    pub fn check(&self, operations: &[&Signed]) -> Result<()> {
+    /// Checks all but the signatures, and gives those.
+    pub fn check(&self, operations: &[&Signed]) -> Result<Vec<Unverified>> {
         let mut signatures = Vec::with_capacity(operations.len());
         for Signed { id, op, signature, .. } in operations {
             if op.repository != self.repository {
@@ -39,9 +45,17 @@ impl Authors {
             admitted.map_err(|cause| Error::new(cause.code, format!("operation {id}: {cause}")))?;
             signatures.push((author.key, *id, *signature));
         }
-        match verify_batch(&signatures, rand::thread_rng()).iter().position(|good| !good) {
-            Some(bad) => fail!(BadSignature, "operation {} is not signed by its author", operations[bad].id),
+        Ok(signatures)
+    }
+}
+
+/// A batch costs about half as much when few keys made it, so give this many at once.
+pub fn verify(mut signatures: Vec<Unverified>) -> Result<()> {
+    signatures.par_sort_unstable_by_key(|(key, ..)| *key);
+    signatures.par_chunks(SIGNATURES_AT_ONCE).try_for_each(|batch| {
+        match verify_batch(batch, rand::thread_rng()).iter().position(|good| !good) {
+            Some(bad) => fail!(BadSignature, "operation {} is not signed by its author", batch[bad].1),
             None => Ok(()),
         }
-    }
+    })
 }

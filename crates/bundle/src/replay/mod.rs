@@ -14,12 +14,13 @@ use ogv_reduce::plain::Replay;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
-use self::authors::Authors;
+use self::authors::{Authors, Unverified, verify};
 pub use self::part::Part;
 use self::spill::{Key, Spill};
 
 const BATCH_BYTES: usize = 16 << 20;
-const SIGNATURES_AT_ONCE: usize = 512;
+/// 32 MiB of them.
+const SIGNATURES_GATHERED: usize = 1 << 18;
 
 /// Marks an id as an operation's own, rather than a parent's.
 const PRESENT: &[u8] = &[1];
@@ -33,6 +34,7 @@ pub fn replay(
     let mut sorter = Sorter {
         part,
         authors: Authors::new(genesis)?,
+        unverified: Vec::new(),
         published: FxHashSet::default(),
         ids: Spill::new()?,
         names: Spill::new()?,
@@ -61,6 +63,7 @@ fn next_batch(packs: &mut impl Iterator<Item = Result<Pack>>) -> Result<Vec<Byte
 struct Sorter {
     part: Part,
     authors: Authors,
+    unverified: Vec<Unverified>,
     published: FxHashSet<OpId>,
     /// This part's ids, wherever they occur.
     ids: Spill,
@@ -79,10 +82,12 @@ impl Sorter {
                 self.published.extend(parts);
             }
         }
-        // A batch of signatures costs about half as much when few keys made them.
-        let mut own: Vec<_> = operations.iter().filter(|signed| self.part.holds(&signed.id.0)).collect();
-        own.par_sort_by_cached_key(|signed| signed.op.author);
-        own.par_chunks(SIGNATURES_AT_ONCE).try_for_each(|chunk| self.authors.check(chunk))?;
+        let own: Vec<_> = operations.iter().filter(|signed| self.part.holds(&signed.id.0)).collect();
+        let checked = own.par_chunks(512).map(|chunk| self.authors.check(chunk));
+        self.unverified.extend(checked.collect::<Result<Vec<_>>>()?.concat());
+        if self.unverified.len() >= SIGNATURES_GATHERED {
+            verify(std::mem::take(&mut self.unverified))?;
+        }
         operations.into_par_iter().try_for_each(|signed| self.sort(&signed))
     }
 
@@ -105,6 +110,7 @@ impl Sorter {
     }
 
     fn reduce(self) -> Result<Sums> {
+        verify(self.unverified)?;
         let add = |mut sums: Sums, other: Sums| {
             sums.merge(&other);
             sums

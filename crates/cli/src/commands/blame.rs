@@ -1,4 +1,4 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::Write;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context as _, Result};
 use ogv_client::BlameLine;
 use ogv_core::api::Target;
-use ogv_core::{EditId, Kind, OpId};
+use ogv_core::{Kind, OpId, Source};
 use serde::Serialize;
 
 use crate::context::Context;
@@ -59,7 +59,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let path = cx.path(&args.path)?;
     let client = cx.read(&args.cut).await?;
     let blame = client.blame(Target::Path(path), args.lines).await?;
-    let ops = BTreeSet::from_iter(blame.lines().filter(|_| args.labels).map(|line| line.source.edit.op));
+    let ops = BTreeSet::from_iter(
+        blame.view.authors(&blame.view.lines).filter(|_| args.labels).map(|it| it.edit.op),
+    );
     let operations = client.operations(&Vec::from_iter(ops)).await?;
     let labels = BTreeMap::from_iter(operations.iter().map(|(signed, _)| (signed.id, &signed.op.labels)));
     let mut out = cx.paged();
@@ -78,19 +80,23 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         out.json(&Lines { lines: lines.collect(), token: blame.token.to_string() })?;
         return out.finish();
     }
-    let mut credits: BTreeMap<EditId, (String, String)> = BTreeMap::new();
-    for BlameLine { source, signer, .. } in blame.lines() {
-        credits.entry(source.edit).or_insert_with(|| {
-            let who = Who { signer, vouched: source.vouched.as_deref() };
-            let labels = labels.get(&source.edit.op).map(|labels| format!(" {}", describe::labels(labels)));
-            (describe::time(source.stamp), format!("{who}{}", labels.unwrap_or_default()))
+    // Thousands of lines share a few authors and minutes, so each of those is spelled out once.
+    let (lines, mut names, mut times) = (Vec::from_iter(blame.lines()), HashMap::new(), HashMap::new());
+    let whose =
+        |source: &'_ Source| (source.author, source.vouched.clone(), labels.get(&source.edit.op).copied());
+    for &BlameLine { source, signer, .. } in &lines {
+        names.entry(whose(source)).or_insert_with_key(|(_, vouched, labels)| {
+            let labels = labels.map(|labels| format!(" {}", describe::labels(labels)));
+            format!("{}{}", Who { signer, vouched: vouched.as_deref() }, labels.unwrap_or_default())
         });
     }
-    let wide = credits.values().map(|(_, who)| who.chars().count()).max().unwrap_or(0).min(80);
+    let wide = names.values().map(|who| who.chars().count()).max().unwrap_or(0).min(80);
     let (palette, digits) = (out.palette, blame.view.total_lines.to_string().len());
-    for BlameLine { number, text, source, .. } in blame.lines() {
-        let (op, (time, who)) = (palette.paint(style::ID, source.edit.op.short()), &credits[&source.edit]);
-        write!(out, "{op} {time} {:wide$} {:digits$} ", palette.paint(style::NAME, who), number + 1)?;
+    names.values_mut().for_each(|who| *who = format!("{:wide$}", palette.paint(style::NAME, &*who)));
+    for BlameLine { number, text, source, .. } in lines {
+        let time = times.entry(source.stamp / 60_000).or_insert_with(|| describe::time(source.stamp));
+        let (op, who) = (palette.paint(style::ID, source.edit.op.short()), &names[&whose(source)]);
+        write!(out, "{op} {time} {who} {:digits$} ", number + 1)?;
         match &blame.view.lines.blob {
             Some(blob) => write!(out, "(a large or binary file of {} bytes)", blob.size)?,
             None => out.content(text.strip_suffix(b"\r\n").or(text.strip_suffix(b"\n")).unwrap_or(text))?,

@@ -84,12 +84,18 @@ impl Replay {
         let content = match lines[..] {
             [(Line::Blob(blob), _)] => blob.hash,
             _ => {
-                let mut hasher = blake3::Hasher::new();
+                // BLAKE3 is several times faster on large pieces than on single lines.
+                let (mut hasher, mut piece) = (blake3::Hasher::new(), Vec::new());
                 for (line, _) in &lines {
                     if let Line::Text(text) = line {
-                        hasher.update(text);
+                        piece.extend_from_slice(text);
+                    }
+                    if piece.len() >= 1 << 20 {
+                        hasher.update(&piece);
+                        piece.clear();
                     }
                 }
+                hasher.update(&piece);
                 Hash(hasher.finalize().into())
             }
         };

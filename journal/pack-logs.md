@@ -39,7 +39,7 @@ The first version used 0.83 of a core for each node, at 833 packs a second a str
 | Over zeros written earlier | 158 µs | 58 µs |
 | The same with `O_DIRECT` and `O_DSYNC`, 4,096 bytes | 145 µs | 42 µs |
 
-Logs now write up to 256 KiB of zeros ahead. Direct I/O gained too little more to pay for its alignment and for losing the page cache.
+Logs now write zeros ahead ([in small pieces](cost-of-a-pack.md#the-zeros-ahead-of-a-log)). Direct I/O gained too little more to pay for its alignment and for losing the page cache.
 We expected the zeros to remove most of the cost, and they did not: 0.83 became 0.73. A profile then showed waking threads as the largest part.
 
 Fewer packs did it. With packs 5 ms apart, 165 a second, a node used 0.28 of a core, and a write waited about 10 ms beyond a 60 ms round trip.

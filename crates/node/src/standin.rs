@@ -163,3 +163,20 @@ impl Node {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_packs_that_pass_through_displace_no_new_ones() {
+        let ops = vec![bytes::Bytes::from(vec![0; KEPT_BYTES / 8])];
+        let at = |stream, number| Position { stream: StreamId(stream), number };
+        let pack = |position| Arc::new(Pack { position, rests_on: Cut::default(), ops: ops.clone() });
+        let (mut kept, newest) = (Kept::default(), [at(1, 100), at(1, 101), at(2, 7)]);
+        kept.add(&newest.map(pack));
+        (1..50).for_each(|number| kept.add(&[pack(at(1, number))]));
+        assert_eq!(kept.packs.len(), 8);
+        assert!(newest.iter().all(|position| kept.packs.contains_key(position)));
+    }
+}

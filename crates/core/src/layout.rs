@@ -13,15 +13,10 @@ use crate::{codec, fail};
 /// nodes share the sets of its first.
 const PLANNED_GROUPS: usize = 16;
 const MOST_GROUPS: usize = 32;
-const SHARD_SETS: usize = 32;
-/// Each region lays the shards out in steps this many times the last one's, and cuts that order into runs. Of
-/// all strides, it spreads one region's run most evenly over the runs of the next two, whatever their lengths.
-const STRIDE: u8 = 49;
+pub(crate) const SHARD_SETS: usize = 32;
 /// The work of a seat, which takes writes and votes, against that of a copy.
 const SEAT_WORK: usize = 3;
 const COPY_WORK: usize = 2;
-/// A region's work on packs, as a percentage of its work on views.
-const PACK_PERCENT: usize = 30;
 
 /// What a removed node has in place of an address.
 const REMOVED: &str = "removed";
@@ -205,7 +200,7 @@ impl Layout {
         regions.iter().for_each(|ids| self.place_copies(&ids[..ids.len().min(SHARD_SETS)]));
     }
 
-    fn pack_work(&self, id: NodeId) -> usize {
+    pub(crate) fn pack_work(&self, id: NodeId) -> usize {
         let copies = self.groups.iter().filter(|group| group.copies.contains(&id)).count();
         COPY_WORK * copies + SEAT_WORK * usize::from(self.seat_of(id).is_some())
     }
@@ -222,38 +217,6 @@ impl Layout {
                 self.groups[index].copies.push(idlest);
             }
         }
-    }
-
-    /// Shares the shards out among each region's nodes, so that all have as much to do. Regions deal them differently, so that the reads
-    /// of a node that fails are spread over all the nodes of another region.
-    pub fn spread_shards(&mut self) {
-        self.spread_shards_sparing(&[]);
-    }
-
-    /// The same, with none for the `spared`.
-    pub fn spread_shards_sparing(&mut self, spared: &[NodeId]) {
-        spared.iter().for_each(|id| self.nodes[usize::from(id.0)].shards = ShardSet::default());
-        for (index, region) in (0..).zip(self.regions()) {
-            let place = |shard: &Shard| usize::from(shard.0.wrapping_mul(STRIDE.wrapping_pow(index)));
-            let ids: Vec<NodeId> = self.in_region(&region).filter(|id| !spared.contains(id)).collect();
-            let ends = self.ends_of_runs(&ids);
-            let set = |shard: &Shard| ends.partition_point(|&end| end <= place(shard));
-            for (rank, id) in ids.iter().enumerate() {
-                let own = |shard: &Shard| set(shard) == rank % ends.len();
-                self.nodes[usize::from(id.0)].shards = Shard::all().filter(own).collect();
-            }
-        }
-    }
-
-    /// Where each set of a region's `nodes` ends. One that keeps more packs gets fewer shards, down to half.
-    /// Sets that have followers are equal.
-    fn ends_of_runs(&self, nodes: &[NodeId]) -> Vec<usize> {
-        let work = |&id: &NodeId| if nodes.len() > SHARD_SETS { 0 } else { self.pack_work(id) };
-        let level = (100 + PACK_PERCENT) * nodes.iter().map(work).sum::<usize>().max(1);
-        let share = |id| level.saturating_sub(PACK_PERCENT * nodes.len() * work(id)).max(level / 2);
-        let shares = Vec::from_iter(nodes.iter().take(SHARD_SETS).map(share));
-        let upto = |count: usize| shares[..count].iter().sum::<usize>();
-        (1..=shares.len()).map(|count| (Shard::COUNT * upto(count)).div_ceil(upto(shares.len()))).collect()
     }
 
     /// For each node, its leader if it is a follower: one that keeps no packs, and has the same shards as an

@@ -3,6 +3,7 @@
 pub mod api;
 pub mod codec;
 mod cut;
+mod deal;
 mod digest;
 mod edit;
 mod error;

@@ -127,6 +127,11 @@ impl Peers {
         });
     }
 
+    /// Whether `node` has calls to answer, and has sent not even a heartbeat.
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.links.lock().get(&(node, Lane::Usual)).is_some_and(|(link, _)| link.is_silent())
+    }
+
     pub fn note_round_trip(&self, node: NodeId, time: Duration) {
         let region = self.topology().layout().node(node).region.clone();
         self.round_trips.write().entry(region).and_modify(|least| *least = time.min(*least)).or_insert(time);

@@ -3,14 +3,15 @@
 //! The stores are spared a herd. A leader's first follower is its deputy, and goes to them for the rest when
 //! the leader fails. Followers that have fallen too far behind go one at a time.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::{Cut, NodeId, Result, codec};
+use ogv_core::{Cut, NodeId, Result, codec, fail};
 use ogv_view::Slice;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::Node;
 use crate::follow::LiveView;
@@ -200,10 +201,24 @@ impl Node {
         (if is_early { Source::Awaited } else { Source::Stores }, has_more)
     }
 
+    /// A link keeps its calls when it falls silent, but a follower has others to ask.
+    async fn ask_unless_silent(self: &Arc<Self>, upstream: NodeId, call: &PeerCall) -> Result<Relayed> {
+        let (mut answer, mut wait) = (pin!(self.call_within(PATIENCE, upstream, call)), 4 * RETRY);
+        loop {
+            match timeout(wait, &mut answer).await {
+                Ok(answer) => return answer,
+                Err(_) if self.peers.is_silent(upstream) => {
+                    fail!(Unavailable, "node {} is silent", upstream.0)
+                }
+                Err(_) => wait = RETRY,
+            }
+        }
+    }
+
     /// Returns once the answer is applied, so the inbox holds one at most.
     async fn take_from(self: &Arc<Self>, upstream: NodeId, live: &LiveView) -> Result<Relayed> {
         let call = PeerCall::Relay { shards: live.view.shards(), cut: Cut::clone(&live.view.cut()) };
-        let mut relayed: Relayed = self.call_within(PATIENCE, upstream, &call).await?;
+        let mut relayed = self.ask_unless_silent(upstream, &call).await?;
         self.vitals.hear_of(&relayed.ahead);
         live.trail.behind_since.lock().get_or_insert_with(Instant::now);
         if let Next::Batches { batches, more } = &relayed.next {

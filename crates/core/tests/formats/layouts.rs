@@ -112,3 +112,19 @@ fn a_removed_leader_is_succeeded_by_its_first_follower_and_never_returns() {
     layout.remove(layout.groups[0].seats[0]);
     assert!(layout.check().is_err());
 }
+
+#[test]
+fn a_hot_shard_goes_to_a_node_without_a_seat_and_counts_as_many() {
+    let mut layout = plan_of(Placement::Global, [10, 8, 6]);
+    layout.spread_shards_with(&[], &[Shard(7)].into());
+    let hosts =
+        layout.serving(Shard(7)).map(|id| (layout.takes_writes(id), layout.node(id).shards.iter().count()));
+    assert_eq!(Vec::from_iter(hosts), [(false, 9), (false, 18), (true, 20)]);
+    for count in [1, 2, 9, 40, 256] {
+        let (hot, mut large) = (Shard::all().take(count).collect(), plan_of(Placement::Global, [1, 32, 70]));
+        large.spread_shards_with(&[], &hot);
+        large.check().unwrap();
+        layout.spread_shards_with(&[], &hot);
+        assert!(Shard::all().all(|shard| layout.serving(shard).count() == 3));
+    }
+}

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ogv_client::Client;
-use ogv_core::api::{Health, NodeStatus};
-use ogv_core::{Layout, NodeId, SignedLayout, fail};
+use ogv_core::api::{Health, NodeStatus, Target};
+use ogv_core::{Layout, NodeId, Shard, SignedLayout, Wanted, fail};
 use ogv_server::{ClusterDir, Config, Host, check_distinct, node_named};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -42,6 +42,9 @@ pub struct Rebalance {
     /// Give these nodes no share
     #[arg(long, value_delimiter = ',', value_name = "NODE,...")]
     drain: Vec<String>,
+    /// A file that takes hundreds of edits a second: its node gets few others. May be repeated
+    #[arg(long, value_name = "PATH")]
+    hot: Vec<String>,
 }
 
 /// Stop new writes to a replica group; it goes on serving what it has
@@ -148,7 +151,13 @@ pub async fn rebalance(args: Rebalance, cx: &Context) -> Result<()> {
     let client = connect(args.dir.as_deref(), cx).await?;
     let mut wanted = client.cluster().layout().layout.clone();
     let drained = args.drain.iter().map(|name| node_named(&wanted, name)).collect::<Result<Vec<_>>>()?;
-    wanted.spread_shards_sparing(&drained);
+    let mut hot = BTreeSet::new();
+    client.latest().await?;
+    for path in &args.hot {
+        let name_only = Wanted { lines: Some(0..0), ..Wanted::default() };
+        hot.insert(Shard::of_file(client.read(Target::Path(path.as_str().into()), name_only).await?.file));
+    }
+    wanted.spread_shards_with(&drained, &hot);
     wanted.check()?;
     move_shards(&client, &wanted, &[], cx).await?;
     let value = json!({"layout_version": client.cluster().layout().layout.version});

@@ -25,6 +25,13 @@ fn a_cluster_grows_moves_its_shards_and_retires_a_group_under_load() {
     assert_eq!(column(&cluster, "shards"), json!([128, 128, 128, 128, 128, 128]));
     load.goes_on();
 
+    cluster.ogv.write("tree/registry", "a\n");
+    cluster.ogv.ok(&["import", "tree"]);
+    assert_refused(&cluster.ogv, &["cluster", "rebalance", "--hot", "missing"], "not_found", "missing");
+    cluster.ogv.ok(&["cluster", "rebalance", "--hot", "registry"]);
+    assert_eq!(column(&cluster, "shards"), json!([142, 142, 142, 114, 114, 114]));
+    assert_eq!(cluster.ogv.ok(&["cat", "registry"]), "a\n");
+
     cluster.ogv.ok(&["cluster", "retire", "--group", "0"]);
     assert_eq!(column(&cluster, "takes_writes"), json!([false, false, false, true, true, true]));
     load.goes_on();

@@ -286,10 +286,13 @@ impl Node {
             Call::Tags { name, after } => {
                 Reply::Tags(live.view.catalog().tags(name.as_deref(), after, page(1000), moment))
             }
-            Call::List { scope, recursive, after, limit } => Reply::List(
-                live.slowly(move |view| view.list(&scope, recursive, after.as_ref(), page(limit), &at))
-                    .await?,
-            ),
+            Call::List { scope, recursive, after, limit } => {
+                let _turn = if recursive { Some(self.checking_out.acquire().await) } else { None };
+                Reply::List(
+                    live.slowly(move |view| view.list(&scope, recursive, after.as_ref(), page(limit), &at))
+                        .await?,
+                )
+            }
             Call::Contents { files } => Reply::Contents(self.contents(&files, moment).await?),
             Call::Changed { since, scope, after, limit } => {
                 self.check_token(&since)?;

@@ -231,6 +231,7 @@ impl Node {
     pub(crate) async fn contents_here(&self, files: Vec<FileId>, token: &Token) -> Result<Vec<Content>> {
         let live = self.views.covering(files.iter().map(|&file| Shard::of_file(file)).collect())?;
         let moment = live.moment(token, true).await?;
+        let _turn = self.checking_out.acquire().await;
         live.slowly(move |view| {
             up_to_answer_size(files.iter().map(|&file| view.content(file, &moment)), content_bytes)
         })

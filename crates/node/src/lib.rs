@@ -75,6 +75,8 @@ pub struct Tuning {
     pub audit_interval: Duration,
     /// Memory for the slices that a leader keeps for its followers.
     pub relay_bytes: usize,
+    /// Parts of checkouts that are read at once. A burst of them takes no more cores than this.
+    pub checkout_jobs: usize,
     pub store: ogv_store::Tuning,
 }
 
@@ -86,6 +88,7 @@ impl Default for Tuning {
             commit_interval: Duration::from_secs(20),
             audit_interval: Duration::from_secs(1800),
             relay_bytes: 32 << 20,
+            checkout_jobs: 2,
             store: Default::default(),
         }
     }
@@ -103,6 +106,7 @@ pub struct Node {
     decoded: Decoded,
     stand_in: standin::StandIn,
     feeding: tokio::sync::Semaphore,
+    checking_out: tokio::sync::Semaphore,
     views: Views,
     limiter: Arc<Limiter>,
     toll: toll::Toll,
@@ -138,6 +142,7 @@ impl Node {
             disk,
             peers,
             store: Store::start_tuned(store, tuning.store)?,
+            checking_out: tokio::sync::Semaphore::new(tuning.checkout_jobs),
             tuning,
             packer,
             decoded: Decoded::default(),

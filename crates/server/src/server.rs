@@ -55,7 +55,12 @@ impl Server {
             crate::cluster::Faults::read(&config.folder)?.apply(&faults, &layout.layout, id);
         }
         let gauges = Gauges::new(config.data.clone());
-        let tuning = Tuning { cache_bytes: config.cache_bytes(&layout.layout, id), ..Tuning::default() };
+        let checkout_jobs = tokio::runtime::Handle::current().metrics().num_workers().div_ceil(2);
+        let tuning = Tuning {
+            checkout_jobs,
+            cache_bytes: config.cache_bytes(&layout.layout, id),
+            ..Tuning::default()
+        };
         let node = Node::start(ogv_node::Config {
             id,
             layout,

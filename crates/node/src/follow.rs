@@ -201,6 +201,7 @@ impl LiveView {
                 continue;
             }
             let view = self.view.clone();
+            let weight = if slices.iter().any(Slice::publishes) { usize::MAX } else { weight };
             sized(weight, move || view.apply(slices)).await?;
             self.applied.notify_waiters();
             tokio::task::coop::consume_budget().await;

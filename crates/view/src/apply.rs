@@ -7,12 +7,13 @@ use ogv_core::{Edit, FileId, Patch, Position, Result, TrackKind};
 use crate::chain::Stored;
 use crate::feed::{Item, TrackPatch};
 use crate::files::{FileIx, Files};
+use crate::prepare::{Foreseen, claimed};
 use crate::rows::Key;
 use crate::timeline::Placed;
 use crate::{Slice, State, View};
 
-/// A staged patch: its file, its track, and the offset and size of its bytes in the log.
-type Parked = (FileId, TrackKind, u64, usize);
+/// A staged patch: its file, its track, the offset and size of its bytes in the log, and what it will do.
+type Parked = (FileId, TrackKind, u64, usize, Option<Box<Foreseen>>);
 
 impl View {
     /// Applies slices, each after those that it rests on. Readers see all of them or none.
@@ -42,11 +43,13 @@ impl View {
         match item {
             Item::Patch(TrackPatch { file, track, body, .. }) => {
                 let bytes = body.0.len();
-                self.add_patch(&mut state.files, pack, (file, track), Stored::Here(body), bytes)?;
+                self.add_patch(&mut state.files, pack, (file, track), Stored::Here(body), bytes, None)?;
             }
             Item::Staged(op, patches) => {
-                let park = |it: &TrackPatch| (it.file, it.track, self.log.append(&it.body), it.body.0.len());
-                self.rows.put(Key::Parked(op), &patches.iter().map(park).collect::<Vec<Parked>>());
+                let park = |it: TrackPatch| {
+                    (it.file, it.track, self.log.append(&it.body), it.body.0.len(), it.foreseen)
+                };
+                self.rows.put(Key::Parked(op), &patches.into_iter().map(park).collect::<Vec<Parked>>());
             }
             Item::Publish(parts) => {
                 for part in parts {
@@ -59,8 +62,15 @@ impl View {
                     if self.rows.get::<Position>(Key::Published(part))?.is_none() {
                         self.rows.put(Key::Published(part), &pack.position);
                     }
-                    for (file, track, offset, bytes) in parked {
-                        self.add_patch(&mut state.files, pack, (file, track), Stored::Parked(offset), bytes)?;
+                    for (file, track, offset, bytes, foreseen) in parked {
+                        self.add_patch(
+                            &mut state.files,
+                            pack,
+                            (file, track),
+                            Stored::Parked(offset),
+                            bytes,
+                            foreseen,
+                        )?;
                     }
                 }
             }
@@ -76,15 +86,21 @@ impl View {
         (file, track): (FileId, TrackKind),
         body: Stored,
         bytes: usize,
+        foreseen: Option<Box<Foreseen>>,
     ) -> Result<()> {
         let ix = files.find_or_add(file);
-        let is_first = files.get(ix).chain(track).tail == 0;
-        match track {
-            TrackKind::Content => self.link(&mut files.change(ix).content, pack, body, bytes),
-            TrackKind::Name => {
+        let before = *files.get(ix).chain(track);
+        let is_due = before.checkpoint_is_due(self.config.checkpoint_patches);
+        match (track, foreseen.filter(|it| it.tail == before.tail && !is_due)) {
+            (TrackKind::Content, _) => self.link(&mut files.change(ix).content, pack, body, bytes),
+            (TrackKind::Name, Some(foreseen)) => {
+                self.link(&mut files.change(ix).names, pack, body, bytes);
+                files.rename(ix, foreseen.entry, foreseen.claimed.into_iter());
+            }
+            (TrackKind::Name, None) => {
                 let patch = self.patch(&body)?;
                 self.link(&mut files.change(ix).names, pack, body, bytes);
-                self.reduce_name(files, ix, &patch, is_first)?;
+                self.reduce_name(files, ix, &patch, before.tail == 0)?;
             }
         }
         if self.serves(file) {
@@ -110,8 +126,7 @@ impl View {
                 entry
             }
         };
-        let claimed = patch.edits.iter().filter_map(|(_, edit)| edit.entry());
-        files.rename(ix, entry, claimed.map(|entry| entry.path.clone()));
+        files.rename(ix, entry, claimed(patch));
         Ok(())
     }
 }

@@ -5,6 +5,7 @@ use ogv_core::{Body, Cut, FileId, OpId, Patch, Position, Shard, ShardSet, Signed
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Event;
+use crate::prepare::Foreseen;
 use crate::squeeze::for_sending;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +33,9 @@ pub(crate) struct TrackPatch {
     pub body: PatchBytes,
     /// It is on one track, of an operation that changes other files too: most of its parents are theirs.
     pub is_shared: bool,
+    /// The view fills this in.
+    #[serde(skip)]
+    pub foreseen: Option<Box<Foreseen>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +64,11 @@ impl Slice {
         slice
     }
 
+    /// Whether applying it may take long, however small it is.
+    pub fn publishes(&self) -> bool {
+        self.items.iter().any(|item| matches!(item, Item::Publish(_)))
+    }
+
     /// Roughly the memory that it takes.
     pub fn weight(&self) -> usize {
         let of = |patch: &TrackPatch| 80 + patch.body.0.len();
@@ -81,11 +90,11 @@ fn patches(signed: &Signed, shards: ShardSet) -> Vec<TrackPatch> {
         let renames = patch.touches(TrackKind::Name);
         if renames {
             let body = PatchBytes::new(&patch.names_only());
-            found.push(TrackPatch { file, track: TrackKind::Name, body, is_shared });
+            found.push(TrackPatch { file, track: TrackKind::Name, body, is_shared, foreseen: None });
         }
         if patch.touches(TrackKind::Content) && has_content(file) {
             let (body, is_shared) = (PatchBytes::new(&patch), is_shared && !renames);
-            found.push(TrackPatch { file, track: TrackKind::Content, body, is_shared });
+            found.push(TrackPatch { file, track: TrackKind::Content, body, is_shared, foreseen: None });
         }
     }
     found

@@ -49,7 +49,7 @@ use crate::rows::{Key, Rows};
 use crate::timeline::Timeline;
 
 /// A view in another format is rebuilt from the stores.
-pub const FORMAT: (u32, u32) = (2, ogv_reduce::CHECKPOINT_FORMAT);
+pub const FORMAT: (u32, u32) = (3, ogv_reduce::CHECKPOINT_FORMAT);
 
 /// A commit collects this many rows before it lets packs be applied.
 const ROWS_PER_LOCK: usize = 256;

@@ -3,8 +3,9 @@
 
 use std::sync::Arc;
 
-use ogv_core::{FileId, OpId, Result, TrackKind};
+use ogv_core::{Entry, FileId, OpId, Patch, Receipt, RepoPath, Result, TrackKind};
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 
 use crate::chain::{Chain, Reduced, TrackId};
 use crate::feed::{Item, PatchBytes, TrackPatch};
@@ -14,18 +15,32 @@ use crate::{Slice, View};
 /// The name tracks that changed last.
 pub type Renamed = quick_cache::sync::Cache<FileIx, Arc<Reduced>>;
 
+/// What a staged name patch will do to its file, provided that the chain still ends at `tail`. A `Publish` links
+/// all its patches under one lock, and then has none of them to reduce.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Foreseen {
+    pub tail: u64,
+    pub entry: Option<Entry>,
+    pub claimed: Vec<RepoPath>,
+}
+
+pub fn claimed(patch: &Patch) -> impl Iterator<Item = RepoPath> {
+    patch.edits.iter().filter_map(|(_, edit)| edit.entry()).map(|entry| entry.path.clone())
+}
+
 impl View {
     pub(crate) fn prepare(&self, slices: &mut [Slice]) -> Result<()> {
         // A track that has a patch earlier in this batch may have a parent that is not in its chain yet.
         let (mut earlier, mut has_published) = (FxHashSet::default(), false);
         for item in slices.iter_mut().flat_map(|slice| &mut slice.items) {
             has_published |= matches!(item, Item::Publish(_));
+            let is_staged = matches!(item, Item::Staged(..));
             let patches = match item {
                 Item::Patch(patch) => std::slice::from_mut(patch),
                 Item::Staged(_, patches) => patches,
                 Item::Publish(_) | Item::Event(_) => continue,
             };
-            for TrackPatch { file, track, body, is_shared } in patches {
+            for TrackPatch { file, track, body, is_shared, foreseen } in patches {
                 let is_next = earlier.insert((*file, *track)) && !has_published;
                 if is_next
                     && (*is_shared || *track == TrackKind::Name)
@@ -36,6 +51,9 @@ impl View {
                     patch.narrow_parents(deepest);
                     *body = PatchBytes::new(&patch);
                 }
+                if is_staged && is_next && *track == TrackKind::Name {
+                    *foreseen = self.foresee(*file, body)?;
+                }
                 body.0 = self.squeezer.squeeze_sent(std::mem::take(&mut body.0));
             }
         }
@@ -45,10 +63,7 @@ impl View {
     /// The deepest operation in a track's whole chain, if that is quickly known. A name track is left ready
     /// for its next patch.
     fn deepest(&self, file: FileId, kind: TrackKind) -> Result<Option<OpId>> {
-        let state = self.state()?;
-        let Some(ix) = state.files.find(file) else { return Ok(None) };
-        let (id, chain) = (state.files.track(ix, kind), *state.files.get(ix).chain(kind));
-        drop(state);
+        let Some((id @ TrackId { ix, .. }, chain)) = self.chain_of(file, kind)? else { return Ok(None) };
         if kind == TrackKind::Name {
             let reduced = self.take_names(id, &chain)?;
             let deepest = reduced.track.deepest();
@@ -59,6 +74,21 @@ impl View {
         let loaded = cached.loaded.try_lock();
         let content = loaded.as_ref().and_then(|loaded| loaded.as_ref()).map(|loaded| &loaded.content);
         Ok(content.filter(|it| it.through == chain.tail).and_then(|it| it.track.deepest()))
+    }
+
+    fn foresee(&self, file: FileId, body: &PatchBytes) -> Result<Option<Box<Foreseen>>> {
+        let Some((id, chain)) = self.chain_of(file, TrackKind::Name)? else { return Ok(None) };
+        let (mut names, patch) =
+            (Arc::unwrap_or_clone(self.take_names(id, &chain)?), self.decode_patch(body)?);
+        let archive = self.archive(&names);
+        names.track.add(&patch, Receipt::default(), 0, &archive)?;
+        let entry = names.track.claim().map(|claim| claim.entry);
+        Ok(Some(Box::new(Foreseen { tail: chain.tail, entry, claimed: claimed(&patch).collect() })))
+    }
+
+    fn chain_of(&self, file: FileId, kind: TrackKind) -> Result<Option<(TrackId, Chain)>> {
+        let files = &self.state()?.files;
+        Ok(files.find(file).map(|ix| (files.track(ix, kind), *files.get(ix).chain(kind))))
     }
 
     /// A name track with all of `chain`, which is taken out of the cache.

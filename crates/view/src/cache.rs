@@ -19,6 +19,8 @@ use crate::read::Snapshot;
 /// A busy file's state is kept every so many patches, up to so many states.
 const PATCHES_PER_STATE: u32 = 256;
 const RECENT_STATES: usize = 16;
+/// Copying a content of this weight takes as long as adding some tens of patches.
+const LARGE: usize = 256 << 10;
 
 /// Both tracks of a file, reduced up to some link of their chains. A reader takes a share of each and lets
 /// go of the lock; whoever then moves a track on copies it first.
@@ -30,6 +32,8 @@ pub struct Loaded {
     recent: VecDeque<Arc<Reduced>>,
     /// [`Reduced::added`] when a state was last kept.
     kept_at: u32,
+    /// A large content as it was when a reader last had it in use. See [`Loaded::step_around_readers`].
+    spare: Option<Arc<Reduced>>,
 }
 
 impl Loaded {
@@ -40,6 +44,7 @@ impl Loaded {
 
     /// Forgets the states that only a read from before `offset` could use.
     pub fn forget_before(&mut self, offset: u64) {
+        self.spare.take_if(|spare| spare.through < offset);
         while self.recent.pop_front_if(|state| state.through < offset).is_some() {}
     }
 
@@ -51,8 +56,20 @@ impl Loaded {
         }
     }
 
+    /// A content that is being read cannot move on. Two that take turns, each adding every patch, cost less
+    /// than a copy each time.
+    fn step_around_readers(&mut self) {
+        let content = &mut self.content;
+        if Arc::strong_count(content) > 1 && content.track.weight() >= LARGE {
+            let is_near = |spare: &Arc<Reduced>| content.added.wrapping_sub(spare.added) < PATCHES_PER_STATE;
+            let free = self.spare.take().filter(|it| Arc::strong_count(it) == 1 && it.head == content.head);
+            let next = free.filter(is_near).unwrap_or_else(|| content.clone());
+            self.spare = Some(std::mem::replace(content, next));
+        }
+    }
+
     fn weight(&self) -> usize {
-        let tracks = [&self.names, &self.content].into_iter().chain(&self.recent);
+        let tracks = [&self.names, &self.content].into_iter().chain(&self.recent).chain(&self.spare);
         tracks.map(|reduced| size_of::<Reduced>() + reduced.track.weight()).sum()
     }
 }
@@ -107,6 +124,9 @@ impl View {
         let update = |reduced, (id, chain): &(TrackId, Chain)| self.update(reduced, *id, chain);
         if let Some(old) = loaded {
             old.keep_state();
+            if old.content.through != content.1.tail {
+                old.step_around_readers();
+            }
             let updated = update(&mut old.names, names).and_then(|()| update(&mut old.content, content));
             updated.inspect_err(|_| *loaded = None)?;
         } else {
@@ -117,6 +137,7 @@ impl View {
                 content: content.into(),
                 recent: VecDeque::new(),
                 kept_at,
+                spare: None,
             });
         }
         Ok(loaded.as_mut().expect("it was just loaded"))

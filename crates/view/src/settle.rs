@@ -6,7 +6,8 @@ use ogv_core::Result;
 use ogv_reduce::FileState;
 
 use crate::View;
-use crate::cache::Loaded;
+use crate::cache::{Cached, Loaded};
+use crate::chain::{Chain, Reduced};
 use crate::files::FileIx;
 
 /// How far back a file's earlier states are kept in memory.
@@ -44,20 +45,33 @@ impl View {
         if !content.track.has_open_conflicts() && file.open_conflicts()? == 0 {
             self.state()?.files.set_calm(ix, snapshot.touched());
         }
-        let covered = &snapshot.content.1;
-        if covered.checkpoint_is_due(self.config.checkpoint_patches) {
-            let content = Arc::make_mut(content);
-            let prepared = self.prepare_checkpoint(content);
-            let mut state = self.state.write();
-            let chain = &mut state.files.change(ix).content;
-            if chain.head != covered.head {
-                *loaded = None;
-                return Ok(());
-            }
-            self.install(content, prepared, covered, chain);
-        }
+        let covered = snapshot.content.1;
+        let due = covered.checkpoint_is_due(self.config.checkpoint_patches).then(|| content.clone());
         current.forget_before(recent);
         self.reweigh(ix, &cached, current);
+        drop(loaded);
+        due.map_or(Ok(()), |content| self.checkpoint(&cached, content, &covered))
+    }
+
+    /// Works on a copy, as a busy file's takes tens of milliseconds. `content` has all of `covered`.
+    fn checkpoint(&self, cached: &Cached, content: Arc<Reduced>, covered: &Chain) -> Result<()> {
+        let mut content = Arc::unwrap_or_clone(content);
+        let (ix, prepared) = (content.id.ix, self.prepare_checkpoint(&mut content));
+        let mut loaded = cached.loaded.lock();
+        let mut state = self.state.write();
+        let chain = &mut state.files.change(ix).content;
+        if chain.head != covered.head {
+            return Ok(());
+        }
+        self.install(&mut content, prepared, covered, chain);
+        let (id, chain) = (content.id, *chain);
+        drop(state);
+        let mut content = Arc::new(content);
+        self.update(&mut content, id, &chain)?;
+        if let Some(current) = &mut *loaded {
+            current.content = content;
+            self.reweigh(ix, cached, current);
+        }
         Ok(())
     }
 }

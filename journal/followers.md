@@ -22,8 +22,7 @@ Only one design was built. The alternatives were weighed, not measured.
   follower sends. In return the leader keeps nothing for each follower, and a restart of either, or a spell on the
   stores, needs no special case. Batches are encoded once, and found by a binary search on the cuts that they lead to.
 - **Falling back is by group.** A leader that is cut off from a store still answers promptly, so a timeout alone would
-  leave its followers stale for good. But if any trouble sent them all to every store, a partition would bring back
-  the quadratic load. So the leader names the groups that it is late with, and only those feeds wake.
+  leave its followers stale for good. So the leader names the groups that it is late with, and only those feeds wake.
 - **A starting follower waits for its leader**, 3 s if it is absent and 20 s if it is starting too. Otherwise every cold
   start would be a fall-back of the whole cluster.
 - **Audits leave out other followers.** A follower copies its leader's slices, faults included, so it would confirm a
@@ -31,17 +30,45 @@ Only one design was built. The alternatives were weighed, not measured.
 - **A client process uses four nodes of a set.** One would leave most followers idle under a few large processes. All
   would mean a connection to every node of the region.
 
+## The collapse at 1,000, and its two causes
+
+The first version did not get through an import on 1,000 processes ([the full run](full-run.md)). 240 processes on six cores, with the
+usual 16 groups, failed the same way, and did not recover once the import was stopped: all 144 followers were still on the stores minutes later.
+
+**The herd.** A leader called itself late after one busy second, and its followers then each pulled 16 feeds. Now:
+
+- Late means that no holder of a group could be reached. A first fix counted 3 s without an answer, and slow stores still drew
+  6 feeds from the average follower during an import. Slowness now counts only after 30 s.
+- Only the deputy goes to the stores for a failed leader, so they serve at most twice their usual feeds. An election would have
+  needed state; the deputy is derived from the layout, as the leader is.
+- A follower that has fallen off the ring waits for its leader to give it a turn. The leader could have cut old slices for it, but only by
+  pulling the same bytes from the same stores. The ring now keeps a cut for each run of batches that is sent together, and not for each batch.
+
+**The handshakes.** We expected that to be all, and the cluster then failed even to start. A store's profile was 70% elliptic-curve
+arithmetic, and the machine had 142,000 sockets that their callers had closed. A silent link dials again every 500 ms, and gives up
+on each attempt before a starved node gets to it. The certificates were P-384, which is the library's default and which nobody had chosen.
+Now keys are P-256, a caller opens no second socket to a node that has taken one, and a node drops closed sockets unanswered.
+With those, the 240 started in 1.8 s and got through the import.
+
+**Polling.** The 240 used 5.4 of their 6 cores when idle, nine tenths of it in feeds and comparisons of holders. A group that has been
+quiet for 2 s is now asked once a second, which left 2.4 cores. The price is that a frozen holder of such a group is noticed after about a second.
+A follower's cost is mostly waking up, so it asks every 25 ms where it asked every 10, and sooner only for a reader that waits.
+
 ## Under faults
 
-One simulator seed in four gives the first node a follower, half of those with a ring of 2,000 bytes so that it forgets.
-At 1,500 operations a second on 198 processes, one leader was killed and another frozen for 6 s. No operation failed, no answer was wrong,
-and the longest stall was 592 ms. 44 of the generator's probes failed, which are aimed at one node. In a later idle
-check, a follower was pulling from the stores a second after its leader froze, and had left them a second after it woke.
+One simulator seed in four gives the first node one or two followers, half of those with a ring of 2,000 bytes so that it forgets.
+The second follower at once showed that a layout's confirmations were matched to the wrong nodes.
+
+On 240 processes with nine followers to a leader, at 100 operations a second, one leader was killed, another frozen, and all the followers
+of a third restarted on empty disks. Only the two deputies went to the stores. No operation failed, no answer was wrong, the longest stall
+was 583 ms, and every region then equalled a full replay. The frozen leader's deputy needed more than 2 s, since a silent link keeps its calls;
+a follower now gives such a call up.
 
 ## What is left
 
+- With 40 processes to a core, an import still starves leaders until their links fall silent, and so sends deputies to the stores: the average follower
+  peaked at 7 feeds of 16 (two in three were deputies there), and a store at 1.3 GiB. It ends, and they return. We did not find what that memory holds.
 - Followers add room for reads only. They do not check signatures for the stores.
 - Every node still takes each pack's header and every name, so that work grows with nodes times packs.
-- No follower takes over from a dead leader: each pulls all groups for itself until the leader is back or replaced.
-- `Latest`, and the first use of an unknown key, make a follower ask every group.
-- The 96 nodes that are not followers still poll, and that is nine tenths of the idle cost at this size.
+- A store decodes a pack again for each view that is catching up, which is most of the cost of an import at this size.
+- Turns at the stores are tested in a unit test and the simulator. No run of real processes set out to overflow a ring.

@@ -46,3 +46,7 @@ arithmetic, and square roots alone were 13%: in batches of 256 in arrival order 
 and each key costs a decompression and a term. Sorting each 16 MiB by author, in batches of 512, and giving blocks their
 capacity at once, brought alternating runs to 7.5 to 9.2 s. The two changes were not timed apart. Compressing the blocks
 was 7%, and stays, as disk is the limit at full size.
+
+A later profile, of 103,836 operations, had compression at 14%, BLAKE3's one-block path at 10% and square roots at 9%. The plain definition fed the hasher a line at a
+time, which never reaches its wide path. And with 9,420 keys, 16 MiB of operations still held few signatures of each, so now 262,144 are gathered before they are sorted. Those two took
+4.02 s to 3.77 s. Leaving the first 512 MiB of each temporary file uncompressed brought the whole gain to 4.70 against 3.82 s, in a later and noisier turn. That part does nothing at full size.

@@ -69,6 +69,8 @@ conflict is over a submodule, which we do not carry.
 
 ## Smaller things
 
+- Two imports of 400 of flask's first-parent commits, started 0.3 s apart with different keys, left 50 conflicts and one file unlike Git's. An import that goes on from
+  an earlier one now watches the record for 250 ms first. That is no lock, and it misses two that start together.
 - Progress lives in labels, not in a local file, and counts only on vouched operations, or any agent could make an import skip commits. An import of
   express that was killed four times, and resumed at another node each time, had each exact commit once and Git's tree.
 - Exporting 50,000 loose objects on 32 threads took 3.5 s and 71 s of system time. Four threads took 3.5 s and 10 s. Writing a pack was not tried.

@@ -11,12 +11,12 @@ use crate::output::{self, Safe, style};
 const USAGE: u8 = 2;
 const RETRYABLE: u8 = 75;
 
-/// Gives the exit status. The code is that of the first [`ogv_core::Error`] among the causes.
-pub fn report(failure: &anyhow::Error, as_json: bool) -> u8 {
+/// The code is that of the first [`ogv_core::Error`] among the causes.
+pub fn report(failure: &anyhow::Error, as_json: bool) -> ExitCode {
     let io = failure.chain().find_map(|cause| cause.downcast_ref::<io::Error>());
     if io.is_some_and(|cause| cause.kind() == io::ErrorKind::BrokenPipe) {
         // The reader, such as `head` or a pager, has all that it wants.
-        return 0;
+        return ExitCode::SUCCESS;
     }
     let ours = failure.chain().find_map(|cause| cause.downcast_ref::<ogv_core::Error>());
     let code = ours.map_or(if io.is_some() { Code::Io } else { Code::Invalid }, |error| error.code);
@@ -26,7 +26,7 @@ pub fn report(failure: &anyhow::Error, as_json: bool) -> u8 {
     } else {
         output::to_stderr(style::BAD, "error", Safe::lines(&message));
     }
-    if code.retryable() { RETRYABLE } else { 1 }
+    if code.retryable() { RETRYABLE.into() } else { ExitCode::FAILURE }
 }
 
 /// Also prints `--help` and `--version`, which Clap hands over as errors.

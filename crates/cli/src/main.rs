@@ -41,20 +41,16 @@ Examples:
 Exit status: 0 done, 1 failed, 2 wrong usage, 75 try again.";
 
 fn main() -> ExitCode {
+    startup::allow_huge_pages(false);
     let Cli { command, context } = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(usage) => return failure::report_usage(&usage),
     };
-    let threads = command.network_threads();
-    let runtime = match startup::runtime(threads) {
-        Ok(runtime) => runtime,
-        Err(cause) => return failure::report(&cause.into(), context.json).into(),
-    };
-    let outcome = runtime.block_on(command.run(&context));
+    let runtime = startup::runtime(command.network_threads()).map_err(Into::into);
+    let outcome = runtime.and_then(|runtime| runtime.block_on(command.run(&context)));
     context.remember_token();
-    let status = outcome.map_or_else(|failure| failure::report(&failure, context.json), |()| 0);
-    if threads.is_some() {
-        startup::exit_at_once(status);
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(failure) => failure::report(&failure, context.json),
     }
-    status.into()
 }

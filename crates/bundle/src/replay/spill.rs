@@ -16,6 +16,9 @@ const BLOCK_BYTES: usize = if cfg!(test) { 256 } else { 64 << 10 };
 /// A bucket larger than this is split again before it is read.
 const BUCKET_BYTES: usize = if cfg!(test) { 1024 } else { 32 << 20 };
 
+/// Compressing is a seventh of a replay's work, so it starts only once the file is large enough to matter.
+const PLAIN_BYTES: u64 = if cfg!(test) { 4096 } else { 512 << 20 };
+
 pub struct Spill {
     file: File,
     end: AtomicU64,
@@ -26,8 +29,8 @@ pub struct Spill {
 
 #[derive(Default)]
 struct Bucket {
-    /// The offset and length of each compressed run of records.
-    blocks: Vec<(u64, usize)>,
+    /// The offset and length of each run of records, and whether it is compressed.
+    blocks: Vec<(u64, usize, bool)>,
     tail: Vec<u8>,
     bytes: usize,
 }
@@ -54,10 +57,11 @@ impl Spill {
         if bucket.tail.len() >= BLOCK_BYTES {
             let full = mem::replace(&mut bucket.tail, Vec::with_capacity(BLOCK_BYTES + BLOCK_BYTES / 4));
             drop(bucket);
-            let block = lz4_flex::compress_prepend_size(&full);
+            let compressed = self.end.load(Ordering::Relaxed) > PLAIN_BYTES;
+            let block = if compressed { lz4_flex::compress_prepend_size(&full) } else { full };
             let offset = self.end.fetch_add(block.len() as u64, Ordering::Relaxed);
             self.file.write_all_at(&block, offset).map_err(scratch_failed)?;
-            shared.lock().blocks.push((offset, block.len()));
+            shared.lock().blocks.push((offset, block.len(), compressed));
         }
         Ok(())
     }
@@ -84,7 +88,7 @@ impl Spill {
         visit: &mut impl FnMut(&Key, &[&[u8]]) -> Result<()>,
     ) -> Result<()> {
         let Bucket { blocks, tail, bytes } = mem::take(&mut *bucket.lock());
-        let runs = blocks.into_iter().map(|(offset, length)| self.read(offset, length)).chain([Ok(tail)]);
+        let runs = blocks.into_iter().map(|block| self.read(block)).chain([Ok(tail)]);
         // A bucket that a split left whole is one key's, which has to be in memory at once.
         if bytes > BUCKET_BYTES && bytes < whole {
             let finer = Self { depth: self.depth + 1, ..Self::new()? };
@@ -105,10 +109,14 @@ impl Spill {
         Ok(())
     }
 
-    fn read(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+    fn read(&self, (offset, length, compressed): (u64, usize, bool)) -> Result<Vec<u8>> {
         let mut block = vec![0; length];
         self.file.read_exact_at(&mut block, offset).map_err(scratch_failed)?;
-        lz4_flex::decompress_size_prepended(&block).map_err(scratch_failed)
+        if compressed {
+            lz4_flex::decompress_size_prepended(&block).map_err(scratch_failed)
+        } else {
+            Ok(block)
+        }
     }
 }
 

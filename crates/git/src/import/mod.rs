@@ -15,6 +15,7 @@ mod stretch;
 mod weave;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use gix::ObjectId;
 use ogv_client::Client;
@@ -33,6 +34,9 @@ use crate::source::{Changes, Git, Version};
 const DRAFT_BYTES: usize = 16 << 20;
 /// Views kept between stretches.
 const CACHE_BYTES: usize = 256 << 20;
+
+/// Longer than a commit takes to be acknowledged across regions.
+const SIGN_OF_LIFE: Duration = Duration::from_millis(250);
 
 /// What one import did.
 #[derive(Debug, Default)]
@@ -88,8 +92,12 @@ pub async fn import(
         );
     }
     client.latest().await?;
-    let record::Progress { last, unfinished } = record::progress(client).await?;
-    let steps = order::plan(git, last.as_ref().map(|last| last.commit), tip)?;
+    let found = record::progress(client).await?;
+    let steps = order::plan(git, found.last.as_ref().map(|last| last.commit), tip)?;
+    if !steps.is_empty() || !found.unfinished.is_empty() {
+        require_no_other(client, &found).await?;
+    }
+    let record::Progress { last, unfinished } = found;
     let mut outbox =
         Outbox::new(client, last.iter().chain(&unfinished).map(|record| record.summary.id).collect());
     take_back(client, &mut outbox, &unfinished, &caller.grant.name).await?;
@@ -117,6 +125,24 @@ pub async fn import(
     }
     importer.outbox.drain().await?;
     Ok(Imported { token: client.token(), ..importer.report })
+}
+
+/// There are no locks, but a running import shows: its record grows.
+async fn require_no_other(client: &Client, found: &record::Progress) -> Result<()> {
+    let ops = |progress: &record::Progress| {
+        BTreeSet::from_iter(progress.last.iter().chain(&progress.unfinished).map(|record| record.summary.id))
+    };
+    if !ops(found).is_empty() {
+        tokio::time::sleep(SIGN_OF_LIFE).await;
+        client.latest().await?;
+        if ops(&record::progress(client).await?) != ops(found) {
+            fail!(
+                Unavailable,
+                "another import is running, and the two would contend; try again when it ends"
+            );
+        }
+    }
+    Ok(())
 }
 
 impl Importer<'_> {

@@ -101,3 +101,23 @@ async fn a_change_that_both_made_is_made_once() {
     assert_eq!(world.tree().await, tree(&[("f", "a b better c"), ("added", "same")]));
     assert_eq!(world.conflicts().await, [""; 0]);
 }
+
+#[tokio::test]
+async fn a_second_import_gives_way_to_one_that_is_running() {
+    let (world, mut tip) = imported(&[("f", "0")]).await;
+    for number in 1..200 {
+        tip = world.commit("ben", &[tip], &tree(&[("f", &number.to_string())]));
+    }
+    let (git, begun) = (world.git(), tokio::sync::Notify::new());
+    let first = ogv_git::import(&world.client, &git, tip, |done, _| {
+        (done == 3).then(|| begun.notify_one()).unwrap_or(())
+    });
+    let second = async {
+        begun.notified().await;
+        world.try_import(tip).await
+    };
+    let (first, second) = tokio::join!(first, second);
+    assert_eq!(first.unwrap().commits, 199);
+    assert!(second.unwrap_err().retryable());
+    assert_eq!((world.blame("f").await, world.conflicts().await), ("199@ben".into(), vec![]));
+}

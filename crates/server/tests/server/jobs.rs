@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use ogv_client::Client;
-use ogv_core::api::{Content, Filter, OpKind, Target};
+use ogv_core::api::{Call, Content, Filter, OpKind, Reply, Target};
 use ogv_core::{Blob, Code, Cut, Hash, RepoPath, Signed};
 use ogv_edit::{Decision, Draft};
 
@@ -136,4 +136,21 @@ async fn a_stale_view_does_not_borrow_the_depth_of_the_previous_operation() {
     let other = create(&fixture.admin, "g", "").await.op;
     assert!(!fixture.admin.operation(landed[1]).await.unwrap().op.parents.contains(&landed[0]));
     assert_eq!(fixture.admin.operation(other).await.unwrap().op.parents, [landed[1]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_of_the_log_ends_early_among_large_operations_and_loses_none() {
+    let fixture = Fixture::start(1, 1).await;
+    let (admin, mut ops) = (&fixture.admin, Vec::new());
+    for number in 0..12 {
+        ops.push(create(admin, &format!("f{number}"), "line\n".repeat(150_000)).await.op);
+    }
+    let last = admin.cut().await.unwrap().0.iter().next().unwrap();
+    let scan =
+        Call::Scan { stream: last.stream, packs: 1..last.number + 1, filter: Default::default(), limit: 32 };
+    let Reply::Scan { found, rest } = admin.call(scan).await.unwrap().reply else { panic!("not a scan") };
+    assert!((1..=3).contains(&found.len()) && !rest.is_empty(), "{} were read", found.len());
+
+    let log: Vec<_> = admin.log(Default::default()).map_ok(|summary| summary.id).try_collect().await.unwrap();
+    assert!(log[..12].iter().rev().eq(&ops));
 }

@@ -27,8 +27,12 @@ impl Client {
         self.land(self.undoing(undone).await?, message).await
     }
 
-    /// The draft that [`Client::undo`] lands.
+    /// The draft that [`Client::undo`] lands. Unless the client reads at one cut, a filter fails rather than
+    /// miss the operations of a group that is out of reach.
     pub async fn undoing(&self, undone: Undone) -> Result<Draft> {
+        if matches!(undone, Undone::Passing(_)) && self.exact.is_none() {
+            self.everything().await?;
+        }
         let exact = self.snapshot().await?;
         let (ops, files) = exact.select(undone).await?;
         if files.is_empty() {

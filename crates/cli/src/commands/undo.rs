@@ -34,7 +34,6 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let cut = ReadArgs { after: args.after.clone(), at: None };
-    // "Every operation" must not quietly mean some of them.
     let client = if args.op.is_none() { cx.read_everything(&cut).await? } else { cx.read(&cut).await? };
     if args.after.is_some() {
         client.latest().await?;
@@ -58,5 +57,8 @@ async fn draft(args: &Args, client: &Client) -> Result<(Draft, String)> {
             (Undone::Passing(Filter { author: args.author.clone(), labels, ..Filter::default() }), what)
         }
     };
-    Ok((client.undoing(undone).await?, args.message.clone().unwrap_or(format!("Undo {what}"))))
+    Ok((
+        client.snapshot().await?.undoing(undone).await?,
+        args.message.clone().unwrap_or(format!("Undo {what}")),
+    ))
 }

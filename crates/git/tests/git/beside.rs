@@ -110,7 +110,9 @@ async fn a_second_import_gives_way_to_one_that_is_running() {
     }
     let (git, begun) = (world.git(), tokio::sync::Notify::new());
     let first = ogv_git::import(&world.client, &git, tip, |done, _| {
-        (done == 3).then(|| begun.notify_one()).unwrap_or(())
+        if done == 3 {
+            begun.notify_one();
+        }
     });
     let second = async {
         begun.notified().await;

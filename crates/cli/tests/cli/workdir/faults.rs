@@ -34,9 +34,9 @@ fn an_unconfirmed_land_is_sent_again_and_later_work_follows_as_one_edit() {
 #[test]
 fn an_unconfirmed_decision_or_undo_is_sent_again_as_the_same_operation() {
     let (cluster, ann, bob) = story_on(Cluster::up(&[]), &[("f", "log")]);
-    ann.put("f", "log x").land();
+    let hers = ann.put("f", "log x").json(&["land", "-m", "Add x"])["op"].take();
     let id = bob.put("f", "log y").land().remove(0);
-    let (decide, undo) = (["decide", &id, "--all"], ["undo", "--author", "ann"]);
+    let (decide, undo) = (["decide", &id, "--all"], ["undo", hers.as_str().unwrap()]);
     // Sent again by the same command, outside any working copy; and then by a sync.
     let admin = cluster.at(0);
     for (who, first, again) in [(&admin, &decide[..], &decide[..]), (&bob, &undo[..], &["sync"][..])] {

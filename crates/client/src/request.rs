@@ -167,6 +167,12 @@ impl Client {
                     liveness.note_absence();
                 }
             }
+            // A region that is cut off says so of call after call, each a second late.
+            Err(error) if error.code == Code::Behind => {
+                if matches!(route, Route::Write) {
+                    liveness.suspect();
+                }
+            }
             _ => liveness.note_answer(),
         }
         match (outcome.as_ref().map(|response| &response.reply), &request.call) {

@@ -32,5 +32,25 @@ freezes under load has always just answered something, so the calls in hand look
 waited. It was found by reading the code. A test with 1,000 calls in hand then stalled for 2,201 ms. A hedge that is held now looks
 again every 50 ms, and that test's longest stall is under 300 ms.
 
-**What this gives up.** A node that keeps answering, but slowly, as with a slow disk, has only one call in twenty hedged until two
-seconds have passed. Ranking nodes by their recent latency would move writes off it, and is not built.
+**What this gives up.** A node that keeps answering, but slowly, as with a slow disk, has only one read in twenty hedged until two
+seconds have passed, and no write.
+
+## Under load
+
+On separate machines a killed node stalled operations for 1.3 s, and left a backlog of 12 s. A stall runs from when an operation was due, so it includes the wait for a free client. The peak
+load has one client for each 314 ms of operations: once they take longer, a backlog grows. We tried kills and freezes on six one-core nodes at 3,000 a second, with clients' calls to other regions delayed too.
+
+| Cause | Change |
+|---|---|
+| Writes were hedged against nodes that were only slow | Silence is 200 ms with no answer of that kind. A slow node's writes are not hedged for 2 s. Clients compare two writers' recent times, each with its own margin of 3 to 48 ms, so a slow one loses its writers by degrees. |
+| Every 5 s a frozen node's link gave up and began afresh, and calls then waited on it for a second. The slowest operation took 680 ms in that second, against 228 two seconds before. | A link that is still wanted stays silent while it dials |
+| A restarted node passed on every request until it had caught up | It refuses those of clients that have a choice. Passed on: 1,388 before, 278 after. |
+| Then all its clients came back at once, with keys to prove and a cold cache. The stall was 1,006 ms, at the restart and not at the kill. | One call in 100 ms probes it, and clients return over 5 s. The stall was 324 ms. |
+| All of a dead node's writers moved to the next node | Second choices differ |
+
+A freeze stalled 565 and 698 ms. One earlier run had 1,544 ms, two seconds after the node woke and with the cores idle; we suspect the shared disk, and it did not come again.
+The goal of 300 ms is out of reach for a freeze: 200 ms of silence, then a round trip each to prove the key, to read and to read back in another region.
+
+We expected proving keys to matter, and did not batch it. Spread over the return it did not show at 940 keys; it has not been tried at 9,420.
+
+**A wrong step.** With slow writes no longer hedged, a cut-off region's `behind`, which comes after a second, counted as an answer and kept its writes there: p99 to acknowledge went from 274 to 1,081 ms. It is no answer now.

@@ -1,5 +1,7 @@
 //! Views against a repository in memory, at past cuts and across power losses.
 
+mod busy;
+mod crowd;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};

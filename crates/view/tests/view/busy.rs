@@ -1,0 +1,181 @@
+//! What only a busy view does: batches of packs, large contested files, and threads that overlap.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::thread;
+
+use ogv_core::api::Target;
+use ogv_core::*;
+use ogv_disk::MemoryDisk;
+use ogv_view::{Config, Effort, View};
+use rand::prelude::*;
+
+use crate::crowd::{Crowd, Gist};
+use crate::{ALL, feed, sought};
+
+fn open(disk: &MemoryDisk, crowd: &Crowd) -> Arc<View> {
+    let config = Config {
+        cluster: ClusterId(1),
+        genesis: crowd.world.genesis.clone(),
+        shards: Shard::all().collect(),
+        receipts: ReceiptKey([0; 32]),
+        cache_bytes: 1 << 30,
+        checkpoint_patches: 4,
+    };
+    Arc::new(View::open(disk, "view", config).unwrap())
+}
+
+/// Packs are applied in the crowd's order, so their number tells the cut.
+fn count(cut: &Cut) -> usize {
+    cut.iter().map(|last| last.number as usize).sum()
+}
+
+fn check_now(view: &View, crowd: &Crowd, file: usize) {
+    let target = Target::File(crowd.busy[file]);
+    let (moment, read) = view.read(&target, &Gist::wanted(), None, Effort::Full).unwrap().unwrap();
+    let count = count(&moment.cut);
+    assert_eq!(Gist::of(&read), crowd.after_pack[count - 1][file], "file {file} after {count} packs");
+}
+
+/// At a pack that is mostly a recent one.
+fn check_past(view: &View, crowd: &Crowd, file: usize, random: &mut StdRng) {
+    let (count, reach) = (count(&view.cut()), *[8, 8, usize::MAX].choose(random).unwrap());
+    let pack = random.gen_range(count.saturating_sub(reach)..count);
+    let token = Token { cluster: ClusterId(1), packs: Cut::from_iter([crowd.world.packs[pack].position]) };
+    let (target, moment) = (Target::File(crowd.busy[file]), view.at(&token).unwrap());
+    let (_, read) = view.read(&target, &Gist::wanted(), Some(&moment), Effort::Full).unwrap().unwrap();
+    assert_eq!(Gist::of(&read), crowd.at_pack[pack][file], "file {file} at pack {pack}");
+}
+
+/// The list comes first, as it trusts what was noted of files before a restart.
+fn check_at_rest(view: &View, crowd: &Crowd) {
+    let listed = view.conflicts(&sought(false), &view.now().unwrap()).unwrap().items;
+    let listed =
+        BTreeSet::from_iter(listed.iter().map(|it| it.view.file).filter(|it| crowd.busy.contains(it)));
+    assert_eq!(listed, crowd.conflicted(count(&view.cut())));
+    (0..crowd.busy.len()).for_each(|file| check_now(view, crowd, file));
+}
+
+fn check_sums(view: &View, crowd: &Crowd) {
+    let now = view.now().unwrap();
+    assert_eq!(
+        view.sums(&now).unwrap().sums.finish(),
+        crowd.world.repository(&now.cut).sums().unwrap().finish()
+    );
+}
+
+/// Patches shed parents, and staged names are reduced early, by what the view happens to have at hand.
+#[tokio::test]
+async fn no_answer_depends_on_batches_or_on_what_was_in_memory() {
+    for seed in 0..30 {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (crowd, mut disk) = (Crowd::new(random, 150, 10, 0), MemoryDisk::new(seed));
+        let (mut view, mut fed) = (open(&disk, &crowd), 0);
+        while fed < crowd.world.packs.len() {
+            fed = crowd.world.packs.len().min(fed + random.gen_range(1..4));
+            feed(&view, &crowd.world, fed);
+            let file = random.gen_range(0..crowd.busy.len());
+            match random.gen_range(0..20) {
+                0 => {
+                    disk = disk.after_power_loss();
+                    view = open(&disk, &crowd);
+                    feed(&view, &crowd.world, 1);
+                    check_at_rest(&view, &crowd);
+                }
+                1..4 => view.commit().await.unwrap(),
+                4..6 => view.mark().unwrap(),
+                6..10 => view.settle(ALL).unwrap(),
+                10..14 => check_past(&view, &crowd, file, random),
+                14..17 => check_now(&view, &crowd, file),
+                _ => check_at_rest(&view, &crowd),
+            }
+        }
+        feed(&view, &crowd.world, fed);
+        check_sums(&view, &crowd);
+    }
+}
+
+/// The seed fixes the packs and not the interleaving, and every interleaving must pass.
+#[test]
+fn reads_checkpoints_and_commits_overlap_with_applying() {
+    for seed in 0..2 {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (crowd, disk) = (&Crowd::new(random, 500, 3000, 300), &MemoryDisk::new(seed));
+        let view = &open(disk, crowd);
+        feed(view, &crowd.world, 1);
+        let (reads, is_done) = (&AtomicUsize::new(0), &AtomicBool::new(false));
+        let repeat = |step: &mut dyn FnMut()| {
+            let _others_stop_too = SetOnDrop(is_done);
+            while !is_done.load(SeqCst) {
+                step();
+                thread::yield_now();
+            }
+        };
+        let mut crashed = Vec::new();
+        thread::scope(|threads| {
+            for reader in 0..3 {
+                let mut random = StdRng::seed_from_u64(reader);
+                threads.spawn(move || {
+                    repeat(&mut || {
+                        let file = random.gen_range(0..2 * crowd.busy.len()).saturating_sub(crowd.busy.len());
+                        match reader {
+                            0 => check_past(view, crowd, file, &mut random),
+                            _ => check_now(view, crowd, file),
+                        }
+                        reads.fetch_add(1, SeqCst);
+                    })
+                });
+            }
+            for _ in 0..2 {
+                threads.spawn(move || repeat(&mut || view.settle(8).and_then(|()| view.mark()).unwrap()));
+            }
+            threads.spawn(|| {
+                let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+                repeat(&mut || {
+                    if view.can_learn() {
+                        view.learn();
+                    }
+                    if view.is_changed() {
+                        runtime.block_on(view.commit()).unwrap();
+                        check_reopened(disk, crowd, &mut crashed);
+                    }
+                })
+            });
+            let _ends_the_others = SetOnDrop(is_done);
+            for fed in 2..=crowd.world.packs.len() {
+                let before = reads.load(SeqCst);
+                feed(view, &crowd.world, fed);
+                while fed % 4 == 0 && reads.load(SeqCst) < before + 3 && !is_done.load(SeqCst) {
+                    thread::yield_now();
+                }
+            }
+        });
+        check_sums(view, crowd);
+        for disk in crashed.choose_multiple(random, 2) {
+            let view = open(disk, crowd);
+            feed(&view, &crowd.world, crowd.world.packs.len());
+            check_sums(&view, crowd);
+        }
+    }
+}
+
+/// Checks what a power loss would leave now, and keeps some such disks.
+fn check_reopened(disk: &MemoryDisk, crowd: &Crowd, kept: &mut Vec<MemoryDisk>) {
+    let disk = disk.after_power_loss();
+    let view = open(&disk, crowd);
+    (0..crowd.busy.len()).for_each(|file| check_now(&view, crowd, file));
+    if count(&view.cut()) > 100 * kept.len() {
+        kept.push(disk);
+    }
+}
+
+struct SetOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for SetOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, SeqCst);
+    }
+}

@@ -138,8 +138,9 @@ impl Node {
         let (topology, StandIn { kept, asking }) = (self.topology(), &self.stand_in);
         let at_hand = || kept.lock().after(request, &topology);
         let from_afar = async || {
-            let (route, call) =
-                (self.far_holders(&topology, request.group), PeerCall::Packs(request.clone()));
+            // An idle feed's wait would outlast the patience, and the view would then go afar itself.
+            let call = PeerCall::Packs(FeedRequest { is_idle: false, ..request.clone() });
+            let route = self.far_holders(&topology, request.group);
             let answer = hedged(route, FAR_PATIENCE / 2, |to| self.call_within(FAR_PATIENCE, to, &call));
             answer.await.inspect(|found: &Packs| kept.lock().add(&found.packs))
         };

@@ -121,3 +121,20 @@ impl View {
         state.dictionaries.push(self.log.append(&Bytes::from(dictionary)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dictionary_that_could_not_be_learnt_is_empty_and_works() {
+        assert!(zstd::dict::from_continuous(&[0; 4], &[2, 2], DICTIONARY_BYTES).is_err());
+        let squeezer = Squeezer::default();
+        squeezer.add_dictionary(0, &[]);
+        for length in [WORTH_TRYING, LONG, 1 << 20] {
+            let small = squeezer.squeeze(vec![7; length]);
+            assert_eq!(small.last(), Some(&(ZSTD + 1)));
+            assert_eq!(squeezer.expand(&small).unwrap(), vec![7; length]);
+        }
+    }
+}

@@ -68,7 +68,15 @@ fn a_nodes_shards_are_spread_over_every_node_of_each_other_region() {
     for sizes in [[8, 8, 8], [10, 8, 6], [9, 8, 7], [6, 6, 6], [2, 3, 4], [16, 16, 16], [32, 32, 32]] {
         let layout = plan_of(Placement::Global, sizes);
         let size = |node: &NodeInfo| node.shards.iter().count() as f64;
-        for node in &layout.nodes {
+        for (id, node) in layout.ids().zip(&layout.nodes) {
+            let alike = layout
+                .in_region(&node.region)
+                .filter(|&it| layout.takes_writes(it) == layout.takes_writes(id));
+            let alike = Vec::from_iter(alike.map(|it| size(layout.node(it))));
+            assert!(
+                (size(node) - alike.iter().sum::<f64>() / alike.len() as f64).abs() < 1.0,
+                "{sizes:?}: {alike:?}"
+            );
             for other in layout.nodes.iter().filter(|other| other.region != node.region) {
                 let shared = node.shards.iter().filter(|&shard| other.shards.contains(shard)).count() as f64;
                 assert!((shared - size(node) * size(other) / 256.0).abs() < 2.0, "{sizes:?}: {shared}");

@@ -36,6 +36,8 @@ fn check_now(view: &View, crowd: &Crowd, file: usize) {
     let (moment, read) = view.read(&target, &Gist::wanted(), None, Effort::Full).unwrap().unwrap();
     let count = count(&moment.cut);
     assert_eq!(Gist::of(&read), crowd.after_pack[count - 1][file], "file {file} after {count} packs");
+    let (path, _) = view.whereabouts(read.file, &RepoPath::default(), &moment).unwrap();
+    assert_eq!(path, read.last_entry.path, "the table of names differs from the name track");
 }
 
 /// At a pack that is mostly a recent one.

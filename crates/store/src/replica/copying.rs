@@ -16,7 +16,7 @@ const PUSH_GRACE: Duration = Duration::from_millis(100);
 const EARLY_LIFE: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(100);
 /// A fetch is repeated at another peer after this long, doubled for each failure in a row.
-const FETCH_PATIENCE: Duration = Duration::from_millis(700);
+const FETCH_PATIENCE: Duration = Duration::from_millis(300);
 /// A stream that lacks this many packs is fetched in bulk, with this much patience.
 const BULK_PACKS: u64 = 16;
 const BULK_PATIENCE: Duration = Duration::from_secs(3);

@@ -202,6 +202,9 @@ impl Node {
         wanted: &Wanted,
     ) -> Result<Response> {
         let live = self.view_for(any, request, target).await?;
+        if live.is_far_from(&request.token.packs) && self.topology().layout().regions().len() > 1 {
+            fail!(Behind, "this node has a backlog to apply; try again, or ask another");
+        }
         live.reach(&request.token.packs).await?;
         let moment = live.watch(request.exact.then(|| live.view.at(&request.token)).transpose())?;
         let mut read = live.watch(live.view.read(target, wanted, moment.as_ref(), Effort::Quick))?;

@@ -36,14 +36,30 @@ impl Node {
                     self.vitals.sampled_files.add(1);
                 }
             }
-            if self.vitals.audits.get() == audits
-                && let Ok(moment) = self.views.any().and_then(|live| live.view.now())
-                && compared.as_ref() != Some(&moment.token)
+            let now = || self.views.any().and_then(|live| live.view.now());
+            let is_due =
+                || self.vitals.audits.get() == audits && now().is_ok_and(|it| compared != Some(it.token));
+            if is_due() {
+                self.hash_ahead().await;
+            }
+            if is_due()
+                && let Ok(moment) = now()
                 && (self.agrees_with_leader(&moment.token).await || self.compare(&moment.token).await)
             {
                 compared = Some(moment.token);
             }
         }
+    }
+
+    /// Has the views that will be compared do most of their work first, and slowly.
+    async fn hash_ahead(self: &Arc<Self>) {
+        let topology = self.topology();
+        let nodes = topology.leader().map_or_else(|| topology.principals().collect(), |it| vec![self.id, it]);
+        let calls = nodes.into_iter().map(async |id| {
+            let (shards, question) = (topology.layout().node(id).shards, Question::HashAhead);
+            self.call::<Part>(id, &PeerCall::Part { shards, token: Token::default(), question }).await
+        });
+        join_all(calls).await;
     }
 
     /// The sums of those `nodes` that answer.

@@ -22,6 +22,7 @@ use crate::packer::pause_until;
 use crate::peers::{Lane, PeerCall};
 use crate::relay::Relay;
 use crate::trail::{Source, Trail};
+use crate::waiters::Waiters;
 use crate::{Node, sized};
 
 /// How long a request waits for this view to reach its token, before it is tried elsewhere.
@@ -50,12 +51,16 @@ pub struct LiveView {
     inbox: Mutex<Inbox>,
     received: Notify,
     applied: Notify,
+    waiters: Waiters,
+    /// Since when there has always been more to apply.
+    busy_since: Mutex<Option<Instant>>,
     slow_jobs: Semaphore,
     /// Each lets two slow reads of conflicts run at a time. A file always has the same one.
     lanes: [Semaphore; LANES],
     /// Lists of conflicts at a past cut, and digests, may each take a core for seconds.
     pub exact_lists: Semaphore,
     pub digests: Semaphore,
+    pub hashing_ahead: Semaphore,
     pub polls: Semaphore,
     pub loads: Semaphore,
     is_ready: AtomicBool,
@@ -90,9 +95,12 @@ impl LiveView {
             inbox,
             received,
             applied,
+            waiters: Waiters::default(),
+            busy_since: Mutex::default(),
             slow_jobs: Semaphore::new(SLOW_JOBS),
             exact_lists: Semaphore::new(1),
             digests: Semaphore::new(1),
+            hashing_ahead: Semaphore::new(1),
             polls: Semaphore::new(2),
             loads: Semaphore::new(LOADS),
             lanes: std::array::from_fn(|_| Semaphore::new(2)),
@@ -161,6 +169,12 @@ impl LiveView {
         }
     }
 
+    /// Whether it has had a backlog for longer than a request would wait, and still lacks `packs`.
+    pub fn is_far_from(&self, packs: &Cut) -> bool {
+        self.busy_since.lock().is_some_and(|since| since.elapsed() > REACH_WAIT)
+            && !self.view.cut().covers(packs)
+    }
+
     /// Waits briefly until the view has `packs`, and gives its cut.
     pub async fn reach(&self, packs: &Cut) -> Result<Arc<Cut>> {
         if self.trail.is_lagging() {
@@ -171,7 +185,7 @@ impl LiveView {
             return Ok(cut);
         }
         let _waiting = self.trail.hurry();
-        match timeout(REACH_WAIT, self.until(|cut| cut.covers(packs))).await {
+        match timeout(REACH_WAIT, self.waiters.until(packs, || self.view.cut())).await {
             Ok(cut) => Ok(cut),
             Err(_) => fail!(
                 Behind,
@@ -197,12 +211,15 @@ impl LiveView {
             let room = node.topology().leads.then_some(node.tuning.relay_bytes);
             self.relay.record(&self.view.cut(), &slices, room);
             if slices.is_empty() {
+                *self.busy_since.lock() = None;
                 self.received.notified().await;
                 continue;
             }
+            self.busy_since.lock().get_or_insert_with(Instant::now);
             let view = self.view.clone();
             let weight = if slices.iter().any(Slice::publishes) { usize::MAX } else { weight };
             sized(weight, move || view.apply(slices)).await?;
+            self.waiters.wake(&self.view.cut());
             self.applied.notify_waiters();
             tokio::task::coop::consume_budget().await;
         }

@@ -9,7 +9,7 @@ use ogv_core::api::{Changed, Conflicted, Content, Page};
 use ogv_core::{Code, Digests, Error, FileId, RepoPath, Result, Shard, ShardSet, Sums, Token, fail};
 use ogv_view::{Moment, PartSums, Sought};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Node;
 use crate::answer::{SLOW_HEDGE_DELAY, page};
@@ -20,6 +20,8 @@ use crate::scatter::all_of;
 pub const ANSWER_BYTES: usize = 8 << 20;
 const FILES_PER_CALL: usize = 4096;
 const CONFLICTED_FILES_PER_PAGE: u32 = 1000;
+/// An audit rests this many times as long as it works.
+const AUDIT_REST: u32 = 3;
 const LIST_WAIT: Duration = Duration::from_secs(5);
 /// A digest is this region's own unless a node fails: a frozen one is noticed by its silent connection.
 const NEVER: Duration = Duration::from_secs(24 * 60 * 60);
@@ -27,9 +29,16 @@ const NEVER: Duration = Duration::from_secs(24 * 60 * 60);
 /// What is asked of one view as a whole.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Question {
-    Changed { since: Token, scope: RepoPath, after: Option<FileId>, limit: u32 },
+    Changed {
+        since: Token,
+        scope: RepoPath,
+        after: Option<FileId>,
+        limit: u32,
+    },
     Conflicts(Sought),
     Sums,
+    /// Nothing. The view gets ready for `Sums`, at a pace that leaves its requests their time.
+    HashAhead,
 }
 
 /// Whose views may answer.
@@ -87,7 +96,8 @@ impl Node {
         question: Question,
     ) -> Result<Part> {
         let live = self.views.exactly(shards)?;
-        let is_poll = matches!(question, Question::Conflicts(Sought { exact: false, .. }));
+        let is_poll =
+            matches!(question, Question::Conflicts(Sought { exact: false, .. }) | Question::HashAhead);
         let moment = live.moment(token, !is_poll).await?;
         match question {
             Question::Changed { since, scope, after, limit } => {
@@ -104,6 +114,22 @@ impl Node {
                 };
                 let found = live.slowly(move |view| view.conflicts(&sought, &moment)).await?;
                 Ok(Part { conflicted: found.items, more: found.more, ..Part::default() })
+            }
+            Question::HashAhead => {
+                // Other nodes may set out to audit meanwhile. They wait for this one's work, and add none.
+                let Ok(_turn) = live.hashing_ahead.try_acquire() else {
+                    drop(live.hashing_ahead.acquire().await);
+                    return Ok(Part::default());
+                };
+                // The second round is for the files that changed during the first.
+                for _ in 0..2 {
+                    for files in live.slowly(|view| view.unhashed()).await? {
+                        let began = Instant::now();
+                        live.slowly(move |view| view.hash_ahead(&files)).await?;
+                        sleep(AUDIT_REST * began.elapsed()).await;
+                    }
+                }
+                Ok(Part::default())
             }
             Question::Sums => {
                 let _turn = live.digests.acquire().await;

@@ -25,6 +25,7 @@ mod status;
 mod toll;
 mod topology;
 mod trail;
+mod waiters;
 
 use std::sync::Arc;
 use std::time::Duration;

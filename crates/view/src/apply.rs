@@ -122,7 +122,7 @@ impl View {
                     self.install(reduced, prepared, &covered, &mut files.change(ix).names);
                 }
                 let entry = reduced.track.claim().map(|claim| claim.entry);
-                self.renamed.insert(ix, reduced);
+                self.keep_names(reduced);
                 entry
             }
         };

@@ -49,37 +49,61 @@ impl Hashed {
     }
 }
 
+pub struct Unhashed(Vec<FileIx>);
+
+fn is_hashed(files: &Files, ix: FileIx, moment: &Moment) -> bool {
+    let file = files.get(ix);
+    file.touched() < moment.lower && file.hashed.as_ref().is_some_and(|it| it.of == Some(file.touched()))
+}
+
 impl View {
     /// Hashes again only the files that may differ from when they were last hashed.
     pub fn sums(&self, moment: &Moment) -> Result<PartSums> {
         let _one_at_a_time = self.digesting.lock();
-        let is_hashed = |files: &Files, ix| {
-            let file = files.get(ix);
-            file.touched() < moment.lower
-                && file.hashed.as_ref().is_some_and(|it| it.of == Some(file.touched()))
-        };
-        let stale = self.select(&RepoPath::default(), Among::All, |files, ix| !is_hashed(files, ix))?;
-        for some in stale.chunks(FILES_PER_LOCK) {
-            let mut hashed = Vec::new();
-            for &(_, ix) in some {
-                if !self.with_names(moment, |names| {
-                    Ok(is_hashed(names.files, ix) && names.rival(ix)?.is_none())
-                })? {
-                    hashed.push((ix, self.hash(ix, moment)?));
-                }
-            }
-            let state = &mut *self.state.write();
-            for (ix, new) in hashed {
-                let file = state.files.change(ix);
-                let old = file.hashed.as_ref().map(|old| old.leaves).unwrap_or_default();
-                state.hashed.replace(file.id, &old, &new.leaves);
-                file.hashed = Some(Box::new(new));
-            }
+        for some in self.stale(moment)?.chunks(FILES_PER_LOCK) {
+            self.rehash(some, moment)?;
         }
         let frontier = self.frontier_at(moment)?;
         let Hashed { sums, checks } = &self.state()?.hashed;
         let sums = Sums { frontier: frontier.hash, operations: frontier.count, ..sums.clone() };
         Ok(PartSums { shards: self.config.shards, sums, checks: checks.clone() })
+    }
+
+    /// The files that a digest would have to hash now, in small batches for [`View::hash_ahead`].
+    pub fn unhashed(&self) -> Result<Vec<Unhashed>> {
+        Ok(self.stale(&self.now()?)?.chunks(FILES_PER_LOCK).map(|some| Unhashed(some.into())).collect())
+    }
+
+    /// Hashes files as they are now, which is far cheaper than as they were a minute ago. The next digest then
+    /// has few left. It does nothing while one is being taken.
+    pub fn hash_ahead(&self, Unhashed(files): &Unhashed) -> Result<()> {
+        self.digesting.try_lock().map_or(Ok(()), |_one_at_a_time| self.rehash(files, &self.now()?))
+    }
+
+    fn stale(&self, moment: &Moment) -> Result<Vec<FileIx>> {
+        let stale =
+            self.select(&RepoPath::default(), Among::All, |files, ix| !is_hashed(files, ix, moment))?;
+        Ok(stale.into_iter().map(|(_, ix)| ix).collect())
+    }
+
+    /// Moves these files' part of the sums to `moment`.
+    fn rehash(&self, files: &[FileIx], moment: &Moment) -> Result<()> {
+        let mut hashed = Vec::new();
+        for &ix in files {
+            if !self.with_names(moment, |names| {
+                Ok(is_hashed(names.files, ix, moment) && names.rival(ix)?.is_none())
+            })? {
+                hashed.push((ix, self.hash(ix, moment)?));
+            }
+        }
+        let state = &mut *self.state.write();
+        for (ix, new) in hashed {
+            let file = state.files.change(ix);
+            let old = file.hashed.as_ref().map(|old| old.leaves).unwrap_or_default();
+            state.hashed.replace(file.id, &old, &new.leaves);
+            file.hashed = Some(Box::new(new));
+        }
+        Ok(())
     }
 
     fn hash(&self, ix: FileIx, moment: &Moment) -> Result<FileHashes> {

@@ -29,7 +29,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use catalog::Catalog;
-pub use digest::PartSums;
+pub use digest::{PartSums, Unhashed};
 pub use feed::Slice;
 pub use index::{Located, Standing};
 use ogv_core::{ClusterId, Cut, ReceiptKey, Result, ShardSet, Signed, codec, fail};
@@ -76,7 +76,7 @@ pub struct View {
     catalog: RwLock<Catalog>,
     cache: Cache,
     recalled: archive::Recalled,
-    renamed: prepare::Renamed,
+    renamed: Mutex<prepare::Renamed>,
     /// The cuts that recent tokens stand for, as a checkout asks many times at one.
     closures: quick_cache::sync::Cache<Cut, Arc<Cut>>,
     best_claims: names::BestClaims,
@@ -130,7 +130,7 @@ impl View {
             log,
             squeezer,
             bases: Default::default(),
-            renamed: quick_cache::sync::Cache::new((config.cache_bytes >> 18).max(16) as usize),
+            renamed: Mutex::default(),
             state: RwLock::new(State {
                 timeline,
                 files: Files::load(&rows, config.shards)?,

@@ -1,10 +1,11 @@
 //! Makes patches ready for the log before the view is locked: sheds the parents that they do not need, and
 //! compresses them. Whatever must be read from the disk for that holds up no reader.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ogv_core::{Entry, FileId, OpId, Patch, Receipt, RepoPath, Result, TrackKind};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::{Chain, Reduced, TrackId};
@@ -12,8 +13,24 @@ use crate::feed::{Item, PatchBytes, TrackPatch};
 use crate::files::FileIx;
 use crate::{Slice, View};
 
-/// The name tracks that changed last.
-pub type Renamed = quick_cache::sync::Cache<FileIx, Arc<Reduced>>;
+/// They take about a sixty-fourth as much as the cache of files.
+const CACHE_BYTES_PER_NAME_TRACK: u64 = 128 << 10;
+
+/// The name tracks that changed last, strictly: one that was made ready must still be there under the lock.
+#[derive(Default)]
+pub struct Renamed {
+    /// Each with its key in `order`.
+    tracks: FxHashMap<FileIx, (u64, Arc<Reduced>)>,
+    order: BTreeMap<u64, FileIx>,
+}
+
+impl Renamed {
+    fn take(&mut self, ix: FileIx) -> Option<Arc<Reduced>> {
+        let (turn, names) = self.tracks.remove(&ix)?;
+        self.order.remove(&turn);
+        Some(names)
+    }
+}
 
 /// What a staged name patch will do to its file, provided that the chain still ends at `tail`. A `Publish` links
 /// all its patches under one lock, and then has none of them to reduce.
@@ -67,7 +84,7 @@ impl View {
         if kind == TrackKind::Name {
             let reduced = self.take_names(id, &chain)?;
             let deepest = reduced.track.deepest();
-            self.renamed.insert(ix, reduced);
+            self.keep_names(reduced);
             return Ok(deepest);
         }
         let Some(cached) = self.cache.peek(&ix) else { return Ok(None) };
@@ -91,10 +108,23 @@ impl View {
         Ok(files.find(file).map(|ix| (files.track(ix, kind), *files.get(ix).chain(kind))))
     }
 
+    pub(crate) fn keep_names(&self, names: Arc<Reduced>) {
+        let (mut renamed, ix) = (self.renamed.lock(), names.id.ix);
+        let turn = renamed.order.last_key_value().map_or(0, |(last, _)| last + 1);
+        renamed.order.insert(turn, ix);
+        renamed.tracks.insert(ix, (turn, names));
+        if renamed.tracks.len() as u64 > 16 + self.config.cache_bytes / CACHE_BYTES_PER_NAME_TRACK
+            && let Some((_, oldest)) = renamed.order.pop_first()
+        {
+            renamed.tracks.remove(&oldest);
+        }
+    }
+
     /// A name track with all of `chain`, which is taken out of the cache.
     pub(crate) fn take_names(&self, id: TrackId, chain: &Chain) -> Result<Arc<Reduced>> {
-        match self.renamed.remove(&id.ix) {
-            Some((_, mut reduced)) => self.update(&mut reduced, id, chain).map(|()| reduced),
+        let kept = self.renamed.lock().take(id.ix);
+        match kept {
+            Some(mut reduced) => self.update(&mut reduced, id, chain).map(|()| reduced),
             None => self.reduce(id, chain).map(Arc::new),
         }
     }

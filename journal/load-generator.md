@@ -52,8 +52,8 @@ The first profile, on a machine with about twice as many busy threads as cores, 
 thread, and was flat: the four reads 24%, sealing 18% (the signature 10%), sockets and TLS 16%, with the allocator's
 11% spread through those. Several threads cost more for each operation than one, above all at low rates.
 
-A second profile, at 4,400 a second, was as flat: the allocator 16%, the signature 13%, copying 8%, clearing new pages 4%, decrypting 3%. The one part that was waste was hedging, at 7%:
+A second profile, at 4,400 a second, was as flat: the allocator 16%, the signature 13%, copying 8%, clearing new pages 4%, decrypting 3%. The one part that looked like waste was hedging, at 7%:
 `FuturesUnordered` wakes its task again after polling all that it holds, which with one attempt is every time. A plain list took its place, and routing lost two allocations.
-The gain is within the noise of a shared machine: 170 to 260 µs an operation, before and after. Delaying the allocator's return of memory from 1 to 10 s saved 1%, and was left alone.
+That gained nothing that we could measure: on one thread at 4,000 a second, 0.65 and 0.65 cores before, and 0.63 and 0.68 after. Delaying the allocator's return of memory from 1 to 10 s saved 1%, and was left alone.
 
 A report's histograms were JSON maps, 20 KB for each step of the timeline. As steps and counts in base 64 they take under 7 KB.

@@ -49,8 +49,10 @@ load has one client for each 314 ms of operations: once they take longer, a back
 | All of a dead node's writers moved to the next node | Second choices differ |
 
 A freeze stalled 565 and 698 ms. One earlier run had 1,544 ms, two seconds after the node woke and with the cores idle; we suspect the shared disk, and it did not come again.
+Four more runs, with clients not delayed, gave 538 to 1,063 ms, and in two of the three that we split by region the farthest was the slowest. By the code, its seat fetches the frozen writer's
+last packs from the nearest holder, which is that writer, and waited 700 ms. At 300 ms, eight runs gave 473 to 618 six times, 841 and 3,637. In those two every region was slow alike, so we blame the shared machine, without proof.
 The goal of 300 ms is out of reach for a freeze: 200 ms of silence, then a round trip each to prove the key, to read and to read back in another region.
 
 We expected proving keys to matter, and did not batch it. Spread over the return it did not show at 940 keys; it has not been tried at 9,420.
 
-**A wrong step.** With slow writes no longer hedged, a cut-off region's `behind`, which comes after a second, counted as an answer and kept its writes there: p99 to acknowledge went from 274 to 1,081 ms. It is no answer now.
+**A wrong step.** With slow writes no longer hedged, a cut-off region's `behind`, which comes after a second, counted as an answer and kept its writes there: p99 to acknowledge went from 274 to 1,081 ms. It is no answer now, and that p99 is 113 ms. The longest stall in that 8 s cut, with clients that reach every region, fell from 3.5 s to 725 ms.

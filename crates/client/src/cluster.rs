@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use crate::liveness::HedgeBudget;
 use crate::peer::Peer;
-use crate::request::Retry;
+use crate::retry::Retry;
 use crate::routes::{Routes, Turn};
 use crate::{Client, reply, wrong_reply};
 

@@ -19,6 +19,7 @@ mod packs;
 mod peer;
 mod request;
 mod resolve;
+mod retry;
 mod routes;
 mod submit;
 mod tags;

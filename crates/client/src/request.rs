@@ -7,11 +7,12 @@ use ogv_core::api::{Approach, Call, Reply, Request, Response, Submission, Target
 use ogv_core::{Code, Error, NodeId, OpId, Result, Shard, Token, fail};
 use ogv_net::{HEDGE_DELAY, hedged};
 use rand::Rng;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::Instant;
 
 use crate::Client;
 use crate::liveness::{LONG_DELAY, MEMORY, hold};
 use crate::peer::Peer;
+use crate::retry::{Retry, overloaded};
 use crate::routes::{Route, Routes, Turn};
 
 /// A node's toll is waited out without asking it again, if it is this fresh.
@@ -20,8 +21,6 @@ const FRESH: Duration = Duration::from_millis(100);
 const WORTH_A_DETOUR: Duration = Duration::from_millis(60);
 /// The largest write whose time says how busy its node is.
 const SMALL_WRITE: usize = 16 << 10;
-/// A new grant may take this long to reach every node.
-const GRANT_TRAVEL: Duration = Duration::from_secs(1);
 /// How often the layout is fetched while calls succeed, and while they fail.
 const LAYOUT_AGES: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(1)];
 
@@ -230,10 +229,6 @@ fn bytes_of(ops: &[Submission]) -> usize {
     ops.iter().map(|submission| submission.op.len()).sum()
 }
 
-fn overloaded() -> Error {
-    Error::new(Code::Overloaded, "the cluster has more work than it can do; try again later, or add nodes")
-}
-
 /// A node that took none of a batch has failed, so that another is tried.
 fn unless_all_must_retry(response: Response) -> Result<Response> {
     if let Reply::Submit(results) = &response.reply
@@ -243,60 +238,4 @@ fn unless_all_must_retry(response: Response) -> Result<Response> {
         return Err(first.clone());
     }
     Ok(response)
-}
-
-/// A deadline, and the pauses between rounds.
-pub(crate) struct Retry {
-    began: Instant,
-    timeout: Duration,
-    rounds: usize,
-    last: Option<Error>,
-}
-
-impl Retry {
-    pub(crate) fn new(timeout: Duration) -> Self {
-        Self {
-            began: Instant::now(),
-            timeout: timeout.min(Duration::from_secs(1 << 24)),
-            rounds: 0,
-            last: None,
-        }
-    }
-
-    /// At the deadline, the error is the last that a node gave, as it says more than the silence.
-    pub(crate) async fn bound<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        match (timeout_at(self.began + self.timeout, work).await, &self.last) {
-            (Ok(outcome), _) => outcome,
-            (Err(_), Some(last)) => Err(last.clone()),
-            (Err(_), None) => {
-                fail!(Unavailable, "no node answered within {:?}; check `ogv cluster status`", self.timeout)
-            }
-        }
-    }
-
-    /// Waits until the call is as old as `toll`, or fails at once if that is past the deadline.
-    async fn wait_out(&mut self, toll: Duration) -> Result<()> {
-        if toll >= self.timeout {
-            return Err(overloaded());
-        }
-        self.last = Some(overloaded());
-        sleep_until(self.began + toll).await;
-        Ok(())
-    }
-
-    /// Waits before the next round, or gives `error` back if there is to be none.
-    pub(crate) async fn pause(&mut self, error: Error, chance: f64) -> Result<()> {
-        let pause = Duration::from_millis((20 << self.rounds.min(5)).min(400)).mul_f64(0.5 + chance);
-        let patience = match error.code {
-            Code::UnknownKey => self.timeout.min(GRANT_TRAVEL),
-            code if code.retryable() => self.timeout,
-            _ => Duration::ZERO,
-        };
-        if self.began.elapsed() + pause >= patience {
-            return Err(error);
-        }
-        (self.rounds, self.last) = (self.rounds + 1, Some(error).filter(Error::retryable));
-        sleep(pause).await;
-        Ok(())
-    }
 }

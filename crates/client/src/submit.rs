@@ -6,7 +6,7 @@ use ogv_core::{Code, Error, Result};
 use ogv_edit::Sealed;
 use rustc_hash::FxHashMap;
 
-use crate::request::Retry;
+use crate::retry::Retry;
 use crate::{Client, reply, start, wrong_reply};
 
 /// What goes in one call, unless one operation is larger.

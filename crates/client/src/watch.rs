@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use ogv_core::api::{Call, Changed, Conflicted, Request};
 use ogv_core::{RepoPath, Result, Token};
 
-use crate::request::Retry;
+use crate::retry::Retry;
 use crate::{Client, Stream};
 
 /// The least time between two looks, so that a busy repository gives larger updates rather than more.

@@ -165,6 +165,13 @@ pub struct Receipt {
     pub seal: u64,
 }
 
+impl Receipt {
+    /// For a staged part. A sealed one would let a child name it before it is published.
+    pub fn unsealed(position: Position) -> Self {
+        Self { position, seal: 0 }
+    }
+}
+
 /// The secret that a cluster's nodes seal receipts with.
 #[derive(Clone, Copy)]
 pub struct ReceiptKey(pub [u8; 32]);

@@ -1,31 +1,14 @@
 //! One node, as a store and a view, over any disk and network: the server and the simulator run the same code.
 //!
-//! An operation comes in through `admit`, is checked and sealed in `packer`, and is saved by `ogv_store`.
-//! `feed` cuts saved packs into slices, `follow` pulls those into an `ogv_view`, and `answer` reads from it.
-//! In a large cluster a leader passes its slices on through `relay`, and its followers take them in `trail`.
+//! An operation comes in through `requests`, is checked and sealed in `write`, and is saved by `ogv_store`.
+//! `feed` brings it to each of the `views` that needs it, and `read` answers from those.
 
-mod admit;
-mod answer;
-mod audit;
-mod clients;
+mod cluster;
 mod feed;
-mod follow;
-mod gather;
-mod gossip;
-mod inbox;
-mod keeper;
-mod limiter;
-mod operations;
-mod packer;
-mod peers;
-mod relay;
-mod scatter;
-mod standin;
-mod status;
-mod toll;
-mod topology;
-mod trail;
-mod waiters;
+mod read;
+mod requests;
+mod views;
+mod write;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,13 +21,15 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::feed::Decoded;
-use crate::keeper::Views;
-use crate::limiter::Limiter;
-use crate::packer::Packer;
-use crate::peers::Peers;
-use crate::status::Vitals;
-use crate::topology::Topology;
+use crate::cluster::peers::Peers;
+use crate::cluster::status::Vitals;
+use crate::cluster::topology::Topology;
+use crate::feed::source::{Decoded, FEEDS};
+use crate::feed::standin::StandIn;
+use crate::requests::limiter::Limiter;
+use crate::requests::toll::Toll;
+use crate::views::keeper::Views;
+use crate::write::packer::Packer;
 
 /// Figures about the process, for [`Node::status`].
 pub type Gauges = Arc<dyn Fn() -> Vec<(String, f64)> + Send + Sync>;
@@ -105,12 +90,12 @@ pub struct Node {
     store: Arc<Store>,
     packer: Packer,
     decoded: Decoded,
-    stand_in: standin::StandIn,
+    stand_in: StandIn,
     feeding: tokio::sync::Semaphore,
     checking_out: tokio::sync::Semaphore,
     views: Views,
     limiter: Arc<Limiter>,
-    toll: toll::Toll,
+    toll: Toll,
     vitals: Vitals,
     random: Mutex<StdRng>,
     /// Held while the layout is replaced.
@@ -148,7 +133,7 @@ impl Node {
             packer,
             decoded: Decoded::default(),
             stand_in: Default::default(),
-            feeding: tokio::sync::Semaphore::new(feed::FEEDS),
+            feeding: tokio::sync::Semaphore::new(FEEDS),
             views: Views::default(),
             limiter: Arc::default(),
             toll: Default::default(),

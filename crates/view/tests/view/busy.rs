@@ -134,6 +134,11 @@ fn reads_checkpoints_and_commits_overlap_with_applying() {
             for _ in 0..2 {
                 threads.spawn(move || repeat(&mut || view.settle(8).and_then(|()| view.mark()).unwrap()));
             }
+            threads.spawn(move || {
+                repeat(&mut || {
+                    view.unhashed().unwrap().iter().for_each(|some| view.hash_ahead(some).unwrap())
+                })
+            });
             threads.spawn(|| {
                 let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
                 repeat(&mut || {

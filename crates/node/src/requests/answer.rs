@@ -4,32 +4,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::api::{Call, Reply, Request, Response, Target, Welcome};
-use ogv_core::{Code, Error, NodeId, OpId, PublicKey, Result, Shard, Token, Wanted, fail};
+use ogv_core::api::{Call, Reply, Request, Response, Welcome};
+use ogv_core::{Code, OpId, PublicKey, Result, Token, fail};
 use ogv_disk::blocking;
-use ogv_net::HEDGE_DELAY;
-use ogv_view::{Effort, Moment, Sought};
-use tokio::sync::SemaphorePermit;
+use ogv_view::{Moment, Sought};
 use tokio::time::{Instant, timeout};
 
 use crate::Node;
-use crate::follow::LiveView;
-use crate::gather::Reach;
-use crate::limiter::Permit;
-use crate::peers::PeerCall;
+use crate::read::bounds::page;
+use crate::read::gather::Reach;
+use crate::requests::limiter::Permit;
+use crate::views::live::LiveView;
 
-/// The most items in a page, whatever limit is asked for.
-const PAGE: u32 = 20_000;
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
-const LOAD_WAIT: Duration = Duration::from_millis(25);
-/// How many other nodes are tried for a call that this one cannot answer.
-const FORWARDS: usize = 4;
-/// The silence after which a call that may take long anywhere is also sent elsewhere.
-pub const SLOW_HEDGE_DELAY: Duration = Duration::from_secs(2);
-
-pub fn page(limit: u32) -> usize {
-    limit.clamp(1, PAGE) as usize
-}
 
 impl Node {
     /// Answers for a key that the caller has proved.
@@ -72,57 +59,6 @@ impl Node {
                 Box::pin(self.forward(key, request, hops, error)).await
             }
             answer => answer,
-        }
-    }
-
-    async fn forward(
-        self: &Arc<Self>,
-        key: PublicKey,
-        request: Request,
-        hops: u8,
-        own: Error,
-    ) -> Result<Response> {
-        let (route, is_aimed) = self.route_for(&request);
-        let route: Vec<NodeId> = route.into_iter().filter(|&id| id != self.id).take(FORWARDS).collect();
-        let is_quick = matches!(
-            request.call,
-            Call::Read { .. } | Call::Submit(_) | Call::Welcome | Call::Authors { .. }
-        );
-        let hops = if is_aimed { 0 } else { hops - 1 };
-        let delay = if is_quick { HEDGE_DELAY } else { SLOW_HEDGE_DELAY };
-        self.vitals.forwards.add(1);
-        let mut answer: Result<Response> =
-            self.call_any(&route, delay, &PeerCall::Answer { key, request, hops }).await;
-        match &mut answer {
-            Ok(Response { reply: Reply::Welcome(welcome), .. }) => welcome.node = self.id,
-            Err(error) if error.code == Code::Unavailable => *error = own,
-            _ => {}
-        }
-        answer
-    }
-
-    /// Who else may answer, and whether they can do so without passing it on.
-    fn route_for(&self, request: &Request) -> (Vec<NodeId>, bool) {
-        let topology = self.topology();
-        let nearest = topology.nearest.iter().copied();
-        let file = |target: &Target| match target {
-            Target::File(file) => Ok(*file),
-            Target::Path(_) => {
-                let view = &self.views.any()?.view;
-                view.resolve(target, &if request.exact { view.at(&request.token)? } else { view.now()? })
-            }
-        };
-        match &request.call {
-            Call::Read { target, .. } | Call::History { target, .. } => match file(target) {
-                Ok(file) => (topology.serving(Shard::of_file(file)).to_vec(), true),
-                Err(_) => (nearest.collect(), false),
-            },
-            Call::Scan { stream, .. } | Call::Packs { stream, .. } => {
-                (topology.holding_stream(*stream).map_or(Vec::new(), |route| route.to_vec()), true)
-            }
-            Call::Submit(_) => (nearest.filter(|&id| topology.layout().takes_writes(id)).collect(), true),
-            Call::OwnDigest => (nearest.filter(|&id| topology.is_near(id)).collect(), true),
-            _ => (nearest.collect(), true),
         }
     }
 
@@ -174,61 +110,6 @@ impl Node {
             );
         }
         Ok(())
-    }
-
-    /// The view that has the content of `target`, once it has reached the request's token.
-    async fn view_for(
-        &self,
-        any: Arc<LiveView>,
-        request: &Request,
-        target: &Target,
-    ) -> Result<Arc<LiveView>> {
-        let file = match target {
-            Target::File(file) => *file,
-            Target::Path(_) if self.views.is_alone() => return Ok(any),
-            Target::Path(_) => {
-                let moment = any.moment(&request.token, request.exact).await?;
-                any.watch(any.view.resolve(target, &moment))?
-            }
-        };
-        self.views.serving(Shard::of_file(file))
-    }
-
-    async fn read(
-        &self,
-        any: Arc<LiveView>,
-        request: &Request,
-        target: &Target,
-        wanted: &Wanted,
-    ) -> Result<Response> {
-        let live = self.view_for(any, request, target).await?;
-        if live.is_far_from(&request.token.packs) && self.topology().layout().regions().len() > 1 {
-            fail!(Behind, "this node has a backlog to apply; try again, or ask another");
-        }
-        live.reach(&request.token.packs).await?;
-        let moment = live.watch(request.exact.then(|| live.view.at(&request.token)).transpose())?;
-        let mut read = live.watch(live.view.read(target, wanted, moment.as_ref(), Effort::Quick))?;
-        if read.is_none() {
-            let _turn = live.turn_for(target, wanted).await?;
-            let _load = if live.view.is_cold(target) { self.turn_to_load(&live).await? } else { None };
-            let (target, wanted) = (target.clone(), wanted.clone());
-            read =
-                live.slowly(move |view| view.read(&target, &wanted, moment.as_ref(), Effort::Full)).await?;
-        }
-        let (moment, view) = read.expect("a full effort does not give up");
-        self.vitals.reads.add(1);
-        Ok(Response { token: Token::clone(&moment.token), reply: Reply::Read(Box::new(view)) })
-    }
-
-    /// A node that has just started has most files to load. It passes on the reads that it has no time for.
-    async fn turn_to_load<'a>(&self, live: &'a LiveView) -> Result<Option<SemaphorePermit<'a>>> {
-        if self.topology().layout().regions().len() == 1 {
-            return Ok(live.loads.acquire().await.ok());
-        }
-        match timeout(LOAD_WAIT, live.loads.acquire()).await {
-            Ok(turn) => Ok(turn.ok()),
-            Err(_) => fail!(Unavailable, "this node is busy loading files; try again, or ask another"),
-        }
     }
 
     async fn answer_rarer(

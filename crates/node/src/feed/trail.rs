@@ -14,10 +14,10 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::Node;
-use crate::follow::LiveView;
-use crate::peers::PeerCall;
-use crate::relay::{Next, Relayed};
-use crate::status::{Counter, Open};
+use crate::cluster::peers::PeerCall;
+use crate::cluster::status::{Counter, Open};
+use crate::feed::relay::{Next, Relayed};
+use crate::views::live::LiveView;
 
 /// How often a follower asks: while a reader waits for a pack, while it has clients, and otherwise.
 const HURRIED_PACE: Duration = Duration::from_millis(4);

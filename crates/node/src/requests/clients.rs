@@ -11,8 +11,8 @@ use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
-use crate::limiter::Permit;
-use crate::peers::reply;
+use crate::cluster::peers::reply;
+use crate::requests::limiter::Permit;
 
 const KEYS_PER_CONNECTION: usize = 65_536;
 /// A request that has no more than this left of its toll waits here, which costs less than coming again.

@@ -18,11 +18,13 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::Node;
-use crate::feed::FeedRequest;
-use crate::gather::Question;
-use crate::status::Counter;
-use crate::topology::Topology;
+use crate::cluster::status::Counter;
+use crate::cluster::topology::Topology;
+use crate::feed::source::FeedRequest;
+use crate::read::gather::Question;
 
+/// The silence after which a call that may take long anywhere is also sent elsewhere.
+pub const SLOW_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// A link to or from a follower, or for bulk, is closed when it has had no call for this long.
 const IDLE_TIME: Duration = Duration::from_secs(20);
 

@@ -6,17 +6,40 @@ use std::time::Duration;
 use futures::future::join_all;
 use ogv_core::{Code, Error, NodeId, Result, Shard, ShardSet, Sums, Token};
 use ogv_view::PartSums;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::Node;
-use crate::gather::{Part, Question};
-use crate::peers::PeerCall;
-use crate::topology::Topology;
+use crate::cluster::peers::PeerCall;
+use crate::cluster::topology::Topology;
+use crate::read::gather::{Part, Question};
+use crate::views::live::LiveView;
 
 /// Files replayed between two comparisons, and the most patches that one of them may have.
 const SAMPLES: u32 = 128;
 const SAMPLE_PATCHES: usize = 20_000;
 const LEAST_PAUSE: Duration = Duration::from_millis(500);
+/// An audit rests this many times as long as it works.
+const AUDIT_REST: u32 = 3;
+
+impl LiveView {
+    /// Hashes the files that have changed, at a pace that leaves requests their time.
+    pub async fn hash_ahead(&self) -> Result<()> {
+        // Other nodes may set out to audit meanwhile. They wait for this one's work, and add none.
+        let Ok(_turn) = self.hashing_ahead.try_acquire() else {
+            drop(self.hashing_ahead.acquire().await);
+            return Ok(());
+        };
+        // The second round is for the files that changed during the first.
+        for _ in 0..2 {
+            for files in self.slowly(|view| view.unhashed()).await? {
+                let began = Instant::now();
+                self.slowly(move |view| view.hash_ahead(&files)).await?;
+                sleep(AUDIT_REST * began.elapsed()).await;
+            }
+        }
+        Ok(())
+    }
+}
 
 impl Node {
     pub(crate) async fn keep_auditing(self: Arc<Self>) {

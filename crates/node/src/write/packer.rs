@@ -14,7 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::admit::{bad_signature, missing_parents};
+use crate::write::admit::{bad_signature, missing_parents};
 use crate::{INLINE_BYTES, Node, sized};
 
 const QUEUE: usize = 16_384;

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout};
 
-use crate::packer::pause_until;
-use crate::topology::Topology;
+use crate::cluster::topology::Topology;
+use crate::write::packer::pause_until;
 use crate::{Node, sized};
 
 /// A feed with nothing to send says so after this long, so that silence means trouble.

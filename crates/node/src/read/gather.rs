@@ -9,19 +9,15 @@ use ogv_core::api::{Changed, Conflicted, Content, Page};
 use ogv_core::{Code, Digests, Error, FileId, RepoPath, Result, Shard, ShardSet, Sums, Token, fail};
 use ogv_view::{Moment, PartSums, Sought};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Node;
-use crate::answer::{SLOW_HEDGE_DELAY, page};
-use crate::peers::PeerCall;
-use crate::scatter::all_of;
+use crate::cluster::peers::{PeerCall, SLOW_HEDGE_DELAY};
+use crate::read::bounds::{in_order, page, up_to_answer_size};
+use crate::read::scatter::all_of;
 
-/// An answer stops growing once it has this many bytes.
-pub const ANSWER_BYTES: usize = 8 << 20;
 const FILES_PER_CALL: usize = 4096;
 const CONFLICTED_FILES_PER_PAGE: u32 = 1000;
-/// An audit rests this many times as long as it works.
-const AUDIT_REST: u32 = 3;
 const LIST_WAIT: Duration = Duration::from_secs(5);
 /// A digest is this region's own unless a node fails: a frozen one is noticed by its silent connection.
 const NEVER: Duration = Duration::from_secs(24 * 60 * 60);
@@ -115,22 +111,7 @@ impl Node {
                 let found = live.slowly(move |view| view.conflicts(&sought, &moment)).await?;
                 Ok(Part { conflicted: found.items, more: found.more, ..Part::default() })
             }
-            Question::HashAhead => {
-                // Other nodes may set out to audit meanwhile. They wait for this one's work, and add none.
-                let Ok(_turn) = live.hashing_ahead.try_acquire() else {
-                    drop(live.hashing_ahead.acquire().await);
-                    return Ok(Part::default());
-                };
-                // The second round is for the files that changed during the first.
-                for _ in 0..2 {
-                    for files in live.slowly(|view| view.unhashed()).await? {
-                        let began = Instant::now();
-                        live.slowly(move |view| view.hash_ahead(&files)).await?;
-                        sleep(AUDIT_REST * began.elapsed()).await;
-                    }
-                }
-                Ok(Part::default())
-            }
+            Question::HashAhead => live.hash_ahead().await.map(|()| Part::default()),
             Question::Sums => {
                 let _turn = live.digests.acquire().await;
                 Ok(Part { sums: Some(live.slowly(move |view| view.sums(&moment)).await?), ..Part::default() })
@@ -288,31 +269,6 @@ fn merge<T: Serialize>(
     items.dedup_by_key(|item| key(item));
     let page = Page::of(items, page(limit));
     Page { more: end.is_some() || page.more, ..page }
-}
-
-/// At least one of `items`, and no more once they take [`ANSWER_BYTES`].
-pub fn up_to_answer_size<T>(
-    mut items: impl Iterator<Item = Result<T>>,
-    size: impl Fn(&T) -> usize,
-) -> Result<Vec<T>> {
-    let (mut taken, mut bytes) = (Vec::new(), 0);
-    while bytes < ANSWER_BYTES
-        && let Some(item) = items.next().transpose()?
-    {
-        bytes += size(&item);
-        taken.push(item);
-    }
-    Ok(taken)
-}
-
-/// Puts answers to some of a list back in its order, up to the first that is missing.
-pub fn in_order<T>(answers: Vec<(Vec<usize>, Vec<T>)>, size: impl Fn(&T) -> usize) -> Vec<T> {
-    let mut all: Vec<(usize, T)> =
-        answers.into_iter().flat_map(|(indexes, items)| indexes.into_iter().zip(items)).collect();
-    all.sort_by_key(|(index, _)| *index);
-    let unbroken =
-        all.into_iter().enumerate().map_while(|(place, (index, item))| (place == index).then_some(Ok(item)));
-    up_to_answer_size(unbroken, size).expect("no item is an error")
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! What nodes tell each other in passing: how far their stores are, and the newest layout.
+//! How far the stores are, as nodes tell each other. Each answer also gives the version of its layout.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,16 +6,15 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::Health;
-use ogv_core::{Cut, Group, NodeId, Result, SignedLayout, fail};
-use ogv_disk::blocking;
+use ogv_core::{Cut, Group, NodeId, Result, fail};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
-use crate::peers::PeerCall;
-use crate::trail::Source;
+use crate::cluster::peers::PeerCall;
+use crate::feed::trail::Source;
 
 /// How long a seat is waited for. It is more than the longest round trip between regions.
-const PATIENCE: Duration = Duration::from_millis(600);
+pub const PATIENCE: Duration = Duration::from_millis(600);
 
 #[derive(Serialize, Deserialize)]
 pub struct Frontier {
@@ -69,19 +68,6 @@ impl Node {
         (health != Health::Starting).then_some((saved, health))
     }
 
-    /// Gives the newer layout to this node or to `other`, which has `version`. `None` if this node stays behind.
-    pub(crate) async fn level_layouts(self: &Arc<Self>, other: NodeId, version: u64) -> Option<()> {
-        let own = self.layout();
-        if version > own.layout.version {
-            self.adopt(self.call_within(PATIENCE, other, &PeerCall::GetLayout).await.ok()?).await.ok()?;
-        } else if version < own.layout.version {
-            self.call_within::<()>(PATIENCE, other, &PeerCall::PutLayout(Box::new((*own).clone())))
-                .await
-                .ok();
-        }
-        Some(())
-    }
-
     /// All that has been acknowledged, as far as the nodes within reach know. Every acknowledged pack is on a
     /// majority of its group's seats, so any majority has heard of it, unless one of them is recovering.
     pub(crate) async fn latest(self: &Arc<Self>) -> Latest {
@@ -131,61 +117,5 @@ impl Node {
             }
         }
         known.map(|cut| (cut, false))
-    }
-
-    /// Takes an admin's new layout, and tells the other nodes. Gossip reaches followers, and those that miss it.
-    pub(crate) async fn set_layout(self: &Arc<Self>, layout: SignedLayout) -> Result<()> {
-        self.latest().await;
-        let own = self.layout();
-        // A later version is fine: the admin has seen one that has not reached this node.
-        if layout != *own && layout.layout.version <= own.layout.version {
-            fail!(
-                Invalid,
-                "the cluster's layout is at version {}; make the change again from that",
-                own.layout.version
-            );
-        }
-        self.adopt(layout.clone()).await?;
-        let call = PeerCall::PutLayout(Box::new(layout));
-        let topology = self.topology();
-        let told =
-            join_all(topology.principals().map(|id| self.call_within::<()>(PATIENCE, id, &call))).await;
-        // On a majority of one group's seats, as an operation would be. Any other disks may all be lost at once.
-        let has_it =
-            |seat: &&NodeId| topology.principals().zip(&told).any(|(id, it)| id == **seat && it.is_ok());
-        let is_saved = |group: &Group| group.seats.iter().filter(has_it).count() >= group.majority();
-        if !topology.layout().groups.iter().any(is_saved) {
-            fail!(
-                NotConfirmed,
-                "too few nodes have the new layout, though it may still spread; make the change again"
-            );
-        }
-        Ok(())
-    }
-
-    /// Moves on to `next`, unless this node has it or a later one.
-    pub(crate) async fn adopt(self: &Arc<Self>, next: SignedLayout) -> Result<()> {
-        let _one_at_a_time = self.adopting.lock().await;
-        let own = self.topology();
-        if next == *own.signed || next.layout.version < own.layout().version {
-            return Ok(());
-        }
-        if next.layout.version == own.layout().version {
-            fail!(
-                Invalid,
-                "another change made layout version {} first; make this one again",
-                next.layout.version
-            );
-        }
-        if !next.signature_holds() {
-            fail!(BadSignature, "the layout's signature is not its key's");
-        }
-        next.layout.check_follows(own.layout())?;
-        let (topology, disk) = (Arc::new(own.followed_by(next)), self.disk.clone());
-        let topology = blocking(move || topology.save(&*disk).map(|()| topology)).await?;
-        tracing::info!(version = topology.layout().version, "adopted a new layout");
-        self.peers.set_topology(topology.clone());
-        self.store.set_layout(Arc::new(topology.layout().clone()));
-        Ok(())
     }
 }

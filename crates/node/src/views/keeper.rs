@@ -13,8 +13,8 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::Node;
-use crate::follow::LiveView;
-use crate::peers::PeerCall;
+use crate::cluster::peers::PeerCall;
+use crate::views::live::LiveView;
 
 const DIRECTORY: &str = "views";
 const TICK: Duration = Duration::from_millis(250);

@@ -11,7 +11,7 @@ use ogv_core::api::{Health, NodeStatus};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::peers::PeerCall;
+use crate::cluster::peers::PeerCall;
 use crate::{Gauges, Node};
 
 const PATIENCE: Duration = Duration::from_secs(1);

@@ -16,10 +16,9 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::Node;
-use crate::answer::SLOW_HEDGE_DELAY;
-use crate::feed::{FEED_BYTES, FEED_WAIT, Fed, FeedRequest, Packs, bytes_of};
-use crate::peers::{Lane, PeerCall};
-use crate::topology::Topology;
+use crate::cluster::peers::{Lane, PeerCall, SLOW_HEDGE_DELAY};
+use crate::cluster::topology::Topology;
+use crate::feed::source::{FEED_BYTES, FEED_WAIT, Fed, FeedRequest, Packs, bytes_of};
 
 const KEPT_BYTES: usize = 128 << 20;
 /// A view that waits here for a region that has been cut off does not notice that the copy is back.

@@ -10,8 +10,8 @@ use ogv_net::hedged;
 use serde::de::DeserializeOwned;
 
 use crate::Node;
-use crate::peers::PeerCall;
-use crate::topology::Route;
+use crate::cluster::peers::PeerCall;
+use crate::cluster::topology::Route;
 
 /// Some items' indexes, and one node's answer about them.
 pub type Answer<T> = (Vec<usize>, T);

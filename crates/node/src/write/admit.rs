@@ -12,8 +12,8 @@ use ogv_core::{
 use ogv_view::{Located, Standing};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::follow::LiveView;
-use crate::packer::Entrant;
+use crate::views::live::LiveView;
+use crate::write::packer::Entrant;
 use crate::{Node, sized};
 
 /// How long an operation that came before its parents waits for them, unacknowledged.
@@ -177,9 +177,7 @@ impl Node {
         let Signed { bytes, signature, .. } = signed;
         let position: Position =
             self.enter(Entrant { op, bytes, signature, key, is_staged, needs, seen, earlier }).await?;
-        // A receipt for a staged part would let a child name it before it is published.
-        let receipt =
-            if is_staged { Receipt { position, seal: 0 } } else { self.receipts.issue(op, position) };
+        let receipt = if is_staged { Receipt::unsealed(position) } else { self.receipts.issue(op, position) };
         Ok(Ack { op, receipt })
     }
 

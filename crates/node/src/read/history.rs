@@ -1,0 +1,182 @@
+//! Summaries of operations: those on one file, and those of a stream that pass a filter.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ogv_core::api::{Filter, OpKind, Page, Reply, Summary, Target};
+use ogv_core::{Body, Edit, OpId, Pack, Position, RepoPath, Result, Signed, StreamId, Token};
+use ogv_view::{Located, Moment, Standing, View};
+
+use crate::Node;
+use crate::cluster::peers::PeerCall;
+use crate::feed::source::bytes_of;
+use crate::read::bounds::{ANSWER_BYTES, page, up_to_answer_size};
+use crate::read::operations::{OPERATIONS_PER_CALL, inside};
+use crate::views::live::LiveView;
+
+/// A page of history first reads this many more patches than it needs, as some are repeats.
+const SPARE_PATCHES: usize = 32;
+/// A scan reads backwards this many packs at a time, and hands back the rest after this many bytes.
+const SCAN_PACKS: u64 = 32;
+const SCAN_BYTES: usize = 32 << 20;
+/// Once it has found something, it reads only this much for each operation wanted.
+const SCAN_BYTES_EACH: usize = 32 << 10;
+
+impl Node {
+    pub(crate) async fn history(
+        self: &Arc<Self>,
+        owner: &LiveView,
+        target: Target,
+        skip: u32,
+        limit: u32,
+        token: &Token,
+    ) -> Result<Page<Summary>> {
+        let (moment, limit) = (owner.moment(token, true).await?, page(limit).min(OPERATIONS_PER_CALL));
+        let (skip, mut count) = (skip as usize, skip as usize + limit + SPARE_PATCHES);
+        let Page { items: ops, more } = loop {
+            let (target, at) = (target.clone(), moment.clone());
+            let patches = owner.slowly(move |view| view.history(&target, count, &at)).await?;
+            let located = self.locate_all(&Vec::from_iter(patches.iter().map(|(op, _)| *op)), token).await?;
+            let (is_all, mut seen) = (patches.len() < count, BTreeSet::new());
+            // A late retry of an operation may come after its children, so only its first copy counts.
+            let firsts = patches.into_iter().zip(located).filter(|((op, position), found)| {
+                let is_staged =
+                    !matches!(found.standing, Standing::Counts(counts) if counts == found.position);
+                (is_staged || *position == found.position) && seen.insert(*op)
+            });
+            let page = Page::of(firsts.map(|((op, _), found)| (op, found)).skip(skip).collect(), limit);
+            if page.more || is_all {
+                break page;
+            }
+            count *= 2;
+        };
+        let (ops, located): (Vec<OpId>, Vec<Located>) = ops.into_iter().unzip();
+        let mut items = self.ask_stores(&ops, &located, PeerCall::Summarise, summary_bytes).await?;
+        let named = owner.slowly(move |view| {
+            items
+                .iter_mut()
+                .try_for_each(|item| name_files(view, item, &RepoPath::default(), &moment).map(drop))?;
+            up_to_answer_size(items.into_iter().map(Ok), summary_bytes)
+        });
+        let items = named.await?;
+        Ok(Page { more: more || items.len() < ops.len(), items })
+    }
+
+    pub(crate) async fn summarise_here(
+        self: &Arc<Self>,
+        wanted: Vec<(OpId, Position)>,
+    ) -> Result<Vec<Summary>> {
+        self.each_stored(wanted, summary, summary_bytes).await
+    }
+
+    pub(crate) async fn scan(
+        &self,
+        live: &LiveView,
+        stream: StreamId,
+        packs: Range<u64>,
+        filter: Filter,
+        limit: u32,
+        moment: &Moment,
+    ) -> Result<Reply> {
+        let (mut rest, mut found, mut read, mut answer) = (inside(stream, packs, moment), Vec::new(), 0, 0);
+        let (filter, mut step) = (Arc::new(filter), 1);
+        while !rest.is_empty() && found.len() < page(limit) && read < SCAN_BYTES && answer < ANSWER_BYTES {
+            let mut packs: Vec<Arc<Pack>> = Vec::new();
+            let first = rest.start.max(rest.end.saturating_sub(step));
+            while let next = first + packs.len() as u64
+                && next < rest.end
+            {
+                packs.extend(self.stored(stream, next..rest.end).await?);
+            }
+            (rest.end, step) = (first, SCAN_PACKS.min(2 * step));
+            read += packs.iter().map(|pack| bytes_of(pack)).sum::<usize>();
+            let (filter, moment) = (filter.clone(), moment.clone());
+            let passed = live.slowly(move |view| {
+                let ops = packs
+                    .iter()
+                    .rev()
+                    .flat_map(|pack| pack.ops.iter().rev().map(|op| (op.clone(), pack.position)));
+                ops.filter_map(|(op, at)| passing(view, op, at, &filter, &moment).transpose())
+                    .collect::<Result<Vec<_>>>()
+            });
+            let passed = passed.await?;
+            answer += passed.iter().map(summary_bytes).sum::<usize>();
+            found.extend(passed);
+            if !found.is_empty() && read >= page(limit) * SCAN_BYTES_EACH {
+                break;
+            }
+        }
+        Ok(Reply::Scan { found, rest })
+    }
+}
+
+fn passing(
+    view: &View,
+    op: Bytes,
+    position: Position,
+    filter: &Filter,
+    moment: &Moment,
+) -> Result<Option<Summary>> {
+    let signed = Signed::decode(op)?;
+    let op = &signed.op;
+    let is_by =
+        |name: &String| op.vouched.as_ref() == Some(name) || view.catalog().name(op.author) == Some(name);
+    if !filter.author.as_ref().is_none_or(is_by)
+        || !filter.stamps.as_ref().is_none_or(|stamps| stamps.contains(&op.stamp))
+        || !filter.labels.iter().all(|(key, value)| op.labels.get(key) == Some(value))
+    {
+        return Ok(None);
+    }
+    let mut summary = summary(&signed, position);
+    let is_within =
+        name_files(view, &mut summary, filter.scope.as_ref().unwrap_or(&RepoPath::default()), moment)?;
+    Ok((is_within || filter.scope.as_ref().is_none_or(|scope| scope.0.is_empty())).then_some(summary))
+}
+
+/// Fills in the paths of the files, and says whether any is or was within `scope`.
+fn name_files(view: &View, summary: &mut Summary, scope: &RepoPath, moment: &Moment) -> Result<bool> {
+    let mut any_within = false;
+    for (file, path) in &mut summary.files {
+        let is_within;
+        (*path, is_within) = view.whereabouts(*file, scope, moment)?;
+        any_within |= is_within;
+    }
+    Ok(any_within)
+}
+
+/// Without paths, which only a view knows.
+fn summary(signed: &Signed, position: Position) -> Summary {
+    let op = &signed.op;
+    let settles = |edit: &Edit| matches!(edit, Edit::Content { settles, .. } | Edit::Name { settles, .. } if !settles.is_empty());
+    let kind = match &op.body {
+        Body::Genesis { .. } => OpKind::Genesis,
+        Body::Grant(_) => OpKind::Grant,
+        Body::Revoke(_) => OpKind::Revoke,
+        Body::Tag(_) => OpKind::Tag,
+        Body::Chunk(_) => OpKind::Chunk,
+        Body::Edits(edits) if edits.iter().any(settles) => OpKind::Decision,
+        Body::Edits(_) => OpKind::Edits,
+        Body::Staged(_) => OpKind::Staged,
+        Body::Publish(_) => OpKind::Publish,
+    };
+    Summary {
+        id: signed.id,
+        position,
+        author: op.author,
+        vouched: op.vouched.clone(),
+        parents: op.parents.clone(),
+        stamp: op.stamp,
+        message: op.message.clone(),
+        labels: op.labels.clone(),
+        kind,
+        files: op.files(signed.id).into_iter().map(|file| (file, RepoPath::default())).collect(),
+    }
+}
+
+fn summary_bytes(summary: &Summary) -> usize {
+    let labels: usize = summary.labels.iter().map(|(key, value)| key.len() + value.len()).sum();
+    let files: usize = summary.files.iter().map(|(_, path)| 40 + path.0.len()).sum();
+    128 + 33 * summary.parents.len() + summary.message.len() + labels + files
+}

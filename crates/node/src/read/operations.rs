@@ -1,0 +1,174 @@
+//! Reads of whole operations: the index says where they are, and a store that holds them has their bytes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ogv_core::api::Stored;
+use ogv_core::{OpId, Pack, Position, Receipt, Result, Shard, Signed, StreamId, Token, fail};
+use ogv_net::HEDGE_DELAY;
+use ogv_view::{Located, Moment, Standing};
+use serde::de::DeserializeOwned;
+
+use crate::cluster::peers::{PeerCall, SLOW_HEDGE_DELAY};
+use crate::feed::source::bytes_of;
+use crate::read::bounds::{ANSWER_BYTES, Filling, in_order};
+use crate::read::scatter::all_of;
+use crate::{Node, sized};
+
+pub const OPERATIONS_PER_CALL: usize = 1024;
+
+impl Node {
+    /// For each of `ops`, what the index has of it.
+    pub(crate) async fn locate(
+        self: &Arc<Self>,
+        ops: &[OpId],
+        token: &Token,
+        exact: bool,
+    ) -> Vec<Result<Option<Located>>> {
+        let topology = self.topology();
+        let routes = ops.iter().map(|&op| topology.serving(Shard::of_op(op))).collect();
+        let ask = |indexes: &[usize]| PeerCall::Locate {
+            ops: indexes.iter().map(|&at| ops[at]).collect(),
+            token: token.clone(),
+            exact,
+        };
+        let mut located = vec![Ok(None); ops.len()];
+        for (indexes, outcome) in self.scatter::<Vec<Option<Located>>>(routes, HEDGE_DELAY, &ask).await {
+            match outcome {
+                Ok(answers) => (answers.into_iter())
+                    .flat_map(|(indexes, found)| indexes.into_iter().zip(found))
+                    .for_each(|(index, found)| located[index] = Ok(found)),
+                Err(error) => indexes.into_iter().for_each(|index| located[index] = Err(error.clone())),
+            }
+        }
+        located
+    }
+
+    pub(crate) async fn locate_here(
+        &self,
+        ops: Vec<OpId>,
+        token: &Token,
+        exact: bool,
+    ) -> Result<Vec<Option<Located>>> {
+        let live = self.views.covering(ops.iter().map(|&op| Shard::of_op(op)).collect())?;
+        let (moment, view) = (live.moment(token, exact).await?, live.view.clone());
+        live.watch(
+            sized(ops.len() * 4096, move || ops.iter().map(|&op| view.locate(op, &moment)).collect()).await,
+        )
+    }
+
+    pub(crate) async fn find(self: &Arc<Self>, prefix: &str, moment: &Moment) -> Result<OpId> {
+        if prefix.len() > 64 {
+            fail!(Malformed, "an id has 64 hexadecimal digits, and this has {} bytes", prefix.len());
+        }
+        let padded = |digit: &str| {
+            format!("{prefix}{}", digit.repeat(64_usize.saturating_sub(prefix.len()))).parse::<OpId>()
+        };
+        let (2.., Ok(first), Ok(last)) = (prefix.len(), padded("0"), padded("f")) else {
+            fail!(Malformed, "{prefix:?} is not the start of an id, which is 2 to 64 hexadecimal digits");
+        };
+        let call = PeerCall::Find { first, last, token: Token::clone(&moment.token) };
+        match self.call_any(self.topology().serving(Shard::of_op(first)), HEDGE_DELAY, &call).await? {
+            Some(op) => Ok(op),
+            None => fail!(NotFound, "no operation's id starts with {prefix}; `ogv log` lists them"),
+        }
+    }
+
+    pub(crate) async fn find_here(&self, first: OpId, last: OpId, token: &Token) -> Result<Option<OpId>> {
+        let live = self.views.serving(Shard::of_op(first))?;
+        let moment = live.moment(token, true).await?;
+        live.slowly(move |view| view.find(first, last, &moment)).await
+    }
+
+    pub(super) async fn locate_all(self: &Arc<Self>, ops: &[OpId], token: &Token) -> Result<Vec<Located>> {
+        let known = |(op, found): (&OpId, Result<Option<Located>>)| {
+            found?.map_or_else(|| fail!(NotFound, "there is no operation {op}"), Ok)
+        };
+        ops.iter().zip(self.locate(ops, token, true).await).map(known).collect()
+    }
+
+    /// Asks the stores that hold them about a prefix of `ops`.
+    pub(super) async fn ask_stores<T: DeserializeOwned + Send>(
+        self: &Arc<Self>,
+        ops: &[OpId],
+        located: &[Located],
+        call: fn(Vec<(OpId, Position)>) -> PeerCall,
+        size: fn(&T) -> usize,
+    ) -> Result<Vec<T>> {
+        let topology = self.topology();
+        let route = |at: Position| {
+            if at.number == 0 { Ok(&topology.nearest) } else { topology.holding_stream(at.stream) }
+        };
+        let routes = located.iter().map(|found| route(found.position)).collect::<Result<Vec<_>>>()?;
+        let ask =
+            |indexes: &[usize]| call(indexes.iter().map(|&at| (ops[at], located[at].position)).collect());
+        Ok(in_order(all_of(self.scatter(routes, SLOW_HEDGE_DELAY, &ask).await)?, size))
+    }
+
+    pub(crate) async fn operations(self: &Arc<Self>, ids: &[OpId], moment: &Moment) -> Result<Vec<Stored>> {
+        let ids = &ids[..ids.len().min(OPERATIONS_PER_CALL)];
+        let located = self.locate_all(ids, &moment.token).await?;
+        let fetched = self.ask_stores(ids, &located, PeerCall::Fetch, Bytes::len).await?;
+        let receipts = ids.iter().zip(located).map(|(&id, Located { position, standing })| match standing {
+            Standing::Counts(counts) => self.receipts.issue(id, counts),
+            Standing::Unpublished => Receipt::unsealed(position),
+        });
+        Ok(fetched.into_iter().zip(receipts).map(|(op, receipt)| Stored { op, receipt }).collect())
+    }
+
+    pub(crate) async fn fetch_here(self: &Arc<Self>, wanted: Vec<(OpId, Position)>) -> Result<Vec<Bytes>> {
+        self.each_stored(wanted, |signed, _| signed.bytes.clone(), Bytes::len).await
+    }
+
+    pub(super) async fn each_stored<T>(
+        self: &Arc<Self>,
+        wanted: Vec<(OpId, Position)>,
+        take: fn(&Signed, Position) -> T,
+        size: fn(&T) -> usize,
+    ) -> Result<Vec<T>> {
+        let mut answer = Filling::new(size);
+        for (op, position) in wanted {
+            let ops = match position.number {
+                0 => Arc::from([Signed::clone(&self.genesis)]),
+                number => {
+                    let (node, pack) =
+                        (self.clone(), self.stored(position.stream, number..number + 1).await?.remove(0));
+                    sized(bytes_of(&pack), move || node.decoded.of(&pack)).await?
+                }
+            };
+            let Some(signed) = ops.iter().find(|signed| signed.id == op) else {
+                fail!(Corrupt, "operation {op} is not where the index says; run `ogv verify`");
+            };
+            if !answer.add(take(signed, position)) {
+                break;
+            }
+        }
+        Ok(answer.items)
+    }
+
+    /// At least the first of `packs`, from this node's own store.
+    pub(super) async fn stored(&self, stream: StreamId, packs: Range<u64>) -> Result<Vec<Arc<Pack>>> {
+        match self.store.read(stream, packs, ANSWER_BYTES / 2).await {
+            Ok(found) if !found.is_empty() => Ok(found),
+            _ => fail!(Unavailable, "this node does not have those packs; ask another"),
+        }
+    }
+
+    pub(crate) async fn packs(
+        &self,
+        stream: StreamId,
+        packs: Range<u64>,
+        moment: &Moment,
+    ) -> Result<Vec<Pack>> {
+        let packs = inside(stream, packs, moment);
+        if packs.is_empty() {
+            fail!(NotFound, "the cut has none of those packs of stream {stream:?}");
+        }
+        Ok(self.stored(stream, packs).await?.into_iter().map(Arc::unwrap_or_clone).collect())
+    }
+}
+
+pub fn inside(stream: StreamId, packs: Range<u64>, moment: &Moment) -> Range<u64> {
+    packs.start.max(1)..packs.end.min(moment.cut.get(stream) + 1)
+}

@@ -1,0 +1,66 @@
+//! Passes on a call that this node cannot answer.
+
+use std::sync::Arc;
+
+use ogv_core::api::{Call, Reply, Request, Response, Target};
+use ogv_core::{Code, Error, NodeId, PublicKey, Result, Shard};
+use ogv_net::HEDGE_DELAY;
+
+use crate::Node;
+use crate::cluster::peers::{PeerCall, SLOW_HEDGE_DELAY};
+
+/// How many other nodes are tried for a call that this one cannot answer.
+const FORWARDS: usize = 4;
+
+impl Node {
+    pub(super) async fn forward(
+        self: &Arc<Self>,
+        key: PublicKey,
+        request: Request,
+        hops: u8,
+        own: Error,
+    ) -> Result<Response> {
+        let (route, is_aimed) = self.route_for(&request);
+        let route: Vec<NodeId> = route.into_iter().filter(|&id| id != self.id).take(FORWARDS).collect();
+        let is_quick = matches!(
+            request.call,
+            Call::Read { .. } | Call::Submit(_) | Call::Welcome | Call::Authors { .. }
+        );
+        let hops = if is_aimed { 0 } else { hops - 1 };
+        let delay = if is_quick { HEDGE_DELAY } else { SLOW_HEDGE_DELAY };
+        self.vitals.forwards.add(1);
+        let mut answer: Result<Response> =
+            self.call_any(&route, delay, &PeerCall::Answer { key, request, hops }).await;
+        match &mut answer {
+            Ok(Response { reply: Reply::Welcome(welcome), .. }) => welcome.node = self.id,
+            Err(error) if error.code == Code::Unavailable => *error = own,
+            _ => {}
+        }
+        answer
+    }
+
+    /// Who else may answer, and whether they can do so without passing it on.
+    fn route_for(&self, request: &Request) -> (Vec<NodeId>, bool) {
+        let topology = self.topology();
+        let nearest = topology.nearest.iter().copied();
+        let file = |target: &Target| match target {
+            Target::File(file) => Ok(*file),
+            Target::Path(_) => {
+                let view = &self.views.any()?.view;
+                view.resolve(target, &if request.exact { view.at(&request.token)? } else { view.now()? })
+            }
+        };
+        match &request.call {
+            Call::Read { target, .. } | Call::History { target, .. } => match file(target) {
+                Ok(file) => (topology.serving(Shard::of_file(file)).to_vec(), true),
+                Err(_) => (nearest.collect(), false),
+            },
+            Call::Scan { stream, .. } | Call::Packs { stream, .. } => {
+                (topology.holding_stream(*stream).map_or(Vec::new(), |route| route.to_vec()), true)
+            }
+            Call::Submit(_) => (nearest.filter(|&id| topology.layout().takes_writes(id)).collect(), true),
+            Call::OwnDigest => (nearest.filter(|&id| topology.is_near(id)).collect(), true),
+            _ => (nearest.collect(), true),
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Every path that each file has claimed, and so which files may have a rival.
+
+use std::ops::Bound::{Included, Unbounded};
+
+use ogv_core::{Entry, RepoPath};
+use rustc_hash::FxHashSet;
+
+use super::{FileIx, Files};
+
+impl Files {
+    /// Records the outcome of a file's name chain, and the paths that its newest patch claims.
+    pub fn rename(&mut self, ix: FileIx, entry: Option<Entry>, claimed: impl Iterator<Item = RepoPath>) {
+        let mut paths: Vec<RepoPath> = self.get(ix).paths().cloned().collect();
+        let mut known: FxHashSet<RepoPath> = paths.iter().cloned().collect();
+        for path in claimed {
+            if known.insert(path.clone()) {
+                self.claim(ix, &path);
+                paths.push(path);
+            }
+        }
+        paths.retain(|path| entry.as_ref().is_none_or(|entry| entry.path != *path));
+        let file = self.change(ix);
+        (file.entry, file.other_paths) = (entry, paths.into());
+    }
+
+    fn claim(&mut self, ix: FileIx, path: &RepoPath) {
+        let above_and_here = path.directories().chain([path.clone()]);
+        // Each claimant of a path but the first was marked when it came.
+        let mut shared: Vec<FileIx> =
+            above_and_here.filter_map(|path| self.claimants(&path).first()).copied().collect();
+        if !self.claimants(path).is_empty() || self.beneath(path).next().is_some() {
+            shared.push(ix);
+        }
+        for other in shared {
+            if !self.get(other).shared {
+                self.change(other).shared = true;
+                self.shared.extend(Some(other).filter(|&other| self.serves(other)));
+            }
+        }
+        self.claimants.entry(path.clone()).or_default().push(ix);
+    }
+
+    /// The files that have ever claimed `path`.
+    pub fn claimants(&self, path: &RepoPath) -> &[FileIx] {
+        self.claimants.get(path).map_or(&[], |files| files)
+    }
+
+    /// The paths ever claimed from `start` on, in byte order.
+    pub fn from(&self, start: &[u8]) -> impl Iterator<Item = (&RepoPath, &[FileIx])> + use<'_> {
+        self.claimants.range::<[u8], _>((Included(start), Unbounded)).map(|(path, files)| (path, &files[..]))
+    }
+
+    /// The paths ever claimed beneath `directory`, in byte order.
+    pub fn beneath(&self, directory: &RepoPath) -> impl Iterator<Item = (&RepoPath, &[FileIx])> + use<'_> {
+        let prefix = prefix_of(directory);
+        self.from(&prefix).take_while(move |(path, _)| path.0.starts_with(&prefix))
+    }
+
+    pub fn shared(&self) -> &[FileIx] {
+        &self.shared
+    }
+}
+
+/// What every path beneath `directory` starts with.
+pub fn prefix_of(directory: &RepoPath) -> Vec<u8> {
+    if directory.0.is_empty() { Vec::new() } else { [directory.as_bytes(), b"/"].concat() }
+}

@@ -43,6 +43,9 @@ def plant() -> None:
             if len(parts) != 2:
                 sys.exit(f"{bug}: {file} has {old!r} {len(parts) - 1} times; bring bugs.toml up to date")
             files[f"crates/{file}"] = new.replace("OLD", old).replace("BUG", switch).join(parts).encode()
+    for path in COPY.glob("crates/**/*.rs"):
+        if str(path.relative_to(COPY)) not in files:
+            path.unlink()
     for name, content in files.items():
         if not (path := COPY / name).exists() or path.read_bytes() != content:
             path.parent.mkdir(parents=True, exist_ok=True)

@@ -39,6 +39,22 @@ which chance seldom arranges; a test of the single step needs no luck.
 which only the run without a bug showed, and it really catches two of them. The harness now prints where a check failed. And the command line's
 tests clear the environment, so a bug switched on by a variable never reaches their nodes.
 
+## What only a busy view does
+
+Shedding parents, foreseen names, the spare content, checkpoints outside the lock and a commit beside applying depend on batches, large files
+or threads. The simulator has one thread and small files. `view/tests/view/busy.rs` has three writers on one large contested file; one test applies
+their packs in random batches, and another while threads read, settle, commit and reopen after a power loss. Neither found a fault. Eleven bugs were planted:
+
+| Bug | Caught by | At first |
+|---|---|---|
+| Shed parents behind an earlier patch of the batch, behind a `Publish`, or by an old state; shed the deepest | Random batches | |
+| Commit every file as calm | The same | |
+| Trust a foreseen name after a rename | The same | **Missed**: reads take the name from the track, and only the table was wrong |
+| Commit a row that changed meanwhile | Threads, in 5 of 5 runs on two cores | |
+| Take the spare content as current | A test of the single step | Threads caught it on six cores, but in 1 of 5 runs on two |
+| Install two rival checkpoints | A test of the single step | **Missed** by threads |
+| Forget a dictionary; leave a changed record packed as it was | The dictionary's test; the property tests | |
+
 ## A review of `a_token_drops_the_streams_that_others_rest_on`
 
 Its guessed bound of five entries failed, and became an exact comparison with the model. That is stricter: the expected token is worked out from

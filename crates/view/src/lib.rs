@@ -23,6 +23,8 @@ mod rows;
 mod settle;
 mod squeeze;
 mod sweep;
+#[cfg(test)]
+mod tests;
 mod timeline;
 
 use std::sync::Arc;

@@ -54,7 +54,7 @@ impl View {
     }
 
     /// Works on a copy, as a busy file's takes tens of milliseconds. `content` has all of `covered`.
-    fn checkpoint(&self, cached: &Cached, content: Arc<Reduced>, covered: &Chain) -> Result<()> {
+    pub(crate) fn checkpoint(&self, cached: &Cached, content: Arc<Reduced>, covered: &Chain) -> Result<()> {
         let mut content = Arc::unwrap_or_clone(content);
         let (ix, prepared) = (content.id.ix, self.prepare_checkpoint(&mut content));
         let mut loaded = cached.loaded.lock();
@@ -73,42 +73,5 @@ impl View {
             self.reweigh(ix, cached, current);
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use ogv_core::*;
-    use ogv_disk::MemoryDisk;
-    use ogv_edit::{About, Draft, Signer};
-
-    use crate::{Config, Slice, View};
-
-    /// Two threads may each have begun one, and chance seldom arranges that.
-    #[test]
-    fn of_two_checkpoints_from_the_same_head_only_the_first_is_installed() {
-        let key = SecretKey::from_seed([1; 32]);
-        let genesis = Operation::genesis(key.public(), "admin", 0, 0).sign(&key).unwrap();
-        let (signer, mut draft) = (Signer { repository: genesis.id, author: genesis.id, key }, Draft::new());
-        draft.create(Entry { path: "f".into(), mode: Mode::File }, "text\n").unwrap();
-        let ops = Vec::from_iter(draft.seal(&signer, &About::default()).unwrap().operations().cloned());
-        let config = Config {
-            cluster: ClusterId(1),
-            genesis: genesis.into(),
-            shards: Shard::all().collect(),
-            receipts: ReceiptKey([0; 32]),
-            cache_bytes: 1 << 20,
-            checkpoint_patches: 1,
-        };
-        let view = View::open(&MemoryDisk::new(1), "view", config).unwrap();
-        let position = Position { stream: StreamId(1), number: 1 };
-        view.apply(vec![Slice::new(position, Cut::default(), &ops, view.shards())]).unwrap();
-
-        let (id, covered) = view.snapshot_now(0).unwrap().0.content;
-        let heads = [(); 2].map(|()| {
-            view.checkpoint(&view.cached(0), view.reduce(id, &covered).unwrap().into(), &covered).unwrap();
-            view.snapshot_now(0).unwrap().0.content.1.head
-        });
-        assert!(heads[0] != 0 && heads[0] == heads[1], "{heads:?}");
     }
 }

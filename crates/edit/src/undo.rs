@@ -138,18 +138,25 @@ impl Undo<'_> {
         }
         let mut before = lookup(&self.edits, at)?.entry().expect("a name starts at a creation");
         let (mut entry, mut exists, mut existed) = (before.clone(), true, true);
+        // What the last undone change left, and what takes its place. Later changes that end up there again,
+        // such as a move and its undo, cancel out.
+        let (mut left, mut instead) = (before, before.clone());
         for (edit, after) in chain.into_iter().rev() {
             let stays = !self.covers(edit);
-            if stays && (after.is_none() || !existed) {
+            // Deleting again only closes a conflict, and must not put the first delete beyond undo.
+            if stays && after.is_some() != existed {
                 exists = after.is_some();
             }
             existed = after.is_some();
             let Some(after) = after else { continue };
             if stays && after.path != before.path {
-                entry.path = after.path.clone();
+                entry.path = if after.path == left.path { &instead } else { after }.path.clone();
             }
             if stays && after.mode != before.mode {
-                entry.mode = after.mode;
+                entry.mode = if after.mode == left.mode { &instead } else { after }.mode;
+            }
+            if !stays {
+                (left, instead) = (after, entry.clone());
             }
             before = after;
         }

@@ -113,6 +113,30 @@ fn a_deleted_file_returns_with_its_authors() {
 }
 
 #[test]
+fn moves_are_taken_back_one_by_one() {
+    check(&[("f", "p")], |s| {
+        let a = s.rename("A", &[], "f", "g");
+        let b = s.rename("B", &[a], "g", "h");
+        undo(s, &[b]);
+        assert_eq!(s.paths(), ["g"]);
+        undo(s, &[a]);
+        assert_eq!(s.paths(), ["f"]);
+    });
+}
+
+#[test]
+fn a_delete_that_won_a_conflict_can_be_taken_back() {
+    check(&[("f", "p")], |s| {
+        let (deletion, _) = (s.delete("A", &[], "f"), s.write("B", &[], "f", "p b"));
+        let after = s.latest();
+        s.keep("C", &after, deletion);
+        assert!(s.paths().is_empty() && s.conflicts().is_empty());
+        undo(s, &[deletion]);
+        s.expect("f", "p b@B");
+    });
+}
+
+#[test]
 fn a_move_is_taken_back_and_a_later_mode_stays() {
     check(&[("f", "p")], |s| {
         let a = s.rename("A", &[], "f", "g");

@@ -1,17 +1,22 @@
-//! What a user keeps on disk: key files, and the pins of the clusters that they have used.
+//! What a user keeps on disk: key files, and the pins and nodes of the clusters that they have used.
 
+use std::collections::BTreeMap;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use ogv_core::{Code, Error, PublicKey, Result, SecretKey, fail};
-use ogv_net::{Pin, Tls, Url};
+use ogv_core::{Code, Error, Layout, PublicKey, Result, SecretKey, fail};
+use ogv_net::{Pin, Tls, Url, hedged};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use crate::{Client, Options};
 
 const KEY_FORMAT: u32 = 1;
+/// How long the nodes that were named may be silent before remembered ones are tried too.
+const STAND_IN_DELAY: Duration = Duration::from_secs(1);
+const STAND_INS_PER_REGION: usize = 2;
 
 #[derive(Serialize, Deserialize)]
 struct KeyFile {
@@ -98,14 +103,26 @@ impl Home {
         }
     }
 
-    /// Connects to one or more URLs with commas between them, and remembers their pin.
+    /// Connects to one or more URLs with commas between them, and remembers their pin. If none of them answers,
+    /// it goes through another node that the cluster had last time.
     pub async fn connect(&self, urls: &str, key: SecretKey, options: Options) -> Result<Client> {
         let urls = Url::parse_list(urls)?;
         let (pin, addresses) = (self.pin(&urls)?, Vec::from_iter(urls.into_iter().map(|url| url.address)));
-        let client = Client::connect(Arc::new(Tls::client(pin)), &addresses, key, options).await?;
+        let known = std::fs::read_to_string(self.nodes_path(pin)).unwrap_or_default();
+        let (network, others) = (Arc::new(Tls::client(pin)), stand_ins(&known, &addresses));
+        let choices = std::iter::once(addresses.clone()).chain((!others.is_empty()).then_some(others));
+        let connect = |through: Vec<String>| {
+            let (network, key, options) = (network.clone(), key.clone(), options.clone());
+            async move { Client::connect(network, &through, key, options).await }
+        };
+        let client = hedged(choices, STAND_IN_DELAY, connect).await?;
+        // A home that is read-only costs only the short form of the URL, and the stand-ins.
         for address in &addresses {
-            // A home that is read-only costs only the short form of the URL.
             self.remember(address, pin).ok();
+        }
+        let nodes = list_nodes(&client.cluster().layout().layout);
+        if nodes != known {
+            write_private(&self.nodes_path(pin), nodes.as_bytes()).ok();
         }
         Ok(client)
     }
@@ -139,6 +156,27 @@ impl Home {
     fn pin_path(&self, address: &str) -> PathBuf {
         self.0.join("pins").join(address.replace([':', '/', '\\'], "_"))
     }
+
+    fn nodes_path(&self, pin: Pin) -> PathBuf {
+        self.0.join("nodes").join(pin.to_string())
+    }
+}
+
+/// A line for each node, with its address and region. Empty for one node, which has no stand-in.
+fn list_nodes(layout: &Layout) -> String {
+    let nodes = layout.nodes.iter().filter(|node| layout.nodes.len() > 1 && !node.is_removed());
+    nodes.map(|node| format!("{} {}\n", node.address, node.region)).collect()
+}
+
+/// A few of the `known` nodes from each region, those beside the first of `named` first.
+fn stand_ins(known: &str, named: &[String]) -> Vec<String> {
+    let nodes = Vec::from_iter(known.lines().filter_map(|line| line.split_once(' ')));
+    let home = nodes.iter().find(|(address, _)| *address == named[0]).map(|(_, region)| region);
+    let mut regions: BTreeMap<_, Vec<String>> = BTreeMap::new();
+    for (address, region) in nodes.iter().filter(|(address, _)| !named.iter().any(|it| it == address)) {
+        regions.entry((Some(region) != home, region)).or_default().push((*address).into());
+    }
+    regions.into_values().flat_map(|addresses| addresses.into_iter().take(STAND_INS_PER_REGION)).collect()
 }
 
 fn directory_of(path: &Path) -> std::io::Result<PathBuf> {

@@ -58,6 +58,18 @@ fn an_unconfirmed_decision_or_undo_is_sent_again_as_the_same_operation() {
 }
 
 #[test]
+fn a_working_copy_goes_on_without_the_node_that_it_was_cloned_from() {
+    let (cluster, ann, _) = story_on(Cluster::up(&[]), &[("f", "a")]);
+    let ann = ann.with("OGV_URL", &cluster.nodes[0].url);
+    cluster.at(1).ok(&["digest"]);
+    for (signal, words) in [("STOP", "a b"), ("KILL", "a b c")] {
+        cluster.nodes[0].signal(signal);
+        ann.put("f", words).land();
+    }
+    assert_eq!(ann.credited("f"), "a b@ann c@ann");
+}
+
+#[test]
 fn a_clone_that_is_killed_goes_on_from_where_it_was() {
     let paths = Vec::from_iter((0..1200).map(|number| format!("d{}/f{number}", number % 7)));
     let (cluster, ann, _) = story(&Vec::from_iter(paths.iter().map(|path| (&**path, &**path))));

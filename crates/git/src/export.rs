@@ -10,7 +10,7 @@ use gix::refs::FullName;
 use gix::refs::transaction::{PreviousValue, RefEdit};
 use ogv_client::Client;
 use ogv_core::api::Content;
-use ogv_core::{Code, Entry, Error, FileId, Lines, Mode, Result, Token, fail};
+use ogv_core::{Entry, FileId, Lines, Mode, Result, Token, fail};
 use rayon::prelude::*;
 
 use crate::source::{Explain, Git};
@@ -40,10 +40,11 @@ pub struct Exported {
 /// Exports the client's cut. `progress` is told how many files are written, of how many.
 pub async fn export(client: &Client, to: &Export<'_>, progress: impl FnMut(u64, u64)) -> Result<Exported> {
     let client = &client.snapshot().await?;
-    let name = FullName::try_from(format!("refs/heads/{}", to.branch));
-    let name = name.map_err(|_| {
-        Error::new(Code::Invalid, format!("Git allows no branch named {:?}; choose another", to.branch))
-    })?;
+    // `git branch` refuses these too, although they are sound as references.
+    let is_reserved = to.branch == "HEAD" || to.branch.starts_with('-');
+    let (Ok(name), false) = (FullName::try_from(format!("refs/heads/{}", to.branch)), is_reserved) else {
+        fail!(Invalid, "Git allows no branch named {:?}; choose another", to.branch);
+    };
     let git = open_or_create(to.repository, &name)?;
     refuse_if_checked_out(&git, &name)?;
     let found = git.repo.try_find_reference(name.as_ref()).explain(|| format!("cannot read {name}"))?;
@@ -94,7 +95,10 @@ pub async fn export(client: &Client, to: &Export<'_>, progress: impl FnMut(u64, 
         tip.map_or(PreviousValue::MustNotExist, |tip| PreviousValue::MustExistAndMatch(tip.into()));
     let moved =
         git.repo.edit_references_as([RefEdit::update(name, commit, expected, "ogv git export")], Some(who));
-    moved.explain(|| format!("the branch {:?} is locked, or moved meanwhile; export again", to.branch))?;
+    moved.explain(|| {
+        let causes = "is locked, moved meanwhile, or clashes with another's name, as `a/b` does with `a`";
+        format!("the branch {:?} {causes}; export again, or to another `--branch`", to.branch)
+    })?;
     Ok(Exported { commit, is_new: true, token: client.token(), files })
 }
 

@@ -8,7 +8,7 @@ use gix::ObjectId;
 use gix::diff::tree::recorder::Change as Recorded;
 use gix::objs::tree::{EntryKind, EntryMode};
 use gix::objs::{TreeRefIter, commit::ref_iter::Token as Field};
-use ogv_core::{Code, Entry, Error, Mode, RepoPath, Result};
+use ogv_core::{Code, Entry, Error, Mode, RepoPath, Result, fail};
 use ogv_edit::{Sketch, pair_moves};
 
 /// Turns a failure of `gix` into ours, with all its causes.
@@ -81,6 +81,14 @@ impl Git {
         let mut repo = gix::open(path).explain(|| {
             format!("{} is not a Git repository; give the top directory of a local clone", path.display())
         })?;
+        if repo.config_snapshot().string("extensions.refStorage").is_some_and(|it| **it != *b"files") {
+            fail!(
+                UnsupportedVersion,
+                "{} keeps its branches in a reftable, which ogv cannot read; use a clone of it made with \
+                 `git clone --ref-format=files`",
+                path.display()
+            );
+        }
         repo.object_cache_size(32 << 20);
         let shallow = repo.shallow_commits().explain(|| "cannot read Git's `shallow` file".into())?;
         let shallow = shallow.iter().flat_map(|commits| commits.iter().copied()).collect();

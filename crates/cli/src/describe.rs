@@ -91,6 +91,16 @@ pub fn labels(labels: &BTreeMap<String, String>) -> String {
     Vec::from_iter(each).join(" ")
 }
 
+/// Of what a Git import records, only the start of the commit's id.
+pub fn brief_labels(all: &BTreeMap<String, String>) -> String {
+    let mut shown = all.clone();
+    if let Some(commit) = all.get("git.commit") {
+        shown.retain(|key, _| !key.starts_with("git."));
+        shown.insert("git.commit".into(), commit.chars().take(12).collect());
+    }
+    labels(&shown)
+}
+
 pub fn subject(message: &str) -> Safe<'_> {
     Safe::new(message.lines().next().unwrap_or_default())
 }

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
+use clap::error::{ContextKind, ErrorKind};
 use ogv_core::Code;
 use serde_json::json;
 
@@ -31,6 +32,8 @@ pub fn report(failure: &anyhow::Error, as_json: bool) -> ExitCode {
 
 /// Also prints `--help` and `--version`, which Clap hands over as errors.
 pub fn report_usage(usage: &clap::Error) -> ExitCode {
+    let from_git = in_our_words(usage);
+    let usage = from_git.as_ref().unwrap_or(usage);
     let _ = usage.print();
     if !usage.use_stderr() {
         return ExitCode::SUCCESS;
@@ -39,6 +42,28 @@ pub fn report_usage(usage: &clap::Error) -> ExitCode {
         print_json(json!("usage"), usage.to_string().trim_end(), false);
     }
     USAGE.into()
+}
+
+/// What to do instead of a command that only Git has. Clap would offer one that is merely spelt alike.
+fn in_our_words(usage: &clap::Error) -> Option<clap::Error> {
+    let typed = usage.get(ContextKind::InvalidSubcommand)?.to_string();
+    let is_nested = std::env::args_os().nth(1).is_none_or(|first| first != *typed);
+    let instead = match typed.as_str() {
+        _ if is_nested => return None,
+        "init" => "`ogv serve DIR` starts a repository, and `ogv import DIR` fills it",
+        "add" | "commit" | "push" => "`ogv land -m MESSAGE` saves your changes for everyone, new files too",
+        "pull" | "fetch" | "merge" | "rebase" | "stash" => {
+            "`ogv sync` brings in others' work, and keeps yours"
+        }
+        "restore" | "reset" => "`ogv sync --discard PATH` throws away your changes",
+        "checkout" | "switch" | "branch" => {
+            "there are no branches; `ogv clone URL DIR --at TAG` gives an older tree"
+        }
+        "revert" => "`ogv undo OP` takes an operation back",
+        "rm" => "remove the file, and then run `ogv land`",
+        _ => return None,
+    };
+    Some(clap::Error::raw(ErrorKind::InvalidSubcommand, format!("there is no `ogv {typed}`: {instead}\n")))
 }
 
 fn print_json(code: serde_json::Value, message: &str, retryable: bool) {

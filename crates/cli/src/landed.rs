@@ -11,6 +11,15 @@ use crate::context::Context;
 use crate::output::{Safe, hint, style};
 
 impl Context {
+    /// For a change that was made in the repository, and not in the working copy's files.
+    pub fn print_landed_aside(&self, landed: &Landed) -> Result<()> {
+        self.print_landed(landed)?;
+        if self.home()?.is_some() && !self.json {
+            hint("`ogv sync` brings the result into your files");
+        }
+        Ok(())
+    }
+
     /// `{"op", "token", "conflicts"}`, or a line for the operation and one for each conflict that it met.
     pub fn print_landed(&self, landed: &Landed) -> Result<()> {
         let value =

@@ -6,10 +6,11 @@ use std::sync::OnceLock;
 
 use anyhow::{Result, bail};
 use ogv_client::{Client, Home, Options};
-use ogv_core::{RepoPath, SecretKey, Token};
+use ogv_core::{RepoPath, SecretKey, Token, fail};
 use ogv_workdir::WorkingCopy;
 
 use crate::context::Context;
+use crate::output::hint;
 
 /// What a command finds out once.
 #[derive(Default)]
@@ -66,6 +67,14 @@ pub fn label(text: &str) -> Result<(String, String)> {
     }
 }
 
+/// For an empty answer, which a misspelt path would give too.
+pub async fn hint_if_absent(client: &Client, scope: &RepoPath) -> Result<()> {
+    if !client.has(scope).await? {
+        hint(format!("the tree has nothing at {scope:?}; check its spelling"));
+    }
+    Ok(())
+}
+
 impl Context {
     /// From `--key`, or else the working copy's. `None` is the user's own.
     pub fn key_file(&self) -> Result<Option<&Path>> {
@@ -104,6 +113,20 @@ impl Context {
         // `--url` may name another cluster, to which this copy's token means nothing.
         if let Some(token) = home.map(|home| home.token()).filter(|token| client.observe(token).is_ok()) {
             self.session.client.set((client.clone(), token)).ok();
+        }
+        Ok(client)
+    }
+
+    /// As [`Context::connect`], for a command that compares the working copy with the cluster that it came from.
+    pub async fn connect_origin(&self) -> Result<Client> {
+        let client = self.connect().await?;
+        if self.session.client.get().is_none() {
+            fail!(
+                ForeignToken,
+                "this working copy was cloned from another cluster than {}; leave out --url and unset OGV_URL. \
+                 If that cluster is gone, clone anew: `ogv status` lists the changes to bring along",
+                self.repository_url()?
+            );
         }
         Ok(client)
     }

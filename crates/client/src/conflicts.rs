@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::TryStreamExt;
 use ogv_core::api::Target;
 use ogv_core::{
-    Conflict, ConflictId, EditId, FileId, FileView, OpId, Proposal, RepoPath, Result, Signed, Token, Wanted,
-    WantedConflicts, fail,
+    Body, Conflict, ConflictId, EditId, FileId, FileView, OpId, Proposal, RepoPath, Result, Signed, Source,
+    Token, Wanted, WantedConflicts, fail,
 };
 use ogv_edit::{Decision, Draft};
 
@@ -45,7 +45,7 @@ impl Client {
         }
         match found[..] {
             [only] => Ok(only),
-            [] => fail!(NotFound, "no open conflict starts with {prefix:?}; it may be decided already"),
+            [] => fail!(NotFound, "no open conflict's id starts with {prefix:?}; it may be decided already"),
             _ => fail!(Ambiguous, "{} open conflicts start with {prefix:?}; give more digits", found.len()),
         }
     }
@@ -87,13 +87,17 @@ impl Client {
         Ok(draft)
     }
 
-    /// The contender that `name` means: the start of its operation's id, or its author's name.
+    /// The contender that `name` means: the start of its operation's id, or of the id of the large change that
+    /// it is a part of; or its author's name.
     pub async fn contender(&self, view: &FileView, conflict: &Conflict, name: &str) -> Result<EditId> {
         let (authors, digits) = (self.authors_of(view).await?, name.to_ascii_lowercase());
-        let is_meant = |source: &ogv_core::Source| {
+        let is_named = |source: &Source| {
             !name.is_empty() && source.edit.op.to_string().starts_with(&digits)
                 || authors.name(source) == name
         };
+        let is_listed = conflict.contenders.iter().any(|each| is_named(view.source(each.source)));
+        let parts = if is_listed { Vec::new() } else { self.parts_of(name).await? };
+        let is_meant = |source: &Source| is_named(source) || parts.contains(&source.edit.op);
         let named = conflict.contenders.iter().filter(|each| is_meant(view.source(each.source)));
         // The end of a held chain stands for all of it.
         let under = BTreeSet::from_iter(named.clone().flat_map(|each| &each.builds_on));
@@ -113,6 +117,16 @@ impl Client {
             }
             None => fail!(NotFound, "{name:?} is no contender in this conflict; choose one that it lists"),
         }
+    }
+
+    /// The parts of the large change whose id starts with `prefix`, if there is one.
+    async fn parts_of(&self, prefix: &str) -> Result<Vec<OpId>> {
+        let op = match self.find(prefix).await {
+            Err(error) if !error.retryable() => return Ok(Vec::new()),
+            found => found?,
+        };
+        let (signed, _) = self.operations(&[op]).await?.remove(0);
+        Ok(if let Body::Publish(parts) = signed.op.body { parts } else { Vec::new() })
     }
 
     /// The views, besides the conflict's own file, that a decision on it needs.

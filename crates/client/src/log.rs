@@ -98,6 +98,23 @@ impl Client {
         Ok(Summary { id, position, author: id, vouched, parents, stamp, message, labels, kind, files })
     }
 
+    /// The change that `op` belongs to: what published it if it is a part, and otherwise itself.
+    /// Lines and contenders name parts, where a land and the log name the whole.
+    pub async fn whole_of(&self, op: OpId) -> Result<OpId> {
+        let (signed, receipt) = self.operations(&[op]).await?.remove(0);
+        if !matches!(signed.op.body, Body::Staged(_)) {
+            return Ok(op);
+        }
+        // A part's receipt names the pack from which it counts.
+        let (exact, Position { stream, number }) = (self.snapshot().await?, receipt.position);
+        let mut pack = Cursor { stream, packs: number..number + 1, limit: PAGES.end, found: VecDeque::new() };
+        pack.fill(&exact, &Filter::default()).await?;
+        let publishing = pack.found.iter().filter(|each| each.kind == OpKind::Publish);
+        let candidates = exact.operations(&Vec::from_iter(publishing.map(|each| each.id))).await?;
+        let has_it = |each: &&Signed| matches!(&each.op.body, Body::Publish(parts) if parts.contains(&op));
+        Ok(candidates.iter().map(|(each, _)| each).find(has_it).map_or(op, |whole| whole.id))
+    }
+
     /// The operation whose id starts with `prefix`.
     pub async fn show(&self, prefix: &str) -> Result<Shown> {
         let (signed, receipt) = self.operations(&[self.find(prefix).await?]).await?.remove(0);

@@ -16,6 +16,7 @@ const BATCH: usize = 256;
 /// Which operations to take back.
 #[derive(Clone, Debug)]
 pub enum Undone {
+    /// A part of a large change stands for all of it.
     Operation(OpId),
     Passing(Filter),
 }
@@ -62,7 +63,7 @@ impl Client {
     async fn select(&self, undone: Undone) -> Result<(BTreeSet<OpId>, BTreeSet<FileId>)> {
         let (mut ops, mut files, mut unread) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
         match undone {
-            Undone::Operation(op) => unread.push(op),
+            Undone::Operation(op) => unread.push(self.whole_of(op).await?),
             Undone::Passing(filter) => {
                 let mut log = self.log(filter);
                 while let Some(summary) = log.try_next().await? {

@@ -14,6 +14,7 @@ use crate::Agent;
 use crate::args::{self, path};
 use crate::memory::{Memory, weight};
 use crate::page::{self, LIST_BYTES, Page, one_line, word};
+use crate::reading::none;
 use crate::writing::{replacement, report_unseen};
 
 /// What a listing shows of one conflict.
@@ -92,7 +93,8 @@ impl Agent {
         Ok(match more {
             true => format!("{text}[more: page={}]", number + 1),
             false if !text.is_empty() => text,
-            false => if number == 1 { "No open conflicts." } else { "No more." }.into(),
+            false if number == 1 => none(client, "open conflicts", &asked.path).await?,
+            false => "No more.".into(),
         })
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use futures::TryStreamExt;
-use ogv_client::reply;
+use ogv_client::{Client, reply};
 use ogv_core::api::{Call, Filter, Listed, OpKind, Target};
 use ogv_core::{FileView, Mode, Result, fail, split_lines};
 use ogv_edit::is_binary;
@@ -152,6 +152,12 @@ impl Agent {
             }
             last = op.id.short();
         }
-        Ok(if page.text.is_empty() { "No operations.".into() } else { page.text })
+        if page.text.is_empty() { none(client, "operations", &asked.path).await } else { Ok(page.text) }
     }
+}
+
+/// An empty answer, which a misspelt path would give too.
+pub async fn none(client: &Client, things: &str, scope: &str) -> Result<String> {
+    let note = if client.has(&path(scope)).await? { "" } else { " The tree has nothing at that path." };
+    Ok(format!("No {things}.{note}"))
 }

@@ -15,7 +15,7 @@ type Answer = Result<String, String>;
 fn answer(result: Result<String>) -> Answer {
     result.map_err(|error| match error.code {
         Code::NotConfirmed => format!(
-            "not_confirmed: the change may still land, so do not make it again. Call `land` with no changes \
+            "not_confirmed: the change may still land, so do not make it again. Call `land` with `changes: []` \
              to send it again and learn its outcome. ({error})"
         ),
         code if code.retryable() => format!("{} (retryable): {error}", word(code)),

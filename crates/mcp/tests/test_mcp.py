@@ -93,6 +93,13 @@ async def test_every_tool_is_offered_with_a_plain_schema(host, mode):
     assert all(tool.description and "$ref" not in str(tool.input_schema) for tool in tools)
 
 
+async def test_an_empty_answer_says_if_the_path_is_misspelt(host, path):
+    async with host() as call:
+        assert await call("conflicts", path=path) == "No open conflicts."
+        for tool in ("conflicts", "log"):
+            assert (await call(tool, path=f"{path}x")).endswith(". The tree has nothing at that path.")
+
+
 async def test_an_agent_edits_and_its_run_is_on_record(host, rival, path, here):
     async with host("--model", "m1", "--run", "r1") as call:
         assert (

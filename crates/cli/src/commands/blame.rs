@@ -3,7 +3,7 @@ use std::io::Write;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
 use ogv_client::BlameLine;
 use ogv_core::api::Target;
 use ogv_core::{Kind, OpId, Source};
@@ -58,7 +58,11 @@ struct Lines<'a> {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let path = cx.path(&args.path)?;
     let client = cx.read(&args.cut).await?;
-    let blame = client.blame(Target::Path(path), args.lines).await?;
+    let blame = client.blame(Target::Path(path), args.lines.clone()).await?;
+    let total = blame.view.total_lines;
+    if args.lines.is_some_and(|lines| lines.start >= total) {
+        bail!("the file has only {}; give -L a line that it has", describe::count(total as usize, "line"));
+    }
     let ops = BTreeSet::from_iter(
         blame.view.authors(&blame.view.lines).filter(|_| args.labels).map(|it| it.edit.op),
     );
@@ -86,7 +90,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         |source: &'_ Source| (source.author, source.vouched.clone(), labels.get(&source.edit.op).copied());
     for &BlameLine { source, signer, .. } in &lines {
         names.entry(whose(source)).or_insert_with_key(|(_, vouched, labels)| {
-            let labels = labels.map(|labels| format!(" {}", describe::labels(labels)));
+            let labels = labels.map(|labels| format!(" {}", describe::brief_labels(labels)));
             format!("{}{}", Who { signer, vouched: vouched.as_deref() }, labels.unwrap_or_default())
         });
     }

@@ -12,7 +12,6 @@ use ogv_edit::{Decision, Draft, Versions, changes_beside, edits_to_merge, versio
 use crate::context::Context;
 use crate::merge_tool;
 use crate::outbox::Outbox;
-use crate::output::hint;
 use crate::session::LabelArgs;
 
 /// Close a conflict, with a signed decision
@@ -64,11 +63,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let request = ("decide", &args.id, &args.at, keep, all, &merged, tool);
     let landed =
         Outbox::of(&client)?.land(&request, async || draft(&args, merged.clone(), &client, cx).await).await?;
-    cx.print_landed(&landed)?;
-    if cx.home()?.is_some() && !cx.json {
-        hint("`ogv sync` brings the result into your files");
-    }
-    Ok(())
+    cx.print_landed_aside(&landed)
 }
 
 /// The decision, and its message.

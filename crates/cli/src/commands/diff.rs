@@ -59,7 +59,7 @@ async fn local(cx: &Context, scopes: &[RepoPath]) -> Result<Vec<FileDiff>> {
     let needs_base = |change: &&Change| change.was.is_some() && change.changes_bytes();
     let mut bases = Vec::new().into_iter();
     if changes.files.iter().any(|change| needs_base(&change)) {
-        let client = cx.connect().await?;
+        let client = cx.connect_origin().await?;
         copy.find_moves(&client, &mut changes).await?;
         changes = changes.chosen();
         bases = copy

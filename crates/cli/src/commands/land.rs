@@ -31,7 +31,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scopes = cx.paths(&args.paths)?;
     let mut copy = cx.working_copy().await?;
     copy.check_known(&scopes)?;
-    let client = cx.connect().await?.with_labels(args.labels.map());
+    let client = cx.connect_origin().await?.with_labels(args.labels.map());
     Outbox::of(&client)?.resend().await?;
     let landing = copy.land(&client, &scopes, &args.message, &follow(&progress("Landing"))).await?;
     warn_skipped("skipped", &landing.skipped);

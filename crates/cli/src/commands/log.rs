@@ -3,13 +3,14 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, future};
+use ogv_client::Client;
 use ogv_core::api::{Filter, OpKind, Summary};
 use serde_json::{Value, json};
 
 use crate::context::Context;
 use crate::describe::{self, Who, parse_time};
-use crate::output::{Out, Safe, style};
-use crate::session::{ReadArgs, label};
+use crate::output::{Out, Safe, hint, style};
+use crate::session::{ReadArgs, hint_if_absent, label};
 
 /// Of an operation's files, those that are named.
 const FILES_SHOWN: usize = 5;
@@ -51,12 +52,17 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         stamps: args.since.or(args.until).map(|_| args.since.unwrap_or(0)..args.until.unwrap_or(u64::MAX)),
         scope: args.path.as_deref().map(|path| cx.path(path)).transpose()?,
     };
+    let is_filtered = filter.author.is_some() || !filter.labels.is_empty() || filter.stamps.is_some();
     let client = cx.read(&args.cut).await?.snapshot().await?;
     // A large change is listed once: as what publishes it or, in one file's history, as its part.
-    let whole = filter.scope.as_ref().is_none_or(|scope| scope.0.is_empty());
+    let scope = filter.scope.clone().unwrap_or_default();
+    let whole = scope.0.is_empty();
     let log = client.log(filter).try_filter(|each| future::ready(!whole || each.kind != OpKind::Staged));
-    let (mut log, mut out, mut listed) = (log.take(args.limit.unwrap_or(usize::MAX)), cx.paged(), Vec::new());
+    let log = log.take(args.limit.unwrap_or(usize::MAX));
+    let mut log = log.map_ok(|summary| with_purpose(&client, summary, cx.json)).try_buffered(16);
+    let (mut out, mut listed, mut is_empty) = (cx.paged(), Vec::new(), true);
     while let Some(summary) = log.try_next().await? {
+        is_empty = false;
         let authors = client.authors([summary.author]).await?;
         let who = Who { signer: authors.get(summary.author), vouched: summary.vouched.as_deref() };
         if cx.json {
@@ -68,7 +74,23 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if cx.json {
         out.json(&json!({"operations": listed, "token": client.token().to_string()}))?;
     }
-    out.finish()
+    out.finish()?;
+    if is_empty && args.limit != Some(0) {
+        if is_filtered {
+            hint("no operation passes the filters; names and labels must match exactly");
+        }
+        hint_if_absent(&client, &scope).await?;
+    }
+    Ok(())
+}
+
+/// A grant or a tag has no message, so people are shown what it does.
+async fn with_purpose(client: &Client, mut summary: Summary, as_signed: bool) -> ogv_core::Result<Summary> {
+    use OpKind::{Genesis, Grant, Revoke, Tag};
+    if !as_signed && summary.message.is_empty() && matches!(summary.kind, Genesis | Grant | Revoke | Tag) {
+        summary.message = client.operations(&[summary.id]).await?[0].0.op.purpose().unwrap_or_default();
+    }
+    Ok(summary)
 }
 
 fn as_json(summary: &Summary, who: Who) -> Value {
@@ -89,7 +111,7 @@ fn write(out: &mut Out, summary: &Summary, who: Who, oneline: bool) -> Result<()
         return Ok(writeln!(out, " {}", describe::subject(&summary.message))?);
     }
     if !summary.labels.is_empty() {
-        write!(out, " {}", palette.paint(style::DIM, describe::labels(&summary.labels)))?;
+        write!(out, " {}", palette.paint(style::DIM, describe::brief_labels(&summary.labels)))?;
     }
     writeln!(out)?;
     summary.message.lines().try_for_each(|line| writeln!(out, "    {}", Safe::lines(line)))?;

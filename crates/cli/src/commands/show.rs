@@ -41,6 +41,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let (id, op) = (shown.signed.id, &shown.signed.op);
     let edits = tell(&client, &shown, !args.summary).await?;
     let who = Who { signer: &shown.author, vouched: op.vouched.as_deref() };
+    let part_of = Some(client.whole_of(id).await?).filter(|whole| *whole != id);
     let mut out = cx.paged();
     if cx.json {
         let edit = |told: &Told| {
@@ -49,12 +50,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         };
         let (edits, Operation { stamp, message, labels, parents, .. }) =
             (Vec::from_iter(edits.iter().map(edit)), op);
-        let rest = json!({"stamp": stamp, "message": message, "labels": labels, "parents": parents, "does": op.purpose(), "edits": edits});
+        let rest = json!({"stamp": stamp, "message": message, "labels": labels, "parents": parents, "part_of": part_of, "does": op.purpose(), "edits": edits});
         out.json(&describe::joined(json!({"op": id}), who.json(rest)))?;
         return out.finish();
     }
     let palette = out.palette;
     writeln!(out, "Operation {}", palette.paint(style::ID, id))?;
+    if let Some(whole) = part_of {
+        writeln!(out, "Part of   {}", palette.paint(style::ID, whole))?;
+    }
     writeln!(out, "Author    {}\nDate      {}", palette.paint(style::NAME, who), describe::time(op.stamp))?;
     if !op.labels.is_empty() {
         writeln!(out, "Labels    {}", describe::labels(&op.labels))?;

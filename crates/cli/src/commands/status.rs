@@ -81,8 +81,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             writeln!(out, "No changes")?;
         }
         for Contested { id, path, op, in_tree } in contested {
-            let (word, fate) =
-                if *in_tree { ("contested", "is in the tree, and in") } else { ("displaced", "is held in") };
+            let (word, fate) = if *in_tree {
+                ("contested", "is in the tree, and in")
+            } else {
+                ("held     ", "is out of the tree, in")
+            };
             let (word, path, id) =
                 (palette.paint(style::BAD, word), Safe::new(&path.0), palette.paint(style::ID, id.short()));
             writeln!(out, "{word} {path}: your {} {fate} conflict {id}", op.short())?;

@@ -30,7 +30,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let discard = cx.paths(&args.discard)?;
     let mut copy = cx.working_copy().await?;
     copy.check_known(&discard)?;
-    let client = cx.connect().await?;
+    let client = cx.connect_origin().await?;
     client.observe(&after.unwrap_or_default())?;
     Outbox::of(&client)?.resend().await?;
     let (resent, synced) = copy.sync(&client, &discard, &follow(&progress("Syncing"))).await?;

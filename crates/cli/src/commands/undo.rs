@@ -39,14 +39,14 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         client.latest().await?;
     }
     let request = ("undo", &args.op, &args.author, &args.labels);
-    cx.print_landed(&Outbox::of(&client)?.land(&request, async || draft(&args, &client).await).await?)
+    cx.print_landed_aside(&Outbox::of(&client)?.land(&request, async || draft(&args, &client).await).await?)
 }
 
 /// The undo, and its message.
 async fn draft(args: &Args, client: &Client) -> Result<(Draft, String)> {
     let (undone, what) = match &args.op {
         Some(prefix) => {
-            let op = client.find(prefix).await?;
+            let op = client.whole_of(client.find(prefix).await?).await?;
             (Undone::Operation(op), op.short())
         }
         None => {

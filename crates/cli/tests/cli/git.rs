@@ -44,6 +44,18 @@ fn a_history_goes_in_and_any_of_its_trees_comes_out() {
 
     let refused = ogv.error(&["git", "export", "source", "--branch", "main"]);
     assert!(refused["message"].as_str().unwrap().contains("is checked out"));
+    for branch in ["--branch=HEAD", "--branch=-x", "--branch=a..b"] {
+        assert_eq!(ogv.error(&["git", "export", "source", branch])["code"], "invalid");
+    }
     ogv.ok(&["git", "export", "source"]);
     assert_eq!(git(ogv, &["diff", "main", "ogv"]), "");
+    let log = ogv.ok(&["log"]);
+    assert!(log.contains(&format!(" git.commit={}\n", &first[..12])) && !log.contains("git.number"), "{log}");
+
+    // Set by hand, as Git before 2.45 cannot make one.
+    git(ogv, &["config", "core.repositoryFormatVersion", "1"]);
+    git(ogv, &["config", "extensions.refStorage", "reftable"]);
+    for command in ["import", "export"] {
+        assert!(ogv.error(&["git", command, "source"])["message"].to_string().contains("--ref-format=files"));
+    }
 }

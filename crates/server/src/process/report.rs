@@ -1,6 +1,6 @@
 //! How a local node tells `ogv cluster` that it runs, and how far it has got.
 //!
-//! It holds a POSIX lock on `node.pid`. The kernel names the holder, so a stale id is never signalled.
+//! It holds a POSIX lock on `process.json`. The kernel names the holder, so a stale id is never signalled.
 
 use std::convert::Infallible;
 use std::fs::{self, File};
@@ -22,7 +22,7 @@ use crate::cluster::Faults;
 use crate::server::{POLL, patiently};
 use crate::{Server, node_named};
 
-const FILE: &str = "node.pid";
+const FILE: &str = "process.json";
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Report {

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use crate::context::Context;
 use crate::describe::{self, Who};
 use crate::output::hint;
-use crate::session::ReadArgs;
+use crate::session::{ReadArgs, hint_if_absent};
 
 /// Show the open conflicts, with the base and each side
 #[derive(clap::Args)]
@@ -35,7 +35,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scope = cx.scope(args.path.as_deref())?;
     let client = &cx.read(&args.cut).await?.snapshot().await?;
     let me = client.signer().author;
-    let mut files: Vec<Conflicted> = client.conflicted(scope, args.mine.then_some(me)).try_collect().await?;
+    let mut files: Vec<Conflicted> =
+        client.conflicted(scope.clone(), args.mine.then_some(me)).try_collect().await?;
     files.sort_by(|a, b| a.path.cmp(&b.path));
     let mut files =
         stream::iter(files).map(|file| client.conflicts(Target::File(file.view.file), None)).buffered(16);
@@ -60,6 +61,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     out.finish()?;
     if let Some(id) = first.filter(|_| !cx.json) {
         hint(format!("run `ogv decide {}` with --keep OP, --all, --file FILE or --tool CMD", id.short()));
+    } else if first.is_none() {
+        hint_if_absent(client, &scope).await?;
     }
     Ok(())
 }

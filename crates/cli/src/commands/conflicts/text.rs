@@ -50,6 +50,9 @@ pub fn write(out: &mut Out, file: &Conflicts, conflict: &Conflict, me: OpId, ful
     let (detailed, rest) = contenders.split_at(if crowded { 2 } else { contenders.len() });
     detailed.iter().try_for_each(|contender| page.detail(contender))?;
     page.table(rest)?;
+    if conflict.kind == ConflictKind::PathTaken {
+        writeln!(page.out, "\n  `ogv show OP` prints the lines of a new file.")?;
+    }
     Ok(writeln!(page.out)?)
 }
 
@@ -74,7 +77,7 @@ impl Page<'_> {
         let op = author(self.file, contender).1;
         writeln!(self.out)?;
         self.heading(contender)?;
-        let about = format!("{} {}", describe::time(op.stamp), describe::labels(&op.labels));
+        let about = format!("{} {}", describe::time(op.stamp), describe::brief_labels(&op.labels));
         writeln!(self.out, " {}", self.out.palette.paint(style::DIM, about.trim_end()))?;
         if !op.message.is_empty() {
             writeln!(self.out, "          {:.WIDTH$}", describe::subject(&op.message))?;

@@ -160,7 +160,7 @@ fn status_shows_an_edit_that_was_displaced_later() {
         client.send(&draft.seal(client.signer(), &About::default()).unwrap()).await.unwrap();
     });
     assert_eq!(ann.json(&["status"])["conflicts"][0]["in_tree"], false);
-    assert!(ann.ok(&["status"]).contains("displaced f: your "));
+    assert!(ann.ok(&["status"]).contains("held      f: your "));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod deciding;
 mod faults;
 mod files;
+mod guidance;
 mod landing;
 mod reading;
 mod syncing;

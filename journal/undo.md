@@ -25,3 +25,11 @@ itself puts each line of a line-for-line replacement beside the one that it repl
 
 Undo does not drop the quiet copies of what it takes back, unlike any other edit. A copy is another author's change,
 and they have not withdrawn it.
+
+Names first had a simpler rule: any later change to a path, a mode or a file's existence stays. Work on a real repository showed two
+dead ends. After a move was undone, undoing the move before it did nothing, since the first undo was a later change. And closing a
+conflict between a delete and an edit deletes again, so neither undoing the delete nor undoing the decision brought the file back. Now
+later changes that end where they began cancel out, and deleting a deleted file is no change.
+
+Undo of one part of a large change took back only that part's files, and a part's id is what `blame` prints. It now takes the whole. No index
+was needed: a part's receipt already names the pack of the operation that published it.

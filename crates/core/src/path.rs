@@ -32,6 +32,12 @@ impl RepoPath {
         Self(Bytes::copy_from_slice(bytes.as_ref()))
     }
 
+    /// A path to look up, as people and models write one: `.`, `./src` and `src/` lose their `.` and empty parts.
+    pub fn as_typed(bytes: impl AsRef<[u8]>) -> Self {
+        let parts = bytes.as_ref().split(|&byte| byte == b'/').filter(|part| !matches!(*part, b"" | b"."));
+        Self(Vec::from_iter(parts).join(&b'/').into())
+    }
+
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }

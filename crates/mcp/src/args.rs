@@ -149,7 +149,6 @@ signing! {
     }
 }
 
-/// Models often write `.`, `./src` or `src/`.
 pub fn path(text: &str) -> RepoPath {
-    RepoPath::new(Vec::from_iter(text.split('/').filter(|part| !matches!(*part, "" | "."))).join("/"))
+    RepoPath::as_typed(text)
 }

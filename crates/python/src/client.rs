@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future};
 use ogv_client::{Home, Options, Undone, read_key};
-use ogv_core::api::{Filter, OpKind, Target};
+use ogv_core::api::{Filter, OpKind};
 use ogv_core::{Code, Error, Result, Wanted, fail};
 use ogv_edit::{Decision, Draft, Grain, Sealed};
 use pyo3::exceptions::{PyTimeoutError, PyValueError};
@@ -17,7 +17,7 @@ use crate::file::{Edit, File};
 use crate::job::{Job, Runtime, plain};
 use crate::records::{self, each};
 use crate::seen::Seen;
-use crate::text::Text;
+use crate::text::{Place, Text};
 
 /// Files whose conflicts are fetched at once.
 const PARALLEL: usize = 16;
@@ -136,10 +136,10 @@ impl Client {
 
     /// Reads a file, or its lines from `start` up to `end`, counted from 0.
     #[pyo3(signature = (path, start = 0, end = None))]
-    fn read(&self, path: Text, start: u32, end: Option<u32>) -> Job {
+    fn read(&self, path: Place, start: u32, end: Option<u32>) -> Job {
         let wanted = Wanted { lines: lines(start, end), ..Wanted::default() };
         let work = async move |client: ogv_client::Client| {
-            let (view, token) = client.read_with_token(Target::Path(path.path()), wanted).await?;
+            let (view, token) = client.read_with_token(path.target(), wanted).await?;
             Ok(File { bytes: client.bytes(&view.lines).await?, view: Arc::new(view), token })
         };
         self.job(work, plain)
@@ -147,32 +147,29 @@ impl Client {
 
     /// The files within `path`, in byte order. Unless `recursive`, a subdirectory is one entry.
     #[pyo3(signature = (path = None, *, recursive = true))]
-    fn ls(&self, path: Option<Text>, recursive: bool) -> Job {
+    fn ls(&self, path: Option<Place>, recursive: bool) -> Job {
         self.job(
-            |client| client.list(Text::scope(path), recursive).try_collect::<Vec<_>>(),
+            |client| client.list(Place::scope(path), recursive).try_collect::<Vec<_>>(),
             |py, found| each(py, found, |listed| records::listed(py, listed)),
         )
     }
 
     /// Who wrote each line, from `start` up to `end`.
     #[pyo3(signature = (path, start = 0, end = None))]
-    fn blame(&self, path: Text, start: u32, end: Option<u32>) -> Job {
-        self.job(
-            async move |client| client.blame(Target::Path(path.path()), lines(start, end)).await,
-            records::blame,
-        )
+    fn blame(&self, path: Place, start: u32, end: Option<u32>) -> Job {
+        self.job(async move |client| client.blame(path.target(), lines(start, end)).await, records::blame)
     }
 
     /// The operations that pass every filter given, newest first. A file's follow it across renames.
     #[pyo3(signature = (path = None, *, author = None, labels = None, limit = None))]
     fn log(
         &self,
-        path: Option<Text>,
+        path: Option<Place>,
         author: Option<String>,
         labels: Option<Labels>,
         limit: Option<usize>,
     ) -> Job {
-        let scope = Some(Text::scope(path)).filter(|scope| !scope.0.is_empty());
+        let scope = Some(Place::scope(path)).filter(|scope| !scope.0.is_empty());
         let whole = scope.is_none();
         let filter = Filter { author, labels: labels.unwrap_or_default(), stamps: None, scope };
         let work = async move |client: ogv_client::Client| {
@@ -187,10 +184,10 @@ impl Client {
 
     /// The open conflicts within `path`, with their sides. With `mine`, those that name this key's edits.
     #[pyo3(signature = (path = None, *, mine = false))]
-    fn conflicts(&self, path: Option<Text>, mine: bool) -> Job {
+    fn conflicts(&self, path: Option<Place>, mine: bool) -> Job {
         let author = mine.then_some(self.client.signer().author);
         let work = |client: ogv_client::Client| {
-            let files = client.conflicted(Text::scope(path), author);
+            let files = client.conflicted(Place::scope(path), author);
             let files = files.map_ok(move |file| Seen::in_file(client.clone(), file.view.file, author));
             files.try_buffered(PARALLEL).boxed().try_concat()
         };
@@ -284,12 +281,12 @@ impl Client {
     }
 
     /// It keeps no state, so a cancelled call loses no update.
-    fn next_update(&self, path: Option<Text>, since: String, timeout: f64) -> PyResult<Job> {
+    fn next_update(&self, path: Option<Place>, since: String, timeout: f64) -> PyResult<Job> {
         let timeout = seconds(timeout)?;
         let work = async move |client: ogv_client::Client| {
             let next = async {
                 let since = client.at_named(&since).await?.token();
-                client.live().watch(since, Text::scope(path)).try_next().await
+                client.live().watch(since, Place::scope(path)).try_next().await
             };
             tokio::time::timeout(timeout, next).await.unwrap_or(Ok(None))
         };

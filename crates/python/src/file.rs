@@ -10,7 +10,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
 use crate::records::word;
-use crate::text::Text;
+use crate::text::{Place, Text};
 
 /// One step of a change. Nothing happens until it is given to `land`.
 #[pyclass(frozen, module = "ogv")]
@@ -19,8 +19,8 @@ pub struct Edit(pub Change);
 /// A new file, at a path that is free.
 #[pyfunction]
 #[pyo3(signature = (path, content, *, mode = "file"))]
-pub fn create(path: Text, content: Text, mode: &str) -> PyResult<Edit> {
-    Ok(Edit(Change::Create(Entry { path: path.path(), mode: mode_named(mode)? }, content.0)))
+pub fn create(path: Place, content: Text, mode: &str) -> PyResult<Edit> {
+    Ok(Edit(Change::Create(Entry { path: path.0, mode: mode_named(mode)? }, content.0)))
 }
 
 fn mode_named(name: &str) -> PyResult<Mode> {
@@ -106,8 +106,8 @@ impl File {
 
     /// Moves it to a path that is free. Others' edits follow it.
     #[pyo3(name = "move")]
-    fn move_to(&self, path: Text) -> Edit {
-        self.edit(Wish::Move(path.path()))
+    fn move_to(&self, path: Place) -> Edit {
+        self.edit(Wish::Move(path.0))
     }
 
     fn chmod(&self, mode: &str) -> PyResult<Edit> {

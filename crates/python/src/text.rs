@@ -2,22 +2,38 @@
 
 use bytes::Bytes;
 use ogv_core::RepoPath;
+use ogv_core::api::Target;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyString};
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Text(pub Bytes);
 
-impl Text {
-    pub fn path(self) -> RepoPath {
-        RepoPath(self.0)
+/// A path in the tree: text, or an `os.PathLike`.
+pub struct Place(pub RepoPath);
+
+impl Place {
+    /// A file or directory to look up. The default is the root.
+    pub fn scope(place: Option<Self>) -> RepoPath {
+        place.map(|place| RepoPath::as_typed(place.0.0)).unwrap_or_default()
     }
 
-    /// A file or directory to look within. The default is the root.
-    pub fn scope(text: Option<Self>) -> RepoPath {
-        let bytes = text.unwrap_or_default().0;
-        RepoPath::new(bytes.strip_suffix(b"/").unwrap_or(&bytes))
+    pub fn target(self) -> Target {
+        Target::Path(Self::scope(Some(self)))
+    }
+}
+
+impl<'py> FromPyObject<'_, 'py> for Place {
+    type Error = PyErr;
+
+    fn extract(value: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
+        let is_text = value.is_instance_of::<PyString>() || value.is_instance_of::<PyBytes>();
+        let text: Text = match is_text {
+            true => value.extract()?,
+            false => value.py().import("os")?.call_method1("fspath", (value,))?.extract()?,
+        };
+        Ok(Self(RepoPath(text.0)))
     }
 }
 

@@ -1,5 +1,6 @@
 import pickle
 import time
+from pathlib import PurePosixPath
 
 import ogv
 import pytest
@@ -20,6 +21,16 @@ def test_an_edit_keeps_the_other_lines_and_their_authors(cluster, ada, bob, path
     assert [line.author for line in lines] == ["py-ada", "py-bob", "py-ada", "py-ada", "py-ada"]
     assert (lines[1].op, lines[1].number, lines[1].text, lines[1].kind) == (landed.op, 1, "TWO 2\n", "agent")
     assert cluster.run("cat", path) == ada.read(path).data == b"one\nTWO 2\nthree\nfour\nfive\n"
+
+
+def test_a_path_is_found_as_people_write_it(ada, path, here):
+    assert ada.read(f"./{path}").path == ada.read(PurePosixPath(path)).path == path
+    assert ada.ls(f"./{here}/") == [ogv.Entry(path, "file")]
+    assert ogv.Entry(path, "file") in ada.ls(".")
+    ada.land(ogv.create(PurePosixPath(here, "new"), "x"), message="More")
+    assert ada.read(f"{here}/new").text == "x"
+    with pytest.raises(TypeError):
+        ogv.create(path, PurePosixPath("not content"))
 
 
 def test_several_files_land_as_one_operation(ada, path, here):

@@ -13,7 +13,7 @@ from ogv._records import Error, Update
 
 P = ParamSpec("P")
 T = TypeVar("T")
-KeyFile = str | os.PathLike[str]
+PathLike = str | os.PathLike[str]
 
 
 class _Session:
@@ -57,7 +57,7 @@ def _awaiting(
 class _Watch:
     """Where a watch has got to. It moves only when an update is handed over."""
 
-    def __init__(self, client: Client, path: str | None, after: str | None, timeout: float | None) -> None:
+    def __init__(self, client: Client, path: PathLike | None, after: str | None, timeout: float | None) -> None:
         self.client, self.path, self.token = client, path, after or client.token
         self.deadline = math.inf if timeout is None else time.monotonic() + timeout
 
@@ -102,7 +102,7 @@ class Repository(_Session):
         return Repository(self._client.at(token_or_tag).wait())
 
     def watch(
-        self, path: str | None = None, *, after: str | None = None, timeout: float | None = None
+        self, path: PathLike | None = None, *, after: str | None = None, timeout: float | None = None
     ) -> Iterator[Update]:
         """Every change within `path` after a token or tag, or else after `token`. It waits out outages."""
         return _BlockingWatch(self._client, path, after, timeout)
@@ -129,14 +129,14 @@ class AsyncRepository(_Session):
         return AsyncRepository(await run(self._client.at(token_or_tag)))
 
     def watch(
-        self, path: str | None = None, *, after: str | None = None, timeout: float | None = None
+        self, path: PathLike | None = None, *, after: str | None = None, timeout: float | None = None
     ) -> AsyncIterator[Update]:
         """As `Repository.watch`."""
         return _AsyncWatch(self._client, path, after, timeout)
 
 
 def _connecting(
-    url: str | None, key: KeyFile | None, labels: dict[str, str] | None, timeout: float
+    url: str | None, key: PathLike | None, labels: dict[str, str] | None, timeout: float
 ) -> Job[Client]:
     url = url or os.environ.get("OGV_URL")
     if not url:
@@ -147,7 +147,7 @@ def _connecting(
 def connect(
     url: str | None = None,
     *,
-    key: KeyFile | None = None,
+    key: PathLike | None = None,
     labels: dict[str, str] | None = None,
     timeout: float = 30,
 ) -> Repository:
@@ -161,7 +161,7 @@ def connect(
 async def connect_async(
     url: str | None = None,
     *,
-    key: KeyFile | None = None,
+    key: PathLike | None = None,
     labels: dict[str, str] | None = None,
     timeout: float = 30,
 ) -> AsyncRepository:

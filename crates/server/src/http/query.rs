@@ -116,7 +116,7 @@ pub struct Scope {
 
 impl Scope {
     pub fn path(&self) -> RepoPath {
-        self.path.as_deref().unwrap_or_default().trim_end_matches('/').into()
+        RepoPath::as_typed(self.path.as_deref().unwrap_or_default())
     }
 }
 

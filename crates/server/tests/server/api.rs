@@ -101,6 +101,7 @@ async fn any_bytes_and_names_come_back_exact() {
     assert_eq!(paged(&mut http, &format!("/v1/list?{after}"), "mode").await, ["directory", "file"]);
     let paths = paged(&mut http, &format!("/v1/list?recursive=true&{after}"), "path").await;
     assert_eq!(paths, [json!("d/large"), json!("d/run"), odd, json!("top")]);
+    assert_eq!(paged(&mut http, &format!("/v1/list?path=.&recursive=true&{after}"), "path").await, paths);
     let ids = paged(&mut http, &format!("/v1/list?path=d/&{after}"), "file").await;
     assert_eq!(http.get(&format!("/v1/file?file={}", text(&ids[2]))).await.unwrap()["text"], latin);
     assert_eq!(http.get("/v1/list?cursor=64").await.unwrap_err(), "400 malformed");

@@ -47,7 +47,9 @@ def summary(result: Any) -> str:
         text += f" hot/other {result['hot_p99_ms']:.0f}/{result['ordinary_p99_ms']:.0f}"
         text += f" open {result['most_open_conflicts']} drain {result['drain_ms']}"
     if result["meanwhile"]:
-        text += f" meanwhile {result['meanwhile']['p99_ms']:.0f}"
+        work, worst = result["times"]["beside"], max(step["p99_ms"] for step in result["timeline"])
+        text += f" meanwhile {result['meanwhile']['p99_ms']:.0f} worst second {worst:.0f}"
+        text += f" work {work['count']}x{work['p50_ms']:.0f}ms"
     return text + "".join(f" {count} {result[count]}" for count in ("failed", "missed") if result[count])
 
 
@@ -93,9 +95,11 @@ def history(cluster: Cluster, sizes: list[int], most: int) -> None:
         reads = {"cat": ["cat", file], "blame": ["blame", HOT_FILE], "digest": ["digest"]}
         costs = " ".join(f"{name} {median_ms(cluster.ogv, *read):.1f}" for name, read in reads.items())
         before = cluster.json("digest")
-        landing = cluster.bench("--rate 5000 --seconds 3")
-        costs += f" land {landing['p50_ms']:.1f}/{landing['p99_ms']:.1f}"
-        costs += f" {landing['servers']['cpu_us_per_op']:.0f}us"
+        # The first may still pay for the growth, and the second only for the size.
+        for _ in range(2):
+            landing = cluster.bench("--rate 5000 --seconds 3")
+            costs += f" land {landing['p50_ms']:.1f}/{landing['p99_ms']:.1f}"
+            costs += f" {landing['servers']['cpu_us_per_op']:.0f}us"
         costs += f" memory {cluster.node_mib('resident_bytes')} cache {cluster.node_mib('view_cache_bytes')}"
         costs += f" disk {cluster.node_mib('disk_bytes')} written {cluster.written_mib()}"
         last = cluster.json("digest")

@@ -29,7 +29,7 @@ struct KeyFile {
 /// Reads a key file, and refuses one that other users could read too.
 pub fn read_key(path: &Path) -> Result<SecretKey> {
     let (name, text) = (path.display(), std::fs::read(path).map_err(io_error("read the key file", path))?);
-    let json = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
+    let json = without_mark(&text);
     let fields: serde_json::Value = serde_json::from_slice(json).unwrap_or_default();
     if let Some(format) = fields["format"].as_u64().filter(|&format| format != u64::from(KEY_FORMAT)) {
         fail!(
@@ -37,11 +37,7 @@ pub fn read_key(path: &Path) -> Result<SecretKey> {
             "{name} has key format {format}, and this release has {KEY_FORMAT}; upgrade ogv"
         );
     }
-    let key = serde_json::from_value(fields).ok().and_then(|file: KeyFile| {
-        let key = SecretKey::from_seed(hex::FromHex::from_hex(file.secret).ok()?);
-        (key.public() == file.public).then_some(key)
-    });
-    let Some(key) = key else {
+    let Some(key) = key_in(json) else {
         fail!(Malformed, "{name} is not a key file, or is damaged; make one with `ogv key new`");
     };
     #[cfg(unix)]
@@ -49,6 +45,21 @@ pub fn read_key(path: &Path) -> Result<SecretKey> {
         fail!(Forbidden, "other users have access to the key file {name}; run `chmod 600` on it");
     }
     Ok(key)
+}
+
+/// Whether these bytes are a private key, as [`create_key`] writes one.
+pub fn is_key_file(bytes: &[u8]) -> bool {
+    key_in(without_mark(bytes)).is_some()
+}
+
+fn without_mark(text: &[u8]) -> &[u8] {
+    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
+}
+
+fn key_in(json: &[u8]) -> Option<SecretKey> {
+    let file: KeyFile = serde_json::from_slice(json).ok()?;
+    let key = SecretKey::from_seed(hex::FromHex::from_hex(file.secret).ok()?);
+    (key.public() == file.public).then_some(key)
 }
 
 /// Makes a new key in a file that only its owner can read. It never overwrites one.

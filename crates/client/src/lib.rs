@@ -34,7 +34,7 @@ pub use cluster::{Cluster, Options};
 pub use conflicts::Conflicts;
 pub use embedded::Embedded;
 pub use files::CheckedOut;
-pub use home::{Home, create_key, read_key, write_private};
+pub use home::{Home, create_key, is_key_file, read_key, write_private};
 pub use land::{Landed, Outcome};
 pub use log::Shown;
 pub use resolve::{Remedy, Resolver, Round, Rule, Tool};

@@ -159,7 +159,7 @@ impl WorkingCopy {
     }
 
     fn scan(&mut self, scopes: &[RepoPath]) -> Result<Found> {
-        let index = Some((&self.index, DiskTime::now(&self.lock)?));
+        let index = (&self.index, DiskTime::now(&self.lock)?);
         let root = self.tree.directory(&RepoPath::default(), false)?;
         let found = Scan::run(root, &Ignores::root(&self.tree, &self.state.outer_ignores), index, scopes)?;
         if !found.refreshed.is_empty() {

@@ -26,15 +26,18 @@ pub struct Imported {
     pub skipped: Vec<Skipped>,
 }
 
-/// Nothing is visible until all of it is. `.gitignore` has no say.
+/// Nothing is visible until all of it is. `.gitignore` has a say only in a Git working tree, for which `in_git` gives the
+/// committed files: any other ignored file there, such as `.env`, was never meant to be shared.
 pub async fn import(
     client: &Client,
     directory: &Path,
+    in_git: Option<&[RepoPath]>,
     message: &str,
     progress: Progress<'_>,
 ) -> Result<Imported> {
     let (tree, root) = (Arc::new(Tree::open(directory)?), RepoPath::default());
-    let found = Scan::run(tree.directory(&root, false)?, &Ignores::root(&tree, &BTreeMap::new()), None, &[])?;
+    let found =
+        Scan::for_import(tree.directory(&root, false)?, &Ignores::root(&tree, &BTreeMap::new()), in_git)?;
     let Some(stamp) = found.new.iter().map(|(_, local)| local.stamp.changed_at()).max() else {
         fail!(Invalid, "there are no files in {directory:?} to import; check the path");
     };

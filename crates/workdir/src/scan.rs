@@ -7,6 +7,7 @@ use std::os::fd::OwnedFd;
 use ogv_core::{Hash, Mode, RepoPath, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 
 use crate::Skipped;
 use crate::ignores::Ignores;
@@ -25,8 +26,10 @@ pub struct Found {
 }
 
 pub struct Scan<'a> {
-    /// With the time at which the scan began. An import has none, and ignores nothing.
+    /// With the time at which the scan began. An import has none.
     index: Option<(&'a Index, DiskTime)>,
+    /// For an import, the files that ignore rules do not hide, and their directories. With `None` they hide nothing.
+    in_git: Option<FxHashSet<RepoPath>>,
     /// Empty for everything.
     scopes: &'a [RepoPath],
     found: Mutex<Found>,
@@ -39,12 +42,26 @@ impl<'a> Scan<'a> {
     pub fn run(
         root: Option<OwnedFd>,
         ignores: &Ignores,
-        index: Option<(&'a Index, DiskTime)>,
+        index: (&'a Index, DiskTime),
         scopes: &'a [RepoPath],
     ) -> Result<Found> {
-        let scan = Self { index, scopes, found: Mutex::default() };
-        scan.visit(root, ignores)?;
-        let mut found = scan.found.into_inner();
+        Self { index: Some(index), in_git: None, scopes, found: Mutex::default() }.finish(root, ignores)
+    }
+
+    /// Finds every file as new.
+    pub fn for_import(
+        root: Option<OwnedFd>,
+        ignores: &Ignores,
+        in_git: Option<&[RepoPath]>,
+    ) -> Result<Found> {
+        let with_directories = |path: &RepoPath| Vec::from_iter(path.directories().chain([path.clone()]));
+        let in_git = in_git.map(|paths| paths.iter().flat_map(with_directories).collect());
+        Self { index: None, in_git, scopes: &[], found: Mutex::default() }.finish(root, ignores)
+    }
+
+    fn finish(self, root: Option<OwnedFd>, ignores: &Ignores) -> Result<Found> {
+        self.visit(root, ignores)?;
+        let mut found = self.found.into_inner();
         found.modified.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
         found.missing.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
         found.new.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
@@ -163,6 +180,11 @@ impl<'a> Scan<'a> {
         if let Err(refusal) = path.check() {
             let metadata = matches!(name, b".ogv" | b".git");
             return skip(path, if metadata { "it is version control's own data" } else { &refusal.message });
+        }
+        if self.in_git.as_ref().is_some_and(|paths| !paths.contains(&path))
+            && here.ignores(&path, is_directory)?
+        {
+            return skip(path, "Git ignores it; give --ignored to take it too");
         }
         if is_directory {
             let inner = tree::open_directory(handle, name).map_err(failed("open", &path))?;

@@ -9,10 +9,12 @@ use ogv_core::{Blob, Code, Entry, Error, FileView, Hash, RepoPath, Result, fail,
 use ogv_edit::Draft;
 
 use crate::blocking;
-use crate::tree::{Local, Reader, Tree, failed};
+use crate::tree::{Local, Reader, Tree, failed, split};
 
 /// Chunks that are cut while as many are being sent.
 const CHUNKS_AT_ONCE: usize = 16;
+/// No file of keys that ogv writes is longer.
+const SECRET_BYTES: usize = 4096;
 
 pub enum Upload {
     Bytes(Bytes),
@@ -27,6 +29,7 @@ impl Upload {
         if !is_large(local.stamp.size) {
             let mut bytes = Vec::with_capacity(local.stamp.size as usize);
             reader.read_to_end(&mut bytes).map_err(failed("read", path))?;
+            refuse_secret(path, &bytes)?;
             return Ok((local, Self::Bytes(bytes.into())));
         }
         let (mut chunks, mut ready) = (client.signer().chunks(reader), Vec::<Submission>::new());
@@ -68,6 +71,24 @@ impl Upload {
 
 pub fn is_large(size: u64) -> bool {
     size > limits::TEXT_FILE_BYTES as u64
+}
+
+/// Our own commands write these where they are run. Landed, they would go to every reader, and for good.
+fn refuse_secret(path: &RepoPath, bytes: &[u8]) -> Result<()> {
+    if bytes.len() > SECRET_BYTES {
+        return Ok(());
+    }
+    let text = || String::from_utf8_lossy(bytes);
+    let is_of_cluster = matches!(split(path).1, b"authority.toml" | b"secrets.toml")
+        && ["format = ", "\nsecret = ", "PRIVATE KEY"].iter().all(|mark| text().contains(mark));
+    if is_of_cluster || ogv_client::is_key_file(bytes) {
+        fail!(
+            Invalid,
+            "{path:?} holds a private key of ogv's, which every reader would get, so nothing has landed; move it \
+             elsewhere, or name it in .gitignore"
+        );
+    }
+    Ok(())
 }
 
 fn open(tree: &Tree, path: &RepoPath) -> Result<(Local, Reader)> {

@@ -2,6 +2,7 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use ogv_git::Git;
 use serde_json::json;
 
 use crate::context::Context;
@@ -11,11 +12,15 @@ use crate::session::LabelArgs;
 
 /// Add a directory's files, as the base of a repository
 ///
-/// Takes every file and link byte for byte, whatever .gitignore says, and names what it skips.
+/// Takes every file and link byte for byte, and names what it skips. In a Git working tree, it skips the files
+/// that .gitignore hides and that are not committed.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  ogv import ~/src/project --url URL")]
 pub struct Args {
     dir: PathBuf,
+    /// Also take the files that Git ignores
+    #[arg(long)]
+    ignored: bool,
     /// Why
     #[arg(short, long, default_value = "Import")]
     message: String,
@@ -25,8 +30,15 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = cx.connect_latest().await?.with_labels(args.labels.map());
-    let imported =
-        ogv_workdir::import(&client, &args.dir, &args.message, &follow(&progress("Importing"))).await?;
+    let in_git = if args.ignored { None } else { Git::committed_in(&args.dir)? };
+    let imported = ogv_workdir::import(
+        &client,
+        &args.dir,
+        in_git.as_deref(),
+        &args.message,
+        &follow(&progress("Importing")),
+    )
+    .await?;
     warn_skipped("skipped", &imported.skipped);
     let (token, skipped) = (client.token().to_string(), describe::skipped(&imported.skipped));
     cx.print(

@@ -59,3 +59,25 @@ fn a_history_goes_in_and_any_of_its_trees_comes_out() {
         assert!(ogv.error(&["git", command, "source"])["message"].to_string().contains("--ref-format=files"));
     }
 }
+
+#[test]
+fn importing_a_working_tree_leaves_out_what_only_git_ignores() {
+    let cluster = Cluster::single();
+    let ogv = &cluster.ogv;
+    ogv.write("source/.gitignore", ".env\nout/\n");
+    ["source/.env", "source/out/built", "source/out/kept"].iter().for_each(|path| ogv.write(path, "x\n"));
+    git(ogv, &["init"]);
+    let before_any_commit = cluster.another(&["--nodes", "1"]);
+    let source = ogv.dir.join("source").display().to_string();
+    assert_eq!(before_any_commit.ogv.json(&["import", &source])["files"], 1);
+
+    git(ogv, &["add", "--force", "out/kept"]);
+    commit(ogv, "one\n");
+    ogv.write("source/new", "x\n");
+    let skipped = ogv.json(&["import", "source"])["skipped"].take();
+    let skipped =
+        Vec::from_iter(skipped.as_array().unwrap().iter().map(|each| each["path"].as_str().unwrap()));
+    assert_eq!(skipped, [".env", ".git", "out/built"]);
+    assert_eq!(ogv.ok(&["ls"]), ".gitignore\nf\nnew\nout/kept\n");
+    assert_eq!(cluster.another(&["--nodes", "1"]).ogv.json(&["import", &source, "--ignored"])["files"], 6);
+}

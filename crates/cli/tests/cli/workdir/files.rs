@@ -186,3 +186,22 @@ fn b5_binary_rivals_stay_exact_and_200_mib_comes_back() {
     assert_eq!(fs::read(fresh.at("data")).unwrap(), version(2));
     assert!(fs::read(fresh.at("large")).unwrap() == large);
 }
+
+#[test]
+fn our_own_private_keys_are_neither_landed_nor_imported() {
+    let (cluster, ann, _) = story(&[("f", "a")]);
+    ann.put("f", "b").put("secrets.toml", "of-something-else");
+    let secrets = ["ann.key", "cluster/authority.toml", "cluster/nodes/east-1/secrets.toml"];
+    for (number, secret) in secrets.map(|path| cluster.ogv.at(path)).iter().enumerate() {
+        let directory = format!("in{number}");
+        let inside = format!("{directory}/{}", secret.file_name().unwrap().display());
+        ann.write(&inside, fs::read(secret).unwrap());
+        for command in [&["land", "-m", "All"][..], &["import", &directory]] {
+            assert!(ann.error(command)["message"].to_string().contains("private key"));
+        }
+        fs::remove_file(ann.at(&inside)).unwrap();
+    }
+    assert_eq!((ann.ok(&["ls"]), ann.credited("f")), ("f\n".into(), "a".into()));
+    ann.land();
+    assert_eq!(ann.ok(&["ls"]), "f\nsecrets.toml\n");
+}

@@ -1,0 +1,20 @@
+# What an import and a land take
+
+## The problem
+
+Nothing is ever erased from history, and every key reads all of it. Two leaks needed no unusual step. `ogv import` took every file, so a
+project's `.env` went in with it. And `ogv key new agent.key`, run in a working copy, made a file that `ogv status` showed as added.
+
+## Options for ignored files
+
+- **Take everything,** as at first. A clone then always equals the directory. It leaks.
+- **Obey `.gitignore` everywhere.** Projects commit files that their own rules match, and those would be left out. Not built.
+- **Obey it only where Git can say which files are committed.** A fresh Git clone and an unpacked release both come in whole, and a
+  developer's working tree comes in without its secrets and build output. Each skipped path is named. Chosen.
+
+A directory with a `.gitignore` and no Git, or one below the top of a working tree, still comes in whole.
+
+## Keys
+
+The check is on the bytes as they are read to be sent, so it covers every name, and both commands. It knows only ogv's own files: a
+key file whose secret gives its public key, and a cluster's two files of secrets. Guessing at other secrets would refuse test data.

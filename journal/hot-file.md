@@ -17,6 +17,8 @@ a conflict grew with the number of conflicts, so a slow second made more of them
 | Slow reads of conflicts queue by file, two at a time | The hot node's other files and its writes starved | Held for 200 s at the peak, then conflicts climbed to 36,000 by 490 s |
 | Pollers take each file as it is (`Contested`) | A list at one exact cut reduced again every file that had changed since: 27% of *every* node, growing with history | 60,000 a second held for 5 minutes, where it had collapsed at 200 s. The peak still collapsed at 350 s, from checkouts ([the full run](full-run.md)) |
 | An author with a backlog withdraws it all in one decision | After one region lagged for seconds, authors closed one edit a round and applied half of them again, which made conflicts faster than it closed them: 29,000 open within 200 s | The peak came through a 12 s backlog with 3,000 conflicts open at most |
+| Two states take turns, in place of a copy whenever a reader has one; checkpoints work on a copy | Copying and dropping states was 6.5% of the node. By the profile, a checkpoint held the file for about 60 ms of every 1.2 s. | Not timed apart from the next |
+| The hot file's node gets few other files (`rebalance --hot`) | It ran at 220 to 250% of a core where its neighbours ran at 150%, so it was the first to fall behind whenever a host was slow | At most 708 conflicts open in the first 75 s, against 1,600, and the hot file's p99 equal to the others' |
 
 ## Wrong guesses
 
@@ -27,6 +29,5 @@ a conflict grew with the number of conflicts, so a slow second made more of them
 
 ## What is still true
 
-Whether conflicts drain depends on clients that behave like this one; no node enforces it. And past its capacity the cluster does not keep its rate. Late edits contend more, each conflict costs reads and a decision, and
-nodes refuse by the number of requests in hand, not by their cost. Refusing new edits of a file while too many of its conflicts
-are open would break that loop.
+Whether conflicts drain depends on clients that behave like this one; no node enforces it. One node reduces a file for its whole region, and an admin must name the
+file for that node to be spared. What happens past capacity is in [overload](overload.md).

@@ -9,6 +9,7 @@ from pathlib import Path
 from .access import GaveUp
 from .faults import KINDS
 from .model import History
+from .outside import with_outside_faults
 from .record import load
 from .report import report
 from .runs import Plan, clients_only, with_faults
@@ -39,14 +40,21 @@ def parser() -> argparse.ArgumentParser:
     add("--url", required=True, help="its nodes' URLs, comma-separated")
     add("--ca", required=True, type=Path, help="its ca.pem")
     add("--key", required=True, type=Path, help="a key that may grant agents")
-    modes.add_parser("check", help="check a record again").add_argument("record", type=Path)
+    add = modes.add_parser("check", help="check a record again").add_argument
+    add("record", type=Path)
+    add("--faults", type=Path, metavar="FILE", help="the faults that you injected under `clients`")
     return top
 
 
 def main() -> int:
     args = parser().parse_args()
     if args.mode == "check":
-        return 0 if report(History(load(args.record))) else 1
+        events = load(args.record)
+        try:
+            events = with_outside_faults(events, args.faults) if args.faults else events
+        except (OSError, ValueError) as error:
+            sys.exit(f"The faults could not be used: {error}")
+        return 0 if report(History(events)) else 1
     if not (ogv := shutil.which(args.ogv)):
         sys.exit(f"There is no program {args.ogv}. Build it, and put it on PATH or give --ogv.")
     scratch = Path(tempfile.mkdtemp(prefix="ogv-history-"))

@@ -126,7 +126,12 @@ class Shell:
         self.target, self.name, self.key = target, name, key
         self.timeout = 3
 
-    def run(
+    def run(self, *args: str, **options: Any) -> Json:
+        start = self.target.recorder.now()
+        outcome = self.unrecorded(*args, **options)
+        return self.target.recorder.add("command", client=self.name, args=args, start=start, **outcome)
+
+    def unrecorded(
         self,
         *args: str,
         urls: list[str] | None = None,
@@ -136,7 +141,6 @@ class Shell:
     ) -> Json:
         target = self.target
         settings = {"OGV_URL": ",".join(urls or target.urls), "OGV_KEY": str(self.key)}
-        start = target.recorder.now()
         try:
             done = subprocess.run(
                 [target.ogv, "--json", "--timeout", str(timeout or self.timeout), *args],
@@ -155,9 +159,7 @@ class Shell:
         except subprocess.TimeoutExpired:
             outcome = {"status": -signal.SIGKILL, "answer": {}, "stderr": ""}
         killed = outcome["status"] == -signal.SIGKILL and kill_after < COMMAND_LIMIT_S
-        return target.recorder.add(
-            "command", client=self.name, args=args, start=start, killed=killed, **outcome
-        )
+        return {"killed": killed, **outcome}
 
     def insist(self, *args: str, patience: float, cwd: Path | None = None) -> Any:
         deadline = time.monotonic() + patience

@@ -26,7 +26,8 @@ class Person:
         if self._unlanded:
             self._land()
         else:
-            self.rng.choices((self.edit, self.blame, self.tag), (6, 3, 1))[0]()
+            steps = self.edit, self.blame, self.tag, lambda: self.tag(newest=True)
+            self.rng.choices(steps, (6, 3, 1, 1))[0]()
 
     def finish(self, patience: float) -> None:
         if self._unlanded:
@@ -53,9 +54,9 @@ class Person:
     def blame(self) -> None:
         self._run("blame", self.project.pick(self.rng, self.rng.choice(KINDS)))
 
-    def tag(self) -> None:
+    def tag(self, newest: bool = False) -> None:
         name, token = f"{self.project.root}-{next(self._marks)}", self.rng.choice(self.project.reads)[2]
-        if self._run("tag", name, "--at", token)["status"] == 0:
+        if self._run("tag", name, *(() if newest else ("--at", token)))["status"] == 0:
             self._run("digest", "--at", name)
 
     def _land(self) -> None:

@@ -1,5 +1,6 @@
 """Checks of which operations are saved, and which an answer holds."""
 
+import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -30,8 +31,8 @@ def tokens_last(history: History) -> Found:
             yield violation("its token names a pack that is gone", event)
 
 
-def needs_majority(history: History) -> Found:
-    """Only an operation that no other node has ever been sent can be known to lack a majority."""
+def sent_without_majority(history: History) -> Iterator[tuple[Json, str, Json]]:
+    """Each call, operation and fault. An operation counts only if no other node has ever been sent it."""
     sends: dict[str, list[Json]] = defaultdict(list)
     for event in history.events("call"):
         if event["call"] == "operations":
@@ -39,11 +40,19 @@ def needs_majority(history: History) -> Found:
                 sends[envelope["id"]].append(event)
     for fault in history.events("fault"):
         alone = fault.get("no_majority", ())
-        for event, op in history.acknowledgements if alone else ():
-            if op in sends and fault["start"] < event["start"] and event["end"] < fault["end"]:
-                tries = [send for send in sends[op] if send["start"] < event["end"]]
-                if all(send["node"] in alone and send["start"] > fault["start"] for send in tries):
-                    yield violation(f"{op} was acknowledged without a majority", event, fault)
+        for op, events in sends.items() if alone else ():
+            for event in events:
+                if fault["start"] < event["start"] and event["end"] < fault["end"]:
+                    tries = [send for send in events if send["start"] < event["end"]]
+                    if all(send["node"] in alone and send["start"] > fault["start"] for send in tries):
+                        yield event, op, fault
+
+
+def needs_majority(history: History) -> Found:
+    acknowledged = {(event["line"], op) for event, op in history.acknowledgements}
+    for event, op, fault in sent_without_majority(history):
+        if (event["line"], op) in acknowledged:
+            yield violation(f"{op} was acknowledged without a majority", event, fault)
 
 
 def errors_are_retryable(history: History) -> Found:
@@ -109,7 +118,10 @@ def never_older(history: History) -> Found:
 
 
 def exactly_at(history: History) -> Found:
-    tags = {event["args"][1]: event["args"][3] for event in history.commands("tag")}
+    tags = {
+        event["args"][1]: event["args"][3] if "--at" in event["args"] else event["answer"]["token"]
+        for event in history.commands("tag")
+    }
     asked = [(event, event["query"].get("at")) for event in history.answered if event["type"] == "call"]
     asked += [(event, tags[event["args"][2]]) for event in history.commands("digest")]
     for event, token in asked:
@@ -122,20 +134,40 @@ def exactly_at(history: History) -> Found:
             yield violation(f"the answer is not exactly at {token}", event)
 
 
-def fresh_unless_cut(history: History) -> Found:
-    """Needs to know when the groups were all within reach, which only a run that injects its faults does."""
+def owed_freshness(history: History) -> list[Json]:
+    """The reads made while every group was within reach. None can be told without knowing the faults."""
     if not history.events("calm"):
-        return
+        return []
     apart = [event for event in history.events("recovery") if event["split"]]
+    return [
+        event
+        for event in history.calls("latest") + history.commands("sync", "blame")
+        if not any(time["start"] < event["end"] and event["start"] < time["end"] for time in apart)
+    ]
+
+
+def owed_everything(history: History) -> list[Json]:
+    """Commands that must fail rather than leave out a group, whatever the faults."""
+    return [event for event in history.commands("tag") if "--at" not in event["args"]]
+
+
+def fresh_unless_cut(history: History) -> Found:
+    return stale(history, owed_freshness(history))
+
+
+def whole_or_refused(history: History) -> Found:
+    return stale(history, owed_everything(history))
+
+
+def stale(history: History, events: list[Json]) -> Found:
     saved_by = sorted(history.acknowledgements, key=lambda acknowledgement: acknowledgement[0]["end"])
     times = [event["end"] for event, _ in saved_by]
     acknowledged = Subset(history.cuts, [op for _, op in saved_by])
-    for event, cut in history.with_cuts(history.calls("latest") + history.commands("sync", "blame")):
-        if not any(time["start"] < event["end"] and event["start"] < time["end"] for time in apart):
-            earlier = (1 << bisect_left(times, event["start"])) - 1
-            if missing := earlier & ~acknowledged.within(cut):
-                acknowledgement, op = saved_by[missing.bit_length() - 1]
-                yield violation(f"it lacks {op}, which was acknowledged before", event, acknowledgement)
+    for event, cut in history.with_cuts(events):
+        earlier = (1 << bisect_left(times, event["start"])) - 1
+        if missing := earlier & ~acknowledged.within(cut):
+            acknowledgement, op = saved_by[missing.bit_length() - 1]
+            yield violation(f"it lacks {op}, which was acknowledged before", event, acknowledgement)
 
 
 def reads_repeat(history: History) -> Found:
@@ -171,6 +203,11 @@ def sound_disks_stay_sound(history: History) -> Found:
     for calm in history.events("calm"):
         for name in set(calm["rebuilds"]) - damaged(calm):
             yield violation(f"{name} threw away a view that nothing had damaged", calm)
+    for survey in history.events("survey"):
+        rebuilt = {node["name"] for node in survey["nodes"] if node["rebuilds_total"]}
+        # A damaged node may be surveyed before its fault is over, and so recorded.
+        for name in rebuilt - damaged({"end": math.inf}):
+            yield violation(f"{name} threw away a view that nothing had damaged", survey)
     for welcome, status in zip(history.calls("welcome"), reversed(history.calls("status")), strict=False):
         for node in status["answer"]:
             if node["alarms"] and (name := welcome["answer"]["nodes"][node["node"]]["name"]) not in damaged(

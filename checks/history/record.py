@@ -2,6 +2,8 @@
 
 | `type`     | What happened |
 |------------|---------------|
+| `began`    | The first event. The times of all others count from its `unix_time`. |
+| `survey`   | Every node's place and health, about once a second |
 | `call`     | An HTTP request and its answer. `status` is 0 if none came. |
 | `command`  | A run of `ogv`, its exit status and its output |
 | `change`   | What a client meant by an operation, written before it is sent |
@@ -29,6 +31,7 @@ class Recorder:
         self._file = path.open("w", encoding="utf-8")
         self._lock = threading.Lock()
         self._began = time.monotonic()
+        self.add("began", unix_time=time.time())
 
     def now(self) -> float:
         return time.monotonic() - self._began

@@ -2,7 +2,7 @@
 
 import json
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from . import promises_of_files as files
 from . import promises_of_sets as sets
@@ -21,6 +21,7 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     sets.never_older,
     sets.exactly_at,
     sets.fresh_unless_cut,
+    sets.whole_or_refused,
     sets.reads_repeat,
     sets.same_digests,
     sets.sound_disks_stay_sound,
@@ -33,6 +34,12 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     files.nothing_dropped,
     files.listings_are_whole,
 ]
+CASES: dict[str, Callable[[History], Iterable[object]]] = {
+    "needs_majority": sets.sent_without_majority,
+    "fresh_unless_cut": sets.owed_freshness,
+    "whole_or_refused": sets.owed_everything,
+}
+"""What there was to judge, for the checks that a run can leave with nothing."""
 SHOWN = 3
 
 
@@ -48,6 +55,7 @@ def coverage(history: History) -> Json:
     refusals = (
         event["answer"].get("error") or {"code": "no answer"} for event in writes if event["status"] != 200
     )
+    nodes = [node for survey in history.events("survey") for node in survey["nodes"]]
     return {
         "calls": len(history.events("call")),
         "commands": len(history.events("command")),
@@ -59,6 +67,8 @@ def coverage(history: History) -> Json:
         "file reads": len(history.readings),
         "digests": len(history.calls("digest")),
         "unconfirmed writes": dict(Counter(error["code"] for error in refusals)),
+        "highest toll": max((node["toll_seconds"] for node in nodes), default=0),
+        "followers fed": len({node["name"] for node in nodes if node["relayed_slices_total"]}),
         "faults": dict(Counter(fault["kind"] for fault in history.events("fault"))),
     }
 
@@ -69,7 +79,11 @@ def report(history: History) -> bool:
         print(f"{name}: {value}")
     found = violations(history)
     for name, broken in found.items():
-        print(f"{'BROKEN' if broken else 'ok':6} {name}" + (f" ({len(broken)})" if broken else ""))
+        cases = sum(1 for _ in CASES[name](history)) if name in CASES else None
+        verdict = "BROKEN" if broken else "idle" if cases == 0 else "ok"
+        print(
+            f"{verdict:6} {name}" + f" ({len(broken)})" * bool(broken) + f", on {cases} cases" * bool(cases)
+        )
         for each in broken[:SHOWN]:
             print(f"         {each.text[:1000]}")
             for event in each.events:

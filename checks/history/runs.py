@@ -14,6 +14,7 @@ from .ending import Ending
 from .faults import Faults
 from .load import Load
 from .record import Recorder
+from .survey import surveying
 
 
 @dataclass(frozen=True)
@@ -71,7 +72,7 @@ def with_faults(
     with local_cluster(plan, nodes, placement, round_trips) as (cluster, target):
         load = plan.load(target)
         beside = extra_load(target, bench, plan.seconds) if bench else contextlib.nullcontext()
-        with beside, load.running():
+        with beside, surveying(target), load.running():
             Faults(cluster, placement, plan.seed).run(plan.seconds, kinds)
         Ending(load).record()
 
@@ -80,7 +81,7 @@ def clients_only(plan: Plan, urls: list[str], ca: Path, key: Path) -> None:
     with contextlib.closing(Recorder(plan.record)) as recorder:
         load = plan.load(Target(urls, ca, key, plan.ogv, plan.scratch, recorder))
         print(f"Working in {load.project.root}/ for {plan.seconds:.0f} s. Faults may begin.", file=sys.stderr)
-        with load.running():
+        with surveying(load.target), load.running():
             time.sleep(plan.seconds)
         print(f"Waiting up to {plan.patience:.0f} s for every node to be ready.", file=sys.stderr)
         Ending(load).record()

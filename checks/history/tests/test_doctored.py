@@ -43,6 +43,7 @@ def sound(plan):
         person.edit()
         person.blame()
         person.tag()
+        person.tag(newest=True)
         target.recorder.add("calm", start=start, rebuilds=[])
         Ending(clients).record()
     return load(plan.record)
@@ -150,6 +151,11 @@ def a_tag_moves(history, events):
 @lie("fresh_unless_cut")
 def the_latest_token_is_stale(history, events):
     history.calls("latest")[1]["answer"]["token"] = first_token(history)
+
+
+@lie("whole_or_refused")
+def a_tag_leaves_out_a_group(history, events):
+    history.commands("tag")[-1]["answer"]["token"] = first_token(history)
 
 
 @lie("reads_repeat")

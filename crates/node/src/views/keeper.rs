@@ -1,6 +1,6 @@
 //! Which views a node has: opening them, rebuilding a damaged one, and changing over when shards move.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -91,16 +91,24 @@ impl Node {
         kept.extend(
             former.filter(|&shards| stored.contains(&name_of(shards))).map(|shards| (shards, keep(shards))),
         );
-        let mut is_tidy = false;
+        let (mut is_tidy, mut served) = (false, BTreeSet::new());
         loop {
+            served.extend(kept.keys().copied().filter(|&shards| self.views.exactly(shards).is_ok()));
             let shards = self.topology().layout().node(self.id).shards;
             kept.entry(shards).or_insert_with(|| keep(shards));
-            if kept.len() > 1 && self.region_serves_its_shards().await {
-                for (_, task) in kept.extract_if(.., |other, _| *other != shards).collect::<Vec<_>>() {
+            if kept.len() > 1 {
+                // A node on an empty disk may have started from an old layout. A view of those shards would
+                // take as long to build as the one that is wanted, and serve nobody.
+                let is_empty =
+                    |other: ShardSet| !stored.contains(&name_of(other)) && !served.contains(&other);
+                let all_serve = self.region_serves_its_shards().await;
+                let spent =
+                    kept.extract_if(.., |&other, _| other != shards && (all_serve || is_empty(other)));
+                for (_, task) in spent.collect::<Vec<_>>() {
                     task.abort();
                     task.await.ok();
+                    is_tidy = false;
                 }
-                is_tidy = false;
             }
             sleep(TICK).await;
             self.peers.close_idle_links();

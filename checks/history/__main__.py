@@ -24,6 +24,11 @@ def parser() -> argparse.ArgumentParser:
     add("--people", type=int, default=Plan.people, help="clients with working copies")
     add("--patience", type=float, default=Plan.patience, help="seconds to wait for a recovery")
     add("--record", type=Path, help="where to keep the record; by default only a failing one is kept")
+    add(
+        "--keep",
+        action="store_true",
+        help="keep the run's directory, with its final bundle, if it passes too",
+    )
     add("--ogv", default="ogv", help="the binary")
 
     top = argparse.ArgumentParser(prog="python3 -m checks.history", description=__doc__)
@@ -33,6 +38,7 @@ def parser() -> argparse.ArgumentParser:
     ).add_argument
     add("--placement", choices=("global", "regional"), default="global")
     add("--nodes", type=int, choices=(3, 6, 9, 18), help="by default 3, or 9 with regional placement")
+    add("--readers", type=int, default=0, help="more nodes in one region; past 32 there, they are followers")
     add("--round-trips", default="0", metavar="MS,MS,MS", help="delays between the regions")
     add("--faults", nargs="+", choices=KINDS, default=list(KINDS), metavar="KIND", help=", ".join(KINDS))
     add("--bench", type=int, default=0, metavar="RATE", help="run `ogv bench` at this rate as well")
@@ -71,17 +77,17 @@ def main() -> int:
     )
     if args.mode == "run":
         nodes = args.nodes or (9 if args.placement == "regional" else 3)
-        with_faults(plan, nodes, args.placement, args.round_trips, args.faults, args.bench)
+        with_faults(plan, nodes, args.placement, args.round_trips, args.readers, args.faults, args.bench)
     else:
         try:
             clients_only(plan, args.url.split(","), args.ca.resolve(), args.key.resolve())
         except GaveUp as trouble:
             sys.exit(f"The run could not start: {trouble}")
-    if report(History(load(record))):
+    if (passed := report(History(load(record)))) and not args.keep:
         shutil.rmtree(scratch)
         return 0
     print(f"The record is {record}. The run's other files are in {scratch}.")
-    return 1
+    return 0 if passed else 1
 
 
 if __name__ == "__main__":

@@ -25,11 +25,12 @@ class GaveUp(Exception):
     """Something that the run cannot go on without did not succeed in time."""
 
 
-@dataclass(frozen=True)
+@dataclass
 class Target:
     """A repository, with a key that may grant agents."""
 
     urls: list[str]
+    """Replaced, never changed in place, when nodes come and go."""
     ca: Path
     key: Path
     ogv: str
@@ -40,8 +41,9 @@ class Target:
 class Api:
     """One client's connections. Not for use from two threads."""
 
-    def __init__(self, target: Target, name: str, key: Path) -> None:
+    def __init__(self, target: Target, name: str, key: Path, event: str = "call", clock_error_s: int = 0):
         self.target, self.name = target, name
+        self._event, self._clock_error_ms = event, 1000 * clock_error_s
         self.timeout = 2.5
         pair = json.loads(key.read_text())
         self._public: str = pair["public"]
@@ -63,7 +65,7 @@ class Api:
         except (OSError, http.client.HTTPException) as error:
             status, answer = 0, {"silence": repr(error)}
         return self.target.recorder.add(
-            "call",
+            self._event,
             client=self.name,
             node=url,
             call=call,
@@ -93,7 +95,7 @@ class Api:
     def _exchange(self, url: str, path: str, body: Json | None, timeout: float) -> tuple[int, Any]:
         pin, _, address = urlsplit(url).netloc.partition("@")
         method, payload = ("GET", b"") if body is None else ("POST", json.dumps(body).encode())
-        digest, now = hashlib.sha256(payload).hexdigest(), time.time_ns() // 1_000_000
+        digest, now = hashlib.sha256(payload).hexdigest(), time.time_ns() // 1_000_000 + self._clock_error_ms
         request = hashlib.sha256(f"{pin}\n{method}\n{path}\n{digest}\n{now}".encode()).digest()
         proof = self._secret.sign(b"ogv1 rq:" + request).hex()
         headers = {"Authorization": f"Ogv {self._public}.{now}.{digest}.{proof}"}

@@ -15,6 +15,30 @@ class NoAnswer(Exception):
     """Ends a step. Whether the refusal was proper is for the checks to say."""
 
 
+def creation(mark: str, sizes: dict[str, int]) -> tuple[Json, Json]:
+    """The wish for new files of these many lines, and its effects."""
+    texts = {path: lines_of(mark, part, sizes[path]) for part, path in enumerate(sorted(sizes))}
+    wish = {"create": [{"path": path, "text": "".join(lines)} for path, lines in texts.items()]}
+    effects = {
+        f"new.{index}": {"adds": [*lines, claim(path)], "removes": [], "text": "".join(lines)}
+        for index, (path, lines) in enumerate(texts.items())
+    }
+    return wish, effects
+
+
+def record_draft(api: Api, mark: str, drafted: Json, effects: Json) -> list[Json]:
+    """Notes what a draft means, and signs it."""
+    api.target.recorder.add(
+        "change",
+        client=api.name,
+        mark=mark,
+        op=drafted["op"],
+        parts=[envelope["id"] for envelope in drafted["operations"]],
+        files={file.replace("new", drafted["op"]): result for file, result in effects.items()},
+    )
+    return [api.signed(envelope) for envelope in drafted["operations"]]
+
+
 class Agent:
     def __init__(self, api: Api, project: Project, token: str, home: str, seed: str) -> None:
         self.api, self.project, self.token = api, project, token
@@ -130,26 +154,11 @@ class Agent:
             self.land(operations, [])
 
     def draft_creation(self, mark: str, sizes: dict[str, int]) -> list[Json]:
-        texts = {path: lines_of(mark, part, sizes[path]) for part, path in enumerate(sorted(sizes))}
-        wish = {"create": [{"path": path, "text": "".join(lines)} for path, lines in texts.items()]}
-        effects = {
-            f"new.{index}": {"adds": [*lines, claim(path)], "removes": [], "text": "".join(lines)}
-            for index, (path, lines) in enumerate(texts.items())
-        }
-        return self.draft(mark, wish, effects)
+        return self.draft(mark, *creation(mark, sizes))
 
     def draft(self, mark: str, wish: Json, effects: Json) -> list[Json]:
         wish = {"message": mark, "labels": {"run": self.project.root}, **wish}
-        drafted = self.ask("drafts", {"after": self.token}, wish)
-        self.api.target.recorder.add(
-            "change",
-            client=self.api.name,
-            mark=mark,
-            op=drafted["op"],
-            parts=[envelope["id"] for envelope in drafted["operations"]],
-            files={file.replace("new", drafted["op"]): result for file, result in effects.items()},
-        )
-        return [self.api.signed(envelope) for envelope in drafted["operations"]]
+        return record_draft(self.api, mark, self.ask("drafts", {"after": self.token}, wish), effects)
 
     def land(self, operations: list[Json], read_back: list[str]) -> bool:
         rng, urls = self.rng, self.api.target.urls

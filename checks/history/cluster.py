@@ -6,9 +6,10 @@ import os
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -21,12 +22,47 @@ class Cluster:
         self.ogv, self.scratch, self.recorder, self.patience = ogv, scratch, recorder, patience
         self.directory, self.key = scratch / "cluster", scratch / "home" / "key.json"
         self.nodes: dict[str, Json] = {}
+        self.placement = ""
+        self.on_urls: Callable[[list[str]], object] = lambda urls: None
         self._killed: set[str] = set()
 
     def create(self, nodes: int, placement: str, round_trips: str) -> None:
         self._start("--nodes", str(nodes), "--placement", placement, "--round-trips", round_trips)
+        self.placement = placement
+        self.refresh()
+
+    def urls(self) -> list[str]:
+        """The newest nodes first, so that followers have clients."""
+        return [node["url"] for node in reversed(self.nodes.values())]
+
+    def refresh(self) -> None:
         for node in self.status():
-            self.nodes[node["name"]]["group"] = node["group"]
+            self.nodes[node["name"]] |= {name: node[name] for name in ("group", "takes_writes", "follows")}
+        self.on_urls(self.urls())
+
+    def add(self, count: int) -> None:
+        self._start("--nodes", str(count), "--timeout", str(int(self.patience)), verb="add")
+        self.refresh()
+
+    def add_readers(self, count: int) -> None:
+        """Seatless nodes in the first region, which take their share of its files."""
+        lines = (
+            f"reader-{n} east 127.0.0.1:{port}\n" for n, port in zip(range(count), free_ports(), strict=False)
+        )
+        (hosts := self.scratch / "readers.txt").write_text("".join(lines))
+        self._start(str(hosts), "--timeout", str(int(self.patience)), verb="add")
+        self.command("rebalance", "--timeout", str(int(self.patience)))
+        self.refresh()
+
+    def remove(self, name: str) -> None:
+        self.command("remove", name, "--timeout", str(int(self.patience)))
+        pid, deadline = self.nodes.pop(name)["pid"], time.monotonic() + self.patience
+        self.refresh()
+        while is_running(pid):
+            if time.monotonic() > deadline:
+                os.kill(pid, signal.SIGKILL)
+                raise GaveUp(f"{name} was removed, and goes on running")
+            time.sleep(0.1)
 
     def command(self, verb: str, *args: str) -> Any:
         done = subprocess.run(
@@ -104,9 +140,20 @@ class Cluster:
         self.send(list(self.nodes), signal.SIGCONT)
         self.command("down")
 
-    def _start(self, *args: str) -> None:
-        for node in self.command("up", *args)["nodes"]:
+    def _start(self, *args: str, verb: str = "up") -> None:
+        for node in self.command(verb, *args)["nodes"]:
             self.nodes.setdefault(node["name"], {}).update(node)
+
+
+def free_ports() -> Iterator[int]:
+    """Below the range that outgoing connections use, so that a killed node finds its port free."""
+    for port in random.sample(range(10_000, 32_000), 22_000):
+        with socket.socket() as trial:
+            try:
+                trial.bind(("127.0.0.1", port))
+            except OSError:
+                continue
+        yield port
 
 
 def thread_states(pid: int) -> set[str]:

@@ -67,6 +67,7 @@ class Ending:
         self._pages("list", {"path": self.root, "recursive": "true", **at})
         self._pages("conflicts", {"path": self.root, **at})
         self._ask("tags", at)
+        self._ask("authors", at)
         touching = defaultdict(list)
         for operation in self._pages("log", {"label": f"run={self.root}", **at}):
             for touched in operation["files"]:
@@ -94,7 +95,6 @@ class Ending:
                     name = hashlib.sha256(unsigned).hexdigest()[:20]
                     operations.append({"op": name, "stray": self.root.encode() in unsigned})
             self.target.recorder.add("pack", position=pack.position, rests_on=pack.rests_on, ops=operations)
-        bundle.unlink()
 
     def _encodings(self) -> dict[bytes, str]:
         """Ids by unsigned bytes, for this run's operations and their parents. Python has no BLAKE3."""

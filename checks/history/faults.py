@@ -7,16 +7,24 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import Cluster
+from .layouts import Layouts
+from .probe import Probe
 from .record import Json
 
 CUT_TAKES_S = 0.5
 """How long a cut is given to reach every node, before writes are held to it."""
+STAND_IN_TAKES_S = 3
+"""A copy that dies within about a second of a cut is outside the promise."""
 
 
 class Faults:
-    def __init__(self, cluster: Cluster, placement: str, seed: int) -> None:
-        self.cluster, self.placement, self.rng = cluster, placement, random.Random(seed)
-        self.names = sorted(cluster.nodes)
+    def __init__(self, cluster: Cluster, probe: Probe, seed: int) -> None:
+        self.cluster, self.probe, self.rng = cluster, probe, random.Random(seed)
+        self.layouts = Layouts(cluster, probe.project, self.rng)
+
+    @property
+    def names(self) -> list[str]:
+        return sorted(self.cluster.nodes)
 
     def run(self, seconds: float, kinds: list[str], longest_s: float = 4) -> None:
         """Deals every kind once, in a seeded order, before any comes again."""
@@ -37,6 +45,8 @@ class Faults:
         with ThreadPoolExecutor(1) as pool:
             restart = pool.submit(cluster.restart).result if fault.get("starts_at_once") else cluster.restart
             time.sleep(hold_s)
+            if "serving" in fault:
+                self.probe.require(**fault["serving"])
             recorder.add("fault", kind=kind, start=start, **fault)
             cluster.command("heal")
             cluster.send(self.names, signal.SIGCONT)
@@ -64,31 +74,66 @@ class Faults:
         """That many of each group's nodes."""
         groups: dict[int, list[str]] = {}
         for name in self.names:
-            groups.setdefault(self.cluster.nodes[name]["group"], []).append(name)
+            if (group := self.cluster.nodes[name]["group"]) is not None:
+                groups.setdefault(group, []).append(name)
         return [name for seats in groups.values() for name in self.rng.sample(seats, count)]
 
     def _victims(self) -> list[str]:
-        """A minority of at least one group."""
+        """A minority of at least one group, and up to three nodes without a seat."""
         seats = self._seats(1)
-        return self.rng.sample(seats, self.rng.randint(1, len(seats)))
+        others = [name for name in self.names if self.cluster.nodes[name]["group"] is None]
+        others = self.rng.sample(others, self.rng.randint(0, min(3, len(others))))
+        return self.rng.sample(seats, self.rng.randint(1, len(seats))) + others
+
+    def _without(self, names: list[str]) -> Json:
+        """The rest still take writes. They read every file too, if some region is whole."""
+        nodes = self.cluster.nodes
+        whole = {node["region"] for node in nodes.values()} - {nodes[name]["region"] for name in names}
+        rest = self._urls([name for name in self.names if name not in names])
+        return {"nodes": names, "serving": {"urls": rest, "reads": bool(whole), "writes": True}}
 
     def _urls(self, names: list[str]) -> list[str]:
         return [self.cluster.nodes[name]["url"] for name in names]
 
-    def cut(self) -> Json:
-        region = self.cluster.nodes[self.rng.choice(self.names)]["region"]
+    def cut(self, around: str | None = None) -> Json:
+        region = self.cluster.nodes[around or self.rng.choice(self.names)]["region"]
         names = [name for name in self.names if self.cluster.nodes[name]["region"] == region]
         self.cluster.command("cut", region)
         time.sleep(CUT_TAKES_S)
-        return {"nodes": names, "no_majority": self._urls(names) if self.placement == "global" else []}
+        urls, writes = self._urls(names), self.cluster.placement == "regional"
+        serving = {"urls": urls, "reads": True, "writes": writes}
+        return {"nodes": names, "no_majority": [] if writes else urls, "serving": serving}
+
+    def kill_then_cut(self) -> Json:
+        """With regional placement, the node may hold a copy, for which another then stands in."""
+        self.cluster.kill([name := self.rng.choice(self.names)])
+        time.sleep(STAND_IN_TAKES_S)
+        fault = self.cut(name)
+        if self.cluster.placement == "global":
+            return {"nodes": fault["nodes"], "no_majority": fault["no_majority"]}
+        rest = self._urls([other for other in fault["nodes"] if other != name])
+        return {**fault, "serving": {"urls": rest, "reads": False, "writes": True}}
+
+    def behead(self) -> Json:
+        """Stops a node with the most followers, and perhaps its deputy too."""
+        nodes, followers = self.cluster.nodes, {name: [name] for name in self.names}
+        for name, node in nodes.items():
+            followers.get(node["follows"], []).append(name)
+        most = max(map(len, followers.values()))
+        chain = self.rng.choice([chain for chain in followers.values() if len(chain) == most])
+        names = chain[: self.rng.randint(1, 2 if most > 2 else 1)]
+        self.rng.choice((self.cluster.kill, self.cluster.pause))(names)
+        fault = self._without(names)
+        fault["serving"]["urls"] = self._urls(chain[len(names) :]) or fault["serving"]["urls"]
+        return fault
 
     def kill(self) -> Json:
         self.cluster.kill(names := self._victims())
-        return {"nodes": names}
+        return self._without(names)
 
     def pause(self) -> Json:
         self.cluster.pause(names := self._victims())
-        return {"nodes": names}
+        return self._without(names)
 
     def kill_all(self) -> Json:
         self.cluster.kill(self.names)
@@ -145,4 +190,10 @@ KINDS: dict[str, Callable[[Faults], Json]] = {
     "kill-all": Faults.kill_all,
     "no-majority": Faults.no_majority,
     "cut-then-wipe": Faults.cut_then_wipe,
+    "kill-then-cut": Faults.kill_then_cut,
+    "behead": Faults.behead,
+    "rebalance": lambda faults: faults.layouts.rebalance(),
+    "grow": lambda faults: faults.layouts.grow(),
+    "shrink": lambda faults: faults.layouts.shrink(),
+    "retire": lambda faults: faults.layouts.retire(),
 }

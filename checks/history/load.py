@@ -11,10 +11,13 @@ from pathlib import Path
 
 from .access import Api, Shell, Target
 from .agent import Agent, NoAnswer
+from .outsider import Outsider
 from .person import Person
+from .probe import Probe
 from .project import ERA_S, NARROW, WIDE, Project
 
 THINKING_S = 0.04
+Client = Agent | Person | Outsider
 
 
 class Load:
@@ -29,24 +32,25 @@ class Load:
             for number, name in enumerate(names[:6])
         }
         self.project = project = Project(root, math.ceil(seconds / ERA_S), ledgers)
-        keys = {
-            name: self._grant(name) for name in ["founder", *names, *(f"person{n}" for n in range(people))]
-        }
-        token = self._found(Api(target, "founder", keys.pop("founder")))
+        self._admin, persons = Shell(target, "admin", target.key), [f"person{n}" for n in range(people)]
+        everyone = ["founder", "probe", "revoked", "skewed", *names, *persons]
+        keys = {name: self._grant(name) for name in everyone}
+        token = self._found(Api(target, "founder", keys["founder"]))
+        self.probe = Probe(Api(target, "probe", keys["probe"]), project, f"{seed} probe")
+        self.outsider = Outsider(self._admin, project, keys, f"{seed} outsider", patience)
         self.agents = [
-            Agent(Api(target, name, keys.pop(name)), project, token, home, f"{seed} {name}")
+            Agent(Api(target, name, keys[name]), project, token, home, f"{seed} {name}")
             for name, home in zip(names, target.urls * agents, strict=False)
         ]
         self.people = [
-            Person(Shell(target, name, key), project, f"{seed} {name}", patience)
-            for name, key in keys.items()
+            Person(Shell(target, name, keys[name]), project, f"{seed} {name}", patience) for name in persons
         ]
 
     @contextmanager
     def running(self) -> Iterator[None]:
         stop = threading.Event()
 
-        def work(client: Agent | Person) -> None:
+        def work(client: Client) -> None:
             while not stop.wait(client.rng.random() * THINKING_S):
                 client.step()
 
@@ -64,13 +68,12 @@ class Load:
         with ThreadPoolExecutor(len(self._clients())) as pool:
             list(pool.map(lambda client: client.finish(self.patience), self._clients()))
 
-    def _clients(self) -> list[Agent | Person]:
-        return [*self.agents, *self.people]
+    def _clients(self) -> list[Client]:
+        return [*self.agents, *self.people, self.outsider]
 
     def _grant(self, name: str) -> Path:
         key = self.target.scratch / f"{name}.json"
-        admin = Shell(self.target, "admin", self.target.key)
-        admin.insist("key", "new", str(key), "--name", name, "--agent", patience=self.patience)
+        self._admin.insist("key", "new", str(key), "--name", name, "--agent", patience=self.patience)
         return key
 
     def _found(self, api: Api) -> str:

@@ -216,6 +216,36 @@ def sound_disks_stay_sound(history: History) -> Found:
                 yield violation(f"nothing damaged {name}, and it ends with {node['alarms']}", status)
 
 
+def serves_through_faults(history: History) -> Found:
+    for probe in history.events("probe"):
+        if probe["refusal"]:
+            yield violation(f"while a fault held, {probe['refusal']}", probe)
+
+
+def outsiders_stay_out(history: History) -> Found:
+    for event in history.events("trespass"):
+        if event["status"] == 200:
+            yield violation(f"the {event['client']} client's {event['call']} was served", event)
+
+
+def tags_and_keys_last(history: History) -> Found:
+    frontiers = {event["args"][2]: event["answer"]["frontier"] for event in history.commands("digest")}
+    tags = {item["name"]: item for event in history.final_calls("tags") for item in event["answer"]["items"]}
+    for event in history.commands("tag"):
+        tag = tags.get(name := event["args"][1])
+        if (
+            not tag
+            or tag["op"] != event["answer"]["op"]
+            or frontiers.get(name, tag["frontier"]) != tag["frontier"]
+        ):
+            yield violation(f"the tag {name} is not listed as it was made", event)
+    keys = [item for event in history.final_calls("authors") for item in event["answer"]["items"]]
+    listed = {(key["name"], key["revoked"]) for key in keys}
+    for event in history.commands("key"):
+        if event["args"][1] == "new" and ((name := event["args"][4]), name == "revoked") not in listed:
+            yield violation(f"the key of {name} is not listed as it should be", event)
+
+
 def converges(history: History) -> Found:
     for event in history.events("trouble"):
         yield violation(event["what"], event)

@@ -6,6 +6,8 @@
 | `survey`   | Every node's place and health, about once a second |
 | `call`     | An HTTP request and its answer. `status` is 0 if none came. |
 | `command`  | A run of `ogv`, its exit status and its output |
+| `trespass` | The same as `call`, for a request that must be refused. `preparation` is that key's before then. |
+| `probe`    | Whether a node served a client while a fault held |
 | `change`   | What a client meant by an operation, written before it is sent |
 | `checkout` | A file as a working copy had it after a sync |
 | `fault`    | A fault, from when it had taken hold until just before it was undone |

@@ -25,6 +25,9 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     sets.reads_repeat,
     sets.same_digests,
     sets.sound_disks_stay_sound,
+    sets.serves_through_faults,
+    sets.outsiders_stay_out,
+    sets.tags_and_keys_last,
     files.same_files,
     files.true_authors,
     files.applied_once,
@@ -38,6 +41,8 @@ CASES: dict[str, Callable[[History], Iterable[object]]] = {
     "needs_majority": sets.sent_without_majority,
     "fresh_unless_cut": sets.owed_freshness,
     "whole_or_refused": sets.owed_everything,
+    "serves_through_faults": lambda history: history.events("probe"),
+    "outsiders_stay_out": lambda history: [event for event in history.events("trespass") if event["status"]],
 }
 """What there was to judge, for the checks that a run can leave with nothing."""
 SHOWN = 3

@@ -34,17 +34,18 @@ class Plan:
 
 @contextlib.contextmanager
 def local_cluster(
-    plan: Plan, nodes: int, placement: str, round_trips: str
+    plan: Plan, nodes: int, placement: str, round_trips: str, readers: int = 0
 ) -> Iterator[tuple[Cluster, Target]]:
     with contextlib.closing(Recorder(plan.record)) as recorder:
         cluster = Cluster(plan.ogv, plan.scratch, recorder, plan.patience)
         try:
             cluster.create(nodes, placement, round_trips)
-            urls = [node["url"] for node in cluster.nodes.values()]
-            yield (
-                cluster,
-                Target(urls, cluster.directory / "ca.pem", cluster.key, plan.ogv, plan.scratch, recorder),
-            )
+            if readers:
+                cluster.add_readers(readers)
+            ca = cluster.directory / "ca.pem"
+            target = Target(cluster.urls(), ca, cluster.key, plan.ogv, plan.scratch, recorder)
+            cluster.on_urls = lambda urls: setattr(target, "urls", urls)
+            yield cluster, target
         except GaveUp as trouble:
             recorder.add("trouble", what=str(trouble))
         finally:
@@ -67,13 +68,13 @@ def extra_load(target: Target, rate: int, seconds: float) -> Iterator[None]:
 
 
 def with_faults(
-    plan: Plan, nodes: int, placement: str, round_trips: str, kinds: list[str], bench: int
+    plan: Plan, nodes: int, placement: str, round_trips: str, readers: int, kinds: list[str], bench: int
 ) -> None:
-    with local_cluster(plan, nodes, placement, round_trips) as (cluster, target):
+    with local_cluster(plan, nodes, placement, round_trips, readers) as (cluster, target):
         load = plan.load(target)
         beside = extra_load(target, bench, plan.seconds) if bench else contextlib.nullcontext()
         with beside, surveying(target), load.running():
-            Faults(cluster, placement, plan.seed).run(plan.seconds, kinds)
+            Faults(cluster, load.probe, plan.seed).run(plan.seconds, kinds)
         Ending(load).record()
 
 

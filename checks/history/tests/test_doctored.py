@@ -10,6 +10,7 @@ from ..model import History
 from ..record import load
 from ..report import CHECKS, violations
 from ..runs import local_cluster
+from ..survey import survey
 
 LIES = []
 
@@ -44,6 +45,9 @@ def sound(plan):
         person.blame()
         person.tag()
         person.tag(newest=True)
+        clients.probe.require(target.urls, reads=True, writes=True)
+        clients.outsider.step()
+        survey(target)
         target.recorder.add("calm", start=start, rebuilds=[])
         Ending(clients).record()
     return load(plan.record)
@@ -183,6 +187,32 @@ def an_audit_fails_on_a_sound_disk(history, events):
 @lie("sound_disks_stay_sound")
 def an_alarm_has_no_cause(history, events):
     history.calls("status")[-1]["answer"][0]["alarms"] = ["a view differs"]
+
+
+@lie("sound_disks_stay_sound")
+def a_survey_sees_a_rebuild(history, events):
+    history.events("survey")[0]["nodes"][0]["rebuilds_total"] = 1
+
+
+@lie("serves_through_faults")
+def a_region_waits_for_the_heal(history, events):
+    history.events("probe")[0]["refusal"] = "no answer"
+
+
+@lie("outsiders_stay_out")
+def an_outsider_is_served(history, events):
+    history.events("trespass")[0]["status"] = 200
+
+
+@lie("tags_and_keys_last")
+def a_tag_is_not_listed(history, events):
+    history.final_calls("tags")[0]["answer"]["items"].pop()
+
+
+@lie("tags_and_keys_last")
+def a_revocation_is_forgotten(history, events):
+    for key in history.final_calls("authors")[0]["answer"]["items"]:
+        key["revoked"] = False
 
 
 @lie("same_files")

@@ -11,7 +11,8 @@ from ..runs import clients_only, local_cluster
 def test_the_promises_hold_through_every_kind_of_fault(plan):
     plan = plan(seconds=30, agents=6)
     with local_cluster(plan, 3, "global", "0") as (cluster, target):
-        clients, faults = plan.load(target), Faults(cluster, "global", plan.seed)
+        clients = plan.load(target)
+        faults = Faults(cluster, clients.probe, plan.seed)
         with clients.running():
             for kind in KINDS:
                 faults.inject(kind, hold_s=0.5)

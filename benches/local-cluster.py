@@ -5,19 +5,38 @@ local-cluster.py loads "--rate 5000" "--rate 5000 --beside move"    runs of `ogv
 local-cluster.py history 20000 200000 2000000                       costs at each count of operations
 local-cluster.py replay                                             `ogv replay` on one core
 local-cluster.py appends                                            1,200 agents beside `ogv resolve`
+local-cluster.py stages                                             the nodes' time by stage, from perf
 """
 
 import argparse
 import json
 import os
+import re
 import statistics
 import subprocess
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
 HOT_FILE = "bench-hot/registry.rs"
+# A sample belongs to the first stage that its stack matches.
+STAGES = {
+    "signatures": "ed25519|key::verify",
+    "hashes": "blake3",
+    "transport": "rustls|ring_core|aes|ogv_net::connection|tcp_|sock_",
+    "checkouts": "checkout|gather::",
+    "upkeep": "ogv_view::(settle|commit|digest|.*::learn)|fjall|lsm_tree|audit",
+    "reduce": "ogv_view::cache::.*catch_up|ogv_view::chain::.*::(update|reduce)",
+    "apply": "ogv_view::(apply|prepare)|keep_applying|squeeze_sent",
+    "read": "ogv_view::read|ogv_node::read|ogv_reduce",
+    "feed": "ogv_node::feed",
+    "admit": "ogv_node::write::admit|Signed::decode",
+    "pack and sync": "ogv_store|ogv_node::write|fdatasync|ext4_|blk_",
+    "requests": "ogv_|postcard",
+    "threads": "",
+}
 
 
 def run(*command: str | Path) -> str:
@@ -134,15 +153,29 @@ def appends(cluster: Cluster) -> None:
             bot.terminate()
 
 
+def stages(cluster: Cluster, rate: int) -> None:
+    """Needs a build with frame pointers."""
+    cluster.bench(f"--rate {rate} --seconds 3")
+    samples, pids = cluster.root / "perf.data", ",".join(str(node["pid"]) for node in cluster.nodes)
+    perf = f"perf record --quiet -e cpu-clock -F 499 -g -p {pids} -o {samples} --delay 1500 -- sleep 5.5"
+    with subprocess.Popen(perf.split()):
+        result = cluster.bench(f"--rate {rate} --seconds 6")
+    stacks = run("perf", "script", "-i", samples, "-F", "ip,sym").strip().split("\n\n")
+    counts = Counter(next(name for name in STAGES if re.search(STAGES[name], stack)) for stack in stacks)
+    each = result["servers"]["cpu_us_per_op"] / len(stacks)
+    print(summary(result))
+    print(", ".join(f"{name} {counts[name] * each:.0f}" for name in STAGES))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--ogv", type=Path, default=Path(__file__).parents[1] / "target/release/ogv")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--round-trips", default="0")
     parser.add_argument("--files", type=int, default=50_000)
-    parser.add_argument("--rate", type=int, default=14_000, help="at which a history is made")
+    parser.add_argument("--rate", type=int, default=14_000, help="at which a history or a profile is made")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("job", choices=["loads", "history", "replay", "appends"])
+    parser.add_argument("job", choices=["loads", "history", "replay", "appends", "stages"])
     parser.add_argument("values", nargs=argparse.REMAINDER)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
@@ -160,6 +193,8 @@ def main() -> None:
                     replay(cluster, options.rate)
                 case "appends":
                     appends(cluster)
+                case "stages":
+                    stages(cluster, options.rate)
         finally:
             cluster.down()
 

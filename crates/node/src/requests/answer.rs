@@ -18,24 +18,19 @@ use crate::views::live::LiveView;
 
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
+/// How often a call may be passed on.
+pub(super) const HOPS: u8 = 2;
+
 impl Node {
     /// Answers for a key that the caller has proved.
     pub async fn answer(self: &Arc<Self>, key: PublicKey, request: Request) -> Result<Response> {
         let _permit = self.permit(key, &request.call)?;
-        self.answer_after(self.toll.for_call(&request.call), key, request).await
+        self.answer_after(self.toll.for_call(&request.call), key, request, HOPS).await
     }
 
     pub(crate) fn permit(&self, key: PublicKey, call: &Call) -> Result<Permit> {
         self.vitals.requests.add(1);
         self.limiter.admit(key, call).inspect_err(|_| self.vitals.overloads.add(1))
-    }
-
-    pub(crate) async fn answer_admitted(
-        self: &Arc<Self>,
-        key: PublicKey,
-        request: Request,
-    ) -> Result<Response> {
-        self.answer_or_forward(key, request, 2).await
     }
 
     pub(crate) async fn answer_for_peer(
@@ -48,7 +43,7 @@ impl Node {
         self.answer_or_forward(key, request, hops).await
     }
 
-    async fn answer_or_forward(
+    pub(super) async fn answer_or_forward(
         self: &Arc<Self>,
         key: PublicKey,
         request: Request,

@@ -10,6 +10,7 @@ use ogv_net::{Connection, Gate};
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
+use super::answer::HOPS;
 use crate::Node;
 use crate::cluster::peers::reply;
 use crate::requests::limiter::Permit;
@@ -85,8 +86,9 @@ impl Node {
     ) -> Result<Response> {
         let queued = arrived.elapsed();
         self.toll.note(queued);
-        if approach.has_choice {
-            self.views.any()?;
+        // To pass on their calls would take the time and the bandwidth that this node needs to catch up.
+        if approach.has_choice && self.views.any()?.is_far_from(&request.token.packs) {
+            fail!(Unavailable, "this node has fallen behind; ask another");
         }
         let toll = self.toll.for_call(&request.call);
         let left = toll.saturating_sub(queued + Duration::from_millis(approach.waited_ms.into()));
@@ -95,7 +97,10 @@ impl Node {
             let reply = Reply::Later { waited_ms: toll.as_millis() as u32 };
             return Ok(Response { token: Token::default(), reply });
         }
-        self.answer_after(left, key, request).await
+        // Such a client has aimed at this node, and knows as well as it does who else has the file.
+        let is_aimed = matches!(request.call, Call::Read { target: Target::File(_), .. });
+        let hops = if approach.has_choice && is_aimed { 0 } else { HOPS };
+        self.answer_after(left, key, request, hops).await
     }
 
     pub(crate) async fn answer_after(
@@ -103,12 +108,13 @@ impl Node {
         toll: Duration,
         key: PublicKey,
         request: Request,
+        hops: u8,
     ) -> Result<Response> {
         if !toll.is_zero() {
             sleep(toll).await;
         }
         let began = self.is_plain_read(&request).then(Instant::now);
-        let answer = self.answer_admitted(key, request).await;
+        let answer = self.answer_or_forward(key, request, hops).await;
         began.inspect(|began| self.toll.note_service(began.elapsed()));
         answer
     }
@@ -131,7 +137,7 @@ impl Node {
         }
         let nothing =
             Request { token: Token::default(), exact: false, call: Call::Authors { grants: Vec::new() } };
-        self.answer_admitted(key, nothing).await?;
+        self.answer_or_forward(key, nothing, HOPS).await?;
         let mut keys = proofs.keys.write();
         if keys.len() == KEYS_PER_CONNECTION {
             fail!(TooLarge, "a connection carries at most {KEYS_PER_CONNECTION} keys; open another");

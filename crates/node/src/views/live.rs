@@ -19,6 +19,8 @@ use crate::views::waiters::Waiters;
 
 /// How long a request waits for this view to reach its token, before it is tried elsewhere.
 const REACH_WAIT: Duration = Duration::from_secs(1);
+/// So many packs of one stream take a busy node two seconds to write.
+const FAR: u64 = 256;
 /// Files that are loaded from the log at once, for reads.
 const LOADS: usize = 8;
 /// Slow jobs at once, so that they cannot take all the threads that packs are synced on.
@@ -134,10 +136,15 @@ impl LiveView {
         }
     }
 
-    /// Whether it has had a backlog for longer than a request would wait, and still lacks `packs`.
+    /// Whether it lacks `packs`, and will for longer than a request would wait.
     pub fn is_far_from(&self, packs: &Cut) -> bool {
-        self.busy_since.lock().is_some_and(|since| since.elapsed() > REACH_WAIT)
-            && !self.view.cut().covers(packs)
+        let cut = self.view.cut();
+        let lacking = packs.iter().map(|last| last.number.saturating_sub(cut.get(last.stream))).max();
+        match lacking.unwrap_or(0) {
+            0 => false,
+            FAR.. => true,
+            _ => self.busy_since.lock().is_some_and(|since| since.elapsed() > REACH_WAIT),
+        }
     }
 
     /// Waits briefly until the view has `packs`, and gives its cut.

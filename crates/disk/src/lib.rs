@@ -44,6 +44,8 @@ pub trait File: Send + Sync {
     fn sync_after(&self, writes: Writes) -> BoxFuture<'static, io::Result<()>>;
     /// Advises that the bytes before `offset` are not worth keeping in memory.
     fn uncache_before(&self, _offset: u64) {}
+    /// Advises that what follows a read is no more likely to be read than anything else.
+    fn expect_random_reads(&self) {}
 }
 
 pub type Writes = Box<dyn FnOnce() -> io::Result<()> + Send>;

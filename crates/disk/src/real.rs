@@ -129,6 +129,11 @@ impl File for RealFile {
         }
     }
 
+    #[cfg(target_os = "linux")]
+    fn expect_random_reads(&self) {
+        rustix::fs::fadvise(&self.0.file, 0, None, rustix::fs::Advice::Random).ok();
+    }
+
     fn sync_after(&self, writes: Writes) -> BoxFuture<'static, io::Result<()>> {
         let open = self.0.clone();
         Box::pin(blocking(move || {

@@ -21,7 +21,7 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
     run_on(Handle::current, work).await
 }
 
-/// As [`blocking`], at a low priority. The work must not hold a lock that requests wait for.
+/// As [`blocking`], at a low priority. The work may hold a lock that requests wait for only for microseconds.
 pub async fn background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     run_on(|| BACKGROUND.handle().clone(), work).await
 }

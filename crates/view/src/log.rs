@@ -33,6 +33,7 @@ impl Log {
             fail!(Corrupt, "the view's log is shorter than its last commit");
         }
         file.truncate(end)?;
+        file.expect_random_reads();
         let buffer = if end == 0 { MAGIC.to_vec() } else { Vec::new() };
         Ok(Log { file, buffer: RwLock::new(buffer), written: AtomicU64::new(end), flushing: Mutex::new(()) })
     }

@@ -13,8 +13,8 @@ use crate::feed::{Item, PatchBytes, TrackPatch};
 use crate::files::FileIx;
 use crate::{Slice, View};
 
-/// They take about a sixty-fourth as much as the cache of files.
-const CACHE_BYTES_PER_NAME_TRACK: u64 = 128 << 10;
+/// They take about a fortieth as much as the cache of files.
+const CACHE_BYTES_PER_NAME_TRACK: u64 = 64 << 10;
 
 /// The name tracks that changed last, strictly: one that was made ready must still be there under the lock.
 #[derive(Default)]

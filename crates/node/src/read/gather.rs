@@ -114,7 +114,7 @@ impl Node {
             Question::HashAhead => live.hash_ahead().await.map(|()| Part::default()),
             Question::Sums => {
                 let _turn = live.digests.acquire().await;
-                Ok(Part { sums: Some(live.slowly(move |view| view.sums(&moment)).await?), ..Part::default() })
+                Ok(Part { sums: Some(live.gently(move |view| view.sums(&moment)).await?), ..Part::default() })
             }
         }
     }
@@ -239,7 +239,7 @@ impl Node {
         let live = self.views.covering(files.iter().map(|&file| Shard::of_file(file)).collect())?;
         let moment = live.moment(token, true).await?;
         let _turn = self.checking_out.acquire().await;
-        live.slowly(move |view| {
+        live.gently(move |view| {
             up_to_answer_size(files.iter().map(|&file| view.content(file, &moment)), content_bytes)
         })
         .await

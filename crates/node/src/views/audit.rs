@@ -33,7 +33,7 @@ impl LiveView {
         for _ in 0..2 {
             for files in self.slowly(|view| view.unhashed()).await? {
                 let began = Instant::now();
-                self.slowly(move |view| view.hash_ahead(&files)).await?;
+                self.gently(move |view| view.hash_ahead(&files)).await?;
                 sleep(AUDIT_REST * began.elapsed()).await;
             }
         }
@@ -54,7 +54,7 @@ impl Node {
                 sleep(pause).await;
                 let random = self.random();
                 if let Ok(live) = self.views.any()
-                    && live.slowly(move |view| view.check_sample(random, SAMPLE_PATCHES)).await == Ok(true)
+                    && live.gently(move |view| view.check_sample(random, SAMPLE_PATCHES)).await == Ok(true)
                 {
                     self.vitals.sampled_files.add(1);
                 }

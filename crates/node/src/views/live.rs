@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ogv_core::api::Target;
 use ogv_core::{Code, Cut, Error, Hash, Result, Token, Wanted, WantedConflicts, codec, fail};
-use ogv_disk::blocking;
+use ogv_disk::{background, blocking};
 use ogv_view::{Moment, Slice, View};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
@@ -108,6 +108,15 @@ impl LiveView {
     ) -> Result<T> {
         let (view, _turn) = (self.view.clone(), self.slow_jobs.acquire().await);
         self.watch(blocking(move || read(&view)).await)
+    }
+
+    /// The same for work that goes through file after file. It yields its core to requests, and to applying packs.
+    pub async fn gently<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&View) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let view = self.view.clone();
+        self.watch(background(move || read(&view)).await)
     }
 
     /// A read of many conflicts waits for its file's lane, so that one contested file cannot take the node.

@@ -22,6 +22,8 @@ const BUDGET: usize = 2 * limits::FRAME_BYTES;
 const REQUESTS: usize = 8192;
 /// Requests started in one turn, so that the node's own tasks never stand behind a long queue of them.
 const STARTS: usize = 64;
+/// Requests that one task begins. The rest go to other tasks, or a busy connection could use only one core.
+const BATCH: usize = 8;
 /// A caller that leaves this many bytes of answers unread loses its connection.
 const UNREAD_BYTES: usize = 4 * limits::FRAME_BYTES;
 
@@ -100,12 +102,20 @@ struct Waiting(VecDeque<BoxFuture<'static, ()>>);
 
 impl Waiting {
     fn start(&mut self, most: usize) {
-        for mut request in self.0.drain(..most.min(self.0.len())) {
-            // Most answers are ready at once. A task for each would wake another thread, which costs more.
-            if (&mut request).now_or_never().is_none() {
-                tokio::spawn(request);
-            }
+        let mut left = most.min(self.0.len());
+        while left > BATCH {
+            let batch = Vec::from_iter(self.0.drain(..BATCH));
+            tokio::spawn(async move { batch.into_iter().for_each(begin) });
+            left -= BATCH;
         }
+        self.0.drain(..left).for_each(begin);
+    }
+}
+
+/// Most answers are ready at once. A task for each would wake another thread, which costs more.
+fn begin(mut request: BoxFuture<'static, ()>) {
+    if (&mut request).now_or_never().is_none() {
+        tokio::spawn(request);
     }
 }
 

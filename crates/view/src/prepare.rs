@@ -59,11 +59,9 @@ impl View {
             };
             for TrackPatch { file, track, body, is_shared, foreseen } in patches {
                 let is_next = earlier.insert((*file, *track)) && !has_published;
-                if is_next
-                    && (*is_shared || *track == TrackKind::Name)
-                    && let Some(deepest) = self.deepest(*file, *track)?
-                    && *is_shared
-                {
+                let is_wanted = *track == TrackKind::Name || is_next && *is_shared;
+                let deepest = if is_wanted { self.deepest(*file, *track)? } else { None };
+                if let Some(deepest) = deepest.filter(|_| is_next && *is_shared) {
                     let mut patch = self.decode_patch(body)?;
                     patch.narrow_parents(deepest);
                     *body = PatchBytes::new(&patch);

@@ -1,5 +1,6 @@
 //! Passes on a call that this node cannot answer.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ogv_core::api::{Call, Reply, Request, Response, Target};
@@ -9,8 +10,8 @@ use ogv_net::HEDGE_DELAY;
 use crate::Node;
 use crate::cluster::peers::{PeerCall, SLOW_HEDGE_DELAY};
 
-/// How many other nodes are tried for a call that this one cannot answer.
-const FORWARDS: usize = 4;
+/// How many other nodes of each region are tried for a call that this one cannot answer.
+const FORWARDS: usize = 3;
 
 impl Node {
     pub(super) async fn forward(
@@ -20,8 +21,13 @@ impl Node {
         hops: u8,
         own: Error,
     ) -> Result<Response> {
-        let (route, is_aimed) = self.route_for(&request);
-        let route: Vec<NodeId> = route.into_iter().filter(|&id| id != self.id).take(FORWARDS).collect();
+        let ((mut route, is_aimed), topology) = (self.route_for(&request), self.topology());
+        let mut tried = BTreeMap::new();
+        route.retain(|&id| {
+            let region = tried.entry(&topology.layout().node(id).region).or_insert(0);
+            *region += usize::from(id != self.id);
+            id != self.id && *region <= FORWARDS
+        });
         let is_quick = matches!(
             request.call,
             Call::Read { .. } | Call::Submit(_) | Call::Welcome | Call::Authors { .. }

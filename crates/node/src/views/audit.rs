@@ -1,6 +1,7 @@
 //! Self-audit: regions compare their digests at a common cut, and sampled files are replayed in full.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -20,22 +21,19 @@ const SAMPLE_PATCHES: usize = 20_000;
 const LEAST_PAUSE: Duration = Duration::from_millis(500);
 /// An audit rests this many times as long as it works.
 const AUDIT_REST: u32 = 3;
+/// Views hash ahead until a round of that is this short, which leaves few files to hash at the cut.
+const SHORT_ROUND: Duration = Duration::from_secs(20);
+const MOST_ROUNDS: usize = 5;
 
 impl LiveView {
     /// Hashes the files that have changed, at a pace that leaves requests their time.
     pub async fn hash_ahead(&self) -> Result<()> {
-        // Other nodes may set out to audit meanwhile. They wait for this one's work, and add none.
-        let Ok(_turn) = self.hashing_ahead.try_acquire() else {
-            drop(self.hashing_ahead.acquire().await);
-            return Ok(());
-        };
-        // The second round is for the files that changed during the first.
-        for _ in 0..2 {
-            for files in self.slowly(|view| view.unhashed()).await? {
-                let began = Instant::now();
-                self.gently(move |view| view.hash_ahead(&files)).await?;
-                sleep(AUDIT_REST * began.elapsed()).await;
-            }
+        self.was_audited.store(true, Relaxed);
+        let _one_at_a_time = self.hashing_ahead.acquire().await;
+        for files in self.slowly(|view| view.unhashed()).await? {
+            let began = Instant::now();
+            self.gently(move |view| view.hash_ahead(&files)).await?;
+            sleep(AUDIT_REST * began.elapsed()).await;
         }
         Ok(())
     }
@@ -59,14 +57,22 @@ impl Node {
                     self.vitals.sampled_files.add(1);
                 }
             }
-            let now = || self.views.any().and_then(|live| live.view.now());
-            let is_due =
-                || self.vitals.audits.get() == audits && now().is_ok_and(|it| compared != Some(it.token));
-            if is_due() {
-                self.hash_ahead().await;
+            let Ok(live) = self.views.any() else { continue };
+            // A second digest would wait for the first, and its cut would be old and costly by then.
+            let is_under_way = live.was_audited.swap(false, Relaxed);
+            if is_under_way
+                || self.vitals.audits.get() != audits
+                || live.view.now().is_ok_and(|it| compared == Some(it.token))
+            {
+                continue;
             }
-            if is_due()
-                && let Ok(moment) = now()
+            drop(live);
+            self.hash_ahead().await;
+            let now = self.views.any().and_then(|live| {
+                live.was_audited.store(false, Relaxed);
+                live.view.now()
+            });
+            if let Ok(moment) = now
                 && (self.agrees_with_leader(&moment.token).await || self.compare(&moment.token).await)
             {
                 compared = Some(moment.token);
@@ -78,11 +84,18 @@ impl Node {
     async fn hash_ahead(self: &Arc<Self>) {
         let topology = self.topology();
         let nodes = topology.leader().map_or_else(|| topology.principals().collect(), |it| vec![self.id, it]);
-        let calls = nodes.into_iter().map(async |id| {
-            let (shards, question) = (topology.layout().node(id).shards, Question::HashAhead);
-            self.call::<Part>(id, &PeerCall::Part { shards, token: Token::default(), question }).await
-        });
-        join_all(calls).await;
+        // While one is slow, the others' files change again.
+        for _ in 0..MOST_ROUNDS {
+            let (began, question) = (Instant::now(), Question::HashAhead);
+            let calls = nodes.iter().map(async |&id| {
+                let (shards, question) = (topology.layout().node(id).shards, question.clone());
+                self.call::<Part>(id, &PeerCall::Part { shards, token: Token::default(), question }).await
+            });
+            join_all(calls).await;
+            if began.elapsed() < SHORT_ROUND {
+                return;
+            }
+        }
     }
 
     /// The sums of those `nodes` that answer.

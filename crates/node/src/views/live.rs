@@ -44,6 +44,8 @@ pub struct LiveView {
     pub exact_lists: Semaphore,
     pub digests: Semaphore,
     pub(super) hashing_ahead: Semaphore,
+    /// Whether an audit has asked for that since this node last considered one of its own.
+    pub was_audited: AtomicBool,
     pub polls: Semaphore,
     pub loads: Semaphore,
     pub(super) is_ready: AtomicBool,
@@ -68,6 +70,7 @@ impl LiveView {
             exact_lists: Semaphore::new(1),
             digests: Semaphore::new(1),
             hashing_ahead: Semaphore::new(1),
+            was_audited: AtomicBool::new(false),
             polls: Semaphore::new(2),
             loads: Semaphore::new(LOADS),
             lanes: std::array::from_fn(|_| Semaphore::new(2)),

@@ -140,6 +140,7 @@ pub async fn digest(Caller(client): Caller) -> Answer<Digests> {
 pub struct NodeStatus {
     /// Its place in `/v1/welcome`'s `nodes`.
     node: u16,
+    name: String,
     /// `ready`, `recovering`, `starting` or `unreachable`.
     #[schema(value_type = String)]
     health: Health,
@@ -152,12 +153,12 @@ pub struct NodeStatus {
 /// The health of every node, as far as this one can tell.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Vec<NodeStatus>)))]
 pub async fn status(Caller(client): Caller) -> Answer<Vec<NodeStatus>> {
-    let describe = |ogv_core::api::NodeStatus { node, health, lag, alarms, metrics, .. }| NodeStatus {
-        node: node.0,
-        health,
-        lag,
-        alarms,
-        metrics,
+    let (statuses, layout) = (client.status().await?, client.cluster().layout());
+    let layout = &layout.layout;
+    let listed = Vec::from_iter(layout.ids().filter(|&id| !layout.node(id).is_removed()));
+    let describe = |ogv_core::api::NodeStatus { node, health, lag, alarms, metrics, .. }| {
+        let (place, name) = (listed.binary_search(&node).ok()? as u16, layout.node(node).name.clone());
+        Some(NodeStatus { node: place, name, health, lag, alarms, metrics })
     };
-    Ok(Json(client.status().await?.into_iter().map(describe).collect()))
+    Ok(Json(statuses.into_iter().filter_map(describe).collect()))
 }

@@ -18,7 +18,9 @@ def main(picture: str, runs: list[str]) -> None:
         timeline = json.loads(Path(path).read_text())["timeline"]
         for panel, field in zip(panels, PANELS, strict=True):
             # A zero is an interval in which nothing ended, or no list of conflicts came back.
-            points = [(step["second"], step[field]) for step in timeline if step[field] and step["landed_per_s"]]
+            points = [
+                (step["second"], step[field]) for step in timeline if step[field] and step["landed_per_s"]
+            ]
             panel.plot(*zip(*points, strict=True), label=label, linewidth=1)
     for panel, (field, title) in zip(panels, PANELS.items(), strict=True):
         panel.set(ylabel=title, yscale="linear" if field == "landed_per_s" else "log")

@@ -16,5 +16,9 @@ Neither run was profiled. Two things in the design count against it:
 - Packs and feeds are spaced by a sixteenth of the time that a save takes. Without a round trip there is almost no spacing, so the nodes
   send more and smaller messages, and they were already at 70% or more. Spacing should follow the load instead.
 
+With spacing by the number of groups, and 10, 8 and 6 machines, `regional` had a median of 25 ms to acknowledge, and p99s of 397, 161 and 408 ms at `5311e85`.
+Two of those regions each had a machine that lost 39% of its time to its host. The queues in busy nodes set the tail, and not the round trip, so
+`regional` buys a lower median and little else at this load.
+
 `regional` also keeps writing through a cut, and pays at the heal: on an overloaded cluster of 12 machines, a 60 s cut ended with 255,000
 conflicts open, against 40,000 with `global`.

@@ -110,17 +110,17 @@ class Cluster:
         while any(thread_states(self.nodes[name]["pid"]) - set("TZ") for name in names):
             time.sleep(0.01)
 
-    def copy_disk(self, name: str) -> None:
+    def copy_disk(self, name: str, label: str = "old") -> None:
         self.pause([name])
-        shutil.copytree(self.nodes[name]["dir"], self.scratch / f"old-{name}")
+        shutil.copytree(self.nodes[name]["dir"], self.scratch / f"{label}-{name}")
         self.send([name], signal.SIGCONT)
 
     def wipe(self, name: str) -> None:
         shutil.rmtree(self.nodes[name]["dir"])
 
-    def roll_back(self, name: str) -> None:
+    def roll_back(self, name: str, label: str = "old") -> None:
         self.wipe(name)
-        (self.scratch / f"old-{name}").rename(self.nodes[name]["dir"])
+        (self.scratch / f"{label}-{name}").rename(self.nodes[name]["dir"])
 
     def corrupt(self, name: str, part: str, rng: random.Random) -> list[str]:
         """Flips bytes in, or cuts short, a few files beneath `part`. Says what it did."""

@@ -21,6 +21,7 @@ class Faults:
     def __init__(self, cluster: Cluster, probe: Probe, seed: int) -> None:
         self.cluster, self.probe, self.rng = cluster, probe, random.Random(seed)
         self.layouts = Layouts(cluster, probe.project, self.rng)
+        self._shelved = self._shelve()
 
     @property
     def names(self) -> list[str]:
@@ -161,6 +162,19 @@ class Faults:
             self.cluster.roll_back(name)
         return {"nodes": names}
 
+    def roll_back_far(self) -> Json:
+        """To a copy from before the faults and layouts since the last time."""
+        self.cluster.kill(names := self._shelved)
+        for name in names:
+            self.cluster.roll_back(name, "shelved")
+        self._shelved = self._shelve()
+        return {"nodes": names}
+
+    def _shelve(self) -> list[str]:
+        for name in (names := self._seats(1)):
+            self.cluster.copy_disk(name, "shelved")
+        return names
+
     def corrupt(self, part: str) -> Json:
         self.cluster.kill(names := self._victims())
         return {"nodes": names, "damage": [self.cluster.corrupt(name, part, self.rng) for name in names]}
@@ -185,6 +199,7 @@ KINDS: dict[str, Callable[[Faults], Json]] = {
     "pause": Faults.pause,
     "wipe": Faults.wipe,
     "roll-back": Faults.roll_back,
+    "roll-back-far": Faults.roll_back_far,
     "corrupt-packs": lambda faults: faults.corrupt("packs"),
     "corrupt-views": lambda faults: faults.corrupt("views"),
     "kill-all": Faults.kill_all,

@@ -1,4 +1,4 @@
-"""Changes of layout under load. Each may meet a crash half-way, and must finish when it is run again."""
+"""Changes of layout under load. Each may meet a crash or a lost disk half-way, and must finish when it is run again."""
 
 import random
 import time
@@ -68,6 +68,8 @@ class Layouts:
             first = pool.submit(cluster.command, *command)
             time.sleep(self.rng.random())
             cluster.kill(names)
+            for name in (wiped := names * self.rng.choice((0, 1))):
+                cluster.wipe(name)
             cluster.restart()
             try:
                 first.result()
@@ -76,4 +78,4 @@ class Layouts:
                     raise
                 cluster.command(*command)
         cluster.refresh()
-        return {"nodes": names, "options": options}
+        return {"nodes": names, "options": options, "wiped": wiped}

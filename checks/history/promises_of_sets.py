@@ -209,11 +209,17 @@ def sound_disks_stay_sound(history: History) -> Found:
         for name in rebuilt - damaged({"end": math.inf}):
             yield violation(f"{name} threw away a view that nothing had damaged", survey)
     for welcome, status in zip(history.calls("welcome"), reversed(history.calls("status")), strict=False):
+        names = dict(enumerate(node["name"] for node in welcome["answer"]["nodes"]))
         for node in status["answer"]:
-            if node["alarms"] and (name := welcome["answer"]["nodes"][node["node"]]["name"]) not in damaged(
-                status
-            ):
+            if node["alarms"] and (name := names.get(node["node"])) not in damaged(status):
                 yield violation(f"nothing damaged {name}, and it ends with {node['alarms']}", status)
+
+
+def status_names_every_node(history: History) -> Found:
+    for welcome, status in zip(history.calls("welcome"), reversed(history.calls("status")), strict=False):
+        places = sorted(node["node"] for node in status["answer"])
+        if places != list(range(count := len(welcome["answer"]["nodes"]))):
+            yield violation(f"the status of {count} nodes gives their places as {places}", status, welcome)
 
 
 def serves_through_faults(history: History) -> Found:

@@ -25,6 +25,7 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     sets.reads_repeat,
     sets.same_digests,
     sets.sound_disks_stay_sound,
+    sets.status_names_every_node,
     sets.serves_through_faults,
     sets.outsiders_stay_out,
     sets.tags_and_keys_last,
@@ -73,6 +74,7 @@ def coverage(history: History) -> Json:
         "digests": len(history.calls("digest")),
         "unconfirmed writes": dict(Counter(error["code"] for error in refusals)),
         "highest toll": max((node["toll_seconds"] for node in nodes), default=0),
+        "audits": max((node["audits_total"] for node in nodes), default=0),
         "followers fed": len({node["name"] for node in nodes if node["relayed_slices_total"]}),
         "faults": dict(Counter(fault["kind"] for fault in history.events("fault"))),
     }

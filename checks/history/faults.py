@@ -136,6 +136,23 @@ class Faults:
         self.cluster.pause(names := self._victims())
         return self._without(names)
 
+    def lose_region(self) -> Json:
+        """With global placement its disks go too. So does a seatless node elsewhere, with its followers."""
+        cluster, nodes = self.cluster, self.cluster.nodes
+        region = nodes[self.rng.choice(self.names)]["region"]
+        names = [name for name in self.names if nodes[name]["region"] == region]
+        cluster.kill(names)
+        if cluster.placement == "regional":
+            return {**self._without(names), "no_majority": []}
+        for name in names:
+            cluster.wipe(name)
+        if seatless := [name for name in self.names if name not in names and nodes[name]["group"] is None]:
+            leader = nodes[chosen := self.rng.choice(seatless)]["follows"] or chosen
+            chain = [name for name in seatless if leader in (name, nodes[name]["follows"])]
+            cluster.kill(chain)
+            names += chain
+        return self._without(names)
+
     def kill_all(self) -> Json:
         self.cluster.kill(self.names)
         return {"nodes": self.names}
@@ -202,6 +219,7 @@ KINDS: dict[str, Callable[[Faults], Json]] = {
     "roll-back-far": Faults.roll_back_far,
     "corrupt-packs": lambda faults: faults.corrupt("packs"),
     "corrupt-views": lambda faults: faults.corrupt("views"),
+    "lose-region": Faults.lose_region,
     "kill-all": Faults.kill_all,
     "no-majority": Faults.no_majority,
     "cut-then-wipe": Faults.cut_then_wipe,

@@ -20,9 +20,9 @@ class Probe:
         node, recorder = [self.rng.choice(urls)], self.api.target.recorder
         start, refusal = recorder.now(), None
         try:
-            for _ in range(5 * reads):
-                file = self.project.ids[self.project.pick(self.rng, "shared")]
-                self.api.insist(node, "file", {"file": file}, None, PATIENCE_S)
+            for path, file in self.project.ids.items():
+                if reads and "/shared/" in path:
+                    self.api.insist(node, "file", {"file": file}, None, PATIENCE_S)
             if writes:
                 # The second is drafted after the first, so the node's view has to go on too.
                 self._create(node, self._create(node, None))

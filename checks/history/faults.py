@@ -116,16 +116,18 @@ class Faults:
         return {**fault, "serving": {"urls": rest, "reads": False, "writes": True}}
 
     def behead(self) -> Json:
-        """Stops a node with the most followers, and perhaps its deputy too."""
+        """Stops a node with the most followers, and perhaps some or all of those."""
         nodes, followers = self.cluster.nodes, {name: [name] for name in self.names}
         for name, node in nodes.items():
             followers.get(node["follows"], []).append(name)
         most = max(map(len, followers.values()))
         chain = self.rng.choice([chain for chain in followers.values() if len(chain) == most])
-        names = chain[: self.rng.randint(1, 2 if most > 2 else 1)]
+        names = chain[: self.rng.randint(1, most)]
         self.rng.choice((self.cluster.kill, self.cluster.pause))(names)
         fault = self._without(names)
-        fault["serving"]["urls"] = self._urls(chain[len(names) :]) or fault["serving"]["urls"]
+        near = [name for name in self.names if nodes[name]["region"] == nodes[chain[0]]["region"]]
+        askers = chain[len(names) :] or [name for name in near if name not in names]
+        fault["serving"]["urls"] = self._urls(askers) or fault["serving"]["urls"]
         return fault
 
     def kill(self) -> Json:

@@ -8,6 +8,8 @@ from .agent import creation, record_draft
 from .project import Project
 
 PATIENCE_S = 30
+FILES = 100
+"""Enough to meet nearly every node's share, when a region has 32."""
 
 
 class Probe:
@@ -20,9 +22,9 @@ class Probe:
         node, recorder = [self.rng.choice(urls)], self.api.target.recorder
         start, refusal = recorder.now(), None
         try:
-            for path, file in self.project.ids.items():
-                if reads and "/shared/" in path:
-                    self.api.insist(node, "file", {"file": file}, None, PATIENCE_S)
+            files = list(self.project.ids.values())
+            for file in self.rng.sample(files, min(len(files), FILES)) if reads else ():
+                self.api.insist(node, "file", {"file": file}, None, PATIENCE_S)
             if writes:
                 # The second is drafted after the first, so the node's view has to go on too.
                 self._create(node, self._create(node, None))

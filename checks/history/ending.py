@@ -38,6 +38,8 @@ class Ending:
         self.shell.run("verify", "--every-region", "--at", token, timeout=120)
         self._read_everything(token)
         self._ask("welcome", {})  # For the names of the nodes.
+        for url in self.target.urls:
+            self._ask("status", {}, url)
 
     def _ask(self, call: str, query: Json, url: str | None = None) -> Any:
         return self.api.insist([url] if url else self.target.urls, call, query, None, self.run.patience)

@@ -85,3 +85,40 @@ operations. Two of them test nothing in this mode, as the checker is not told of
 
 It was repeated after the last fixes, at `bb88b90`, for 70 s beside `ogv bench --rate 1000`, with four power losses (three at once, on one group), a wiped disk,
 a pause, a one-way partition and a 15 s cut. All 22 checks passed, on 14,230 calls and 2,376 operations.
+
+## Layouts, followers and overload
+
+Reading the manual afresh after the work on speed gave five more checks and eight more faults: changes of layout, lost regions, disks from long ago, and leaders
+that stop with their followers.
+
+**Faults that others inject.** Two checks need to know when the faults were. We considered inferring that from the nodes' status, and did not build it: a
+node that wrongly thinks itself cut off would excuse its own stale answer. The checker takes a list of faults with their times instead, and uses the status only to see when
+a recovery ended. In a trial on four local nodes with one cut, the two checks went from no cases to 17 and 226. A check with no case now says `idle`, not `ok`.
+
+**Service during a fault** had no check, since a limit on time fails on a busy machine. Now the fault is held until a probe has been served, with 30 s for each call.
+
+| Found | Seed, build | Outcome |
+|---|---|---|
+| With a leader and its follower frozen, a file got 503 for 30 s although a whole region was up. The shard's former holders used up the four tries of a forwarded call. | 51113, `e49e9ff` | Fixed. By hand, 7 of 242 files failed before, and none after. |
+| After a removal, `/v1/status` and `/v1/welcome` numbered the nodes differently, so an alarm seemed to be another node's. | 51112, `e49e9ff` | The first fix numbered them by a layout that the node had cached. Seed 62003 failed again, and added nodes were left out too. |
+| `/v1/latest` twice lacked an acknowledged operation, in 447 cases, with no cut and every majority up. Three runs shared eight cores, and the calls took 2.5 s and 0.75 s. | 51128, `9f58a32` | Open. It fits the 600 ms after which a node stops waiting for a group, which the manual allows, but the answer does not say that it is partial. The check was not loosened. |
+
+We first thought that the 503 needed no followers. A trial by hand showed that it did. Random runs aimed at it missed it four times, so the probe now reads 100 files and not 5,
+and still needs luck.
+
+One release build of `dee3104`, on new seeds, with several runs side by side on one 32-core machine:
+
+| Seed | Cluster | Faults | Calls | Broken |
+|---|---|---|---|---|
+| 62001 | 3 nodes, global | 29 | 114,334 | |
+| 62002 | 9, global, with round trips | 28 | 71,764 | |
+| 62003 | 12, regional, with round trips | 27 | 84,742 | The status's numbers |
+| 62004, 62008 | 68, global, with 34 followers | 51 | 161,386 | |
+| 62005 | 3, global, overloaded: tolls up to 6.3 s | 10 | 10,505 | |
+| 62006 | 18, regional | 23 | 86,284 | |
+| 62007 | 9, regional, overloaded: tolls up to 2.9 s | 8 | 17,342 | |
+| 62009 | 3, global, growing and shrinking | 4 | 14,494 | |
+| 62011 | 6, global, with round trips and `--bench 3000` | 12 | 60,275 | |
+
+The simulator kept the promises on 20,000 seeds from 905100000 and 30,000 from 905200000. The second implementation gave the same four digests as `verify` on the bundles of 62002 and 62004,
+which had 990 and 1,481 open edits. All 30 planted bugs were caught, at `e49e9ff`. There, a run of 35 minutes with 322 cuts and pauses saw two audits, and no view was thrown away.

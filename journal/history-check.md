@@ -110,6 +110,7 @@ One release build of `dee3104`, on new seeds, with several runs side by side on 
 
 | Seed | Cluster | Faults | Calls | Broken |
 |---|---|---|---|---|
+| 62000 | 9, global, 21 minutes of cuts and pauses, with one audit | 191 | 106,459 | |
 | 62001 | 3 nodes, global | 29 | 114,334 | |
 | 62002 | 9, global, with round trips | 28 | 71,764 | |
 | 62003 | 12, regional, with round trips | 27 | 84,742 | The status's numbers |

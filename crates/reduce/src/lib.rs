@@ -17,7 +17,7 @@ pub use archive::{Archive, MemoryArchive};
 pub use claim::{Claim, best, rival};
 pub use file::FileState;
 pub use repository::Repository;
-pub use track::{CHECKPOINT_FORMAT, Checkpoint, Track};
+pub use track::{CHECKPOINT_FORMAT, Checkpoint, Recent, Track};
 
 /// The bytes that one operation may copy into one file, shared equally by its edits that have hunks.
 /// An edit that copies more is malformed.

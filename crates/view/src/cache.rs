@@ -1,6 +1,5 @@
 //! Reduced files in memory, each under its own lock.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -16,9 +15,8 @@ use crate::chain::{Chain, Reduced, TrackId};
 use crate::files::FileIx;
 use crate::read::Snapshot;
 
-/// A busy file's state is kept every so many patches, up to so many states.
-const PATCHES_PER_STATE: u32 = 256;
-const RECENT_STATES: usize = 16;
+/// A spare state that is further behind than this many patches is not worth catching up.
+const SPARE_PATCHES: u32 = 256;
 /// Copying a content of this weight takes as long as adding some tens of patches.
 const LARGE: usize = 256 << 10;
 
@@ -27,33 +25,14 @@ const LARGE: usize = 256 << 10;
 pub struct Loaded {
     pub names: Arc<Reduced>,
     pub content: Arc<Reduced>,
-    /// Earlier states of the content, oldest first. A read that spans shards is always a moment behind a
-    /// busy file, and would otherwise start from its checkpoint.
-    recent: VecDeque<Arc<Reduced>>,
-    /// [`Reduced::added`] when a state was last kept.
-    kept_at: u32,
     /// A large content as it was when a reader last had it in use. See [`Loaded::step_around_readers`].
     spare: Option<Arc<Reduced>>,
 }
 
 impl Loaded {
-    /// The newest kept content with no link from `offset` on.
-    pub fn content_before(&self, offset: u64) -> Option<Arc<Reduced>> {
-        self.recent.iter().chain([&self.content]).rfind(|state| state.through < offset).cloned()
-    }
-
-    /// Forgets the states that only a read from before `offset` could use.
+    /// Forgets a spare state that has not been used since the log ended at `offset`.
     pub fn forget_before(&mut self, offset: u64) {
         self.spare.take_if(|spare| spare.through < offset);
-        while self.recent.pop_front_if(|state| state.through < offset).is_some() {}
-    }
-
-    fn keep_state(&mut self) {
-        if self.content.added.wrapping_sub(self.kept_at) >= PATCHES_PER_STATE {
-            self.kept_at = self.content.added;
-            self.recent.push_back(self.content.clone());
-            self.recent.drain(..self.recent.len().saturating_sub(RECENT_STATES));
-        }
     }
 
     /// A content that is being read cannot move on. Two that take turns, each adding every patch, cost less
@@ -61,7 +40,7 @@ impl Loaded {
     fn step_around_readers(&mut self) {
         let content = &mut self.content;
         if Arc::strong_count(content) > 1 && content.track.weight() >= LARGE {
-            let is_near = |spare: &Arc<Reduced>| content.added.wrapping_sub(spare.added) < PATCHES_PER_STATE;
+            let is_near = |spare: &Arc<Reduced>| content.added.wrapping_sub(spare.added) < SPARE_PATCHES;
             let free = self.spare.take().filter(|it| Arc::strong_count(it) == 1 && it.head == content.head);
             let next = free.filter(is_near).unwrap_or_else(|| content.clone());
             self.spare = Some(std::mem::replace(content, next));
@@ -69,7 +48,7 @@ impl Loaded {
     }
 
     fn weight(&self) -> usize {
-        let tracks = [&self.names, &self.content].into_iter().chain(&self.recent).chain(&self.spare);
+        let tracks = [&self.names, &self.content].into_iter().chain(&self.spare);
         tracks.map(|reduced| size_of::<Reduced>() + reduced.track.weight()).sum()
     }
 }
@@ -123,7 +102,6 @@ impl View {
         let (names, content) = (&snapshot.names, &snapshot.content);
         let update = |reduced, (id, chain): &(TrackId, Chain)| self.update(reduced, *id, chain);
         if let Some(old) = loaded {
-            old.keep_state();
             if old.content.through != content.1.tail {
                 old.step_around_readers();
             }
@@ -131,14 +109,7 @@ impl View {
             updated.inspect_err(|_| *loaded = None)?;
         } else {
             let (names, content) = (self.reduce(names.0, &names.1)?, self.reduce(content.0, &content.1)?);
-            let kept_at = content.added;
-            *loaded = Some(Loaded {
-                names: names.into(),
-                content: content.into(),
-                recent: VecDeque::new(),
-                kept_at,
-                spare: None,
-            });
+            *loaded = Some(Loaded { names: names.into(), content: content.into(), spare: None });
         }
         Ok(loaded.as_mut().expect("it was just loaded"))
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use ogv_core::{FileId, Patch, Position, Result, TrackKind};
-use ogv_reduce::Track;
+use ogv_reduce::{Recent, Track};
 use serde::{Deserialize, Serialize};
 
 use crate::feed::PatchBytes;
@@ -19,6 +19,10 @@ use crate::{Moment, View};
 const PATCH_BYTES_PER_HEAD_BYTE: u32 = 3;
 /// Past this many, a read at a past cut would replay for too long, and it waits only for twice its size.
 const MANY_PATCHES: u32 = 1024;
+/// A rewind takes back at most this many links, and one more for so many bytes of the track's checkpoint. That
+/// is about half of the links between two checkpoints.
+const LEAST_REWIND: usize = 12;
+const HEAD_BYTES_PER_REWOUND_LINK: u32 = 256;
 const PATCHES_PER_BATCH: usize = 4096;
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -175,6 +179,26 @@ impl View {
             reduced.track.rest();
         }
         Ok(())
+    }
+
+    /// The track as it was at `moment`, given one that has all of `chain`. A few links are taken back out, which
+    /// reads far less of the log than starting from a checkpoint.
+    pub(crate) fn rewind(&self, now: Arc<Reduced>, chain: &Chain, moment: &Moment) -> Result<Arc<Reduced>> {
+        let most = LEAST_REWIND + (chain.head_bytes / HEAD_BYTES_PER_REWOUND_LINK) as usize;
+        let links = self.links(chain.tail, moment.lower).take(most + 1).map(|link| {
+            link.map(|(locator, link)| Recent { locator, stays: moment.cut.contains(link.position) })
+        });
+        let links = links.collect::<Result<Vec<_>>>()?;
+        if links.len() <= most {
+            let recent = Vec::from_iter(links.into_iter().rev().skip_while(|link| link.stays));
+            if recent.is_empty() {
+                return Ok(now);
+            }
+            if let Some(track) = now.track.rewound(&recent, &self.archive(&now))? {
+                return Ok(Arc::new(Reduced { track, ..*now }));
+            }
+        }
+        self.reduce_at(now.id, chain, moment).map(Arc::new)
     }
 
     /// The track with those links of `chain` that are in `moment`: from the newest checkpoint inside it,

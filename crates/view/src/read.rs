@@ -1,6 +1,5 @@
 //! Reading one file, through a cache of reduced files.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::{Content, Target};
@@ -167,15 +166,19 @@ impl View {
             drop(loaded);
             return look(&names, &content, Some(snapshot.touched()));
         }
-        let recent = loaded.as_ref().and_then(|loaded| loaded.content_before(moment.lower));
+        if loaded.is_none() {
+            drop(loaded);
+            let past = |(id, chain): &(TrackId, Chain)| self.reduce_at(*id, chain, moment);
+            return look(&past(names)?, &past(content)?, None);
+        }
+        let current = self.catch_up(&mut loaded, snapshot)?;
+        let (names_now, content_now) = (current.names.clone(), current.content.clone());
         drop(loaded);
-        let past = match recent.map(Arc::unwrap_or_clone) {
-            Some(mut past) => {
-                self.advance(&mut past, content.1.tail, |at| moment.cut.contains(at)).map(|()| past)
-            }
-            None => self.reduce_at(content.0, &content.1, moment),
-        };
-        look(&self.reduce_at(names.0, &names.1, moment)?, &past?, None)
+        look(
+            &*self.rewind(names_now, &names.1, moment)?,
+            &*self.rewind(content_now, &content.1, moment)?,
+            None,
+        )
     }
 
     /// The bytes of a file.

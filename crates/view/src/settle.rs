@@ -10,7 +10,7 @@ use crate::cache::{Cached, Loaded};
 use crate::chain::{Chain, Reduced};
 use crate::files::FileIx;
 
-/// How far back a file's earlier states are kept in memory.
+/// For how long a file's spare state is kept unused.
 const RECENT_MARKS: usize = 16;
 
 impl View {

@@ -13,7 +13,7 @@ use ogv_core::{
 use super::Reading;
 use super::reader::{Reader, Sources};
 use crate::track::ledger::Status;
-use crate::track::record::{CREATE, Ref, right_of};
+use crate::track::record::{CREATE, Ref, Standing, right_of};
 use crate::track::{Filed, Lookup, conflict_id};
 
 /// One answer lists no further conflict once it has this many contenders.
@@ -221,8 +221,11 @@ impl Reading<'_> {
 }
 
 impl Reader<'_> {
-    fn edits_of(&self, op: OpId) -> Result<core::ops::Range<Ref>> {
-        Ok(self.track.records.group(op, self.archive)?.map_or(0..0, |group| group.edits))
+    fn edits_of(&mut self, op: OpId) -> Result<core::ops::Range<Ref>> {
+        Ok(match self.track.records.group(op, self.archive)? {
+            Some(group) if self.record(group.edits.start)?.standing != Standing::Withdrawn => group.edits,
+            _ => 0..0,
+        })
     }
 
     fn contended(&mut self, id: ConflictId) -> Result<Option<Found>> {

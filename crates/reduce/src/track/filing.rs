@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use ogv_core::{ConflictId, ConflictKind, EditId, FileId, Result, TrackKind};
 
 use super::ledger::{Entry, Filing, Status};
-use super::record::{RIGHT, Record, Ref, Shape};
+use super::record::{RIGHT, Record, Ref, Shape, Standing};
 use super::work::Work;
 use super::{Filed, Lookup};
 
@@ -58,7 +58,7 @@ impl Work<'_> {
     }
 
     fn status(&mut self, record: &Record) -> Result<Status> {
-        if record.applied() || record.settled_by.is_some() {
+        if record.applied() || record.settled_by.is_some() || record.standing == Standing::Withdrawn {
             return Ok(Status::Closed);
         }
         let Some(&first) = record.shape.spends.first() else {

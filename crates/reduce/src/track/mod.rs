@@ -8,6 +8,7 @@ mod place;
 pub(crate) mod pool;
 pub(crate) mod record;
 mod records;
+mod rewind;
 pub(crate) mod runs;
 mod spending;
 mod work;
@@ -23,13 +24,14 @@ use ledger::Ledger;
 use pool::Pool;
 use record::{CREATE, RIGHT, Record, Ref, right_of};
 use records::Records;
+pub use rewind::Recent;
 use runs::{Run, Runs};
 use work::Work;
 
 use crate::{Archive, Claim, Set};
 
 /// The version of heads and spilled records. They are caches: discard those of any other version.
-pub const CHECKPOINT_FORMAT: u32 = 2;
+pub const CHECKPOINT_FORMAT: u32 = 3;
 
 /// A track as bytes. Store `spilled` in its archive before using the track again.
 #[derive(Clone, Debug)]

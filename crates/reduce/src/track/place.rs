@@ -110,6 +110,19 @@ impl Work<'_> {
         Ok(())
     }
 
+    /// Those that `witness` held need another look, now that it has left the tree.
+    pub fn release(&mut self, witness: Ref) -> Result<()> {
+        for held in core::mem::take(&mut self.change(witness)?.holds) {
+            if self.load(held)?.standing == Standing::Behind(witness) {
+                let record = self.change(held)?;
+                record.standing = Standing::Unplaced;
+                let rank = record.header.rank();
+                self.unplaced.push((rank, held));
+            }
+        }
+        Ok(())
+    }
+
     fn give_up(&mut self, edit: Ref) -> Result<()> {
         self.change(edit)?.standing = Standing::Contradictory;
         Ok(())
@@ -135,14 +148,7 @@ impl Work<'_> {
         for each in going.into_iter().rev() {
             self.unapply(each)?;
             self.hold(each, edit)?;
-            for held in core::mem::take(&mut self.change(each)?.holds) {
-                if self.load(held)?.standing == Standing::Behind(each) {
-                    let record = self.change(held)?;
-                    record.standing = Standing::Unplaced;
-                    let rank = record.header.rank();
-                    self.unplaced.push((rank, held));
-                }
-            }
+            self.release(each)?;
         }
         coming.sort_unstable();
         coming.into_iter().try_for_each(|each| self.apply(each))

@@ -57,6 +57,8 @@ pub struct Record {
     pub holds: Vec<Ref>,
     /// Every drop that settles it, applied or not. They are open while it is applied.
     pub dropped_by: Vec<Ref>,
+    /// How many edits earlier the one came that was strongest until this arrived.
+    pub past_deepest: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +71,8 @@ pub enum Standing {
     /// With all that it needs, it spends a slot twice. Not every such edit is found out.
     Contradictory,
     Malformed,
+    /// As if it had never come. Only in a track that has been rewound.
+    Withdrawn,
 }
 
 /// Empty for a malformed edit.
@@ -144,11 +148,11 @@ impl Hunk {
 }
 
 impl Record {
-    pub fn new(header: Header, shape: Option<Shape>) -> Self {
+    pub fn new(header: Header, shape: Option<Shape>, past_deepest: u32) -> Self {
         let standing = if shape.is_some() { Standing::Unplaced } else { Standing::Malformed };
         let (spent, kept_by, holds, dropped_by) = Default::default();
         let shape = shape.unwrap_or_default();
-        Self { header, shape, standing, spent, settled_by: None, kept_by, holds, dropped_by }
+        Self { header, shape, standing, spent, settled_by: None, kept_by, holds, dropped_by, past_deepest }
     }
 
     pub fn id(&self) -> EditId {

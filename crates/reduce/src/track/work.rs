@@ -89,10 +89,8 @@ impl<'a> Work<'a> {
             let source = source_of(patch, *index, receipt);
             let header = Header { source, depth, decides, siblings: siblings.clone(), locator };
             let (rank, malformed) = (header.rank(), shape.is_none());
-            self.track.records.push(Record::new(header, shape));
-            if rank > self.track.records.header(self.track.deepest, self.archive)?.rank() {
-                self.track.deepest = own;
-            }
+            self.track.records.push(Record::new(header, shape, own - self.track.deepest));
+            self.consider_deepest(own)?;
             if malformed {
                 self.touched.insert(own);
             } else if self.is_uncontested(own)? {
@@ -101,6 +99,14 @@ impl<'a> Work<'a> {
                 self.touched.insert(own);
                 self.unplaced.push((rank, own));
             }
+        }
+        Ok(())
+    }
+
+    pub fn consider_deepest(&mut self, edit: Ref) -> Result<()> {
+        let rank = |edit| self.track.records.header(edit, self.archive).map(|header| header.rank());
+        if rank(edit)? > rank(self.track.deepest)? {
+            self.track.deepest = edit;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ogv_core::api::Target;
 use ogv_core::*;
 use ogv_reduce::plain::Replay;
-use ogv_reduce::{FileState, MemoryArchive, Repository, Track};
+use ogv_reduce::{FileState, MemoryArchive, Recent, Repository, Track};
 use rand::prelude::*;
 
 use crate::world::{World, everything, shuffled, singly};
@@ -86,6 +86,78 @@ fn batches_with_repeats_and_checkpoints_equal_the_definition() {
             );
         }
     }
+}
+
+#[test]
+fn a_rewound_track_equals_one_that_never_had_the_patches() {
+    let (mut rewound, mut refused) = (0, 0);
+    for seed in seeds(400) {
+        let (world, mut rng) = (World::new(seed), StdRng::seed_from_u64(seed));
+        let (file, order) = (world.files()[0], shuffled(&world.log, &mut rng));
+        let repeats = Vec::from_iter((0..order.len()).map(|at| order[rng.gen_range(0..=at)]));
+        let log =
+            order.iter().zip(&repeats).flat_map(|(&new, &old)| [Some(new), rng.gen_bool(0.1).then_some(old)]);
+        let log = Vec::from_iter(log.flatten());
+        let whole = tracks_of(file, log.iter().map(|&signed| (signed, true)), &mut rng);
+        for _ in 0..6 {
+            let (from, chance, mut kept) = (rng.gen_range(0..log.len()), rng.r#gen::<f64>(), BTreeSet::new());
+            let known = BTreeSet::from_iter(log.iter().map(|signed| signed.id));
+            let stays = Vec::from_iter(log.iter().enumerate().map(|(at, signed)| {
+                let may_stay = signed.op.parents.iter().all(|op| kept.contains(op) || !known.contains(op));
+                let stays = may_stay && (at < from || rng.gen_bool(chance));
+                kept.extend(stays.then_some(signed.id));
+                stays
+            }));
+            let recent = (0..).zip(&stays).map(|(locator, &stays)| Recent { locator, stays });
+            let recent = recent.filter(|it| log[it.locator as usize].patches().contains_key(&file));
+            let recent = Vec::from_iter(recent.skip_while(|it| it.stays));
+            let [Some(names), Some(content)] =
+                whole.each_ref().map(|(track, archive)| track.rewound(&recent, archive).unwrap())
+            else {
+                refused += 1;
+                continue;
+            };
+            let never = tracks_of(file, log.iter().copied().zip(stays), &mut rng);
+            let all_of =
+                |names, content, [(_, names_archive), (_, content_archive)]: &[(Track, MemoryArchive); 2]| {
+                    let state = FileState { names, content, rival: None, names_archive, content_archive };
+                    (state.view(&everything(&world.log)).ok(), state.leaves().unwrap())
+                };
+            assert_eq!(
+                all_of(&names, &content, &whole),
+                all_of(&never[0].0, &never[1].0, &never),
+                "seed {seed}"
+            );
+            rewound += 1;
+        }
+    }
+    assert!(refused > 0 && rewound > 4 * refused, "{rewound} were rewound, and {refused} refused");
+}
+
+/// Both tracks of the wanted operations, with rests and checkpoints on the way. A locator is a place in `log`.
+fn tracks_of<'a>(
+    file: FileId,
+    log: impl Iterator<Item = (&'a Signed, bool)>,
+    rng: &mut StdRng,
+) -> [(Track, MemoryArchive); 2] {
+    let mut tracks =
+        [TrackKind::Name, TrackKind::Content].map(|kind| (Track::new(file, kind), MemoryArchive::default()));
+    let log = Vec::from_iter(log.map(|(signed, is_wanted)| (signed.patches().remove(&file), is_wanted)));
+    let filler = log.iter().find_map(|(patch, _)| patch.clone()).unwrap();
+    for (patch, is_wanted) in log {
+        for (track, archive) in &mut tracks {
+            let locator = archive.push(patch.clone().unwrap_or(filler.clone()));
+            if let Some(patch) = patch.as_ref().filter(|_| is_wanted) {
+                track.add(patch, Receipt::default(), locator, archive).unwrap();
+                match rng.gen_range(0..6) {
+                    0 => archive.spill(track.checkpoint_keeping(rng.gen_range(0..3)).spilled),
+                    1 | 2 => track.rest(),
+                    _ => {}
+                }
+            }
+        }
+    }
+    tracks
 }
 
 #[test]

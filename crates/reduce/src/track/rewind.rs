@@ -1,0 +1,66 @@
+//! A track as it was before its latest patches, at a cost that follows those and not its history.
+
+use alloc::{collections::BTreeSet, vec::Vec};
+
+use ogv_core::Result;
+
+use super::Track;
+use super::record::{CREATE, Ref, Standing};
+use super::work::Work;
+use crate::Archive;
+
+/// One of the patches that a track was given last, and whether it is to stay.
+#[derive(Clone, Copy)]
+pub struct Recent {
+    pub locator: u64,
+    pub stays: bool,
+}
+
+impl Track {
+    /// A copy that has never been given some patches. It is only for reading: add nothing to it.
+    ///
+    /// `recent` lists every patch from the first that goes, by ascending locator, and none that stays may descend
+    /// from one that goes. `None` if one that stays repeats one that goes, as its receipt is not on record.
+    pub fn rewound(&self, recent: &[Recent], archive: &dyn Archive) -> Result<Option<Track>> {
+        let (mut going, mut staying, mut recorded) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for edit in (0..self.records.count()).rev() {
+            let locator = self.records.header(edit, archive)?.locator;
+            let Ok(at) = recent.binary_search_by_key(&locator, |patch| patch.locator) else { break };
+            recorded.insert(locator);
+            if recent[at].stays { staying.push(edit) } else { going.push(edit) }
+        }
+        for repeat in recent.iter().filter(|patch| patch.stays && !recorded.contains(&patch.locator)) {
+            let first = self.records.group(archive.patch(repeat.locator)?.op, archive)?;
+            if first.is_some_and(|first| going.contains(&first.edits.start)) {
+                return Ok(None);
+            }
+        }
+        let mut track = match going.last() {
+            Some(&CREATE) => return Ok(Some(Track::new(self.records.file, self.records.kind))),
+            _ => self.clone(),
+        };
+        let mut work = Work::new(&mut track, archive);
+        going.iter().try_for_each(|&edit| work.withdraw(edit))?;
+        if let Some(&first) = going.last() {
+            work.track.deepest = first - work.load(first)?.past_deepest;
+            staying.into_iter().try_for_each(|edit| work.consider_deepest(edit))?;
+            work.load(work.track.deepest)?;
+        }
+        work.finish()?;
+        Ok(Some(track))
+    }
+}
+
+impl Work<'_> {
+    /// Every later edit that needs this one must have been withdrawn. To those that it held, this is the same
+    /// as its being displaced.
+    fn withdraw(&mut self, edit: Ref) -> Result<()> {
+        if self.load(edit)?.applied() {
+            self.unapply(edit)?;
+            self.release(edit)?;
+        }
+        self.change(edit)?.standing = Standing::Withdrawn;
+        self.touched.insert(edit);
+        Ok(())
+    }
+}

@@ -1,5 +1,6 @@
 """Checks of which operations are saved, and which an answer holds."""
 
+import itertools
 import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
@@ -213,6 +214,13 @@ def sound_disks_stay_sound(history: History) -> Found:
         for node in status["answer"]:
             if node["alarms"] and (name := names.get(node["node"])) not in damaged(status):
                 yield violation(f"nothing damaged {name}, and it ends with {node['alarms']}", status)
+
+
+def status_names_every_node(history: History) -> Found:
+    for welcome, status in itertools.product(history.calls("welcome"), history.calls("status")):
+        places = sorted(node["node"] for node in status["answer"])
+        if places != list(range(count := len(welcome["answer"]["nodes"]))):
+            yield violation(f"the status of {count} nodes gives their places as {places}", status, welcome)
 
 
 def serves_through_faults(history: History) -> Found:

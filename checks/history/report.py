@@ -25,6 +25,7 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     sets.reads_repeat,
     sets.same_digests,
     sets.sound_disks_stay_sound,
+    sets.status_names_every_node,
     sets.serves_through_faults,
     sets.outsiders_stay_out,
     sets.tags_and_keys_last,

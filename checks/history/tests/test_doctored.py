@@ -194,6 +194,11 @@ def a_survey_sees_a_rebuild(history, events):
     history.events("survey")[0]["nodes"][0]["rebuilds_total"] = 1
 
 
+@lie("status_names_every_node")
+def the_status_counts_a_removed_node(history, events):
+    history.calls("status")[-1]["answer"][-1]["node"] += 1
+
+
 @lie("serves_through_faults")
 def a_region_waits_for_the_heal(history, events):
     history.events("probe")[0]["refusal"] = "no answer"

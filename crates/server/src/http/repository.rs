@@ -153,7 +153,7 @@ pub struct NodeStatus {
 /// The health of every node, as far as this one can tell.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Vec<NodeStatus>)))]
 pub async fn status(Caller(client): Caller) -> Answer<Vec<NodeStatus>> {
-    let (statuses, layout) = (client.status().await?, client.cluster().layout());
+    let (statuses, layout) = (client.status().await?, client.welcome().await?.layout);
     let layout = &layout.layout;
     let listed = Vec::from_iter(layout.ids().filter(|&id| !layout.node(id).is_removed()));
     let describe = |ogv_core::api::NodeStatus { node, health, lag, alarms, metrics, .. }| {

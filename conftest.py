@@ -44,10 +44,17 @@ class Cluster:
             self.run("key", "new", file, "--name", name, *["--agent"] * agent)
         return file
 
+    def wait_until_ready(self):
+        """Until every node hears every other."""
+        for asked in self.nodes:
+            status = ("--url", asked["url"], "cluster", "status")
+            while any(node["health"] != "ready" for node in self.json(*status)["nodes"]):
+                pass
+
     @contextmanager
-    def frozen(self):
-        """Meanwhile, no node answers."""
-        for node in self.nodes:
+    def frozen(self, but=0):
+        """Meanwhile, no node answers but the first few."""
+        for node in self.nodes[but:]:
             os.kill(node["pid"], signal.SIGSTOP)
         try:
             yield

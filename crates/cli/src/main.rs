@@ -49,6 +49,9 @@ fn main() -> ExitCode {
     let runtime = startup::runtime(command.network_threads()).map_err(Into::into);
     let outcome = runtime.and_then(|runtime| runtime.block_on(command.run(&context)));
     context.remember_token();
+    if context.connected().is_some_and(|client| !client.is_complete()) {
+        output::warn(ogv_client::INCOMPLETE);
+    }
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => failure::report(&failure, context.json),

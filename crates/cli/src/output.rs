@@ -173,6 +173,11 @@ pub fn hint(text: impl Display) {
     to_stderr(style::NAME, "hint", Safe::lines(&text.to_string()));
 }
 
+/// Says that a result may not be what the user takes it for.
+pub fn warn(text: &str) {
+    to_stderr(style::BAD, "warning", text);
+}
+
 /// Says which files a command passed over.
 pub fn warn_skipped(label: &str, skipped: &[Skipped]) {
     for Skipped { path, reason } in skipped {

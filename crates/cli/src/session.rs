@@ -18,6 +18,8 @@ pub struct Session {
     home: OnceLock<ogv_core::Result<Option<ogv_workdir::Home>>>,
     /// A client of the working copy's cluster, and the token that it began with.
     client: OnceLock<(Client, Token)>,
+    /// The first client that it made, of any cluster.
+    connected: OnceLock<Client>,
 }
 
 /// The cut to read. With neither option, all that was acknowledged before the command began.
@@ -132,7 +134,13 @@ impl Context {
     }
 
     pub async fn connect_to(&self, url: &str) -> Result<Client> {
-        Ok(Home::locate()?.connect(url, self.secret_key()?, self.client_options()).await?)
+        let client = Home::locate()?.connect(url, self.secret_key()?, self.client_options()).await?;
+        self.session.connected.set(client.clone()).ok();
+        Ok(client)
+    }
+
+    pub fn connected(&self) -> Option<&Client> {
+        self.session.connected.get()
     }
 
     /// The working copy that the current directory is in, if any.

@@ -1,6 +1,7 @@
 //! A typed method for each of a node's calls that reads.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{Author, Call, Changed, Conflicted, Listed, NodeStatus, Page, Reply};
@@ -10,6 +11,10 @@ use ogv_core::{Receipt, SignedLayout, Token, Wanted, fail};
 
 use crate::routes::Route;
 use crate::{Client, Stream, reply, start, wrong_reply};
+
+/// What every interface says when [`Client::is_complete`] is false.
+pub const INCOMPLETE: &str = "a replica group is cut off or has no majority, so its newest work may be missing here; \
+    see `ogv cluster status`";
 
 const PAGE: u32 = 1000;
 /// Names are small, and a checkout waits for each page in turn.
@@ -25,14 +30,26 @@ impl Client {
         Ok(welcome)
     }
 
-    /// Moves the session's token past all that the groups within reach have acknowledged.
+    /// Moves the session's token past all that has been acknowledged. It waits for slow nodes, but goes on
+    /// without a replica group that is cut off or has no majority: see [`Client::is_complete`].
     pub async fn latest(&self) -> Result<Token> {
-        Ok(self.call(Call::Latest).await?.token)
+        self.catch_up(Call::Latest).await
+    }
+
+    async fn catch_up(&self, call: Call) -> Result<Token> {
+        let response = self.call(call).await?;
+        self.session.missed_a_group.store(matches!(response.reply, Reply::Incomplete), Relaxed);
+        Ok(response.token)
+    }
+
+    /// False if the last [`Client::latest`] left a group out. Then tell the user, with [`INCOMPLETE`].
+    pub fn is_complete(&self) -> bool {
+        !self.session.missed_a_group.load(Relaxed)
     }
 
     /// As [`Client::latest`], for a backup or a tag: it fails, retryably, rather than leave a group out.
     pub async fn everything(&self) -> Result<Token> {
-        Ok(self.call(Call::Everything).await?.token)
+        self.catch_up(Call::Everything).await
     }
 
     /// Returns once the cluster has more than this client has seen, or after a few seconds.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use ogv_core::api::Call;
@@ -35,12 +36,13 @@ pub(crate) struct Session {
     pub(crate) writes: Mutex<Writes>,
     /// So that changes made at once after an outage do not each send all the kept ones.
     pub(crate) resending: tokio::sync::Mutex<()>,
+    pub(crate) missed_a_group: AtomicBool,
 }
 
 impl Client {
     pub(crate) fn new(cluster: Cluster, signer: Signer, turn: Turn) -> Self {
-        let (token, writes, resending) = Default::default();
-        let session = Arc::new(Session { signer, token, writes, resending });
+        let (token, writes, resending, missed_a_group) = Default::default();
+        let session = Arc::new(Session { signer, token, writes, resending, missed_a_group });
         let timeout = cluster.0.options.timeout;
         Self {
             cluster,

@@ -27,6 +27,7 @@ mod trace;
 mod undo;
 mod watch;
 
+pub use crate::calls::INCOMPLETE;
 pub use blame::{Authors, Blame, BlameLine};
 pub use change::{Change, Wish, rewritten};
 pub use client::Client;

@@ -125,7 +125,7 @@ pub enum Call {
     },
     /// Every stream's last pack in the cut.
     Cut,
-    /// `Done`, with a token for all that the groups within reach have acknowledged.
+    /// `Done`, with a token for all that has been acknowledged; or `Incomplete`, if a group is out of reach.
     Latest,
     /// `Done`, as soon as the node has more than the token, or after a few seconds.
     Wait,
@@ -206,6 +206,8 @@ pub enum Reply {
     Later {
         waited_ms: u32,
     },
+    /// To `Latest`: a replica group is cut off or has no majority, so the token may lack its newest work.
+    Incomplete,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

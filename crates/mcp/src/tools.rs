@@ -1,5 +1,6 @@
 //! The tools' names and descriptions.
 
+use ogv_client::{Client, INCOMPLETE};
 use ogv_core::{Code, Result};
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::{ServerHandler, tool, tool_handler, tool_router};
@@ -12,7 +13,17 @@ use crate::writing::Why;
 /// A failure is a tool's answer too, so that the model sees it.
 type Answer = Result<String, String>;
 
-fn answer(result: Result<String>) -> Answer {
+impl Agent {
+    fn answer(&self, result: Result<String>) -> Answer {
+        let noted = |text| match self.client.get().is_none_or(Client::is_complete) {
+            true => text,
+            false => format!("[incomplete: {INCOMPLETE}]\n{text}"),
+        };
+        in_words(result).map(noted).map_err(noted)
+    }
+}
+
+fn in_words(result: Result<String>) -> Answer {
     result.map_err(|error| match error.code {
         Code::NotConfirmed => format!(
             "not_confirmed: the change may still land, so do not make it again. Call `land` with `changes: []` \
@@ -28,13 +39,13 @@ impl Agent {
     /// Read a file or a range of its lines, numbered from 1. Read a file before you change it.
     #[tool(annotations(read_only_hint = true))]
     async fn read(&self, Parameters(lines): Parameters<args::Lines>) -> Answer {
-        answer(self.read_lines(lines).await)
+        self.answer(self.read_lines(lines).await)
     }
 
     /// List a directory. Subdirectories end in a slash.
     #[tool(annotations(read_only_hint = true))]
     async fn list(&self, Parameters(list): Parameters<args::List>) -> Answer {
-        answer(self.list_paths(list).await)
+        self.answer(self.list_paths(list).await)
     }
 
     /// Replace exact text in a file that you have read, and save it for everyone at once.
@@ -42,7 +53,7 @@ impl Agent {
     async fn edit(&self, Parameters(edit): Parameters<args::Edit>) -> Answer {
         let args::Edit { path, old, new, all, message, model } = edit;
         let step = Step { path, old: Some(old), new: Some(new), all, ..Step::default() };
-        answer(self.change(vec![step], Why { message, model }).await)
+        self.answer(self.change(vec![step], Why { message, model }).await)
     }
 
     /// Create a file, or rewrite one that you have read to its end. Unchanged lines keep their authors.
@@ -50,7 +61,7 @@ impl Agent {
     async fn write(&self, Parameters(write): Parameters<args::Write>) -> Answer {
         let args::Write { path, content, message, model } = write;
         let step = Step { path, content: Some(content), ..Step::default() };
-        answer(self.change(vec![step], Why { message, model }).await)
+        self.answer(self.change(vec![step], Why { message, model }).await)
     }
 
     /// Move or rename a file. Its history, and others' edits to it, follow it.
@@ -58,7 +69,7 @@ impl Agent {
     async fn move_file(&self, Parameters(moved): Parameters<args::Move>) -> Answer {
         let args::Move { path, to, message, model } = moved;
         let step = Step { path, move_to: Some(to), ..Step::default() };
-        answer(self.change(vec![step], Why { message, model }).await)
+        self.answer(self.change(vec![step], Why { message, model }).await)
     }
 
     /// Delete a file that you have read.
@@ -66,43 +77,43 @@ impl Agent {
     async fn delete(&self, Parameters(delete): Parameters<args::Delete>) -> Answer {
         let args::Delete { path, message, model } = delete;
         let step = Step { path, delete: true, ..Step::default() };
-        answer(self.change(vec![step], Why { message, model }).await)
+        self.answer(self.change(vec![step], Why { message, model }).await)
     }
 
     /// Save several edits, writes, moves and deletes as one operation, which others see all at once. Each is against the files as you read them, not as an earlier one in the list leaves them. If one is invalid, none is saved.
     #[tool]
     async fn land(&self, Parameters(land): Parameters<args::Land>) -> Answer {
-        answer(self.change(land.changes, Why { message: land.message, model: land.model }).await)
+        self.answer(self.change(land.changes, Why { message: land.message, model: land.model }).await)
     }
 
     /// Show who wrote each line of a file, and in which operation.
     #[tool(annotations(read_only_hint = true))]
     async fn blame(&self, Parameters(lines): Parameters<args::Lines>) -> Answer {
-        answer(self.blame_lines(lines).await)
+        self.answer(self.blame_lines(lines).await)
     }
 
     /// List operations, newest first, with their authors, messages, labels and files.
     #[tool(annotations(read_only_hint = true))]
     async fn log(&self, Parameters(log): Parameters<args::Log>) -> Answer {
-        answer(self.list_operations(log).await)
+        self.answer(self.list_operations(log).await)
     }
 
     /// Show open conflicts. Each contender is in the tree or held out of it, with the lines that it removes (-) and adds (+).
     #[tool(annotations(read_only_hint = true))]
     async fn conflicts(&self, Parameters(which): Parameters<args::Conflicts>) -> Answer {
-        answer(self.show_conflicts(which).await)
+        self.answer(self.show_conflicts(which).await)
     }
 
     /// Close a conflict that you have been shown: keep one contender, keep all, or give your own merge.
     #[tool]
     async fn decide(&self, Parameters(decide): Parameters<args::Decide>) -> Answer {
-        answer(self.decide_conflict(decide).await)
+        self.answer(self.decide_conflict(decide).await)
     }
 
     /// Take back what is left of an operation, an author's work or a run. Others' later work stays.
     #[tool]
     async fn undo(&self, Parameters(undo): Parameters<args::Undo>) -> Answer {
-        answer(self.take_back(undo).await)
+        self.answer(self.take_back(undo).await)
     }
 }
 

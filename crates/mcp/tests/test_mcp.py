@@ -260,3 +260,11 @@ async def test_an_edit_follows_a_move_and_contends_with_a_delete(call, rival, pa
     assert "deleted_and_edited" in answer and "@ deletes it" in answer
     await call("decide", id=re.search(r"conflict (\w+) in", answer)[1], keep="mcp-agent")
     assert text(rival, f"{here}/moved") == "1\n2\nthree\nfour\nfive\n"
+
+
+async def test_an_answer_says_when_it_may_lack_acknowledged_work(call, cluster, path):
+    assert "incomplete" not in await call("read", path=path)
+    with cluster.frozen(but=1):
+        assert (await call("read", path=path)).startswith("[incomplete: ")
+    cluster.wait_until_ready()
+    assert "incomplete" not in await call("read", path=path)

@@ -10,7 +10,7 @@ use ogv_core::{Error, Result};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{Network, Rpc, unavailable};
 
@@ -39,6 +39,8 @@ struct Shared {
     changed: Notify,
     /// A call has failed on its silence since the last round of dialling ended.
     is_wanted: AtomicBool,
+    /// Until the address next answers or refuses.
+    silent_since: Mutex<Option<Instant>>,
 }
 
 enum State {
@@ -54,7 +56,14 @@ impl Link {
     pub fn new(network: Arc<dyn Network>, address: impl Into<String>) -> Self {
         let (address, state, changed) = (address.into(), Mutex::new(State::Idle), Notify::new());
         Self {
-            shared: Arc::new(Shared { network, address, state, changed, is_wanted: false.into() }),
+            shared: Arc::new(Shared {
+                network,
+                address,
+                state,
+                changed,
+                is_wanted: false.into(),
+                silent_since: Mutex::default(),
+            }),
             keeper: Arc::default(),
         }
     }
@@ -66,6 +75,11 @@ impl Link {
     /// Whether calls fail because nothing is heard, rather than because the address refused.
     pub fn is_silent(&self) -> bool {
         matches!(*self.shared.state.lock(), State::Silent)
+    }
+
+    /// How long ago it was first found silent, if nothing has been heard since.
+    pub fn silence(&self) -> Option<Duration> {
+        self.shared.silent_since.lock().map(|since| since.elapsed())
     }
 
     pub async fn call(&self, request: Bytes) -> Result<Bytes> {
@@ -153,6 +167,11 @@ impl Shared {
     }
 
     fn set(&self, state: State) {
+        match state {
+            State::Silent => _ = self.silent_since.lock().get_or_insert_with(Instant::now),
+            State::Up(_) | State::Down(_) => *self.silent_since.lock() = None,
+            State::Idle | State::Connecting => {}
+        }
         *self.state.lock() = state;
         self.changed.notify_waiters();
     }

@@ -71,7 +71,15 @@ pub fn connect(url: String, key: Option<PathBuf>, labels: Labels, timeout: f64) 
         client.latest().await?;
         Ok(Client { runtime: own, client })
     };
-    Ok(runtime.job(work, plain))
+    Ok(runtime.job(work, |py, made| warn_if_incomplete(py, &made.client).and_then(|()| plain(py, made))))
+}
+
+fn warn_if_incomplete(py: Python<'_>, client: &ogv_client::Client) -> PyResult<()> {
+    if !client.is_complete() {
+        let category = py.import("ogv")?.getattr("IncompleteWarning")?;
+        py.import("warnings")?.call_method1("warn", (ogv_client::INCOMPLETE, category))?;
+    }
+    Ok(())
 }
 
 impl Client {
@@ -114,6 +122,11 @@ impl Client {
         self.client.token().to_string()
     }
 
+    #[getter]
+    fn complete(&self) -> bool {
+        self.client.is_complete()
+    }
+
     fn observe(&self, py: Python<'_>, token: &str) -> PyResult<()> {
         token
             .parse()
@@ -129,9 +142,13 @@ impl Client {
         )
     }
 
-    /// Makes later reads see all that anyone has landed so far, and gives that token.
+    /// Makes later reads see all that anyone has landed so far, and gives that token. If a replica group is
+    /// out of reach, it warns with `IncompleteWarning`, and `complete` is false.
     fn latest(&self) -> Job {
-        self.job(async move |client| Ok(client.live().latest().await?.to_string()), plain)
+        self.job(
+            async move |client| Ok((client.live().latest().await?.to_string(), client)),
+            |py, (token, client)| warn_if_incomplete(py, &client).and_then(|()| plain(py, token)),
+        )
     }
 
     /// Reads a file, or its lines from `start` up to `end`, counted from 0.

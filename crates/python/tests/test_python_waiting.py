@@ -117,3 +117,14 @@ def test_the_example_agent_runs_as_written(cluster, bob):
 
 def test_the_stubs_match_the_module(cluster):
     python(cluster, "-m", "mypy.stubtest", "ogv._native")
+
+
+def test_latest_warns_while_it_must_leave_out_a_group(cluster, ada, path):
+    assert ada.complete
+    with cluster.frozen(but=1):
+        with pytest.warns(ogv.IncompleteWarning, match="no majority"):
+            ada.latest()
+        assert not ada.complete
+    cluster.wait_until_ready()
+    ada.latest()
+    assert ada.complete

@@ -12,6 +12,8 @@ mod orders;
 mod panics;
 mod process;
 mod scenario;
+#[cfg(test)]
+mod stories;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

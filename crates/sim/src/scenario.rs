@@ -45,7 +45,7 @@ pub fn play(world: &mut World) -> Result<()> {
 }
 
 /// Gives each region a process of clients, and the admin's client there.
-fn connect(world: &mut World) -> Result<Vec<Client>> {
+pub fn connect(world: &mut World) -> Result<Vec<Client>> {
     let mut connecting = Vec::new();
     for (region, name) in world.layout().regions().iter().enumerate() {
         let site = world.new_site(region);

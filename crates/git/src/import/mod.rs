@@ -91,7 +91,7 @@ pub async fn import(
             caller.grant.name
         );
     }
-    client.latest().await?;
+    client.everything().await?;
     let found = record::progress(client).await?;
     let steps = order::plan(git, found.last.as_ref().map(|last| last.commit), tip)?;
     if !steps.is_empty() || !found.unfinished.is_empty() {
@@ -134,7 +134,7 @@ async fn require_no_other(client: &Client, found: &record::Progress) -> Result<(
     };
     if !ops(found).is_empty() {
         tokio::time::sleep(SIGN_OF_LIFE).await;
-        client.latest().await?;
+        client.everything().await?;
         if ops(&record::progress(client).await?) != ops(found) {
             fail!(
                 Unavailable,

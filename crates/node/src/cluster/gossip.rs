@@ -8,6 +8,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::Health;
 use ogv_core::{Cut, Group, NodeId, Result, fail};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
 use crate::cluster::peers::PeerCall;
@@ -15,6 +16,21 @@ use crate::feed::trail::Source;
 
 /// How long a seat is waited for. It is more than the longest round trip between regions.
 pub const PATIENCE: Duration = Duration::from_millis(600);
+/// A starved node sends not even heartbeats for seconds. Only one that is silent for this long is taken as cut off.
+const SILENCE: Duration = Duration::from_secs(5);
+/// The most that a seat which shows life is waited for.
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
+/// Calls that may fail, as when a connection is replaced, before a seat that is not silent is taken as down.
+const FAILURES: usize = 3;
+
+/// How long seats are waited for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Wait {
+    /// For [`PATIENCE`], by a caller that asks again or does without.
+    Briefly,
+    /// Until each has answered, or is known to be down or cut off.
+    WhileAlive,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Frontier {
@@ -59,21 +75,57 @@ impl Node {
         holder: NodeId,
         patience: Duration,
     ) -> Option<(Cut, Health)> {
-        let asked = tokio::time::Instant::now();
+        self.ask_frontier(holder, patience).await.filter(|(_, health)| *health != Health::Starting)
+    }
+
+    async fn ask_frontier(self: &Arc<Self>, holder: NodeId, patience: Duration) -> Option<(Cut, Health)> {
+        let asked = Instant::now();
         let Frontier { saved, health, layout_version } =
             self.call_within(patience, holder, &PeerCall::Frontier).await.ok()?;
         self.peers.note_round_trip(holder, asked.elapsed());
         self.level_layouts(holder, layout_version).await?;
         self.vitals.hear_of(&saved);
-        (health != Health::Starting).then_some((saved, health))
+        Some((saved, health))
+    }
+
+    /// As [`Node::frontier_of`], but a seat that is only slow is waited for, and asked again.
+    async fn frontier_of_living(self: &Arc<Self>, seat: NodeId) -> Option<(Cut, Health)> {
+        let is_cut_off = || self.peers.silence(seat).is_some_and(|time| time >= SILENCE);
+        let asking = async {
+            let mut failures = 0;
+            while failures < FAILURES {
+                match self.ask_frontier(seat, LONGEST_WAIT).await {
+                    Some(answer) => return Some(answer).filter(|(_, health)| *health != Health::Starting),
+                    None if is_cut_off() => break,
+                    None if self.peers.silence(seat).is_some() => sleep(PATIENCE / 8).await,
+                    None => failures += 1,
+                }
+            }
+            None
+        };
+        let (mut asking, began) = (std::pin::pin!(asking), Instant::now());
+        loop {
+            match timeout(PATIENCE, &mut asking).await {
+                Ok(answer) => return answer,
+                Err(_) if is_cut_off() || began.elapsed() >= LONGEST_WAIT => return None,
+                Err(_) => {}
+            }
+        }
     }
 
     /// All that has been acknowledged, as far as the nodes within reach know. Every acknowledged pack is on a
     /// majority of its group's seats, so any majority has heard of it, unless one of them is recovering.
-    pub(crate) async fn latest(self: &Arc<Self>) -> Latest {
-        match self.latest_from_leader().await {
-            Some(latest) => latest,
-            None => self.latest_of_groups().await,
+    pub(crate) async fn latest(self: &Arc<Self>, wait: Wait) -> Latest {
+        let is_enough = |latest: &Latest| latest.is_complete || wait == Wait::Briefly;
+        if let Some(latest) = self.latest_from_leader().await.filter(is_enough) {
+            return latest;
+        }
+        loop {
+            let version = self.topology().layout().version;
+            let latest = self.latest_of_groups(wait).await;
+            if is_enough(&latest) || version == self.topology().layout().version {
+                return latest;
+            }
         }
     }
 
@@ -90,12 +142,12 @@ impl Node {
 
     /// With the version of the layout whose groups were asked.
     pub(crate) async fn latest_for_follower(self: &Arc<Self>) -> (u64, Latest) {
-        (self.topology().layout().version, self.latest_of_groups().await)
+        (self.topology().layout().version, self.latest_of_groups(Wait::Briefly).await)
     }
 
-    async fn latest_of_groups(self: &Arc<Self>) -> Latest {
+    async fn latest_of_groups(self: &Arc<Self>, wait: Wait) -> Latest {
         let topology = self.topology();
-        let heard = join_all(topology.layout().groups.iter().map(|group| self.latest_of(group))).await;
+        let heard = join_all(topology.layout().groups.iter().map(|group| self.latest_of(group, wait))).await;
         let is_same_layout = topology.layout().version == self.topology().layout().version;
         let cut = heard.iter().flatten().flat_map(|(cut, _)| cut.iter()).collect();
         let heard_every_group = is_same_layout && heard.iter().all(Option::is_some);
@@ -103,8 +155,11 @@ impl Node {
         Latest { cut, heard_every_group, is_complete: is_same_layout && unheard.is_none(), unheard }
     }
 
-    async fn latest_of(self: &Arc<Self>, group: &Group) -> Option<(Cut, bool)> {
-        let ask = async |id| (group.seats.contains(&id), self.frontier_of(id, PATIENCE).await);
+    async fn latest_of(self: &Arc<Self>, group: &Group, wait: Wait) -> Option<(Cut, bool)> {
+        let ask = async |id| match group.seats.contains(&id) {
+            true if wait == Wait::WhileAlive => (true, self.frontier_of_living(id).await),
+            is_seat => (is_seat, self.frontier_of(id, PATIENCE).await),
+        };
         let mut answers: FuturesUnordered<_> = group.holders().map(ask).collect();
         let (mut known, mut seats, mut ready) = (None::<Cut>, 0, 0);
         while let Some((is_seat, answer)) = answers.next().await {

@@ -7,13 +7,13 @@ use ogv_core::{Group, NodeId, Result, SignedLayout, fail};
 use ogv_disk::blocking;
 
 use crate::Node;
-use crate::cluster::gossip::PATIENCE;
+use crate::cluster::gossip::{PATIENCE, Wait};
 use crate::cluster::peers::PeerCall;
 
 impl Node {
     /// Takes an admin's new layout, and tells the other nodes. Gossip reaches followers, and those that miss it.
     pub(crate) async fn set_layout(self: &Arc<Self>, layout: SignedLayout) -> Result<()> {
-        self.latest().await;
+        self.latest(Wait::Briefly).await;
         let own = self.layout();
         // A later version is fine: the admin has seen one that has not reached this node.
         if layout != *own && layout.layout.version <= own.layout.version {

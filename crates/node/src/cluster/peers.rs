@@ -134,6 +134,11 @@ impl Peers {
         self.links.lock().get(&(node, Lane::Usual)).is_some_and(|(link, _)| link.is_silent())
     }
 
+    /// For how long, across attempts to connect.
+    pub fn silence(&self, node: NodeId) -> Option<Duration> {
+        self.links.lock().get(&(node, Lane::Usual))?.0.silence()
+    }
+
     pub fn note_round_trip(&self, node: NodeId, time: Duration) {
         let region = self.topology().layout().node(node).region.clone();
         self.round_trips.write().entry(region).and_modify(|least| *least = time.min(*least)).or_insert(time);

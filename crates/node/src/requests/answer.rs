@@ -11,6 +11,7 @@ use ogv_view::{Moment, Sought};
 use tokio::time::{Instant, timeout};
 
 use crate::Node;
+use crate::cluster::gossip::Wait;
 use crate::read::bounds::page;
 use crate::read::gather::Reach;
 use crate::requests::limiter::Permit;
@@ -95,7 +96,7 @@ impl Node {
         let arrived = Instant::now();
         let mut asked = self.asked_for_keys.lock().await;
         if asked.is_none_or(|(began, _)| began <= arrived) {
-            let (began, latest) = (Instant::now(), self.latest().await);
+            let (began, latest) = (Instant::now(), self.latest(Wait::Briefly).await);
             *asked = Some((began, live.reach(&latest.cut).await.is_ok() && latest.is_complete));
         }
         if !asked.is_some_and(|(_, heard_all)| heard_all) && !is_known() {
@@ -113,29 +114,34 @@ impl Node {
         caller: OpId,
         request: &Request,
     ) -> Result<Response> {
-        let mut token = request.token.clone();
-        match &request.call {
-            Call::Latest | Call::Everything => {
-                let latest = self.latest().await;
-                if matches!(request.call, Call::Everything) {
-                    latest.require_complete()?;
-                }
-                token.packs.join(&latest.cut);
-                if live.reach(&token.packs).await.is_err() {
-                    token.cluster = self.topology().layout().cluster;
-                    return Ok(Response { token, reply: Reply::Done });
-                }
-            }
-            Call::Wait => {
-                let known = live.moment(&token, true).await?.cut;
-                timeout(LONGEST_WAIT, live.until(|cut| !known.covers(cut))).await.ok();
-            }
-            _ => {}
+        if matches!(request.call, Call::Latest | Call::Everything) {
+            return self.answer_latest(&live, request).await;
         }
-        let exact = request.exact && !matches!(request.call, Call::Latest | Call::Everything | Call::Wait);
-        let moment = live.moment(&token, exact).await?;
+        let is_wait = matches!(request.call, Call::Wait);
+        if is_wait {
+            let known = live.moment(&request.token, true).await?.cut;
+            timeout(LONGEST_WAIT, live.until(|cut| !known.covers(cut))).await.ok();
+        }
+        let moment = live.moment(&request.token, request.exact && !is_wait).await?;
         let reply = self.reply_at(live, caller, request, &moment).await?;
         Ok(Response { token: Token::clone(&moment.token), reply })
+    }
+
+    async fn answer_latest(self: &Arc<Self>, live: &Arc<LiveView>, request: &Request) -> Result<Response> {
+        let (latest, mut token) = (self.latest(Wait::WhileAlive).await, request.token.clone());
+        if matches!(request.call, Call::Everything) {
+            latest.require_complete()?;
+        }
+        if !latest.is_complete {
+            // A token with packs from both sides of a cut could be served nowhere until the heal.
+            live.reach(&token.packs).await?;
+        }
+        token.packs.join(&latest.cut);
+        token.cluster = self.topology().layout().cluster;
+        if live.reach(&token.packs).await.is_ok() {
+            token = Token::clone(&live.moment(&token, false).await?.token);
+        }
+        Ok(Response { token, reply: if latest.is_complete { Reply::Done } else { Reply::Incomplete } })
     }
 
     async fn reply_at(
@@ -149,8 +155,10 @@ impl Node {
         let author = |id: OpId| live.view.catalog().author(id);
         Ok(match request.call.clone() {
             Call::Status => Reply::Status(self.cluster_status().await),
-            Call::Submit(_) | Call::Read { .. } => unreachable!("answered before a moment is chosen"),
-            Call::Latest | Call::Everything | Call::Wait => Reply::Done,
+            Call::Submit(_) | Call::Read { .. } | Call::Latest | Call::Everything => {
+                unreachable!("answered before a moment is chosen")
+            }
+            Call::Wait => Reply::Done,
             Call::Welcome => {
                 let caller = author(caller).expect("the caller's grant is in the catalog");
                 Reply::Welcome(Box::new(Welcome { layout: (*self.layout()).clone(), node: self.id, caller }))

@@ -11,6 +11,7 @@ use ogv_disk::blocking;
 use ogv_view::Slice;
 use tokio::time::{Instant, sleep};
 
+use crate::cluster::gossip::Wait;
 use crate::feed::trail::Source;
 use crate::views::live::LiveView;
 use crate::{Node, sized};
@@ -55,7 +56,7 @@ impl Node {
                 Source::Awaited => false,
                 Source::Leader { late, is_level } if late.is_empty() => is_level,
                 _ => {
-                    let latest = self.latest().await;
+                    let latest = self.latest(Wait::Briefly).await;
                     is_started && latest.heard_every_group && live.reach(&latest.cut).await.is_ok()
                 }
             };

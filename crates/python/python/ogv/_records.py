@@ -6,6 +6,10 @@ from typing import Literal
 from ogv._native import Change, Seen
 
 
+class IncompleteWarning(RuntimeWarning):
+    """A replica group is cut off or has no majority, so reads may lack its newest work."""
+
+
 class Error(Exception):
     """`code` is for programs, such as "not_found". If `retryable`, the same call may succeed later."""
 

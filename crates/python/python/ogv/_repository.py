@@ -25,6 +25,11 @@ class _Session:
         """All that this client has read or written."""
         return self._client.token
 
+    @property
+    def complete(self) -> bool:
+        """False if connecting, or the last `latest`, had to leave out a replica group."""
+        return self._client.complete
+
     def observe(self, token: str) -> None:
         """Makes later reads see at least someone else's token too."""
         self._client.observe(token)

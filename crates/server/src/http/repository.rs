@@ -70,12 +70,15 @@ pub async fn welcome(Caller(client): Caller) -> Answer<Welcome> {
 #[derive(Serialize, ToSchema)]
 pub struct Latest {
     token: String,
+    /// False if a replica group is cut off or has no majority. The token may then lack its newest work.
+    complete: bool,
 }
 
-/// A token for all that the groups within reach have acknowledged.
+/// A token for all that has been acknowledged.
 #[utoipa::path(get, path = "/v1/latest", params(When), responses((status = OK, body = Latest)))]
 pub async fn latest(Caller(client): Caller) -> Answer<Latest> {
-    Ok(Json(Latest { token: client.latest().await?.to_string() }))
+    let token = client.latest().await?.to_string();
+    Ok(Json(Latest { token, complete: client.is_complete() }))
 }
 
 /// Every grant.

@@ -51,7 +51,9 @@ async fn agents_land_contend_and_decide() {
     let write = json!({ "path": "a b.toml", "at": at, "text": "[retry]\nlimit = 9\n" });
     let second = nine.land(json!({ "message": "9", "change": [write] })).await.unwrap();
 
-    let both = nine.get("/v1/latest").await.unwrap()["token"].clone();
+    let latest = nine.get("/v1/latest").await.unwrap();
+    assert_eq!(latest["complete"], true);
+    let both = latest["token"].clone();
     let outline = nine.get(&format!("/v1/conflicts?mine=true&after={}", text(&both))).await.unwrap();
     let sides = nine.get(&format!("/v1/sides?path=a%20b.toml&after={}", text(&both))).await.unwrap();
     let conflict = &sides["items"][0];

@@ -132,3 +132,12 @@ fn no_region_is_verified_by_the_answer_of_another() {
     assert_eq!(east.json(&["digest"])["tree"], digests["tree"]);
     assert_eq!(east.error(&["--timeout", "3", "verify", "--every-region"])["retryable"], true);
 }
+
+#[test]
+fn a_read_that_may_lack_a_groups_work_says_so() {
+    let cluster = Cluster::up(&[]);
+    assert_eq!(cluster.at(0).run(&["ls"]).stderr.matches("warning").count(), 0);
+    cluster.nodes[1..].iter().for_each(|node| node.signal("KILL"));
+    let ran = cluster.at(0).run(&["ls"]);
+    assert!(ran.code == Some(0) && ran.stderr.contains("warning: a replica group"), "{ran:?}");
+}

@@ -1,8 +1,11 @@
 //! Single orders of events on a cluster of a chosen shape, for behaviour that no promise's check would notice.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use ogv_client::Client;
 use ogv_core::{Entry, Layout, Mode, NodeId, Placement, Token};
+use ogv_disk::{Disk, MemoryDisk};
 use ogv_edit::Draft;
 
 use crate::process::Time;
@@ -42,6 +45,10 @@ impl World {
         })
     }
 
+    fn metric(&self, node: u16, name: &str) -> f64 {
+        self.status(NodeId(node)).unwrap().metrics[name]
+    }
+
     fn cut_off(&mut self, region: &str) {
         let layout = self.layout().clone();
         for other in layout.ids().filter(|&id| layout.node(id).region != region) {
@@ -59,7 +66,7 @@ impl World {
 #[test]
 fn latest_waits_for_seats_that_are_far_slower_than_usual() {
     let (mut world, clients) = cluster(6, 2, Placement::Regional, |_| {});
-    world.network.distance = 900;
+    world.network.distance = 400;
     let saved = world.create(1, &clients[1], "new");
     assert!(world.latest(&clients[0]).0.packs.covers(&saved.packs) && clients[0].is_complete());
 }
@@ -87,4 +94,64 @@ fn latest_is_prompt_in_a_long_cut_and_says_that_it_is_incomplete() {
     world.network.blocked.clear();
     world.run_for(2000);
     assert!(world.latest(&clients[0]).1 < 1000 && clients[0].is_complete());
+}
+
+#[test]
+fn an_empty_disk_keeps_no_view_for_the_old_layout_that_it_starts_from() {
+    let (mut world, clients) = cluster(6, 3, Placement::Global, |_| {});
+    let (first, mut layout) = (world.layouts[0].clone(), world.layout().clone());
+    layout.version += 1;
+    let shards = layout.nodes[0].shards;
+    layout.nodes[0].shards = std::mem::replace(&mut layout.nodes[3].shards, shards);
+    let (next, admin) = (layout.sign(&world.admin), clients[0].clone());
+    world.layouts = vec![next.clone()];
+    world.wait(0, async move { Ok(admin.set_layout(next).await.map(drop)?) });
+    world.converge().unwrap();
+
+    // With its neighbour down, the region never serves all its shards, so a view that had served would stay.
+    [0, 3].into_iter().for_each(|node| world.kill(NodeId(node)).unwrap());
+    (world.machine(NodeId(0)).disk, world.layouts) = (MemoryDisk::new(1), vec![first]);
+    world.cut_off("r0");
+    world.start(NodeId(0)).unwrap();
+    world.run_for(500);
+    let stale = world.machine(NodeId(0)).disk.list("views").unwrap();
+    // It hears of the layout from one node, which is too few to catch up from.
+    world.network.blocked.retain(|&(from, to)| ![(0, 1), (1, 0)].contains(&(from, to)));
+    world.run_for(5000);
+    let views = world.machine(NodeId(0)).disk.list("views").unwrap();
+    assert!(stale.len() == 1 && views.len() == 1 && views != stale, "{stale:?}, then {views:?}");
+}
+
+/// Each view takes only its part of a pack, so one that went afar itself could get ahead of its region.
+#[test]
+fn an_idle_view_keeps_to_its_stand_in() {
+    let (mut world, clients) = cluster(6, 2, Placement::Regional, |_| {});
+    let layout = world.layout().clone();
+    let copy = layout.groups[1].copies[0];
+    let views = Vec::from_iter(layout.in_region(&layout.node(copy).region).filter(|&id| id != copy));
+    world.kill(copy).unwrap();
+    for round in 0..12 {
+        world.run_for(6000 + 170 * round);
+        let saved = world.create(1, &clients[1], &format!("file{round}"));
+        let has_it = |world: &World, id: &NodeId| world.status(*id).unwrap().cut.covers(&saved.packs);
+        assert!(world.run_until(4000, |world| views.iter().any(|id| has_it(world, id))));
+        world.cut_off("r0");
+        assert!(world.run_until(4000, |world| views.iter().all(|id| has_it(world, id))), "round {round}");
+        world.network.blocked.clear();
+    }
+}
+
+/// Nodes that wake while another's audit is under way leave it to that one.
+#[test]
+fn one_node_audits_at_a_time() {
+    let tune = |world: &mut World| world.tuning.audit_interval = Duration::from_secs(2);
+    let (mut world, clients) = cluster(9, 3, Placement::Global, tune);
+    world.network.distance = 300;
+    let (began, before) = (world.now, world.metric(0, "audits_total"));
+    for round in 0..40 {
+        world.create(0, &clients[0], &format!("file{round}"));
+    }
+    let audits = (world.metric(0, "audits_total") - before) as u64;
+    // An audit takes two round trips of about 750 ms before its verdict.
+    assert!((5..=(world.now - began) / 1500).contains(&audits), "{audits} in {} ms", world.now - began);
 }

@@ -20,7 +20,7 @@ pub const PATIENCE: Duration = Duration::from_millis(600);
 const SILENCE: Duration = Duration::from_secs(5);
 /// The most that a seat which shows life is waited for.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
-/// Calls that may fail, as when a connection is replaced, before a seat that is not silent is taken as down.
+/// A seat that is not silent is taken as down once this many calls have failed promptly.
 const FAILURES: usize = 3;
 
 /// How long seats are waited for.
@@ -94,11 +94,12 @@ impl Node {
         let asking = async {
             let mut failures = 0;
             while failures < FAILURES {
+                let asked = Instant::now();
                 match self.ask_frontier(seat, LONGEST_WAIT).await {
                     Some(answer) => return Some(answer).filter(|(_, health)| *health != Health::Starting),
                     None if is_cut_off() => break,
                     None if self.peers.silence(seat).is_some() => sleep(PATIENCE / 8).await,
-                    None => failures += 1,
+                    None => failures += usize::from(asked.elapsed() < PATIENCE),
                 }
             }
             None

@@ -45,6 +45,16 @@ We expected the zeros to remove most of the cost, and they did not: 0.83 became 
 Fewer packs did it. With packs 5 ms apart, 165 a second, a node used 0.28 of a core, and a write waited about 10 ms beyond a 60 ms round trip.
 The store did that spacing at first. It is now the packer's, which also spaces feeds and batches signatures by it.
 
+## Damage or a torn write, with one seat
+
+A start reads each log on from the catalog, which is up to 2 s old, and stops at the first bad checksum. With peers, their reports say whether more had been saved.
+A lone seat took damage there for a torn write, and said nothing. A second sync for a high-water mark would double the cost of a write. Two free signs are used instead:
+
+- A writer seals a pack only when the one before is synced, so any sound record further on proves the bad one. The search tries every offset, since the bad record's length may be the damage.
+- The number of the last synced pack goes to a small file that is never synced. It covers the last record too, after any crash that leaves the machine running.
+
+After a loss of power, a damaged last record has the same bytes as a torn one, and no note may have reached the disk. Nothing short of the second sync tells those apart.
+
 ## A false alarm of loss
 
 On separate machines, under overload and across a 60 s cut of one region, stores said that no holder had a saved pack of

@@ -18,6 +18,8 @@ const DIRECTORY: &str = "packs";
 const ENTRY: usize = 20;
 /// Work on less than this is cheaper than handing it to another thread.
 pub const INLINE_BYTES: usize = 64 << 10;
+/// How far past a bad record a sound one is looked for, in bytes and in packs.
+const SEARCH: (u64, u64) = (2 * ogv_core::limits::FRAME_BYTES as u64, 256);
 const SCAN_BYTES: usize = 1 << 20;
 /// Zeros are written ahead of small appends, up to this many and a quarter of the log. Syncing blocks that
 /// a file already has spares the file system's journal, which is most of the cost.
@@ -34,6 +36,8 @@ pub struct Log {
     /// Only a hint: a reader steps over a bad entry, and the scrub rewrites it.
     index: OnceLock<Arc<dyn File>>,
     index_unsynced: AtomicBool,
+    /// See [`Log::note_saved`].
+    saved: OnceLock<Arc<dyn File>>,
     /// Held from a write to its sync, as a failed sync is reported to one caller only.
     writing: tokio::sync::Mutex<()>,
     /// How far zeros have been written, or tried.
@@ -48,8 +52,17 @@ pub async fn by_size<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T +
 impl Log {
     pub fn open(disk: &Arc<dyn Disk>, stream: StreamId) -> Result<Arc<Self>> {
         let records = disk.open(&format!("{DIRECTORY}/{stream:?}.log"))?;
-        let (index, index_unsynced, writing, padded) = Default::default();
-        Ok(Arc::new(Self { stream, disk: disk.clone(), records, index, index_unsynced, writing, padded }))
+        let (index, saved, index_unsynced, writing, padded) = Default::default();
+        Ok(Arc::new(Self {
+            stream,
+            disk: disk.clone(),
+            records,
+            index,
+            saved,
+            index_unsynced,
+            writing,
+            padded,
+        }))
     }
 
     /// The streams that have a log on `disk`.
@@ -137,6 +150,42 @@ impl Log {
         let end = blocking(scan).await?;
         self.sync().await?;
         Ok(end)
+    }
+
+    /// For a group's only seat, which has no peer to say what it acknowledged. The note is not synced: it
+    /// outlives the process, and whatever of it outlives the power is true.
+    pub fn note_saved(&self, packs: u64) -> io::Result<()> {
+        let file = match self.saved.get() {
+            Some(file) => file,
+            None => {
+                let file = self.disk.open(&self.saved_name())?;
+                self.saved.get_or_init(|| file)
+            }
+        };
+        file.write_at(0, &[&packs.to_le_bytes()[..], &checksum(self.stream, packs, b"saved")].concat())
+    }
+
+    fn saved_name(&self) -> String {
+        format!("{DIRECTORY}/{:?}.saved", self.stream)
+    }
+
+    /// In a group of one seat, the last pack that is known to have been saved. If that is past `end`, the log ends in
+    /// damage, and not in a torn write.
+    pub fn once_saved(&self, end: Mark) -> Result<u64> {
+        let note = self.disk.read(&self.saved_name())?.unwrap_or_default();
+        let noted = note.split_first_chunk().map(|(packs, sum)| (u64::from_le_bytes(*packs), sum));
+        let noted = noted.filter(|(packs, sum)| checksum(self.stream, *packs, b"saved") == **sum);
+        // A writer seals a pack only once the one before is synced.
+        Ok(noted.map_or(0, |(packs, _)| packs).max(self.sound_pack_past(end)?.map_or(0, |number| number - 1)))
+    }
+
+    /// The number of a sound record beyond the bad one at `end`, whose length cannot be trusted.
+    fn sound_pack_past(&self, end: Mark) -> Result<Option<u64>> {
+        let mut rest = vec![0; self.records.size()?.saturating_sub(end.bytes).min(SEARCH.0) as usize];
+        self.records.read_at(end.bytes, &mut rest)?;
+        let numbers = end.packs + 2..end.packs + 2 + SEARCH.1;
+        Ok((HEADER..rest.len())
+            .find_map(|at| Record::number_among(&rest[at..], self.stream, numbers.clone())))
     }
 
     /// The sound records from `at`, within about `max_bytes` and before offset `limit`. None at all means

@@ -1,6 +1,8 @@
 //! A pack as it is stored and shipped. Only its writer ever makes one, so a stream's log has the same
 //! bytes at the same offsets on every node.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use ogv_core::{Position, Result, StreamId, fail};
 use serde::{Deserialize, Serialize};
@@ -52,6 +54,19 @@ impl Record {
         }
     }
 
+    /// Which of `numbers`, if any, the record at the start of `bytes` is the sound pack of.
+    pub fn number_among(bytes: &[u8], stream: StreamId, mut numbers: Range<u64>) -> Option<u64> {
+        let size = Self::size_of(bytes).filter(|_| bytes[8] >> 1 == FORMAT)?;
+        let (sum, checked) = bytes.get(..size)?.split_at(4);
+        let mut content = crc32fast::Hasher::new();
+        content.update(checked);
+        numbers.find(|&number| {
+            let mut whole = hasher_at(stream, number);
+            whole.combine(&content);
+            whole.finalize().to_le_bytes() == sum
+        })
+    }
+
     /// Whether it can be decompressed without the records before it.
     pub fn starts_run(&self) -> bool {
         self.bytes[8] & 1 == 1
@@ -64,10 +79,15 @@ impl Record {
 
 /// Covers where the bytes belong too, so that sound bytes in the wrong place fail.
 pub fn checksum(stream: StreamId, place: u64, bytes: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update([stream.0.to_le_bytes(), place.to_le_bytes()].as_flattened());
+    let mut hasher = hasher_at(stream, place);
     hasher.update(bytes);
     hasher.finalize().to_le_bytes()
+}
+
+fn hasher_at(stream: StreamId, place: u64) -> crc32fast::Hasher {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update([stream.0.to_le_bytes(), place.to_le_bytes()].as_flattened());
+    hasher
 }
 
 pub fn total_bytes(records: &[Record]) -> usize {

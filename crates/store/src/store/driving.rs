@@ -70,7 +70,11 @@ impl Store {
                 let end = at.past_all(&records);
                 let outcome = async {
                     let log = self.open(stream)?.log;
-                    log.write(at, records).await.map(|()| log)
+                    log.write(at, records).await?;
+                    if stream == self.stream && self.has_one_seat(stream) {
+                        log.note_saved(end.packs)?;
+                    }
+                    Ok(log)
                 };
                 let outcome = outcome.await;
                 count(&self.counters.syncs, 1);

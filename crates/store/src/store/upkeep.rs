@@ -85,9 +85,26 @@ impl Store {
             catalog.streams.entry(stream).or_default();
         }
         for (&stream, kept) in &mut catalog.streams {
-            kept.end = self.open(stream)?.log.recover(kept.end).await?;
+            let log = self.open(stream)?.log;
+            kept.end = log.recover(kept.end).await?;
+            if self.has_one_seat(stream) {
+                let end = kept.end;
+                kept.saved = kept.saved.max(blocking(move || log.once_saved(end)).await?);
+                if kept.saved > end.packs {
+                    let (first, last) = (end.packs + 1, kept.saved);
+                    tracing::error!(
+                        "acknowledged packs {first} to {last} of stream {stream:?} are damaged or missing on this disk; \
+                         unless another node has a copy, restore from a backup"
+                    );
+                }
+            }
         }
         Ok(())
+    }
+
+    pub(super) fn has_one_seat(&self, stream: StreamId) -> bool {
+        let layout = &self.state.lock().layout;
+        layout.group_of(stream).is_some_and(|group| layout.groups[group].seats.len() == 1)
     }
 
     fn tick(&self) {

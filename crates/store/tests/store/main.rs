@@ -4,4 +4,5 @@ mod faults;
 mod formats;
 mod group;
 mod replication;
+mod single;
 mod stalls;

@@ -12,7 +12,9 @@ project's `.env` went in with it. And `ogv key new agent.key`, run in a working 
 - **Obey it only where Git can say which files are committed.** A fresh Git clone and an unpacked release both come in whole, and a
   developer's working tree comes in without its secrets and build output. Each skipped path is named. Chosen.
 
-A directory with a `.gitignore` and no Git, or one below the top of a working tree, still comes in whole.
+The first version did that only at the top of a working tree, and read only `.gitignore` files. A project's subdirectory, a folder of several
+clones, and a secret hidden by `info/exclude` or the user's global file all still leaked. Now every rule of Git's counts, wherever the import starts.
+The one exception is a rule that hides the named directory itself, as its user has asked for it. A directory with a `.gitignore` and no Git still comes in whole.
 
 ## Keys
 

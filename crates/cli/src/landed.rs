@@ -9,6 +9,7 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::output::{Safe, hint, style};
+use crate::shown::{Shown, Sighting};
 
 impl Context {
     /// For a change that was made in the repository, and not in the working copy's files.
@@ -22,6 +23,14 @@ impl Context {
 
     /// `{"op", "token", "conflicts"}`, or a line for the operation and one for each conflict that it met.
     pub fn print_landed(&self, landed: &Landed) -> Result<()> {
+        if let Some(client) = self.connected().filter(|_| !landed.conflicts.is_empty()) {
+            let conflicts = landed.conflicts.iter().copied().collect();
+            Shown::of(client, self)?.add(Sighting {
+                token: landed.token.clone(),
+                has_sides: false,
+                conflicts,
+            });
+        }
         let value =
             json!({"op": landed.op, "token": landed.token.to_string(), "conflicts": landed.conflicts});
         self.print(&value, |out| {

@@ -10,6 +10,7 @@ mod outbox;
 mod output;
 mod patch;
 mod session;
+mod shown;
 mod startup;
 
 use std::process::ExitCode;

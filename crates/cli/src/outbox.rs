@@ -23,6 +23,11 @@ struct Kept {
     stages: Vec<Vec<Submission>>,
 }
 
+/// A file name for the client's cluster and key.
+pub fn owner(client: &Client) -> String {
+    format!("{:016x}-{}", client.cluster().layout().layout.cluster.0, client.signer().author)
+}
+
 /// One key's, in one cluster. Commands that share it may each send a change, which does no harm.
 pub struct Outbox<'a> {
     client: &'a Client,
@@ -31,8 +36,7 @@ pub struct Outbox<'a> {
 
 impl<'a> Outbox<'a> {
     pub fn of(client: &'a Client) -> Result<Self> {
-        let name = format!("{:016x}-{}", client.cluster().layout().layout.cluster.0, client.signer().author);
-        Ok(Self { client, directory: Home::locate()?.0.join("unconfirmed").join(name) })
+        Ok(Self { client, directory: Home::locate()?.0.join("unconfirmed").join(owner(client)) })
     }
 
     /// Lands the draft and message that `make` gives. If the same `request` was not confirmed before, it sends

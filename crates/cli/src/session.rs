@@ -111,12 +111,20 @@ impl Context {
 
     /// Connects to `--url`, or else to the working copy's repository, with that copy's token.
     pub async fn connect(&self) -> Result<Client> {
-        let (home, client) = (self.home()?, self.connect_to(self.repository_url()?).await?);
+        let client = self.connect_to(self.repository_url()?).await?;
+        self.follow_token(&client)?;
+        Ok(client)
+    }
+
+    /// Starts `client` at the working copy's token, which moves on with it.
+    pub fn follow_token(&self, client: &Client) -> Result<()> {
         // `--url` may name another cluster, to which this copy's token means nothing.
-        if let Some(token) = home.map(|home| home.token()).filter(|token| client.observe(token).is_ok()) {
+        if let Some(token) =
+            self.home()?.map(|home| home.token()).filter(|token| client.observe(token).is_ok())
+        {
             self.session.client.set((client.clone(), token)).ok();
         }
-        Ok(client)
+        Ok(())
     }
 
     /// As [`Context::connect`], for a command that compares the working copy with the cluster that it came from.
@@ -126,7 +134,7 @@ impl Context {
             fail!(
                 ForeignToken,
                 "this working copy was cloned from another cluster than {}; leave out --url and unset OGV_URL. \
-                 If that cluster is gone, clone anew: `ogv status` lists the changes to bring along",
+                 If the repository was restored there, run `ogv sync --restored URL`",
                 self.repository_url()?
             );
         }

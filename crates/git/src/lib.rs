@@ -1,11 +1,13 @@
 //! Git in and out: [`import`] brings a history, and [`export`] writes a tree as a commit.
 
+mod checkout;
 mod export;
 mod import;
 mod record;
 mod remote;
 mod source;
 
+pub use checkout::Checkout;
 pub use export::{Export, Exported, export};
 pub use gix::ObjectId;
 pub use import::{Imported, import};

@@ -95,19 +95,6 @@ impl Git {
         Ok(Self { repo, shallow })
     }
 
-    /// The files of the commit that is checked out in `directory`, or `None` if that is no working tree.
-    pub fn committed_in(directory: &Path) -> Result<Option<Vec<RepoPath>>> {
-        if gix::discover::is_git(&directory.join(".git")).is_err() {
-            return Ok(None);
-        }
-        let git = Self::open(directory)?;
-        let is_unborn = git.repo.head().explain(|| "cannot read Git's HEAD".into())?.is_unborn();
-        let head = (!is_unborn).then(|| git.resolve("HEAD")).transpose()?;
-        let all = git.changes(git.tree(None)?, git.tree(head)?)?;
-        let files = all.files.into_iter().filter_map(|change| Some(change.after?.entry.path));
-        Ok(Some(files.chain(all.submodules.into_iter().map(|(path, _)| path)).collect()))
-    }
-
     /// The commit that a branch, tag or other revision means.
     pub fn resolve(&self, revision: &str) -> Result<ObjectId> {
         let found = self.repo.rev_parse_single(format!("{revision}^{{commit}}").as_str());

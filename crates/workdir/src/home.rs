@@ -13,7 +13,7 @@ use crate::tree::failed;
 /// The version of everything in `.ogv`.
 const FORMAT: u64 = 1;
 const SETTINGS: &str = "settings.json";
-const TOKEN: &str = "token";
+pub(crate) const TOKEN: &str = "token";
 
 /// Where a working copy is.
 #[derive(Clone)]

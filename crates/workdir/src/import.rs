@@ -1,6 +1,8 @@
 //! Takes a directory whole, byte for byte, as one change.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -10,7 +12,7 @@ use ogv_core::{Entry, OpId, RepoPath, Result, fail};
 use ogv_edit::{About, Draft, Sealed};
 use rustc_hash::FxHashSet;
 
-use crate::ignores::Ignores;
+use crate::ignores::{Ignores, InGit};
 use crate::scan::Scan;
 use crate::tree::{Local, Tree};
 use crate::upload::{Upload, unsent};
@@ -26,20 +28,23 @@ pub struct Imported {
     pub skipped: Vec<Skipped>,
 }
 
-/// Nothing is visible until all of it is. `.gitignore` has a say only in a Git working tree, for which `in_git` gives the
-/// committed files: any other ignored file there, such as `.env`, was never meant to be shared.
+/// Nothing is visible until all of it is. Ignore rules have a say only in a Git working tree, where an ignored file that
+/// is not committed, such as `.env`, was never meant to be shared. `ask_git` is given `directory`, and each nested repository.
 pub async fn import(
     client: &Client,
     directory: &Path,
-    in_git: Option<&[RepoPath]>,
+    ask_git: impl Fn(&Path) -> Result<Option<InGit>> + Sync,
     message: &str,
     progress: Progress<'_>,
 ) -> Result<Imported> {
     let (tree, root) = (Arc::new(Tree::open(directory)?), RepoPath::default());
+    let ask_git = |inner: &RepoPath| ask_git(&directory.join(OsStr::from_bytes(&inner.0)));
     let found =
-        Scan::for_import(tree.directory(&root, false)?, &Ignores::root(&tree, &BTreeMap::new()), in_git)?;
+        Scan::for_import(tree.directory(&root, false)?, Ignores::root(&tree, &BTreeMap::new()), &ask_git)?;
     let Some(stamp) = found.new.iter().map(|(_, local)| local.stamp.changed_at()).max() else {
-        fail!(Invalid, "there are no files in {directory:?} to import; check the path");
+        let skipped = found.skipped.iter().map(|it| format!("\n{:?}: {}", it.path, it.reason));
+        let skipped = String::from_iter(skipped.take(5));
+        fail!(Invalid, "there are no files in {directory:?} to import; check the path{skipped}");
     };
     let taken: FxHashSet<RepoPath> =
         client.list(root, false).map_ok(|listed| listed.path).try_collect().await?;

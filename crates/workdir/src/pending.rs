@@ -24,7 +24,7 @@ pub struct Pending {
     stages: Vec<Vec<Submission>>,
     outcomes: Vec<Outcome>,
     /// The cut at which it was drafted.
-    drafted_at: Token,
+    pub drafted_at: Token,
 }
 
 /// What a land means for one file's record.
@@ -75,7 +75,7 @@ impl Pending {
 }
 
 impl WorkingCopy {
-    fn pending(&self) -> Result<Option<Pending>> {
+    pub(crate) fn pending(&self) -> Result<Option<Pending>> {
         let pending: Option<Pending> = self.home.read(PENDING)?.as_deref().map(unseal).transpose()?;
         // The file outlives its land if a command is killed at the last moment.
         Ok(pending.filter(|pending| self.state.previous.is_none_or(|ack| ack.op != pending.op)))
@@ -100,7 +100,7 @@ impl WorkingCopy {
         pending: Pending,
         sealed: &Sealed,
     ) -> Result<Landed> {
-        self.home.write(PENDING, &seal(&pending))?;
+        self.keep_pending(&pending)?;
         self.deliver(client, &pending, sealed).await
     }
 
@@ -119,6 +119,10 @@ impl WorkingCopy {
         self.record(client, &pending.outcomes, &pending.drafted_at, Some(ack)).await?;
         self.forget_pending()?;
         Ok(landed)
+    }
+
+    pub(crate) fn keep_pending(&self, pending: &Pending) -> Result<()> {
+        self.home.write(PENDING, &seal(pending))
     }
 
     fn forget_pending(&self) -> Result<()> {

@@ -7,10 +7,9 @@ use std::os::fd::OwnedFd;
 use ogv_core::{Hash, Mode, RepoPath, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use rustc_hash::FxHashSet;
 
 use crate::Skipped;
-use crate::ignores::Ignores;
+use crate::ignores::{Ignores, InGit};
 use crate::index::{Directory, Index, Tracked, seal};
 use crate::tree::{self, DiskTime, Local, Stamp, failed, join};
 
@@ -25,11 +24,13 @@ pub struct Found {
     pub refreshed: Vec<(RepoPath, Vec<u8>)>,
 }
 
+pub type AskGit<'a> = &'a (dyn Fn(&RepoPath) -> Result<Option<InGit>> + Sync);
+
 pub struct Scan<'a> {
     /// With the time at which the scan began. An import has none.
     index: Option<(&'a Index, DiskTime)>,
-    /// For an import, the files that ignore rules do not hide, and their directories. With `None` they hide nothing.
-    in_git: Option<FxHashSet<RepoPath>>,
+    /// For an import, asks about a directory that has a `.git`.
+    ask_git: Option<AskGit<'a>>,
     /// Empty for everything.
     scopes: &'a [RepoPath],
     found: Mutex<Found>,
@@ -45,18 +46,14 @@ impl<'a> Scan<'a> {
         index: (&'a Index, DiskTime),
         scopes: &'a [RepoPath],
     ) -> Result<Found> {
-        Self { index: Some(index), in_git: None, scopes, found: Mutex::default() }.finish(root, ignores)
+        Self { index: Some(index), ask_git: None, scopes, found: Mutex::default() }.finish(root, ignores)
     }
 
     /// Finds every file as new.
-    pub fn for_import(
-        root: Option<OwnedFd>,
-        ignores: &Ignores,
-        in_git: Option<&[RepoPath]>,
-    ) -> Result<Found> {
-        let with_directories = |path: &RepoPath| Vec::from_iter(path.directories().chain([path.clone()]));
-        let in_git = in_git.map(|paths| paths.iter().flat_map(with_directories).collect());
-        Self { index: None, in_git, scopes: &[], found: Mutex::default() }.finish(root, ignores)
+    pub fn for_import(root: Option<OwnedFd>, mut ignores: Ignores, ask_git: AskGit<'a>) -> Result<Found> {
+        ignores.in_git = ask_git(&ignores.directory)?;
+        Self { index: None, ask_git: Some(ask_git), scopes: &[], found: Mutex::default() }
+            .finish(root, &ignores)
     }
 
     fn finish(self, root: Option<OwnedFd>, ignores: &Ignores) -> Result<Found> {
@@ -181,9 +178,7 @@ impl<'a> Scan<'a> {
             let metadata = matches!(name, b".ogv" | b".git");
             return skip(path, if metadata { "it is version control's own data" } else { &refusal.message });
         }
-        if self.in_git.as_ref().is_some_and(|paths| !paths.contains(&path))
-            && here.ignores(&path, is_directory)?
-        {
+        if here.git_hides(&path, is_directory)? {
             return skip(path, "Git ignores it; give --ignored to take it too");
         }
         if is_directory {
@@ -196,7 +191,13 @@ impl<'a> Scan<'a> {
             {
                 return skip(path, "it is an empty directory");
             }
-            return self.visit(inner, &here.enter(name));
+            let mut rules = here.enter(name);
+            if let (Some(ask_git), Some(inner)) = (self.ask_git, &inner)
+                && matches!(tree::stat(inner, b".git"), Ok(Some(_)))
+            {
+                rules.in_git = ask_git(&path)?;
+            }
+            return self.visit(inner, &rules);
         }
         match tree::stat(handle, name).map_err(failed("read", &path))?.as_ref().map(Local::of) {
             Some(Some(local)) => {

@@ -91,6 +91,11 @@ impl State {
         apart
     }
 
+    /// The names of tokens stay as they are: they need only differ.
+    pub fn tokens_mut(&mut self) -> impl Iterator<Item = &mut Token> {
+        [&mut self.token, &mut self.frontier].into_iter().chain(self.tokens.values_mut())
+    }
+
     pub fn drop_unused_tokens(&mut self) {
         let used: BTreeSet<Hash> = self.apart.values().filter_map(|apart| apart.seen).collect();
         self.tokens.retain(|name, _| used.contains(name));

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -6,15 +7,23 @@ use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
 use ogv_client::Client;
 use ogv_core::api::Target;
-use ogv_core::{Conflict, ConflictId, ConflictKind, FileView, TrackKind, Wanted, WantedConflicts, fail};
+use ogv_core::{
+    Code, Conflict, ConflictId, ConflictKind, EditId, FileView, TrackKind, Wanted, WantedConflicts, fail,
+};
 use ogv_edit::{Decision, Draft, Versions, changes_beside, edits_to_merge, versions};
 
 use crate::context::Context;
 use crate::merge_tool;
 use crate::outbox::Outbox;
 use crate::session::LabelArgs;
+use crate::shown::Shown;
+
+/// The most contenders that a refusal names.
+const LISTED: usize = 10;
 
 /// Close a conflict, with a signed decision
+///
+/// It is refused if the contenders have changed since `ogv conflicts` last showed them to you.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   ogv decide 7c41 --keep 3fa9
@@ -61,24 +70,39 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let Choice { keep, all, file, tool } = &args.choice;
     let merged = file.as_deref().map(read).transpose()?;
     let request = ("decide", &args.id, &args.at, keep, all, &merged, tool);
-    let landed =
-        Outbox::of(&client)?.land(&request, async || draft(&args, merged.clone(), &client, cx).await).await?;
+    let mut decided = None;
+    let drafting = async || {
+        let (id, draft, message) = draft(&args, merged.clone(), &client, cx).await?;
+        decided = Some(id);
+        Ok((draft, message))
+    };
+    let landed = Outbox::of(&client)?.land(&request, drafting).await?;
+    if let Some(id) = decided {
+        Shown::of(&client, cx)?.forget(id);
+    }
     cx.print_landed_aside(&landed)
 }
 
-/// The decision, and its message.
-async fn draft(args: &Args, merged: Option<Bytes>, client: &Client, cx: &Context) -> Result<(Draft, String)> {
+/// The conflict, the decision, and its message.
+async fn draft(
+    args: &Args,
+    merged: Option<Bytes>,
+    client: &Client,
+    cx: &Context,
+) -> Result<(ConflictId, Draft, String)> {
     let client = &match &args.at {
         Some(at) => client.at_named(at).await?,
         None => client.clone(),
     };
     let (file, id) = client.find_conflict(&args.id).await?;
-    let view = client
-        .read(Target::File(file), Wanted { conflicts: WantedConflicts::All, ..Wanted::default() })
-        .await?;
-    let Some(conflict) = view.conflicts.iter().find(|conflict| conflict.id == id) else {
-        fail!(NotFound, "conflict {} has just been decided; see `ogv conflicts`", id.short());
-    };
+    let mut view = client.read(Target::File(file), whole()).await?;
+    // A tool is shown each held edit as it is now.
+    if args.at.is_none() && args.choice.tool.is_none() {
+        let seen = refuse_unseen(client, &view, id, &args.choice, cx).await?;
+        // Keeping a held edit takes out later rewrites of its rival, so it must contend with any that were not seen.
+        view = seen.filter(|_| args.choice.keep.is_some()).unwrap_or(view);
+    }
+    let conflict = open(&view, id)?;
     let (decision, how) = match (&args.choice.keep, merged, &args.choice.tool) {
         (Some(name), ..) => {
             let kept = client.contender(&view, conflict, name).await?;
@@ -96,7 +120,66 @@ async fn draft(args: &Args, merged: Option<Bytes>, client: &Client, cx: &Context
         _ => (Decision::All, "Keep every block".into()),
     };
     let message = args.message.clone().unwrap_or_else(|| format!("{how} in {}", view.last_entry.path));
-    Ok((client.deciding(&view, id, &decision).await?, message))
+    Ok((id, client.deciding(&view, id, &decision).await?, message))
+}
+
+fn whole() -> Wanted {
+    Wanted { conflicts: WantedConflicts::All, ..Wanted::default() }
+}
+
+fn open(view: &FileView, id: ConflictId) -> Result<&Conflict> {
+    match view.conflicts.iter().find(|conflict| conflict.id == id) {
+        Some(conflict) => Ok(conflict),
+        None => fail!(NotFound, "conflict {} has just been decided; see `ogv conflicts`", id.short()),
+    }
+}
+
+/// Fails unless the conflict has the contenders that it had when the user met it. Gives the file as they read it, if they did.
+async fn refuse_unseen(
+    client: &Client,
+    now: &FileView,
+    id: ConflictId,
+    choice: &Choice,
+    cx: &Context,
+) -> Result<Option<FileView>> {
+    let contenders = |view: &FileView| -> BTreeSet<EditId> {
+        let all = view.conflicts.iter().filter(|it| it.id == id).flat_map(|it| &it.contenders);
+        all.map(|it| view.source(it.source).edit).collect()
+    };
+    let (conflict, shown) = (open(now, id)?, Shown::of(client, cx)?);
+    let (seen, trouble) = match shown.last(id) {
+        Some(sighting) => {
+            let then = match client.at(sighting.token.clone()).read(Target::File(now.file), whole()).await {
+                Err(error) if error.code == Code::NotFound => None,
+                read => Some(read?),
+            };
+            let seen = then.as_ref().map(contenders).unwrap_or_default();
+            if seen == contenders(now) {
+                return Ok(then.filter(|_| sighting.has_sides));
+            }
+            (seen, "has changed since you saw it")
+        }
+        // Wherever the id came from, a conflict has no fewer than two sides. And nobody's lines go if all are kept.
+        None if conflict.contenders.len() <= 2 || choice.all => return Ok(None),
+        None => (BTreeSet::new(), "has more than two contenders, and was not shown to you here"),
+    };
+    let authors = client.authors_of(now).await?;
+    let unseen =
+        conflict.contenders.iter().map(|it| now.source(it.source)).filter(|it| !seen.contains(&it.edit));
+    let mut lines = Vec::from_iter(
+        unseen.map(|it| format!("\n  not seen: {} by {}", it.edit.op.short(), authors.name(it))),
+    );
+    if lines.len() > LISTED {
+        lines[LISTED] = format!("\n  and {} more", lines.len() - LISTED);
+        lines.truncate(LISTED + 1);
+    }
+    fail!(
+        Invalid,
+        "nothing was decided: conflict {} {trouble}. Look at it with `ogv conflicts`, then decide again; \
+         or give --at with the token at which you saw it{}",
+        id.short(),
+        lines.concat()
+    );
 }
 
 /// A whole file says nothing of the version that it was made from, so it could undo work that its author never saw.

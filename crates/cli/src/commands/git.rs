@@ -1,11 +1,13 @@
 //! `ogv git`: a history in, and commits out.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use futures::TryStreamExt;
+use ogv_client::{Client, Home};
 use ogv_core::RepoPath;
 use ogv_git::{Export, Git, Imported};
 use serde_json::json;
@@ -81,8 +83,25 @@ fn counting(doing: &'static str) -> impl FnMut(u64, u64) {
     }
 }
 
+/// Two imports that begin together would write every change twice. The lock ends with its process.
+fn take_turn(client: &Client) -> Result<File> {
+    let directory = Home::locate()?.0.join("imports");
+    let open = || {
+        std::fs::create_dir_all(&directory)?;
+        let file =
+            File::create(directory.join(format!("{:016x}", client.cluster().layout().layout.cluster.0)))?;
+        if file.try_lock().is_err() {
+            hint("waiting for another import from this machine to end");
+            file.lock()?;
+        }
+        std::io::Result::Ok(file)
+    };
+    open().with_context(|| format!("cannot lock a file in {}", directory.display()))
+}
+
 async fn import(cx: &Context, git: &Git, revision: &str) -> Result<()> {
     let (tip, client) = (git.resolve(revision)?, cx.connect().await?);
+    let _turn = take_turn(&client)?;
     let done = ogv_git::import(&client, git, tip, counting("Importing commits")).await?;
     let signer = client.welcome().await?.caller.grant.name;
     let names = |paths: &BTreeSet<RepoPath>| Vec::from_iter(paths.iter().map(RepoPath::to_string));

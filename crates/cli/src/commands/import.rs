@@ -1,8 +1,9 @@
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use ogv_git::Git;
+use ogv_git::Checkout;
+use ogv_workdir::InGit;
 use serde_json::json;
 
 use crate::context::Context;
@@ -12,8 +13,8 @@ use crate::session::LabelArgs;
 
 /// Add a directory's files, as the base of a repository
 ///
-/// Takes every file and link byte for byte, and names what it skips. In a Git working tree, it skips the files
-/// that .gitignore hides and that are not committed.
+/// Takes every file and link byte for byte, and names what it skips. Anywhere in a Git working tree, it skips the
+/// files that Git ignores and that are not committed.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  ogv import ~/src/project --url URL")]
 pub struct Args {
@@ -30,15 +31,13 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = cx.connect_latest().await?.with_labels(args.labels.map());
-    let in_git = if args.ignored { None } else { Git::committed_in(&args.dir)? };
-    let imported = ogv_workdir::import(
-        &client,
-        &args.dir,
-        in_git.as_deref(),
-        &args.message,
-        &follow(&progress("Importing")),
-    )
-    .await?;
+    let ask_git = |directory: &Path| {
+        let found = if args.ignored { None } else { Checkout::of(directory)? };
+        found.map(|it| InGit::new(&it.committed, it.rule_files)).transpose()
+    };
+    let imported =
+        ogv_workdir::import(&client, &args.dir, ask_git, &args.message, &follow(&progress("Importing")))
+            .await?;
     warn_skipped("skipped", &imported.skipped);
     let (token, skipped) = (client.token().to_string(), describe::skipped(&imported.skipped));
     cx.print(

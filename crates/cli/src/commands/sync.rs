@@ -23,6 +23,9 @@ pub struct Args {
     /// Throw away your changes to the tracked files here, and take the tree's
     #[arg(long, value_name = "PATH", num_args = 1..)]
     discard: Vec<PathBuf>,
+    /// From now on, use this cluster, which was restored from a backup of the old one
+    #[arg(long, value_name = "URL")]
+    restored: Option<String>,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -30,7 +33,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let discard = cx.paths(&args.discard)?;
     let mut copy = cx.working_copy().await?;
     copy.check_known(&discard)?;
-    let client = cx.connect_origin().await?;
+    let client = match &args.restored {
+        Some(url) => {
+            let client = cx.connect_to(url).await?;
+            copy.move_to(&client, url).await?;
+            cx.follow_token(&client)?;
+            client
+        }
+        None => cx.connect_origin().await?,
+    };
     client.observe(&after.unwrap_or_default())?;
     Outbox::of(&client)?.resend().await?;
     let (resent, synced) = copy.sync(&client, &discard, &follow(&progress("Syncing"))).await?;

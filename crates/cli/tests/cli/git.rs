@@ -81,3 +81,50 @@ fn importing_a_working_tree_leaves_out_what_only_git_ignores() {
     assert_eq!(ogv.ok(&["ls"]), ".gitignore\nf\nnew\nout/kept\n");
     assert_eq!(cluster.another(&["--nodes", "1"]).ogv.json(&["import", &source, "--ignored"])["files"], 6);
 }
+
+#[test]
+fn every_rule_of_gits_holds_below_the_top_and_in_a_nested_repository() {
+    let cluster = Cluster::single();
+    let ogv = &cluster.ogv.with("HOME", cluster.ogv.dir.display());
+    ogv.write("source/.gitignore", "*.env\n/apps/shop/anchored\n/plain\n");
+    ogv.write("source/apps/.gitignore", "!public.env\nshop/out/\n");
+    git(ogv, &["init"]);
+    ogv.write("source/.git/info/exclude", "private\n");
+    ogv.write(".config/git/ignore", "*.swp\n");
+    let files =
+        ["a.env", "a.swp", "anchored", "kept.env", "out/x", "plain", "private", "public.env", "sub/b.env"];
+    files.iter().for_each(|path| ogv.write(&format!("source/apps/shop/{path}"), "x\n"));
+    git(ogv, &["add", "--force", "apps/shop/kept.env"]);
+    git(ogv, &["commit", "-m", "Keep"]);
+    ogv.cd("source/apps/shop").ok(&["import", "."]);
+    assert_eq!(ogv.ok(&["ls"]), "kept.env\nplain\npublic.env\n");
+
+    ogv.write(".gitconfig", "[core]\nexcludesFile = ~/mine\n");
+    ogv.write("mine", "plain\n");
+    ogv.write("outer/.gitignore", "*\n");
+    std::fs::rename(ogv.dir.join("source"), ogv.dir.join("outer/inner")).unwrap();
+    ogv.ok(&["import", "outer"]);
+    assert_eq!(
+        ogv.ok(&["ls", "inner/apps/shop"]).replace("inner/apps/shop/", ""),
+        "a.swp\nkept.env\npublic.env\n"
+    );
+}
+
+#[test]
+fn imports_that_start_together_take_turns() {
+    let cluster = Cluster::single();
+    let ogv = &cluster.ogv;
+    ogv.write("source/f", "");
+    git(ogv, &["init"]);
+    (0..10).for_each(|number| drop(commit(ogv, &format!("{number}\n"))));
+    let importers = ["a", "b", "c"].map(|name| {
+        ogv.ok(&["key", "new", name, "--name", name, "--vouch"]);
+        ogv.with("OGV_KEY", name)
+    });
+    let commits = std::thread::scope(|scope| {
+        let running = importers.each_ref().map(|it| scope.spawn(|| it.json(&["git", "import", "source"])));
+        running.map(|it| it.join().unwrap()["commits"].as_u64().unwrap())
+    });
+    assert_eq!(commits.iter().sum::<u64>(), 10);
+    assert_eq!((ogv.ok(&["cat", "f"]), ogv.ok(&["conflicts"])), ("9\n".into(), "No open conflicts\n".into()));
+}

@@ -1,5 +1,6 @@
 mod text;
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::PathBuf;
 
@@ -14,6 +15,7 @@ use crate::context::Context;
 use crate::describe::{self, Who};
 use crate::output::hint;
 use crate::session::{ReadArgs, hint_if_absent};
+use crate::shown::{Shown, Sighting};
 
 /// Show the open conflicts, with the base and each side
 #[derive(clap::Args)]
@@ -41,11 +43,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let mut files =
         stream::iter(files).map(|file| client.conflicts(Target::File(file.view.file), None)).buffered(16);
     let (mut out, mut listed, mut first) = (cx.paged(), Vec::new(), None);
+    let mut shown = BTreeSet::new();
     while let Some(file) = files.try_next().await? {
         let is_mine = |contender: &Contender| file.view.source(contender.source).author == me;
         let wanted = |conflict: &&Conflict| !args.mine || conflict.contenders.iter().any(is_mine);
         for conflict in file.view.conflicts.iter().filter(wanted) {
             first.get_or_insert(conflict.id);
+            shown.insert(conflict.id);
             if cx.json {
                 listed.push(as_json(&file, conflict));
             } else {
@@ -53,6 +57,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             }
         }
     }
+    Shown::of(client, cx)?.add(Sighting { token: client.token(), has_sides: true, conflicts: shown });
     if cx.json {
         out.json(&json!({"conflicts": listed, "token": client.token().to_string()}))?;
     } else if first.is_none() {

@@ -108,3 +108,40 @@ fn three_hundred_contenders_fit_on_a_screen() {
     assert_eq!(bob.credited("f"), "top mine@bob end");
     assert!(bob.open_conflicts().is_empty());
 }
+
+#[test]
+fn a_decision_covers_no_contender_that_its_author_has_not_seen() {
+    let (cluster, ann, bob) = story(&[("f", "top off end")]);
+    let [cy, di] = ["cy", "di"].map(|name| copy(&cluster, name));
+    ann.put("f", "top low end").land();
+    let id = bob.put("f", "top high end").land().remove(0);
+    cy.put("f", "top max end").land();
+    cluster.ogv.put("merged", "top middle end");
+    let refusal =
+        |who: &Ogv, choice: &[&str]| who.error(&[&["decide", &id], choice].concat())["message"].to_string();
+    assert!(refusal(&bob, &["--keep", "bob"]).contains("by cy"), "it came after his land");
+    assert!(refusal(&cluster.ogv, &["--keep", "bob"]).contains("not shown to you"));
+
+    cluster.ogv.ok(&["conflicts"]);
+    di.put("f", "top eco end").land();
+    ann.ok(&["conflicts"]);
+    for choice in [&["--keep", "bob"][..], &["--all"], &["--file", "merged"]] {
+        let message = refusal(&cluster.ogv, choice);
+        assert!(message.contains("by di") && !message.contains("by cy"), "{message}");
+    }
+    cluster.ogv.ok(&["conflicts"]);
+    cluster.ogv.ok(&["decide", &id, "--keep", "bob"]);
+    assert_eq!((bob.credited("f"), bob.open_conflicts()), ("top high@bob end".into(), vec![]));
+}
+
+#[test]
+fn a_decision_does_not_erase_a_rewrite_that_its_author_has_not_seen() {
+    let (_cluster, ann, bob) = story(&[("f", "top off end")]);
+    ann.put("f", "top low end").land();
+    let id = bob.put("f", "top high end").land().remove(0);
+    bob.ok(&["conflicts"]);
+    ann.put("f", "top eco end").land();
+    bob.ok(&["decide", &id, "--keep", "bob"]);
+    let shown = bob.ok(&["conflicts"]);
+    assert!(shown.contains("+ eco") && shown.contains("+ high"), "{shown}");
+}

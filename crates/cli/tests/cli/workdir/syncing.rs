@@ -99,3 +99,26 @@ fn a_partial_clone_follows_its_part_and_deletes_nothing_else() {
     assert_eq!(here, ["beside", "p/one/f", "p/one/f.o", "p/one/in"].map(PathBuf::from));
     assert_eq!(part.ok(&["ls"]), lines(".gitignore beside p/one/f p/one/in p/two/out top"));
 }
+
+#[test]
+fn a_working_copy_follows_a_restore_with_its_local_edits() {
+    let (old, ann, bob) = story(&[("f", "a b c d e"), ("g", "x")]);
+    ann.put("g", "y").land();
+    bob.put("f", "a b c d E").land();
+    old.ogv.ok(&["bundle", "export", "backup"]);
+    bob.put("g", "lost").land();
+    let new = old.another(&["--nodes", "1", "--restore", old.ogv.at("backup").to_str().unwrap()]);
+    let url = &new.nodes[0].url;
+    old.ogv.ok(&["cluster", "down", "cluster"]);
+
+    let ann = ann.with("OGV_URL", url);
+    assert!(ann.put("f", "A b c d e").error(&["sync"])["message"].to_string().contains("--restored"));
+    ann.ok(&["sync", "--restored", url]);
+    assert_eq!(ann.land(), [""; 0]);
+    assert_eq!(ann.credited("f"), "A@ann b c d E@bob");
+    assert!(ann.read(".ogv/settings.json").contains(url));
+
+    let before = snapshot(&bob.dir);
+    assert!(bob.error(&["sync", "--restored", url])["message"].to_string().contains("clone it anew"));
+    assert_eq!(snapshot(&bob.dir), before);
+}

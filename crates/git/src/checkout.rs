@@ -1,0 +1,51 @@
+//! What Git knows of a directory in a working tree, for an import of its files.
+
+use std::path::{Path, PathBuf};
+
+use ogv_core::{RepoPath, Result};
+
+use crate::source::{Explain, Git};
+
+pub struct Checkout {
+    /// Its files in `HEAD`, by their paths from the directory.
+    pub committed: Vec<RepoPath>,
+    /// The ignore files outside it, which need not exist, strongest first. Each has the directory's path from where
+    /// that file's patterns start.
+    pub rule_files: Vec<(PathBuf, PathBuf)>,
+}
+
+impl Checkout {
+    /// `None` if `directory` lies in no working tree.
+    pub fn of(directory: &Path) -> Result<Option<Self>> {
+        let directory = directory.canonicalize()?;
+        let is_top = |above: &&Path| gix::discover::is_git(&above.join(".git")).is_ok();
+        let Some(top) = directory.ancestors().find(is_top) else { return Ok(None) };
+        let from = |above: &Path| directory.strip_prefix(above).expect("it is an ancestor").to_owned();
+        let git = Git::open(top)?;
+
+        let above = directory.ancestors().skip(1).take_while(|above| above.starts_with(top));
+        let nearer = above.map(|above| (above.join(".gitignore"), from(above)));
+        let general =
+            [git.repo.common_dir().join("info/exclude")].into_iter().chain(git.users_ignore_file()?);
+        let rule_files = nearer.chain(general.map(|file| (top.join(file), from(top)))).collect();
+
+        let is_unborn = git.repo.head().explain(|| "cannot read Git's HEAD".into())?.is_unborn();
+        let head = (!is_unborn).then(|| git.resolve("HEAD")).transpose()?;
+        let all = git.changes(git.tree(None)?, git.tree(head)?)?;
+        let files = all.files.into_iter().filter_map(|change| Some(change.after?.entry.path));
+        let paths = files.chain(all.submodules.into_iter().map(|(path, _)| path));
+        let prefix = from(top).join("").into_os_string().into_encoded_bytes();
+        let committed =
+            paths.filter_map(|path| path.0.strip_prefix(&prefix[..]).map(RepoPath::new)).collect();
+        Ok(Some(Self { committed, rule_files }))
+    }
+}
+
+impl Git {
+    fn users_ignore_file(&self) -> Result<Option<PathBuf>> {
+        let named = self.repo.config_snapshot().trusted_path("core.excludesFile");
+        let named = named.explain(|| "cannot read Git's setting core.excludesFile".into())?;
+        let usual = || gix::path::env::xdg_config("ignore", &mut gix::path::env::var);
+        Ok(named.map(|path| path.as_path().to_owned()).or_else(usual))
+    }
+}

@@ -1,0 +1,38 @@
+//! Follows a repository into a cluster that was restored from its backup. That has the same packs, so a token
+//! means the same operations there.
+
+use ogv_client::Client;
+use ogv_core::{Result, fail};
+
+use crate::WorkingCopy;
+use crate::index::Updates;
+
+impl WorkingCopy {
+    /// Makes this a working copy of `client`'s cluster, at `url`. No file is touched, and it may be done again.
+    pub async fn move_to(&mut self, client: &Client, url: &str) -> Result<()> {
+        client.everything().await?;
+        let ((cut, now), mut state) = (client.cut().await?, self.state.clone());
+        let mut pending = self.pending()?;
+        let drafted_at = pending.as_mut().map(|pending| &mut pending.drafted_at);
+        for token in state.tokens_mut().chain(drafted_at) {
+            if !cut.covers(&token.packs) {
+                fail!(
+                    Invalid,
+                    "this working copy has seen work that the cluster at {url} lacks, so it stays as it is. \
+                     If that was restored from an older backup, clone it anew, copy these files over the clone, \
+                     check `ogv diff` there, and land: that also brings back what the backup missed"
+                );
+            }
+            token.cluster = now.cluster;
+        }
+        // A receipt is sealed with the old cluster's secret.
+        state.previous.iter_mut().for_each(|ack| ack.receipt = Default::default());
+        if let Some(pending) = &pending {
+            self.keep_pending(pending)?;
+        }
+        self.commit(&Updates::new(), state)?;
+        self.home.write(crate::home::TOKEN, format!("{}\n", self.state.frontier).as_bytes())?;
+        self.home.settings.url = url.into();
+        self.home.save()
+    }
+}

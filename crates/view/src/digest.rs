@@ -107,6 +107,12 @@ impl View {
     }
 
     fn hash(&self, ix: FileIx, moment: &Moment) -> Result<FileHashes> {
+        let state = self.state()?;
+        // A deleted file has a leaf only for its conflicts, so it need not be loaded.
+        if state.files.get(ix).entry.is_none() && state.files.is_calm_since(ix, moment.lower) {
+            return Ok(FileHashes { leaves: Leaves::default(), of: Some(state.files.get(ix).touched()) });
+        }
+        drop(state);
         self.visit(ix, moment, |seen| {
             Ok(FileHashes {
                 leaves: seen.state.leaves()?,

@@ -43,7 +43,12 @@ impl View {
             content_archive,
         };
         if !content.track.has_open_conflicts() && file.open_conflicts()? == 0 {
-            self.state()?.files.set_calm(ix, snapshot.touched());
+            let files = &self.state()?.files;
+            files.set_calm(ix, snapshot.touched());
+            // Few ever read a deleted file again, though it has just been as busy as any.
+            if files.get(ix).entry.is_none() {
+                self.cache.remove(&ix);
+            }
         }
         let covered = snapshot.content.1;
         let due = covered.checkpoint_is_due(self.config.checkpoint_patches).then(|| content.clone());

@@ -1,5 +1,8 @@
-//! Makes the load: each client takes the next arrival that nobody has begun, and waits until it is due.
+//! Makes the load: each client takes the next arrival that nobody has begun, and waits until it is due. An
+//! arrival that finds no client free goes to a busy one, up to a bound.
 
+use std::collections::VecDeque;
+use std::iter::Peekable;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::load::Shape;
-use crate::record::Timing;
+use crate::record::{Count, Timing};
 use crate::run::{Outcome, Run};
 use crate::schedule::{Arrival, Schedule};
 use crate::{beside, checkout, decide, hot, land};
@@ -20,6 +23,8 @@ use crate::{beside, checkout, decide, hot, land};
 const TO_BEGIN: Duration = Duration::from_secs(1);
 const TO_LAND: Duration = Duration::from_secs(20);
 const CHECKOUTS_AT_ONCE: usize = 32;
+
+type Arrivals = Arc<Mutex<Peekable<Schedule>>>;
 
 /// Returns when every operation has landed, failed or been missed.
 pub async fn drive(run: &Arc<Run>) {
@@ -36,7 +41,12 @@ pub async fn drive(run: &Arc<Run>) {
         };
         let schedule =
             Schedule::new(seed(run.agents[lane[0]].number), each * lane.len() as f64, load.seconds, !is_hot);
-        let schedule = Arc::new(Mutex::new(schedule));
+        tasks.spawn(count_due(run.clone(), schedule.clone()));
+        let schedule = Arc::new(Mutex::new(schedule.peekable()));
+        // An appender waits for its line to be in the tree, so its next would not be independent.
+        if load.shape == Shape::Peak || load.shape == Shape::Append && !is_hot {
+            tasks.spawn(overlap(run.clone(), lane.to_vec(), schedule.clone()));
+        }
         for &who in lane {
             match load.shape {
                 Shape::Simple => tasks.spawn(unpaced(run.clone(), who, seed(run.agents[who].number))),
@@ -45,8 +55,8 @@ pub async fn drive(run: &Arc<Run>) {
         }
     }
     let rate = load.checkouts_per_s * run.agents.len() as f64 / f64::from(load.clients);
-    let schedule =
-        Arc::new(Mutex::new(Schedule::new(!seed(run.agents[0].number), rate, load.seconds, false)));
+    let schedule = Schedule::new(!seed(run.agents[0].number), rate, load.seconds, false);
+    let schedule = Arc::new(Mutex::new(schedule.peekable()));
     for _ in 0..CHECKOUTS_AT_ONCE {
         tasks.spawn(check_out(run.clone(), schedule.clone()));
     }
@@ -57,15 +67,55 @@ pub async fn drive(run: &Arc<Run>) {
     sleep_until(run.end).await;
 }
 
-async fn next(run: &Run, schedule: &Mutex<Schedule>) -> Option<Arrival> {
+async fn next(run: &Run, schedule: &Arrivals) -> Option<Arrival> {
     let arrival = schedule.lock().next()?;
     sleep_until(run.start + arrival.due).await;
     Some(arrival)
 }
 
-async fn paced(run: Arc<Run>, who: usize, schedule: Arc<Mutex<Schedule>>) {
+async fn paced(run: Arc<Run>, who: usize, schedule: Arrivals) {
     while let Some(Arrival { due, pair, mut rng }) = next(&run, &schedule).await {
         operate(&run, who, run.start + due, pair, &mut rng).await;
+    }
+}
+
+/// Gives overdue arrivals to busy clients, in turn. A free client takes its arrival ahead of time, so there are
+/// none while any is free. Each is made from its own reads, and names no operation that is still in flight.
+async fn overlap(run: Arc<Run>, lane: Vec<usize>, schedule: Arrivals) {
+    let mut spare = VecDeque::from(lane.repeat(run.load.in_flight as usize - 1));
+    let mut begun = JoinSet::new();
+    loop {
+        let ended = if spare.is_empty() { begun.join_next().await } else { begun.try_join_next() };
+        spare.extend(ended.map(|who| who.expect("a task of the benchmark does not panic")));
+        let Some(&who) = spare.front() else { break };
+        let Some(due) = schedule.lock().peek().map(|next| next.due) else { break };
+        let Some(Arrival { due, pair, mut rng }) =
+            schedule.lock().next_if(|next| next.due <= run.start.elapsed())
+        else {
+            sleep_until(run.start + due).await;
+            continue;
+        };
+        spare.pop_front();
+        let run = run.clone();
+        begun.spawn(async move {
+            operate(&run, who, run.start + due, pair, &mut rng).await;
+            who
+        });
+        tokio::task::consume_budget().await;
+    }
+    begun.join_all().await;
+}
+
+/// Counts each slice's arrivals as it begins, from a copy of their schedule.
+async fn count_due(run: Arc<Run>, schedule: Schedule) {
+    let (mut arrivals, width) = (schedule.peekable(), Duration::from_secs(run.slice_seconds.into()));
+    let mut counted = Duration::ZERO;
+    while arrivals.peek().is_some() {
+        sleep_until(run.start + counted).await;
+        counted += width;
+        let within = std::iter::from_fn(|| arrivals.next_if(|next| next.due < counted));
+        let due = within.map(|next| 1 + u64::from(next.pair)).sum();
+        run.slice().add(Count::Due, due);
     }
 }
 
@@ -112,7 +162,7 @@ async fn operate(run: &Arc<Run>, who: usize, due: Instant, pair: bool, rng: &mut
     }
 }
 
-async fn check_out(run: Arc<Run>, schedule: Arc<Mutex<Schedule>>) {
+async fn check_out(run: Arc<Run>, schedule: Arrivals) {
     while let Some(Arrival { due, mut rng, .. }) = next(&run, &schedule).await {
         let taken = timeout_at(run.end + TO_LAND, checkout::checkout(&run, run.start + due, &mut rng)).await;
         run.note("a checkout", taken.unwrap_or_else(|_| Err(too_late())));

@@ -4,6 +4,7 @@
 //! `decide`, `checkout` and `beside` do the work. Each process keeps a [`Record`], and a [`Summary`] adds them up.
 
 mod agent;
+mod backlog;
 mod beside;
 mod check;
 mod checkout;
@@ -34,6 +35,7 @@ use ogv_core::{Result, fail};
 use tokio::time::{Instant, sleep_until};
 
 use crate::agent::Agent;
+pub use crate::backlog::Backlog;
 pub use crate::histogram::Percentiles;
 pub use crate::load::{Beside, Load, Options, Shape, Share};
 use crate::meter::own_cpu_seconds;

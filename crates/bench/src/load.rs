@@ -11,6 +11,8 @@ const PEAK_HOT_AGENTS: f64 = 300.0;
 const PEAK_CHECKOUTS: f64 = 10.0;
 /// A large change takes one file in this many: 60,000 of 1.5 million.
 const LARGE_SHARE: u32 = 25;
+const IN_FLIGHT: u32 = 3;
+const MOST_IN_FLIGHT: u32 = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -51,6 +53,7 @@ pub struct Options {
     pub clients: Option<u32>,
     pub hot_agents: Option<u32>,
     pub hot_rate: Option<f64>,
+    pub in_flight: Option<u32>,
     pub seed: u64,
     pub beside: Option<Beside>,
     pub beside_files: Option<u32>,
@@ -68,6 +71,8 @@ pub struct Load {
     pub clients: u32,
     pub hot_agents: u32,
     pub hot_rate: f64,
+    /// The most operations that a client has in hand. It takes a second only if that is overdue.
+    pub in_flight: u32,
     pub checkouts_per_s: f64,
     pub seed: u64,
     pub beside: Option<Beside>,
@@ -87,6 +92,7 @@ impl Options {
             clients: self.clients.unwrap_or(64),
             hot_agents: 0,
             hot_rate: 0.0,
+            in_flight: self.in_flight.unwrap_or(IN_FLIGHT),
             checkouts_per_s: 0.0,
             seed,
             beside,
@@ -100,6 +106,9 @@ impl Options {
                 Invalid,
                 "a large change takes from 1 to all {files} files; change --beside-files or --files"
             );
+        }
+        if !(1..=MOST_IN_FLIGHT).contains(&load.in_flight) {
+            fail!(Invalid, "a client has from 1 to {MOST_IN_FLIGHT} operations in hand; change --in-flight");
         }
         if shape == Shape::Simple {
             return Ok(load);

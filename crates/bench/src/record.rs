@@ -9,13 +9,15 @@ use crate::histogram::Histogram;
 use crate::load::{Load, Share};
 use crate::meter::Usage;
 
-pub const RECORD_FORMAT: u32 = 2;
+pub const RECORD_FORMAT: u32 = 3;
 /// Different messages kept in one slice, of each kind.
 const MESSAGES: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Count {
+    /// By the schedule, whether or not they were begun.
+    Due,
     Landed,
     /// Due within the run, and landed after its end. No rate counts these.
     LandedLate,

@@ -15,6 +15,7 @@ const FILE_SKEW: f64 = 0.6;
 pub const RETRY_SHARE: f64 = 0.01;
 
 /// Poisson arrivals, drawn as they are taken, so that a backlog takes no memory.
+#[derive(Clone)]
 pub struct Schedule {
     rng: SmallRng,
     rate: f64,
@@ -23,6 +24,7 @@ pub struct Schedule {
     pairs: bool,
 }
 
+#[derive(Clone)]
 pub struct Arrival {
     /// Since the start of the run.
     pub due: Duration,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ogv_core::{Digests, Result, fail};
 use serde::Serialize;
 
+use crate::backlog::{self, Backlog};
 use crate::histogram::{Histogram, Percentiles};
 use crate::load::Load;
 use crate::meter::{self, Usage};
@@ -74,6 +75,7 @@ pub struct Summary {
     pub generator_cores: f64,
     pub servers: Option<Servers>,
     pub timeline: Vec<Moment>,
+    pub backlog: Option<Backlog>,
     /// The rates that a search tried.
     pub steps: Vec<Step>,
     pub wrong_examples: Vec<String>,
@@ -134,6 +136,8 @@ pub struct Moment {
     pub open_conflicts: u64,
     /// Failed or missed.
     pub not_landed: u64,
+    /// Due and not ended, at the end of the step. That includes those in flight.
+    pub backlog: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -228,9 +232,13 @@ impl Summary {
             generator_cores: generator / f64::from(load.seconds),
             servers,
             timeline: (0..)
-                .zip(&slices)
-                .map(|(at, slice)| Moment::of(slice, at as u32 * width, loaded(at)))
+                .zip(slices.iter().zip(backlog::after_each(&slices)))
+                .map(|(at, (slice, backlog))| Moment {
+                    backlog,
+                    ..Moment::of(slice, at as u32 * width, loaded(at))
+                })
                 .collect(),
+            backlog: Backlog::of(&slices, width, &load),
             steps: Vec::new(),
             wrong_examples: whole.wrong.clone(),
             error_examples: whole.errors.clone(),
@@ -306,6 +314,7 @@ impl Moment {
             max_ms,
             open_conflicts: slice.open_conflicts,
             not_landed: slice.count(Count::Failed) + slice.count(Count::Missed),
+            backlog: 0,
         }
     }
 }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context as _, Result, bail};
+use ogv_bench::{Backlog, Questions, Summary, Timing, Watcher};
 use ogv_bench::{Bench, Beside, Count, Event, Figures, Options, Percentiles, Record, Shape, Share};
-use ogv_bench::{Questions, Summary, Timing, Watcher};
 use serde_json::json;
 
 use crate::context::Context;
@@ -49,6 +49,9 @@ pub struct Args {
     /// How much of the rate goes to the hot file [default: a thirtieth]
     #[arg(long, value_name = "N")]
     hot_rate: Option<f64>,
+    /// The most operations that a client has in hand, while arrivals find no client free [default: 3]
+    #[arg(long, value_name = "N")]
+    in_flight: Option<u32>,
     /// The kind of load
     #[arg(long, default_value = "peak")]
     shape: Shape,
@@ -111,8 +114,19 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         return conclude(&Summary::of(&records.collect::<Result<Vec<_>>>()?, &questions)?, cx);
     }
     let Args { shape, seconds, files, clients, hot_agents, hot_rate, seed, beside, beside_files, .. } = args;
-    let options =
-        Options { shape, seconds, files, clients, hot_agents, hot_rate, seed, beside, beside_files };
+    let in_flight = args.in_flight;
+    let options = Options {
+        shape,
+        seconds,
+        files,
+        clients,
+        hot_agents,
+        hot_rate,
+        in_flight,
+        seed,
+        beside,
+        beside_files,
+    };
     let share = Share { region: args.region, part: args.part.0, parts: args.part.1 };
     let searches = args.rate.is_none() && shape != Shape::Simple && !args.setup_only;
     if searches && (share != Share::default() || args.start_at.is_some() || args.report.is_some()) {
@@ -200,6 +214,11 @@ fn show(summary: &Summary, out: &mut Out) -> Result<()> {
     }
     for window in &summary.windows {
         headline(out, &format!("From {} to {} s", window.from_second, window.to_second), &window.figures)?;
+    }
+    if let Some(Backlog { operations, at_second, gone_at_second }) = summary.backlog {
+        let gone =
+            gone_at_second.map_or("not gone by the end".into(), |second| format!("gone at {second} s"));
+        writeln!(out, "Largest backlog: {operations} operations at {at_second} s; {gone}")?;
     }
     writeln!(
         out,

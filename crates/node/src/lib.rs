@@ -61,6 +61,8 @@ pub struct Tuning {
     pub audit_interval: Duration,
     /// Memory for the slices that a leader keeps for its followers.
     pub relay_bytes: usize,
+    /// So much of one stream's slices, if they come together, is worked on by another thread before it is applied.
+    pub ahead_bytes: usize,
     /// Parts of checkouts that are read at once. A burst of them takes no more cores than this.
     pub checkout_jobs: usize,
     pub store: ogv_store::Tuning,
@@ -74,6 +76,7 @@ impl Default for Tuning {
             commit_interval: Duration::from_secs(20),
             audit_interval: Duration::from_secs(1800),
             relay_bytes: 32 << 20,
+            ahead_bytes: 64 << 10,
             checkout_jobs: 2,
             store: Default::default(),
         }
@@ -92,6 +95,7 @@ pub struct Node {
     decoded: Decoded,
     stand_in: StandIn,
     feeding: tokio::sync::Semaphore,
+    staging: tokio::sync::Semaphore,
     checking_out: tokio::sync::Semaphore,
     views: Views,
     limiter: Arc<Limiter>,
@@ -133,6 +137,7 @@ impl Node {
             packer,
             decoded: Decoded::default(),
             stand_in: Default::default(),
+            staging: tokio::sync::Semaphore::new(write::admit::STAGING_BYTES),
             feeding: tokio::sync::Semaphore::new(FEEDS),
             views: Views::default(),
             limiter: Arc::default(),

@@ -98,6 +98,7 @@ impl World {
             commit_interval: Duration::from_millis(pick([200, 1000, 10_000])),
             audit_interval: Duration::from_millis(pick([3000, 600_000, 600_000])),
             relay_bytes: [2000, 1 << 20][(seed / FOLLOWED % 2) as usize],
+            ahead_bytes: [1, 1000, 64 << 10][(seed % 7 % 3) as usize],
             checkout_jobs: 2,
             store: ogv_store::Tuning {
                 run_bytes: pick([1, 1500, 128 << 10]) as usize,

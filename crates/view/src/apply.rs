@@ -46,6 +46,12 @@ impl View {
                 self.add_patch(&mut state.files, pack, (file, track), Stored::Here(body), bytes, None)?;
             }
             Item::Staged(op, patches) => {
+                for TrackPatch { file, foreseen, .. } in &patches {
+                    for path in foreseen.iter().flat_map(|it| &it.claimed) {
+                        let ix = state.files.find_or_add(*file);
+                        state.files.claim_early(ix, path);
+                    }
+                }
                 let park = |it: TrackPatch| {
                     (it.file, it.track, self.log.append(&it.body), it.body.0.len(), it.foreseen)
                 };
@@ -115,7 +121,7 @@ impl View {
             [(_, Edit::Create { entry, .. })] if is_first => Some(entry.clone()),
             _ => {
                 let covered = files.get(ix).names;
-                let mut reduced = self.take_names(files.track(ix, TrackKind::Name), &covered)?;
+                let mut reduced = self.take_names(files.track(ix, TrackKind::Name), &covered, None)?;
                 if covered.checkpoint_is_due(self.config.checkpoint_patches) {
                     let reduced = Arc::make_mut(&mut reduced);
                     let prepared = self.prepare_checkpoint(reduced);

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use ogv_core::{Body, Cut, FileId, OpId, Patch, Position, Shard, ShardSet, Signed, TrackKind, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::ahead::Ahead;
 use crate::catalog::Event;
 use crate::prepare::Foreseen;
 use crate::squeeze::for_sending;
@@ -15,6 +16,9 @@ pub struct Slice {
     /// The operations of the view's shards, each with whether it is staged.
     pub(crate) operations: Vec<(OpId, bool)>,
     pub(crate) items: Vec<Item>,
+    /// The view's table had none of `operations` after so many commits.
+    #[serde(skip)]
+    pub(crate) absent_after: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,13 +37,25 @@ pub(crate) struct TrackPatch {
     pub body: PatchBytes,
     /// It is on one track, of an operation that changes other files too: most of its parents are theirs.
     pub is_shared: bool,
-    /// The view fills this in.
+    /// The view fills these in.
     #[serde(skip)]
     pub foreseen: Option<Box<Foreseen>>,
+    #[serde(skip)]
+    pub ahead: Option<Box<Ahead>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PatchBytes(pub Bytes);
+
+impl Item {
+    pub fn patches_mut(&mut self) -> &mut [TrackPatch] {
+        match self {
+            Item::Patch(patch) => std::slice::from_mut(patch),
+            Item::Staged(_, patches) => patches,
+            Item::Publish(_) | Item::Event(_) => &mut [],
+        }
+    }
+}
 
 impl PatchBytes {
     pub fn new(patch: &Patch) -> Self {
@@ -49,7 +65,8 @@ impl PatchBytes {
 
 impl Slice {
     pub fn new(position: Position, rests_on: Cut, operations: &[Signed], shards: ShardSet) -> Slice {
-        let mut slice = Slice { position, rests_on, operations: Vec::new(), items: Vec::new() };
+        let mut slice =
+            Slice { position, rests_on, operations: Vec::new(), items: Vec::new(), absent_after: None };
         for signed in operations {
             if shards.contains(Shard::of_op(signed.id)) {
                 slice.operations.push((signed.id, matches!(signed.op.body, Body::Staged(_))));
@@ -90,11 +107,25 @@ fn patches(signed: &Signed, shards: ShardSet) -> Vec<TrackPatch> {
         let renames = patch.touches(TrackKind::Name);
         if renames {
             let body = PatchBytes::new(&patch.names_only());
-            found.push(TrackPatch { file, track: TrackKind::Name, body, is_shared, foreseen: None });
+            found.push(TrackPatch {
+                file,
+                track: TrackKind::Name,
+                body,
+                is_shared,
+                foreseen: None,
+                ahead: None,
+            });
         }
         if patch.touches(TrackKind::Content) && has_content(file) {
             let (body, is_shared) = (PatchBytes::new(&patch), is_shared && !renames);
-            found.push(TrackPatch { file, track: TrackKind::Content, body, is_shared, foreseen: None });
+            found.push(TrackPatch {
+                file,
+                track: TrackKind::Content,
+                body,
+                is_shared,
+                foreseen: None,
+                ahead: None,
+            });
         }
     }
     found

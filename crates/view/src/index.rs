@@ -99,11 +99,20 @@ fn first_frontier(config: &Config) -> Frontier {
 }
 
 impl View {
+    pub(crate) fn look_up_ahead(&self, slice: &mut Slice) -> Result<()> {
+        slice.absent_after =
+            self.rows.absent_after(slice.operations.iter().map(|&(op, _)| Key::Operation(op)))?;
+        Ok(())
+    }
+
     pub(crate) fn index_additions(&self, slices: &[Slice]) -> Result<Additions> {
         let mut new = Additions::default();
         for slice in slices {
             for &(op, staged) in &slice.operations {
-                let known = new.rows.remove(&op).map_or_else(|| self.row(op), |row| Ok(Some(row)))?;
+                let known = new
+                    .rows
+                    .remove(&op)
+                    .map_or_else(|| self.row_unless(op, slice.absent_after), |row| Ok(Some(row)))?;
                 let repeat = known.is_some();
                 if !repeat {
                     new.frontier.add(op);
@@ -130,10 +139,14 @@ impl View {
     }
 
     fn row(&self, op: OpId) -> Result<Option<Row>> {
+        self.row_unless(op, None)
+    }
+
+    fn row_unless(&self, op: OpId, absent_after: Option<u64>) -> Result<Option<Row>> {
         if op == self.config.genesis.id {
             return Ok(Some(Row { staged: false, copies: vec![Position::default()] }));
         }
-        self.rows.get(Key::Operation(op))
+        self.rows.get_unless(Key::Operation(op), absent_after)
     }
 
     /// Where `op` is stored, if it is in `moment`.

@@ -4,6 +4,7 @@
 //! read, or soon after in the background, under its own lock. So no file can hold up another, and a read
 //! at an old cut is the same walk with some links left out. A view can always be thrown away.
 
+mod ahead;
 mod apply;
 mod archive;
 mod bases;

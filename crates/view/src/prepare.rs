@@ -25,6 +25,10 @@ pub struct Renamed {
 }
 
 impl Renamed {
+    pub fn peek(&self, ix: FileIx) -> Option<Arc<Reduced>> {
+        self.tracks.get(&ix).map(|(_, names)| names.clone())
+    }
+
     fn take(&mut self, ix: FileIx) -> Option<Arc<Reduced>> {
         let (turn, names) = self.tracks.remove(&ix)?;
         self.order.remove(&turn);
@@ -52,35 +56,64 @@ impl View {
         for item in slices.iter_mut().flat_map(|slice| &mut slice.items) {
             has_published |= matches!(item, Item::Publish(_));
             let is_staged = matches!(item, Item::Staged(..));
-            let patches = match item {
-                Item::Patch(patch) => std::slice::from_mut(patch),
-                Item::Staged(_, patches) => patches,
-                Item::Publish(_) | Item::Event(_) => continue,
-            };
-            for TrackPatch { file, track, body, is_shared, foreseen } in patches {
-                let is_next = earlier.insert((*file, *track)) && !has_published;
-                let is_wanted = *track == TrackKind::Name || is_next && *is_shared;
-                let deepest = if is_wanted { self.deepest(*file, *track)? } else { None };
-                if let Some(deepest) = deepest.filter(|_| is_next && *is_shared) {
-                    let mut patch = self.decode_patch(body)?;
-                    patch.narrow_parents(deepest);
-                    *body = PatchBytes::new(&patch);
-                }
-                if is_staged && is_next && *track == TrackKind::Name {
-                    *foreseen = self.foresee(*file, body)?;
-                }
-                body.0 = self.squeezer.squeeze_sent(std::mem::take(&mut body.0));
+            for patch in item.patches_mut() {
+                let is_next = earlier.insert((patch.file, patch.track)) && !has_published;
+                self.prepare_patch(patch, is_staged, is_next)?;
             }
         }
         Ok(())
     }
 
+    fn prepare_patch(&self, patch: &mut TrackPatch, is_staged: bool, is_next: bool) -> Result<()> {
+        let TrackPatch { file, track, is_shared, ref mut body, ref mut foreseen, .. } = *patch;
+        let (mut ahead, narrows) = (patch.ahead.take(), is_next && is_shared);
+        let deepest = if is_staged && track == TrackKind::Name {
+            match (self.chain_of(file, track)?.filter(|_| is_next), &ahead, &*foreseen) {
+                (None, ..) => None,
+                (Some((_, chain)), Some(ahead), Some(it)) if it.tail == chain.tail => ahead.deepest,
+                (Some((id, chain)), ..) => {
+                    let names = self.take_names(id, &chain, None)?;
+                    let deepest = names.track.deepest();
+                    *foreseen = Some(self.foresee(names, body)?);
+                    deepest
+                }
+            }
+        } else if narrows || track == TrackKind::Name {
+            self.deepest(file, track, ahead.as_mut().and_then(|ahead| ahead.names.take()))?
+        } else {
+            None
+        };
+        let deepest = deepest.filter(|_| narrows);
+        *body = match ahead.filter(|ahead| ahead.deepest == deepest) {
+            Some(ahead) => ahead.body,
+            None => self.for_log(body, deepest)?,
+        };
+        Ok(())
+    }
+
+    pub(crate) fn for_log(&self, sent: &PatchBytes, deepest: Option<OpId>) -> Result<PatchBytes> {
+        let narrowed = match deepest {
+            Some(deepest) => {
+                let mut patch = self.decode_patch(sent)?;
+                patch.narrow_parents(deepest);
+                PatchBytes::new(&patch)
+            }
+            None => sent.clone(),
+        };
+        Ok(PatchBytes(self.squeezer.squeeze_sent(narrowed.0)))
+    }
+
     /// The deepest operation in a track's whole chain, if that is quickly known. A name track is left ready
     /// for its next patch.
-    fn deepest(&self, file: FileId, kind: TrackKind) -> Result<Option<OpId>> {
+    pub(crate) fn deepest(
+        &self,
+        file: FileId,
+        kind: TrackKind,
+        earlier: Option<Arc<Reduced>>,
+    ) -> Result<Option<OpId>> {
         let Some((id @ TrackId { ix, .. }, chain)) = self.chain_of(file, kind)? else { return Ok(None) };
         if kind == TrackKind::Name {
-            let reduced = self.take_names(id, &chain)?;
+            let reduced = self.take_names(id, &chain, earlier)?;
             let deepest = reduced.track.deepest();
             self.keep_names(reduced);
             return Ok(deepest);
@@ -91,17 +124,15 @@ impl View {
         Ok(content.filter(|it| it.through == chain.tail).and_then(|it| it.track.deepest()))
     }
 
-    fn foresee(&self, file: FileId, body: &PatchBytes) -> Result<Option<Box<Foreseen>>> {
-        let Some((id, chain)) = self.chain_of(file, TrackKind::Name)? else { return Ok(None) };
-        let (mut names, patch) =
-            (Arc::unwrap_or_clone(self.take_names(id, &chain)?), self.decode_patch(body)?);
+    pub(crate) fn foresee(&self, names: Arc<Reduced>, body: &PatchBytes) -> Result<Box<Foreseen>> {
+        let (mut names, patch) = (Arc::unwrap_or_clone(names), self.decode_patch(body)?);
         let archive = self.archive(&names);
         names.track.add(&patch, Receipt::default(), 0, &archive)?;
         let entry = names.track.claim().map(|claim| claim.entry);
-        Ok(Some(Box::new(Foreseen { tail: chain.tail, entry, claimed: claimed(&patch).collect() })))
+        Ok(Box::new(Foreseen { tail: names.through, entry, claimed: claimed(&patch).collect() }))
     }
 
-    fn chain_of(&self, file: FileId, kind: TrackKind) -> Result<Option<(TrackId, Chain)>> {
+    pub(crate) fn chain_of(&self, file: FileId, kind: TrackKind) -> Result<Option<(TrackId, Chain)>> {
         let files = &self.state()?.files;
         Ok(files.find(file).map(|ix| (files.track(ix, kind), *files.get(ix).chain(kind))))
     }
@@ -118,10 +149,15 @@ impl View {
         }
     }
 
-    /// A name track with all of `chain`, which is taken out of the cache.
-    pub(crate) fn take_names(&self, id: TrackId, chain: &Chain) -> Result<Arc<Reduced>> {
+    /// A name track with all of `chain`, which is taken out of the cache, or else grown from an `earlier` state.
+    pub(crate) fn take_names(
+        &self,
+        id: TrackId,
+        chain: &Chain,
+        earlier: Option<Arc<Reduced>>,
+    ) -> Result<Arc<Reduced>> {
         let kept = self.renamed.lock().take(id.ix);
-        match kept {
+        match kept.or(earlier) {
             Some(mut reduced) => self.update(&mut reduced, id, chain).map(|()| reduced),
             None => self.reduce(id, chain).map(Arc::new),
         }

@@ -72,6 +72,8 @@ struct Layers {
     fresh: Layer,
     /// Being committed.
     frozen: Arc<Layer>,
+    /// That have ended since the view was opened.
+    commits: u64,
 }
 
 impl Rows {
@@ -94,10 +96,30 @@ impl Rows {
     }
 
     pub fn get<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>> {
+        self.get_unless(key, None)
+    }
+
+    /// If the table has none of `keys`, how many commits there have been. Until the next ends, any that is put
+    /// stays in memory.
+    pub fn absent_after(&self, keys: impl Iterator<Item = Key>) -> Result<Option<u64>> {
+        let commits = self.layers.read().commits;
+        for key in keys {
+            if self.table.get(&key.bytes())?.is_some() {
+                return Ok(None);
+            }
+        }
+        Ok(Some(commits))
+    }
+
+    /// Spares the table a look-up if what [`Rows::absent_after`] said of `key` still holds.
+    pub fn get_unless<T: DeserializeOwned>(&self, key: Key, absent_after: Option<u64>) -> Result<Option<T>> {
         let key = key.bytes();
         let layers = self.layers.read();
         if let Some(value) = layers.fresh.get(&key).or_else(|| layers.frozen.get(&key)) {
             return decode(value).map(Some);
+        }
+        if absent_after == Some(layers.commits) {
+            return Ok(None);
         }
         drop(layers);
         self.table.get(&key)?.map(|value| decode(&value)).transpose()
@@ -153,7 +175,9 @@ impl Rows {
         let mut rows: Vec<(&[u8], &[u8])> = rows.map(|(key, value)| (&key[..], &value[..])).collect();
         rows.sort_by_key(|(key, _)| *key);
         self.table.commit(&mut rows.into_iter())?;
-        self.layers.write().frozen = Arc::default();
+        let mut layers = self.layers.write();
+        (layers.frozen, layers.commits) = (Arc::default(), layers.commits + 1);
+        drop(layers);
         Ok(())
     }
 }

@@ -2,19 +2,24 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ogv_core::{Cut, StreamId};
+use ogv_core::{Cut, Position, StreamId};
 use ogv_view::Slice;
 
 /// Each stream has its own bound, so the slice that the others wait for always finds room.
 const STREAM_BYTES: usize = 8 << 20;
-/// Readers wait while a batch is applied.
-const BATCH_BYTES: usize = 256 << 10;
 
 pub struct Inbox {
     pub received: Cut,
     /// What has been handed out to be applied.
     taken: Cut,
-    streams: BTreeMap<StreamId, (VecDeque<Slice>, usize)>,
+    streams: BTreeMap<StreamId, Queue>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Each with its weight. One that is being worked on ahead leaves its place empty.
+    places: VecDeque<(Option<Slice>, usize)>,
+    bytes: usize,
 }
 
 impl Inbox {
@@ -22,35 +27,50 @@ impl Inbox {
         Self { received: applied.clone(), taken: applied.clone(), streams: BTreeMap::new() }
     }
 
-    /// Ignores a slice that is not the next of its stream.
-    pub fn add(&mut self, slice: Slice) {
-        if slice.position.number == self.received.get(slice.position.stream) + 1 {
+    /// Keeps a place for a slice, if it is the next of its stream.
+    pub fn expect(&mut self, slice: &Slice) -> bool {
+        let is_next = slice.position.number == self.received.get(slice.position.stream) + 1;
+        if is_next {
             self.received.add(slice.position);
-            let (queue, bytes) = self.streams.entry(slice.position.stream).or_default();
-            *bytes += slice.weight();
-            queue.push_back(slice);
+            let (queue, weight) = (self.streams.entry(slice.position.stream).or_default(), slice.weight());
+            queue.bytes += weight;
+            queue.places.push_back((None, weight));
         }
+        is_next
+    }
+
+    /// Puts an expected slice in its place.
+    pub fn fill(&mut self, slice: Slice) {
+        let Position { stream, number } = slice.position;
+        let queue = self.streams.get_mut(&stream).expect("an empty place is never taken");
+        queue.places[(number - self.taken.get(stream) - 1) as usize].0 = Some(slice);
     }
 
     pub fn full_streams(&self) -> impl Iterator<Item = StreamId> {
-        self.streams.iter().filter(|(_, (_, bytes))| *bytes >= STREAM_BYTES).map(|(stream, _)| *stream)
+        self.streams.iter().filter(|(_, queue)| queue.bytes >= STREAM_BYTES).map(|(stream, _)| *stream)
     }
 
-    /// Some slices, each after all that it rests on, and their weight. Streams take turns.
-    pub fn take_ready(&mut self) -> (Vec<Slice>, usize) {
+    pub fn bytes(&self) -> usize {
+        self.streams.values().map(|queue| queue.bytes).sum()
+    }
+
+    /// Slices until they weigh `enough`, each after all that it rests on, and their weight. Streams take turns.
+    pub fn take_ready(&mut self, enough: usize) -> (Vec<Slice>, usize) {
         let (mut ready, mut weight) = (Vec::new(), 0);
         loop {
             let before = ready.len();
-            for (queue, bytes) in self.streams.values_mut() {
-                if let Some(slice) = queue.pop_front_if(|slice| self.taken.covers(&slice.rests_on)) {
-                    *bytes -= slice.weight();
-                    weight += slice.weight();
+            for queue in self.streams.values_mut() {
+                let is_ready = |slice: &Slice| self.taken.covers(&slice.rests_on);
+                let next = queue.places.pop_front_if(|(slice, _)| slice.as_ref().is_some_and(is_ready));
+                if let Some((Some(slice), bytes)) = next {
+                    queue.bytes -= bytes;
+                    weight += bytes;
                     self.taken.add(slice.position);
                     ready.push(slice);
                 }
             }
-            self.streams.retain(|_, (queue, _)| !queue.is_empty());
-            if ready.len() == before || weight >= BATCH_BYTES {
+            self.streams.retain(|_, queue| !queue.places.is_empty());
+            if ready.len() == before || weight >= enough {
                 return (ready, weight);
             }
         }

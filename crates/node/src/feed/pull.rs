@@ -79,7 +79,7 @@ impl Node {
                     self.ask_feeder(if more_waits { Lane::Bulk } else { Lane::Usual }, to, group, &call);
                 async move { Ok((to, fed.await?)) }
             });
-            let Ok((holder, Fed { slices, more })) = answer.await else {
+            let Ok((holder, Fed { slices, more, is_backlog })) = answer.await else {
                 is_behind = false;
                 live.relay.miss(group);
                 sleep(RETRY).await;
@@ -94,9 +94,9 @@ impl Node {
                     detour.to = Some((holder, Instant::now()));
                 }
             }
-            live.receive(slices);
+            live.receive(slices, is_backlog);
             live.relay.hear_from(group);
-            (is_behind, more_waits) = (more, more);
+            (is_behind, more_waits) = (more, is_backlog);
             if !more {
                 pause_until(asked + self.pace() / 2).await;
             }

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use ogv_core::api::Health;
 use ogv_core::{Cut, Pack, Position, Result, ShardSet, Signed, StreamId, fail};
-use ogv_disk::background;
+use ogv_disk::{background, blocking};
 use ogv_view::Slice;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -26,6 +27,9 @@ pub const IDLE_WAIT: Duration = Duration::from_secs(1);
 pub const FEED_BYTES: usize = 4 << 20;
 /// How many feeds are read and cut at once, which bounds their memory however many views catch up.
 pub const FEEDS: usize = 32;
+/// Threads that share the cutting of one feed, for a view that is catching up.
+const CUTTERS: usize = 3;
+const BACKLOG_BYTES: usize = FEED_BYTES / 8;
 const DECODED_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -60,6 +64,8 @@ pub struct Fed {
     pub slices: Vec<Slice>,
     /// The store has more than it sent.
     pub more: bool,
+    /// And it sent much. A read also stops short where the packs in memory end.
+    pub is_backlog: bool,
 }
 
 /// The packs decoded last, as each of the region's views asks for the same ones.
@@ -112,14 +118,26 @@ impl Node {
                 true => (Box::pin(self.borrow(&request)).await?, self.feeding.acquire().await.ok()),
                 false => self.whole_packs(&request).await?,
             };
-        let (node, bytes) = (self.clone(), packs.iter().map(|pack| bytes_of(pack)).sum());
-        let slice = move |pack: &Arc<Pack>| {
+        let shards = request.shards;
+        let slice =
+            move |pack: &Pack, ops: &[Signed]| Slice::new(pack.position, pack.rests_on.clone(), ops, shards);
+        let bytes = packs.iter().map(|pack| bytes_of(pack)).sum();
+        let is_backlog = more && bytes >= BACKLOG_BYTES;
+        if !is_backlog {
+            let node = self.clone();
+            let cut = move || packs.iter().map(|pack| Ok(slice(pack, &node.decoded.of(pack)?))).collect();
+            return Ok(Fed { slices: sized::<Result<_>>(bytes, cut).await?, more, is_backlog });
+        }
+        // A node that is behind too has no clients to yield to.
+        let is_urgent = self.views.newest().is_some_and(|live| live.has_backlog());
+        let shares = packs.chunks(packs.len().div_ceil(CUTTERS).max(1)).map(<[_]>::to_vec);
+        let cuts = Vec::from_iter(shares.map(|packs| async move {
             // No other view wants the packs that one is catching up on.
-            let ops = if more { decode(pack) } else { node.decoded.of(pack) }?;
-            Ok(Slice::new(pack.position, pack.rests_on.clone(), &ops, request.shards))
-        };
-        let cut = move || packs.iter().map(slice).collect::<Result<_>>();
-        Ok(Fed { slices: if more { background(cut).await } else { sized(bytes, cut).await }?, more })
+            let cut =
+                move || packs.iter().map(|pack| Ok(slice(pack, &decode(pack)?))).collect::<Result<Vec<_>>>();
+            if is_urgent { blocking(cut).await } else { background(cut).await }
+        }));
+        Ok(Fed { slices: try_join_all(cuts).await?.into_iter().flatten().collect(), more, is_backlog })
     }
 
     /// Waits a while for the packs that `request` asks for, and reads them from this node's store.
@@ -156,12 +174,14 @@ impl Node {
         }
         let ahead = ahead();
         let turn = self.feeding.acquire().await.ok();
-        let (mut packs, mut more) = (Vec::new(), false);
-        for last in &ahead {
+        let reads = Vec::from_iter(ahead.iter().map(|last| {
             let wanted = request.after.get(last.stream) + 1..last.number + 1;
-            packs.extend(self.store.read(last.stream, wanted, FEED_BYTES / ahead.len()).await?);
-            more |= packs.last().is_none_or(|pack| pack.position != *last);
-        }
+            self.store.read(last.stream, wanted, FEED_BYTES / ahead.len())
+        }));
+        let runs = try_join_all(reads).await?;
+        let more =
+            runs.iter().zip(&ahead).any(|(run, last)| run.last().is_none_or(|pack| pack.position != *last));
+        let packs = runs.into_iter().flatten().collect();
         Ok((Packs { packs, more }, turn))
     }
 }

@@ -229,7 +229,7 @@ impl Node {
             let sent: Cut = slices.iter().map(|slice| slice.position).collect();
             self.vitals.relayed_slices.add(slices.len());
             if !slices.is_empty() {
-                live.receive(slices);
+                live.receive(slices, *more);
                 live.until(|cut| cut.covers(&sent)).await;
             }
             live.trail.behind_since.lock().take_if(|_| !more);

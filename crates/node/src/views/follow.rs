@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::gossip::Wait;
 use crate::feed::trail::Source;
+use crate::views::intake::WORKERS;
 use crate::views::live::LiveView;
 use crate::{Node, sized};
 
@@ -20,8 +21,12 @@ use crate::{Node, sized};
 /// how far they are.
 pub const TICK: Duration = Duration::from_millis(250);
 pub const RETRY: Duration = Duration::from_millis(50);
+/// Readers wait while a batch is applied. A view with a backlog has few.
+const BATCH_BYTES: usize = 256 << 10;
+const BACKLOG_BATCH_BYTES: usize = 1 << 20;
 const SETTLE_INTERVAL: Duration = Duration::from_millis(100);
 const SETTLE_FILES: usize = 256;
+const SETTLE_FILES_WHEN_BEHIND: usize = 16;
 const SETTLERS: usize = 3;
 
 impl Node {
@@ -29,6 +34,9 @@ impl Node {
     pub(crate) async fn follow(self: &Arc<Self>, live: &Arc<LiveView>) -> Error {
         let mut tasks = tokio::task::JoinSet::new();
         tasks.spawn(live.clone().keep_applying(self.clone()));
+        for _ in 0..WORKERS {
+            tasks.spawn(live.clone().keep_working_ahead());
+        }
         tasks.spawn(live.clone().keep_settling());
         tasks.spawn(live.clone().keep_marking());
         tasks.spawn(live.clone().keep_committing(self.tuning.commit_interval, self.random()));
@@ -73,11 +81,15 @@ impl Node {
 impl LiveView {
     async fn keep_applying(self: Arc<Self>, node: Arc<Node>) -> Result<()> {
         loop {
-            let (slices, weight) = self.inbox.lock().take_ready();
+            let enough = if self.has_backlog() { BACKLOG_BATCH_BYTES } else { BATCH_BYTES };
+            let (slices, weight) = self.inbox.lock().take_ready(enough);
             let room = node.topology().leads.then_some(node.tuning.relay_bytes);
             self.relay.record(&self.view.cut(), &slices, room);
             if slices.is_empty() {
-                *self.busy_since.lock() = None;
+                // It may only be waiting for the threads that work ahead.
+                if !self.has_much_waiting() {
+                    *self.busy_since.lock() = None;
+                }
                 self.received.notified().await;
                 continue;
             }
@@ -91,12 +103,18 @@ impl LiveView {
         }
     }
 
-    /// A view that is catching up has its cores to itself, and so comes to serve with its files reduced.
+    /// A view that has not served yet has its cores to itself, and so comes to serve with its files reduced. One
+    /// whose clients have had to go elsewhere gets level first, and meanwhile settles little but the busiest files.
     async fn keep_settling(self: Arc<Self>) -> Result<()> {
         loop {
             sleep(SETTLE_INTERVAL).await;
             let mut batches = self.view.unsettled().div_ceil(SETTLE_FILES);
             while batches > 0 {
+                if self.is_ready() && self.has_backlog() {
+                    let view = self.view.clone();
+                    blocking(move || view.settle(SETTLE_FILES_WHEN_BEHIND)).await?;
+                    break;
+                }
                 let at_once = batches.min(if self.is_ready() { 1 } else { SETTLERS });
                 let views = std::iter::repeat_n(&self.view, at_once).cloned();
                 try_join_all(views.map(|view| blocking(move || view.settle(SETTLE_FILES)))).await?;

@@ -181,7 +181,7 @@ impl Node {
 
     /// Returns why the view failed, once its last reader has let go of it.
     async fn serve_view(self: &Arc<Self>, view: View) -> Error {
-        let listed = Listed(&self.views, Arc::new(LiveView::new(view)));
+        let listed = Listed(&self.views, Arc::new(LiveView::new(view, self.tuning.ahead_bytes)));
         let view = Arc::downgrade(&listed.1.view);
         self.views.0.write().push(listed.1.clone());
         let error = self.follow(&listed.1).await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ogv_core::api::Target;
 use ogv_core::{Code, Cut, Error, Hash, Result, Token, Wanted, WantedConflicts, codec, fail};
 use ogv_disk::{background, blocking};
-use ogv_view::{Moment, Slice, View};
+use ogv_view::{Moment, View};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 use crate::feed::inbox::Inbox;
 use crate::feed::relay::Relay;
 use crate::feed::trail::Trail;
+use crate::views::intake::Intake;
 use crate::views::waiters::Waiters;
 
 /// How long a request waits for this view to reach its token, before it is tried elsewhere.
@@ -32,6 +33,7 @@ pub struct LiveView {
     pub relay: Relay,
     pub trail: Trail,
     pub inbox: Mutex<Inbox>,
+    pub(super) intake: Intake,
     pub(super) received: Notify,
     pub(super) applied: Notify,
     pub(super) waiters: Waiters,
@@ -54,7 +56,7 @@ pub struct LiveView {
 }
 
 impl LiveView {
-    pub fn new(view: View) -> Self {
+    pub fn new(view: View, ahead_bytes: usize) -> Self {
         let inbox = Mutex::new(Inbox::new(&view.cut()));
         let (received, applied, is_ready, failure, failed) = Default::default();
         Self {
@@ -62,6 +64,7 @@ impl LiveView {
             relay: Relay::default(),
             trail: Trail::default(),
             inbox,
+            intake: Intake::new(ahead_bytes),
             received,
             applied,
             waiters: Waiters::default(),
@@ -181,11 +184,5 @@ impl LiveView {
     pub async fn moment(&self, token: &Token, exact: bool) -> Result<Moment> {
         self.reach(&token.packs).await?;
         self.watch(if exact { self.view.at(token) } else { self.view.now() })
-    }
-
-    pub fn receive(&self, slices: Vec<Slice>) {
-        let mut inbox = self.inbox.lock();
-        slices.into_iter().for_each(|slice| inbox.add(slice));
-        self.received.notify_one();
     }
 }

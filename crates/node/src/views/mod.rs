@@ -2,6 +2,7 @@
 
 mod audit;
 pub mod follow;
+pub mod intake;
 pub mod keeper;
 pub mod live;
 pub mod waiters;

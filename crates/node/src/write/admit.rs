@@ -20,10 +20,15 @@ use crate::{Node, sized};
 const PARENTS_WAIT: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(160);
+/// The staged parts that this node has let in and not yet applied cost no more than this, as small packs wait
+/// behind them in every view. An edit costs as much to apply as some bytes of text.
+pub const STAGING_BYTES: usize = 4 << 20;
+const BYTES_PER_EDIT: usize = 1 << 10;
 
 /// An operation whose author may make it, on its way to having all its parents.
 struct Candidate {
     signed: Signed,
+    edits: usize,
     key: PublicKey,
     /// Where the parents that have been found are stored.
     needs: Cut,
@@ -53,14 +58,15 @@ impl Candidate {
 }
 
 /// An operation within the limits, less its edits: admission is done with those, and they can take fifty
-/// times their bytes.
-fn outline(bytes: bytes::Bytes) -> Result<Signed> {
+/// times their bytes. Gives their number too.
+fn outline(bytes: bytes::Bytes) -> Result<(Signed, usize)> {
     let mut signed = Signed::decode(bytes)?;
     signed.op.check_limits()?;
+    let count = signed.op.edits().len();
     if let Body::Edits(edits) | Body::Staged(edits) = &mut signed.op.body {
         *edits = Vec::new();
     }
-    Ok(signed)
+    Ok((signed, count))
 }
 
 pub fn bad_signature(op: OpId) -> Error {
@@ -126,7 +132,7 @@ impl Node {
     /// Everything that needs no other node, but for the signature, which the packer checks in a batch.
     async fn examine(self: &Arc<Self>, live: &LiveView, submission: &Submission) -> Result<Candidate> {
         let bytes = submission.op.clone();
-        let signed = sized(bytes.len(), || outline(bytes)).await?;
+        let (signed, edits) = sized(bytes.len(), || outline(bytes)).await?;
         if signed.op.repository != self.genesis.id {
             let (theirs, ours) = (signed.op.repository, self.genesis.id);
             fail!(WrongRepository, "the operation is for repository {theirs}, and this is {ours}");
@@ -148,7 +154,7 @@ impl Node {
             needs.join(&tag.cut.meet(&live.view.cut()));
         }
         let earlier = self.packer.take_known(&mut missing);
-        Ok(Candidate { signed, key, needs, earlier, missing })
+        Ok(Candidate { signed, edits, key, needs, earlier, missing })
     }
 
     /// What the index has of `ops`. A shard that cannot be reached leaves its operations missing.
@@ -171,12 +177,17 @@ impl Node {
         if !candidate.missing.is_empty() {
             return Err(candidate.refusal());
         }
-        let Candidate { signed, key, needs, earlier, .. } = candidate;
+        let Candidate { signed, edits, key, needs, earlier, .. } = candidate;
         let seen = live.reach(&needs).await?;
         let (op, is_staged) = (signed.id, matches!(signed.op.body, Body::Staged(_)));
         let Signed { bytes, signature, .. } = signed;
+        let cost = STAGING_BYTES.min(bytes.len() + edits * BYTES_PER_EDIT) as u32;
+        let _room = if is_staged { Some(self.staging.acquire_many(cost).await) } else { None };
         let position: Position =
             self.enter(Entrant { op, bytes, signature, key, is_staged, needs, seen, earlier }).await?;
+        if is_staged {
+            live.reach(&Cut::from_iter([position])).await.ok();
+        }
         let receipt = if is_staged { Receipt::unsealed(position) } else { self.receipts.issue(op, position) };
         Ok(Ack { op, receipt })
     }

@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicU64;
 
 use hashbrown::HashTable;
 use ogv_core::{Entry, FileId, Leaves, RepoPath, Shard, ShardSet, TrackKind};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -91,6 +91,8 @@ pub struct Files {
     /// Each with its [`short_hash`], so that the table grows without a look at any file.
     by_id: HashTable<(u32, FileIx)>,
     claimants: BTreeMap<RepoPath, SmallVec<[FileIx; 4]>>,
+    /// Those of `claimants` that staged parts will make once they are published. No commit saves them.
+    early: FxHashSet<(FileIx, RepoPath)>,
     /// Since the last commit.
     changed: Vec<FileIx>,
     /// One more than the commits that have begun.

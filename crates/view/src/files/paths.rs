@@ -3,24 +3,38 @@
 use std::ops::Bound::{Included, Unbounded};
 
 use ogv_core::{Entry, RepoPath};
-use rustc_hash::FxHashSet;
 
 use super::{FileIx, Files};
 
 impl Files {
     /// Records the outcome of a file's name chain, and the paths that its newest patch claims.
     pub fn rename(&mut self, ix: FileIx, entry: Option<Entry>, claimed: impl Iterator<Item = RepoPath>) {
-        let mut paths: Vec<RepoPath> = self.get(ix).paths().cloned().collect();
-        let mut known: FxHashSet<RepoPath> = paths.iter().cloned().collect();
-        for path in claimed {
-            if known.insert(path.clone()) {
-                self.claim(ix, &path);
-                paths.push(path);
+        let file = self.change(ix);
+        let mut paths = std::mem::take(&mut file.other_paths).into_vec();
+        paths.extend(file.entry.take().map(|entry| entry.path));
+        let mut claimed = Vec::from_iter(claimed);
+        claimed.sort_unstable();
+        claimed.dedup();
+        let mut is_new = vec![true; claimed.len()];
+        paths.iter().filter_map(|path| claimed.binary_search(path).ok()).for_each(|at| is_new[at] = false);
+        for (path, _) in claimed.into_iter().zip(is_new).filter(|(_, is_new)| *is_new) {
+            let claim = (ix, path);
+            if !self.early.remove(&claim) {
+                self.claim(ix, &claim.1);
             }
+            paths.push(claim.1);
         }
         paths.retain(|path| entry.as_ref().is_none_or(|entry| entry.path != *path));
         let file = self.change(ix);
         (file.entry, file.other_paths) = (entry, paths.into());
+    }
+
+    /// Does the slow half of a rename that is yet to come. That changes no answer, as a claimant is only a file
+    /// that may have the path.
+    pub fn claim_early(&mut self, ix: FileIx, path: &RepoPath) {
+        if self.get(ix).paths().all(|known| known != path) && self.early.insert((ix, path.clone())) {
+            self.claim(ix, path);
+        }
     }
 
     fn claim(&mut self, ix: FileIx, path: &RepoPath) {

@@ -149,6 +149,39 @@ async fn views_equal_the_model_at_every_cut_whatever_they_have_been_through() {
 }
 
 #[tokio::test]
+async fn work_done_ahead_changes_no_answer_however_stale_it_is() {
+    for seed in 0..40 {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (world, disk) = (World::new(random, 160), MemoryDisk::new(seed));
+        let views = [0, 1].map(|half| open(&disk, &world, half).unwrap());
+        for view in &views {
+            let slices = world
+                .packs
+                .iter()
+                .map(|it| Slice::new(it.position, it.rests_on.clone(), &it.ops, view.shards()));
+            let (mut waiting, mut done) = (Vec::from_iter(slices), 0);
+            while !waiting.is_empty() {
+                let ahead = random.gen_range(done..=waiting.len().min(done + 12));
+                view.work_ahead(&mut waiting[done..ahead]).unwrap();
+                let batch = waiting.len().min(random.gen_range(1..8));
+                view.apply(waiting.drain(..batch).collect()).unwrap();
+                done = ahead.saturating_sub(batch);
+                match random.gen_range(0..3) {
+                    0 => view.commit().await.unwrap(),
+                    1 => view.mark().unwrap(),
+                    _ => view.settle(ALL).unwrap(),
+                }
+            }
+        }
+        let (now, count) = (views[0].now().unwrap(), world.packs.len());
+        for at in [((*now.token).clone(), (*now.cut).clone()), past(random, &world, count)] {
+            check(&views, &world, &at, &past(random, &world, count));
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_token_drops_the_streams_that_others_rest_on() {
     let world = World::new(&mut StdRng::seed_from_u64(1), 400);
     let view = open(&MemoryDisk::new(1), &world, 0).unwrap();

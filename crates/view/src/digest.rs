@@ -59,8 +59,8 @@ fn is_hashed(files: &Files, ix: FileIx, moment: &Moment) -> bool {
 impl View {
     /// Hashes again only the files that may differ from when they were last hashed.
     pub fn sums(&self, moment: &Moment) -> Result<PartSums> {
-        let _one_at_a_time = self.digesting.lock();
-        for some in self.stale(moment)?.chunks(FILES_PER_LOCK) {
+        let _one_at_a_time = self.digesting.write();
+        for some in self.among_all(|files, ix| !is_hashed(files, ix, moment))?.chunks(FILES_PER_LOCK) {
             self.rehash(some, moment)?;
         }
         let frontier = self.frontier_at(moment)?;
@@ -69,21 +69,22 @@ impl View {
         Ok(PartSums { shards: self.config.shards, sums, checks: checks.clone() })
     }
 
-    /// The files that a digest would have to hash now, in small batches for [`View::hash_ahead`].
-    pub fn unhashed(&self) -> Result<Vec<Unhashed>> {
-        Ok(self.stale(&self.now()?)?.chunks(FILES_PER_LOCK).map(|some| Unhashed(some.into())).collect())
+    /// The files that a digest at `moment` would have to hash, less those that have changed since, in small
+    /// batches for [`View::hash_ahead`].
+    pub fn unhashed(&self, moment: &Moment) -> Result<Vec<Unhashed>> {
+        let is_wanted =
+            |files: &Files, ix| files.get(ix).touched() < moment.lower && !is_hashed(files, ix, moment);
+        Ok(self.among_all(is_wanted)?.chunks(FILES_PER_LOCK).map(|some| Unhashed(some.into())).collect())
     }
 
     /// Hashes files as they are now, which is far cheaper than as they were a minute ago. The next digest then
     /// has few left. It does nothing while one is being taken.
     pub fn hash_ahead(&self, Unhashed(files): &Unhashed) -> Result<()> {
-        self.digesting.try_lock().map_or(Ok(()), |_one_at_a_time| self.rehash(files, &self.now()?))
+        self.digesting.try_read().map_or(Ok(()), |_no_digest| self.rehash(files, &self.now()?))
     }
 
-    fn stale(&self, moment: &Moment) -> Result<Vec<FileIx>> {
-        let stale =
-            self.select(&RepoPath::default(), Among::All, |files, ix| !is_hashed(files, ix, moment))?;
-        Ok(stale.into_iter().map(|(_, ix)| ix).collect())
+    fn among_all(&self, is_wanted: impl Fn(&Files, FileIx) -> bool) -> Result<Vec<FileIx>> {
+        Ok(self.select(&RepoPath::default(), Among::All, is_wanted)?.into_iter().map(|(_, ix)| ix).collect())
     }
 
     /// Moves these files' part of the sums to `moment`.

@@ -85,8 +85,8 @@ pub struct View {
     best_claims: names::BestClaims,
     /// Of the checkpoints written since the view was opened.
     head_bytes: AtomicU64,
-    /// Held while a digest is taken, which moves the running sums to its cut.
-    digesting: Mutex<()>,
+    /// A digest moves the running sums to its cut, and has this to itself. Those who hash ahead share it.
+    digesting: RwLock<()>,
 }
 
 /// What moves as one from cut to cut.
@@ -148,7 +148,7 @@ impl View {
             closures: quick_cache::sync::Cache::new(256),
             recalled: archive::new_recalled(config.cache_bytes / 64),
             best_claims: quick_cache::sync::Cache::new(4096),
-            digesting: Mutex::new(()),
+            digesting: RwLock::new(()),
             head_bytes: AtomicU64::new(0),
             rows,
             config,

@@ -112,10 +112,7 @@ impl Node {
                 Ok(Part { conflicted: found.items, more: found.more, ..Part::default() })
             }
             Question::HashAhead => live.hash_ahead().await.map(|()| Part::default()),
-            Question::Sums => {
-                let _turn = live.digests.acquire().await;
-                Ok(Part { sums: Some(live.gently(move |view| view.sums(&moment)).await?), ..Part::default() })
-            }
+            Question::Sums => Ok(Part { sums: Some(live.sums(moment).await?), ..Part::default() }),
         }
     }
 

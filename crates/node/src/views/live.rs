@@ -44,7 +44,7 @@ pub struct LiveView {
     lanes: [Semaphore; LANES],
     /// Lists of conflicts at a past cut, and digests, may each take a core for seconds.
     pub exact_lists: Semaphore,
-    pub digests: Semaphore,
+    pub(super) digests: Semaphore,
     pub(super) hashing_ahead: Semaphore,
     /// Whether an audit has asked for that since this node last considered one of its own.
     pub was_audited: AtomicBool,

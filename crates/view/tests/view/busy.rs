@@ -136,7 +136,10 @@ fn reads_checkpoints_and_commits_overlap_with_applying() {
             }
             threads.spawn(move || {
                 repeat(&mut || {
-                    view.unhashed().unwrap().iter().for_each(|some| view.hash_ahead(some).unwrap())
+                    view.unhashed(&view.now().unwrap())
+                        .unwrap()
+                        .iter()
+                        .for_each(|some| view.hash_ahead(some).unwrap())
                 })
             });
             threads.spawn(|| {

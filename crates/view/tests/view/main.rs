@@ -124,7 +124,10 @@ async fn views_equal_the_model_at_every_cut_whatever_they_have_been_through() {
             for view in &views {
                 feed(view, &world, count);
                 if count % 7 == 0 {
-                    view.unhashed().unwrap().iter().for_each(|some| view.hash_ahead(some).unwrap());
+                    view.unhashed(&view.now().unwrap())
+                        .unwrap()
+                        .iter()
+                        .for_each(|some| view.hash_ahead(some).unwrap());
                 }
                 match random.gen_range(0..8) {
                     0 => view.commit().await.unwrap(),

@@ -101,7 +101,7 @@ a recovery ended. In a trial on four local nodes with one cut, the two checks we
 |---|---|---|
 | With a leader and its follower frozen, a file got 503 for 30 s although a whole region was up. The shard's former holders used up the four tries of a forwarded call. | 51113, `e49e9ff` | Fixed. By hand, 7 of 242 files failed before, and none after. |
 | After a removal, `/v1/status` and `/v1/welcome` numbered the nodes differently, so an alarm seemed to be another node's. | 51112, `e49e9ff` | The first fix numbered them by a layout that the node had cached. Seed 62003 failed again, and added nodes were left out too. |
-| `/v1/latest` twice lacked an acknowledged operation, in 447 cases, with no cut and every majority up. Three runs shared eight cores, and the calls took 2.5 s and 0.75 s. | 51128, `9f58a32` | Open. It fits the 600 ms after which a node stops waiting for a group, which the manual allows, but the answer does not say that it is partial. The check was not loosened. |
+| `/v1/latest` twice lacked an acknowledged operation, in 447 cases, with no cut and every majority up. Three runs shared eight cores, and the calls took 2.5 s and 0.75 s. | 51128, `9f58a32` | A node stopped waiting for a group after 600 ms. [It now waits for slow seats](asking-for-the-latest.md). The check was not loosened. |
 
 We first thought that the 503 needed no followers. A trial by hand showed that it did. Random runs aimed at it missed it four times, so the probe now reads 100 files and not 5,
 and still needs luck.

@@ -38,7 +38,15 @@ pub fn read_key(path: &Path) -> Result<SecretKey> {
         );
     }
     let Some(key) = key_in(json) else {
-        fail!(Malformed, "{name} is not a key file, or is damaged; make one with `ogv key new`");
+        // Only the place, as the parser's own words may quote the secret.
+        let cause = match serde_json::from_slice::<KeyFile>(json) {
+            Err(cause) => format!("its JSON is wrong at line {}, column {}", cause.line(), cause.column()),
+            Ok(_) => "`secret` is not that of `public`".into(),
+        };
+        fail!(
+            Malformed,
+            "{name} is not a key file, or is damaged: {cause}; mend it, or make one with `ogv key new`"
+        );
     };
     #[cfg(unix)]
     if std::os::unix::fs::MetadataExt::mode(&std::fs::metadata(path)?) & 0o077 != 0 {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
+use std::fs::File;
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -12,6 +13,8 @@ use ignore::gitignore::{Gitignore, GitignoreBuilder};
 use ogv_core::{Mode, RepoPath, Result};
 use rustc_hash::FxHashSet;
 
+use crate::Home;
+use crate::index::Index;
 use crate::tree::{Tree, failed, join};
 
 pub const FILE: &[u8] = b".gitignore";
@@ -36,6 +39,21 @@ impl InGit {
             }
         }
         Ok(Self { committed: committed.iter().flat_map(with_directories).collect(), outer })
+    }
+
+    /// The same for a directory in a working copy of ogv's, where the tracked files stand for the committed ones.
+    pub fn of_working_copy(directory: &Path) -> Result<Option<Self>> {
+        let directory = directory.canonicalize()?;
+        let Some(home) = Home::find(&directory)? else { return Ok(None) };
+        let lock = File::open(home.file("lock")).and_then(|file| file.lock().map(|()| file));
+        let _lock = lock.map_err(failed("lock", ".ogv/lock"))?;
+        let (index, scope) = (Index::open(&home.file("index"))?, home.locate(&directory, Path::new(""))?);
+        let skip = scope.0.len() + usize::from(!scope.0.is_empty());
+        let tracked = index.within(&scope)?;
+        let tracked = Vec::from_iter(tracked.keys().filter_map(|path| path.0.get(skip..).map(RepoPath::new)));
+        let above = directory.ancestors().skip(1).take_while(|above| above.starts_with(&home.root));
+        let from = |above: &Path| directory.strip_prefix(above).expect("it is an ancestor").to_owned();
+        Self::new(&tracked, above.map(|above| (above.join(".gitignore"), from(above))).collect()).map(Some)
     }
 
     fn ignores(&self, path: &Path, is_directory: bool) -> bool {

@@ -29,7 +29,7 @@ pub type AskGit<'a> = &'a (dyn Fn(&RepoPath) -> Result<Option<InGit>> + Sync);
 pub struct Scan<'a> {
     /// With the time at which the scan began. An import has none.
     index: Option<(&'a Index, DiskTime)>,
-    /// For an import, asks about a directory that has a `.git`.
+    /// For an import, asks about a directory that has a `.git` or an `.ogv`.
     ask_git: Option<AskGit<'a>>,
     /// Empty for everything.
     scopes: &'a [RepoPath],
@@ -179,7 +179,7 @@ impl<'a> Scan<'a> {
             return skip(path, if metadata { "it is version control's own data" } else { &refusal.message });
         }
         if here.git_hides(&path, is_directory)? {
-            return skip(path, "Git ignores it; give --ignored to take it too");
+            return skip(path, "an ignore rule hides it; give --ignored to take it too");
         }
         if is_directory {
             let inner = tree::open_directory(handle, name).map_err(failed("open", &path))?;
@@ -193,7 +193,7 @@ impl<'a> Scan<'a> {
             }
             let mut rules = here.enter(name);
             if let (Some(ask_git), Some(inner)) = (self.ask_git, &inner)
-                && matches!(tree::stat(inner, b".git"), Ok(Some(_)))
+                && [b".git", b".ogv"].iter().any(|name| matches!(tree::stat(inner, *name), Ok(Some(_))))
             {
                 rules.in_git = ask_git(&path)?;
             }

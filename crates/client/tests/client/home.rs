@@ -21,6 +21,8 @@ fn a_key_file_is_read_as_saved_or_refused_with_its_cause() {
     assert_eq!(code(), Some(Code::Io));
     create_key(&path).unwrap();
     let good = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, good.replace("1,", "1;")).unwrap();
+    assert!(read_key(&path).err().unwrap().message.contains("at line 2"));
     let saved = [
         (good.replace("\"format\": 1", "\"format\": 2"), Some(Code::UnsupportedVersion)),
         (good[..good.len() / 2].into(), Some(Code::Malformed)),

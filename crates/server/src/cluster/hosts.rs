@@ -26,8 +26,8 @@ impl Host {
     pub fn read_all(path: &Path) -> Result<Vec<Host>> {
         let text =
             std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let mut hosts = Vec::new();
-        for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
+        let (text, mut hosts) = (text.replace("\r\n", "\n"), Vec::new());
+        for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').split(['\n', '\r'])) {
             let fields: Vec<&str> = line.split('#').next().unwrap_or_default().split_whitespace().collect();
             let host = match fields[..] {
                 [] => continue,

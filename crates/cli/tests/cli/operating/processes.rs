@@ -112,6 +112,7 @@ fn a_mistake_in_the_hosts_is_named_and_leaves_nothing() {
         ("\na one 127.0.0.1\n", "malformed", "host:port"),
         ("../a one 127.0.0.1:1\n", "malformed", "cannot name"),
         ("a one 127.0.0.1:1\nA two 127.0.0.1:2\n", "invalid", "its own name"),
+        ("# old\rb one 127.0.0.1:1\r\na one\r", "invalid", "line 3 of hosts"),
         ("# none\n", "invalid", "one on each line"),
     ] {
         ogv.write("hosts", hosts);

@@ -205,3 +205,14 @@ fn our_own_private_keys_are_neither_landed_nor_imported() {
     ann.land();
     assert_eq!(ann.ok(&["ls"]), "f\nsecrets.toml\n");
 }
+
+#[test]
+fn importing_a_working_copy_leaves_out_what_it_ignores() {
+    let (cluster, ann, _) = story(&[(".gitignore", "*.env"), ("app/kept.env", "x")]);
+    ann.put("app/secret.env", "x").put("app/new", "x");
+    for (directory, files) in [("", ".gitignore app/kept.env app/new"), ("app", "kept.env new")] {
+        let other = cluster.another(&["--nodes", "1"]);
+        other.ogv.ok(&["import", ann.at(directory).to_str().unwrap()]);
+        assert_eq!(other.ogv.ok(&["ls"]), lines(files));
+    }
+}

@@ -1,13 +1,14 @@
 //! Any bytes, as what a granted client does: well-signed operations that refer to anything, and requests with
-//! any numbers. Afterwards the node's digests must be the plain replay of what it acknowledged.
+//! any numbers. Afterwards the node's digests must be the plain replay of what it acknowledged, and those at
+//! earlier tokens what they were then.
 
 use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
-use ogv_core::api::{Call, Filter, Reply, Request, Submission, Target};
+use ogv_core::api::{Call, Filter, Reply, Request, Response, Submission, Target};
 use ogv_core::{
-    Blob, Body, Code, Edit, EditId, Entry, FileId, Grant, Hash, Hunk, Kind, Mode, OpId, Piece, Position,
-    Rename, RepoPath, SecretKey, Signed, Span, Tag, Token, Wanted, WantedConflicts,
+    Blob, Body, Code, Digests, Edit, EditId, Entry, FileId, Grant, Hash, Hunk, Kind, Mode, OpId, Piece,
+    Position, Rename, RepoPath, SecretKey, Signed, Span, Tag, Token, Wanted, WantedConflicts,
 };
 use ogv_reduce::plain::Replay;
 use rand::{RngCore, SeedableRng};
@@ -29,25 +30,37 @@ pub fn run(input: &[u8]) {
     simulate(async {
         let cluster = Running::new(1).await;
         let tokens = vec![cluster.save_all(&OPS).await];
-        let mut script = Script { input: Unstructured::new(input), saved: OPS.clone(), tokens };
+        let mut script =
+            Script { input: Unstructured::new(input), saved: OPS.clone(), tokens, earlier: Vec::new() };
         for _ in 0..STEPS {
             if script.input.is_empty() || script.step(&cluster).await.is_err() {
                 break;
             }
         }
         sleep(Duration::from_secs(2)).await;
-        let Reply::Digest(digests) = cluster.ask(&Token::default(), Call::Digest).await.unwrap().reply else {
-            panic!("a digest is answered as one");
-        };
+        let (_, digests) = digest(&cluster, None).await;
         assert_eq!(digests, Replay::sums(script.saved.iter().chain([&*GENESIS])).finish());
+        for (token, then) in script.earlier {
+            assert_eq!(digest(&cluster, Some(token)).await.1, then);
+        }
         assert_eq!(cluster.node(0).status().alarms, [""; 0]);
     })
+}
+
+/// Exactly at a token, or else now.
+async fn digest(cluster: &Running, at: Option<Token>) -> (Token, Digests) {
+    let request = Request { exact: at.is_some(), token: at.unwrap_or_default(), call: Call::Digest };
+    let Response { token, reply } = cluster.node(0).answer(ADMIN.public(), request).await.unwrap();
+    let Reply::Digest(digests) = reply else { panic!("a digest is answered as one") };
+    (token, digests)
 }
 
 struct Script<'a> {
     input: Unstructured<'a>,
     saved: Vec<Signed>,
     tokens: Vec<Token>,
+    /// The digests at each pause.
+    earlier: Vec<(Token, Digests)>,
 }
 
 impl Script<'_> {
@@ -55,6 +68,7 @@ impl Script<'_> {
         let (call, sent) = match self.below(8)? {
             0 => {
                 sleep(Duration::from_millis(300)).await;
+                self.earlier.push(digest(cluster, None).await);
                 return Ok(());
             }
             1..4 => (self.call()?, Vec::new()),

@@ -31,7 +31,7 @@ impl Track {
         }
         for repeat in recent.iter().filter(|patch| patch.stays && !recorded.contains(&patch.locator)) {
             let first = self.records.group(archive.patch(repeat.locator)?.op, archive)?;
-            if first.is_some_and(|first| going.contains(&first.edits.start)) {
+            if first.is_some_and(|first| going.binary_search_by(|edit| first.edits.start.cmp(edit)).is_ok()) {
                 return Ok(None);
             }
         }

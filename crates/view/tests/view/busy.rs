@@ -12,12 +12,13 @@ use ogv_view::{Config, Effort, View};
 use rand::prelude::*;
 
 use crate::crowd::{Crowd, Gist};
-use crate::{ALL, feed, sought};
+use crate::world::World;
+use crate::{ALL, feed, hash_ahead, sought};
 
-fn open(disk: &MemoryDisk, crowd: &Crowd) -> Arc<View> {
+pub fn open(disk: &MemoryDisk, world: &World) -> Arc<View> {
     let config = Config {
         cluster: ClusterId(1),
-        genesis: crowd.world.genesis.clone(),
+        genesis: world.genesis.clone(),
         shards: Shard::all().collect(),
         receipts: ReceiptKey([0; 32]),
         cache_bytes: 1 << 30,
@@ -74,7 +75,7 @@ async fn no_answer_depends_on_batches_or_on_what_was_in_memory() {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let (crowd, mut disk) = (Crowd::new(random, 150, 10, 0), MemoryDisk::new(seed));
-        let (mut view, mut fed) = (open(&disk, &crowd), 0);
+        let (mut view, mut fed) = (open(&disk, &crowd.world), 0);
         while fed < crowd.world.packs.len() {
             fed = crowd.world.packs.len().min(fed + random.gen_range(1..4));
             feed(&view, &crowd.world, fed);
@@ -82,7 +83,7 @@ async fn no_answer_depends_on_batches_or_on_what_was_in_memory() {
             match random.gen_range(0..20) {
                 0 => {
                     disk = disk.after_power_loss();
-                    view = open(&disk, &crowd);
+                    view = open(&disk, &crowd.world);
                     feed(&view, &crowd.world, 1);
                     check_at_rest(&view, &crowd);
                 }
@@ -106,7 +107,7 @@ fn reads_checkpoints_and_commits_overlap_with_applying() {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let (crowd, disk) = (&Crowd::new(random, 500, 3000, 300), &MemoryDisk::new(seed));
-        let view = &open(disk, crowd);
+        let view = &open(disk, &crowd.world);
         feed(view, &crowd.world, 1);
         let (reads, is_done) = (&AtomicUsize::new(0), &AtomicBool::new(false));
         let repeat = |step: &mut dyn FnMut()| {
@@ -134,14 +135,7 @@ fn reads_checkpoints_and_commits_overlap_with_applying() {
             for _ in 0..2 {
                 threads.spawn(move || repeat(&mut || view.settle(8).and_then(|()| view.mark()).unwrap()));
             }
-            threads.spawn(move || {
-                repeat(&mut || {
-                    view.unhashed(&view.now().unwrap())
-                        .unwrap()
-                        .iter()
-                        .for_each(|some| view.hash_ahead(some).unwrap())
-                })
-            });
+            threads.spawn(move || repeat(&mut || hash_ahead(view)));
             threads.spawn(|| {
                 let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
                 repeat(&mut || {
@@ -165,7 +159,7 @@ fn reads_checkpoints_and_commits_overlap_with_applying() {
         });
         check_sums(view, crowd);
         for disk in crashed.choose_multiple(random, 2) {
-            let view = open(disk, crowd);
+            let view = open(disk, &crowd.world);
             feed(&view, &crowd.world, crowd.world.packs.len());
             check_sums(&view, crowd);
         }
@@ -175,14 +169,14 @@ fn reads_checkpoints_and_commits_overlap_with_applying() {
 /// Checks what a power loss would leave now, and keeps some such disks.
 fn check_reopened(disk: &MemoryDisk, crowd: &Crowd, kept: &mut Vec<MemoryDisk>) {
     let disk = disk.after_power_loss();
-    let view = open(&disk, crowd);
+    let view = open(&disk, &crowd.world);
     (0..crowd.busy.len()).for_each(|file| check_now(&view, crowd, file));
     if count(&view.cut()) > 100 * kept.len() {
         kept.push(disk);
     }
 }
 
-struct SetOnDrop<'a>(&'a AtomicBool);
+pub struct SetOnDrop<'a>(pub &'a AtomicBool);
 
 impl Drop for SetOnDrop<'_> {
     fn drop(&mut self) {

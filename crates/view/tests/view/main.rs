@@ -2,6 +2,7 @@
 
 mod busy;
 mod crowd;
+mod past;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +15,7 @@ use ogv_edit::{About, Draft};
 use ogv_reduce::Repository;
 use ogv_view::{Config, Effort, Moment, Slice, Sought, View};
 use rand::prelude::*;
-use world::World;
+use world::{World, Written};
 
 const ALL: usize = 1000;
 
@@ -39,9 +40,16 @@ fn feed(view: &View, world: &World, count: usize) {
     view.apply(slices.collect()).unwrap();
 }
 
+fn hash_ahead(view: &View) {
+    view.unhashed(&view.now().unwrap()).unwrap().iter().for_each(|some| view.hash_ahead(some).unwrap());
+}
+
 /// A token for a few of the first `count` packs, and the cut that it stands for.
 fn past(random: &mut StdRng, world: &World, count: usize) -> (Token, Cut) {
-    let picked: Vec<_> = world.packs[..count].choose_multiple(random, 2).collect();
+    token_of(world.packs[..count].choose_multiple(random, 2).collect())
+}
+
+fn token_of(picked: Vec<&Written>) -> (Token, Cut) {
     let token = Token { cluster: ClusterId(1), packs: picked.iter().map(|pack| pack.position).collect() };
     (token, picked.iter().flat_map(|pack| pack.closure.iter()).collect())
 }
@@ -124,10 +132,7 @@ async fn views_equal_the_model_at_every_cut_whatever_they_have_been_through() {
             for view in &views {
                 feed(view, &world, count);
                 if count % 7 == 0 {
-                    view.unhashed(&view.now().unwrap())
-                        .unwrap()
-                        .iter()
-                        .for_each(|some| view.hash_ahead(some).unwrap());
+                    hash_ahead(view);
                 }
                 match random.gen_range(0..8) {
                     0 => view.commit().await.unwrap(),

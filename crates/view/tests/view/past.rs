@@ -1,0 +1,95 @@
+//! Past cuts of files that are in memory, which are rewound, and digests beside those who hash ahead.
+
+use std::collections::BTreeSet;
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
+
+use ogv_core::api::Target;
+use ogv_core::*;
+use ogv_disk::MemoryDisk;
+use ogv_reduce::plain::Replay;
+use ogv_view::{Effort, View};
+use rand::prelude::*;
+
+use crate::busy::{SetOnDrop, open};
+use crate::world::World;
+use crate::{ALL, feed, hash_ahead, token_of};
+
+/// Two of the last few of the first `count` packs.
+fn lately(random: &mut StdRng, world: &World, count: usize) -> (Token, Cut) {
+    let reach = *[3, 10, 60].choose(random).unwrap();
+    token_of(world.packs[count.saturating_sub(reach)..count].choose_multiple(random, 2).collect())
+}
+
+/// Deleted files too, and the fates of operations from beyond the cut.
+fn check_every_file(view: &View, world: &World, count: usize, (token, cut): (Token, Cut)) {
+    let ops = || world.packs[..count].iter().flat_map(|pack| &pack.ops);
+    let wanted =
+        Wanted { lines: None, conflicts: WantedConflicts::All, fates: ops().map(|it| it.id).collect() };
+    let (model, moment) = (world.repository(&cut), view.at(&token).unwrap());
+    for target in BTreeSet::from_iter(ops().flat_map(|it| it.op.files(it.id))).into_iter().map(Target::File) {
+        // This puts it in memory, unless it was never published.
+        view.read(&target, &Wanted::default(), None, Effort::Full).ok();
+        let read = view.read(&target, &wanted, Some(&moment), Effort::Full).map(|read| {
+            let (_, mut read) = read.unwrap();
+            for source in &mut read.sources {
+                let receipt = std::mem::take(&mut source.receipt);
+                assert!(cut.contains(receipt.position), "a receipt names a pack beyond the cut");
+            }
+            read
+        });
+        assert_eq!(read.map_err(|it| it.code), model.read(&target, &wanted).map_err(|it| it.code));
+    }
+}
+
+#[test]
+fn a_rewound_file_is_the_models_in_every_field() {
+    for seed in 0..20 {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let world = World::new(random, 120);
+        let view = open(&MemoryDisk::new(seed), &world);
+        for count in 1..=world.packs.len() {
+            feed(&view, &world, count);
+            match random.gen_range(0..4) {
+                0 => view.settle(ALL).unwrap(),
+                1 => check_every_file(&view, &world, count, lately(random, &world, count)),
+                _ => view.mark().unwrap(),
+            }
+        }
+    }
+}
+
+/// The seed fixes the packs and not the interleaving, and every interleaving must pass.
+#[test]
+fn a_digest_is_the_plain_replay_while_others_hash_ahead_and_settle() {
+    for seed in 0..6 {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let world = &World::new(random, 120);
+        let (view, is_done) = (&open(&MemoryDisk::new(seed), world), &AtomicBool::new(false));
+        let settle = |view: &View| view.settle(2).and_then(|()| view.mark()).unwrap();
+        thread::scope(|threads| {
+            let _ends_the_others = SetOnDrop(is_done);
+            for step in [hash_ahead, hash_ahead, settle, settle] {
+                threads.spawn(move || {
+                    while !is_done.load(SeqCst) {
+                        step(view);
+                        thread::yield_now();
+                    }
+                });
+            }
+            for count in (2..=world.packs.len()).step_by(2) {
+                feed(view, world, count - 1);
+                let (token, cut) = lately(random, world, count - 1);
+                let applying = threads.spawn(move || feed(view, world, count));
+                let sums = view.sums(&view.at(&token).unwrap()).unwrap().sums;
+                let inside = world.packs.iter().filter(|pack| cut.contains(pack.position));
+                let plain = Replay::sums(inside.flat_map(|pack| &pack.ops).chain([&*world.genesis]));
+                assert_eq!(sums.finish(), plain.finish(), "after {count} packs");
+                applying.join().unwrap();
+            }
+        });
+    }
+}

@@ -66,7 +66,8 @@ impl World {
 #[test]
 fn latest_waits_for_seats_that_are_far_slower_than_usual() {
     let (mut world, clients) = cluster(6, 2, Placement::Regional, |_| {});
-    world.network.distance = 400;
+    // A dial here takes no time, so any farther, each connection would be replaced before its first heartbeat.
+    world.network.distance = 500;
     let saved = world.create(1, &clients[1], "new");
     assert!(world.latest(&clients[0]).0.packs.covers(&saved.packs) && clients[0].is_complete());
 }

@@ -119,9 +119,12 @@ fn a_rewound_track_equals_one_that_never_had_the_patches() {
             };
             let never = tracks_of(file, log.iter().copied().zip(stays), &mut rng);
             let all_of =
-                |names, content, [(_, names_archive), (_, content_archive)]: &[(Track, MemoryArchive); 2]| {
+                |names: &Track,
+                 content: &Track,
+                 [(_, names_archive), (_, content_archive)]: &[(Track, MemoryArchive); 2]| {
                     let state = FileState { names, content, rival: None, names_archive, content_archive };
-                    (state.view(&everything(&world.log)).ok(), state.leaves().unwrap())
+                    let kept = (names.claim(), names.deepest(), content.deepest(), content.content());
+                    (state.view(&everything(&world.log)).ok(), state.leaves().unwrap(), kept)
                 };
             assert_eq!(
                 all_of(&names, &content, &whole),

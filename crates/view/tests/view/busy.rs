@@ -13,7 +13,7 @@ use rand::prelude::*;
 
 use crate::crowd::{Crowd, Gist};
 use crate::world::World;
-use crate::{ALL, feed, hash_ahead, sought};
+use crate::{ALL, feed, feed_working_ahead, hash_ahead, sought};
 
 pub fn open(disk: &MemoryDisk, world: &World) -> Arc<View> {
     let config = Config {
@@ -96,6 +96,18 @@ async fn no_answer_depends_on_batches_or_on_what_was_in_memory() {
             }
         }
         feed(&view, &crowd.world, fed);
+        check_sums(&view, &crowd);
+    }
+}
+
+#[tokio::test]
+async fn work_done_ahead_changes_no_depth_or_name_in_a_crowd() {
+    for seed in 0..30 {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let crowd = Crowd::new(random, 150, 10, 0);
+        let view = open(&MemoryDisk::new(seed), &crowd.world);
+        feed_working_ahead(&view, &crowd.world, random, |view| check_at_rest(view, &crowd)).await;
         check_sums(&view, &crowd);
     }
 }

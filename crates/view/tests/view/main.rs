@@ -40,6 +40,31 @@ fn feed(view: &View, world: &World, count: usize) {
     view.apply(slices.collect()).unwrap();
 }
 
+/// Applies every pack, most of them long after another thread would have worked on them.
+async fn feed_working_ahead(
+    view: &Arc<View>,
+    world: &World,
+    random: &mut StdRng,
+    after_each: impl Fn(&View),
+) {
+    let slices =
+        world.packs.iter().map(|it| Slice::new(it.position, it.rests_on.clone(), &it.ops, view.shards()));
+    let (mut waiting, mut done) = (Vec::from_iter(slices), 0);
+    while !waiting.is_empty() {
+        let ahead = random.gen_range(done..=waiting.len().min(done + 12));
+        view.work_ahead(&mut waiting[done..ahead]).unwrap();
+        let batch = waiting.len().min(random.gen_range(1..8));
+        view.apply(waiting.drain(..batch).collect()).unwrap();
+        done = ahead.saturating_sub(batch);
+        after_each(view);
+        match random.gen_range(0..3) {
+            0 => view.commit().await.unwrap(),
+            1 => view.mark().unwrap(),
+            _ => view.settle(ALL).unwrap(),
+        }
+    }
+}
+
 fn hash_ahead(view: &View) {
     view.unhashed(&view.now().unwrap()).unwrap().iter().for_each(|some| view.hash_ahead(some).unwrap());
 }
@@ -164,23 +189,7 @@ async fn work_done_ahead_changes_no_answer_however_stale_it_is() {
         let (world, disk) = (World::new(random, 160), MemoryDisk::new(seed));
         let views = [0, 1].map(|half| open(&disk, &world, half).unwrap());
         for view in &views {
-            let slices = world
-                .packs
-                .iter()
-                .map(|it| Slice::new(it.position, it.rests_on.clone(), &it.ops, view.shards()));
-            let (mut waiting, mut done) = (Vec::from_iter(slices), 0);
-            while !waiting.is_empty() {
-                let ahead = random.gen_range(done..=waiting.len().min(done + 12));
-                view.work_ahead(&mut waiting[done..ahead]).unwrap();
-                let batch = waiting.len().min(random.gen_range(1..8));
-                view.apply(waiting.drain(..batch).collect()).unwrap();
-                done = ahead.saturating_sub(batch);
-                match random.gen_range(0..3) {
-                    0 => view.commit().await.unwrap(),
-                    1 => view.mark().unwrap(),
-                    _ => view.settle(ALL).unwrap(),
-                }
-            }
+            feed_working_ahead(view, &world, random, |_| {}).await;
         }
         let (now, count) = (views[0].now().unwrap(), world.packs.len());
         for at in [((*now.token).clone(), (*now.cut).clone()), past(random, &world, count)] {

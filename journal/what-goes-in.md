@@ -14,7 +14,8 @@ project's `.env` went in with it. And `ogv key new agent.key`, run in a working 
 
 The first version did that only at the top of a working tree, and read only `.gitignore` files. A project's subdirectory, a folder of several
 clones, and a secret hidden by `info/exclude` or the user's global file all still leaked. Now every rule of Git's counts, wherever the import starts.
-The one exception is a rule that hides the named directory itself, as its user has asked for it. A directory with a `.gitignore` and no Git still comes in whole.
+The one exception is a rule that hides the named directory itself, as its user has asked for it. A directory with a `.gitignore` and no Git may be a release or a
+developer's copy, and nothing tells which. It comes in whole, but for ignored `.env` files: no release has one, and it is the likeliest leak.
 
 ## Keys
 

@@ -111,12 +111,15 @@ impl<'a> Ignores<'a> {
         Ok(false)
     }
 
-    /// Whether `path` is in a Git working tree, ignored there and not committed.
+    /// Whether `path` is ignored and not committed. Where no Git can say, as in an unpacked release, all is taken
+    /// to be committed but the files that by custom hold secrets.
     pub fn git_hides(&self, path: &RepoPath, is_directory: bool) -> Result<bool> {
         let is_committed = |level: &Self| {
             Some(level.in_git.as_ref()?.committed.contains(&RepoPath::new(level.relative(path))))
         };
-        Ok(self.levels().find_map(is_committed) == Some(false) && self.ignores(path, is_directory)?)
+        let name = self.relative(path);
+        let is_secret = !is_directory && (name == b".env" || name.starts_with(b".env."));
+        Ok(!self.levels().find_map(is_committed).unwrap_or(!is_secret) && self.ignores(path, is_directory)?)
     }
 
     fn levels(&self) -> impl Iterator<Item = &Self> {

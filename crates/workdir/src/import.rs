@@ -13,7 +13,7 @@ use ogv_edit::{About, Draft, Sealed};
 use rustc_hash::FxHashSet;
 
 use crate::ignores::{Ignores, InGit};
-use crate::scan::Scan;
+use crate::scan::{AskGit, Scan};
 use crate::tree::{Local, Tree};
 use crate::upload::{Upload, unsent};
 use crate::{Progress, Skipped};
@@ -28,19 +28,21 @@ pub struct Imported {
     pub skipped: Vec<Skipped>,
 }
 
-/// Nothing is visible until all of it is. Ignore rules have a say only in a Git working tree, where an ignored file that
-/// is not committed, such as `.env`, was never meant to be shared. `ask_git` is given `directory`, and each nested repository.
+/// Nothing is visible until all of it is. An ignored file that is not committed, such as `.env`, was never meant to be
+/// shared. `ask_git` is given `directory`, and each nested repository. Without it, ignore rules have no say.
 pub async fn import(
     client: &Client,
     directory: &Path,
-    ask_git: impl Fn(&Path) -> Result<Option<InGit>> + Sync,
+    ask_git: Option<impl Fn(&Path) -> Result<Option<InGit>> + Sync>,
     message: &str,
     progress: Progress<'_>,
 ) -> Result<Imported> {
     let (tree, root) = (Arc::new(Tree::open(directory)?), RepoPath::default());
-    let ask_git = |inner: &RepoPath| ask_git(&directory.join(OsStr::from_bytes(&inner.0)));
+    let ask_git =
+        ask_git.map(|ask| move |inner: &RepoPath| ask(&directory.join(OsStr::from_bytes(&inner.0))));
+    let ask_git = ask_git.as_ref().map(|ask| ask as AskGit);
     let found =
-        Scan::for_import(tree.directory(&root, false)?, Ignores::root(&tree, &BTreeMap::new()), &ask_git)?;
+        Scan::for_import(tree.directory(&root, false)?, Ignores::root(&tree, &BTreeMap::new()), ask_git)?;
     let Some(stamp) = found.new.iter().map(|(_, local)| local.stamp.changed_at()).max() else {
         let skipped = found.skipped.iter().map(|it| format!("\n{:?}: {}", it.path, it.reason));
         let skipped = String::from_iter(skipped.take(5));

@@ -50,10 +50,13 @@ impl<'a> Scan<'a> {
     }
 
     /// Finds every file as new.
-    pub fn for_import(root: Option<OwnedFd>, mut ignores: Ignores, ask_git: AskGit<'a>) -> Result<Found> {
-        ignores.in_git = ask_git(&ignores.directory)?;
-        Self { index: None, ask_git: Some(ask_git), scopes: &[], found: Mutex::default() }
-            .finish(root, &ignores)
+    pub fn for_import(
+        root: Option<OwnedFd>,
+        mut ignores: Ignores,
+        ask_git: Option<AskGit<'a>>,
+    ) -> Result<Found> {
+        ignores.in_git = ask_git.map_or(Ok(None), |ask| ask(&ignores.directory))?;
+        Self { index: None, ask_git, scopes: &[], found: Mutex::default() }.finish(root, &ignores)
     }
 
     fn finish(self, root: Option<OwnedFd>, ignores: &Ignores) -> Result<Found> {
@@ -178,7 +181,7 @@ impl<'a> Scan<'a> {
             let metadata = matches!(name, b".ogv" | b".git");
             return skip(path, if metadata { "it is version control's own data" } else { &refusal.message });
         }
-        if here.git_hides(&path, is_directory)? {
+        if self.ask_git.is_some() && here.git_hides(&path, is_directory)? {
             return skip(path, "an ignore rule hides it; give --ignored to take it too");
         }
         if is_directory {

@@ -14,7 +14,7 @@ use crate::session::LabelArgs;
 /// Add a directory's files, as the base of a repository
 ///
 /// Takes every file and link byte for byte, and names what it skips. Anywhere in a Git working tree or a working
-/// copy, it skips the files that are ignored there and not committed.
+/// copy, it skips the files that are ignored there and not committed. Elsewhere it skips only ignored `.env` files.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  ogv import ~/src/project --url URL")]
 pub struct Args {
@@ -32,9 +32,6 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = cx.connect_latest().await?.with_labels(args.labels.map());
     let ask_git = |directory: &Path| {
-        if args.ignored {
-            return Ok(None);
-        }
         let in_git =
             || Checkout::of(directory)?.map(|it| InGit::new(&it.committed, it.rule_files)).transpose();
         let in_ogv = || InGit::of_working_copy(directory);
@@ -45,6 +42,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let own = if nearest.is_some_and(|top| !top.join(".git").exists()) { in_ogv()? } else { None };
         own.map_or_else(in_git, |own| Ok(Some(own)))
     };
+    let ask_git = (!args.ignored).then_some(ask_git);
     let imported =
         ogv_workdir::import(&client, &args.dir, ask_git, &args.message, &follow(&progress("Importing")))
             .await?;

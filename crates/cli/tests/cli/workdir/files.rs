@@ -207,6 +207,20 @@ fn our_own_private_keys_are_neither_landed_nor_imported() {
 }
 
 #[test]
+fn a_directory_with_no_git_comes_in_whole_but_for_ignored_secrets() {
+    let cluster = Cluster::single();
+    let ogv = &cluster.ogv;
+    ogv.write("source/.gitignore", ".*\n!.env.example\n*.o\n");
+    for path in [".env", ".env.example", "a.o", "app/.env.local", "app/.mailmap"] {
+        ogv.write(&format!("source/{path}"), "x\n");
+    }
+    assert_eq!(ogv.json(&["import", "source"])["skipped"].as_array().unwrap().len(), 2);
+    assert_eq!(ogv.ok(&["ls"]), lines(".env.example .gitignore a.o app/.mailmap"));
+    let (other, source) = (cluster.another(&["--nodes", "1"]), ogv.dir.join("source"));
+    assert_eq!(other.ogv.json(&["import", source.to_str().unwrap(), "--ignored"])["files"], 6);
+}
+
+#[test]
 fn importing_a_working_copy_leaves_out_what_it_ignores() {
     let (cluster, ann, _) = story(&[(".gitignore", "*.env"), ("app/kept.env", "x")]);
     ann.put("app/secret.env", "x").put("app/new", "x");

@@ -17,6 +17,14 @@ clones, and a secret hidden by `info/exclude` or the user's global file all stil
 The one exception is a rule that hides the named directory itself, as its user has asked for it. A directory with a `.gitignore` and no Git may be a release or a
 developer's copy, and nothing tells which. It comes in whole, but for ignored `.env` files: no release has one, and it is the likeliest leak.
 
+## In a working copy
+
+Git has `add` between a new file and history, and a land has not. So a working copy obeys the user's global rules too, and holds back a file
+whose rule a sync or a move took away. Writing that path into an ignore file instead would hide later work there in silence.
+
+Patterns are matched by `gix-ignore`, and a test compares the result with Git's. The `ignore` crate reads braces as alternatives, so it
+published `{{cookiecutter.name}}/local.py` against a rule that names it, and `*.{js,map}` hid files that Git takes.
+
 ## Keys
 
 The check is on the bytes as they are read to be sent, so it covers every name, and both commands. It knows only ogv's own files: a

@@ -25,8 +25,9 @@ impl Checkout {
 
         let above = directory.ancestors().skip(1).take_while(|above| above.starts_with(top));
         let nearer = above.map(|above| (above.join(".gitignore"), from(above)));
-        let general =
-            [git.repo.common_dir().join("info/exclude")].into_iter().chain(git.users_ignore_file()?);
+        let general = [git.repo.common_dir().join("info/exclude")]
+            .into_iter()
+            .chain(ignore_file_in(&git.repo.config_snapshot())?);
         let rule_files = nearer.chain(general.map(|file| (top.join(file), from(top)))).collect();
 
         let is_unborn = git.repo.head().explain(|| "cannot read Git's HEAD".into())?.is_unborn();
@@ -41,11 +42,18 @@ impl Checkout {
     }
 }
 
-impl Git {
-    fn users_ignore_file(&self) -> Result<Option<PathBuf>> {
-        let named = self.repo.config_snapshot().trusted_path("core.excludesFile");
-        let named = named.explain(|| "cannot read Git's setting core.excludesFile".into())?;
-        let usual = || gix::path::env::xdg_config("ignore", &mut gix::path::env::var);
-        Ok(named.map(|path| path.as_path().to_owned()).or_else(usual))
-    }
+/// The file of ignore rules that the user has given Git for every repository. It need not exist.
+pub fn users_ignore_file() -> Result<Option<PathBuf>> {
+    let config = gix::config(None, &Default::default());
+    ignore_file_in(&config.explain(|| "cannot read your Git settings, to find what they ignore".into())?)
+}
+
+fn ignore_file_in(config: &gix::config::File) -> Result<Option<PathBuf>> {
+    let Some(named) = config.path("core.excludesFile") else {
+        return Ok(gix::path::env::xdg_config("ignore", &mut gix::path::env::var));
+    };
+    let home = gix::path::env::home_dir();
+    let context = gix::config::path::interpolate::Context { home_dir: home.as_deref(), ..Default::default() };
+    let file = (!named.is_empty()).then(|| named.interpolate(context)).transpose();
+    file.explain(|| "cannot read Git's setting core.excludesFile".into())
 }

@@ -7,7 +7,7 @@ mod record;
 mod remote;
 mod source;
 
-pub use checkout::Checkout;
+pub use checkout::{Checkout, users_ignore_file};
 pub use export::{Export, Exported, export};
 pub use gix::ObjectId;
 pub use import::{Imported, import};

@@ -64,6 +64,10 @@ fn parked_name(file: FileId) -> Vec<u8> {
 }
 
 impl Step {
+    pub fn paths(&self) -> impl Iterator<Item = &RepoPath> {
+        self.new.iter().map(|new| &new.0).chain(self.old.iter().map(|old| &old.path))
+    }
+
     /// The old file, if it has to leave its path.
     fn leaving(&self) -> Option<&Old> {
         self.old.as_ref().filter(|old| self.new.as_ref().is_none_or(|new| new.0 != old.path))
@@ -156,8 +160,7 @@ impl WorkingCopy {
         let (mut state, mut synced) = (self.state.clone(), Synced::default());
         state.steps.clear();
         for (step, progress) in steps.iter().zip(progress) {
-            let path = step.new.as_ref().map(|new| &new.0).or(step.old.as_ref().map(|old| &old.path));
-            let path = path.cloned().unwrap_or_default();
+            let path = step.paths().next().cloned().unwrap_or_default();
             let mut reason = match progress {
                 Ok(Progress::Done) => {
                     updates.extend(step.new.clone().map(|(path, new)| (path, Some(new))));

@@ -13,8 +13,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::ignores::Ignores;
 use crate::index::Tracked;
-use crate::scan::{Found, Scan};
+use crate::scan::{Found, Scan, Wanted};
 use crate::tree::{DiskTime, Local, Tree, split};
+use crate::withheld::Withheld;
 use crate::{IN_FLIGHT, Skipped, WorkingCopy, renames};
 
 /// Past this many missing or new files, only those that kept their name are compared for likeness.
@@ -118,12 +119,18 @@ impl WorkingCopy {
     /// Every change within `scopes`, or with none, everywhere. It needs no server. It may hold others
     /// that could be the far end of a move, until [`Changes::chosen`] is called.
     pub fn changes(&mut self, scopes: &[RepoPath]) -> Result<Changes> {
-        let mut found = self.scan(scopes)?;
+        self.changes_taking(scopes, false)
+    }
+
+    /// With `even_ignored`, ignore rules hide nothing within `scopes`.
+    pub(crate) fn changes_taking(&mut self, scopes: &[RepoPath], even_ignored: bool) -> Result<Changes> {
+        let wanted = Wanted { scopes, named: scopes, even_ignored, withheld: Withheld::read(&self.home)? };
+        let mut found = self.scan(&wanted)?;
         let moved =
             self.state.apart.values().filter_map(|apart| apart.place.clone().zip(apart.moved_from.clone()));
         let moved: BTreeMap<RepoPath, RepoPath> = moved.collect();
         if !(scopes.is_empty() || found.missing.is_empty() && found.new.is_empty() && moved.is_empty()) {
-            found = self.scan(&[])?;
+            found = self.scan(&Wanted { scopes: &[], ..wanted })?;
         }
         let was = |place: &RepoPath, tracked: Tracked| {
             let entry = Entry { path: moved.get(place).unwrap_or(place).clone(), mode: tracked.mode };
@@ -158,10 +165,11 @@ impl WorkingCopy {
         Ok(changes)
     }
 
-    fn scan(&mut self, scopes: &[RepoPath]) -> Result<Found> {
+    pub(crate) fn scan(&mut self, wanted: &Wanted) -> Result<Found> {
         let index = (&self.index, DiskTime::now(&self.lock)?);
         let root = self.tree.directory(&RepoPath::default(), false)?;
-        let found = Scan::run(root, &Ignores::root(&self.tree, &self.state.outer_ignores), index, scopes)?;
+        let ignores = Ignores::root(&self.tree, &self.state.outer_ignores, self.users_ignore_file);
+        let found = Scan::run(root, &ignores, index, wanted)?;
         if !found.refreshed.is_empty() {
             // It only saves time, so a full disk need not stop the command.
             self.index.refresh(&found.refreshed).ok();

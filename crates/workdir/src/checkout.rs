@@ -83,7 +83,7 @@ pub async fn clone(
         return Ok(cloned);
     }
     drop(lock);
-    let mut copy = WorkingCopy::open(home.clone(), Duration::ZERO).await?;
+    let mut copy = WorkingCopy::open(home.clone(), Duration::ZERO, || Ok(None)).await?;
     let (_, synced) = copy.sync(&wanted, &[], progress).await?;
     home.remember(&goal.token, &wanted.token())?;
     Ok(Cloned { files: copy.index.count_files(&RepoPath::default())?, skipped: synced.left })

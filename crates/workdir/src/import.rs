@@ -12,7 +12,7 @@ use ogv_core::{Entry, OpId, RepoPath, Result, fail};
 use ogv_edit::{About, Draft, Sealed};
 use rustc_hash::FxHashSet;
 
-use crate::ignores::{Ignores, InGit};
+use crate::ignores::{Ignores, InGit, UsersIgnoreFile};
 use crate::scan::{AskGit, Scan};
 use crate::tree::{Local, Tree};
 use crate::upload::{Upload, unsent};
@@ -34,6 +34,7 @@ pub async fn import(
     client: &Client,
     directory: &Path,
     ask_git: Option<impl Fn(&Path) -> Result<Option<InGit>> + Sync>,
+    users_ignore_file: UsersIgnoreFile,
     message: &str,
     progress: Progress<'_>,
 ) -> Result<Imported> {
@@ -41,8 +42,9 @@ pub async fn import(
     let ask_git =
         ask_git.map(|ask| move |inner: &RepoPath| ask(&directory.join(OsStr::from_bytes(&inner.0))));
     let ask_git = ask_git.as_ref().map(|ask| ask as AskGit);
-    let found =
-        Scan::for_import(tree.directory(&root, false)?, Ignores::root(&tree, &BTreeMap::new()), ask_git)?;
+    let no_outer = BTreeMap::new();
+    let ignores = Ignores::root(&tree, &no_outer, users_ignore_file);
+    let found = Scan::for_import(tree.directory(&root, false)?, ignores, ask_git)?;
     let Some(stamp) = found.new.iter().map(|(_, local)| local.stamp.changed_at()).max() else {
         let skipped = found.skipped.iter().map(|it| format!("\n{:?}: {}", it.path, it.reason));
         let skipped = String::from_iter(skipped.take(5));

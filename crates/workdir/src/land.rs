@@ -8,7 +8,7 @@ use ogv_client::{Client, Landed};
 use ogv_core::api::Target;
 use ogv_core::{
     ConflictKind, EditId, Entry, FileId, FileView, RepoPath, Result, Token, TrackKind, Wanted,
-    WantedConflicts,
+    WantedConflicts, fail,
 };
 use ogv_edit::{Draft, diff_lines, is_binary, predict};
 
@@ -42,7 +42,8 @@ struct Prepared {
 }
 
 impl WorkingCopy {
-    /// Lands the changes within `scopes`, or with none all of them. It never touches the files.
+    /// Lands the changes within `scopes`, or with none all of them. It never touches the files. With `even_ignored`,
+    /// ignore rules hide nothing within them.
     ///
     /// The signed bytes are saved before they are sent. Until they are confirmed nothing new is signed,
     /// so that work which piles up meanwhile goes out as one edit a track.
@@ -50,11 +51,15 @@ impl WorkingCopy {
         &mut self,
         client: &Client,
         scopes: &[RepoPath],
+        even_ignored: bool,
         message: &str,
         progress: Progress<'_>,
     ) -> Result<Landing> {
         let resent = self.resend(client).await?;
-        let mut changes = self.changes(scopes)?;
+        let mut changes = self.changes_taking(scopes, even_ignored)?;
+        if let Some(Skipped { path, reason }) = changes.skipped.iter().find(|it| scopes.contains(&it.path)) {
+            fail!(Invalid, "nothing has landed, as {path:?} cannot: {reason}");
+        }
         self.find_moves(client, &mut changes).await?;
         let changes = changes.chosen();
         let mut existing = changes.files.iter().flat_map(|change| &change.was);
@@ -90,6 +95,10 @@ impl WorkingCopy {
             sealed.stages.splice(last..last, withdrawal.into_iter().flat_map(|it| it.stages));
             Some(self.send(client, Pending::new(&sealed, outcomes, current), &sealed).await?)
         };
+        if !scopes.is_empty() {
+            // The land is saved, and an entry too many only holds a file back.
+            self.trim_withheld().ok();
+        }
         Ok(Landing { resent, landed, skipped: changes.skipped })
     }
 

@@ -17,12 +17,14 @@ mod pending;
 mod renames;
 mod restored;
 mod resume;
+mod rules;
 mod scan;
 mod stage;
 mod state;
 mod sync;
 mod tree;
 mod upload;
+mod withheld;
 
 use std::fs::{self, File, TryLockError};
 use std::os::fd::OwnedFd;
@@ -34,7 +36,7 @@ pub use crate::apply::Synced;
 pub use crate::changes::{Change, Changes, Now, Was};
 pub use crate::checkout::{Cloned, clone};
 pub use crate::home::{Home, Settings, from_root};
-pub use crate::ignores::InGit;
+pub use crate::ignores::{InGit, UsersIgnoreFile};
 pub use crate::import::{Imported, import};
 use crate::index::{Index, Updates};
 pub use crate::land::Landing;
@@ -60,13 +62,14 @@ pub struct WorkingCopy {
     tree: Tree,
     index: Index,
     state: State,
+    users_ignore_file: UsersIgnoreFile,
     /// Last, so that it outlives the index.
     lock: File,
 }
 
 impl WorkingCopy {
     /// Waits up to `patience` for any other command here, and finishes a sync that was killed.
-    pub async fn open(home: Home, patience: Duration) -> Result<Self> {
+    pub async fn open(home: Home, patience: Duration, users_ignore_file: UsersIgnoreFile) -> Result<Self> {
         let lock = lock(&home, patience).await?;
         let index = Index::open(&home.file("index"))?;
         let Some(state) = index.state()? else {
@@ -76,7 +79,7 @@ impl WorkingCopy {
                 home.root
             );
         };
-        let mut copy = Self { tree: Tree::open(&home.root)?, home, index, state, lock };
+        let mut copy = Self { tree: Tree::open(&home.root)?, home, index, state, users_ignore_file, lock };
         if !copy.state.steps.is_empty() {
             copy.take_steps()?;
         }

@@ -2,9 +2,9 @@
 
 use ogv_core::{RepoPath, Result, fail};
 
-use crate::WorkingCopy;
 use crate::index::Updates;
 use crate::tree::{self, failed, join, split};
+use crate::{WorkingCopy, ignores};
 
 impl WorkingCopy {
     /// Moves a file or a directory to `to`, or into it if it is a directory. Returns the new path.
@@ -31,8 +31,9 @@ impl WorkingCopy {
             fail!(Invalid, "{to:?} is taken; move it first, or delete it and land that");
         }
         let (mut state, mut updates) = (self.state.clone(), Updates::new());
+        let moved = |old: &RepoPath| RepoPath([&to.0, &old.0[from.0.len()..]].concat().into());
         for (old, tracked) in self.index.within(from)? {
-            let new = RepoPath([&to.0, &old.0[from.0.len()..]].concat().into());
+            let new = moved(&old);
             new.check()?;
             let apart = state.set_apart(tracked.file, Some(new.clone()));
             apart.moved_from =
@@ -50,8 +51,13 @@ impl WorkingCopy {
         if !respelled && tree::stat(&target, target_name).map_err(failed("read", &to))?.is_some() {
             fail!(Invalid, "{to:?} exists; move or remove it first");
         }
+        // Only these can part an untracked file from its rule.
+        if self.tree.directory(from, false)?.is_some() || name == ignores::FILE {
+            self.withhold_ignored(|path| if path.is_within(from) { moved(path) } else { path.clone() })?;
+        }
         rustix::fs::renameat(source, name, target, target_name).map_err(failed("move", from))?;
         self.commit(&updates, state)?;
+        self.trim_withheld()?;
         Ok(to)
     }
 }

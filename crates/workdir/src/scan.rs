@@ -12,6 +12,7 @@ use crate::Skipped;
 use crate::ignores::{Ignores, InGit};
 use crate::index::{Directory, Index, Tracked, seal};
 use crate::tree::{self, DiskTime, Local, Stamp, failed, join};
+use crate::withheld::{self, Withheld};
 
 /// Every list is sorted by path.
 #[derive(Default)]
@@ -20,21 +21,49 @@ pub struct Found {
     pub missing: Vec<(RepoPath, Tracked)>,
     pub new: Vec<(RepoPath, Local)>,
     pub skipped: Vec<Skipped>,
+    /// Untracked files and directories that a rule hides, in no order.
+    pub ignored: Vec<RepoPath>,
     /// Records with newer stamps, which would spare the next scan some reading.
     pub refreshed: Vec<(RepoPath, Vec<u8>)>,
 }
 
 pub type AskGit<'a> = &'a (dyn Fn(&RepoPath) -> Result<Option<InGit>> + Sync);
 
+/// Where to look, and which untracked files count as new. By default everywhere, and all that no rule hides.
+#[derive(Default)]
+pub struct Wanted<'a> {
+    /// Empty for everything.
+    pub scopes: &'a [RepoPath],
+    /// The paths that the user gave.
+    pub named: &'a [RepoPath],
+    /// Whether ignore rules have no say over those.
+    pub even_ignored: bool,
+    pub withheld: Withheld,
+}
+
+impl Wanted<'_> {
+    /// The named paths that are `path`, or lie above or beneath it.
+    fn naming(&self, path: &RepoPath) -> impl Iterator<Item = &RepoPath> {
+        self.named.iter().filter(|named| named.is_within(path) || path.is_within(named))
+    }
+
+    fn withholds(&self, path: &RepoPath) -> bool {
+        self.withheld
+            .covering(path)
+            .is_some_and(|entry| !self.naming(path).any(|named| named.is_within(&entry)))
+    }
+}
+
 pub struct Scan<'a> {
     /// With the time at which the scan began. An import has none.
     index: Option<(&'a Index, DiskTime)>,
     /// For an import, asks about a directory that has a `.git` or an `.ogv`.
     ask_git: Option<AskGit<'a>>,
-    /// Empty for everything.
-    scopes: &'a [RepoPath],
+    wanted: &'a Wanted<'a>,
     found: Mutex<Found>,
 }
+
+const IGNORED: &str = "an ignore rule hides it; give --ignored to take it too";
 
 /// A big directory is shared between threads in pieces of at least this many files.
 const PIECE: usize = 256;
@@ -44,9 +73,9 @@ impl<'a> Scan<'a> {
         root: Option<OwnedFd>,
         ignores: &Ignores,
         index: (&'a Index, DiskTime),
-        scopes: &'a [RepoPath],
+        wanted: &'a Wanted<'a>,
     ) -> Result<Found> {
-        Self { index: Some(index), ask_git: None, scopes, found: Mutex::default() }.finish(root, ignores)
+        Self { index: Some(index), ask_git: None, wanted, found: Mutex::default() }.finish(root, ignores)
     }
 
     /// Finds every file as new.
@@ -56,7 +85,8 @@ impl<'a> Scan<'a> {
         ask_git: Option<AskGit<'a>>,
     ) -> Result<Found> {
         ignores.in_git = ask_git.map_or(Ok(None), |ask| ask(&ignores.directory))?;
-        Self { index: None, ask_git, scopes: &[], found: Mutex::default() }.finish(root, &ignores)
+        Scan { index: None, ask_git, wanted: &Wanted::default(), found: Mutex::default() }
+            .finish(root, &ignores)
     }
 
     fn finish(self, root: Option<OwnedFd>, ignores: &Ignores) -> Result<Found> {
@@ -71,9 +101,9 @@ impl<'a> Scan<'a> {
 
     /// Whether `name` is in a scope, or on the way to one.
     fn wants(&self, directory: &RepoPath, name: &[u8]) -> bool {
-        self.scopes.is_empty() || {
+        self.wanted.scopes.is_empty() || {
             let path = join(directory, name);
-            self.scopes.iter().any(|scope| path.is_within(scope) || scope.is_within(&path))
+            self.wanted.scopes.iter().any(|scope| path.is_within(scope) || scope.is_within(&path))
         }
     }
 
@@ -170,19 +200,29 @@ impl<'a> Scan<'a> {
 
     fn discover(&self, handle: &OwnedFd, here: &Ignores, name: &[u8], is_directory: bool) -> Result<()> {
         let path = join(&here.directory, name);
-        if self.index.is_some() && (matches!(name, b".ogv" | b".git") || here.ignores(&path, is_directory)?) {
+        if self.index.is_some() && matches!(name, b".ogv" | b".git") {
             return Ok(());
         }
         let skip = |path, reason: &str| {
             self.found.lock().skipped.push(Skipped { path, reason: reason.into() });
             Ok(())
         };
+        if self.index.is_some() && !(self.wanted.even_ignored && self.wanted.naming(&path).next().is_some()) {
+            if here.ignores(&path, is_directory)? {
+                self.found.lock().ignored.push(path.clone());
+                let mut named = self.wanted.named.iter().filter(|named| named.is_within(&path));
+                return named.try_for_each(|named| skip(named.clone(), IGNORED));
+            }
+            if self.wanted.withholds(&path) {
+                return skip(path, withheld::REASON);
+            }
+        }
         if let Err(refusal) = path.check() {
             let metadata = matches!(name, b".ogv" | b".git");
             return skip(path, if metadata { "it is version control's own data" } else { &refusal.message });
         }
         if self.ask_git.is_some() && here.git_hides(&path, is_directory)? {
-            return skip(path, "an ignore rule hides it; give --ignored to take it too");
+            return skip(path, IGNORED);
         }
         if is_directory {
             let inner = tree::open_directory(handle, name).map_err(failed("open", &path))?;

@@ -11,12 +11,13 @@ use ogv_core::api::Target;
 use ogv_core::{Entry, FileId, RepoPath, Result, Wanted};
 use rayon::prelude::*;
 
+use crate::apply::Step;
 use crate::checkout::outer_ignores;
 use crate::index::Updates;
 use crate::stage::{Candidate, Verdict};
 use crate::state::State;
-use crate::tree::failed;
-use crate::{IN_FLIGHT, Progress, Skipped, Synced, WorkingCopy};
+use crate::tree::{failed, split};
+use crate::{IN_FLIGHT, Progress, Skipped, Synced, WorkingCopy, ignores};
 
 impl WorkingCopy {
     /// Also returns an earlier land, if it had to be sent again. Local changes to the tracked files within
@@ -53,12 +54,18 @@ impl WorkingCopy {
             .map(|candidate| self.judge_removal(&candidate).map(|verdict| (candidate, verdict)));
         verdicts.extend(gone.collect::<Result<Vec<_>>>()?);
         let (updates, left) = plan(&mut state, verdicts, &exact);
+        let rules_change = state.outer_ignores != ignores
+            || state.steps.iter().flat_map(Step::paths).any(|path| split(path).1 == ignores::FILE);
+        if rules_change {
+            self.withhold_ignored(RepoPath::clone)?;
+        }
         state.outer_ignores = ignores;
         if !state.steps.is_empty() {
             rustix::fs::fsync(&staging).map_err(failed("write", ".ogv/staged"))?;
         }
         self.commit(&updates, state)?;
         let mut synced = if self.state.steps.is_empty() { Synced::default() } else { self.take_steps()? };
+        self.trim_withheld()?;
         synced.left.extend(left);
         synced.left.sort_by(|a, b| a.path.cmp(&b.path));
         synced.merged.sort();

@@ -101,6 +101,10 @@ impl Tree {
         Ok(Self { root, loses_modes, spellings: folds.then(Mutex::default) })
     }
 
+    pub fn folds_case(&self) -> bool {
+        self.spellings.is_some()
+    }
+
     /// A file's mode, given the one on record, which stands where the disk cannot tell.
     pub fn mode(&self, found: Mode, recorded: Mode) -> Mode {
         match (found, recorded) {

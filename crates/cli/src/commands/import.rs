@@ -2,7 +2,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use ogv_git::Checkout;
+use ogv_git::{Checkout, users_ignore_file};
 use ogv_workdir::InGit;
 use serde_json::json;
 
@@ -34,7 +34,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let ask_git = |directory: &Path| {
         let in_git =
             || Checkout::of(directory)?.map(|it| InGit::new(&it.committed, it.rule_files)).transpose();
-        let in_ogv = || InGit::of_working_copy(directory);
+        let in_ogv = || InGit::of_working_copy(directory, users_ignore_file);
         // The nearer of the two knows which files are meant to be shared.
         let real = directory.canonicalize()?;
         let nearest =
@@ -43,9 +43,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         own.map_or_else(in_git, |own| Ok(Some(own)))
     };
     let ask_git = (!args.ignored).then_some(ask_git);
-    let imported =
-        ogv_workdir::import(&client, &args.dir, ask_git, &args.message, &follow(&progress("Importing")))
-            .await?;
+    let imported = ogv_workdir::import(
+        &client,
+        &args.dir,
+        ask_git,
+        users_ignore_file,
+        &args.message,
+        &follow(&progress("Importing")),
+    )
+    .await?;
     warn_skipped("skipped", &imported.skipped);
     let (token, skipped) = (client.token().to_string(), describe::skipped(&imported.skipped));
     cx.print(

@@ -23,6 +23,9 @@ pub struct Args {
     /// Land only the changes here
     #[arg(value_name = "PATH")]
     paths: Vec<PathBuf>,
+    /// Also take the files there that an ignore rule hides
+    #[arg(long, requires = "paths")]
+    ignored: bool,
     #[command(flatten)]
     labels: LabelArgs,
 }
@@ -33,7 +36,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     copy.check_known(&scopes)?;
     let client = cx.connect_origin().await?.with_labels(args.labels.map());
     Outbox::of(&client)?.resend().await?;
-    let landing = copy.land(&client, &scopes, &args.message, &follow(&progress("Landing"))).await?;
+    let landing =
+        copy.land(&client, &scopes, args.ignored, &args.message, &follow(&progress("Landing"))).await?;
     warn_skipped("skipped", &landing.skipped);
     match (landing.resent, landing.landed) {
         (Some(earlier), Some(mut landed)) => {

@@ -4,6 +4,7 @@ mod deciding;
 mod faults;
 mod files;
 mod guidance;
+mod ignoring;
 mod landing;
 mod reading;
 mod syncing;

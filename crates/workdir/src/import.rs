@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use ogv_client::Client;
 use ogv_core::{Entry, OpId, RepoPath, Result, fail};
 use ogv_edit::{About, Draft, Sealed};
@@ -50,22 +50,42 @@ pub async fn import(
         let skipped = String::from_iter(skipped.take(5));
         fail!(Invalid, "there are no files in {directory:?} to import; check the path{skipped}");
     };
-    let taken: FxHashSet<RepoPath> =
-        client.list(root, false).map_ok(|listed| listed.path).try_collect().await?;
-    let mut tops =
-        found.new.iter().map(|(path, _)| path.directories().next().unwrap_or_else(|| path.clone()));
-    if let Some(top) = tops.find(|top| taken.contains(top)) {
+    let top = |path: &RepoPath| path.directories().next().unwrap_or_else(|| path.clone());
+    let tops = FxHashSet::from_iter(found.new.iter().map(|(path, _)| top(path)));
+    if let Some(top) = first_taken(client, &tops).await? {
         fail!(Invalid, "the repository has {top:?} already; to change files, use `ogv clone` and `ogv land`");
     }
     // Stamped by the files and not the clock, a repeated import is the same operations, and counts once.
-    let about = client.about(message);
-    let about = About { stamp: stamp.min(about.stamp), ..about };
+    let mut about = client.about(message);
+    about.stamp = stamp.min(about.stamp);
     let (files, batches) = (found.new.len(), batches(found.new));
-    if let [batch] = &batches[..] {
-        let sealed = read(client, &tree, batch).await?.seal(client.signer(), &about)?;
-        return Ok(Imported { op: client.send(&sealed).await?.op, files, skipped: found.skipped });
+    loop {
+        let op = send(client, &tree, &batches, &about, |done| progress(done, files)).await?;
+        if first_taken(client, &tops).await?.is_some() {
+            return Ok(Imported { op, files, skipped: found.skipped });
+        }
+        // That was an earlier import, whose files have since been undone, deleted or moved.
+        about.stamp += 1;
     }
-    let staging = stream::iter(batches).map(|batch| {
+}
+
+async fn first_taken(client: &Client, tops: &FxHashSet<RepoPath>) -> Result<Option<RepoPath>> {
+    let listed = client.list(RepoPath::default(), false).map_ok(|listed| listed.path);
+    listed.try_filter(|path| future::ready(tops.contains(path))).try_next().await
+}
+
+async fn send(
+    client: &Client,
+    tree: &Arc<Tree>,
+    batches: &[Vec<RepoPath>],
+    about: &About,
+    progress: impl Fn(usize),
+) -> Result<OpId> {
+    if let [batch] = batches {
+        let sealed = read(client, tree, batch).await?.seal(client.signer(), about)?;
+        return Ok(client.send(&sealed).await?.op);
+    }
+    let staging = stream::iter(batches.to_vec()).map(|batch| {
         let (client, tree, about) = (client.clone(), tree.clone(), about.clone());
         let task = tokio::spawn(async move {
             let mut sealed = read(&client, &tree, &batch).await?.seal_staged(client.signer(), &about)?;
@@ -79,11 +99,10 @@ pub async fn import(
     while let Some((count, ids)) = staged.try_next().await? {
         parts.extend(ids);
         done += count;
-        progress(done, files);
+        progress(done);
     }
-    let publish = client.signer().publish(parts, &about)?;
-    let ack = client.send(&Sealed { op: publish.signed.id, stages: vec![vec![publish]] }).await?;
-    Ok(Imported { op: ack.op, files, skipped: found.skipped })
+    let publish = client.signer().publish(parts, about)?;
+    Ok(client.send(&Sealed { op: publish.signed.id, stages: vec![vec![publish]] }).await?.op)
 }
 
 fn batches(files: Vec<(RepoPath, Local)>) -> Vec<Vec<RepoPath>> {

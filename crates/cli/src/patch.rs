@@ -28,6 +28,16 @@ impl FileDiff {
     pub fn patch(&self) -> Vec<u8> {
         let last = self.names().entry();
         let (old, new) = (self.before.as_ref().unwrap_or(last), last);
+        // Git changes no file into a link or back: it deletes one, and adds the other.
+        if let Some([before, after]) = &self.texts
+            && (old.mode == Mode::Symlink) != (new.mode == Mode::Symlink)
+        {
+            let none = Some(Bytes::new());
+            let deleted =
+                Self { before: Some(old.clone()), after: None, texts: Some([before.clone(), none.clone()]) };
+            let added = Self { before: None, after: Some(new.clone()), texts: Some([none, after.clone()]) };
+            return [deleted.patch(), added.patch()].concat();
+        }
         let mut patch = format!("diff --git {} {}\n", quoted("a/", old), quoted("b/", new));
         patch += &match (&self.before, &self.after) {
             (None, _) => format!("new file mode {}\n", octal(new.mode)),
@@ -93,7 +103,7 @@ pub fn push_lines(patch: &mut Vec<u8>, sign: u8, lines: &[impl AsRef<[u8]>]) {
 pub fn write(out: &mut Out, patch: &[u8]) -> io::Result<()> {
     let mut in_hunks = false;
     for line in split_lines(patch) {
-        in_hunks |= line[0] == b'@';
+        in_hunks = line[0] == b'@' || in_hunks && line[0] != b'd';
         let colour = match line[0] {
             _ if !in_hunks => style::BOLD,
             b'@' => style::NAME,

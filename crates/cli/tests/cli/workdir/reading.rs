@@ -125,3 +125,33 @@ fn a_closed_pipe_ends_a_command_quietly() {
     }
     assert!(ann.ok(&["completions", "bash"]).contains("conflicts") && ann.ok(&["man"]).contains(".TH ogv"));
 }
+
+#[test]
+fn git_applies_a_diff_of_every_kind_of_change() {
+    let files = [
+        ("edited", "a b"),
+        ("to link", "a"),
+        ("moved", "m n o p"),
+        ("gone", "g"),
+        ("run", "r"),
+        ("place", "p"),
+    ];
+    let (cluster, ann, bob) = story(&files);
+    std::os::unix::fs::symlink("edited", ann.at("to file")).unwrap();
+    ann.land();
+    bob.ok(&["sync"]);
+    for path in ["to link", "to file", "moved", "gone", "place"] {
+        fs::remove_file(ann.at(path)).unwrap();
+    }
+    std::os::unix::fs::symlink("edited", ann.at("to link")).unwrap();
+    ann.put("to file", "text").put("caf\u{e9} \"x\"", "m n o q").put("place/inner", "i").put("empty", "");
+    ann.write("edited", "a\r\nb");
+    make_executable(ann.at("run"));
+    cluster.ogv.write("patch", ann.ok(&["diff"]));
+    let mut git = std::process::Command::new("git");
+    git.env_clear().env("PATH", std::env::var_os("PATH").unwrap()).current_dir(&bob.dir);
+    let applied =
+        git.env("GIT_CEILING_DIRECTORIES", &cluster.ogv.dir).args(["apply", "../patch"]).output().unwrap();
+    assert!(applied.status.success(), "{applied:?}");
+    assert_eq!(snapshot(&bob.dir), snapshot(&ann.dir));
+}

@@ -10,7 +10,7 @@ use ogv_core::{RepoPath, SecretKey, Token, fail};
 use ogv_workdir::WorkingCopy;
 
 use crate::context::Context;
-use crate::output::hint;
+use crate::output::{hint, warn};
 
 /// What a command finds out once.
 #[derive(Default)]
@@ -111,6 +111,16 @@ impl Context {
 
     /// Connects to `--url`, or else to the working copy's repository, with that copy's token.
     pub async fn connect(&self) -> Result<Client> {
+        let client = self.connect_with_token().await?;
+        // A variable that was set for another project is easily forgotten, unlike an option.
+        let is_inherited = self.url.is_some() && self.url == std::env::var("OGV_URL").ok();
+        if is_inherited && self.home()?.is_some() && self.session.client.get().is_none() {
+            warn("this uses OGV_URL, which names another cluster than this working copy's");
+        }
+        Ok(client)
+    }
+
+    async fn connect_with_token(&self) -> Result<Client> {
         let client = self.connect_to(self.repository_url()?).await?;
         self.follow_token(&client)?;
         Ok(client)
@@ -129,7 +139,7 @@ impl Context {
 
     /// As [`Context::connect`], for a command that compares the working copy with the cluster that it came from.
     pub async fn connect_origin(&self) -> Result<Client> {
-        let client = self.connect().await?;
+        let client = self.connect_with_token().await?;
         if self.session.client.get().is_none() {
             fail!(
                 ForeignToken,

@@ -190,6 +190,7 @@ impl WorkingCopy {
             }
             synced.left.push(Skipped { path, reason });
         }
+        self.tree.flush(updates.keys(), false)?;
         self.commit(&updates, state)?;
         self.clear_staging()?;
         Ok(synced)

@@ -148,6 +148,7 @@ async fn fill(
         }
     }
     let files = Updates::from_iter(files);
+    tree.flush(files.keys(), true)?;
     Index::open(&home.file("index"))?.commit(&files, &state)?;
     home.remember(&Default::default(), &state.token)?;
     Journal::end(home)?;

@@ -27,6 +27,8 @@ pub struct Landing {
     /// An earlier land, which had not been confirmed.
     pub resent: Option<Landed>,
     pub landed: Option<Landed>,
+    /// The files that `landed` is the first to have.
+    pub added: Vec<RepoPath>,
     pub skipped: Vec<Skipped>,
 }
 
@@ -99,7 +101,8 @@ impl WorkingCopy {
             // The land is saved, and an entry too many only holds a file back.
             self.trim_withheld().ok();
         }
-        Ok(Landing { resent, landed, skipped: changes.skipped })
+        let added = changes.files.iter().filter(|it| it.was.is_none()).map(|it| it.path().clone()).collect();
+        Ok(Landing { resent, landed, added, skipped: changes.skipped })
     }
 
     async fn prepare(

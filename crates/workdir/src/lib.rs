@@ -101,7 +101,11 @@ impl WorkingCopy {
     /// Where files are written before they are moved into the tree.
     fn staging(&self) -> Result<OwnedFd> {
         match self.tree.directory(&".ogv/staged".into(), true)? {
-            Some(handle) => Ok(handle),
+            Some(handle) => {
+                // It holds local edits of files that may be private. Not every disk has permissions.
+                rustix::fs::fchmod(&handle, rustix::fs::Mode::RWXU | rustix::fs::Mode::SGID).ok();
+                Ok(handle)
+            }
             None => Err(index::damaged("`staged` is not a directory")),
         }
     }

@@ -56,6 +56,7 @@ impl WorkingCopy {
             self.withhold_ignored(|path| if path.is_within(from) { moved(path) } else { path.clone() })?;
         }
         rustix::fs::renameat(source, name, target, target_name).map_err(failed("move", from))?;
+        self.tree.flush([from, &to].into_iter(), false)?;
         self.commit(&updates, state)?;
         self.trim_withheld()?;
         Ok(to)

@@ -192,12 +192,17 @@ impl WorkingCopy {
             (_, Content::Text(text), _) => tree::write(staging, &name, mode, text).map(drop),
             (_, Content::Blob(_), _) => Ok(()),
         };
-        // The rename may replace the only other copy of a local edit.
-        let sync = || {
-            fs::fsync(fs::openat(staging, &name[..], OFlags::RDONLY | OFlags::CLOEXEC, fs::Mode::empty())?)
-        };
         if written.is_ok() && mode != Mode::Symlink {
-            sync().map_err(failed("write", ".ogv/staged"))?;
+            let file = fs::openat(staging, &name[..], OFlags::RDONLY | OFlags::CLOEXEC, fs::Mode::empty());
+            let file = file.map_err(failed("write", ".ogv/staged"))?;
+            if let Some(kept) =
+                step.old.as_ref().map_or(Ok(None), |old| self.tree.permissions(&old.path, mode))?
+            {
+                // A disk that refuses this has no permissions to keep.
+                fs::fchmod(&file, kept).ok();
+            }
+            // The rename may replace the only other copy of a local edit.
+            fs::fsync(file).map_err(failed("write", ".ogv/staged"))?;
         }
         each.excuse(written)
     }

@@ -16,7 +16,7 @@ use crate::checkout::outer_ignores;
 use crate::index::Updates;
 use crate::stage::{Candidate, Verdict};
 use crate::state::State;
-use crate::tree::{failed, split};
+use crate::tree::split;
 use crate::{IN_FLIGHT, Progress, Skipped, Synced, WorkingCopy, ignores};
 
 impl WorkingCopy {
@@ -61,7 +61,10 @@ impl WorkingCopy {
         }
         state.outer_ignores = ignores;
         if !state.steps.is_empty() {
-            rustix::fs::fsync(&staging).map_err(failed("write", ".ogv/staged"))?;
+            // A staged file that is missing after a crash counts as put in place.
+            [".ogv/staged", ".ogv"]
+                .into_iter()
+                .try_for_each(|path| self.tree.flush_directory(&path.into()))?;
         }
         self.commit(&updates, state)?;
         let mut synced = if self.state.steps.is_empty() { Synced::default() } else { self.take_steps()? };

@@ -8,6 +8,7 @@ use std::path::Path;
 
 use ogv_core::{Code, Error, Hash, Mode, RepoPath, Result};
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use rustix::fs::{self, AtFlags, FileType, OFlags, Stat};
 use rustix::io::Errno;
@@ -91,6 +92,11 @@ pub struct Tree {
 }
 
 const DIRECTORY: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
+/// Not blocking, in case a pipe has taken the file's place.
+const READ: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
+/// For more files it is quicker to flush the whole disk, with what other programs have written.
+#[cfg(target_os = "linux")]
+const FLUSHED_SINGLY: usize = 1000;
 
 impl Tree {
     pub fn open(root: &Path) -> Result<Self> {
@@ -176,6 +182,42 @@ impl Tree {
         Ok(Some((local, hash(reader).map_err(failed("read", path))?)))
     }
 
+    /// The permissions of the regular file at `path`, with those to execute as `mode` has them.
+    pub fn permissions(&self, path: &RepoPath, mode: Mode) -> Result<Option<fs::Mode>> {
+        let Some((parent, local)) = self.find(path)?.filter(|_| !self.loses_modes) else { return Ok(None) };
+        let found = stat(parent, split(path).1).map_err(failed("read", path))?;
+        let bits = found.map(|stat| stat.st_mode & 0o777).and_then(|bits| match (local.mode, mode) {
+            (Mode::Symlink, _) | (_, Mode::Symlink) => None,
+            (Mode::File, Mode::Executable) => Some(bits | (bits & 0o044) >> 2 | 0o100),
+            (Mode::Executable, Mode::File) => Some(bits & 0o666),
+            _ => Some(bits),
+        });
+        Ok(bits.map(fs::Mode::from_raw_mode))
+    }
+
+    /// Makes it durable that `paths` are there or not, and with `bytes` what they hold. The index must not get ahead
+    /// of that: after a loss of power, an empty or older file would pass for the user's edit, and be landed.
+    pub fn flush<'p>(&self, paths: impl Iterator<Item = &'p RepoPath>, bytes: bool) -> Result<()> {
+        let paths = Vec::from_iter(paths);
+        #[cfg(target_os = "linux")]
+        if paths.len() > FLUSHED_SINGLY {
+            return fs::syncfs(&self.root).map_err(failed("write", "."));
+        }
+        paths.par_iter().filter(|_| bytes).try_for_each(|path| {
+            let Some((parent, _)) = self.find(path)?.filter(|found| found.1.mode != Mode::Symlink) else {
+                return Ok(());
+            };
+            let file = fs::openat(parent, split(path).1, READ, fs::Mode::empty());
+            file.and_then(fs::fsync).map_err(failed("write", path))
+        })?;
+        let above = paths.iter().flat_map(|path| path.directories()).chain([RepoPath::default()]);
+        FxHashSet::from_iter(above).par_iter().try_for_each(|path| self.flush_directory(path))
+    }
+
+    pub fn flush_directory(&self, path: &RepoPath) -> Result<()> {
+        self.directory(path, false)?.map_or(Ok(()), fs::fsync).map_err(failed("write", path))
+    }
+
     /// Moves `name` in `from` to `path`, unless something is there already. An empty directory gives way.
     pub fn add(&self, from: &OwnedFd, name: &[u8], path: &RepoPath) -> Result<bool> {
         let (parent, to) = split(path);
@@ -253,9 +295,7 @@ pub fn reader(parent: impl AsFd, name: &[u8], mode: Mode) -> io::Result<Reader> 
     if mode == Mode::Symlink {
         return Ok(Box::new(io::Cursor::new(fs::readlinkat(parent, name, Vec::new())?.into_bytes())));
     }
-    // Not blocking, in case a pipe has taken the file's place.
-    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    Ok(Box::new(File::from(fs::openat(parent, name, flags, fs::Mode::empty())?)))
+    Ok(Box::new(File::from(fs::openat(parent, name, READ, fs::Mode::empty())?)))
 }
 
 pub fn hash(reader: impl Read) -> io::Result<Hash> {

@@ -6,8 +6,11 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::output::{follow, hint, progress, warn_skipped};
+use crate::output::{Safe, follow, hint, progress, warn_skipped};
 use crate::session::LabelArgs;
+
+/// There is no `add`, so this many new files are named, for a stray one to be noticed.
+const NAMED: usize = 8;
 
 /// Sign the working copy's changes, and wait until they are saved
 ///
@@ -39,6 +42,14 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let landing =
         copy.land(&client, &scopes, args.ignored, &args.message, &follow(&progress("Landing"))).await?;
     warn_skipped("skipped", &landing.skipped);
+    if !landing.added.is_empty() && !cx.json {
+        let mut names =
+            Vec::from_iter(landing.added.iter().take(NAMED).map(|path| Safe::new(&path.0).to_string()));
+        names.extend(
+            (landing.added.len() > NAMED).then(|| format!("and {} more", landing.added.len() - NAMED)),
+        );
+        hint(format!("new in the repository: {}", names.join(", ")));
+    }
     match (landing.resent, landing.landed) {
         (Some(earlier), Some(mut landed)) => {
             hint(format!("the earlier land {} is confirmed too", earlier.op.short()));

@@ -230,3 +230,36 @@ fn importing_a_working_copy_leaves_out_what_it_ignores() {
         assert_eq!(other.ogv.ok(&["ls"]), lines(files));
     }
 }
+
+#[test]
+fn a_directory_can_be_imported_again_once_its_files_have_left() {
+    let (cluster, ann, _) = story(&[("lib/f", "a")]);
+    ann.ok(&["mv", "lib", "old"]);
+    ann.land();
+    let second = cluster.ogv.json(&["import", "base"])["op"].take();
+    assert_eq!(ann.ok(&["ls"]), lines("lib/f old/f"));
+    ann.ok(&["undo", second.as_str().unwrap()]);
+    assert_ne!(cluster.ogv.json(&["import", "base"])["op"], second);
+    assert_eq!(ann.ok(&["ls"]), lines("lib/f old/f"));
+    assert!(ann.open_conflicts().is_empty());
+}
+
+#[test]
+fn a_sync_keeps_a_private_file_private() {
+    let (_cluster, ann, bob) = story(&[("merged", "a b c"), ("moved", "m"), ("run", "r"), ("stop", "s")]);
+    make_executable(ann.at("stop"));
+    ann.land();
+    bob.ok(&["sync"]);
+    bob.put("merged", "a b password");
+    for (path, bits) in [("merged", 0o600), ("moved", 0o660), ("run", 0o640), ("stop", 0o700)] {
+        fs::set_permissions(bob.at(path), fs::Permissions::from_mode(bits)).unwrap();
+    }
+    make_executable(ann.put("merged", "A b c").at("run"));
+    fs::set_permissions(ann.at("stop"), fs::Permissions::from_mode(0o644)).unwrap();
+    ann.ok(&["mv", "moved", "there"]);
+    ann.land();
+    assert_eq!(bob.json(&["sync"])["updated"], 4);
+    let bits = |path| bob.at(path).metadata().unwrap().permissions().mode() & 0o777;
+    assert_eq!(["merged", "there", "run", "stop"].map(bits), [0o600, 0o660, 0o750, 0o600]);
+    assert_eq!(bob.changes(), ["modified merged"]);
+}

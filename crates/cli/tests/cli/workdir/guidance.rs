@@ -67,3 +67,17 @@ fn either_id_of_a_large_change_stands_for_it() {
     bob.ok(&["sync"]);
     assert!(paths.iter().all(|path| bob.read(path) != "his\n"));
 }
+
+#[test]
+fn a_land_names_its_new_files_and_a_stray_url_is_pointed_out() {
+    let (cluster, ann, _) = story(&[("f", "a")]);
+    let ran = ann.put("f", "b").put(".f.swp", "x").run(&["land", "-m", "M"]);
+    assert_eq!(ran.stderr, "hint: new in the repository: .f.swp\n");
+
+    let (other, admin) = (cluster.another(&["--nodes", "1"]), cluster.ogv.at("home/key.json"));
+    let ann = ann.with("OGV_KEY", admin.display());
+    let stray = ann.with("OGV_URL", &other.nodes[0].url).run(&["ls"]);
+    assert!(stray.stdout.is_empty() && stray.stderr.starts_with("warning: this uses OGV_URL"), "{stray:?}");
+    assert!(!ann.run(&["ls", "--url", &other.nodes[0].url]).stderr.contains("warning"));
+    assert_eq!(ann.run(&["ls"]).stderr, "");
+}

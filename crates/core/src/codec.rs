@@ -18,11 +18,16 @@ pub fn append<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8> {
 
 /// Decodes a value that takes up all of `bytes`.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
-    match postcard::take_from_bytes(bytes) {
-        Ok((value, [])) => Ok(value),
-        Ok((_, rest)) => Err(Error::new(Code::Malformed, format!("{} stray bytes at the end", rest.len()))),
-        Err(cause) => Err(Error::new(Code::Malformed, format!("the bytes cannot be decoded: {cause}"))),
+    match take(bytes)? {
+        (value, []) => Ok(value),
+        (_, rest) => Err(Error::new(Code::Malformed, format!("{} stray bytes at the end", rest.len()))),
     }
+}
+
+/// Decodes the value that `bytes` start with, and gives what follows it.
+pub fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
+    postcard::take_from_bytes(bytes)
+        .map_err(|cause| Error::new(Code::Malformed, format!("the bytes cannot be decoded: {cause}")))
 }
 
 /// The length of `value`'s encoding.

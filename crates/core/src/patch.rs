@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::Error as _, ser::Error as _};
 
 use crate::edit::{ParentRef, each};
-use crate::{Edit, EditId, FileId, OpId, Signed, TrackKind};
+use crate::{Edit, EditId, FileId, OpId, Signed, TrackKind, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Patch {
@@ -88,6 +88,34 @@ impl Patch {
 }
 
 type Encoded = (OpId, OpId, Option<String>, u64, Vec<OpId>, Vec<(u32, Edit<ParentRef>)>);
+
+/// An encoded patch, cut where its kind of bytes changes.
+pub struct PatchParts<'a> {
+    pub op: OpId,
+    pub author: OpId,
+    /// Its stamp and parents, which do not compress.
+    pub hashes: &'a [u8],
+    pub edits: &'a [u8],
+}
+
+impl<'a> PatchParts<'a> {
+    pub fn split(encoded: &'a [u8]) -> crate::Result<Self> {
+        let ((op, author), rest) = codec::take(encoded)?;
+        let ((_, _, parents), mut edits) = codec::take::<(Option<&str>, u64, usize)>(rest)?;
+        for _ in 0..parents {
+            edits = codec::take::<&[u8]>(edits)?.1;
+        }
+        Ok(Self { op, author, hashes: &rest[..rest.len() - edits.len()], edits })
+    }
+
+    pub fn join(&self) -> Vec<u8> {
+        let room = Vec::with_capacity(66 + self.hashes.len() + self.edits.len());
+        let mut encoded = codec::append(&(self.op, self.author), room);
+        encoded.extend_from_slice(self.hashes);
+        encoded.extend_from_slice(self.edits);
+        encoded
+    }
+}
 
 impl Serialize for Patch {
     fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {

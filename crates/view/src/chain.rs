@@ -144,7 +144,7 @@ impl View {
     }
 
     pub(crate) fn decode_patch(&self, bytes: &PatchBytes) -> Result<Patch> {
-        crate::decode(&self.squeezer.expand(&bytes.0)?)
+        crate::decode(&self.expand_patch(&bytes.0)?)
     }
 
     /// Whether every link of `chain` is in `moment`, so that the track is now as it was then.

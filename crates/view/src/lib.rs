@@ -7,6 +7,7 @@
 mod ahead;
 mod apply;
 mod archive;
+mod authors;
 mod bases;
 mod cache;
 mod catalog;
@@ -52,7 +53,7 @@ use crate::rows::{Key, Rows};
 use crate::timeline::Timeline;
 
 /// A view in another format is rebuilt from the stores.
-pub const FORMAT: (u32, u32) = (3, ogv_reduce::CHECKPOINT_FORMAT);
+pub const FORMAT: (u32, u32) = (4, ogv_reduce::CHECKPOINT_FORMAT);
 
 /// A commit collects this many rows before it lets packs be applied.
 const ROWS_PER_LOCK: usize = 256;
@@ -73,6 +74,7 @@ pub struct View {
     config: Config,
     log: Log,
     rows: Rows,
+    authors: authors::Authors,
     bases: bases::Bases,
     squeezer: squeeze::Squeezer,
     state: RwLock<State>,
@@ -132,6 +134,7 @@ impl View {
         Ok(View {
             log,
             squeezer,
+            authors: authors::Authors::load(&rows)?,
             bases: Default::default(),
             renamed: Mutex::default(),
             state: RwLock::new(State {

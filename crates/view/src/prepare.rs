@@ -100,7 +100,7 @@ impl View {
             }
             None => sent.clone(),
         };
-        Ok(PatchBytes(self.squeezer.squeeze_sent(narrowed.0)))
+        self.squeeze_patch(narrowed.0).map(PatchBytes)
     }
 
     /// The deepest operation in a track's whole chain, if that is quickly known. A name track is left ready

@@ -17,6 +17,8 @@ use crate::files::FileIx;
 /// Every kind of row. Numbers are big-endian, so that rows sort by them.
 #[derive(Clone, Copy)]
 pub enum Key {
+    /// The author that a number in the log stands for.
+    Author(u32),
     /// A page of what a stream's packs rest on.
     Bases(StreamId, u64),
     /// The catalog's events, in the order applied.
@@ -43,6 +45,7 @@ impl Key {
             bytes
         };
         match self {
+            Key::Author(number) => join(&[b"a", &number.to_be_bytes()]),
             Key::Bases(stream, page) => join(&[b"b", &stream.0.to_be_bytes(), &page.to_be_bytes()]),
             Key::Event(number) => join(&[b"e", &number.to_be_bytes()]),
             Key::File(ix) => join(&[b"f", &ix.to_be_bytes()]),

@@ -4,6 +4,7 @@ use ogv_core::*;
 use ogv_disk::MemoryDisk;
 use ogv_edit::{About, Draft, Signer};
 
+use crate::feed::PatchBytes;
 use crate::{Config, Slice, View};
 
 /// A view whose only file has this text.
@@ -57,5 +58,34 @@ fn a_large_file_moves_on_while_it_is_being_read() {
             Ok(())
         });
         outer.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_logged_patch_is_the_one_that_was_sent_whoever_signs_after_a_restart() {
+    let (config, mut disk, mut logged) = (view_of(String::new()).0.config, MemoryDisk::new(1), Vec::new());
+    for start in 0..4u8 {
+        let view = std::sync::Arc::new(View::open(&disk, "view", config.clone()).unwrap());
+        let log = |author: u8, lines: usize| {
+            let entry = Entry { path: "f".into(), mode: Mode::File };
+            let content = Some(Piece::Text("a line\n".repeat(lines).into()));
+            let patch = Patch {
+                op: OpId([start; 32]),
+                author: OpId([author; 32]),
+                vouched: author.is_multiple_of(2).then(|| "ada".into()),
+                stamp: u64::MAX,
+                parents: (0..author).map(|byte| OpId([byte; 32])).collect(),
+                edits: vec![(0, Edit::Create { entry, content })],
+            };
+            (view.for_log(&PatchBytes::new(&patch), None).unwrap(), patch)
+        };
+        logged.extend(
+            [(0, 1), (start + 1, 50), (start + 50, 1), (200, 1000)].map(|(by, lines)| log(by, lines)),
+        );
+        view.commit().await.unwrap();
+        // This author's number is lost, and goes to another.
+        log(start + 20, 1);
+        logged.iter().for_each(|(bytes, patch)| assert_eq!(view.decode_patch(bytes).unwrap(), *patch));
+        disk = disk.after_power_loss();
     }
 }

@@ -274,6 +274,7 @@ async fn text_from_before_and_after_a_dictionary_is_learnt_survives_a_restart() 
     let world = World::new(random, 0);
     let signer = world::signer(&world.genesis);
     let mut view = open(&disk, &world, 0).unwrap();
+    let unlearnt = open(&MemoryDisk::new(4), &world, 0).unwrap();
     let (mut texts, mut grown) = (BTreeMap::new(), Vec::new());
     for number in 1..=160 {
         let mut draft = Draft::new();
@@ -285,15 +286,18 @@ async fn text_from_before_and_after_a_dictionary_is_learnt_survives_a_restart() 
         }
         let sealed = draft.seal(&signer, &About::default()).unwrap();
         texts.extend(sealed.created().map(|(_, file)| file).zip(new));
-        let (ops, before) = (Vec::from_iter(sealed.operations().cloned()), view.log_bytes());
+        let ops = Vec::from_iter(sealed.operations().cloned());
         let position = Position { stream: StreamId(1), number };
-        view.apply(vec![Slice::new(position, Cut::default(), &ops, view.shards())]).unwrap();
-        grown.push(view.log_bytes() - before);
+        grown.push([&view, &unlearnt].map(|view| {
+            let before = view.log_bytes();
+            view.apply(vec![Slice::new(position, Cut::default(), &ops, view.shards())]).unwrap();
+            view.log_bytes() - before
+        }));
         if view.can_learn() {
             view.learn();
         }
     }
-    assert!(grown[150..].iter().sum::<u64>() < grown[..10].iter().sum::<u64>() * 9 / 10, "{grown:?}");
+    assert!(grown[150..].iter().all(|&[with, without]| with < 17_500.min(without * 9 / 10)), "{grown:?}");
     view.commit().await.unwrap();
     disk = disk.after_power_loss();
     view = open(&disk, &world, 0).unwrap();

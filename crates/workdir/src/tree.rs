@@ -218,12 +218,12 @@ impl Tree {
         self.directory(path, false)?.map_or(Ok(()), fs::fsync).map_err(failed("write", path))
     }
 
-    /// Moves `name` in `from` to `path`, unless something is there already. An empty directory gives way.
+    /// Moves `name` in `from` to `path`, unless something is there already. A directory with no file gives way.
     pub fn add(&self, from: &OwnedFd, name: &[u8], path: &RepoPath) -> Result<bool> {
         let (parent, to) = split(path);
         let Some(parent) = self.directory(&parent, true)? else { return Ok(false) };
-        let free = stat(&parent, to).map_err(failed("write", path))?.is_none()
-            || fs::unlinkat(&parent, to, AtFlags::REMOVEDIR).is_ok();
+        let free =
+            stat(&parent, to).map_err(failed("write", path))?.is_none() || remove_hollow(&parent, to).is_ok();
         if free {
             fs::renameat(from, name, &parent, to).map_err(failed("write", path))?;
         }
@@ -256,6 +256,16 @@ impl Tree {
             }
         }
     }
+}
+
+/// Removes a directory that has only directories beneath it, which no command shows.
+fn remove_hollow(parent: &OwnedFd, name: &[u8]) -> rustix::io::Result<()> {
+    let directory = open_directory(parent, name)?.ok_or(Errno::NOTDIR)?;
+    let inside = list(&directory)?;
+    if inside.iter().all(|&(_, is_directory)| is_directory) {
+        inside.iter().try_for_each(|(name, _)| remove_hollow(&directory, name))?;
+    }
+    fs::unlinkat(parent, name, AtFlags::REMOVEDIR)
 }
 
 /// `None` if `name` is missing, a file or a link.

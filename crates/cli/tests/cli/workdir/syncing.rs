@@ -122,3 +122,13 @@ fn a_working_copy_follows_a_restore_with_its_local_edits() {
     assert!(bob.error(&["sync", "--restored", url])["message"].to_string().contains("clone it anew"));
     assert_eq!(snapshot(&bob.dir), before);
 }
+
+#[test]
+fn directories_give_way_to_a_file_only_if_they_hold_none() {
+    let (_cluster, ann, bob) = story(&[]);
+    ann.put("hollow", "h").put("used", "u").land();
+    fs::create_dir_all(bob.at("hollow/a/b")).unwrap();
+    bob.put("used/a/mine", "m");
+    assert_eq!(strings(&bob.json(&["sync"])["left"], "path"), ["used"]);
+    assert_eq!([bob.read("hollow"), bob.read("used/a/mine")], ["h\n", "m\n"]);
+}

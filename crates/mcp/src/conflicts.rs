@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use ogv_client::{Client, Conflicts, Wish, rewritten};
+use ogv_client::{Client, Conflicts, rewritten};
 use ogv_core::api::Target;
 use ogv_core::{
     Conflict, ConflictId, Contender, FileId, FileView, Proposal, Result, Side, fail, split_lines,
@@ -15,7 +15,7 @@ use crate::args::{self, path};
 use crate::memory::{Memory, weight};
 use crate::page::{self, LIST_BYTES, Page, one_line, word};
 use crate::reading::none;
-use crate::writing::{replacement, report_unseen};
+use crate::writing::{replacement, report_unseen, rewrite};
 
 /// What a listing shows of one conflict.
 const BRIEF_BYTES: usize = 800;
@@ -127,7 +127,7 @@ impl Agent {
                 Decision::File(match tree.entry {
                     Some(_) => {
                         let seen = memory.seen(&tree.last_entry.path)?;
-                        seen.onto(&tree, &seen.meant(&[Wish::Write(content.into())])?.unwrap_or_default())?
+                        seen.onto(&tree, &seen.meant(&[rewrite(&seen.known, content)])?.unwrap_or_default())?
                     }
                     None => content.into(),
                 })

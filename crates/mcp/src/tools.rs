@@ -56,7 +56,7 @@ impl Agent {
         self.answer(self.change(vec![step], Why { message, model }).await)
     }
 
-    /// Create a file, or rewrite one that you have read to its end. Unchanged lines keep their authors.
+    /// Create a file, or rewrite one that you have read to its end. Unchanged lines keep their authors, and a CRLF file keeps its endings.
     #[tool]
     async fn write(&self, Parameters(write): Parameters<args::Write>) -> Answer {
         let args::Write { path, content, message, model } = write;

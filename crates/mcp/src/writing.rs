@@ -112,7 +112,7 @@ impl Step {
     fn wish(self, known: &[u8]) -> Result<Wish> {
         Ok(match (self.old, self.new, self.content, self.move_to, self.delete) {
             (Some(old), Some(new), None, None, false) => replacement(known, old, new, self.all),
-            (None, None, Some(content), None, false) => Wish::Write(content.into()),
+            (None, None, Some(content), None, false) => rewrite(known, content),
             (None, None, None, Some(to), false) => Wish::Move(path(&to)),
             (None, None, None, None, true) => Wish::Delete,
             _ => {
@@ -122,13 +122,22 @@ impl Step {
     }
 }
 
-/// Models write `\n`, also for a file in which every line ends in `\r\n`.
 pub fn replacement(known: &[u8], old: String, new: String, every: bool) -> Wish {
+    let [old, new] = with_endings_of(known, [old, new]);
+    Wish::Replace { old, new, every }
+}
+
+pub fn rewrite(known: &[u8], content: String) -> Wish {
+    let [content] = with_endings_of(known, [content]);
+    Wish::Write(content)
+}
+
+/// Models write `\n`, also for a file in which every line ends in `\r\n`.
+fn with_endings_of<const N: usize>(known: &[u8], texts: [String; N]) -> [Bytes; N] {
     let mut lines = ogv_core::split_lines(known).filter(|line| line.ends_with(b"\n")).peekable();
     let is_crlf = lines.peek().is_some() && lines.all(|line| line.ends_with(b"\r\n"));
-    let converts = is_crlf && !old.contains('\r') && !new.contains('\r');
-    let [old, new] = [old, new].map(|text| if converts { text.replace('\n', "\r\n") } else { text }.into());
-    Wish::Replace { old, new, every }
+    let converts = is_crlf && texts.iter().all(|text| !text.contains('\r'));
+    texts.map(|text| if converts { text.replace('\n', "\r\n") } else { text }.into())
 }
 
 impl Plan {

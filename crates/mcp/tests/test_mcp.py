@@ -235,6 +235,18 @@ async def test_files_as_people_save_them_keep_their_bytes(call, rival, here):
     await call("delete", path=f"{here}/b")
 
 
+async def test_rewriting_a_crlf_file_changes_only_the_lines_that_differ(call, rival, here):
+    path = f"{here}/a"
+    rival.land(ogv.create(path, "a\r\nb\r\n"), message="From Windows")
+    await call("read", path=path)
+    await call("write", path=path, content="a\nB\n")
+    rival.latest()
+    lines = [(line.author, line.text) for line in rival.blame(path)]
+    assert lines == [("mcp-rival", "a\r\n"), ("mcp-agent", "B\r\n")]
+    await call("edit", path=path, old="\r\n", new="\n", all=True)
+    assert text(rival, path) == "a\nB\n"
+
+
 async def test_repeating_an_unconfirmed_edit_applies_it_once(cluster, host, rival, path):
     async with host("--timeout", "3") as call:
         await call("read", path=path)

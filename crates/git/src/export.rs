@@ -8,9 +8,10 @@ use gix::bstr::ByteSlice;
 use gix::objs::tree::EntryKind;
 use gix::refs::FullName;
 use gix::refs::transaction::{PreviousValue, RefEdit};
+use gix::validate::path::component;
 use ogv_client::Client;
 use ogv_core::api::Content;
-use ogv_core::{Entry, FileId, Lines, Mode, Result, Token, fail};
+use ogv_core::{Entry, FileId, Lines, Mode, RepoPath, Result, Token, fail};
 use rayon::prelude::*;
 
 use crate::source::{Explain, Git};
@@ -63,9 +64,8 @@ pub async fn export(client: &Client, to: &Export<'_>, progress: impl FnMut(u64, 
             changed.into_iter().filter_map(|changed| Some((changed.file, changed.after?))).collect()
         }
         None => {
-            // Without its submodules, merging this commit in Git would delete them.
-            for (path, commit) in git.changes(git.tree(None)?, git.tree(imported)?)?.submodules {
-                tree.upsert(path.as_bytes().as_bstr(), EntryKind::Commit, commit).explain(failed)?;
+            for (path, (kind, id)) in not_carried(&git, imported)? {
+                tree.upsert(path.as_bytes().as_bstr(), kind, id).explain(failed)?;
             }
             remote::tree(client).await?
         }
@@ -100,6 +100,16 @@ pub async fn export(client: &Client, to: &Export<'_>, progress: impl FnMut(u64, 
         format!("the branch {:?} {causes}; export again, or to another `--branch`", to.branch)
     })?;
     Ok(Exported { commit, is_new: true, token: client.token(), files })
+}
+
+/// What the import left out of a commit. Merging an export that lacks it would delete it in Git.
+fn not_carried(git: &Git, commit: Option<ObjectId>) -> Result<Vec<(RepoPath, (EntryKind, ObjectId))>> {
+    let all = git.changes(git.tree(None)?, git.tree(commit)?)?;
+    let rules = component::Options { protect_windows: false, protect_hfs: true, protect_ntfs: true };
+    let git_allows = |part: &[u8]| component(part.as_bstr(), None, rules).is_ok();
+    let refused = all.refused.into_iter().filter(|it| it.path.0.split_str("/").all(git_allows));
+    let submodules = all.submodules.into_iter().map(|(path, id)| (path, (EntryKind::Commit, id)));
+    Ok(refused.map(|it| (it.path, it.entry)).chain(submodules).collect())
 }
 
 const TOKEN: &str = "Ogv-Token: ";
@@ -210,9 +220,21 @@ fn refuse_if_checked_out(git: &Git, branch: &FullName) -> Result<()> {
     let failed = || "cannot list Git's working trees; run `git worktree prune`".to_owned();
     for repo in git.repo.worktrees_including_main().explain(failed)? {
         let repo = repo.explain(failed)?;
-        if let Some(directory) = repo.workdir()
-            && repo.head_name().explain(failed)?.as_ref() == Some(branch)
-        {
+        let Some(directory) = repo.workdir() else { continue };
+        // HEAD is detached meanwhile, and the branch is put back or replaced at the end.
+        let names_it = |file: &&str| {
+            let name = std::fs::read(repo.git_dir().join(file)).unwrap_or_default();
+            [branch.as_bstr(), branch.shorten()].contains(&name.trim().as_bstr())
+        };
+        if ["rebase-merge/head-name", "rebase-apply/head-name", "BISECT_START"].iter().any(names_it) {
+            fail!(
+                Invalid,
+                "the branch {:?} is being rebased or bisected in {}; finish that, or export to another `--branch`",
+                branch.shorten(),
+                directory.display()
+            );
+        }
+        if repo.head_name().explain(failed)?.as_ref() == Some(branch) {
             fail!(
                 Invalid,
                 "the branch {:?} is checked out in {}; switch away from it there (`git switch --detach`), or \

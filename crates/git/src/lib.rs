@@ -12,4 +12,4 @@ pub use export::{Export, Exported, export};
 pub use gix::ObjectId;
 pub use import::{Imported, import};
 pub use record::{Record, records, token_of};
-pub use source::{Change, Changes, Commit, Git, Person, Version};
+pub use source::{Change, Changes, Commit, Git, Person, Refused, Version};

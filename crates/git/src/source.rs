@@ -46,12 +46,19 @@ pub struct Change {
     pub after: Option<Version>,
 }
 
+/// A file whose path no ogv tree may hold.
+pub struct Refused {
+    pub path: RepoPath,
+    pub cause: Error,
+    pub(crate) entry: (EntryKind, ObjectId),
+}
+
 #[derive(Default)]
 pub struct Changes {
     pub files: Vec<Change>,
     /// What the second tree has, and ogv cannot carry.
     pub submodules: Vec<(RepoPath, ObjectId)>,
-    pub refused: Vec<(RepoPath, Error)>,
+    pub refused: Vec<Refused>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -188,7 +195,9 @@ impl Git {
             let path = RepoPath::new(&path);
             let [before, after] = [old, new].map(|side| side.and_then(|(mode, id)| version(&path, mode, id)));
             match (path.check(), new) {
-                (Err(cause), Some((mode, _))) if !mode.is_tree() => changes.refused.push((path, cause)),
+                (Err(cause), Some((mode, id))) if !mode.is_tree() => {
+                    changes.refused.push(Refused { path, cause, entry: (mode.kind(), id) })
+                }
                 (Err(_), _) => {}
                 (Ok(()), _) => {
                     changes.submodules.extend(new.filter(|new| new.0.is_commit()).map(|new| (path, new.1)));

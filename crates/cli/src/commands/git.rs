@@ -14,7 +14,7 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::describe::count;
-use crate::output::{Out, Safe, hint, progress, style};
+use crate::output::{Out, Safe, hint, progress, style, warn};
 use crate::session::ReadArgs;
 
 /// How many paths of each kind are printed. `--json` has them all.
@@ -118,8 +118,14 @@ async fn import(cx: &Context, git: &Git, revision: &str) -> Result<()> {
         "submodules": names(&done.submodules),
         "refused": Vec::from_iter(refused),
         "shallow": done.shallow,
+        "lfs": done.lfs,
     });
     cx.print(&value, |out| describe(out, &done, &signer))?;
+    if done.lfs {
+        warn(
+            "files in Git LFS came in as their pointers; to have their contents, copy those into a working copy and land",
+        );
+    }
     if !done.clashes.is_empty() {
         hint("see the sides with `ogv conflicts`, then run `ogv decide`");
     }

@@ -128,3 +128,22 @@ fn imports_that_start_together_take_turns() {
     assert_eq!(commits.iter().sum::<u64>(), 10);
     assert_eq!((ogv.ok(&["cat", "f"]), ogv.ok(&["conflicts"])), ("9\n".into(), "No open conflicts\n".into()));
 }
+
+#[test]
+fn an_export_deletes_nothing_that_the_import_left_and_waits_for_a_rebase() {
+    let cluster = Cluster::single();
+    let ogv = &cluster.ogv;
+    ogv.write("source/fixture/.ogv/token", "x\n");
+    git(ogv, &["init", "--initial-branch", "main"]);
+    commit(ogv, "one\n");
+    assert_eq!(ogv.json(&["git", "import", "source"])["lfs"], false);
+    ogv.write("source/models/.gitattributes", "*.bin filter=lfs diff=lfs merge=lfs -text\n");
+    commit(ogv, "two\n");
+    assert!(ogv.run(&["git", "import", "source"]).stderr.contains("warning: files in Git LFS"));
+
+    ogv.ok(&["git", "export", "source"]);
+    assert_eq!(git(ogv, &["diff", "main", "ogv"]), "");
+    git(ogv, &["-c", "sequence.editor=echo break >", "rebase", "--interactive", "main~", "ogv"]);
+    assert!(ogv.error(&["git", "export", "source"])["message"].to_string().contains("being rebased"));
+    ogv.ok(&["git", "export", "source", "--branch", "other"]);
+}

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gix::ObjectId;
+use gix::bstr::ByteSlice;
 use ogv_client::Client;
 use ogv_core::api::Target;
 use ogv_core::{Error, OpId, RepoPath, Result, Token, Wanted, WantedConflicts, fail};
@@ -55,12 +56,14 @@ pub struct Imported {
     pub refused: BTreeMap<RepoPath, Error>,
     /// The Git repository lacks the start of its history.
     pub shallow: bool,
+    /// It keeps files in Git LFS, of which only the pointers came in.
+    pub lfs: bool,
 }
 
 impl Imported {
     fn note(&mut self, changes: &Changes) {
         self.submodules.extend(changes.submodules.iter().map(|(path, _)| path.clone()));
-        self.refused.extend(changes.refused.iter().cloned());
+        self.refused.extend(changes.refused.iter().map(|it| (it.path.clone(), it.cause.clone())));
     }
 }
 
@@ -124,7 +127,18 @@ pub async fn import(
         progress(importer.report.commits, steps.len() as u64);
     }
     importer.outbox.drain().await?;
-    Ok(Imported { token: client.token(), ..importer.report })
+    Ok(Imported { token: client.token(), lfs: uses_lfs(git, importer.tree)?, ..importer.report })
+}
+
+fn uses_lfs(git: &Git, tree: ObjectId) -> Result<bool> {
+    let files = git.changes(git.tree(None)?, tree)?.files.into_iter().filter_map(|change| change.after);
+    for file in files.filter(|file| file.entry.path.0.rsplit_str("/").next() == Some(b".gitattributes")) {
+        let is_lfs = |line: &[u8]| !line.starts_with(b"#") && line.contains_str("filter=lfs");
+        if git.blob(file.blob)?.lines().any(is_lfs) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// There are no locks, but a running import shows: its record grows.

@@ -105,3 +105,15 @@ async fn an_export_that_is_merged_in_git_comes_back_without_a_trace() {
     assert_eq!(world.tree().await, tree(&[("f", "ben b c d e mine"), ("new", "mine more")]));
     assert_eq!(world.conflicts().await, [""; 0]);
 }
+
+#[tokio::test]
+async fn a_path_that_git_too_refuses_does_not_stop_an_export() {
+    let world = World::new().await;
+    world
+        .import(world.commit("ana", &[], &tree(&[("f", "a"), (".GIT/config", "c"), (".ogv/key", "k")])))
+        .await;
+    let git = world.git();
+    let written = git.tree(Some(export(&world, &world.client).await.unwrap().commit)).unwrap();
+    let kept = [".GIT/config", ".ogv/key"].map(|path| git.find(written, &path.into()).unwrap().is_some());
+    assert_eq!(kept, [false, true]);
+}

@@ -11,12 +11,14 @@ mod claim;
 mod file;
 pub mod plain;
 mod repository;
+mod straight;
 mod track;
 
 pub use archive::{Archive, MemoryArchive};
 pub use claim::{Claim, best, rival};
 pub use file::FileState;
 pub use repository::Repository;
+pub use straight::straight_on;
 pub use track::{CHECKPOINT_FORMAT, Checkpoint, Recent, Track};
 
 /// The bytes that one operation may copy into one file, shared equally by its edits that have hunks.

@@ -40,17 +40,23 @@ impl View {
     fn patch_ahead(&self, patch: &mut TrackPatch, is_staged: bool) -> Result<()> {
         let (mut names, mut deepest) = (None, None);
         if patch.track == TrackKind::Content {
-            deepest = if patch.is_shared { self.deepest(patch.file, patch.track, None)? } else { None };
-        } else if let Some((id, chain)) = self.chain_of(patch.file, TrackKind::Name)? {
-            let kept = self.renamed.lock().peek(id.ix).filter(|kept| kept.through == chain.tail);
-            let reduced = kept.map_or_else(|| self.reduce(id, &chain).map(Arc::new), Ok)?;
-            deepest = reduced.track.deepest().filter(|_| patch.is_shared);
-            match is_staged {
-                true => patch.foreseen = Some(self.foresee(reduced, &patch.body)?),
-                false => names = Some(reduced),
+            deepest = if patch.is_shared { self.deepest_content(patch.file)? } else { None };
+        } else if let Some((id, chain, tip)) = self.names_of(patch.file)? {
+            if self.foresee_straight(patch, chain.tail, tip)? {
+                deepest = tip.map(|tip| tip.op);
+            } else {
+                let kept = self.renamed.lock().peek(id.ix).filter(|kept| kept.through == chain.tail);
+                let reduced = kept.map_or_else(|| self.reduce(id, &chain).map(Arc::new), Ok)?;
+                deepest = reduced.track.deepest();
+                match is_staged {
+                    true => patch.foreseen = Some(self.foresee(reduced, &self.decode_patch(&patch.body)?)?),
+                    false => names = Some(reduced),
+                }
             }
         }
-        patch.ahead = Some(Box::new(Ahead { body: self.for_log(&patch.body, deepest)?, deepest, names }));
+        let deepest = deepest.filter(|_| patch.is_shared);
+        let body = self.for_log(self.narrowed(&patch.body, deepest)?)?;
+        patch.ahead = Some(Box::new(Ahead { body, deepest, names }));
         Ok(())
     }
 }

@@ -1,13 +1,11 @@
 //! Moving the view to a larger cut.
 
-use std::sync::Arc;
+use ogv_core::{FileId, Position, Result, TrackKind};
 
-use ogv_core::{Edit, FileId, Patch, Position, Result, TrackKind};
-
-use crate::chain::Stored;
+use crate::chain::{Incoming, Stored};
 use crate::feed::{Item, TrackPatch};
 use crate::files::{FileIx, Files};
-use crate::prepare::{Foreseen, claimed};
+use crate::naming::{Foreseen, Naming};
 use crate::rows::Key;
 use crate::timeline::Placed;
 use crate::{Slice, State, View};
@@ -41,13 +39,13 @@ impl View {
 
     fn apply_item(&self, state: &mut State, pack: Placed, item: Item) -> Result<()> {
         match item {
-            Item::Patch(TrackPatch { file, track, body, .. }) => {
-                let bytes = body.0.len();
-                self.add_patch(&mut state.files, pack, (file, track), Stored::Here(body), bytes, None)?;
+            Item::Patch(TrackPatch { file, track, body, foreseen, plain, .. }) => {
+                let incoming = Incoming { bytes: body.0.len(), body: Stored::Here(body), plain };
+                self.add_patch(&mut state.files, pack, (file, track), incoming, foreseen)?;
             }
             Item::Staged(op, patches) => {
                 for TrackPatch { file, foreseen, .. } in &patches {
-                    for path in foreseen.iter().flat_map(|it| &it.claimed) {
+                    for path in foreseen.iter().flat_map(|it| &it.naming.claimed) {
                         let ix = state.files.find_or_add(*file);
                         state.files.claim_early(ix, path);
                     }
@@ -73,8 +71,7 @@ impl View {
                             &mut state.files,
                             pack,
                             (file, track),
-                            Stored::Parked(offset),
-                            bytes,
+                            Incoming { body: Stored::Parked(offset), bytes, plain: None },
                             foreseen,
                         )?;
                     }
@@ -90,49 +87,45 @@ impl View {
         files: &mut Files,
         pack: Placed,
         (file, track): (FileId, TrackKind),
-        body: Stored,
-        bytes: usize,
+        incoming: Incoming,
         foreseen: Option<Box<Foreseen>>,
     ) -> Result<()> {
         let ix = files.find_or_add(file);
-        let before = *files.get(ix).chain(track);
-        let is_due = before.checkpoint_is_due(self.config.checkpoint_patches);
-        match (track, foreseen.filter(|it| it.tail == before.tail && !is_due)) {
-            (TrackKind::Content, _) => self.link(&mut files.change(ix).content, pack, body, bytes),
-            (TrackKind::Name, Some(foreseen)) => {
-                self.link(&mut files.change(ix).names, pack, body, bytes);
-                files.rename(ix, foreseen.entry, foreseen.claimed.into_iter());
-            }
-            (TrackKind::Name, None) => {
-                let patch = self.patch(&body)?;
-                self.link(&mut files.change(ix).names, pack, body, bytes);
-                self.reduce_name(files, ix, &patch, before.tail == 0)?;
-            }
+        match track {
+            TrackKind::Content => self.link(&mut files.change(ix).content, pack, incoming),
+            TrackKind::Name => self.add_name(files, ix, pack, incoming, foreseen)?,
         }
-        if self.serves(file) {
-            files.note_link(ix);
+        match track {
+            _ if !self.serves(file) => {}
+            TrackKind::Content => files.note_link(ix),
+            TrackKind::Name => files.note_name_link(ix),
         }
         Ok(())
     }
 
-    /// Names are reduced at once, because every look-up by path needs them.
-    fn reduce_name(&self, files: &mut Files, ix: FileIx, patch: &Patch, is_first: bool) -> Result<()> {
-        let entry = match &patch.edits[..] {
-            [(_, Edit::Create { entry, .. })] if is_first => Some(entry.clone()),
-            _ => {
-                let covered = files.get(ix).names;
-                let mut reduced = self.take_names(files.track(ix, TrackKind::Name), &covered, None)?;
-                if covered.checkpoint_is_due(self.config.checkpoint_patches) {
-                    let reduced = Arc::make_mut(&mut reduced);
-                    let prepared = self.prepare_checkpoint(reduced);
-                    self.install(reduced, prepared, &covered, &mut files.change(ix).names);
-                }
-                let entry = reduced.track.claim().map(|claim| claim.entry);
-                self.keep_names(reduced);
-                entry
+    fn add_name(
+        &self,
+        files: &mut Files,
+        ix: FileIx,
+        pack: Placed,
+        incoming: Incoming,
+        foreseen: Option<Box<Foreseen>>,
+    ) -> Result<()> {
+        let before = files.get(ix).names;
+        let is_due = before.checkpoint_is_due(self.config.checkpoint_patches);
+        let naming = if let Some(foreseen) = foreseen.filter(|it| it.tail == before.tail && !is_due) {
+            self.link(&mut files.change(ix).names, pack, incoming);
+            foreseen.naming
+        } else {
+            let patch = self.patch(&incoming.body)?;
+            let plainly = Naming::plainly(files.get(ix), &patch);
+            self.link(&mut files.change(ix).names, pack, incoming);
+            match plainly {
+                Some(naming) if !is_due => naming,
+                _ => Naming { tip: plainly.and_then(|it| it.tip), ..self.reduce_name(files, ix, &patch)? },
             }
         };
-        files.rename(ix, entry, claimed(patch));
+        files.rename(ix, naming);
         Ok(())
     }
 }

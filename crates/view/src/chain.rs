@@ -39,7 +39,7 @@ pub struct Chain {
     highest: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Link {
     previous: u64,
     pub position: Position,
@@ -49,11 +49,20 @@ pub struct Link {
     pub body: Stored,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Stored {
     Here(PatchBytes),
     /// A staged patch was logged when it came, at this offset.
     Parked(u64),
+}
+
+/// A patch that is about to be linked.
+pub struct Incoming {
+    pub body: Stored,
+    /// Its size in the log.
+    pub bytes: usize,
+    /// As it was before it was compressed, if it is likely to be reduced soon.
+    pub plain: Option<PatchBytes>,
 }
 
 /// The state of a track after the link at `through`, which is logged at `state`.
@@ -106,20 +115,18 @@ impl View {
         &self,
         chain: &mut Chain,
         Placed { height, position }: Placed,
-        body: Stored,
-        bytes: usize,
+        Incoming { body, bytes, plain }: Incoming,
     ) {
         if chain.tail == 0 {
             chain.head_bytes = bytes as u32;
         }
         chain.highest = chain.highest.max(height);
-        chain.tail = self.log.append(&Link {
-            previous: chain.tail,
-            position,
-            height,
-            overhang: chain.highest - height,
-            body,
-        });
+        let link = Link { previous: chain.tail, position, height, overhang: chain.highest - height, body };
+        chain.tail = self.log.append(&link);
+        if let Some(plain) = plain {
+            let bytes = plain.0.len();
+            self.recent.keep(chain.tail, Link { body: Stored::Here(plain), ..link }, bytes);
+        }
         chain.patches = chain.patches.saturating_add(1);
         chain.bytes = chain.bytes.saturating_add(bytes as u32);
     }
@@ -129,7 +136,7 @@ impl View {
         let mut next = tail;
         std::iter::from_fn(move || {
             let offset = Some(std::mem::take(&mut next)).filter(|&offset| offset >= first.max(1))?;
-            Some(self.log.read(offset).map(|link: Link| {
+            Some(self.recent.get(offset).map_or_else(|| self.log.read(offset), Ok).map(|link| {
                 next = link.previous;
                 (offset, link)
             }))

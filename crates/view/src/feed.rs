@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ahead::Ahead;
 use crate::catalog::Event;
-use crate::prepare::Foreseen;
+use crate::naming::Foreseen;
 use crate::squeeze::for_sending;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +41,8 @@ pub(crate) struct TrackPatch {
     #[serde(skip)]
     pub foreseen: Option<Box<Foreseen>>,
     #[serde(skip)]
+    pub plain: Option<PatchBytes>,
+    #[serde(skip)]
     pub ahead: Option<Box<Ahead>>,
 }
 
@@ -53,6 +55,20 @@ impl Item {
             Item::Patch(patch) => std::slice::from_mut(patch),
             Item::Staged(_, patches) => patches,
             Item::Publish(_) | Item::Event(_) => &mut [],
+        }
+    }
+}
+
+impl TrackPatch {
+    fn new(file: FileId, track: TrackKind, patch: &Patch, is_shared: bool) -> Self {
+        Self {
+            file,
+            track,
+            body: PatchBytes::new(patch),
+            is_shared,
+            foreseen: None,
+            plain: None,
+            ahead: None,
         }
     }
 }
@@ -106,26 +122,10 @@ fn patches(signed: &Signed, shards: ShardSet) -> Vec<TrackPatch> {
         let is_shared = patch.edits.len() < signed.op.edits().len() && !patch.parents.is_empty();
         let renames = patch.touches(TrackKind::Name);
         if renames {
-            let body = PatchBytes::new(&patch.names_only());
-            found.push(TrackPatch {
-                file,
-                track: TrackKind::Name,
-                body,
-                is_shared,
-                foreseen: None,
-                ahead: None,
-            });
+            found.push(TrackPatch::new(file, TrackKind::Name, &patch.names_only(), is_shared));
         }
         if patch.touches(TrackKind::Content) && has_content(file) {
-            let (body, is_shared) = (PatchBytes::new(&patch), is_shared && !renames);
-            found.push(TrackPatch {
-                file,
-                track: TrackKind::Content,
-                body,
-                is_shared,
-                foreseen: None,
-                ahead: None,
-            });
+            found.push(TrackPatch::new(file, TrackKind::Content, &patch, is_shared && !renames));
         }
     }
     found

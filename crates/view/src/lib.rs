@@ -19,8 +19,10 @@ mod history;
 mod index;
 mod log;
 mod names;
+mod naming;
 mod prepare;
 mod read;
+mod recent;
 mod rows;
 mod settle;
 mod squeeze;
@@ -53,7 +55,7 @@ use crate::rows::{Key, Rows};
 use crate::timeline::Timeline;
 
 /// A view in another format is rebuilt from the stores.
-pub const FORMAT: (u32, u32) = (4, ogv_reduce::CHECKPOINT_FORMAT);
+pub const FORMAT: (u32, u32) = (5, ogv_reduce::CHECKPOINT_FORMAT);
 
 /// A commit collects this many rows before it lets packs be applied.
 const ROWS_PER_LOCK: usize = 256;
@@ -73,6 +75,7 @@ pub struct Config {
 pub struct View {
     config: Config,
     log: Log,
+    recent: recent::RecentLinks,
     rows: Rows,
     authors: authors::Authors,
     bases: bases::Bases,
@@ -81,7 +84,7 @@ pub struct View {
     catalog: RwLock<Catalog>,
     cache: Cache,
     recalled: archive::Recalled,
-    renamed: Mutex<prepare::Renamed>,
+    renamed: Mutex<naming::Renamed>,
     /// The cuts that recent tokens stand for, as a checkout asks many times at one.
     closures: quick_cache::sync::Cache<Cut, Arc<Cut>>,
     best_claims: names::BestClaims,
@@ -135,6 +138,7 @@ impl View {
             log,
             squeezer,
             authors: authors::Authors::load(&rows)?,
+            recent: recent::RecentLinks::new(config.cache_bytes),
             bases: Default::default(),
             renamed: Mutex::default(),
             state: RwLock::new(State {

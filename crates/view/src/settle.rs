@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use ogv_core::Result;
+use ogv_core::{Result, TrackKind};
 use ogv_reduce::FileState;
 
 use crate::View;
 use crate::cache::{Cached, Loaded};
 use crate::chain::{Chain, Reduced};
 use crate::files::FileIx;
+use crate::read::Snapshot;
 
 /// For how long a file's spare state is kept unused.
 const RECENT_MARKS: usize = 16;
@@ -30,8 +31,13 @@ impl View {
     fn settle_file(&self, ix: FileIx) -> Result<()> {
         let cached = self.cached(ix);
         let mut loaded = cached.loaded.lock();
-        let (snapshot, _) = self.snapshot_now(ix)?;
-        let recent = self.state()?.timeline.marks_ago(RECENT_MARKS);
+        let state = self.state()?;
+        let track = |kind| (state.files.track(ix, kind), *state.files.get(ix).chain(kind));
+        let snapshot =
+            Snapshot { names: track(TrackKind::Name), content: track(TrackKind::Content), rival: None };
+        let (has_path, recent) =
+            (state.files.get(ix).entry.is_some(), state.timeline.marks_ago(RECENT_MARKS));
+        drop(state);
         let current = self.catch_up(&mut loaded, &snapshot)?;
         let Loaded { names, content, .. } = current;
         let (names_archive, content_archive) = (&self.archive(names), &self.archive(content));
@@ -42,7 +48,8 @@ impl View {
             names_archive,
             content_archive,
         };
-        if !content.track.has_open_conflicts() && file.open_conflicts()? == 0 {
+        let is_contended = content.track.has_open_conflicts() || names.track.has_open_conflicts();
+        if !is_contended && (has_path || file.open_conflicts()? == 0) {
             let files = &self.state()?.files;
             files.set_calm(ix, snapshot.touched());
             // Few ever read a deleted file again, though it has just been as busy as any.

@@ -77,7 +77,7 @@ async fn a_logged_patch_is_the_one_that_was_sent_whoever_signs_after_a_restart()
                 parents: (0..author).map(|byte| OpId([byte; 32])).collect(),
                 edits: vec![(0, Edit::Create { entry, content })],
             };
-            (view.for_log(&PatchBytes::new(&patch), None).unwrap(), patch)
+            (view.for_log(PatchBytes::new(&patch)).unwrap(), patch)
         };
         logged.extend(
             [(0, 1), (start + 1, 50), (start + 50, 1), (200, 1000)].map(|(by, lines)| log(by, lines)),

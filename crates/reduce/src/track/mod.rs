@@ -153,7 +153,7 @@ impl Track {
 
     /// The operation of its deepest edit.
     pub fn deepest(&self) -> Option<OpId> {
-        self.exists().then(|| self.records.kept(self.deepest).id().op)
+        self.exists().then(|| self.records.kept_op(self.deepest))
     }
 
     /// The head must be as [`checkpoint`](Self::checkpoint) gave it: whoever stores it keeps a checksum.

@@ -114,6 +114,14 @@ impl Records {
         }
     }
 
+    /// The operation of such a record, which is what it starts with.
+    pub fn kept_op(&self, edit: Ref) -> OpId {
+        match self.decoded.get(&edit) {
+            Some(decoded) => decoded.record.id().op,
+            None => self.packed(edit).and_then(|(bytes, _)| take(bytes).ok()).expect("it is in the head"),
+        }
+    }
+
     pub fn read(&self, edit: Ref, archive: &dyn Archive) -> Result<Arc<Record>> {
         match self.decoded.get(&edit) {
             Some(decoded) => Ok(decoded.record.clone()),

@@ -6,4 +6,5 @@ mod export;
 mod random;
 mod rule;
 mod story;
+mod straight;
 mod world;

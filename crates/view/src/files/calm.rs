@@ -26,6 +26,16 @@ impl Files {
         }
     }
 
+    /// The same for a link of its names. An uncontested move opens no conflict of the file's own.
+    pub fn note_name_link(&mut self, ix: FileIx) {
+        let file = self.get(ix);
+        let is_moved = file.later_tip.is_some() && file.entry.is_some() && file.content.tail != 0;
+        match is_moved && self.is_calm_since(ix, NOT_CALM - 1) {
+            true => self.set_calm(ix, file.touched()),
+            false => self.note_link(ix),
+        }
+    }
+
     /// Whether the file has no link from `offset` on, and is known to have no open conflict but for a rival.
     pub fn is_calm_since(&self, ix: FileIx, offset: u64) -> bool {
         self.calm_from[ix as usize].load(Ordering::Relaxed) <= offset

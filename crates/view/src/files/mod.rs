@@ -10,7 +10,7 @@ use std::hash::BuildHasher;
 use std::sync::atomic::AtomicU64;
 
 use hashbrown::HashTable;
-use ogv_core::{Entry, FileId, Leaves, RepoPath, Shard, ShardSet, TrackKind};
+use ogv_core::{EditId, Entry, FileId, Leaves, RepoPath, Shard, ShardSet, TrackKind};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -30,6 +30,8 @@ pub struct File {
     pub content: Chain,
     /// The outcome of the whole name chain.
     pub entry: Option<Entry>,
+    /// See [`File::tip`].
+    later_tip: Option<Box<EditId>>,
     /// The paths that any of its edits has claimed, besides the one in `entry`.
     pub other_paths: Box<[RepoPath]>,
     /// Whether another file has ever claimed one of its paths, or a path beneath one.
@@ -55,6 +57,12 @@ impl File {
     /// Whether it has nothing but its creation, which contends with nothing.
     pub fn is_new(&self) -> bool {
         self.entry.is_some() && self.names.is_single() && self.content.is_single()
+    }
+
+    /// The last edit of its name track, if that is [straight](ogv_reduce::straight_on).
+    pub fn tip(&self) -> Option<EditId> {
+        let is_created = self.entry.is_some() && self.names.is_single();
+        if is_created { Some(self.id.0) } else { self.later_tip.as_deref().copied() }
     }
 
     pub fn chain(&self, kind: TrackKind) -> &Chain {

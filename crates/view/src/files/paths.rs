@@ -2,17 +2,18 @@
 
 use std::ops::Bound::{Included, Unbounded};
 
-use ogv_core::{Entry, RepoPath};
+use ogv_core::RepoPath;
 
 use super::{FileIx, Files};
+use crate::naming::Naming;
 
 impl Files {
-    /// Records the outcome of a file's name chain, and the paths that its newest patch claims.
-    pub fn rename(&mut self, ix: FileIx, entry: Option<Entry>, claimed: impl Iterator<Item = RepoPath>) {
+    /// Call after each new link of a file's name chain.
+    pub fn rename(&mut self, ix: FileIx, Naming { entry, tip, mut claimed }: Naming) {
         let file = self.change(ix);
+        file.later_tip = tip.map(Box::new);
         let mut paths = std::mem::take(&mut file.other_paths).into_vec();
         paths.extend(file.entry.take().map(|entry| entry.path));
-        let mut claimed = Vec::from_iter(claimed);
         claimed.sort_unstable();
         claimed.dedup();
         let mut is_new = vec![true; claimed.len()];

@@ -16,6 +16,7 @@ use rand::{Rng, SeedableRng};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::time::Instant;
 
+use crate::crowd::Crowd;
 use crate::liveness::HedgeBudget;
 use crate::peer::Peer;
 use crate::retry::Retry;
@@ -60,6 +61,7 @@ pub(crate) struct Shared {
     clients: AtomicUsize,
     pub(crate) random: Mutex<StdRng>,
     pub(crate) hedges: HedgeBudget,
+    pub(crate) crowd: Crowd,
     /// By the hash of a path. Only a hint.
     shards: RwLock<FxHashMap<u64, Shard>>,
     pub(crate) authors: RwLock<BTreeMap<OpId, Arc<Author>>>,
@@ -101,7 +103,10 @@ async fn first_welcome(
         let asking = hedged(0..peers.len(), 3 * HEDGE_DELAY, |index| async move {
             Ok((
                 peers[index].clone(),
-                *reply!(peers[index].call(key, Default::default(), request).await?.reply, Welcome),
+                *reply!(
+                    peers[index].call(key, Default::default(), request, Duration::ZERO).await?.reply,
+                    Welcome
+                ),
             ))
         });
         let is_worth_waiting = || options.wait_for_node || peers.iter().any(|peer| peer.link.is_silent());
@@ -136,6 +141,7 @@ impl Cluster {
             layout_asked: Mutex::new(Instant::now()),
             clients: AtomicUsize::new(0),
             hedges: HedgeBudget::default(),
+            crowd: Crowd::default(),
             shards: RwLock::default(),
             authors: RwLock::default(),
         })))

@@ -9,6 +9,7 @@ mod change;
 mod client;
 mod cluster;
 mod conflicts;
+mod crowd;
 mod embedded;
 mod files;
 mod home;

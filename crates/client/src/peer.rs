@@ -51,10 +51,11 @@ impl Peer {
         key: &SecretKey,
         approach: Approach,
         request: &Request,
+        spacing: Duration,
     ) -> Result<Response> {
         let rpc = self.link.rpc().await?;
         let slot = *self.slot(&rpc, key.public()).get_or_try_init(|| prove(&rpc, key)).await?;
-        codec::decode(&rpc.call(request_frame(slot, approach, request)).await?)?
+        codec::decode(&rpc.call_spaced(request_frame(slot, approach, request), spacing).await?)?
     }
 
     fn slot(&self, rpc: &Rpc, key: PublicKey) -> Arc<OnceCell<u32>> {

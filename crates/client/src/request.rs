@@ -151,7 +151,9 @@ impl Client {
         request: &Request,
     ) -> Result<Response> {
         let (sent, liveness) = (Instant::now(), route.liveness(peer));
-        let outcome = peer.call(&self.signer().key, approach, request).await.and_then(unless_all_must_retry);
+        let member = self.cluster.0.crowd.join();
+        let outcome = peer.call(&self.signer().key, approach, request, member.spacing()).await;
+        let outcome = outcome.and_then(unless_all_must_retry);
         match &outcome {
             Err(error) if error.code == Code::NoMajority => peer.writes.suspect(),
             Err(error) if error.code == Code::Untrusted => {

@@ -9,6 +9,8 @@ use crate::connection::Activity;
 use crate::{Gate, TlsStream};
 
 const BUFFER: usize = 32 << 10;
+/// Just under what TLS takes in one write, and TCP sends as one piece.
+const WRITE_BUFFER: usize = 56 << 10;
 
 pub(crate) struct FrameReader {
     stream: ReadHalf<TlsStream>,
@@ -54,7 +56,7 @@ pub(crate) struct FrameWriter(BufWriter<WriteHalf<TlsStream>>);
 
 impl FrameWriter {
     pub(crate) fn new(stream: WriteHalf<TlsStream>) -> Self {
-        Self(BufWriter::with_capacity(BUFFER, stream))
+        Self(BufWriter::with_capacity(WRITE_BUFFER, stream))
     }
 
     pub(crate) async fn feed(&mut self, head: &[u8], body: &[u8]) -> io::Result<()> {

@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
 use crate::connection::Activity;
-use crate::{Connection, Receiver, Sender, closed};
+use crate::{Connection, Receiver, Sender, closed, pause_until};
 
 /// The most that a call or its answer may hold.
 pub(crate) const BODY_BYTES: usize = limits::FRAME_BYTES - size_of::<u64>();
@@ -28,12 +29,15 @@ pub struct Rpc(Arc<Handle>);
 
 struct Handle {
     binding: [u8; 32],
-    outgoing: mpsc::Sender<(u64, Bytes)>,
+    outgoing: mpsc::Sender<Outgoing>,
     calls: Arc<Mutex<Calls>>,
     activity: Arc<Activity>,
     called: Notify,
     driver: AbortHandle,
 }
+
+/// A call's number, its bytes, and how long after the last write it may wait for company.
+type Outgoing = (u64, Bytes, Duration);
 
 #[derive(Default)]
 struct Calls {
@@ -63,6 +67,11 @@ impl Rpc {
 
     /// Cancel-safe: an abandoned call may still run, and its answer is dropped.
     pub async fn call(&self, request: Bytes) -> Result<Bytes> {
+        self.call_spaced(request, Duration::ZERO).await
+    }
+
+    /// As [`Rpc::call`], but it is written no sooner than `spacing` after the last write, with all that came meanwhile.
+    pub async fn call_spaced(&self, request: Bytes, spacing: Duration) -> Result<Bytes> {
         if request.len() > BODY_BYTES {
             fail!(TooLarge, "a request has {} bytes, and the limit is {BODY_BYTES}; split it", request.len());
         }
@@ -79,7 +88,7 @@ impl Rpc {
             (number, number == calls.answered + 1)
         };
         let forget = ForgetOnDrop(&self.0.calls, number);
-        turn.send((number, request));
+        turn.send((number, request, spacing));
         if first {
             self.0.called.notify_one();
         }
@@ -161,10 +170,13 @@ impl Drop for FailOnDrop {
     }
 }
 
-async fn write_calls(mut sender: Sender, mut queue: mpsc::Receiver<(u64, Bytes)>) -> Result<()> {
+async fn write_calls(mut sender: Sender, mut queue: mpsc::Receiver<Outgoing>) -> Result<()> {
+    let mut wrote = Instant::now();
     while let Some(first) = queue.recv().await {
+        pause_until(wrote + first.2).await;
         sender.gather().await;
-        for (number, body) in std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok())) {
+        wrote = Instant::now();
+        for (number, body, _) in std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok())) {
             sender.feed(&number.to_le_bytes(), body).await?;
         }
         sender.flush().await?;

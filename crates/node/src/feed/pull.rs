@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::{Cut, NodeId, Result};
-use ogv_net::{HEDGE_DELAY, hedged};
+use ogv_net::{HEDGE_DELAY, hedged, pause_until};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -14,7 +14,6 @@ use crate::cluster::peers::{Lane, PeerCall, SLOW_HEDGE_DELAY};
 use crate::feed::source::{FEED_WAIT, Fed, FeedRequest, IDLE_WAIT};
 use crate::views::follow::{RETRY, TICK};
 use crate::views::live::LiveView;
-use crate::write::packer::pause_until;
 
 /// How long a feed stays with another holder before it tries the nearest again.
 const DETOUR: Duration = Duration::from_secs(2);

@@ -8,6 +8,7 @@ use futures::future::try_join_all;
 use ogv_core::api::Health;
 use ogv_core::{Cut, Pack, Position, Result, ShardSet, Signed, StreamId, fail};
 use ogv_disk::{background, blocking};
+use ogv_net::pause_until;
 use ogv_view::Slice;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -16,7 +17,6 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout};
 
 use crate::cluster::topology::Topology;
-use crate::write::packer::pause_until;
 use crate::{Node, sized};
 
 /// A feed with nothing to send says so after this long, so that silence means trouble.

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ogv_core::{Code, Cut, Error, OpId, Position, PublicKey, Result, Signature, StreamId, verify_batch};
+use ogv_net::pause_until;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use crate::write::admit::{bad_signature, missing_parents};
 use crate::{INLINE_BYTES, Node, sized};
@@ -31,8 +32,6 @@ const REST_INTERVAL: Duration = Duration::from_secs(1);
 const PACE_SHARE: u32 = 8;
 const PACE_PER_GROUP: Duration = Duration::from_millis(1);
 const LONGEST_PACE: Duration = Duration::from_millis(8);
-/// The timer cannot tell a shorter pause from a millisecond.
-const SHORTEST_PACE: Duration = Duration::from_micros(500);
 
 /// An operation that lacks only a check of its signature.
 pub struct Entrant {
@@ -126,13 +125,6 @@ impl Base {
             return Cut::default();
         }
         entrants.flat_map(|entrant| entrant.seen.iter().filter(is_new)).collect()
-    }
-}
-
-/// Waits until `due`, unless that is too near for the timer.
-pub async fn pause_until(due: Instant) {
-    if due > Instant::now() + SHORTEST_PACE {
-        sleep_until(due - SHORTEST_PACE).await;
     }
 }
 

@@ -87,8 +87,11 @@ impl Node {
         let queued = arrived.elapsed();
         self.toll.note(queued);
         // To pass on their calls would take the time and the bandwidth that this node needs to catch up.
-        if approach.has_choice && self.views.any()?.is_far_from(&request.token.packs) {
-            fail!(Unavailable, "this node has fallen behind; ask another");
+        if approach.has_choice {
+            let (live, packs) = (self.views.any()?, &request.token.packs);
+            if live.is_far_from(packs) || matches!(request.call, Call::Submit(_)) && live.is_behind(packs) {
+                fail!(Unavailable, "this node has fallen behind; ask another");
+            }
         }
         let toll = self.toll.for_call(&request.call);
         let left = toll.saturating_sub(queued + Duration::from_millis(approach.waited_ms.into()));

@@ -22,6 +22,8 @@ use crate::views::waiters::Waiters;
 const REACH_WAIT: Duration = Duration::from_secs(1);
 /// So many packs of one stream take a busy node two seconds to write.
 const FAR: u64 = 256;
+/// And so many a quarter of a second, which is more than regions differ by.
+const BEHIND: u64 = 32;
 /// Files that are loaded from the log at once, for reads.
 const LOADS: usize = 8;
 /// Slow jobs at once, so that they cannot take all the threads that packs are synced on.
@@ -153,13 +155,22 @@ impl LiveView {
 
     /// Whether it lacks `packs`, and will for longer than a request would wait.
     pub fn is_far_from(&self, packs: &Cut) -> bool {
-        let cut = self.view.cut();
-        let lacking = packs.iter().map(|last| last.number.saturating_sub(cut.get(last.stream))).max();
-        match lacking.unwrap_or(0) {
+        match self.lacking(packs) {
             0 => false,
             FAR.. => true,
             _ => self.busy_since.lock().is_some_and(|since| since.elapsed() > REACH_WAIT),
         }
+    }
+
+    /// Whether a write that has seen `packs` is better off at another node of the region.
+    pub fn is_behind(&self, packs: &Cut) -> bool {
+        self.lacking(packs) >= BEHIND
+    }
+
+    /// The most packs of one stream.
+    fn lacking(&self, packs: &Cut) -> u64 {
+        let cut = self.view.cut();
+        packs.iter().map(|last| last.number.saturating_sub(cut.get(last.stream))).max().unwrap_or(0)
     }
 
     /// Waits briefly until the view has `packs`, and gives its cut.

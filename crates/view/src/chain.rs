@@ -182,6 +182,7 @@ impl View {
             *reduced = Arc::new(self.reduce(id, chain)?);
         } else if reduced.through != chain.tail {
             let reduced = Arc::make_mut(reduced);
+            reduced.track.warm();
             self.advance(reduced, chain.tail, |_| true)?;
             reduced.track.rest();
         }

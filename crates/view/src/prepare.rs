@@ -10,6 +10,8 @@ use crate::{Slice, View};
 
 impl View {
     pub(crate) fn prepare(&self, slices: &mut [Slice]) -> Result<()> {
+        let patches = slices.iter_mut().flat_map(|slice| &mut slice.items).flat_map(Item::patches_mut);
+        self.state()?.files.warm(patches.map(|patch| patch.file));
         // A track that has a patch earlier in this batch may have a parent that is not in its chain yet.
         let (mut earlier, mut has_published) = (FxHashSet::default(), false);
         for item in slices.iter_mut().flat_map(|slice| &mut slice.items) {

@@ -11,6 +11,7 @@ mod records;
 mod rewind;
 pub(crate) mod runs;
 mod spending;
+mod warm;
 mod work;
 
 use alloc::{format, sync::Arc, vec::Vec};
@@ -80,6 +81,13 @@ impl Track {
         let mut work = Work::new(self, archive);
         patches.into_iter().try_for_each(|(patch, receipt, locator)| work.enter(patch, receipt, locator))?;
         work.finish()
+    }
+
+    /// Makes the next patch quicker to add, if the track has not been used for a while.
+    pub fn warm(&self) {
+        self.records.warm();
+        self.runs.warm();
+        self.pool.warm();
     }
 
     /// Whether the edit that creates the file has arrived.

@@ -6,6 +6,7 @@ use ogv_core::{Edit, Piece, Result, Span, fail};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::record::{Header, Ref};
+use super::warm::warm_end;
 use crate::Archive;
 
 /// A blob is a line of no bytes.
@@ -118,6 +119,12 @@ impl Pool {
     /// Whether enough has come since [`Pool::keeping`] to pay for another.
     pub fn has_grown(&self) -> bool {
         self.text.len() > 2048 + self.tidy + self.tidy / 3
+    }
+
+    pub fn warm(&self) {
+        warm_end(&self.segments, 512, |segment| segment.1);
+        warm_end(&self.ends, 1, |&end| end);
+        warm_end(&self.text, 1, |&byte| byte);
     }
 
     pub fn weight(&self) -> usize {

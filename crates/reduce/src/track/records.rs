@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pool::make_room;
 use super::record::{Header, Record, Ref};
+use super::warm::warm_end;
 use crate::{Archive, Map};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -282,6 +283,12 @@ impl Records {
         self.decoded.retain(|&edit, _| stay_decoded && keep(edit));
         self.decoded.shrink_to_fit();
         spilled
+    }
+
+    pub fn warm(&self) {
+        warm_end(&self.by_op, 512, |entry| entry.0);
+        warm_end(&self.directory, 1024, |packed| packed.edit);
+        warm_end(&self.fresh, 512, |&byte| byte);
     }
 
     pub fn weight(&self) -> usize {

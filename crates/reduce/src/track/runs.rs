@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::linked::Linked;
 use super::record::Ref;
+use super::warm::warm_end;
 
 pub const NONE: u32 = u32::MAX;
 /// A move of the cursor over this many runs costs about as much as the rest of an edit.
@@ -115,6 +116,10 @@ impl Runs {
 
     pub fn line_count(&self) -> u64 {
         self.gaps.saturating_sub(1)
+    }
+
+    pub fn warm(&self) {
+        [&self.before, &self.after].into_iter().for_each(|side| warm_end(side, 512, |run| run.gap));
     }
 
     pub fn weight(&self) -> usize {

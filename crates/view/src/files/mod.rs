@@ -7,7 +7,8 @@ mod slots;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
-use std::sync::atomic::AtomicU64;
+use std::hint::black_box;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use hashbrown::HashTable;
 use ogv_core::{EditId, Entry, FileId, Leaves, RepoPath, Shard, ShardSet, TrackKind};
@@ -120,6 +121,16 @@ impl Files {
         let hash = short_hash(id);
         let found = self.by_id.find(spread(hash), |&(other, ix)| other == hash && self.get(ix).id == id);
         found.map(|&(_, ix)| ix)
+    }
+
+    /// Brings these files into the processor's caches. Fetched together, they take little longer than one.
+    pub fn warm(&self, ids: impl Iterator<Item = FileId>) {
+        let place = |hash| self.by_id.find(spread(hash), |&(other, _)| other == hash).map(|&(_, ix)| ix);
+        for ix in Vec::from_iter(ids.map(short_hash).filter_map(place)) {
+            let Slot { file, changed_in, .. } = self.slots.at(ix);
+            let calm_from = self.calm_from[ix as usize].load(Ordering::Relaxed);
+            black_box((file.id.0.index, file.touched(), file.entry.is_some(), *changed_in, calm_from));
+        }
     }
 
     pub fn find_or_add(&mut self, id: FileId) -> FileIx {

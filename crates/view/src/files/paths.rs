@@ -39,11 +39,16 @@ impl Files {
     }
 
     fn claim(&mut self, ix: FileIx, path: &RepoPath) {
-        let above_and_here = path.directories().chain([path.clone()]);
-        // Each claimant of a path but the first was marked when it came.
+        let before = self.claimants.range::<RepoPath, _>(..=path).next_back();
+        let here = before.filter(|(other, _)| *other == path).map(|(_, files)| files[0]);
+        // A directory that has a claim beneath it already has had its claimants marked, and so has each claimant
+        // of a path but the first.
+        let alike =
+            before.map_or(0, |(other, _)| other.0.iter().zip(&path.0).take_while(|(a, b)| a == b).count());
+        let above = path.directories().filter(|directory| directory.0.len() >= alike);
         let mut shared: Vec<FileIx> =
-            above_and_here.filter_map(|path| self.claimants(&path).first()).copied().collect();
-        if !self.claimants(path).is_empty() || self.beneath(path).next().is_some() {
+            above.filter_map(|path| self.claimants(&path).first().copied()).chain(here).collect();
+        if here.is_some() || self.beneath(path).next().is_some() {
             shared.push(ix);
         }
         for other in shared {

@@ -30,6 +30,9 @@ impl View {
         for slice in slices {
             self.look_up_ahead(slice)?;
             for item in &mut slice.items {
+                if let Item::Publish(publish) = item {
+                    self.look_up_parts(publish, slice.position.stream)?;
+                }
                 let is_staged = matches!(item, Item::Staged(..));
                 item.patches_mut().iter_mut().try_for_each(|patch| self.patch_ahead(patch, is_staged))?;
             }

@@ -1,17 +1,13 @@
 //! Moving the view to a larger cut.
 
-use ogv_core::{FileId, Position, Result, TrackKind};
+use ogv_core::{FileId, Result, TrackKind};
 
 use crate::chain::{Incoming, Stored};
 use crate::feed::{Item, TrackPatch};
 use crate::files::{FileIx, Files};
 use crate::naming::{Foreseen, Naming};
-use crate::rows::Key;
 use crate::timeline::Placed;
 use crate::{Slice, State, View};
-
-/// A staged patch: its file, its track, the offset and size of its bytes in the log, and what it will do.
-type Parked = (FileId, TrackKind, u64, usize, Option<Box<Foreseen>>);
 
 impl View {
     /// Applies slices, each after those that it rests on. Readers see all of them or none.
@@ -43,46 +39,14 @@ impl View {
                 let incoming = Incoming { bytes: body.0.len(), body: Stored::Here(body), plain };
                 self.add_patch(&mut state.files, pack, (file, track), incoming, foreseen)?;
             }
-            Item::Staged(op, patches) => {
-                for TrackPatch { file, foreseen, .. } in &patches {
-                    for path in foreseen.iter().flat_map(|it| &it.naming.claimed) {
-                        let ix = state.files.find_or_add(*file);
-                        state.files.claim_early(ix, path);
-                    }
-                }
-                let park = |it: TrackPatch| {
-                    (it.file, it.track, self.log.append(&it.body), it.body.0.len(), it.foreseen)
-                };
-                self.rows.put(Key::Parked(op), &patches.into_iter().map(park).collect::<Vec<Parked>>());
-            }
-            Item::Publish(parts) => {
-                for part in parts {
-                    // A later `Publish` in the same stream is in no cut that the earlier one is not in.
-                    if self.rows.get::<()>(Key::PublishedIn(part, pack.position.stream))?.is_some() {
-                        continue;
-                    }
-                    self.rows.put(Key::PublishedIn(part, pack.position.stream), &());
-                    let Some(parked) = self.rows.get::<Vec<Parked>>(Key::Parked(part))? else { continue };
-                    if self.rows.get::<Position>(Key::Published(part))?.is_none() {
-                        self.rows.put(Key::Published(part), &pack.position);
-                    }
-                    for (file, track, offset, bytes, foreseen) in parked {
-                        self.add_patch(
-                            &mut state.files,
-                            pack,
-                            (file, track),
-                            Incoming { body: Stored::Parked(offset), bytes, plain: None },
-                            foreseen,
-                        )?;
-                    }
-                }
-            }
+            Item::Staged(part, patches) => self.park(&mut state.files, part, patches),
+            Item::Publish(publish) => self.publish(&mut state.files, pack, publish)?,
             Item::Event(event) => self.catalog.write().record(*event, &self.rows),
         }
         Ok(())
     }
 
-    fn add_patch(
+    pub(crate) fn add_patch(
         &self,
         files: &mut Files,
         pack: Placed,

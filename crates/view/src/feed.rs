@@ -8,6 +8,7 @@ use crate::ahead::Ahead;
 use crate::catalog::Event;
 use crate::naming::Foreseen;
 use crate::squeeze::for_sending;
+use crate::staged::Publish;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Slice {
@@ -25,7 +26,7 @@ pub struct Slice {
 pub(crate) enum Item {
     Patch(TrackPatch),
     Staged(OpId, Vec<TrackPatch>),
-    Publish(Vec<OpId>),
+    Publish(Publish),
     Event(Box<Event>),
 }
 
@@ -90,7 +91,7 @@ impl Slice {
             match &signed.op.body {
                 Body::Edits(_) => slice.items.extend(patches(signed, shards).into_iter().map(Item::Patch)),
                 Body::Staged(_) => slice.items.push(Item::Staged(signed.id, patches(signed, shards))),
-                Body::Publish(parts) => slice.items.push(Item::Publish(parts.clone())),
+                Body::Publish(parts) => slice.items.push(Item::Publish(Publish::new(parts.clone()))),
                 _ => slice.items.extend(Event::of(signed, position).map(Box::new).map(Item::Event)),
             }
         }
@@ -108,7 +109,7 @@ impl Slice {
         let items = self.items.iter().map(|item| match item {
             Item::Patch(patch) => of(patch),
             Item::Staged(_, patches) => patches.iter().map(of).sum(),
-            Item::Publish(parts) => 32 * parts.len(),
+            Item::Publish(publish) => 32 * publish.parts.len(),
             Item::Event(_) => 256,
         });
         128 + 16 * self.rests_on.iter().len() + 33 * self.operations.len() + items.sum::<usize>()

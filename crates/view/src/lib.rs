@@ -26,6 +26,7 @@ mod recent;
 mod rows;
 mod settle;
 mod squeeze;
+mod staged;
 mod sweep;
 #[cfg(test)]
 mod tests;

@@ -14,12 +14,17 @@ impl View {
         self.state()?.files.warm(patches.map(|patch| patch.file));
         // A track that has a patch earlier in this batch may have a parent that is not in its chain yet.
         let (mut earlier, mut has_published) = (FxHashSet::default(), false);
-        for item in slices.iter_mut().flat_map(|slice| &mut slice.items) {
-            has_published |= matches!(item, Item::Publish(_));
-            let is_staged = matches!(item, Item::Staged(..));
-            for patch in item.patches_mut() {
-                let is_next = earlier.insert((patch.file, patch.track)) && !has_published;
-                self.prepare_patch(patch, is_staged, is_next)?;
+        for Slice { position, items, .. } in slices {
+            for item in items {
+                if let Item::Publish(publish) = item {
+                    self.look_up_parts(publish, position.stream)?;
+                    has_published = true;
+                }
+                let is_staged = matches!(item, Item::Staged(..));
+                for patch in item.patches_mut() {
+                    let is_next = earlier.insert((patch.file, patch.track)) && !has_published;
+                    self.prepare_patch(patch, is_staged, is_next)?;
+                }
             }
         }
         Ok(())

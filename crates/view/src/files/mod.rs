@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use hashbrown::HashTable;
 use ogv_core::{EditId, Entry, FileId, Leaves, RepoPath, Shard, ShardSet, TrackKind};
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -84,6 +84,8 @@ struct Slot {
     /// The [`Files::epoch`] of its last change.
     changed_in: u32,
     unsettled: bool,
+    /// A path that it has among `claimants` only because a staged part will claim it. No commit saves that.
+    early: Option<Box<RepoPath>>,
 }
 
 #[derive(Default)]
@@ -100,8 +102,6 @@ pub struct Files {
     /// Each with its [`short_hash`], so that the table grows without a look at any file.
     by_id: HashTable<(u32, FileIx)>,
     claimants: BTreeMap<RepoPath, SmallVec<[FileIx; 4]>>,
-    /// Those of `claimants` that staged parts will make once they are published. No commit saves them.
-    early: FxHashSet<(FileIx, RepoPath)>,
     /// Since the last commit.
     changed: Vec<FileIx>,
     /// One more than the commits that have begun.

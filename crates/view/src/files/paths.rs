@@ -3,8 +3,9 @@
 use std::ops::Bound::{Included, Unbounded};
 
 use ogv_core::RepoPath;
+use smallvec::{SmallVec, smallvec};
 
-use super::{FileIx, Files};
+use super::{FileIx, Files, Slot};
 use crate::naming::Naming;
 
 impl Files {
@@ -13,19 +14,20 @@ impl Files {
         let file = self.change(ix);
         file.later_tip = tip.map(Box::new);
         let mut paths = std::mem::take(&mut file.other_paths).into_vec();
+        paths.reserve_exact(usize::from(file.entry.is_some()));
         paths.extend(file.entry.take().map(|entry| entry.path));
         claimed.sort_unstable();
         claimed.dedup();
-        let mut is_new = vec![true; claimed.len()];
+        let mut is_new: SmallVec<[bool; 8]> = smallvec![true; claimed.len()];
         paths.iter().filter_map(|path| claimed.binary_search(path).ok()).for_each(|at| is_new[at] = false);
+        let is_other = |path: &RepoPath| entry.as_ref().is_none_or(|entry| entry.path != *path);
+        paths.retain(is_other);
         for (path, _) in claimed.into_iter().zip(is_new).filter(|(_, is_new)| *is_new) {
-            let claim = (ix, path);
-            if !self.early.remove(&claim) {
-                self.claim(ix, &claim.1);
+            if self.slots.at_mut(ix).early.take_if(|early| **early == path).is_none() {
+                self.claim(ix, &path);
             }
-            paths.push(claim.1);
+            paths.extend(Some(path).filter(is_other));
         }
-        paths.retain(|path| entry.as_ref().is_none_or(|entry| entry.path != *path));
         let file = self.change(ix);
         (file.entry, file.other_paths) = (entry, paths.into());
     }
@@ -33,7 +35,9 @@ impl Files {
     /// Does the slow half of a rename that is yet to come. That changes no answer, as a claimant is only a file
     /// that may have the path.
     pub fn claim_early(&mut self, ix: FileIx, path: &RepoPath) {
-        if self.get(ix).paths().all(|known| known != path) && self.early.insert((ix, path.clone())) {
+        let Slot { file, early, .. } = self.slots.at_mut(ix);
+        if early.is_none() && file.paths().all(|known| known != path) {
+            *early = Some(Box::new(path.clone()));
             self.claim(ix, path);
         }
     }

@@ -65,11 +65,15 @@ fn commit(table: &dyn Table, rows: &Rows) -> Result<Duration> {
 struct Times([Vec<Duration>; 3]);
 
 impl Times {
-    /// Each new operation is looked up. The other kinds are rarer.
+    /// Each new operation is looked up, and the other kinds are rarer. The pauses spread a round over about two
+    /// seconds, so that it meets every step of a commit, and of the compaction after it.
     fn look_up(&mut self, table: &dyn Table, stored: u64, count: u64, random: &mut StdRng) -> Result<()> {
         for turn in 0..count {
             let (new, old) = (operation(stored + OPERATIONS + turn), operation(random.gen_range(0..stored)));
             self.time(0, || table.get(&new).map(|row| assert!(row.is_none())))?;
+            if turn % 200 == 0 {
+                std::thread::sleep(Duration::from_millis(5));
+            }
             if turn % 20 == 0 {
                 self.time(1, || table.get(&old).map(|row| assert!(row.is_some())))?;
                 let start = [&b"s"[..], &popular_file(random), &[0], &random_bytes(6, random)].concat();
@@ -132,18 +136,19 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
         commit(&*table, &rows)?;
     }
 
+    Times::default().look_up(&*table, grown * OPERATIONS, 1000, &mut random)?;
     let (before, mut commits, mut times, mut making) = (spent()?, Vec::new(), Times::default(), 0);
     for round in grown..grown + measured {
         let (mut rows, began) = (Rows::new(), Instant::now());
         add_round(&mut rows, round, &mut random);
+        // The allocator tidies up after the rows that were freed, which must not count against a look-up.
+        drop(std::hint::black_box(Vec::<u8>::with_capacity(64 << 10)));
         making += began.elapsed().as_micros() as u64;
         commits.push(std::thread::scope(|scope| {
             let committing = scope.spawn(|| commit(&*table, &rows));
             times.look_up(&*table, round * OPERATIONS, OPERATIONS, &mut random)?;
             committing.join().expect("a commit does not panic")
         })?);
-        // A real node has 20 s between commits, in which compaction catches up.
-        std::thread::sleep(Duration::from_secs(1));
     }
     let (after, stored) = (spent()?, (grown + measured) * OPERATIONS);
     let [time, written] = [0, 1].map(|at| (after[at] - before[at]) as f64 / (measured * OPERATIONS) as f64);

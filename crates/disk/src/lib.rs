@@ -2,6 +2,7 @@
 
 mod memory;
 mod real;
+mod table;
 mod threads;
 
 use std::io;

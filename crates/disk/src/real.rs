@@ -7,12 +7,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use futures::future::BoxFuture;
 
-use crate::{Disk, File, KeyRange, Row, Table, Writes, blocking};
-
-const TABLE_CACHE_BYTES: u64 = 256 << 20;
+use crate::table::RealTable;
+use crate::{Disk, File, Table, Writes, blocking};
 
 pub struct RealDisk {
     root: PathBuf,
@@ -89,10 +87,7 @@ impl Disk for RealDisk {
         if !files.is_empty() && !files.iter().any(|file| file.ends_with(".jnl")) {
             return Err(io::Error::new(ErrorKind::InvalidData, format!("{name} has lost its journal file")));
         }
-        let builder = Database::builder(self.prepare(name)?).cache_size(TABLE_CACHE_BYTES).worker_threads(1);
-        let database = builder.open().map_err(io::Error::other)?;
-        let rows = database.keyspace("rows", KeyspaceCreateOptions::default).map_err(io::Error::other)?;
-        Ok(Arc::new(RealTable { rows, _database: database }))
+        Ok(Arc::new(RealTable::open(&self.prepare(name)?)?))
     }
 }
 
@@ -148,33 +143,6 @@ impl File for RealFile {
     }
 }
 
-struct RealTable {
-    rows: Keyspace,
-    _database: Database,
-}
-
-impl Table for RealTable {
-    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.rows.get(key).map_err(io::Error::other)?.map(|value| value.to_vec()))
-    }
-
-    fn range(&self, keys: KeyRange) -> Box<dyn DoubleEndedIterator<Item = io::Result<Row>> + '_> {
-        Box::new(self.rows.range(keys).map(|row| {
-            let (key, value) = row.into_inner().map_err(io::Error::other)?;
-            Ok((key.to_vec(), value.to_vec()))
-        }))
-    }
-
-    /// Sorted rows go straight into a new file of the tree, past its journal and its table in memory.
-    fn commit(&self, rows: &mut dyn Iterator<Item = (&[u8], &[u8])>) -> io::Result<()> {
-        let mut ingestion = self.rows.start_ingestion().map_err(io::Error::other)?;
-        for (key, value) in rows {
-            ingestion.write(key, value).map_err(io::Error::other)?;
-        }
-        ingestion.finish().map_err(io::Error::other)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::ops::Bound;
@@ -203,6 +171,19 @@ mod tests {
             drop(table);
             assert_eq!(values(&*open()), [first + 19; 3]);
         }
+    }
+
+    #[test]
+    fn every_commit_is_read_at_once_while_compaction_replaces_the_files() {
+        let root = tempfile::tempdir().unwrap();
+        let table = RealDisk::new(root.path()).unwrap().table("table").unwrap();
+        put(&*table, 0);
+        let mut begun = table.range((Bound::Unbounded, Bound::Unbounded));
+        for value in 1..40 {
+            put(&*table, value);
+            assert_eq!(values(&*table), [value; 3]);
+        }
+        assert_eq!(begun.next_back().unwrap().unwrap(), (b"z".to_vec(), vec![0; 4]));
     }
 
     #[test]

@@ -52,6 +52,7 @@ impl Api {
             async || Failure(Error::new(Code::NotFound, "there is no such call; see /v1/openapi.json"));
         let description = Arc::new(openapi());
         let router = Router::from(calls())
+            .route_layer(middleware::from_fn_with_state(description.clone(), query::refuse_unknown))
             .route_layer(guard)
             .route("/v1/openapi.json", get(async move || Json(description)))
             .fallback(unknown)

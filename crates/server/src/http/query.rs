@@ -1,14 +1,19 @@
 //! What requests carry: tokens, pages, targets and bodies.
 
+use std::sync::Arc;
+
 use axum::body::Bytes;
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequestParts, Request, State};
 use axum::http::request::Parts;
+use axum::middleware::Next;
+use axum::response::Response;
 use ogv_client::Client;
 use ogv_core::api::Target;
 use ogv_core::{FileId, RepoPath, Result};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use utoipa::IntoParams;
+use utoipa::openapi::{OpenApi, RefOr};
 
 use super::error::{Failure, malformed};
 
@@ -16,6 +21,25 @@ const PAGE: u32 = 1000;
 const LARGEST_PAGE: u32 = 10_000;
 /// Work on a larger body leaves the threads that answer requests.
 const QUICK_BYTES: usize = 64 << 10;
+
+/// Refuses a parameter that no call has. Ignoring a misspelt `at` would answer from another cut.
+pub async fn refuse_unknown(
+    State(api): State<Arc<OpenApi>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Failure> {
+    let (mut parts, body) = request.into_parts();
+    let Params(given) = Params::<Vec<(String, String)>>::from_request_parts(&mut parts, &()).await?;
+    let is_known = |name: &str| {
+        let calls = api.paths.paths.values().flat_map(|path| path.get.iter().chain(&path.post));
+        let mut parameters = calls.flat_map(|call| call.parameters.iter().flatten());
+        parameters.any(|parameter| matches!(parameter, RefOr::T(known) if known.name == name))
+    };
+    if let Some((name, _)) = given.iter().find(|(name, _)| !is_known(name)) {
+        return Err(malformed(format!("there is no parameter {name:?}; see /v1/openapi.json")).into());
+    }
+    Ok(next.run(Request::from_parts(parts, body)).await)
+}
 
 /// Part of the query.
 pub struct Params<T>(pub T);

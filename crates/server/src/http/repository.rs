@@ -54,7 +54,7 @@ struct Node {
 }
 
 /// Who you are, and where the nodes are.
-#[utoipa::path(get, path = "/v1/welcome", responses((status = OK, body = Welcome)))]
+#[utoipa::path(get, path = "/v1/welcome", params(When), responses((status = OK, body = Welcome)))]
 pub async fn welcome(Caller(client): Caller) -> Answer<Welcome> {
     let welcome = client.welcome().await?;
     let (layout, repository) = (welcome.layout.layout, client.cluster().repository().to_string());
@@ -154,7 +154,7 @@ pub struct NodeStatus {
 }
 
 /// The health of every node, as far as this one can tell.
-#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Vec<NodeStatus>)))]
+#[utoipa::path(get, path = "/v1/status", params(When), responses((status = OK, body = Vec<NodeStatus>)))]
 pub async fn status(Caller(client): Caller) -> Answer<Vec<NodeStatus>> {
     let (statuses, layout) = (client.status().await?, client.welcome().await?.layout);
     let layout = &layout.layout;

@@ -128,3 +128,15 @@ async fn any_bytes_and_names_come_back_exact() {
     );
     assert_eq!(http.get("/v1/file?path=d/run").await.unwrap_err(), "404 not_found");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_misspelt_parameter_is_refused_and_not_answered_from_another_cut() {
+    let fixture = Fixture::start(1, 1).await;
+    let token = create(&fixture.admin, "f", "a\n").await.token;
+    let mut http = fixture.http(0, &fixture.agent("ann").await, "h2").await;
+    assert_eq!(http.get(&format!("/v1/file?path=f&at={token}")).await.unwrap()["text"], "a\n");
+    assert_eq!(http.get(&format!("/v1/welcome?after={token}")).await.unwrap()["you"]["name"], "ann");
+    for target in [format!("/v1/file?path=f&token={token}"), "/v1/log?labels=run%3D1".into()] {
+        assert_eq!(http.get(&target).await.unwrap_err(), "400 malformed");
+    }
+}

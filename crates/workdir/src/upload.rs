@@ -9,7 +9,7 @@ use ogv_core::{Blob, Code, Entry, Error, FileView, Hash, RepoPath, Result, fail,
 use ogv_edit::Draft;
 
 use crate::blocking;
-use crate::tree::{Local, Reader, Tree, failed, split};
+use crate::tree::{Local, Reader, Tree, failed};
 
 /// Chunks that are cut while as many are being sent.
 const CHUNKS_AT_ONCE: usize = 16;
@@ -78,9 +78,10 @@ fn refuse_secret(path: &RepoPath, bytes: &[u8]) -> Result<()> {
     if bytes.len() > SECRET_BYTES {
         return Ok(());
     }
+    // Under any name, as an editor's backup has another.
     let text = || String::from_utf8_lossy(bytes);
-    let is_of_cluster = matches!(split(path).1, b"authority.toml" | b"secrets.toml")
-        && ["format = ", "\nsecret = ", "PRIVATE KEY"].iter().all(|mark| text().contains(mark));
+    let is_of_cluster = bytes.strip_prefix(b"\xef\xbb\xbf").unwrap_or(bytes).starts_with(b"format = ")
+        && ["\nsecret = ", "PRIVATE KEY"].iter().all(|mark| text().contains(mark));
     if is_of_cluster || ogv_client::is_key_file(bytes) {
         fail!(
             Invalid,

@@ -192,7 +192,9 @@ fn our_own_private_keys_are_neither_landed_nor_imported() {
     let (cluster, ann, _) = story(&[("f", "a")]);
     ann.put("f", "b").put("secrets.toml", "of-something-else");
     let secrets = ["ann.key", "cluster/authority.toml", "cluster/nodes/east-1/secrets.toml"];
-    for (number, secret) in secrets.map(|path| cluster.ogv.at(path)).iter().enumerate() {
+    fs::copy(cluster.ogv.at(secrets[1]), cluster.ogv.at("authority.toml~")).unwrap();
+    let secrets = secrets.into_iter().chain(["authority.toml~"]);
+    for (number, secret) in secrets.map(|path| cluster.ogv.at(path)).enumerate() {
         let directory = format!("in{number}");
         let inside = format!("{directory}/{}", secret.file_name().unwrap().display());
         ann.write(&inside, fs::read(secret).unwrap());

@@ -82,7 +82,9 @@ fn a_clone_that_is_killed_goes_on_from_where_it_was() {
     eventually("a clone is killed inside the large file, with others done", || {
         fs::remove_dir_all(&copy.dir).ok();
         let mut running = cluster.ogv.command(&clone).spawn().unwrap();
-        while (size("large") == 0 || size(".ogv/cloning") < 1000) && running.try_wait().unwrap().is_none() {}
+        // The journal takes about 65 bytes a file.
+        while (size("large") == 0 || size(".ogv/cloning") < 10_000) && running.try_wait().unwrap().is_none() {
+        }
         running.kill().unwrap();
         running.wait().unwrap();
         (size("large") < 24 << 20).then_some(())

@@ -35,3 +35,9 @@ starts; that was not measured apart. The lock on that table was 24% of a profile
 On exFAT every file looks executable, so the first land there would have changed every file's mode. We saw that from `ls`, before
 running the product on it. A probe of `.ogv/lock` now tells, and the mode on record stands. Spellings are checked against directory
 listings, as `stat` finds a file under any case.
+
+## Flushing a checkout
+
+The index was durable and the files were not. After a loss of power an empty file would differ from its record, and the next land would take it
+for an edit. Git runs the same risk, but has `add` in between. So a clone, a sync and a move flush first. On a busy machine, three clones of
+150,000 small files took 2.1 to 2.3 s, against 0.8 to 1.3 s without; 100 files took about the same either way. No test cuts the power to a working copy.

@@ -19,6 +19,8 @@ use crate::index::{Tracked, seal, unseal};
 use crate::tree::{Tree, failed, split};
 
 pub const JOURNAL: &str = "cloning";
+/// A kill can cut a write short, and the files of a torn record are fetched again.
+const FILES_A_RECORD: usize = 32;
 
 /// The journal's first record. Each of the others lists some files that are written.
 #[derive(Serialize, Deserialize)]
@@ -47,7 +49,8 @@ impl Journal {
     }
 
     pub fn note(&mut self, done: &[(FileId, Hash)]) -> Result<()> {
-        self.0.write_all(&record(&done)).map_err(failed("write", ".ogv/cloning"))
+        let records = Vec::from_iter(done.chunks(FILES_A_RECORD).flat_map(|files| record(&files)));
+        self.0.write_all(&records).map_err(failed("write", ".ogv/cloning"))
     }
 
     pub fn read(home: &Home) -> Result<Option<Earlier>> {

@@ -107,7 +107,7 @@ pub fn working_copy(input: &[u8]) {
         (clone_sample(), [input, &crc32fast::hash(input).to_le_bytes()].concat());
     swap_root_record(&home.root, Some(&sealed));
     fs::write(home.root.join(".ogv/pending"), sealed).unwrap();
-    let mut copy = simulate(WorkingCopy::open(home, Duration::ZERO)).unwrap();
+    let mut copy = simulate(WorkingCopy::open(home, Duration::ZERO, || Ok(None))).unwrap();
     copy.unconfirmed().ok();
     copy.changes(&[]).ok();
 }

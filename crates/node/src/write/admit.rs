@@ -110,7 +110,7 @@ impl Node {
         let unknown = candidates.iter().flatten().flat_map(|it| &it.missing).filter(|id| !own.contains(id));
         let unknown: BTreeSet<OpId> = unknown.copied().collect();
         if !unknown.is_empty() {
-            let located = Box::pin(self.look_up(unknown.into_iter().collect())).await;
+            let located = Box::pin(self.look_up(unknown.into_iter().collect(), &Token::default())).await;
             candidates.iter_mut().flatten().for_each(|candidate| candidate.take_located(&located));
         }
         let outcomes =
@@ -157,11 +157,10 @@ impl Node {
         Ok(Candidate { signed, edits, key, needs, earlier, missing })
     }
 
-    /// What the index has of `ops`. A shard that cannot be reached leaves its operations missing.
-    async fn look_up(self: &Arc<Self>, ops: Vec<OpId>) -> BTreeMap<OpId, Located> {
+    /// What the index has of `ops`, at `token` or later. A shard that cannot be reached leaves its operations missing.
+    async fn look_up(self: &Arc<Self>, ops: Vec<OpId>, token: &Token) -> BTreeMap<OpId, Located> {
         self.vitals.look_ups.add(ops.len());
-        let located =
-            timeout(PARENTS_WAIT, self.locate(&ops, &Token::default(), false)).await.unwrap_or_default();
+        let located = timeout(PARENTS_WAIT, self.locate(&ops, token, false)).await.unwrap_or_default();
         ops.into_iter().zip(located).filter_map(|(op, found)| Some((op, found.ok()??))).collect()
     }
 
@@ -172,7 +171,7 @@ impl Node {
         own: &BTreeSet<OpId>,
     ) -> Result<Ack> {
         if !candidate.missing.is_empty() {
-            Box::pin(self.await_parents(&mut candidate, own)).await;
+            Box::pin(self.await_parents(live, &mut candidate, own)).await;
         }
         if !candidate.missing.is_empty() {
             return Err(candidate.refusal());
@@ -192,8 +191,14 @@ impl Node {
         Ok(Ack { op, receipt })
     }
 
-    /// A parent that comes to this node wakes its children at once. One that goes elsewhere is polled for.
-    async fn await_parents(self: &Arc<Self>, candidate: &mut Candidate, own: &BTreeSet<OpId>) {
+    /// A parent that comes to this node wakes its children at once. One that goes elsewhere is polled for, at
+    /// this view's cut: an index that has fallen behind would go on saying that it is not there.
+    async fn await_parents(
+        self: &Arc<Self>,
+        live: &LiveView,
+        candidate: &mut Candidate,
+        own: &BTreeSet<OpId>,
+    ) {
         let deadline = Instant::now() + PARENTS_WAIT;
         let mut pause =
             if candidate.missing.iter().all(|id| own.contains(id)) { LONGEST_PAUSE } else { FIRST_PAUSE };
@@ -206,7 +211,8 @@ impl Node {
                 return;
             }
             if timeout_at(next_poll, select_all(arrivals)).await.is_err() {
-                candidate.take_located(&self.look_up(candidate.missing.clone()).await);
+                let token = live.view.now().map(|now| now.token).unwrap_or_default();
+                candidate.take_located(&self.look_up(candidate.missing.clone(), &token).await);
                 pause = LONGEST_PAUSE.min(2 * pause);
                 next_poll = Instant::now() + pause;
             }

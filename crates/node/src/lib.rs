@@ -24,7 +24,7 @@ use rand::{Rng, SeedableRng};
 use crate::cluster::peers::Peers;
 use crate::cluster::status::Vitals;
 use crate::cluster::topology::Topology;
-use crate::feed::source::{Decoded, FEEDS};
+use crate::feed::source::{ALL_CUTTERS, Decoded, FEEDS};
 use crate::feed::standin::StandIn;
 use crate::requests::limiter::Limiter;
 use crate::requests::toll::Toll;
@@ -95,6 +95,7 @@ pub struct Node {
     decoded: Decoded,
     stand_in: StandIn,
     feeding: tokio::sync::Semaphore,
+    cutting: tokio::sync::Semaphore,
     staging: tokio::sync::Semaphore,
     checking_out: tokio::sync::Semaphore,
     views: Views,
@@ -139,6 +140,7 @@ impl Node {
             stand_in: Default::default(),
             staging: tokio::sync::Semaphore::new(write::admit::STAGING_BYTES),
             feeding: tokio::sync::Semaphore::new(FEEDS),
+            cutting: tokio::sync::Semaphore::new(ALL_CUTTERS),
             views: Views::default(),
             limiter: Arc::default(),
             toll: Default::default(),

@@ -29,6 +29,8 @@ pub const FEED_BYTES: usize = 4 << 20;
 pub const FEEDS: usize = 32;
 /// Threads that share the cutting of one feed, for a view that is catching up.
 const CUTTERS: usize = 3;
+/// And that do so for all views. More would gain nothing, and each thread keeps tens of megabytes.
+pub const ALL_CUTTERS: usize = 2 * CUTTERS;
 const BACKLOG_BYTES: usize = FEED_BYTES / 8;
 const DECODED_BYTES: usize = 4 << 20;
 
@@ -135,6 +137,7 @@ impl Node {
             // No other view wants the packs that one is catching up on.
             let cut =
                 move || packs.iter().map(|pack| Ok(slice(pack, &decode(pack)?))).collect::<Result<Vec<_>>>();
+            let _turn = self.cutting.acquire().await;
             if is_urgent { blocking(cut).await } else { background(cut).await }
         }));
         Ok(Fed { slices: try_join_all(cuts).await?.into_iter().flatten().collect(), more, is_backlog })

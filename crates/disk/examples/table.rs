@@ -168,5 +168,7 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     let mut times = Times::default();
     times.look_up(&*table, stored, 20_000, &mut random)?;
     times.print("with nothing in memory");
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));
     Ok(())
 }

@@ -82,6 +82,11 @@ impl Disk for RealDisk {
     }
 
     fn table(&self, name: &str) -> io::Result<Arc<dyn Table>> {
+        // The journal stays empty. Yet without one Fjall numbers commits from 0 again, and old rows hide new ones.
+        let files = self.list(name)?;
+        if !files.is_empty() && !files.iter().any(|file| file.ends_with(".jnl")) {
+            return Err(io::Error::new(ErrorKind::InvalidData, format!("{name} has lost its journal file")));
+        }
         Ok(Arc::new(RealTable::open(&self.prepare(name)?)?))
     }
 }
@@ -179,5 +184,14 @@ mod tests {
             assert_eq!(values(&*table), [value; 3]);
         }
         assert_eq!(begun.next_back().unwrap().unwrap(), (b"z".to_vec(), vec![0; 4]));
+    }
+
+    #[test]
+    fn a_table_that_lost_its_journal_is_damaged() {
+        let root = tempfile::tempdir().unwrap();
+        let open = || RealDisk::new(root.path()).unwrap().table("table");
+        put(&*open().unwrap(), 1);
+        fs::remove_file(root.path().join("table/0.jnl")).unwrap();
+        assert_eq!(open().err().unwrap().kind(), ErrorKind::InvalidData);
     }
 }

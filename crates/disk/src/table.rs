@@ -1,89 +1,84 @@
-//! A table in memory. Its file is a checkpoint and the commits since, each as one frame.
+//! A table on Fjall, an LSM tree.
 
-use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{Result, Write};
-use std::path::{Path, PathBuf};
+use std::io::{Error, Result};
+use std::path::Path;
 
-use parking_lot::{Mutex, RwLock};
+use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions};
+use lsm_tree::table::filter::standard_bloom;
+use lsm_tree::{SeqNo, Tree};
+use parking_lot::RwLock;
 
 use crate::{KeyRange, Row, Table};
 
-const ROWS_PER_LOCK: usize = 256;
+const CACHE_BYTES: u64 = 256 << 20;
+
+type Get = dyn Fn(&[u8]) -> Result<Option<Vec<u8>>> + Send + Sync;
+type Rows = Box<dyn DoubleEndedIterator<Item = Result<Row>>>;
 
 pub struct RealTable {
-    rows: RwLock<BTreeMap<Box<[u8]>, Box<[u8]>>>,
-    path: PathBuf,
-    /// The file, and its size after the last checkpoint.
-    file: Mutex<(File, u64)>,
+    committed: RwLock<Committed>,
+    rows: Keyspace,
+    database: Database,
 }
 
-fn frame<'a>(rows: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Vec<u8> {
-    let mut bytes = vec![0; 4];
-    for part in rows.flat_map(|(key, value)| [key, value]) {
-        bytes.extend((part.len() as u32).to_le_bytes());
-        bytes.extend_from_slice(part);
+/// The tree's files after the last commit. Reading through Fjall would take the lock on its list of files, under
+/// which each commit and compaction syncs and deletes some: look-ups, and so the applying of packs, would wait.
+/// The types of such lists have no public names.
+struct Committed {
+    get: Box<Get>,
+    range: Box<dyn Fn(KeyRange) -> Rows + Send + Sync>,
+}
+
+impl Committed {
+    /// No row is ever in the tree's memory, and none is ever deleted. So the newest file that has a key decides.
+    fn of(rows: &Keyspace) -> Committed {
+        let files = rows.tree.current_version();
+        let get = move |key: &[u8]| {
+            let hash = standard_bloom::Builder::get_hash(key);
+            let mut runs = files.iter_levels().flat_map(|level| level.iter());
+            let newest = runs.find_map(|run| run.get_for_key(key)?.get(key, SeqNo::MAX, hash).transpose());
+            Ok(newest.transpose().map_err(Error::other)?.map(|row| row.value.to_vec()))
+        };
+        let files = rows.tree.get_version_history_lock().latest_version();
+        let range = move |keys: KeyRange| -> Rows {
+            Box::new(Tree::create_internal_range(files.clone(), &keys, SeqNo::MAX, None).map(|row| {
+                row.map(|row| (row.key.user_key.to_vec(), row.value.to_vec())).map_err(Error::other)
+            }))
+        };
+        Committed { get: Box::new(get), range: Box::new(range) }
     }
-    let length = bytes.len() as u32 - 4;
-    bytes[..4].copy_from_slice(&length.to_le_bytes());
-    bytes
-}
-
-fn take<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let (length, rest) = bytes.split_first_chunk()?;
-    let (part, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-    *bytes = rest;
-    Some(part)
 }
 
 impl RealTable {
     pub fn open(path: &Path) -> Result<RealTable> {
-        let file = File::options().append(true).create(true).open(path)?;
-        let (bytes, mut rows) = (std::fs::read(path)?, Vec::new());
-        let mut rest = &bytes[..];
-        while let Some(mut frame) = take(&mut rest) {
-            rows.extend(std::iter::from_fn(|| Some((take(&mut frame)?.into(), take(&mut frame)?.into()))));
-        }
-        let size = (bytes.len() - rest.len()) as u64;
-        file.set_len(size)?;
-        Ok(RealTable {
-            rows: RwLock::new(rows.into_iter().collect()),
-            path: path.into(),
-            file: Mutex::new((file, size)),
-        })
+        let builder = Database::builder(path).cache_size(CACHE_BYTES).worker_threads(1);
+        let database = builder.open().map_err(Error::other)?;
+        let rows = database.keyspace("rows", KeyspaceCreateOptions::default).map_err(Error::other)?;
+        Ok(RealTable { committed: RwLock::new(Committed::of(&rows)), rows, database })
     }
 }
 
 impl Table for RealTable {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        Ok(self.rows.read().get(key).map(|value| value.to_vec()))
+        (self.committed.read().get)(key)
     }
 
     fn range(&self, keys: KeyRange) -> Box<dyn DoubleEndedIterator<Item = Result<Row>> + '_> {
-        let (keys, rows) =
-            ((keys.0.as_ref().map(Vec::as_slice), keys.1.as_ref().map(Vec::as_slice)), self.rows.read());
-        let found = rows.range::<[u8], _>(keys).map(|(key, value)| Ok((key.to_vec(), value.to_vec())));
-        Box::new(Vec::from_iter(found).into_iter())
+        (self.committed.read().range)(keys)
     }
 
+    /// Sorted rows go straight into a new file of the tree, past its journal and its table in memory.
     fn commit(&self, rows: &mut dyn Iterator<Item = (&[u8], &[u8])>) -> Result<()> {
-        let (rows, (file, checkpointed)) = (Vec::from_iter(rows), &mut *self.file.lock());
-        file.write_all(&frame(rows.iter().copied()))?;
-        file.sync_data()?;
-        for some in rows.chunks(ROWS_PER_LOCK) {
-            let mut all = self.rows.write();
-            all.extend(some.iter().map(|&(key, value)| (key.into(), value.into())));
-            parking_lot::RwLockWriteGuard::unlock_fair(all);
+        let mut ingestion = self.rows.start_ingestion().map_err(Error::other)?;
+        for (key, value) in rows {
+            ingestion.write(key, value).map_err(Error::other)?;
         }
-        if file.metadata()?.len() > 2 * *checkpointed {
-            let bytes = frame(self.rows.read().iter().map(|(key, value)| (&key[..], &value[..])));
-            let draft = self.path.with_added_extension("draft");
-            (*file, *checkpointed) = (File::create(&draft)?, bytes.len() as u64);
-            file.write_all(&bytes)?;
-            file.sync_all()?;
-            std::fs::rename(draft, &self.path)?;
-            File::open(self.path.parent().unwrap_or(&self.path))?.sync_all()?;
-        }
-        Ok(())
+        ingestion.finish().map_err(Error::other)?;
+        let newer = Committed::of(&self.rows);
+        let older = std::mem::replace(&mut *self.committed.write(), newer);
+        drop(older);
+        // Fjall would keep the files that a compaction has replaced until the next one ends.
+        let mut versions = self.rows.tree.get_version_history_lock();
+        versions.maintenance(self.rows.path(), self.database.visible_seqno()).map_err(Error::other)
     }
 }

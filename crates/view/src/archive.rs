@@ -92,6 +92,7 @@ impl Archive for LogArchive<'_> {
     }
 
     fn patch(&self, locator: u64) -> Result<Patch> {
-        self.view.patch(&self.view.log.read::<Link>(locator)?.body)
+        let link = self.view.recent.get(locator).map_or_else(|| self.view.log.read::<Link>(locator), Ok)?;
+        self.view.patch_of(self.id.file, &link)
     }
 }

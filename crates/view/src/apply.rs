@@ -1,6 +1,6 @@
 //! Moving the view to a larger cut.
 
-use ogv_core::{FileId, PatchParts, Result, TrackKind};
+use ogv_core::{FileId, Result, TrackKind};
 
 use crate::chain::{Incoming, Stored};
 use crate::feed::{Item, TrackPatch};
@@ -35,15 +35,6 @@ impl View {
 
     fn apply_item(&self, state: &mut State, pack: Placed, item: Item) -> Result<()> {
         match item {
-            Item::Patch(TrackPatch { file, track, body: logged, plain: Some(body), .. })
-                if logged.0.is_empty() =>
-            {
-                let op = PatchParts::split(&self.expand_patch(&body.0)?)?.op;
-                // About its size compressed, so that checkpoints come as often.
-                let bytes = body.0.len() * 11 / 20;
-                let incoming = Incoming { bytes, body: Stored::Elsewhere(op), plain: Some(body) };
-                self.add_patch(&mut state.files, pack, (file, track), incoming, None)?;
-            }
             Item::Patch(TrackPatch { file, track, body, foreseen, plain, .. }) => {
                 let incoming = Incoming { bytes: body.0.len(), body: Stored::Here(body), plain };
                 self.add_patch(&mut state.files, pack, (file, track), incoming, foreseen)?;

@@ -92,7 +92,6 @@ impl Archive for LogArchive<'_> {
     }
 
     fn patch(&self, locator: u64) -> Result<Patch> {
-        let link = self.view.recent.get(locator).map_or_else(|| self.view.log.read::<Link>(locator), Ok)?;
-        self.view.patch_of(self.id.file, &link)
+        self.view.patch(&self.view.log.read::<Link>(locator)?.body)
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use ogv_core::{FileId, OpId, Patch, Position, Result, Signed, TrackKind, fail};
+use ogv_core::{FileId, Patch, Position, Result, TrackKind};
 use ogv_reduce::{Recent, Track};
 use serde::{Deserialize, Serialize};
 
@@ -54,8 +54,6 @@ pub enum Stored {
     Here(PatchBytes),
     /// A staged patch was logged when it came, at this offset.
     Parked(u64),
-    /// Only the stores have this operation's patch.
-    Elsewhere(OpId),
 }
 
 /// A patch that is about to be linked.
@@ -149,38 +147,7 @@ impl View {
         match body {
             Stored::Here(bytes) => self.decode_patch(bytes),
             Stored::Parked(offset) => self.decode_patch(&self.log.read(*offset)?),
-            Stored::Elsewhere(_) => unreachable!("names are kept here"),
         }
-    }
-
-    /// The patches of some links of `file`. Those that only the stores have are fetched together.
-    pub(crate) fn patches<'a>(
-        &self,
-        file: FileId,
-        links: impl Iterator<Item = &'a Link> + Clone,
-    ) -> Result<Vec<Patch>> {
-        let wanted = Vec::from_iter(links.clone().filter_map(|link| match link.body {
-            Stored::Elsewhere(op) => Some((op, link.position)),
-            _ => None,
-        }));
-        let mut fetched = match self.fetch.get() {
-            _ if wanted.is_empty() => Vec::new().into_iter(),
-            Some(fetch) => fetch(&wanted)?.into_iter(),
-            None => fail!(Unavailable, "this view has no stores to ask"),
-        };
-        let patch = |link: &Link| match link.body {
-            Stored::Elsewhere(_) => {
-                let signed = Signed::decode(fetched.next().expect("each was fetched"))?;
-                let patch = signed.patches_where(|other, _| other == file).remove(&file);
-                patch.map_or_else(|| fail!(Corrupt, "an operation lacks its patch"), Ok)
-            }
-            _ => self.patch(&link.body),
-        };
-        links.map(patch).collect()
-    }
-
-    pub(crate) fn patch_of(&self, file: FileId, link: &Link) -> Result<Patch> {
-        Ok(self.patches(file, [link].into_iter())?.remove(0))
     }
 
     pub(crate) fn decode_patch(&self, bytes: &PatchBytes) -> Result<Patch> {
@@ -284,7 +251,7 @@ impl View {
         let links = links.collect::<Result<Vec<_>>>()?;
         // Rival chains that arrive interleaved swap places once a batch, and not once a patch.
         for batch in links.rchunks(PATCHES_PER_BATCH) {
-            let patches = self.patches(reduced.id.file, batch.iter().map(|(_, link)| link))?;
+            let patches = batch.iter().map(|(_, link)| self.patch(&link.body)).collect::<Result<Vec<_>>>()?;
             let oldest_first = patches.iter().zip(batch).rev().map(|(patch, (offset, link))| {
                 (patch, self.config.receipts.issue(patch.op, link.position), *offset)
             });

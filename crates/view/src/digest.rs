@@ -138,7 +138,7 @@ impl View {
             let (_, link) = link?;
             if moment.cut.contains(link.position) {
                 // A content patch holds the operation's name edits on this file too, so it replaces the name patch.
-                let patch = self.patch_of(content.0.file, &link)?;
+                let patch = self.patch(&link.body)?;
                 bytes += replay_bytes(&patch);
                 patches.insert(patch.op, patch);
             }

@@ -6,7 +6,6 @@ use std::collections::BinaryHeap;
 use ogv_core::api::Target;
 use ogv_core::{OpId, Position, Result};
 
-use crate::chain::Stored;
 use crate::timeline::Placed;
 use crate::{Moment, View};
 
@@ -28,11 +27,7 @@ impl View {
                 }
                 if moment.cut.contains(link.position) {
                     let pack = Placed { height: link.height, position: link.position };
-                    let op = match link.body {
-                        Stored::Elsewhere(op) => op,
-                        _ => self.patch(&link.body)?.op,
-                    };
-                    last.push(Reverse((pack, offset, op)));
+                    last.push(Reverse((pack, offset, self.patch(&link.body)?.op)));
                 }
                 if last.len() > count {
                     last.pop();

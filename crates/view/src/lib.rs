@@ -56,7 +56,7 @@ use crate::rows::{Key, Rows};
 use crate::timeline::Timeline;
 
 /// A view in another format is rebuilt from the stores.
-pub const FORMAT: (u32, u32) = (99, ogv_reduce::CHECKPOINT_FORMAT);
+pub const FORMAT: (u32, u32) = (5, ogv_reduce::CHECKPOINT_FORMAT);
 
 /// A commit collects this many rows before it lets packs be applied.
 const ROWS_PER_LOCK: usize = 256;
@@ -73,12 +73,7 @@ pub struct Config {
     pub checkpoint_patches: u32,
 }
 
-/// Gets these operations from the stores, and blocks until it has all of them.
-pub type Fetch =
-    Box<dyn Fn(&[(ogv_core::OpId, ogv_core::Position)]) -> Result<Vec<bytes::Bytes>> + Send + Sync>;
-
 pub struct View {
-    pub fetch: std::sync::OnceLock<Fetch>,
     config: Config,
     log: Log,
     recent: recent::RecentLinks,
@@ -141,7 +136,6 @@ impl View {
             squeezer.add_dictionary(index, &log.read::<bytes::Bytes>(offset)?);
         }
         Ok(View {
-            fetch: Default::default(),
             log,
             squeezer,
             authors: authors::Authors::load(&rows)?,

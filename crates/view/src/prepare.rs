@@ -1,7 +1,7 @@
 //! Makes patches ready for the log before the view is locked: sheds the parents that they do not need, and
 //! compresses them. Whatever must be read from the disk for that holds up no reader.
 
-use ogv_core::{EditId, FileId, OpId, PatchParts, Result, TrackKind};
+use ogv_core::{EditId, FileId, OpId, Result, TrackKind};
 use rustc_hash::FxHashSet;
 
 use crate::feed::{Item, PatchBytes, TrackPatch};
@@ -38,13 +38,6 @@ impl View {
             _ => None,
         };
         let deepest = deepest.filter(|_| narrows);
-        // A creation, which has no parents, stays here: its operation may be a megabyte of an import.
-        let is_edit = PatchParts::split(&self.expand_patch(&patch.body.0)?)?.hashes.len() > 32;
-        if patch.track == TrackKind::Content && !is_staged && is_edit {
-            patch.plain = Some(self.narrowed(&patch.body, deepest)?);
-            patch.body.0.clear();
-            return Ok(());
-        }
         if let Some(ahead) = patch.ahead.take().filter(|ahead| ahead.deepest == deepest) {
             patch.body = ahead.body;
             return Ok(());

@@ -189,7 +189,7 @@ impl View {
         if chain.is_single()
             && let Some((_, link)) = self.links(chain.tail, 0).next().transpose()?
             && moment.cut.contains(link.position)
-            && let Some((_, Edit::Create { content, .. })) = self.patch_of(file, &link)?.edits.pop()
+            && let Some((_, Edit::Create { content, .. })) = self.patch(&link.body)?.edits.pop()
         {
             return Ok(match content {
                 Some(Piece::Text(text)) => Content::Text(text),

@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 use crate::chain::Link;
 
 /// Enough for the time between two rounds of settling.
-const MOST_BYTES: u64 = 16 << 20;
+const MOST_BYTES: u64 = 1 << 20;
 
 pub struct RecentLinks {
     room: usize,

@@ -117,19 +117,6 @@ impl Node {
         Ok(fetched.into_iter().zip(receipts).map(|(op, receipt)| Stored { op, receipt }).collect())
     }
 
-    pub(crate) async fn fetch_all(self: &Arc<Self>, wanted: &[(OpId, Position)]) -> Result<Vec<Bytes>> {
-        let place =
-            |&(op, position): &(OpId, Position)| (op, Located { position, standing: Standing::Unpublished });
-        let ((ops, located), mut fetched): ((Vec<_>, Vec<_>), _) =
-            (wanted.iter().map(place).unzip(), Vec::new());
-        while fetched.len() < ops.len() {
-            let done = fetched.len();
-            fetched
-                .extend(self.ask_stores(&ops[done..], &located[done..], PeerCall::Fetch, Bytes::len).await?);
-        }
-        Ok(fetched)
-    }
-
     pub(crate) async fn fetch_here(self: &Arc<Self>, wanted: Vec<(OpId, Position)>) -> Result<Vec<Bytes>> {
         self.each_stored(wanted, |signed, _| signed.bytes.clone(), Bytes::len).await
     }

@@ -181,13 +181,6 @@ impl Node {
 
     /// Returns why the view failed, once its last reader has let go of it.
     async fn serve_view(self: &Arc<Self>, view: View) -> Error {
-        let (node, runtime) = (Arc::downgrade(self), tokio::runtime::Handle::current());
-        view.fetch.get_or_init(|| {
-            Box::new(move |wanted| {
-                let Some(node) = node.upgrade() else { fail!(Unavailable, "this node is stopping") };
-                tokio::task::block_in_place(|| runtime.block_on(node.fetch_all(wanted)))
-            })
-        });
         let listed = Listed(&self.views, Arc::new(LiveView::new(view, self.tuning.ahead_bytes)));
         let view = Arc::downgrade(&listed.1.view);
         self.views.0.write().push(listed.1.clone());

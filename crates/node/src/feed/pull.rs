@@ -78,7 +78,7 @@ impl Node {
                     self.ask_feeder(if more_waits { Lane::Bulk } else { Lane::Usual }, to, group, &call);
                 async move { Ok((to, fed.await?)) }
             });
-            let Ok((holder, Fed { slices, more, is_backlog })) = answer.await else {
+            let Ok((holder, Fed { slices, more, is_backlog, lags })) = answer.await else {
                 is_behind = false;
                 live.relay.miss(group);
                 sleep(RETRY).await;
@@ -89,8 +89,9 @@ impl Node {
                 detour.is_drained = has_room && !more;
                 detour.empty =
                     if detour.is_drained && slices.is_empty() { detour.empty.saturating_add(1) } else { 0 };
-                if holder != route[0] {
-                    detour.to = Some((holder, Instant::now()));
+                let next = if lags { route.iter().find(|&&other| other != holder) } else { None };
+                if let Some(&to) = next.or((holder != route[0]).then_some(&holder)) {
+                    detour.to = Some((to, Instant::now()));
                 }
             }
             live.receive(slices, is_backlog);

@@ -23,6 +23,8 @@ use crate::{Node, sized};
 pub const FEED_WAIT: Duration = Duration::from_millis(100);
 /// Or after this long, if the group has had nothing for a while.
 pub const IDLE_WAIT: Duration = Duration::from_secs(1);
+/// Or this long, if the view is better off at another store.
+const LAGGING_WAIT: Duration = Duration::from_millis(10);
 /// Of packs, before they are cut down.
 pub const FEED_BYTES: usize = 4 << 20;
 /// How many feeds are read and cut at once, which bounds their memory however many views catch up.
@@ -32,6 +34,8 @@ const CUTTERS: usize = 3;
 /// And that do so for all views. More would gain nothing, and each thread keeps tens of megabytes.
 pub const ALL_CUTTERS: usize = 2 * CUTTERS;
 const BACKLOG_BYTES: usize = FEED_BYTES / 8;
+/// A store that lacks so many of the packs that a view has of one stream is catching up.
+const LAG_PACKS: u64 = 16;
 const DECODED_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -68,6 +72,8 @@ pub struct Fed {
     pub more: bool,
     /// And it sent much. A read also stops short where the packs in memory end.
     pub is_backlog: bool,
+    /// The view has much that this store lacks, so another holder will have the next packs sooner.
+    pub lags: bool,
 }
 
 /// The packs decoded last, as each of the region's views asks for the same ones.
@@ -120,7 +126,7 @@ impl Node {
                 true => (Box::pin(self.borrow(&request)).await?, self.feeding.acquire().await.ok()),
                 false => self.whole_packs(&request).await?,
             };
-        let shards = request.shards;
+        let (shards, lags) = (request.shards, self.lags(&request, &topology));
         let slice =
             move |pack: &Pack, ops: &[Signed]| Slice::new(pack.position, pack.rests_on.clone(), ops, shards);
         let bytes = packs.iter().map(|pack| bytes_of(pack)).sum();
@@ -128,7 +134,7 @@ impl Node {
         if !is_backlog {
             let node = self.clone();
             let cut = move || packs.iter().map(|pack| Ok(slice(pack, &node.decoded.of(pack)?))).collect();
-            return Ok(Fed { slices: sized::<Result<_>>(bytes, cut).await?, more, is_backlog });
+            return Ok(Fed { slices: sized::<Result<_>>(bytes, cut).await?, more, is_backlog, lags });
         }
         // A node that is behind too has no clients to yield to.
         let is_urgent = self.views.newest().is_some_and(|live| live.has_backlog());
@@ -140,7 +146,14 @@ impl Node {
             let _turn = self.cutting.acquire().await;
             if is_urgent { blocking(cut).await } else { background(cut).await }
         }));
-        Ok(Fed { slices: try_join_all(cuts).await?.into_iter().flatten().collect(), more, is_backlog })
+        Ok(Fed { slices: try_join_all(cuts).await?.into_iter().flatten().collect(), more, is_backlog, lags })
+    }
+
+    fn lags(&self, request: &FeedRequest, topology: &Topology) -> bool {
+        let own = self.store.frontier();
+        request.group < topology.layout().groups.len()
+            && topology.holding(request.group).contains(&self.id)
+            && request.after.iter().any(|last| last.number >= own.get(last.stream) + LAG_PACKS)
     }
 
     /// Waits a while for the packs that `request` asks for, and reads them from this node's store.
@@ -168,7 +181,12 @@ impl Node {
         };
         // Authors in this region are waiting to read their own packs back. The others' can ride along.
         let (asked, is_own) = (Instant::now(), |last: &Position| topology.is_near(last.stream.writer()));
-        if timeout(if request.is_idle { IDLE_WAIT } else { FEED_WAIT }, until(&|_| true)).await.is_ok() {
+        let wait = match () {
+            () if self.lags(request, &topology) => LAGGING_WAIT,
+            () if request.is_idle => IDLE_WAIT,
+            () => FEED_WAIT,
+        };
+        if timeout(wait, until(&|_| true)).await.is_ok() {
             tokio::select! {
                 biased;
                 () = until(&is_own) => {}

@@ -140,8 +140,10 @@ impl LiveView {
                 let view = self.view.clone();
                 blocking(move || view.learn()).await;
             }
-            if Instant::now() >= due && self.view.is_changed() {
-                self.view.commit().await?;
+            if Instant::now() >= due {
+                if self.view.is_changed() {
+                    self.view.commit().await?;
+                }
                 due = Instant::now() + interval;
             } else if self.view.log_bytes() > synced + (1 << 20) {
                 synced = self.view.log_bytes();

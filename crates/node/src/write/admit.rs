@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, select_all};
+use futures::future::{OptionFuture, join_all, select_all};
 use ogv_core::api::{Ack, Reply, Response, Submission};
 use ogv_core::{
     Body, Code, Cut, Error, OpId, Position, PublicKey, Purpose, Receipt, Result, Signed, Token, fail, limits,
@@ -157,10 +157,16 @@ impl Node {
         Ok(Candidate { signed, edits, key, needs, earlier, missing })
     }
 
-    /// What the index has of `ops`, at `token` or later. A shard that cannot be reached leaves its operations missing.
+    /// What the index has of `ops`, at `token` or later. A shard that cannot be reached leaves its operations missing,
+    /// and a lone one that meanwhile comes to this node is not waited for.
     async fn look_up(self: &Arc<Self>, ops: Vec<OpId>, token: &Token) -> BTreeMap<OpId, Located> {
         self.vitals.look_ups.add(ops.len());
-        let located = timeout(PARENTS_WAIT, self.locate(&ops, token, false)).await.unwrap_or_default();
+        let arrival = if let [only] = ops[..] { Some(self.packer.arrival(only)) } else { None };
+        let located = tokio::select! {
+            biased;
+            Some(_) = OptionFuture::from(arrival) => Vec::new(),
+            located = timeout(PARENTS_WAIT, self.locate(&ops, token, false)) => located.unwrap_or_default(),
+        };
         ops.into_iter().zip(located).filter_map(|(op, found)| Some((op, found.ok()??))).collect()
     }
 

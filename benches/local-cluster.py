@@ -29,7 +29,7 @@ STAGES = {
     "checkouts": "checkout|gather::",
     "upkeep": "ogv_view::(settle|commit|digest|.*::learn)|fjall|lsm_tree|audit",
     "reduce": "ogv_view::cache::.*catch_up|ogv_view::chain::.*::(update|reduce)",
-    "apply": "ogv_view::(apply|prepare)|keep_applying|squeeze_sent",
+    "apply": "ogv_view::(apply|prepare|ahead)|keep_applying",
     "read": "ogv_view::read|ogv_node::read|ogv_reduce",
     "feed": "ogv_node::feed",
     "admit": "ogv_node::write::admit|Signed::decode",

@@ -45,7 +45,7 @@ impl Default for Options {
     }
 }
 
-/// One connection to each node that is used, however many keys use it. Clones share everything.
+/// A connection or two to each node that is used, however many keys use it. Clones share everything.
 #[derive(Clone)]
 pub struct Cluster(pub(crate) Arc<Shared>);
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ogv_core::api::{Approach, Frame, Request, Response};
+use ogv_core::api::{Approach, Call, Frame, Request, Response};
 use ogv_core::{PublicKey, Purpose, Result, SecretKey, codec};
 use ogv_net::{Link, Rpc};
 use parking_lot::Mutex;
@@ -15,9 +15,14 @@ use tokio::time::Instant;
 use crate::liveness::Liveness;
 use crate::reply;
 
+const BULK_FILES: usize = 16;
+const BULK_BYTES: usize = 256 << 10;
+
 pub(crate) struct Peer {
     pub(crate) link: Link,
     slots: Mutex<Option<Slots>>,
+    /// Where several keys share the connection, megabytes travel on a second, so that no small call waits behind them.
+    bulk: (Link, Mutex<Option<Slots>>),
     /// Kept apart from writes, because a node with a stalled disk or group still answers reads.
     pub(crate) reads: Liveness,
     pub(crate) writes: Liveness,
@@ -34,7 +39,7 @@ struct Slots {
 impl Peer {
     pub(crate) fn new(link: Link) -> Arc<Self> {
         let (slots, reads, writes, toll) = Default::default();
-        Arc::new(Self { link, slots, reads, writes, toll })
+        Arc::new(Self { bulk: (link.twin(), Mutex::default()), link, slots, reads, writes, toll })
     }
 
     /// Unless it is older than `age`.
@@ -53,17 +58,30 @@ impl Peer {
         request: &Request,
         spacing: Duration,
     ) -> Result<Response> {
-        let rpc = self.link.rpc().await?;
-        let slot = *self.slot(&rpc, key.public()).get_or_try_init(|| prove(&rpc, key)).await?;
+        let is_shared = || self.slots.lock().as_ref().is_some_and(|slots| slots.by_key.len() > 1);
+        let (link, slots) = match is_bulky(&request.call) && is_shared() {
+            true => (&self.bulk.0, &self.bulk.1),
+            false => (&self.link, &self.slots),
+        };
+        let rpc = link.rpc().await?;
+        let slot = *slot_of(slots, &rpc, key.public()).get_or_try_init(|| prove(&rpc, key)).await?;
         codec::decode(&rpc.call_spaced(request_frame(slot, approach, request), spacing).await?)?
     }
+}
 
-    fn slot(&self, rpc: &Rpc, key: PublicKey) -> Arc<OnceCell<u32>> {
-        let mut slots = self.slots.lock();
-        slots.take_if(|slots| !slots.rpc.same_connection(rpc));
-        let slots = slots.get_or_insert_with(|| Slots { rpc: rpc.clone(), by_key: FxHashMap::default() });
-        slots.by_key.entry(key).or_default().clone()
+fn is_bulky(call: &Call) -> bool {
+    match call {
+        Call::Contents { files } => files.len() >= BULK_FILES,
+        Call::Submit(ops) => ops.iter().map(|it| it.op.len()).sum::<usize>() >= BULK_BYTES,
+        _ => false,
     }
+}
+
+fn slot_of(slots: &Mutex<Option<Slots>>, rpc: &Rpc, key: PublicKey) -> Arc<OnceCell<u32>> {
+    let mut slots = slots.lock();
+    slots.take_if(|slots| !slots.rpc.same_connection(rpc));
+    let slots = slots.get_or_insert_with(|| Slots { rpc: rpc.clone(), by_key: FxHashMap::default() });
+    slots.by_key.entry(key).or_default().clone()
 }
 
 async fn prove(rpc: &Rpc, key: &SecretKey) -> Result<u32> {
@@ -80,7 +98,7 @@ fn request_frame(slot: u32, approach: Approach, request: &Request) -> Bytes {
 
 #[test]
 fn a_borrowed_request_is_encoded_as_its_frame() {
-    let request = Request { token: Default::default(), exact: true, call: ogv_core::api::Call::Cut };
+    let request = Request { token: Default::default(), exact: true, call: Call::Cut };
     let approach = Approach { waited_ms: 1000, has_choice: true };
     assert_eq!(
         request_frame(300, approach, &request),

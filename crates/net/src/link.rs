@@ -68,6 +68,11 @@ impl Link {
         }
     }
 
+    /// Another link to the same address, with a connection of its own.
+    pub fn twin(&self) -> Self {
+        Self::new(self.shared.network.clone(), self.address())
+    }
+
     pub fn address(&self) -> &str {
         &self.shared.address
     }

@@ -29,6 +29,7 @@ struct Script {
     admin: Author,
     moods: Arc<Mutex<[Mood; 6]>>,
     heard: Arc<Mutex<Vec<(usize, Call)>>>,
+    dialled: Arc<Mutex<Vec<usize>>>,
 }
 
 impl Script {
@@ -42,6 +43,7 @@ impl Script {
             admin: Author { id: genesis.id, grant, sponsor: None, revoked: false },
             moods: Arc::new(Mutex::new([Mood::Well; 6])),
             heard: Arc::default(),
+            dialled: Arc::default(),
         };
         let options = Options { seed: 1, clock: Arc::new(|| 5), ..Options::default() };
         let client = Client::connect(Arc::new(script.clone()), &["1".into()], key, options).await.unwrap();
@@ -86,6 +88,7 @@ impl Script {
 impl Network for Script {
     fn connect(&self, address: &str) -> BoxFuture<'static, Result<Connection>> {
         let (script, node, (near, far)) = (self.clone(), address.parse().unwrap(), Connection::pair([0; 32]));
+        self.dialled.lock().push(node);
         tokio::spawn(serve(far, move |frame| {
             let script = script.clone();
             async move { codec::encode(&script.answer(node, codec::decode(&frame).unwrap()).await).into() }
@@ -113,6 +116,21 @@ async fn a_read_goes_straight_to_its_shard_in_the_clients_region() {
     client.in_region("r2").unwrap().call(read_in(255)).await.unwrap();
     client.on_node(NodeId(0)).call(read_in(255)).await.unwrap();
     assert_eq!(script.asked(), [1, 4, 5, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_checkout_gets_a_connection_of_its_own_only_where_keys_share_one() {
+    let (script, client) = Script::start().await;
+    let checkout = || Call::Contents { files: vec![FileId::default(); 100] };
+    client.call(checkout()).await.unwrap();
+    let other = client.cluster().client_for(SecretKey::from_seed([2; 32]), OpId::default());
+    other.call(read_in(0)).await.unwrap();
+    assert_eq!(*script.dialled.lock(), [1]);
+
+    for each in [&client, &other] {
+        each.call(checkout()).await.unwrap();
+    }
+    assert_eq!(*script.dialled.lock(), [1, 1]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -24,19 +24,7 @@ would be garbage in any other design, are what makes a read at an old cut cheap.
 We meant to reduce a file only when somebody reads it, which spares two regions in three. Listing conflicts needs every
 changed file reduced, though, so a background task settles them within about 100 ms.
 
-## The table on a B-tree
-
-`bb83960` puts the table on redb with the same cache, and `cff0308` reverts it. Three local nodes of four threads took 5,000 operations a second for 12 s, in turns,
-on a busy machine (load 46 to 74).
-
-| | Server CPU an operation, µs | p99, ms | Disk an operation, bytes |
-|---|---|---|---|
-| fjall | 826; 1,037; 1,063 | 97; 26; 20 | 1,804; 1,874; 1,875 |
-| redb | 1,019; 1,074; 1,164 | 45; 22; 22 | 1,850; 1,892; 1,877 |
-
-redb took more CPU in each pair, and the p99 follows the machine's load. A table this small does not test the estimate of a page written for each insert. Three runs
-towards 900,000 operations on idle cores were meant to. fjall finished each; redb was still in a restart at the 110 s limit each time, and its figures were lost.
-We do not know why, and a restart of redb at 8,500 operations worked. fjall stays, on this thin evidence.
+The table was also built [on a B-tree and in memory](the-views-table.md), and the log [without its text](old-text.md).
 
 ## What failed
 
@@ -72,12 +60,32 @@ Shedding parents is safe only if the patch names the track's deepest edit, for t
 that edit's id beside each chain. Two concurrent edits lose it, and a background task that put it back could race with the next patch and give a
 wrong depth. So the view asks the cached track, and sheds nothing if that is absent or behind. A view that is being rebuilt therefore sheds less.
 
-Two options were weighed and not built:
+Compressing the log in blocks of 16 KB was weighed and not built. It has the best ratio and costs least to write. But a read at a past cut visits some
+40 scattered patches, and would decompress a block for each.
 
-- **Compressing the log in blocks of 16 KB** has the best ratio and costs least to write. But a read at a past cut visits some 40 scattered patches,
-  and would decompress a block for each.
-- **Fetching old text from the stores** is what the goal of 1 KB needs, as a store alone takes 585 bytes. Reduction is synchronous, and would have
-  to stop, fetch and start again, once for each patch of a chain. Checkouts at past cuts would then read 40 packs a file on other machines.
+## Trimming further
+
+`crates/view/examples/from_bundle.rs` feeds one view from a bundle, so its log has the same bytes in every run. The bundle had 396,000 operations of
+`ogv bench --files 10000 --rate 3000 --seconds 130 --seed 5`. The log took 1,054 bytes an operation:
+
+| Ids in patches | Text and edits | Links | Checkpoints | Records out of memory | Tallies for the frontier |
+|---|---|---|---|---|---|
+| 305 | 380 | 45 | 158 | 117 | 48 |
+
+| Change | Log, bytes an operation | Verdict |
+|---|---|---|
+| Ids stay out of the compressor, and the author is a number | 986 | **Kept.** Applying and settling took 32 to 33 µs, against 30 to 35. |
+| And level 3 | 974 | About a tenth more time |
+| And a dictionary of 48 KiB | 990 | No gain |
+| And parents shed from every patch, not only from those of several files | 956 | Another decoding and encoding of each patch in each region, for 2% of the disk |
+| And records keyed by number, not by hash | 978 | A parent could then spell a record's key, and only admission would stand in the way |
+| And that, with less dead text in checkpoints | 967 | 1%, for more reads in a rewind |
+| And that, with 32 or 48 patches at least between checkpoints, not 24 | 934; 892 | A cold file takes 130 or 150 µs, against 110. That is what a restart pays. |
+
+Three local nodes went from 1,685 and 1,651 bytes an operation to 1,619 and 1,590, on seeds 5 and 6, at 3,000 a second for 60 s. Other such runs gave up to 1,900 either way:
+a node's size on disk may be a second old, so `ogv bench` can count a quick import as growth.
+
+What is left is mostly hashes and text that do not compress. By the formats, a stored operation has about 300 bytes of ids and signature and 260 of text, of its 585, so the pack logs were left alone.
 
 ## Holding the whole tree in memory
 

@@ -17,6 +17,11 @@ pub struct Part {
 impl Part {
     pub const WHOLE: Part = Part { number: 1, of: 1 };
 
+    /// Its place, counted from 0, and how many there are.
+    pub fn place(self) -> (u32, u32) {
+        (self.number - 1, self.of)
+    }
+
     /// Every share of the same split.
     pub fn siblings(self) -> impl Iterator<Item = Part> {
         (1..=self.of).map(move |number| Part { number, ..self })

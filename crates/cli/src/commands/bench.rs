@@ -10,6 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context as _, Result, bail};
 use ogv_bench::{Backlog, Questions, Summary, Timing, Watcher};
 use ogv_bench::{Bench, Beside, Count, Event, Figures, Options, Percentiles, Record, Shape, Share};
+use ogv_bundle::Part;
 use serde_json::json;
 
 use crate::context::Context;
@@ -25,7 +26,7 @@ Examples:
   ogv bench                                      Find the highest rate that holds
   ogv bench --rate 5000 --seconds 30 --json
   ogv bench --rate 3000 --hot-agents 300 --hot-rate 1000
-  ogv bench --rate 30000 --region east --part 0/5 --start-at 1800000000 --report east-0.jsonl
+  ogv bench --rate 30000 --region east --part 1/5 --start-at 1800000000 --report east-1.jsonl
   ogv bench --merge *.jsonl --round-trips 60,100,150 --window 600..660")]
 pub struct Args {
     /// Operations due each second, over all parts [default: the highest that holds]
@@ -70,9 +71,9 @@ pub struct Args {
     /// Give times beyond each region's nearest round trip, from those between regions 1-2, 1-3, 2-3 and so on
     #[arg(long, value_delimiter = ',', value_name = "MS,...")]
     round_trips: Vec<u32>,
-    /// Run only this part of the clients, counted from 0
-    #[arg(long, value_name = "I/N", value_parser = part, default_value = "0/1", help_heading = SPLIT)]
-    part: (u32, u32),
+    /// Run only this part of the clients, counted from 1
+    #[arg(long, value_name = "I/N", default_value = "1/1", help_heading = SPLIT)]
+    part: Part,
     /// Run only the clients of this region; --part then divides those
     #[arg(long, value_name = "NAME", help_heading = SPLIT)]
     region: Option<String>,
@@ -91,13 +92,6 @@ pub struct Args {
 }
 
 const SPLIT: &str = "Over several machines";
-
-fn part(text: &str) -> Result<(u32, u32)> {
-    match text.split_once('/').map(|(part, parts)| (part.parse(), parts.parse())) {
-        Some((Ok(part), Ok(parts))) if part < parts => Ok((part, parts)),
-        _ => bail!("write a part as I/N, with I from 0 to N - 1"),
-    }
-}
 
 fn window(text: &str) -> Result<Range<u32>> {
     match text.split_once("..").map(|(from, to)| (from.parse(), to.parse())) {
@@ -127,7 +121,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         beside,
         beside_files,
     };
-    let share = Share { region: args.region, part: args.part.0, parts: args.part.1 };
+    let (part, parts) = args.part.place();
+    let share = Share { region: args.region, part, parts };
     let searches = args.rate.is_none() && shape != Shape::Simple && !args.setup_only;
     if searches && (share != Share::default() || args.start_at.is_some() || args.report.is_some()) {
         bail!("a run in parts, or with a report, needs a fixed rate; give --rate");

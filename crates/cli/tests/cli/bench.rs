@@ -32,7 +32,7 @@ fn parts_that_share_only_the_repository_add_up() {
     let cluster = Cluster::single();
     let ogv = &cluster.ogv;
     std::thread::scope(|scope| {
-        for part in [["--part=0/2", "--report=a"], ["--part=1/2", "--report=b"]] {
+        for part in [["--part=1/2", "--report=a"], ["--part=2/2", "--report=b"]] {
             scope.spawn(move || assert_eq!(ogv.json(&[&SMALL[..], &part].concat())["complete"], false));
         }
     });

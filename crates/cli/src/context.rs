@@ -30,6 +30,9 @@ pub struct Context {
     /// Print long output directly, not through OGV_PAGER or PAGER
     #[arg(long, global = true)]
     pub no_pager: bool,
+    /// Whether `url` is from the variable, and not the option.
+    #[arg(skip)]
+    pub url_is_inherited: bool,
     #[arg(skip)]
     pub session: Session,
 }

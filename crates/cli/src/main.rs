@@ -15,7 +15,8 @@ mod startup;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::parser::ValueSource;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 use crate::context::Context;
 
@@ -41,9 +42,16 @@ Examples:
 
 Exit status: 0 done, 1 failed, 2 wrong usage, 75 try again.";
 
+fn parse() -> Result<Cli, clap::Error> {
+    let matches = Cli::command().try_get_matches()?;
+    let mut cli = Cli::from_arg_matches(&matches)?;
+    cli.context.url_is_inherited = matches.value_source("url") == Some(ValueSource::EnvVariable);
+    Ok(cli)
+}
+
 fn main() -> ExitCode {
     startup::allow_huge_pages(false);
-    let Cli { command, context } = match Cli::try_parse() {
+    let Cli { command, context } = match parse() {
         Ok(cli) => cli,
         Err(usage) => return failure::report_usage(&usage),
     };

@@ -10,7 +10,7 @@ use ogv_core::{RepoPath, SecretKey, Token, fail};
 use ogv_workdir::WorkingCopy;
 
 use crate::context::Context;
-use crate::output::{hint, warn};
+use crate::output::hint;
 
 /// What a command finds out once.
 #[derive(Default)]
@@ -111,19 +111,28 @@ impl Context {
 
     /// Connects to `--url`, or else to the working copy's repository, with that copy's token.
     pub async fn connect(&self) -> Result<Client> {
-        let client = self.connect_with_token().await?;
-        // A variable that was set for another project is easily forgotten, unlike an option.
-        let is_inherited = self.url.is_some() && self.url == std::env::var("OGV_URL").ok();
-        if is_inherited && self.home()?.is_some() && self.session.client.get().is_none() {
-            warn("this uses OGV_URL, which names another cluster than this working copy's");
-        }
+        let client = self.connect_to(self.repository_url()?).await?;
+        self.stray_url_guard()?(&client)?;
+        self.follow_token(&client)?;
         Ok(client)
     }
 
-    async fn connect_with_token(&self) -> Result<Client> {
-        let client = self.connect_to(self.repository_url()?).await?;
-        self.follow_token(&client)?;
-        Ok(client)
+    /// Refuses a client of another cluster than the working copy's, if only `OGV_URL` led there. A variable that was
+    /// set for another project is easily forgotten, unlike an option.
+    pub fn stray_url_guard(&self) -> Result<impl Fn(&Client) -> ogv_core::Result<()> + use<>> {
+        let overrides = |home: &&ogv_workdir::Home| self.url.as_ref() != Some(&home.settings.url);
+        let own = self.home()?.filter(|_| self.url_is_inherited).filter(overrides);
+        let own = own.map(|home| home.token().cluster);
+        Ok(move |client: &Client| {
+            if own.is_some_and(|own| own != client.cluster().layout().layout.cluster) {
+                fail!(
+                    ForeignToken,
+                    "OGV_URL does not name the cluster that this working copy was cloned from; unset OGV_URL, or \
+                     give --url if you mean that one"
+                );
+            }
+            Ok(())
+        })
     }
 
     /// Starts `client` at the working copy's token, which moves on with it.
@@ -139,7 +148,8 @@ impl Context {
 
     /// As [`Context::connect`], for a command that compares the working copy with the cluster that it came from.
     pub async fn connect_origin(&self) -> Result<Client> {
-        let client = self.connect_with_token().await?;
+        let client = self.connect_to(self.repository_url()?).await?;
+        self.follow_token(&client)?;
         if self.session.client.get().is_none() {
             fail!(
                 ForeignToken,

@@ -18,11 +18,15 @@ use tokio::sync::{Mutex, OnceCell};
 
 use crate::memory::Memory;
 
+/// Refuses a repository that is not the one meant, before any tool uses it.
+pub type Vet = Box<dyn Fn(&Client) -> Result<()> + Send + Sync>;
+
 pub struct Config {
     pub home: Home,
     pub url: String,
     pub key: SecretKey,
     pub options: Options,
+    pub vet: Vet,
     /// For every operation. Without `model`, the agent is asked for it.
     pub labels: BTreeMap<String, String>,
 }
@@ -37,8 +41,12 @@ struct Agent {
 impl Agent {
     /// Connects on first use, so that an outage fails a call and not the host's start.
     async fn client(&self) -> Result<&Client> {
-        let Config { home, url, key, options, .. } = &self.config;
-        self.client.get_or_try_init(|| home.connect(url, key.clone(), options.clone())).await
+        let Config { home, url, key, options, vet, .. } = &self.config;
+        let connect = || async {
+            let client = home.connect(url, key.clone(), options.clone()).await?;
+            vet(&client).map(|()| client)
+        };
+        self.client.get_or_try_init(connect).await
     }
 
     /// A client that sees all that has been acknowledged, since an agent has no token to pass.

@@ -27,5 +27,6 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     labels.entry("run".into()).or_insert_with(|| format!("{:012x}", rand::random::<u64>() >> 16));
     let options = cx.client_options();
     let (home, url, key) = (Home::locate()?, cx.repository_url()?.into(), cx.secret_key()?);
-    Ok(ogv_mcp::serve(ogv_mcp::Config { home, url, key, options, labels }).await?)
+    let vet = Box::new(cx.stray_url_guard()?);
+    Ok(ogv_mcp::serve(ogv_mcp::Config { home, url, key, options, vet, labels }).await?)
 }

@@ -69,15 +69,35 @@ fn either_id_of_a_large_change_stands_for_it() {
 }
 
 #[test]
-fn a_land_names_its_new_files_and_a_stray_url_is_pointed_out() {
-    let (cluster, ann, _) = story(&[("f", "a")]);
+fn a_land_names_its_new_files() {
+    let (_cluster, ann, _) = story(&[("f", "a")]);
     let ran = ann.put("f", "b").put(".f.swp", "x").run(&["land", "-m", "M"]);
     assert_eq!(ran.stderr, "hint: new in the repository: .f.swp\n");
+}
 
-    let (other, admin) = (cluster.another(&["--nodes", "1"]), cluster.ogv.at("home/key.json"));
-    let ann = ann.with("OGV_KEY", admin.display());
-    let stray = ann.with("OGV_URL", &other.nodes[0].url).run(&["ls"]);
-    assert!(stray.stdout.is_empty() && stray.stderr.starts_with("warning: this uses OGV_URL"), "{stray:?}");
-    assert!(!ann.run(&["ls", "--url", &other.nodes[0].url]).stderr.contains("warning"));
-    assert_eq!(ann.run(&["ls"]).stderr, "");
+#[test]
+fn a_working_copy_reaches_another_cluster_only_by_the_option() {
+    let (cluster, ann, _) = story(&[("f", "a")]);
+    let other = cluster.another(&["--nodes", "1"]);
+    other.ogv.put("base/theirs", "x").ok(&["import", "base", "--label", "run=1"]);
+    let (url, before) = (&other.nodes[0].url, other.ogv.json(&["digest"]));
+    let ann = ann.with("OGV_KEY", cluster.ogv.at("home/key.json").display());
+    let stray = ann.with("OGV_URL", url);
+    for command in
+        [&["ls"][..], &["tag", "v1"], &["undo", "--label", "run=1"], &["import", "."], &["key", "list"]]
+    {
+        assert_eq!(stray.error(command)["code"], "foreign_token", "{command:?}");
+    }
+    assert_eq!(other.ogv.json(&["digest"]), before);
+
+    for command in [["ls", "--url", url], ["--url", url, "ls"]] {
+        assert_eq!(stray.ok(&command), "theirs\n");
+    }
+    assert_eq!(stray.json(&["key", "list", "--url", url]), other.ogv.json(&["key", "list"]));
+    assert_eq!(ann.with("OGV_URL", format!("{0},{0}", cluster.nodes[0].url)).ok(&["ls"]), "f\n");
+
+    // The token says which cluster is the copy's own, and a loss of power may empty it.
+    ann.write(".ogv/token", "");
+    assert_eq!(stray.error(&["tag", "v1"])["code"], "foreign_token");
+    assert_eq!(ann.ok(&["ls"]), "f\n");
 }

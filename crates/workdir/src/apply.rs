@@ -3,6 +3,9 @@
 //! Every new version is first written whole to `.ogv/staged`, and the steps are saved. From then on each
 //! step is one or two renames, and the staging directory itself shows which have been made. The next
 //! command carries on where a killed one stopped.
+//!
+//! No check can keep an editor from saving just before a rename. So the old file is never overwritten: it moves to
+//! the staging directory, is checked again there, and goes back if it has changed.
 
 use std::os::fd::OwnedFd;
 
@@ -11,7 +14,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::index::{Tracked, Updates};
-use crate::tree::{self, Local, Tree, failed};
+use crate::tree::{self, Local, Tree, failed, join, split};
 use crate::{Skipped, WorkingCopy};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -20,6 +23,8 @@ pub struct Step {
     pub old: Option<Old>,
     /// Its bytes are staged under [`staged_name`]. They may have local edits, which the record has not.
     pub new: Option<(RepoPath, Tracked)>,
+    /// The hash of those staged bytes.
+    pub staged: Option<Hash>,
     /// An `ogv mv` that still stands afterwards.
     pub moved_from: Option<RepoPath>,
 }
@@ -84,6 +89,17 @@ impl Stage<'_> {
         Ok(tree::stat(&self.handle, name).map_err(failed("read", ".ogv/staged"))?.is_some())
     }
 
+    /// `None` unless it is a file or a link, and can be read.
+    fn version(&self, name: &[u8]) -> Option<(Mode, Hash)> {
+        let mode = Local::of(&tree::stat(&self.handle, name).ok()??)?.mode;
+        Some((mode, tree::reader(&self.handle, name, mode).and_then(tree::hash).ok()?))
+    }
+
+    fn is_old(&self, name: &[u8], old: &Old) -> bool {
+        self.version(name)
+            .is_some_and(|(mode, hash)| (self.tree.mode(mode, old.mode), hash) == (old.mode, old.hash))
+    }
+
     fn still(&self, path: &RepoPath, mode: Mode, hash: Hash) -> Result<Option<Local>> {
         Ok(self
             .tree
@@ -107,16 +123,16 @@ impl Stage<'_> {
                 return Ok(Progress::Changed);
             }
         }
+        if step.leaving().is_some_and(|old| !self.is_old(&parked, old)) {
+            return Ok(Progress::Changed);
+        }
         Ok(if step.new.is_some() { Progress::Cleared } else { Progress::Done })
     }
 
     fn place(&self, step: &Step, path: &RepoPath, new: &Tracked) -> Result<Progress> {
         let staged = staged_name(step.file);
         if let Some(old) = step.old.as_ref().filter(|old| old.path == *path) {
-            let local = self.still(path, old.mode, old.hash)?;
-            let replaced =
-                local.map_or(Ok(false), |local| self.tree.replace(&self.handle, &staged, path, local))?;
-            return Ok(if replaced { Progress::Done } else { Progress::Changed });
+            return self.replace(step, old);
         }
         let edited = step.old.as_ref().is_some_and(|old| old.edited);
         let placed = self.tree.add(&self.handle, &staged, path)?
@@ -124,11 +140,38 @@ impl Stage<'_> {
         Ok(if placed { Progress::Done } else { Progress::Blocked })
     }
 
-    /// Brings back an edited file whose new path was taken: where it was, or else under a name of its own.
-    fn put_back(&self, step: &Step, old: &Old) -> Result<RepoPath> {
-        let spare = |number| format!("kept-{}-{number}", old.hash.short()).as_str().into();
-        for path in [old.path.clone()].into_iter().chain((1..).map(spare)) {
-            if self.tree.add(&self.handle, &parked_name(step.file), &path)? {
+    /// Exchanges the old file with the staged one, unless a killed command has.
+    fn replace(&self, step: &Step, old: &Old) -> Result<Progress> {
+        let staged = staged_name(step.file);
+        if let Some(local) = self.still(&old.path, old.mode, old.hash)? {
+            self.tree.exchange(&self.handle, &staged, &old.path, local)?;
+        }
+        if self.is_old(&staged, old) || !self.holds(&staged)? {
+            return Ok(Progress::Done);
+        }
+        if self.has_displaced(step)?
+            && let Some((local, _)) = self.tree.hash(&old.path)?.filter(|now| Some(now.1) == step.staged)
+        {
+            self.tree.exchange(&self.handle, &staged, &old.path, local)?;
+        }
+        Ok(Progress::Changed)
+    }
+
+    /// Whether something that the user wrote has the staged file's name.
+    fn has_displaced(&self, step: &Step) -> Result<bool> {
+        let staged = staged_name(step.file);
+        Ok(step.leaving().is_none()
+            && step.old.as_ref().is_some_and(|old| !self.is_old(&staged, old))
+            && self.holds(&staged)?
+            && self.version(&staged).map(|found| found.1) != step.staged)
+    }
+
+    /// Brings back an edited file: where it was, or if that is taken under a name of its own.
+    fn put_back(&self, name: &[u8], old: &Old) -> Result<RepoPath> {
+        let spare = |number| RepoPath::new(format!("kept-{}-{number}", old.hash.short()));
+        let beside = join(&split(&old.path).0, &spare(1).0);
+        for path in [old.path.clone(), beside].into_iter().chain((1..).map(spare)) {
+            if self.tree.add(&self.handle, name, &path)? {
                 return Ok(path);
             }
         }
@@ -158,9 +201,11 @@ impl WorkingCopy {
             }
         });
         let (mut state, mut synced) = (self.state.clone(), Synced::default());
+        let mut returned = Vec::new();
         state.steps.clear();
         for (step, progress) in steps.iter().zip(progress) {
             let path = step.paths().next().cloned().unwrap_or_default();
+            let is_changed = progress == Ok(Progress::Changed);
             let mut reason = match progress {
                 Ok(Progress::Done) => {
                     updates.extend(step.new.clone().map(|(path, new)| (path, Some(new))));
@@ -179,18 +224,23 @@ impl WorkingCopy {
                 Ok(Progress::Cleared | Progress::Blocked) => IN_THE_WAY.into(),
                 Err(error) => error.message,
             };
-            if let Some(old) = step.leaving().filter(|_| stage.holds(&parked_name(step.file)) != Ok(false)) {
-                let kept = old.edited.then(|| stage.put_back(step, old)).transpose()?;
+            let (parked, mut kept) = (parked_name(step.file), None);
+            if let Some(old) = step.leaving().filter(|_| stage.holds(&parked) != Ok(false)) {
+                let is_edited = old.edited || !stage.is_old(&parked, old);
+                kept = is_edited.then(|| stage.put_back(&parked, old)).transpose()?;
                 if kept.as_ref() == Some(&old.path) && !matches!(updates.get(&old.path), Some(Some(_))) {
                     updates.remove(&old.path);
-                } else {
+                } else if !is_changed {
                     state.set_apart(step.file, None).moved_from = None;
                 }
-                reason.extend(kept.map(|kept| format!("; your version is in {kept:?}")));
+            } else if let (Some(old), true) = (&step.old, stage.has_displaced(step)?) {
+                kept = Some(stage.put_back(&staged_name(step.file), old)?);
             }
+            reason.extend(kept.as_ref().map(|kept| format!("; your version is in {kept:?}")));
+            returned.extend(kept.into_iter().chain(step.paths().filter(|_| is_changed).cloned()));
             synced.left.push(Skipped { path, reason });
         }
-        self.tree.flush(updates.keys(), false)?;
+        self.tree.flush(updates.keys().chain(&returned), false)?;
         self.commit(&updates, state)?;
         self.clear_staging()?;
         Ok(synced)

@@ -56,6 +56,9 @@ pub type Progress<'a> = &'a (dyn Fn(usize, usize) + Sync);
 /// Requests in flight for one command.
 const IN_FLIGHT: usize = 64;
 
+/// Where a sync writes files before it moves them into the tree.
+const STAGING: &str = ".ogv/staged";
+
 /// An open working copy. No other can be opened on the same files until it is dropped.
 pub struct WorkingCopy {
     home: Home,
@@ -98,9 +101,8 @@ impl WorkingCopy {
         Ok(())
     }
 
-    /// Where files are written before they are moved into the tree.
     fn staging(&self) -> Result<OwnedFd> {
-        match self.tree.directory(&".ogv/staged".into(), true)? {
+        match self.tree.directory(&STAGING.into(), true)? {
             Some(handle) => {
                 // It holds local edits of files that may be private. Not every disk has permissions.
                 rustix::fs::fchmod(&handle, rustix::fs::Mode::RWXU | rustix::fs::Mode::SGID).ok();
@@ -112,7 +114,7 @@ impl WorkingCopy {
 
     fn clear_staging(&self) -> Result<()> {
         self.staging()?;
-        fs::remove_dir_all(self.home.file("staged")).map_err(failed("remove", ".ogv/staged"))
+        fs::remove_dir_all(self.home.file("staged")).map_err(failed("remove", STAGING))
     }
 }
 

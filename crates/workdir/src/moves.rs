@@ -1,6 +1,6 @@
 //! `ogv mv`: a move that is remembered, however much the file changes before it lands.
 
-use ogv_core::{RepoPath, Result, fail};
+use ogv_core::{Code, Error, RepoPath, Result, fail};
 
 use crate::index::Updates;
 use crate::tree::{self, failed, join, split};
@@ -48,14 +48,19 @@ impl WorkingCopy {
         let names = tree::list(&target).map_err(failed("list", &target_parent))?;
         let respelled =
             from.0.eq_ignore_ascii_case(&to.0) && names.iter().all(|entry| entry.0 != target_name);
+        let exists = || Error::new(Code::Invalid, format!("{to:?} exists; move or remove it first"));
         if !respelled && tree::stat(&target, target_name).map_err(failed("read", &to))?.is_some() {
-            fail!(Invalid, "{to:?} exists; move or remove it first");
+            return Err(exists());
         }
         // Only these can part an untracked file from its rule.
         if self.tree.directory(from, false)?.is_some() || name == ignores::FILE {
             self.withhold_ignored(|path| if path.is_within(from) { moved(path) } else { path.clone() })?;
         }
-        rustix::fs::renameat(source, name, target, target_name).map_err(failed("move", from))?;
+        if respelled {
+            rustix::fs::renameat(source, name, target, target_name).map_err(failed("move", from))?;
+        } else if !tree::rename_to_free(&source, name, &target, target_name).map_err(failed("move", from))? {
+            return Err(exists());
+        }
         self.tree.flush([from, &to].into_iter(), false)?;
         self.commit(&updates, state)?;
         self.trim_withheld()?;

@@ -10,14 +10,14 @@ use ogv_core::api::Content;
 use ogv_core::{Entry, FileId, Hash, Mode, RepoPath, Result};
 use ogv_edit::{Grain, merge};
 use rayon::prelude::*;
-use rustix::fs::{self, OFlags};
+use rustix::fs::{self, AtFlags};
 
 use crate::WorkingCopy;
 use crate::apply::{Old, Step, staged_name};
 use crate::changes::{Was, hash_of};
 use crate::checkout::{excuse, write_blob};
 use crate::index::Tracked;
-use crate::tree::{self, failed};
+use crate::tree;
 use crate::upload::is_large;
 
 const CLASH: &str = "your changes clash with newer ones; land it to record the conflict";
@@ -69,6 +69,7 @@ impl WorkingCopy {
                 file: candidate.file,
                 old: Some(old),
                 new: None,
+                staged: None,
                 moved_from: None,
             })),
         })
@@ -117,7 +118,13 @@ impl WorkingCopy {
         let Entry { path, mode } = entry.clone().expect("only files in the tree are fetched");
         let new = Tracked { file: *file, mode, hash, stamp: None };
         let step = |old, path, moved_from| {
-            Verdict::Step(Box::new(Step { file: *file, old, new: Some((path, new)), moved_from }))
+            Verdict::Step(Box::new(Step {
+                file: *file,
+                old,
+                new: Some((path, new)),
+                staged: Some(hash),
+                moved_from,
+            }))
         };
         let leave = |reason: &str| Ok((Verdict::Leave(reason.into()), None));
         let Some((tracked, place)) = here.as_ref().filter(|_| !discard) else {
@@ -167,7 +174,9 @@ impl WorkingCopy {
                 (Content::Text(base), Some(ours), Content::Text(theirs), Verdict::Step(step)) => {
                     // The step must check for the very bytes that went into the merge.
                     step.old.iter_mut().for_each(|old| old.hash = Hash::of(&ours));
-                    merge(&base, &ours, theirs, Grain::Apart)
+                    let merged = merge(&base, &ours, theirs, Grain::Apart);
+                    step.staged = merged.as_deref().map(Hash::of);
+                    merged
                 }
                 _ => None,
             };
@@ -186,23 +195,18 @@ impl WorkingCopy {
         let (name, mode) = (staged_name(step.file), *mode);
         let written = match (source, &each.content, &mut step.old) {
             (Source::Ours, _, Some(old)) => match self.tree.reader(&old.path)? {
-                Some((_, reader)) => copy(reader, staging, &name, mode).map(|hash| old.hash = hash),
+                Some((_, reader)) => copy(reader, staging, &name, mode)
+                    .map(|hash| (old.hash, step.staged) = (hash, Some(hash))),
                 None => Err(rustix::io::Errno::NOENT.into()),
             },
             (_, Content::Text(text), _) => tree::write(staging, &name, mode, text).map(drop),
             (_, Content::Blob(_), _) => Ok(()),
         };
-        if written.is_ok() && mode != Mode::Symlink {
-            let file = fs::openat(staging, &name[..], OFlags::RDONLY | OFlags::CLOEXEC, fs::Mode::empty());
-            let file = file.map_err(failed("write", ".ogv/staged"))?;
-            if let Some(kept) =
-                step.old.as_ref().map_or(Ok(None), |old| self.tree.permissions(&old.path, mode))?
-            {
-                // A disk that refuses this has no permissions to keep.
-                fs::fchmod(&file, kept).ok();
-            }
-            // The rename may replace the only other copy of a local edit.
-            fs::fsync(file).map_err(failed("write", ".ogv/staged"))?;
+        if let (Ok(()), Some(old)) = (&written, &step.old)
+            && let Some(kept) = self.tree.permissions(&old.path, mode)?
+        {
+            // A disk that refuses this has no permissions to keep.
+            fs::chmodat(staging, &name[..], kept, AtFlags::empty()).ok();
         }
         each.excuse(written)
     }

@@ -11,13 +11,13 @@ use ogv_core::api::Target;
 use ogv_core::{Entry, FileId, RepoPath, Result, Wanted};
 use rayon::prelude::*;
 
-use crate::apply::Step;
+use crate::apply::{Step, staged_name};
 use crate::checkout::outer_ignores;
 use crate::index::Updates;
 use crate::stage::{Candidate, Verdict};
 use crate::state::State;
-use crate::tree::split;
-use crate::{IN_FLIGHT, Progress, Skipped, Synced, WorkingCopy, ignores};
+use crate::tree::{join, split};
+use crate::{IN_FLIGHT, Progress, STAGING, Skipped, Synced, WorkingCopy, ignores};
 
 impl WorkingCopy {
     /// Also returns an earlier land, if it had to be sent again. Local changes to the tracked files within
@@ -61,10 +61,10 @@ impl WorkingCopy {
         }
         state.outer_ignores = ignores;
         if !state.steps.is_empty() {
-            // A staged file that is missing after a crash counts as put in place.
-            [".ogv/staged", ".ogv"]
-                .into_iter()
-                .try_for_each(|path| self.tree.flush_directory(&path.into()))?;
+            // After a crash, a staged file that is missing counts as put in place. And one may replace the only other
+            // copy of a local edit.
+            let staged = state.steps.iter().map(|step| join(&STAGING.into(), &staged_name(step.file)));
+            self.tree.flush(Vec::from_iter(staged).iter(), true)?;
         }
         self.commit(&updates, state)?;
         let mut synced = if self.state.steps.is_empty() { Synced::default() } else { self.take_steps()? };

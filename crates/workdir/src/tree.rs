@@ -10,7 +10,7 @@ use ogv_core::{Code, Error, Hash, Mode, RepoPath, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
-use rustix::fs::{self, AtFlags, FileType, OFlags, Stat};
+use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, Stat};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
@@ -214,7 +214,7 @@ impl Tree {
         FxHashSet::from_iter(above).par_iter().try_for_each(|path| self.flush_directory(path))
     }
 
-    pub fn flush_directory(&self, path: &RepoPath) -> Result<()> {
+    fn flush_directory(&self, path: &RepoPath) -> Result<()> {
         self.directory(path, false)?.map_or(Ok(()), fs::fsync).map_err(failed("write", path))
     }
 
@@ -224,19 +224,19 @@ impl Tree {
         let Some(parent) = self.directory(&parent, true)? else { return Ok(false) };
         let free =
             stat(&parent, to).map_err(failed("write", path))?.is_none() || remove_hollow(&parent, to).is_ok();
-        if free {
-            fs::renameat(from, name, &parent, to).map_err(failed("write", path))?;
-        }
-        Ok(free)
+        Ok(free && rename_to_free(from, name, &parent, to).map_err(failed("write", path))?)
     }
 
-    /// Moves `name` in `from` over `path`, if that is still `expected`.
-    pub fn replace(&self, from: &OwnedFd, name: &[u8], path: &RepoPath, expected: Local) -> Result<bool> {
+    /// Moves `name` in `from` over `path`, if that is still `expected`. What was there by then is left as `name`, on
+    /// a disk that can exchange two files.
+    pub fn exchange(&self, from: &OwnedFd, name: &[u8], path: &RepoPath, expected: Local) -> Result<bool> {
         let Some((parent, _)) = self.find(path)?.filter(|found| found.1 == expected) else {
             return Ok(false);
         };
-        fs::renameat(from, name, parent, split(path).1).map_err(failed("write", path))?;
-        Ok(true)
+        match rename(from, name, &parent, split(path).1, RenameFlags::EXCHANGE) {
+            Err(Errno::NOENT) => Ok(false),
+            moved => moved.map(|()| true).map_err(failed("write", path)),
+        }
     }
 
     /// Moves `path` to `name` in `to` if it is still `expected`, and removes the directories left empty.
@@ -255,6 +255,28 @@ impl Tree {
                 return Ok(true);
             }
         }
+    }
+}
+
+/// A plain rename on a disk that does not know the flags, such as NFS.
+fn rename(
+    from: &OwnedFd,
+    old: &[u8],
+    to: &OwnedFd,
+    new: &[u8],
+    flags: RenameFlags,
+) -> rustix::io::Result<()> {
+    match fs::renameat_with(from, old, to, new, flags) {
+        Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => fs::renameat(from, old, to, new),
+        moved => moved,
+    }
+}
+
+/// Moves to a name that was just seen to be free. False if someone has taken it since.
+pub fn rename_to_free(from: &OwnedFd, old: &[u8], to: &OwnedFd, new: &[u8]) -> rustix::io::Result<bool> {
+    match rename(from, old, to, new, RenameFlags::NOREPLACE) {
+        Err(Errno::EXIST) => Ok(false),
+        moved => moved.map(|()| true),
     }
 }
 

@@ -5,17 +5,16 @@ use std::path::Path;
 use futures::TryStreamExt;
 use gix::ObjectId;
 use gix::bstr::ByteSlice;
+use gix::objs::Kind;
 use gix::objs::tree::EntryKind;
-use gix::refs::FullName;
-use gix::refs::transaction::{PreviousValue, RefEdit};
-use gix::validate::path::component;
 use ogv_client::Client;
 use ogv_core::api::Content;
 use ogv_core::{Entry, FileId, Lines, Mode, RepoPath, Result, Token, fail};
 use rayon::prelude::*;
 
-use crate::source::{Explain, Git};
-use crate::{record, remote};
+use crate::branch::Branch;
+use crate::source::{self, Explain, Git, Version};
+use crate::{fsck, record, remote};
 
 /// Loose objects are all made in one directory, and more threads only spin on its lock.
 const WRITERS: usize = 4;
@@ -41,17 +40,10 @@ pub struct Exported {
 /// Exports the client's cut. `progress` is told how many files are written, of how many.
 pub async fn export(client: &Client, to: &Export<'_>, progress: impl FnMut(u64, u64)) -> Result<Exported> {
     let client = &client.snapshot().await?;
-    // `git branch` refuses these too, although they are sound as references.
-    let is_reserved = to.branch == "HEAD" || to.branch.starts_with('-');
-    let (Ok(name), false) = (FullName::try_from(format!("refs/heads/{}", to.branch)), is_reserved) else {
-        fail!(Invalid, "Git allows no branch named {:?}; choose another", to.branch);
-    };
-    let git = open_or_create(to.repository, &name)?;
-    refuse_if_checked_out(&git, &name)?;
-    let found = git.repo.try_find_reference(name.as_ref()).explain(|| format!("cannot read {name}"))?;
-    let tip = found.map(|_| git.resolve(&name.to_string())).transpose()?;
+    let branch = Branch::open(to.repository, to.branch)?;
+    let (git, tip) = (&branch.git, branch.tip);
     let imported = record::progress(client).await?.last.map(|last| last.commit).filter(|&id| git.has(id));
-    let Base { parents, since } = base(client, &git, to, tip, imported).await?;
+    let Base { parents, since } = base(client, git, to, tip, imported).await?;
 
     let failed = || format!("cannot write a tree to {}", to.repository.display());
     let mut tree = git.repo.edit_tree(git.tree(tip.filter(|_| since.is_some()))?).explain(failed)?;
@@ -64,13 +56,13 @@ pub async fn export(client: &Client, to: &Export<'_>, progress: impl FnMut(u64, 
             changed.into_iter().filter_map(|changed| Some((changed.file, changed.after?))).collect()
         }
         None => {
-            for (path, (kind, id)) in not_carried(&git, imported)? {
+            for (path, (kind, id)) in not_carried(git, imported)? {
                 tree.upsert(path.as_bytes().as_bstr(), kind, id).explain(failed)?;
             }
             remote::tree(client).await?
         }
     };
-    let written = write_blobs(client, &git, files, progress).await?;
+    let written = write_blobs(client, git, imported, files, progress).await?;
     let files = written.len();
     for (entry, blob) in written {
         let kind = match entry.mode {
@@ -81,6 +73,8 @@ pub async fn export(client: &Client, to: &Export<'_>, progress: impl FnMut(u64, 
         tree.upsert(entry.path.as_bytes().as_bstr(), kind, blob).explain(failed)?;
     }
     let tree = tree.write().explain(failed)?.detach();
+    // This reads the new trees back, in case one was there already, and torn.
+    git.changes(git.tree(tip)?, tree)?;
 
     if let Some(tip) = tip.filter(|&tip| parents == [tip])
         && git.tree(Some(tip))? == tree
@@ -91,23 +85,14 @@ pub async fn export(client: &Client, to: &Export<'_>, progress: impl FnMut(u64, 
     let who = who.to_ref(&mut time);
     let message = format!("{}\n\n{}{TOKEN}{}\n", to.message.trim_end(), seal(client, tree), client.token());
     let commit = git.repo.new_commit_as(who, who, message, tree, parents).explain(failed)?.id;
-    let expected =
-        tip.map_or(PreviousValue::MustNotExist, |tip| PreviousValue::MustExistAndMatch(tip.into()));
-    let moved =
-        git.repo.edit_references_as([RefEdit::update(name, commit, expected, "ogv git export")], Some(who));
-    moved.explain(|| {
-        let causes = "is locked, moved meanwhile, or clashes with another's name, as `a/b` does with `a`";
-        format!("the branch {:?} {causes}; export again, or to another `--branch`", to.branch)
-    })?;
+    branch.advance(commit, who)?;
     Ok(Exported { commit, is_new: true, token: client.token(), files })
 }
 
 /// What the import left out of a commit. Merging an export that lacks it would delete it in Git.
 fn not_carried(git: &Git, commit: Option<ObjectId>) -> Result<Vec<(RepoPath, (EntryKind, ObjectId))>> {
     let all = git.changes(git.tree(None)?, git.tree(commit)?)?;
-    let rules = component::Options { protect_windows: false, protect_hfs: true, protect_ntfs: true };
-    let git_allows = |part: &[u8]| component(part.as_bstr(), None, rules).is_ok();
-    let refused = all.refused.into_iter().filter(|it| it.path.0.split_str("/").all(git_allows));
+    let refused = all.refused.into_iter().filter(|it| it.path.0.split_str("/").all(fsck::allows_name));
     let submodules = all.submodules.into_iter().map(|(path, id)| (path, (EntryKind::Commit, id)));
     Ok(refused.map(|it| (it.path, it.entry)).chain(submodules).collect())
 }
@@ -162,13 +147,14 @@ async fn base(
 async fn write_blobs(
     client: &Client,
     git: &Git,
+    imported: Option<ObjectId>,
     files: Vec<(FileId, Entry)>,
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Vec<(Entry, ObjectId)>> {
     let (shared, total, mut written) = (git.repo.clone().into_sync(), files.len() as u64, Vec::new());
+    let imported = git.tree(imported)?;
     let write = |repo: &gix::Repository, entry: &Entry, bytes: &[u8]| {
-        let id = repo.write_blob(bytes).explain(|| format!("cannot write to {}", repo.path().display()))?;
-        Ok((entry.clone(), id.detach()))
+        write_blob(repo, imported, entry, bytes).map(|id| (entry.clone(), id))
     };
     let mut batches = client.fetch(files);
     while let Some(batch) = batches.try_next().await? {
@@ -194,6 +180,29 @@ async fn write_blobs(
     Ok(written)
 }
 
+/// `imported` is the tree of the last imported commit.
+fn write_blob(repo: &gix::Repository, imported: ObjectId, entry: &Entry, bytes: &[u8]) -> Result<ObjectId> {
+    let failed = || format!("cannot write to {}", repo.path().display());
+    let id = gix::objs::compute_hash(repo.object_hash(), Kind::Blob, bytes).explain(failed)?;
+    if let Some(objection) = fsck::objection(entry, bytes) {
+        // What the history has already can do no new harm.
+        if source::find(repo, imported, &entry.path)? != Some(Version { entry: entry.clone(), blob: id }) {
+            fail!(
+                Invalid,
+                "Git would reject {:?}: {objection}; correct or remove it, and export again",
+                entry.path
+            );
+        }
+    }
+    // An export that lost its power may have left a torn object, which would pass for this one.
+    let hex = id.to_string();
+    let loose = repo.objects.store_ref().path().join(&hex[..2]).join(&hex[2..]);
+    if loose.exists() && !repo.find_blob(id).is_ok_and(|found| found.data == bytes) {
+        std::fs::remove_file(loose).explain(failed)?;
+    }
+    Ok(repo.write_blob(bytes).explain(failed)?.detach())
+}
+
 /// Whether `since` is a cut of this cluster that the client's cut holds.
 async fn follows(client: &Client, since: &Token) -> Result<bool> {
     Ok(since.cluster == client.token().cluster && client.cut().await?.0.covers(&since.packs))
@@ -203,46 +212,4 @@ async fn exporter(client: &Client) -> Result<gix::actor::Signature> {
     let name = client.live().welcome().await?.caller.grant.name.replace(['<', '>'], "");
     let time = gix::date::Time::new((client.cluster().now() / 1000) as i64, 0);
     Ok(gix::actor::Signature { name: name.into(), email: "ogv@invalid".into(), time })
-}
-
-fn open_or_create(path: &Path, branch: &FullName) -> Result<Git> {
-    if path.read_dir().map_or(!path.exists(), |mut entries| entries.next().is_none()) {
-        let options = gix::open::Options::default()
-            .config_overrides([format!("init.defaultBranch={}", branch.shorten())]);
-        gix::ThreadSafeRepository::init_opts(path, gix::create::Kind::Bare, Default::default(), options)
-            .explain(|| format!("cannot make a Git repository at {}", path.display()))?;
-    }
-    Git::open(path)
-}
-
-/// Moving a branch under a working tree would make its files look like a change that undoes the export.
-fn refuse_if_checked_out(git: &Git, branch: &FullName) -> Result<()> {
-    let failed = || "cannot list Git's working trees; run `git worktree prune`".to_owned();
-    for repo in git.repo.worktrees_including_main().explain(failed)? {
-        let repo = repo.explain(failed)?;
-        let Some(directory) = repo.workdir() else { continue };
-        // HEAD is detached meanwhile, and the branch is put back or replaced at the end.
-        let names_it = |file: &&str| {
-            let name = std::fs::read(repo.git_dir().join(file)).unwrap_or_default();
-            [branch.as_bstr(), branch.shorten()].contains(&name.trim().as_bstr())
-        };
-        if ["rebase-merge/head-name", "rebase-apply/head-name", "BISECT_START"].iter().any(names_it) {
-            fail!(
-                Invalid,
-                "the branch {:?} is being rebased or bisected in {}; finish that, or export to another `--branch`",
-                branch.shorten(),
-                directory.display()
-            );
-        }
-        if repo.head_name().explain(failed)?.as_ref() == Some(branch) {
-            fail!(
-                Invalid,
-                "the branch {:?} is checked out in {}; switch away from it there (`git switch --detach`), or \
-                 export to another `--branch`",
-                branch.shorten(),
-                directory.display()
-            );
-        }
-    }
-    Ok(())
 }

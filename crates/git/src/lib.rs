@@ -1,7 +1,9 @@
 //! Git in and out: [`import`] brings a history, and [`export`] writes a tree as a commit.
 
+mod branch;
 mod checkout;
 mod export;
+mod fsck;
 mod import;
 mod record;
 mod remote;

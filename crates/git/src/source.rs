@@ -168,10 +168,7 @@ impl Git {
 
     /// The file at `path` in a tree.
     pub fn find(&self, tree: ObjectId, path: &RepoPath) -> Result<Option<Version>> {
-        let root = self.repo.find_tree(tree).explain(unreadable(tree))?;
-        let parts = path.as_bytes().split(|&byte| byte == b'/');
-        let found = root.lookup_entry(parts).explain(unreadable(tree))?;
-        Ok(found.and_then(|found| version(path, found.mode(), found.object_id())))
+        find(&self.repo, tree, path)
     }
 
     /// What differs between two trees. A moved file is a removal and an addition.
@@ -231,6 +228,13 @@ impl Git {
         joined.extend(added.into_iter().flatten().map(|new| Change { before: None, after: Some(new) }));
         Ok(joined)
     }
+}
+
+pub(crate) fn find(repo: &gix::Repository, tree: ObjectId, path: &RepoPath) -> Result<Option<Version>> {
+    let root = repo.find_tree(tree).explain(unreadable(tree))?;
+    let parts = path.as_bytes().split(|&byte| byte == b'/');
+    let found = root.lookup_entry(parts).explain(unreadable(tree))?;
+    Ok(found.and_then(|found| version(path, found.mode(), found.object_id())))
 }
 
 fn version(path: &RepoPath, mode: EntryMode, blob: ObjectId) -> Option<Version> {

@@ -280,3 +280,18 @@ async def test_an_answer_says_when_it_may_lack_acknowledged_work(call, cluster, 
         assert (await call("read", path=path)).startswith("[incomplete: ")
     cluster.wait_until_ready()
     assert "incomplete" not in await call("read", path=path)
+
+
+async def test_a_stray_url_is_refused_in_a_working_copy(cluster, path, tmp_path):
+    """The copy's own cluster is gone by then, and the variable names the one that the tests share."""
+    own = cluster.json("cluster", "up", tmp_path / "own", "--nodes", 1)["nodes"][0]["url"]
+    try:
+        cluster.run("clone", own, tmp_path / "copy")
+    finally:
+        cluster.run("cluster", "down", tmp_path / "own")
+    for args, answer in [([], "unset OGV_URL"), (["--url", cluster.url], "three")]:
+        server = mcp.StdioServerParameters(
+            command="ogv", args=["mcp", *args], env=cluster.env(), cwd=tmp_path / "copy"
+        )
+        async with mcp.Client(server) as client:
+            assert answer in await Tools(client)("read", fails=not args, path=path)

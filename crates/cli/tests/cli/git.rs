@@ -1,14 +1,18 @@
 //! `ogv git`, beside the `git` program.
 
-use std::process::Command;
+use std::process::{Command, Output};
 
 use crate::harness::{Cluster, Ogv};
 
-fn git(ogv: &Ogv, args: &[&str]) -> String {
+fn try_git(ogv: &Ogv, args: &[&str]) -> Output {
     let mut command = Command::new("git");
     command.args(["-c", "user.name=Ana", "-c", "user.email=ana@example.org", "-C", "source"]).args(args);
     command.env("GIT_CONFIG_GLOBAL", "/dev/null").env_remove("GIT_DIR").env_remove("GIT_INDEX_FILE");
-    let output = command.current_dir(&ogv.dir).output().unwrap();
+    command.current_dir(&ogv.dir).output().unwrap()
+}
+
+fn git(ogv: &Ogv, args: &[&str]) -> String {
+    let output = try_git(ogv, args);
     assert!(output.status.success(), "git {args:?}: {}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap().trim_end().into()
 }
@@ -146,4 +150,41 @@ fn an_export_deletes_nothing_that_the_import_left_and_waits_for_a_rebase() {
     git(ogv, &["-c", "sequence.editor=echo break >", "rebase", "--interactive", "main~", "ogv"]);
     assert!(ogv.error(&["git", "export", "source"])["message"].to_string().contains("being rebased"));
     ogv.ok(&["git", "export", "source", "--branch", "other"]);
+}
+
+#[test]
+fn an_export_refuses_what_git_fsck_would() {
+    let module = |name: &str, setting: &str| format!("[submodule \"{name}\"]\n\t{setting}\n");
+    let url = |url: &str| (".gitmodules", module("a", &format!("url = {url}")));
+    let sound =
+        ["../b.git", "git@example.org:a.git", "https://me@example.org:8443/a%20b/../c", "https://[::1]/a"];
+    let unsound =
+        ["-x", "./a%0Ab", "../../:x", "https:///a", "https://example.org/%0a", "http::example.org/a"];
+    let others = [
+        (".gitmodules", module("../a", "path = a")),
+        ("deep/.GitModules", module("a", "path = -a")),
+        ("gitmod~1", module("a", "update = !true")),
+        (".gitmodules/f", "x\n".into()),
+        (".gitattributes/f", "x\n".into()),
+        (".gitattributes", "x".repeat(2048)),
+    ];
+    let accepted =
+        sound.map(url).into_iter().chain([(".gitattributes", "x".repeat(2047))]).map(|it| (it, true));
+    let refused = unsound.map(url).into_iter().chain(others).map(|it| (it, false));
+
+    let cluster = Cluster::single();
+    for (number, ((path, text), is_sound)) in accepted.chain(refused).enumerate() {
+        let ogv = &cluster.ogv.cd(&number.to_string());
+        ogv.write(&format!("source/{path}"), &text);
+        let op = ogv.json(&["import", "source"])["op"].take();
+        git(ogv, &["init"]);
+        let exported = ogv.run(&["git", "export", "source"]);
+        assert_eq!(exported.code == Some(0), is_sound, "{path}: {text}: {exported:?}");
+        assert_eq!(exported.stderr.contains("Git would reject"), !is_sound, "{exported:?}");
+        git(ogv, &["fsck", "--strict"]);
+
+        commit(ogv, "As Git would have had it\n");
+        assert_eq!(try_git(ogv, &["fsck"]).status.success(), is_sound, "{path}: {text}");
+        ogv.ok(&["undo", op.as_str().unwrap()]);
+    }
 }

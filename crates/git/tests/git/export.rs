@@ -117,3 +117,36 @@ async fn a_path_that_git_too_refuses_does_not_stop_an_export() {
     let kept = [".GIT/config", ".ogv/key"].map(|path| git.find(written, &path.into()).unwrap().is_some());
     assert_eq!(kept, [false, true]);
 }
+
+#[tokio::test]
+async fn an_object_that_a_loss_of_power_left_empty_is_never_built_on() {
+    let world = World::new().await;
+    world.create("d/f", "a b").await;
+    let tear = |id: ObjectId| {
+        let hex = id.to_string();
+        let file = world.repo.path().join("objects").join(&hex[..2]).join(&hex[2..]);
+        std::fs::remove_file(&file).unwrap();
+        std::fs::write(&file, "").unwrap();
+        file
+    };
+    let torn_tree = tear(world.write_tree(&tree(&[("f", "a b")])));
+    tear(world.repo.write_blob("a\nb\n").unwrap().detach());
+    assert!(export(&world, &world.client).await.unwrap_err().message.contains("git fsck"));
+    assert!(world.git().resolve("out").is_err());
+
+    std::fs::remove_file(torn_tree).unwrap();
+    let done = export(&world, &world.client).await.unwrap();
+    assert_eq!(world.git_tree(done.commit), tree(&[("d/f", "a b")]));
+}
+
+#[tokio::test]
+async fn a_file_that_git_rejects_is_exported_only_as_the_history_has_it() {
+    let world = World::new().await;
+    let files = tree(&[(".gitmodules", "[submodule.a] path=-a")]);
+    world.import(world.commit("ana", &[], &files)).await;
+    let first = export(&world, &world.client).await.unwrap().commit;
+    assert_eq!(world.git_tree(first), files);
+    world.write(".gitmodules", "[submodule.a] path=-b").await;
+    assert!(export(&world, &world.client).await.unwrap_err().message.contains("path starts with"));
+    assert_eq!(world.git().resolve("out").unwrap(), first);
+}

@@ -16,6 +16,7 @@ use rustix::io::Errno;
 
 use crate::apply::IN_THE_WAY;
 use crate::changes::hash_of;
+use crate::flush::{WriteBehind, joined};
 use crate::index::{Index, Tracked, Updates};
 use crate::resume::{Earlier, Goal, JOURNAL, Journal, clear_remains};
 use crate::state::State;
@@ -123,9 +124,11 @@ async fn fill(
         write_batch(exact, &tree, batch).await
     });
     let mut writing = writing.try_buffer_unordered(rayon::current_num_threads().max(2));
+    let mut behind = WriteBehind::default();
     while let Some(batch) = writing.try_next().await? {
         journal.note(&hashes(&batch))?;
         written.extend(batch);
+        behind.keep_up(&tree, written.len())?;
         progress(written.len(), 0);
     }
     drop(writing);
@@ -148,8 +151,11 @@ async fn fill(
         }
     }
     let files = Updates::from_iter(files);
-    tree.flush(files.keys(), true)?;
-    Index::open(&home.file("index"))?.commit(&files, &state)?;
+    std::thread::scope(|scope| {
+        let flushing = scope.spawn(|| tree.flush(files.keys(), true));
+        let flushed = || behind.finish().and(joined(flushing.join()));
+        Index::open(&home.file("index"))?.commit_after(&files, &state, flushed)
+    })?;
     home.remember(&Default::default(), &state.token)?;
     Journal::end(home)?;
     Ok(Cloned { files: files.len(), skipped })

@@ -128,6 +128,16 @@ impl Index {
 
     /// Applies both changes or neither, durably.
     pub fn commit(&mut self, updates: &Updates, state: &State) -> Result<()> {
+        self.commit_after(updates, state, || Ok(()))
+    }
+
+    /// Prepares a [`Index::commit`], and makes it once `ready` has succeeded.
+    pub fn commit_after(
+        &mut self,
+        updates: &Updates,
+        state: &State,
+        ready: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
         let mut changes = BTreeMap::<RepoPath, Changes>::new();
         for (path, tracked) in updates {
             let (directory, name) = split(path);
@@ -141,7 +151,8 @@ impl Index {
                     changes.entry(parent).or_default().directories.push((name.to_vec(), exists));
                 }
             }
-            index.records.put(writing, STATE, &seal(state)).map_err(broken)
+            index.records.put(writing, STATE, &seal(state)).map_err(broken)?;
+            ready()
         })
     }
 

@@ -6,6 +6,7 @@
 mod apply;
 mod changes;
 mod checkout;
+mod flush;
 mod home;
 mod ignores;
 mod import;

@@ -8,7 +8,6 @@ use std::path::Path;
 
 use ogv_core::{Code, Error, Hash, Mode, RepoPath, Result};
 use parking_lot::Mutex;
-use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, Stat};
 use rustix::io::Errno;
@@ -84,7 +83,7 @@ impl Local {
 pub type Reader = Box<dyn Read + Send>;
 
 pub struct Tree {
-    root: OwnedFd,
+    pub root: OwnedFd,
     /// Whether the disk calls every file executable, as those made for Windows do.
     loses_modes: bool,
     /// On a disk that folds case, the paths known to be there in exactly that spelling.
@@ -94,9 +93,6 @@ pub struct Tree {
 const DIRECTORY: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 /// Not blocking, in case a pipe has taken the file's place.
 const READ: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
-/// For more files it is quicker to flush the whole disk, with what other programs have written.
-#[cfg(target_os = "linux")]
-const FLUSHED_SINGLY: usize = 1000;
 
 impl Tree {
     pub fn open(root: &Path) -> Result<Self> {
@@ -195,27 +191,13 @@ impl Tree {
         Ok(bits.map(fs::Mode::from_raw_mode))
     }
 
-    /// Makes it durable that `paths` are there or not, and with `bytes` what they hold. The index must not get ahead
-    /// of that: after a loss of power, an empty or older file would pass for the user's edit, and be landed.
-    pub fn flush<'p>(&self, paths: impl Iterator<Item = &'p RepoPath>, bytes: bool) -> Result<()> {
-        let paths = Vec::from_iter(paths);
-        #[cfg(target_os = "linux")]
-        if paths.len() > FLUSHED_SINGLY {
-            return fs::syncfs(&self.root).map_err(failed("write", "."));
-        }
-        paths.par_iter().filter(|_| bytes).try_for_each(|path| {
-            let Some((parent, _)) = self.find(path)?.filter(|found| found.1.mode != Mode::Symlink) else {
-                return Ok(());
-            };
-            let file = fs::openat(parent, split(path).1, READ, fs::Mode::empty());
-            file.and_then(fs::fsync).map_err(failed("write", path))
-        })?;
-        let above = paths.iter().flat_map(|path| path.directories()).chain([RepoPath::default()]);
-        FxHashSet::from_iter(above).par_iter().try_for_each(|path| self.flush_directory(path))
-    }
-
-    fn flush_directory(&self, path: &RepoPath) -> Result<()> {
-        self.directory(path, false)?.map_or(Ok(()), fs::fsync).map_err(failed("write", path))
+    /// Flushes one file's bytes, if it is there.
+    pub fn flush_file(&self, path: &RepoPath) -> Result<()> {
+        let Some((parent, _)) = self.find(path)?.filter(|found| found.1.mode != Mode::Symlink) else {
+            return Ok(());
+        };
+        let file = fs::openat(parent, split(path).1, READ, fs::Mode::empty());
+        file.and_then(fs::fsync).map_err(failed("write", path))
     }
 
     /// Moves `name` in `from` to `path`, unless something is there already. A directory with no file gives way.

@@ -6,6 +6,7 @@ mod describe;
 mod failure;
 mod landed;
 mod merge_tool;
+mod options;
 mod outbox;
 mod output;
 mod patch;

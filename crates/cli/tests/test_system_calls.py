@@ -42,7 +42,9 @@ class Copies:
         running = self.strace(["-z", "-e", "trace=/sync,/rename,openat"], *args, cwd=cwd)
         running.communicate()
         assert running.returncode == 0
-        return [call for call in self.log.read_text().splitlines() if "openat(" not in call or "O_CREAT" in call]
+        return [
+            call for call in self.log.read_text().splitlines() if "openat(" not in call or "O_CREAT" in call
+        ]
 
     @contextmanager
     def syncing(self, call, then=""):
@@ -104,7 +106,13 @@ def test_an_export_is_on_the_disk_before_its_branch_moves(cluster, tmp_path):
         calls = copies.trace("git", "export", tmp_path / "out", "--url", own)
     finally:
         cluster.run("cluster", "down", tmp_path / "own")
-    order = ["rename.*objects/", r"syncfs\(", r"sync\(.*ogv\.lock", r"rename.*ogv\.lock", r"sync\(.*refs/heads>"]
+    order = [
+        "rename.*objects/",
+        r"syncfs\(",
+        r"sync\(.*ogv\.lock",
+        r"rename.*ogv\.lock",
+        r"sync\(.*refs/heads>",
+    ]
     places = [last(calls, pattern) for pattern in order]
     assert places == sorted(places)
 
@@ -135,12 +143,18 @@ def test_a_file_saved_just_before_a_sync_renames_it_is_kept(cluster, tmp_path, c
     assert copies.files() == {"0": START, "f": START, name: SAVED}
 
     cluster.run("sync", cwd=copies.ours)
-    merged = {"edit": {"f": THEIRS.replace("five", "saved")}, "move": {"g": SAVED}, "create": {"f": START, "g": SAVED}}
+    merged = {
+        "edit": {"f": THEIRS.replace("five", "saved")},
+        "move": {"g": SAVED},
+        "create": {"f": START, "g": SAVED},
+    }
     assert copies.files() == {"0": START} | merged.get(change, {"f": SAVED})
 
 
 @pytest.mark.parametrize(("before", "after"), [(False, False), (True, False), (False, True), (True, True)])
-def test_a_sync_killed_at_the_exchange_keeps_what_was_saved_before_and_after(cluster, tmp_path, before, after):
+def test_a_sync_killed_at_the_exchange_keeps_what_was_saved_before_and_after(
+    cluster, tmp_path, before, after
+):
     copies = Copies(cluster, tmp_path)
     file = copies.ours / "f"
     (copies.theirs / "f").write_text(THEIRS)

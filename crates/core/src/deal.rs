@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::layout::SHARD_SETS;
+use crate::seat::SHARD_SETS;
 use crate::{Layout, NodeId, Shard, ShardSet};
 
 /// Each region lays the shards out in steps this many times the last one's, and cuts that order into runs. Of

@@ -15,6 +15,7 @@ mod operation;
 mod pack;
 mod patch;
 mod path;
+mod seat;
 mod signed;
 mod state;
 

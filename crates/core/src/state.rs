@@ -125,6 +125,16 @@ impl ConflictKind {
             Self::PathTaken => "path_taken",
         }
     }
+
+    /// What its contenders do, to end a sentence such as "2 edits ...".
+    pub fn dispute(self) -> &'static str {
+        match self {
+            Self::Contended(TrackKind::Content) => "change the same lines",
+            Self::Contended(TrackKind::Name) => "give it different names or modes",
+            Self::DeletedAndEdited => "delete it and change it",
+            Self::PathTaken => "claim this path",
+        }
+    }
 }
 
 /// An open conflict.
@@ -180,6 +190,11 @@ pub struct Side {
 impl FileView {
     pub fn source(&self, index: SourceIx) -> &Source {
         &self.sources[index as usize]
+    }
+
+    /// `None` unless it is open, and was asked for.
+    pub fn conflict(&self, id: ConflictId) -> Option<&Conflict> {
+        self.conflicts.iter().find(|conflict| conflict.id == id)
     }
 
     /// The edit that wrote each of `lines`, in order.

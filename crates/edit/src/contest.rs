@@ -140,7 +140,7 @@ pub(crate) fn require_sides(contender: &Contender) -> Result<&[Side]> {
 }
 
 pub(crate) fn find_conflict(view: &FileView, id: ConflictId) -> Result<&Conflict> {
-    match view.conflicts.iter().find(|conflict| conflict.id == id) {
+    match view.conflict(id) {
         Some(conflict) => Ok(conflict),
         None => fail!(NotFound, "conflict {} is not open; list the conflicts again", id.short()),
     }

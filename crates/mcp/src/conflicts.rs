@@ -1,26 +1,23 @@
-//! Conflicts as short diffs, and decisions on those that were shown.
+//! Shows conflicts a page at a time, and decides those that were shown.
 
 use std::sync::Arc;
 
 use futures::TryStreamExt;
 use ogv_client::{Client, Conflicts, rewritten};
 use ogv_core::api::Target;
-use ogv_core::{
-    Conflict, ConflictId, Contender, FileId, FileView, Proposal, Result, Side, fail, split_lines,
-};
-use ogv_edit::{Decision, Grain, diff_lines, is_binary};
+use ogv_core::{Conflict, ConflictId, Contender, FileId, FileView, Result, fail};
+use ogv_edit::{Decision, Grain};
 
 use crate::Agent;
 use crate::args::{self, path};
 use crate::memory::{Memory, weight};
-use crate::page::{self, LIST_BYTES, Page, one_line, word};
+use crate::page::{LIST_BYTES, Page};
 use crate::reading::none;
+use crate::sides::rows;
 use crate::writing::{replacement, report_unseen, rewrite};
 
 /// What a listing shows of one conflict.
 const BRIEF_BYTES: usize = 800;
-/// What is shown of one line.
-const LINE_BYTES: usize = 2000;
 
 /// A page of conflicts, each in brief.
 pub struct Listing {
@@ -146,7 +143,7 @@ async fn in_tree(client: &Client, view: &FileView, id: ConflictId) -> Result<Fil
 }
 
 fn open(view: &FileView, id: ConflictId) -> Result<&Conflict> {
-    match view.conflicts.iter().find(|conflict| conflict.id == id) {
+    match view.conflict(id) {
         Some(conflict) => Ok(conflict),
         None => fail!(NotFound, "conflict {} has been decided; list the conflicts again", id.short()),
     }
@@ -196,55 +193,4 @@ async fn whole(client: &Client, memory: &mut Memory, prefix: &str, number: usize
     }
     memory.show_conflict(id, &found);
     Ok((page.text, rows.peek().is_some()))
-}
-
-fn rows<'a>(found: &'a Conflicts, conflict: &'a Conflict) -> impl Iterator<Item = String> + Send + 'a {
-    let (id, path, count) =
-        (conflict.id.short(), one_line(&found.view.last_entry.path), conflict.contenders.len());
-    let title = format!("conflict {id} in {path}: {}, {count} contenders", conflict.kind.name());
-    [title]
-        .into_iter()
-        .chain(conflict.contenders.iter().flat_map(|contender| contender_rows(found, contender)))
-}
-
-fn contender_rows(found: &Conflicts, contender: &Contender) -> Vec<String> {
-    let source = found.view.source(contender.source);
-    let (op, place) = (source.edit.op, if contender.in_tree { "in the tree" } else { "held" });
-    let who = page::who(found.authors.get(source.author), source.vouched.as_deref());
-    let mut rows = vec![format!(
-        "{} {place}, by {who}: {}",
-        op.short(),
-        page::subject(&found.operations[&op].op.message)
-    )];
-    let settled = contender.settles.iter().map(|(settled, _)| found.view.source(*settled).edit.op.short());
-    match &contender.proposal {
-        Proposal::Hunks(sides) => rows.extend(sides.iter().flat_map(side_rows)),
-        Proposal::Name(Some(entry)) => {
-            rows.push(format!("@ names it {:?} ({})", entry.path, word(entry.mode)))
-        }
-        Proposal::Name(None) => rows.push("@ deletes it".into()),
-        Proposal::Drop => rows.push(format!("@ drops {}", page::some(settled))),
-        Proposal::Malformed => rows.push("@ malformed, so it can only be dropped".into()),
-        Proposal::Omitted => rows.push("@ too large to show until others are decided".into()),
-    }
-    rows
-}
-
-fn side_rows(side: &Side) -> Vec<String> {
-    let (base, text) = (&side.base.text, &side.lines.text);
-    if side.base.blob.is_some() || side.lines.blob.is_some() || is_binary(base) || is_binary(text) {
-        return vec!["@ replaces a large or binary file".into()];
-    }
-    let (old, new) = (Vec::from_iter(split_lines(base)), Vec::from_iter(split_lines(text)));
-    let (mut rows, mut done) = (vec![format!("@ line {}", side.at.start + 1)], 0);
-    let marked = |mark, lines: &[&[u8]]| {
-        Vec::from_iter(lines.iter().map(|it| format!("{mark}{}", page::line(it, LINE_BYTES))))
-    };
-    for change in diff_lines(base, text) {
-        rows.extend(marked(' ', &old[done..change.before.start]));
-        done = change.before.end;
-        rows.extend(marked('-', &old[change.before]).into_iter().chain(marked('+', &new[change.after])));
-    }
-    rows.extend(marked(' ', &old[done..]));
-    rows
 }

@@ -6,6 +6,7 @@ mod conflicts;
 mod memory;
 mod page;
 mod reading;
+mod sides;
 mod tools;
 mod writing;
 

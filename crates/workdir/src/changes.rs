@@ -14,7 +14,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::ignores::Ignores;
 use crate::index::Tracked;
 use crate::scan::{Found, Scan, Wanted};
-use crate::tree::{DiskTime, Local, Tree, split};
+use crate::stamp::DiskTime;
+use crate::tree::{Local, Tree, split};
 use crate::withheld::Withheld;
 use crate::{IN_FLIGHT, Skipped, WorkingCopy, renames};
 

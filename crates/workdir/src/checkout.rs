@@ -19,8 +19,9 @@ use crate::changes::hash_of;
 use crate::flush::{WriteBehind, joined};
 use crate::index::{Index, Tracked, Updates};
 use crate::resume::{Earlier, Goal, JOURNAL, Journal, clear_remains};
+use crate::stamp::{DiskTime, Stamp};
 use crate::state::State;
-use crate::tree::{self, DiskTime, Stamp, Tree, failed, join, split};
+use crate::tree::{self, Tree, failed, join, split};
 use crate::{Home, Progress, Skipped, WorkingCopy, blocking, ignores, lock};
 
 const BLOBS_AT_ONCE: usize = 4;

@@ -1,7 +1,6 @@
 //! The `.ogv` directory: finding it, and the little that every command reads from it without the lock.
 
 use std::fs::{self, File};
-use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
@@ -76,16 +75,7 @@ impl Home {
 
     /// Replaces a file in `.ogv`, all at once and durably.
     pub(crate) fn write(&self, name: impl AsRef<Path>, bytes: &[u8]) -> Result<()> {
-        let file = self.file(name);
-        let write = || {
-            let directory = file.parent().expect("it is in .ogv");
-            let mut new = tempfile::NamedTempFile::new_in(directory)?;
-            new.write_all(bytes)?;
-            new.as_file().sync_data()?;
-            new.persist(&file)?;
-            File::open(directory)?.sync_all()
-        };
-        write().map_err(failed("write", file.display()))
+        ogv_client::write_private(&self.file(name), bytes)
     }
 
     /// `None` if there is no such file in `.ogv`.

@@ -10,8 +10,9 @@ use heed::{Database, Env, EnvFlags, EnvOpenOptions, RwTxn, WithoutTls};
 use ogv_core::{Code, Error, FileId, Hash, Mode, RepoPath, Result, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::stamp::Stamp;
 use crate::state::State;
-use crate::tree::{Stamp, join, split};
+use crate::tree::{join, split};
 
 /// A file as it was last seen or landed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

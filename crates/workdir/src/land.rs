@@ -16,7 +16,7 @@ use crate::changes::{Change, Now, Was};
 use crate::index::Tracked;
 use crate::own::is_version;
 use crate::pending::{Outcome, Pending};
-use crate::tree::DiskTime;
+use crate::stamp::DiskTime;
 use crate::upload::Upload;
 use crate::{IN_FLIGHT, Progress, Skipped, WorkingCopy};
 

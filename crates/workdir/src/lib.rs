@@ -21,6 +21,7 @@ mod resume;
 mod rules;
 mod scan;
 mod stage;
+mod stamp;
 mod state;
 mod sync;
 mod tree;

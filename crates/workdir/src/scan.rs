@@ -11,7 +11,8 @@ use rayon::prelude::*;
 use crate::Skipped;
 use crate::ignores::{Ignores, InGit};
 use crate::index::{Directory, Index, Tracked, seal};
-use crate::tree::{self, DiskTime, Local, Stamp, failed, join};
+use crate::stamp::{DiskTime, Stamp};
+use crate::tree::{self, Local, failed, join};
 use crate::withheld::{self, Withheld};
 
 /// Every list is sorted by path.

@@ -11,55 +11,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, Stat};
 use rustix::io::Errno;
-use serde::{Deserialize, Serialize};
 
-/// What changes whenever a file or directory does, provided that the disk's clock has moved on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
-    pub size: u64,
-    #[serde(with = "postcard::fixint::le")]
-    modified: i64,
-    #[serde(with = "postcard::fixint::le")]
-    changed: i64,
-    inode: u64,
-}
-
-/// A reading of the disk's own clock, which may be coarser than the system's, or another machine's.
-#[derive(Clone, Copy)]
-pub struct DiskTime(i64);
-
-impl DiskTime {
-    pub fn now(scratch: &File) -> Result<Self> {
-        let now = fs::Timespec { tv_sec: 0, tv_nsec: fs::UTIME_NOW };
-        let touched = fs::futimens(scratch, &fs::Timestamps { last_access: now, last_modification: now });
-        let stat = touched.and_then(|()| fs::fstat(scratch)).map_err(io::Error::from)?;
-        Ok(Self(Stamp::of(&stat).changed))
-    }
-}
-
-impl Stamp {
-    #[allow(clippy::unnecessary_cast, reason = "the fields' types depend on the platform")]
-    pub fn of(stat: &Stat) -> Self {
-        let nanos = |seconds: i64, nanos: i64| seconds.wrapping_mul(1_000_000_000).wrapping_add(nanos);
-        Self {
-            size: stat.st_size as u64,
-            modified: nanos(stat.st_mtime as i64, stat.st_mtime_nsec as i64),
-            changed: nanos(stat.st_ctime as i64, stat.st_ctime_nsec as i64),
-            inode: stat.st_ino as u64,
-        }
-    }
-
-    /// When the file last changed in any way, in milliseconds since 1970.
-    pub fn changed_at(self) -> u64 {
-        self.changed.max(0) as u64 / 1_000_000
-    }
-
-    /// This stamp, if it vouches for bytes read after `time`. One from the same tick does not: the file
-    /// could be written again without changing it.
-    pub fn settled(self, time: DiskTime) -> Option<Self> {
-        (self.changed.max(self.modified) < time.0).then_some(self)
-    }
-}
+use crate::stamp::Stamp;
 
 /// A regular file or a link, as it is on the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,8 +11,8 @@ use serde::Serialize;
 
 use crate::context::Context;
 use crate::describe::{self, Who};
+use crate::options::ReadArgs;
 use crate::output::style;
-use crate::session::ReadArgs;
 
 /// Show who wrote each line of a file, and in which operation
 #[derive(clap::Args)]

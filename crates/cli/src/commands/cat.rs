@@ -8,7 +8,7 @@ use ogv_core::split_lines;
 use serde_json::json;
 
 use crate::context::Context;
-use crate::session::ReadArgs;
+use crate::options::ReadArgs;
 
 /// Print a file as the repository has it
 #[derive(clap::Args)]

@@ -7,8 +7,8 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::describe;
+use crate::options::ReadArgs;
 use crate::output::{Safe, follow, progress, warn_skipped};
-use crate::session::ReadArgs;
 
 /// Make a working copy of all or part of the tree
 ///

@@ -5,7 +5,7 @@ use ogv_core::{Digests, Token};
 use serde_json::json;
 
 use crate::context::Context;
-use crate::session::ReadArgs;
+use crate::options::ReadArgs;
 
 /// Show the four digests and the count of operations
 ///

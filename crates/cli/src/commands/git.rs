@@ -14,8 +14,8 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::describe::count;
+use crate::options::ReadArgs;
 use crate::output::{Out, Safe, hint, progress, style, warn};
-use crate::session::ReadArgs;
 
 /// How many paths of each kind are printed. `--json` has them all.
 const SHOWN: usize = 20;

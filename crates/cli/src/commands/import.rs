@@ -8,8 +8,8 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::describe;
+use crate::options::LabelArgs;
 use crate::output::{follow, progress, style, warn_skipped};
-use crate::session::LabelArgs;
 
 /// Add a directory's files, as the base of a repository
 ///

@@ -5,9 +5,9 @@ use anyhow::Result;
 use serde_json::json;
 
 use crate::context::Context;
+use crate::options::LabelArgs;
 use crate::outbox::Outbox;
 use crate::output::{Safe, follow, hint, progress, warn_skipped};
-use crate::session::LabelArgs;
 
 /// There is no `add`, so this many new files are named, for a stray one to be noticed.
 const NAMED: usize = 8;

@@ -9,8 +9,9 @@ use serde_json::{Value, json};
 
 use crate::context::Context;
 use crate::describe::{self, Who, parse_time};
+use crate::options::{ReadArgs, label};
 use crate::output::{Out, Safe, hint, style};
-use crate::session::{ReadArgs, hint_if_absent, label};
+use crate::session::hint_if_absent;
 
 /// Of an operation's files, those that are named.
 const FILES_SHOWN: usize = 5;

@@ -9,8 +9,8 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::describe;
+use crate::options::ReadArgs;
 use crate::output::Safe;
-use crate::session::ReadArgs;
 
 /// List the repository's files, by their paths from its root
 #[derive(clap::Args)]

@@ -2,7 +2,7 @@ use anyhow::Result;
 use ogv_client::Home;
 
 use crate::context::Context;
-use crate::session::LabelArgs;
+use crate::options::LabelArgs;
 
 /// Serve an agent's tools over the Model Context Protocol, on standard input and output
 ///

@@ -10,8 +10,8 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::merge_tool;
+use crate::options::LabelArgs;
 use crate::output::{Safe, style, to_stderr};
-use crate::session::LabelArgs;
 
 /// The least time between two looks that found nothing to decide.
 const IDLE_PACE: Duration = Duration::from_millis(50);

@@ -10,9 +10,9 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::describe::{self, Who};
+use crate::options::ReadArgs;
 use crate::output::{Safe, style};
 use crate::patch;
-use crate::session::ReadArgs;
 
 /// Show an operation: who made it and why, its edits, and what became of each
 #[derive(clap::Args)]

@@ -8,8 +8,8 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::describe::{self, Who};
+use crate::options::ReadArgs;
 use crate::output::{Safe, style};
-use crate::session::ReadArgs;
 
 /// Name an exact set of operations, for good; or list the tags
 #[derive(clap::Args)]

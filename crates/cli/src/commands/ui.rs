@@ -5,8 +5,8 @@ use ogv_ui::Ui;
 use serde_json::json;
 
 use crate::context::Context;
+use crate::options::LabelArgs;
 use crate::output::hint;
-use crate::session::LabelArgs;
 
 /// Serve a local web page: files and their authors, history, activity, conflicts and health
 ///

@@ -4,8 +4,8 @@ use ogv_core::api::Filter;
 use ogv_edit::Draft;
 
 use crate::context::Context;
+use crate::options::{ReadArgs, label};
 use crate::outbox::Outbox;
-use crate::session::{ReadArgs, label};
 
 /// Take back an operation, an author's work or a run
 ///

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::context::Context;
-use crate::session::ReadArgs;
+use crate::options::ReadArgs;
 
 const PARTIAL_FORMAT: u8 = 1;
 

@@ -4,7 +4,7 @@ use axum::Json;
 use ogv_client::{Client, reply};
 use ogv_core::api::{Call, Target};
 use ogv_core::{Conflict, ConflictId, ConflictKind, Contender, FileView, Lines, Proposal, Result};
-use ogv_core::{Token, TrackKind, Wanted, WantedConflicts, fail, split_lines};
+use ogv_core::{Token, Wanted, WantedConflicts, fail, split_lines};
 use ogv_edit::{Decision, Draft};
 use serde::Deserialize;
 use serde_json::json;
@@ -117,7 +117,7 @@ impl Seen {
 }
 
 pub fn open_conflict(view: &FileView, id: ConflictId) -> Result<&Conflict> {
-    match view.conflicts.iter().find(|conflict| conflict.id == id) {
+    match view.conflict(id) {
         Some(conflict) => Ok(conflict),
         None => {
             fail!(NotFound, "this conflict is no longer open; the file's history shows how it was decided")
@@ -155,14 +155,8 @@ pub async fn conflict(session: Shared, Json(One { file, id, token, skip }): Json
             "can_keep": !matches!(each.proposal, Proposal::Malformed | Proposal::Omitted),
         })
     });
-    let over = match conflict.kind {
-        ConflictKind::Contended(TrackKind::Content) => "change the same lines",
-        ConflictKind::Contended(TrackKind::Name) => "give it different names or modes",
-        ConflictKind::DeletedAndEdited => "delete it and change it",
-        ConflictKind::PathTaken => "claim this path",
-    };
     Ok(Json(json!({
-        "token": seen.token.to_string(), "path": Path::of(&view.last_entry.path), "over": over,
+        "token": seen.token.to_string(), "path": Path::of(&view.last_entry.path), "over": conflict.kind.dispute(),
         "total": conflict.contenders.len(), "contenders": Vec::from_iter(contenders),
         "cannot_keep_all": seen.draft(&Decision::All).err().map(|error| error.message),
     })))

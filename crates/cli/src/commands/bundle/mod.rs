@@ -12,8 +12,8 @@ use ogv_core::{Cut, Signed};
 use serde_json::json;
 
 use crate::context::Context;
+use crate::options::ReadArgs;
 use crate::output;
-use crate::session::ReadArgs;
 
 /// Save a repository's operations as a file, or send them from one
 ///

@@ -13,8 +13,9 @@ use serde_json::{Value, json};
 
 use crate::context::Context;
 use crate::describe::{self, Who};
+use crate::options::ReadArgs;
 use crate::output::hint;
-use crate::session::{ReadArgs, hint_if_absent};
+use crate::session::hint_if_absent;
 use crate::shown::{Shown, Sighting};
 
 /// Show the open conflicts, with the base and each side

@@ -6,7 +6,7 @@ use std::io::Write;
 use anstyle::Style;
 use anyhow::Result;
 use ogv_client::Conflicts;
-use ogv_core::{Conflict, ConflictKind, Contender, Lines, OpId, Side, TrackKind, split_lines};
+use ogv_core::{Conflict, ConflictKind, Contender, Lines, OpId, Side, split_lines};
 use ogv_edit::is_binary;
 
 use super::{author, proposal, sides};
@@ -30,17 +30,11 @@ struct Page<'a> {
 }
 
 pub fn write(out: &mut Out, file: &Conflicts, conflict: &Conflict, me: OpId, full: bool) -> Result<()> {
-    let over = match conflict.kind {
-        ConflictKind::Contended(TrackKind::Content) => "change the same lines",
-        ConflictKind::Contended(TrackKind::Name) => "give it different names or modes",
-        ConflictKind::DeletedAndEdited => "delete it and change it",
-        ConflictKind::PathTaken => "claim this path",
-    };
     let (id, path) =
         (out.palette.paint(style::ID.bold(), conflict.id.short()), Safe::new(&file.view.last_entry.path.0));
     let (path, count) =
         (out.palette.paint(style::BOLD, path), describe::count(conflict.contenders.len(), "edit"));
-    writeln!(out, "Conflict {id} in {path}: {count} {over}")?;
+    writeln!(out, "Conflict {id} in {path}: {count} {}", conflict.kind.dispute())?;
     let mut page = Page { out, file, lines: split_lines(&file.view.lines.text).collect(), me, full };
     let crowded = !full && conflict.contenders.len() > IN_DETAIL;
     let mut contenders = Vec::from_iter(&conflict.contenders);

@@ -17,6 +17,7 @@ fetch the layout, ask what is acknowledged, and read. No function is over a tent
 | `blame` spells out each author and minute once, not for each edit and line | With the zone, 15.8 to 13.9 |
 | Leave by `_exit`, since the allocator hands back its pages one call at a time | 9.3 against 9.4. Taken out. |
 | Turn huge pages off before `main`, since clearing pages was 8% of the profile | 190 more faults, and 9.7 became 10.2. Taken out. |
+| `blame` on a single thread, with a quicker hash map | 8.9 against 8.9. Taken out. |
 
 The two that looked largest in a trace gained nothing. What would help is fewer round trips: sending the proof, the welcome and the question of what is acknowledged together, and remembering the layout.
 

@@ -7,7 +7,7 @@ use ogv_core::api::{Approach, Call, Reply, Request, Response, Submission, Target
 use ogv_core::{Code, Error, NodeId, OpId, Result, Shard, Token, fail};
 use ogv_net::{HEDGE_DELAY, hedged};
 use rand::Rng;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::Client;
 use crate::liveness::{LONG_DELAY, MEMORY, hold};
@@ -107,9 +107,16 @@ impl Client {
                 let (sent, waited_ms) = (Instant::now(), retry.began.elapsed().as_millis() as u32);
                 let outcome =
                     self.attempt(routes.peer(node), route, Approach { waited_ms, has_choice }, request).await;
-                outcome
-                    .inspect(|_| routes.note_round_trip(node, sent.elapsed()))
-                    .inspect_err(|_| failed.store(true, Relaxed))
+                let response = outcome.inspect_err(|_| failed.store(true, Relaxed))?;
+                routes.note_round_trip(node, sent.elapsed());
+                // Both sides of a cut give up on each other at once, and the one whose token is taken keeps the client.
+                if rank > 0
+                    && matches!(response.reply, Reply::Incomplete)
+                    && !routes.is_in(node, self.turn.region)
+                {
+                    sleep(LONG_DELAY).await;
+                }
+                Ok(response)
             }
         };
         hedged(0..candidates.len(), delay, attempt).await

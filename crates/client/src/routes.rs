@@ -104,6 +104,10 @@ impl Routes {
         self.regions.iter().position(|region| region.name == name)
     }
 
+    pub(crate) fn is_in(&self, node: NodeId, region: usize) -> bool {
+        self.regions[region].nodes.contains(&node)
+    }
+
     /// The first node of `region` that serves `shard`: files that share it can be asked for together.
     pub(crate) fn keeper(&self, region: usize, shard: Shard) -> Option<NodeId> {
         self.regions[region].by_shard[usize::from(shard.0)].first().copied()

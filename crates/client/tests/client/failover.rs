@@ -20,6 +20,8 @@ enum Mood {
     Refusing(Code),
     /// It has a toll of a second.
     Overloaded,
+    /// It waits for groups beyond a cut, gives up on them at this time, and answers with a token of its own.
+    CutOff(Instant),
 }
 
 /// Six nodes in three regions. A node's address is its number, and node `n` is in region `n % 3`.
@@ -78,6 +80,11 @@ impl Script {
             }
             Mood::Well | Mood::Overloaded => sleep(Duration::from_millis(1)).await,
             Mood::Slow => sleep(Duration::from_millis(500)).await,
+            Mood::CutOff(until) => {
+                tokio::time::sleep_until(until).await;
+                let token = Token { cluster: ClusterId(node as u64), ..request.token };
+                return Ok(Response { token, reply: Reply::Incomplete });
+            }
             Mood::Frozen => std::future::pending().await,
             Mood::Refusing(code) => return Err(Error::new(code, "scripted")),
         }
@@ -131,6 +138,15 @@ async fn a_checkout_gets_a_connection_of_its_own_only_where_keys_share_one() {
         each.call(checkout()).await.unwrap();
     }
     assert_eq!(*script.dialled.lock(), [1, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_reaches_both_sides_of_a_cut_stays_on_its_own() {
+    let (script, client) = Script::start().await;
+    let after = |millis| Mood::CutOff(Instant::now() + Duration::from_millis(millis));
+    *script.moods.lock() = [5000, 5300, 5000, 5000, 5400, 5000].map(after);
+    assert_eq!(client.call(Call::Latest).await.unwrap().token.cluster, ClusterId(1));
+    assert!(script.asked().iter().any(|node| node % 3 != 1));
 }
 
 #[tokio::test(start_paused = true)]

@@ -67,8 +67,16 @@ a follower now gives such a call up.
 ## What is left
 
 - With 40 processes to a core, an import still starves leaders until their links fall silent, and so sends deputies to the stores: the average follower
-  peaked at 7 feeds of 16 (two in three were deputies there), and a store at 1.3 GiB. It ends, and they return. We did not find what that memory holds.
+  peaked at 7 feeds of 16 (two in three were deputies there), and a store at 1.3 GiB. It ends, and they return.
 - Followers add room for reads only. They do not check signatures for the stores.
 - Every node still takes each pack's header and every name, so that work grows with nodes times packs.
 - A store decodes a pack again for each view that is catching up, which is most of the cost of an import at this size.
 - Turns at the stores are tested in a unit test and the simulator. No run of real processes set out to overflow a ring.
+
+## At full size
+
+1,000 processes on 125 machines of 16 GiB took the import of 1.5 million files in 43 s, and then the peak. In the first of two runs, two stores grew to 7 and 8.5 GiB during the import, and the kernel
+killed them; no operation failed. We blamed a setting that kept freed memory for 10 s. Without it they still reached 3.6 to 5.3 GiB, against 1.1 for a follower, and one had 239 threads:
+three for each of 32 feeds that were catching up, at a low priority, each with its own heap. `79f729b` lets six cut at once. It came after both runs, so what it saves is not measured.
+
+Followers cost what they should, and that is much: each applies all that its leader does, so the cluster used 158 cores where 48 nodes used 33.

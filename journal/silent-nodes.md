@@ -56,3 +56,25 @@ The goal of 300 ms is out of reach for a freeze: 200 ms of silence, then a round
 We expected proving keys to matter, and did not batch it. Spread over the return it did not show at 940 keys; it has not been tried at 9,420.
 
 **A wrong step.** With slow writes no longer hedged, a cut-off region's `behind`, which comes after a second, counted as an answer and kept its writes there: p99 to acknowledge went from 274 to 1,081 ms. It is no answer now, and that p99 is 113 ms. The longest stall in that 8 s cut, with clients that reach every region, fell from 3.5 s to 725 ms.
+
+## The thaw
+
+At the peak on separate machines, a freeze of 8 s stalled operations for 1.2 and 2.3 s, and both times the worst came after the node woke. A woken node answers promptly, so nothing
+hedges against it, and for some seconds all its answers are old. We logged every wait of over 15 ms in every node, and found four causes.
+
+| Cause | Stall | Change |
+|---|---|---|
+| The region's views went back to its store, which said at once that it had nothing new. Only a comparison with the other holders, half a second later, sent them away, and for just 2 s. | 1 s, in every view of the region | A store that lacks 16 packs which the view has says so, and the view leaves at once. To refuse would have starved a cut-off region of the streams that the store does have. |
+| A child sent before its parent was looked for in the woken node's index, which said at once that there was no such parent | 2 s | Polls carry the asking view's cut |
+| A look-up that fell back to another region needed a new connection, and the child waited for it though its parent had come | 300 to 500 ms | The parent's arrival ends the look-up |
+| Writes waited for its view, once that was under 256 packs behind | Up to 1 s | It refuses them from 32 packs, if the client has a choice |
+
+Our first guess was the last of these alone. With only that and the second changed, three freezes stalled for 0.7, 0.7 and 1.6 s. The writes that we still saw waiting there were the load's duplicates,
+which name their node.
+
+## Both sides of a cut
+
+A test of a revocation during a cut failed 3 times in 40 on starved cores. The command line first asks for the latest cut. In a cut that takes 5 s, so the client also
+asked the other regions, and both sides gave up on each other at the same instant. If the far side's answer won, its token kept the client on that side, and the
+revocation was written there. No promise was broken, but a user in the majority would have worked in the cut-off region's tree. An incomplete answer from another
+region now waits 2 s for the client's own.

@@ -20,6 +20,7 @@ fetch the layout, ask what is acknowledged, and read. No function is over a tent
 | `blame` on a single thread, with a quicker hash map | 8.9 against 8.9. Taken out. |
 
 The two that looked largest in a trace gained nothing. What would help is fewer round trips: sending the proof, the welcome and the question of what is acknowledged together, and remembering the layout.
+The key exchange is on P-384, which the TLS library lists first, and costs each side about half a millisecond.
 
 ## A page of the log
 

@@ -15,8 +15,8 @@ We also weighed a single file with an overlay of changes, and did not build it: 
 3% and nearly all the rest was the kernel. So we match Git's CPU time and cannot halve it. Naming the file in a land skips the scan.
 
 **A sync stages, records its steps, and then renames.** Whether a staged file is still there says whether its step was taken, so
-the next command can finish the job with no log of progress. Each staged file is synced first, which is probably much of why a sync
-of 15,000 files is slower than landing them; we have not profiled that.
+the next command can finish the job with no log of progress. Staged files are flushed together: one by one, a sync of 15,000 files took
+5.3 to 6.4 s, and now 2.9 to 3.7 s, on different days.
 
 ## What the measurements changed
 
@@ -40,4 +40,15 @@ listings, as `stat` finds a file under any case.
 
 The index was durable and the files were not. After a loss of power an empty file would differ from its record, and the next land would take it
 for an edit. Git runs the same risk, but has `add` in between. So a clone, a sync and a move flush first. On a busy machine, three clones of
-150,000 small files took 2.1 to 2.3 s, against 0.8 to 1.3 s without; 100 files took about the same either way. No test cuts the power to a working copy.
+150,000 small files took 2.1 to 2.3 s, against 0.8 to 1.3 s without; 100 files took about the same either way.
+
+Now a thread flushes while the clone writes, and the index is built during the last flush: 1.5 to 1.6 s, as Git takes with no flush. That is about
+what this disk needs for the 776 MB. We weighed ending the clone at once, with the index marked as good for this boot only, and did not build it. The
+first land would wait instead, and after a restart nothing could tell a torn file from an edit. Tests check the order of the system calls; none cuts
+the power to a working copy.
+
+## A save just before the rename
+
+A sync checked the old file and then renamed over it, so a save in between was lost. Now it exchanges the two, hashes what came out, and exchanges them
+back if that has changed. A killed sync may leave either file under the staged name, so each step records the hash of what it staged. We did not use the
+inode for that, as it changes when a working copy is copied.

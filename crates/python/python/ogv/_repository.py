@@ -62,7 +62,9 @@ def _awaiting(
 class _Watch:
     """Where a watch has got to. It moves only when an update is handed over."""
 
-    def __init__(self, client: Client, path: PathLike | None, after: str | None, timeout: float | None) -> None:
+    def __init__(
+        self, client: Client, path: PathLike | None, after: str | None, timeout: float | None
+    ) -> None:
         self.client, self.path, self.token = client, path, after or client.token
         self.deadline = math.inf if timeout is None else time.monotonic() + timeout
 

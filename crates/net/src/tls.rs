@@ -166,7 +166,9 @@ fn connection(stream: TlsStream, authenticated: bool) -> Result<Connection> {
 
 #[allow(deprecated)] // For lacking post-quantum key exchange. The provider that has it is a far larger build.
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    use ring::kx_group::{SECP256R1, SECP384R1, X25519};
+    // The library puts P-384 first, which costs each connection a millisecond.
+    Arc::new(CryptoProvider { kx_groups: vec![X25519, SECP256R1, SECP384R1], ..ring::default_provider() })
 }
 
 fn roots(authority: CertificateDer<'_>) -> Result<RootCertStore, rustls::Error> {

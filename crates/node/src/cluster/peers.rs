@@ -144,12 +144,17 @@ impl Peers {
         self.round_trips.write().entry(region).and_modify(|least| *least = time.min(*least)).or_insert(time);
     }
 
+    /// The quickest so far to the region of `node`.
+    pub fn round_trip(&self, node: NodeId) -> Option<Duration> {
+        self.round_trips.read().get(&self.topology().layout().node(node).region).copied()
+    }
+
     /// `route`, with the other regions in the order of their distance.
     pub fn by_distance(&self, route: &[NodeId]) -> Vec<NodeId> {
-        let (topology, round_trips, mut route) = (self.topology(), self.round_trips.read(), route.to_vec());
-        let round_trip =
-            |id| round_trips.get(&topology.layout().node(id).region).copied().unwrap_or(Duration::MAX);
-        route.sort_by_key(|&id| (!topology.is_near(id)).then(|| round_trip(id)));
+        let (topology, mut route) = (self.topology(), route.to_vec());
+        route.sort_by_cached_key(|&id| {
+            (!topology.is_near(id)).then(|| self.round_trip(id).unwrap_or(Duration::MAX))
+        });
         route
     }
 

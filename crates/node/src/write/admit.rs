@@ -185,11 +185,13 @@ impl Node {
         let Candidate { signed, edits, key, needs, earlier, .. } = candidate;
         let seen = live.reach(&needs).await?;
         let (op, is_staged) = (signed.id, matches!(signed.op.body, Body::Staged(_)));
+        let is_chunk = matches!(signed.op.body, Body::Chunk(_));
         let Signed { bytes, signature, .. } = signed;
         let cost = STAGING_BYTES.min(bytes.len() + edits * BYTES_PER_EDIT) as u32;
         let _room = if is_staged { Some(self.staging.acquire_many(cost).await) } else { None };
-        let position: Position =
-            self.enter(Entrant { op, bytes, signature, key, is_staged, needs, seen, earlier }).await?;
+        let position: Position = self
+            .enter(Entrant { op, bytes, signature, key, is_staged, is_chunk, needs, seen, earlier })
+            .await?;
         if is_staged {
             live.reach(&Cut::from_iter([position])).await.ok();
         }

@@ -16,6 +16,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::write::admit::{bad_signature, missing_parents};
+use crate::write::throttle::Throttle;
 use crate::{INLINE_BYTES, Node, sized};
 
 const QUEUE: usize = 16_384;
@@ -40,6 +41,7 @@ pub struct Entrant {
     pub signature: Signature,
     pub key: PublicKey,
     pub is_staged: bool,
+    pub is_chunk: bool,
     /// Where its parents are, and a cut of this node's view that holds them.
     pub needs: Cut,
     pub seen: Arc<Cut>,
@@ -52,6 +54,7 @@ pub type Queued = (Entrant, oneshot::Sender<Result<Position>>);
 pub struct Packer {
     queue: mpsc::Sender<Queued>,
     large: Semaphore,
+    throttle: Throttle,
     known: Mutex<Known>,
     /// A moving average.
     micros_to_save: AtomicU64,
@@ -72,7 +75,8 @@ impl Packer {
     pub fn new() -> (Self, mpsc::Receiver<Queued>) {
         let (queue, queued) = mpsc::channel(QUEUE);
         let large = Semaphore::new(LARGE_BYTES);
-        (Self { queue, large, known: Mutex::default(), micros_to_save: AtomicU64::new(0) }, queued)
+        let (throttle, known, micros_to_save) = Default::default();
+        (Self { queue, large, throttle, known, micros_to_save }, queued)
     }
 
     /// Takes out of `parents` those that are queued or lately sealed here.
@@ -136,6 +140,14 @@ impl Node {
         for_distance.max(PACE_PER_GROUP * other_groups).min(LONGEST_PACE)
     }
 
+    /// The round trip to it, as far as that is known.
+    fn farthest_seat(&self) -> Duration {
+        let topology = self.topology();
+        let own = topology.layout().groups.iter().filter(|group| group.seats.contains(&self.id));
+        let far = own.flat_map(|group| &group.seats).filter(|&&seat| !topology.is_near(seat));
+        far.filter_map(|&seat| self.peers.round_trip(seat)).max().unwrap_or_default()
+    }
+
     /// Resolves when a majority of the group has the operation on disk.
     pub(crate) async fn enter(&self, entrant: Entrant) -> Result<Position> {
         let packer = &self.packer;
@@ -145,6 +157,9 @@ impl Node {
             Some(bytes) => Some(packer.large.acquire_many(bytes.min(LARGE_BYTES) as u32).await),
             None => None,
         };
+        if let Some(bytes) = large {
+            pause_until(packer.throttle.book(bytes, !entrant.is_chunk, self.farthest_seat())).await;
+        }
         let (outcome, sealed) = oneshot::channel();
         let turn = packer.queue.reserve().await.map_err(|_| stopped())?;
         {

@@ -8,7 +8,7 @@ it made 66 groups and 38,415 connections, took 13.3 s to start, and used 17 core
 been 333 groups and 333,000 feeds, with up to 999 streams in a token.
 
 With followers, the same 198 had 4,662 connections, started in 1.5 s and idled on 4.7 cores. The machine was busy with
-other work both times. Figures for each role are in [performance](../docs/performance.md#followers).
+other work both times. Figures for each role are [below](#each-roles-cost-on-one-machine).
 
 ## Choices
 
@@ -72,6 +72,30 @@ a follower now gives such a call up.
 - Every node still takes each pack's header and every name, so that work grows with nodes times packs.
 - A store decodes a pack again for each view that is catching up, which is most of the cost of an import at this size.
 - Turns at the stores are tested in a unit test and the simulator. No run of real processes set out to overflow a ring.
+
+## Each role's cost on one machine
+
+240 node processes in three regions, squeezed onto six cores of a machine that was busy with other work, so times are noisy. There was no delay
+between regions. Each had a 96 MiB cache and `MIMALLOC_ALLOW_THP=0`, and a follower had one worker thread and the others two. The load was
+`ogv bench --files 10000 --clients 600`, and the figures are means from `/metrics`, from one run each.
+
+| With 16 groups, each process | 48 stores | 48 other leaders | 144 followers |
+|---|---|---|---|
+| Idle and empty: share of a core | 2.4% | 1.0% | 0.3% |
+| Idle and empty: memory | 36 MiB | 32 MiB | 31 MiB |
+| Idle and empty: sent to nodes | 1.5 kB/s | 0.5 kB/s | 0.1 kB/s |
+| Most memory during the import, which took 73 s | 649 MiB, and 1,327 at worst | 80 MiB | 66 MiB |
+
+That shape fills the six cores at 40 operations a second. So rates were compared with the limits of a plan lowered to 4 groups and
+8 sets a region, which gives each leader nine followers, as 1,000 nodes have.
+
+| | 12 stores alone | With 12 leaders and 216 followers | The same, nearly saturated |
+|---|---|---|---|
+| Landed a second | 97 | 97 | 296 |
+| p99 from submit to landed | 11 ms | 64 ms | 1,229 ms |
+| Cores in use, of 6 | 0.8 | 4.2 | 5.5 |
+| A follower's share of a core | | 1.1% | 1.5% |
+| A reader's largest token | 96 bytes | 108 bytes | 118 bytes |
 
 ## At full size
 

@@ -22,3 +22,7 @@ Two of those regions each had a machine that lost 39% of its time to its host. T
 
 `regional` also keeps writing through a cut, and pays at the heal: on an overloaded cluster of 12 machines, a 60 s cut ended with 255,000
 conflicts open, against 40,000 with `global`.
+
+That conclusion did not last. On the same shape at `86c70db`, on quicker hosts and with nodes 45% busy, `regional` had a median of 15 ms to land and a p99 of 44, against 80 and
+128 with `global`. Below saturation the round trip is most of the time, as we first expected. Of its median, 8.5 ms is the acknowledgement, most of it the spacing of packs, which
+is why the goal of 15 ms at p99 is out of reach at that spacing.

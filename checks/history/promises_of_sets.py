@@ -152,8 +152,18 @@ def owed_everything(history: History) -> list[Json]:
     return [event for event in history.commands("tag") if "--at" not in event["args"]]
 
 
+def called_complete(history: History) -> list[Json]:
+    """Answers that did not say that they had left out a group."""
+    quiet = [event for event in history.commands("sync", "blame") if "warning:" not in event["stderr"]]
+    return [event for event in history.calls("latest") if event["answer"]["complete"]] + quiet
+
+
 def fresh_unless_cut(history: History) -> Found:
     return stale(history, owed_freshness(history))
+
+
+def fresh_or_warned(history: History) -> Found:
+    return stale(history, called_complete(history))
 
 
 def whole_or_refused(history: History) -> Found:

@@ -21,6 +21,7 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     sets.never_older,
     sets.exactly_at,
     sets.fresh_unless_cut,
+    sets.fresh_or_warned,
     sets.whole_or_refused,
     sets.reads_repeat,
     sets.same_digests,
@@ -41,6 +42,7 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
 CASES: dict[str, Callable[[History], Iterable[object]]] = {
     "needs_majority": sets.sent_without_majority,
     "fresh_unless_cut": sets.owed_freshness,
+    "fresh_or_warned": sets.called_complete,
     "whole_or_refused": sets.owed_everything,
     "serves_through_faults": lambda history: history.events("probe"),
     "outsiders_stay_out": lambda history: [event for event in history.events("trespass") if event["status"]],

@@ -157,6 +157,16 @@ def the_latest_token_is_stale(history, events):
     history.calls("latest")[1]["answer"]["token"] = first_token(history)
 
 
+@lie("fresh_or_warned")
+def a_stale_token_is_called_complete(history, events):
+    history.calls("latest")[1]["answer"] |= {"token": first_token(history), "complete": True}
+
+
+@lie("fresh_or_warned")
+def a_stale_command_gives_no_warning(history, events):
+    history.commands("blame")[-1]["answer"]["token"] = first_token(history)
+
+
 @lie("whole_or_refused")
 def a_tag_leaves_out_a_group(history, events):
     history.commands("tag")[-1]["answer"]["token"] = first_token(history)

@@ -123,3 +123,45 @@ One release build of `dee3104`, on new seeds, with several runs side by side on 
 
 The simulator kept the promises on 20,000 seeds from 905100000 and 30,000 from 905200000. The second implementation gave the same four digests as `verify` on the bundles of 62002 and 62004,
 which had 990 and 1,481 open edits. All 30 planted bugs were caught, at `e49e9ff`. There, a run of 35 minutes with 322 cuts and pauses saw two audits, and no view was thrown away.
+
+## Before the first release
+
+One release build of `3a6901a`, on new seeds, up to three runs at a time on 14 cores of a shared machine. No promise was broken, and no run was repeated.
+
+| Seed | Cluster | Faults | Calls | Its clients' operations | All operations |
+|---|---|---|---|---|---|
+| 734001 | 3 nodes, global | 18 | 93,215 | 16,252 | 16,332 |
+| 734002 | 9, global, with round trips of 60, 100 and 150 ms | 15 | 40,893 | 6,723 | 6,752 |
+| 734003 | 9, regional | 19 | 84,386 | 14,523 | 14,571 |
+| 734004 | 68, global, with followers | 19 | 85,962 | 14,926 | 14,988 |
+| 734005 | 9, global, with round trips; only cuts of three kinds, and pauses | 12 | 30,223 | 5,148 | 5,176 |
+| 734006 | 3, global, `--bench 1500` | 14 | 82,403 | 14,164 | 174,620 |
+| 734007 | 9, regional, with round trips and `--bench 1000` | 16 | 70,612 | 11,800 | 127,663 |
+| 734008 | 6, global, `--bench 500`; only lost, old and damaged disks, `kill-all` and layouts | 18 | 84,728 | 14,599 | 67,326 |
+| 734009 | 3, global, with round trips and `--bench 6000`: tolls up to 3.1 s | 5 | 13,975 | 2,068 | 485,751 |
+| 734010 | 3, global, `--bench 25000`: tolls up to 3.3 s | 8 | 17,006 | 2,658 | 330,372 |
+| 734011 | 9, global, beside `ogv bench --rate 500` | 3 | 46,309 | 8,050 | 53,560 |
+| 734012 | 3, global, beside `--rate 9000`: tolls up to 2.1 s | 3 | 22,918 | 3,838 | 1,323,771 |
+| 734013 | 9, regional, beside `--rate 3000`: tolls up to 1.6 s | 3 | 48,510 | 8,040 | 419,467 |
+
+The last three used `clients`, with round trips, and cut off each region for 18 s. The benchmark ran to its own verdict there, and no answer was wrong or failed. In 734012 its
+2,826 clients fell 45,575 operations behind, and missed 29,295. In 734013 its rate dipped for up to 5 s after each heal, once to 166 a second. We did not look for the cause.
+`needs_majority` was idle in 734008 to 734010 and 734013, and `serves_through_faults` in 734008 and the last three.
+
+`ogv sim --seed 841300000 --runs 30000` kept the promises in every run. The second implementation gave the same digests as `verify` on the bundles of 734001 to 734006 and 734009.
+
+**Freshness in a cut had no check.** An answer that leaves out a group must say so, but the check excused every answer in a cut. `fresh_or_warned` now holds an answer to what it claims.
+It was written during these runs, and passed on all 13 records.
+
+**Saves during a sync** had none either, so `checks/saves.py` is new. Seeds 734020 (100 rounds) and 734021 (500) made 57,305 saves and killed 226 syncs, and lost no line.
+A debug build from just before `6564978`, which closed the gap before a rename, passed the first and lost a line in round 193 of the second. So it needs hundreds of rounds to find such a gap.
+
+**The test of dictionaries** changed in `d2a7d72`. We measured a pack's bytes in the log on both sides:
+
+| | No dictionary | With one | The test's limit | Share of the gain that may go unnoticed |
+|---|---|---|---|---|
+| Before | 24,985 | 20,886 | 21,955, for the mean of ten packs | 26% |
+| After | 19,223 | 16,995 | 17,300, for each | 14% |
+
+The new test asks a dictionary to save 10% where the old asked 12%, since text without one shrank more. It is stricter in bytes and in slack, and fails if the dictionary is unused or learnt
+from hashes, so it stays.

@@ -150,8 +150,11 @@ The last three used `clients`, with round trips, and cut off each region for 18 
 
 `ogv sim --seed 841300000 --runs 30000` kept the promises in every run. The second implementation gave the same digests as `verify` on the bundles of 734001 to 734006 and 734009.
 
+A build of `36abfb8`, which adds the throttle on large operations, also passed: 734014 (nine nodes with round trips; 9 faults, 25,213 calls, 4,265 operations), 734015 (`--bench 8000`, tolls up to 3.5 s;
+4 faults, 4,333 calls, 663 operations; `needs_majority` idle), and 5,000 simulated runs from 841400000. The check's own clients send nothing large enough to be throttled.
+
 **Freshness in a cut had no check.** An answer that leaves out a group must say so, but the check excused every answer in a cut. `fresh_or_warned` now holds an answer to what it claims.
-It was written during these runs, and passed on all 13 records.
+It was written during these runs, and passed on every record.
 
 **Saves during a sync** had none either, so `checks/saves.py` is new. Seeds 734020 (100 rounds) and 734021 (500) made 57,305 saves and killed 226 syncs, and lost no line.
 A debug build from just before `6564978`, which closed the gap before a rename, passed the first and lost a line in round 193 of the second. So it needs hundreds of rounds to find such a gap.

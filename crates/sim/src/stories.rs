@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ogv_client::Client;
+use ogv_core::api::Ack;
 use ogv_core::{Entry, Layout, Mode, NodeId, Placement, Token};
 use ogv_disk::{Disk, MemoryDisk};
-use ogv_edit::Draft;
+use ogv_edit::{About, Draft};
 
 use crate::process::Time;
 use crate::scenario::connect;
@@ -26,6 +27,12 @@ fn cluster(nodes: usize, regions: usize, placement: Placement, tune: fn(&mut Wor
     (world, clients)
 }
 
+fn creating(path: &str) -> Draft {
+    let mut draft = Draft::new();
+    draft.create(Entry { path: path.into(), mode: Mode::File }, "text\n").unwrap();
+    draft
+}
+
 impl World {
     fn wait<T: Send + 'static>(
         &mut self,
@@ -37,8 +44,7 @@ impl World {
     }
 
     fn create(&mut self, region: usize, client: &Client, path: &str) -> Token {
-        let (client, mut draft) = (client.clone(), Draft::new());
-        draft.create(Entry { path: path.into(), mode: Mode::File }, "text\n").unwrap();
+        let (client, draft) = (client.clone(), creating(path));
         self.wait(region, async move {
             client.send(&client.seal(draft, "")?).await?;
             Ok(client.token())
@@ -155,4 +161,43 @@ fn one_node_audits_at_a_time() {
     let audits = (world.metric(0, "audits_total") - before) as u64;
     // An audit takes two round trips of about 750 ms before its verdict.
     assert!((5..=(world.now - began) / 1500).contains(&audits), "{audits} in {} ms", world.now - began);
+}
+
+/// Node 0 hears from nobody but its neighbour, node 3, and so answers that one promptly from a past that grows older.
+/// Gives a client of another region that writes to node 0's group.
+fn cluster_with_a_stale_node() -> (World, Vec<Client>, Client) {
+    let (mut world, clients) = cluster(6, 3, Placement::Global, |_| {});
+    [1, 2, 4, 5].into_iter().for_each(|far| world.separate(NodeId(0), NodeId(far)));
+    let group = world.layout().groups.iter().find(|group| group.seats.contains(&NodeId(0))).unwrap();
+    let writer = clients[1].on_node(*group.seats.iter().find(|seat| seat.0 % 3 == 1).unwrap());
+    for round in 0..30 {
+        world.create(1, &writer, &format!("early{round}"));
+    }
+    world.run_for(2000);
+    (world, clients, writer)
+}
+
+#[test]
+fn a_view_loses_no_time_on_a_store_that_is_behind_it() {
+    let (mut world, _, writer) = cluster_with_a_stale_node();
+    for round in 0..40 {
+        let saved = world.create(1, &writer, &format!("file{round}"));
+        let has_it = |world: &World| world.status(NodeId(3)).unwrap().cut.covers(&saved.packs);
+        assert!(world.run_until(250, has_it), "round {round}");
+    }
+}
+
+#[test]
+fn a_parent_is_found_though_the_nearest_index_is_behind() {
+    let (mut world, clients, writer) = cluster_with_a_stale_node();
+    for round in 0..8 {
+        let (writer, parent) = (writer.clone(), creating(&format!("parent{round}")));
+        let op = world.wait(1, async move { Ok(writer.send(&writer.seal(parent, "")?).await?.op) });
+        let client = clients[0].on_node(NodeId(3)).without_retries();
+        let about = About { after: vec![Ack { op, receipt: Default::default() }], ..client.about("") };
+        let child = creating(&format!("child{round}")).seal(client.signer(), &about).unwrap();
+        let began = world.now;
+        world.wait(0, async move { Ok(client.send(&child).await?) });
+        assert!(world.now - began < 1500, "round {round}");
+    }
 }

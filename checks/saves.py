@@ -15,6 +15,7 @@ import tempfile
 import time
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
 FILES = 200
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
@@ -49,7 +50,7 @@ class Run:
             command, cwd=cwd, env=self.env, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
         )
 
-    def run(self, cwd: Path, *args: str) -> dict:
+    def run(self, cwd: Path, *args: str) -> Any:
         command = self.start(cwd, *args)
         answer = json.loads(command.communicate()[0])
         assert command.returncode == 0, answer

@@ -72,11 +72,15 @@ Checkouts grow with history until chains reach their steady length. At 60 millio
 | Whole-program optimisation | Nodes seemed 10 to 15% cheaper in one run, on other hosts. The last run used `deploy/build-tuned`, which adds a profile. |
 | Rehearsing on a tenth of the tree, to age files ten times as fast | It showed the cache misses in 90 s. But it also has ten times the contention, so decisions were 24% of operations against 7%, and it misled us about the hot node. |
 
-## Two surprises at full size
+## Three surprises at full size
 
 **A large file stalled the farthest region.** On one machine, 200 MiB beside the load cost the small writers 10 ms. On separate ones, the farthest region's p99 was 1.7 s. Local delays do not limit TCP's window, and real distance
 does: chunks were saved at the pace of the 60 ms link, and piled up on the 100 ms one. Every other pack soon rested on them, so that region's views could apply nothing. We could have waited for all seats, which ties writes to a region that may be cut off,
 or sent large packs on another connection, which does not help, as a stream is in order. Instead a writer lets large operations in at 2 MiB for each round trip to its farthest seat. The p99 meanwhile fell from 1,434 ms to 132, and the file takes 13 s where it took 7.
+
+**A rebuilt view is larger.** In both runs that held, the rebuilt node filled a disk on which its neighbours had 2 to 4 GB to spare. Half way through, its log was a fifth longer than theirs had been, with fewer checkpoints. By the code,
+a patch sheds the parents of its operation's other files only if its own file is reduced up to that moment, which in a rebuild it seldom is. We did not confirm that, or fix it. Worse, a view that fails twice is taken for damaged, so the node threw away a sound one and began
+again, twice. Keeping it would leave the store no room to vote, so neither is plainly right. No answer was affected.
 
 **The replay ran out of memory.** Split fourteen ways on machines of 16 GiB, thirteen parts took 5 to 7 minutes, and the kernel killed the one with the hot file: the plain definition holds all 2.9 million of its edits. It passed on 32 GiB. We left it, since
 the replay is worth having because it is plain.

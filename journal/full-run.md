@@ -78,7 +78,7 @@ Checkouts grow with history until chains reach their steady length. At 60 millio
 does: chunks were saved at the pace of the 60 ms link, and piled up on the 100 ms one. Every other pack soon rested on them, so that region's views could apply nothing. We could have waited for all seats, which ties writes to a region that may be cut off,
 or sent large packs on another connection, which does not help, as a stream is in order. Instead a writer lets large operations in at 2 MiB for each round trip to its farthest seat. The p99 meanwhile fell from 1,434 ms to 132, and the file takes 13 s where it took 7.
 
-**A rebuilt view is larger.** In both runs that held, the rebuilt node filled a disk on which its neighbours had 2 to 4 GB to spare. Half way through, its log was a fifth longer than theirs had been, with fewer checkpoints. By the code,
+**A rebuilt view is larger.** In both runs that held, the rebuilt node filled a disk on which its neighbours had 2 to 4 GB to spare. In the second, its view came to 17.1 GiB against a neighbour's 13.5, with fewer checkpoints. By the code,
 a patch sheds the parents of its operation's other files only if its own file is reduced up to that moment, which in a rebuild it seldom is. We did not confirm that, or fix it. Worse, a view that fails twice is taken for damaged, so the node threw away a sound one and began
 again, twice. Keeping it would leave the store no room to vote, so neither is plainly right. No answer was affected.
 

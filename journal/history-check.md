@@ -168,3 +168,38 @@ A debug build from just before `6564978`, which closed the gap before a rename, 
 
 The new test asks a dictionary to save 10% where the old asked 12%, since text without one shrank more. It is stricter in bytes and in slack, and fails if the dictionary is unused or learnt
 from hashes, so it stays.
+
+## On separate machines, before the first release
+
+One release build of `7f288a7` ran on nine two-core machines in three regions, with round trips of 60, 100 and 150 ms. The clients had a tenth, and worked for 200 s beside
+`ogv bench --rate 1500 --files 10000`. No promise was broken, and no run was repeated.
+
+Both runs had the same nine faults: power loss on one node, on a region and on all nine at once; SIGKILL; a 9 s pause; a wiped disk; a region cut off for about 20 s;
+a 13 s one-way partition; one disk capped at 30 operations a second for 15 s.
+
+| Seed | Placement | Calls | Its clients' operations | All operations | Idle checks | The benchmark |
+|---|---|---|---|---|---|---|
+| 915001 | Global, with `--beside binary` | 43,063 | 7,114 | 334,314 | `serves_through_faults` | Four binaries of 200 MiB, in about 13 s each. Longest stall 11.7 s. |
+| 915002 | Regional | 49,564 | 8,182 | 343,295 | That, and `needs_majority` | Longest stall 24.7 s |
+
+Each benchmark landed all 300,006 operations with no wrong answer, `verify --every-region` agreed, and no node logged a warning.
+
+- **A page of `/v1/log` costs as much as all the pages before it.** The cursor is an offset, and each call walks the log from the top. With a label that one operation in 47 had, the first page of 100
+  took 0.06 s and the 67th took 5 s. That made the ending take over four minutes. Not fixed.
+- **Under `regional` placement, one write of the region that was cut off took 23.5 s,** about as long as the cut. That region acknowledged 125 of the clients' write calls meanwhile, and 99.9% of all
+  the benchmark's writes were acknowledged in 0.7 s. The benchmark's machine could reach both sides. We did not find the cause, or confirm that the write fell in the cut.
+
+**A working copy under power loss.** We cut the power as soon as `clone` or `sync` returned, with 301 files and with 3,000, which is past the point where the whole file system is flushed. The syncs
+changed every file, and the small one also moved, removed and added some. All four times every byte was right and `status` was clean. A file written just after the command, and not flushed, was gone each time.
+
+**Can the two newest checks fail?** We planted a bug for each.
+
+| Planted bug | Run | Result |
+|---|---|---|
+| `sync` does not look at the file that it exchanged | `checks.saves --seed 915011` | Caught in the 50th round. The sound build passed 150 rounds of seed 915010. |
+| Every answer calls itself complete | `run --faults cut --seed 915012`, 16 cuts | **Missed:** `fresh_or_warned` passed on 827 cases |
+| The same | One cut held for 10 s | Caught, by one answer. The sound build passed. |
+
+`run` holds a cut for about 4 s at most, and a node leaves a group out only after 5 s of silence. So those cuts give `fresh_or_warned` no stale answer to judge, however many cases it counts.
+A lost majority gave 31 incomplete answers in another run, but none was stale. The check needs longer cuts, as under `clients`: 915001 had 2 answers that were stale and said so, and 915002 had 56.
+`checks/saves.py` saves each file once in a round, so it never reaches the `kept-…` case.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ogv_core::api::{Approach, Call, Frame, Request, Response};
+use ogv_core::api::{Approach, Call, Frame, Request, Response, Submission};
 use ogv_core::{PublicKey, Purpose, Result, SecretKey, codec};
 use ogv_net::{Link, Rpc};
 use parking_lot::Mutex;
@@ -69,10 +69,14 @@ impl Peer {
     }
 }
 
+pub(crate) fn bytes_of(ops: &[Submission]) -> usize {
+    ops.iter().map(|submission| submission.op.len()).sum()
+}
+
 fn is_bulky(call: &Call) -> bool {
     match call {
         Call::Contents { files } => files.len() >= BULK_FILES,
-        Call::Submit(ops) => ops.iter().map(|it| it.op.len()).sum::<usize>() >= BULK_BYTES,
+        Call::Submit(ops) => bytes_of(ops) >= BULK_BYTES,
         _ => false,
     }
 }

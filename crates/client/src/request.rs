@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use ogv_core::api::{Approach, Call, Reply, Request, Response, Submission, Target};
+use ogv_core::api::{Approach, Call, Reply, Request, Response, Target};
 use ogv_core::{Code, Error, NodeId, OpId, Result, Shard, Token, fail};
 use ogv_net::{HEDGE_DELAY, hedged};
 use rand::Rng;
@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Client;
 use crate::liveness::{LONG_DELAY, MEMORY, hold};
-use crate::peer::Peer;
+use crate::peer::{Peer, bytes_of};
 use crate::retry::{Retry, overloaded};
 use crate::routes::{Route, Routes, Turn};
 
@@ -232,10 +232,6 @@ impl Client {
             tokio::spawn(async move { client.welcome().await });
         }
     }
-}
-
-fn bytes_of(ops: &[Submission]) -> usize {
-    ops.iter().map(|submission| submission.op.len()).sum()
 }
 
 /// A node that took none of a batch has failed, so that another is tried.

@@ -51,8 +51,9 @@ impl Api {
         let unknown =
             async || Failure(Error::new(Code::NotFound, "there is no such call; see /v1/openapi.json"));
         let description = Arc::new(openapi());
+        let parameters = Arc::new(query::parameters(&description));
         let router = Router::from(calls())
-            .route_layer(middleware::from_fn_with_state(description.clone(), query::refuse_unknown))
+            .route_layer(middleware::from_fn_with_state(parameters, query::refuse_unknown))
             .route_layer(guard)
             .route("/v1/openapi.json", get(async move || Json(description)))
             .fallback(unknown)

@@ -1,5 +1,6 @@
 //! What requests carry: tokens, pages, targets and bodies.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::body::Bytes;
@@ -22,20 +23,24 @@ const LARGEST_PAGE: u32 = 10_000;
 /// Work on a larger body leaves the threads that answer requests.
 const QUICK_BYTES: usize = 64 << 10;
 
+/// The names that any call takes.
+pub fn parameters(api: &OpenApi) -> BTreeSet<String> {
+    let calls = api.paths.paths.values().flat_map(|path| path.get.iter().chain(&path.post));
+    let parameters = calls.flat_map(|call| call.parameters.iter().flatten());
+    parameters
+        .filter_map(|it| if let RefOr::T(known) = it { Some(known.name.clone()) } else { None })
+        .collect()
+}
+
 /// Refuses a parameter that no call has. Ignoring a misspelt `at` would answer from another cut.
 pub async fn refuse_unknown(
-    State(api): State<Arc<OpenApi>>,
+    State(known): State<Arc<BTreeSet<String>>>,
     request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
     let (mut parts, body) = request.into_parts();
     let Params(given) = Params::<Vec<(String, String)>>::from_request_parts(&mut parts, &()).await?;
-    let is_known = |name: &str| {
-        let calls = api.paths.paths.values().flat_map(|path| path.get.iter().chain(&path.post));
-        let mut parameters = calls.flat_map(|call| call.parameters.iter().flatten());
-        parameters.any(|parameter| matches!(parameter, RefOr::T(known) if known.name == name))
-    };
-    if let Some((name, _)) = given.iter().find(|(name, _)| !is_known(name)) {
+    if let Some((name, _)) = given.iter().find(|(name, _)| !known.contains(name)) {
         return Err(malformed(format!("there is no parameter {name:?}; see /v1/openapi.json")).into());
     }
     Ok(next.run(Request::from_parts(parts, body)).await)

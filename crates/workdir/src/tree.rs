@@ -164,13 +164,13 @@ impl Tree {
 
     /// Moves `name` in `from` over `path`, if that is still `expected`. What was there by then is left as `name`, on
     /// a disk that can exchange two files.
-    pub fn exchange(&self, from: &OwnedFd, name: &[u8], path: &RepoPath, expected: Local) -> Result<bool> {
+    pub fn exchange(&self, from: &OwnedFd, name: &[u8], path: &RepoPath, expected: Local) -> Result<()> {
         let Some((parent, _)) = self.find(path)?.filter(|found| found.1 == expected) else {
-            return Ok(false);
+            return Ok(());
         };
         match rename(from, name, &parent, split(path).1, RenameFlags::EXCHANGE) {
-            Err(Errno::NOENT) => Ok(false),
-            moved => moved.map(|()| true).map_err(failed("write", path)),
+            Err(Errno::NOENT) => Ok(()),
+            moved => moved.map_err(failed("write", path)),
         }
     }
 

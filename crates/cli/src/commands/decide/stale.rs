@@ -24,7 +24,7 @@ pub(super) async fn refuse_unseen(
     cx: &Context,
 ) -> Result<Option<FileView>> {
     let contenders = |view: &FileView| -> BTreeSet<EditId> {
-        let all = view.conflicts.iter().filter(|it| it.id == id).flat_map(|it| &it.contenders);
+        let all = view.conflict(id).into_iter().flat_map(|it| &it.contenders);
         all.map(|it| view.source(it.source).edit).collect()
     };
     let (conflict, shown) = (open(now, id)?, Shown::of(client, cx)?);

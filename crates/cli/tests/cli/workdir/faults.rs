@@ -71,6 +71,18 @@ fn a_working_copy_goes_on_without_the_node_that_it_was_cloned_from() {
 
 #[test]
 fn a_clone_that_is_killed_goes_on_from_where_it_was() {
+    assert!(files_kept_by_a_killed_clone(None) > 100, "all was written again");
+}
+
+#[test]
+fn a_torn_journal_costs_a_clone_only_the_files_of_its_last_record() {
+    assert!(files_kept_by_a_killed_clone(Some(10_000)) > 100, "all was written again");
+    // With next to nothing to keep, it must still complete.
+    files_kept_by_a_killed_clone(Some(1000));
+}
+
+/// Checks that a second clone completes it, and counts the files that were not written again.
+fn files_kept_by_a_killed_clone(journal_torn_at: Option<u64>) -> usize {
     let paths = Vec::from_iter((0..1200).map(|number| format!("d{}/f{number}", number % 7)));
     let (cluster, ann, _) = story(&Vec::from_iter(paths.iter().map(|path| (&**path, &**path))));
     let mut large = vec![0; 24 << 20];
@@ -89,6 +101,9 @@ fn a_clone_that_is_killed_goes_on_from_where_it_was() {
         running.wait().unwrap();
         (size("large") < 24 << 20).then_some(())
     });
+    if let Some(length) = journal_torn_at {
+        fs::File::options().write(true).open(copy.at(".ogv/cloning")).unwrap().set_len(length).unwrap();
+    }
     assert!(copy.error(&["status"])["message"].to_string().contains("`ogv clone` again"));
     assert_eq!(cluster.ogv.error(&[&clone[..], &["--only", "d1"]].concat())["code"], "invalid");
 
@@ -103,13 +118,11 @@ fn a_clone_that_is_killed_goes_on_from_where_it_was() {
     let cloned = cluster.ogv.json(&clone);
     assert_eq!(strings(&cloned["skipped"], "path"), [paths[1].clone()]);
     assert_eq!(cloned["files"], paths.len() - 1);
-    assert!(
-        written_at().zip(before).filter(|(now, before)| now == before).count() > 100,
-        "all was written again"
-    );
+    let kept = written_at().zip(before).filter(|(now, before)| now == before).count();
     ann.put(&paths[1], "mine").put("notes", "mine");
     assert!(snapshot(&copy.dir) == snapshot(&ann.dir));
     assert_eq!(cluster.ogv.error(&clone)["code"], "invalid");
+    kept
 }
 
 #[test]

@@ -66,8 +66,7 @@ fn answer(input: &[u8]) -> Option<String> {
         let (method, (target, body)) = text.split_once('\n').map_or(("GET", (&*text, "")), |it| ("POST", it));
         let (url, now) = (&server.server.url, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
         let pin = url.pin.unwrap();
-        let signature =
-            ogv_server::http::authorization(&server.admin, pin, method, target, body.as_bytes(), now);
+        let signature = ogv_http::authorization(&server.admin, pin, method, target, body.as_bytes(), now);
         let headers =
             format!("authorization: {signature}\r\ncontent-length: {}\r\nconnection: close", body.len());
         runtime.block_on(async {

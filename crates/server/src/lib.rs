@@ -5,7 +5,6 @@ mod config;
 mod data;
 mod files;
 mod gauges;
-pub mod http;
 mod listener;
 mod monitor;
 mod process;

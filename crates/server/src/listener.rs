@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::http::Api;
+use ogv_http::Api;
 
 /// More wait in the kernel's queue.
 const HANDSHAKES: usize = 1024;

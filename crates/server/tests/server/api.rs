@@ -25,7 +25,7 @@ async fn paged(http: &mut Http, target: &str, name: &str) -> Vec<Value> {
 #[test]
 fn the_description_in_the_docs_is_current() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/openapi.json");
-    let made = ogv_server::http::openapi().to_pretty_json().unwrap() + "\n";
+    let made = ogv_http::openapi().to_pretty_json().unwrap() + "\n";
     if std::env::var_os("OGV_UPDATE_DOCS").is_some() {
         std::fs::write(path, &made).unwrap();
     }

@@ -8,8 +8,8 @@ use hyper::client::conn::{http1, http2};
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use ogv_core::{OpId, Purpose, SecretKey};
+use ogv_http::authorization;
 use ogv_net::{Pin, Tls, Url};
-use ogv_server::http::authorization;
 use serde_json::{Value, json};
 
 pub struct Http {

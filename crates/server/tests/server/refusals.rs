@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ogv_client::Client;
 use ogv_core::api::{Submission, Target};
 use ogv_core::*;
-use ogv_server::http::authorization;
+use ogv_http::authorization;
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, create, entry};
@@ -137,7 +137,7 @@ async fn no_call_is_answered_without_a_granted_key() {
     let http = fixture.http(0, admin, "h2").await;
     for (key, refusal) in [(stranger, "401 unknown_key"), (revoked.signer().key.clone(), "401 revoked_key")] {
         let mut http = http.share(key).unwrap();
-        for (path, item) in ogv_server::http::openapi().paths.paths {
+        for (path, item) in ogv_http::openapi().paths.paths {
             let target = format!("{path}?path=f&id={op}&since={token}&at={token}");
             let method = if item.get.is_some() { "GET" } else { "POST" };
             let body = if item.get.is_some() { Bytes::new() } else { "{}".into() };

@@ -7,7 +7,7 @@ use ogv_core::{Code, Error};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::json::{strings, word};
+use crate::json::{strings, word};
 
 pub type Answer<T> = Result<Json<T>, Failure>;
 
@@ -42,7 +42,7 @@ pub struct Problem {
 
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
-        let Error { code, message, missing } = error;
+        let (message, Error { code, missing, .. }) = (error.to_string(), error);
         Self { code: word(code), message, retryable: code.retryable(), missing: strings(missing) }
     }
 }

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use utoipa::IntoParams;
 use utoipa::openapi::{OpenApi, RefOr};
 
-use super::error::{Failure, malformed};
+use crate::error::{Failure, malformed};
 
 const PAGE: u32 = 1000;
 const LARGEST_PAGE: u32 = 10_000;

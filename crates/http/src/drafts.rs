@@ -12,10 +12,10 @@ use ogv_edit::{Decision, Draft, Signer};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::error::Answer;
-use super::json::Text;
-use super::operations::Envelope;
-use super::query::{Caller, When, parse_body, target};
+use crate::error::Answer;
+use crate::json::Text;
+use crate::operations::Envelope;
+use crate::query::{Caller, When, parse_body, target};
 
 const CHANGES: usize = 10_000;
 

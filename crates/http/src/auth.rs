@@ -16,7 +16,7 @@ use ogv_node::Node;
 use ring::digest::{SHA256, digest};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::error::Failure;
+use crate::error::Failure;
 
 /// Also how long a header can be used again, so no longer than clocks need.
 const CLOCK_SKEW: Duration = Duration::from_secs(30);

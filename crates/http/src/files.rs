@@ -10,9 +10,9 @@ use ogv_core::{EditId, Fate, RepoPath, Result, Wanted};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::error::{Answer, Failure};
-use super::json::{Credit, Page, Place, Text, word};
-use super::query::{Caller, Paging, Params, Scope, When, Which};
+use crate::error::{Answer, Failure};
+use crate::json::{Credit, Page, Place, Text, word};
+use crate::query::{Caller, Paging, Params, Scope, When, Which};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

@@ -8,7 +8,7 @@ use ogv_core::{Entry, Kind, Mode, Result, Source};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::error::malformed;
+use crate::error::malformed;
 
 /// A string if the bytes are UTF-8, and otherwise an object with their Base64. Nothing is ever altered.
 #[derive(Serialize, Deserialize, ToSchema)]

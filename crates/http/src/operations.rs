@@ -10,9 +10,9 @@ use ogv_edit::Outgoing;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::error::{Failure, Problem, malformed, refusal};
-use super::json::{from_base64, to_base64};
-use super::query::{Caller, When, parse_body};
+use crate::error::{Failure, Problem, malformed, refusal};
+use crate::json::{from_base64, to_base64};
+use crate::query::{Caller, When, parse_body};
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Envelope {

@@ -9,9 +9,9 @@ use ogv_core::{FileView, OpId, Proposal, Signed};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::error::Answer;
-use super::json::{Credit, Page, Place, Text};
-use super::query::{Caller, Paging, Params, Scope, When, Which};
+use crate::error::Answer;
+use crate::json::{Credit, Page, Place, Text};
+use crate::query::{Caller, Paging, Params, Scope, When, Which};
 
 #[derive(Serialize, ToSchema)]
 pub struct Conflict {

@@ -9,9 +9,9 @@ use ogv_core::{FileId, RepoPath, Result, fail};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::error::{Answer, malformed};
-use super::json::{Page, Text, strings, to_base64};
-use super::query::{Caller, Paging, Params, Scope, When};
+use crate::error::{Answer, malformed};
+use crate::json::{Page, Text, strings, to_base64};
+use crate::query::{Caller, Paging, Params, Scope, When};
 
 /// Each page walks past those before it, so paging stops here.
 const DEEPEST: usize = 100_000;

@@ -8,9 +8,9 @@ use ogv_core::api::Health;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::error::Answer;
-use super::json::Page;
-use super::query::{Caller, When};
+use crate::error::Answer;
+use crate::json::Page;
+use crate::query::{Caller, When};
 
 #[derive(Serialize, ToSchema)]
 pub struct Author {

@@ -1,6 +1,6 @@
 //! The tools' names and descriptions.
 
-use ogv_client::{Client, INCOMPLETE};
+use ogv_client::INCOMPLETE;
 use ogv_core::{Code, Result};
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::{ServerHandler, tool, tool_handler, tool_router};
@@ -15,7 +15,7 @@ type Answer = Result<String, String>;
 
 impl Agent {
     fn answer(&self, result: Result<String>) -> Answer {
-        let noted = |text| match self.client.get().is_none_or(Client::is_complete) {
+        let noted = |text| match self.client.get().is_none_or(|client| client.is_complete()) {
             true => text,
             false => format!("[incomplete: {INCOMPLETE}]\n{text}"),
         };

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_core::api::{Call, Changed, Conflicted, Request};
+use ogv_core::api::{Changed, Conflicted};
 use ogv_core::{RepoPath, Result, Token};
 
-use crate::retry::Retry;
 use crate::{Client, Stream};
 
 /// The least time between two looks, so that a busy repository gives larger updates rather than more.
@@ -37,12 +36,6 @@ impl Client {
             }
         });
         updates.try_filter(|update| future::ready(!update.changed.is_empty())).boxed()
-    }
-
-    /// A cut with more than `since`, or after a few seconds, the current one.
-    pub(crate) async fn wait_past(&self, since: Token) -> Result<Token> {
-        let wait = Request { token: since, exact: false, call: Call::Wait };
-        Ok(self.request(&wait, &mut Retry::new(self.timeout)).await?.token)
     }
 
     /// Waits a few seconds at most for anything after `since`.

@@ -6,8 +6,8 @@ use futures::TryStreamExt;
 use ogv_core::api::{Filter, OpKind, Target};
 use ogv_core::{Body, Code, FileId, FileView, OpId, Result, Wanted, WantedConflicts, fail};
 use ogv_edit::Draft;
+use ogv_transport::in_order;
 
-use crate::calls::in_order;
 use crate::{Client, Landed};
 
 /// Files whose histories are in memory at once.
@@ -31,7 +31,7 @@ impl Client {
     /// The draft that [`Client::undo`] lands. Unless the client reads at one cut, a filter fails rather than
     /// miss the operations of a group that is out of reach.
     pub async fn undoing(&self, undone: Undone) -> Result<Draft> {
-        if matches!(undone, Undone::Passing(_)) && self.exact.is_none() {
+        if matches!(undone, Undone::Passing(_)) && !self.is_exact() {
             self.everything().await?;
         }
         let exact = self.snapshot().await?;

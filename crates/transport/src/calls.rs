@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{Author, Call, Changed, Conflicted, Listed, NodeStatus, Page, Reply};
+use ogv_core::api::{Author, Call, Changed, Conflicted, Listed, NodeStatus, Page, Reply, Request};
 use ogv_core::api::{Summary, Target, Welcome};
 use ogv_core::{Cut, Digests, FileView, NodeId, OpId, RepoPath, Result, Shard, Signed};
 use ogv_core::{Receipt, SignedLayout, Token, Wanted, fail};
 
+use crate::retry::Retry;
 use crate::routes::Route;
 use crate::{Client, Stream, reply, start, wrong_reply};
 
@@ -20,7 +21,7 @@ const PAGE: u32 = 1000;
 /// Names are small, and a checkout waits for each page in turn.
 const LIST_PAGE: u32 = 8192;
 /// Calls that one job has under way at once.
-pub(crate) const PARALLEL: usize = 16;
+pub const PARALLEL: usize = 16;
 
 impl Client {
     /// The layout, the node that answered, and this key's grant.
@@ -55,6 +56,12 @@ impl Client {
     /// Returns once the cluster has more than this client has seen, or after a few seconds.
     pub async fn wait(&self) -> Result<Token> {
         Ok(self.live().call(Call::Wait).await?.token)
+    }
+
+    /// A cut with more than `since`, or after a few seconds, the current one.
+    pub async fn wait_past(&self, since: Token) -> Result<Token> {
+        let wait = Request { token: since, exact: false, call: Call::Wait };
+        Ok(self.request(&wait, &mut Retry::new(self.timeout)).await?.token)
     }
 
     pub async fn read(&self, target: Target, wanted: Wanted) -> Result<FileView> {
@@ -135,7 +142,7 @@ impl Client {
     }
 
     /// `call` gets the last item so far, and their count. Later pages are read exactly at the first's cut.
-    pub(crate) fn pages<T: Send + 'static>(
+    pub fn pages<T: Send + 'static>(
         &self,
         call: impl Fn(Option<&T>, u32) -> Call + Clone + Send + 'static,
         page_of: fn(Reply) -> Result<Page<T>>,
@@ -270,7 +277,7 @@ pub(crate) fn items<T: Send + 'static>(pages: Stream<Vec<T>>) -> Stream<T> {
 }
 
 /// Runs fetches that each give some numbered items, and puts all the items in order.
-pub(crate) async fn in_order<T: Send + 'static>(
+pub async fn in_order<T: Send + 'static>(
     fetches: Vec<impl Future<Output = Result<Vec<(usize, T)>>> + Send + 'static>,
 ) -> Result<Vec<T>> {
     let mut found: Vec<_> = stream::iter(fetches).buffer_unordered(PARALLEL).boxed().try_concat().await?;

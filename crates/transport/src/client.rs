@@ -1,18 +1,15 @@
 //! One key's session, and the ways to aim its calls.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use ogv_core::api::Call;
-use ogv_core::{NodeId, Result, Token, fail};
-use ogv_edit::Signer;
+use ogv_core::{NodeId, OpId, Result, SecretKey, Token, fail};
 use parking_lot::Mutex;
 
 use crate::Cluster;
 use crate::embedded::Answerer;
-use crate::land::Writes;
 use crate::routes::Turn;
 
 /// Reads see at least all that this client has read or written. Clones, and the variants made by
@@ -27,42 +24,34 @@ pub struct Client {
     pub(crate) node: Option<NodeId>,
     pub(crate) exact: Option<Token>,
     pub(crate) answerer: Option<Answerer>,
-    pub(crate) labels: Arc<BTreeMap<String, String>>,
 }
 
 pub(crate) struct Session {
-    pub(crate) signer: Signer,
+    key: SecretKey,
+    grant: OpId,
     pub(crate) token: Mutex<Token>,
-    pub(crate) writes: Mutex<Writes>,
-    /// So that changes made at once after an outage do not each send all the kept ones.
-    pub(crate) resending: tokio::sync::Mutex<()>,
     pub(crate) missed_a_group: AtomicBool,
 }
 
 impl Client {
-    pub(crate) fn new(cluster: Cluster, signer: Signer, turn: Turn) -> Self {
-        let (token, writes, resending, missed_a_group) = Default::default();
-        let session = Arc::new(Session { signer, token, writes, resending, missed_a_group });
+    pub(crate) fn new(cluster: Cluster, key: SecretKey, grant: OpId, turn: Turn) -> Self {
+        let (token, missed_a_group) = Default::default();
+        let session = Arc::new(Session { key, grant, token, missed_a_group });
         let timeout = cluster.0.options.timeout;
-        Self {
-            cluster,
-            session,
-            turn,
-            timeout,
-            retries: true,
-            node: None,
-            exact: None,
-            answerer: None,
-            labels: Arc::default(),
-        }
+        Self { cluster, session, turn, timeout, retries: true, node: None, exact: None, answerer: None }
     }
 
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
     }
 
-    pub fn signer(&self) -> &Signer {
-        &self.session.signer
+    pub fn key(&self) -> &SecretKey {
+        &self.session.key
+    }
+
+    /// The operation that granted its key.
+    pub fn author(&self) -> OpId {
+        self.session.grant
     }
 
     /// The cut that this client reads exactly at, or else all that it has seen.
@@ -128,8 +117,13 @@ impl Client {
         Client { timeout, ..self.clone() }
     }
 
-    /// Puts these labels, such as model and run, on the operations that it signs.
-    pub fn with_labels(&self, labels: BTreeMap<String, String>) -> Client {
-        Client { labels: Arc::new(labels), ..self.clone() }
+    /// How long each request is retried.
+    pub fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    /// Whether it reads exactly at one cut.
+    pub fn is_exact(&self) -> bool {
+        self.exact.is_some()
     }
 }

@@ -159,7 +159,7 @@ impl Client {
     ) -> Result<Response> {
         let (sent, liveness) = (Instant::now(), route.liveness(peer));
         let member = self.cluster.0.crowd.join();
-        let outcome = peer.call(&self.signer().key, approach, request, member.spacing()).await;
+        let outcome = peer.call(self.key(), approach, request, member.spacing()).await;
         let outcome = outcome.and_then(unless_all_must_retry);
         match &outcome {
             Err(error) if error.code == Code::NoMajority => peer.writes.suspect(),

@@ -1,11 +1,10 @@
-//! Who wrote each line, by name.
+//! Who a grant is, through a cache.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 
-use ogv_core::api::{Author, Call, Target};
-use ogv_core::{FileView, OpId, Result, Source, Token, Wanted, fail, split_lines};
+use ogv_core::api::{Author, Call};
+use ogv_core::{FileView, OpId, Result, Source, fail};
 use rustc_hash::FxHashSet;
 
 use crate::{Client, reply};
@@ -26,43 +25,7 @@ impl Authors {
     }
 }
 
-#[derive(Clone, Debug)]
-pub struct Blame {
-    pub view: FileView,
-    pub authors: Authors,
-    pub token: Token,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct BlameLine<'a> {
-    /// Counted from 0.
-    pub number: u32,
-    /// With its line ending. Empty for a blob, which counts as one line.
-    pub text: &'a [u8],
-    /// The vouched name if there is one, or else the signer's.
-    pub name: &'a str,
-    pub source: &'a Source,
-    pub signer: &'a Author,
-}
-
-impl Blame {
-    pub fn lines(&self) -> impl Iterator<Item = BlameLine<'_>> {
-        let texts = split_lines(&self.view.lines.text).chain([&[][..]]);
-        let lines = self.view.authors(&self.view.lines).zip(texts).zip(self.view.first_line..);
-        lines.map(|((source, text), number)| {
-            let (name, signer) = (self.authors.name(source), self.authors.get(source.author));
-            BlameLine { number, text, name, source, signer }
-        })
-    }
-}
-
 impl Client {
-    /// `lines` is counted from 0, and `None` is the whole file.
-    pub async fn blame(&self, target: Target, lines: Option<Range<u32>>) -> Result<Blame> {
-        let (view, token) = self.read_with_token(target, Wanted { lines, ..Wanted::default() }).await?;
-        Ok(Blame { token, authors: self.authors_of(&view).await?, view })
-    }
-
     /// The grants of all the edits that `view` refers to.
     pub async fn authors_of(&self, view: &FileView) -> Result<Authors> {
         self.authors(FxHashSet::from_iter(view.sources.iter().map(|source| source.author))).await

@@ -3,8 +3,6 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{Ack, Call, Submission};
 use ogv_core::{Code, Error, Result};
-use ogv_edit::Sealed;
-use rustc_hash::FxHashMap;
 
 use crate::retry::Retry;
 use crate::{Client, reply, start, wrong_reply};
@@ -66,23 +64,6 @@ impl Client {
         let count = batch.len();
         let answers = reply!(self.call_within(Call::Submit(batch), retry).await?.reply, Submit);
         if answers.len() == count { Ok(answers) } else { Err(wrong_reply()) }
-    }
-
-    /// Saves a sealed draft stage by stage, and gives the acknowledgement of [`Sealed::op`].
-    pub async fn send(&self, sealed: &Sealed) -> Result<Ack> {
-        let mut receipts = FxHashMap::default();
-        for stage in &sealed.stages {
-            let submissions = stage.iter().map(|outgoing| {
-                let mut submission = outgoing.submission();
-                for (receipt, parent) in submission.receipts.iter_mut().zip(&outgoing.signed.op.parents) {
-                    *receipt = receipts.get(parent).copied().unwrap_or(*receipt);
-                }
-                submission
-            });
-            let acks = self.submit_unordered(submissions.collect()).await?;
-            receipts.extend(acks.into_iter().map(|ack| (ack.op, ack.receipt)));
-        }
-        Ok(Ack { op: sealed.op, receipt: *receipts.get(&sealed.op).ok_or_else(wrong_reply)? })
     }
 }
 

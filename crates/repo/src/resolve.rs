@@ -14,8 +14,8 @@ use ogv_edit::{
     Decision, Draft, Grain, Outgoing, TieWatch, Versions, edits_to_merge, is_written_merge, lines_needed,
     versions,
 };
+use ogv_transport::PARALLEL;
 
-use crate::calls::PARALLEL;
 use crate::{Client, Landed};
 
 /// Marks a bot's operations, which any bot may drop once they have lost.

@@ -8,9 +8,10 @@ use ogv_core::api::{Ack, Target};
 use ogv_core::{Body, Code, ConflictId, Error, Fate, FileId, FileView, Grant, OpId, PublicKey, RepoPath};
 use ogv_core::{Result, Token, Wanted, WantedConflicts, fail};
 use ogv_edit::{About, Draft, Sealed};
+use ogv_transport::in_order;
+use rustc_hash::FxHashMap;
 
-use crate::Client;
-use crate::calls::in_order;
+use crate::{Client, wrong_reply};
 
 /// The files of a change that are each read back. Of a larger one, only those with conflicts are.
 const READ_BACK_FILES: usize = 64;
@@ -53,7 +54,7 @@ pub(crate) struct Writes {
 impl Client {
     /// The time, `message` and this client's labels.
     pub fn about(&self, message: &str) -> About {
-        let (stamp, labels) = (self.cluster.now(), (*self.labels).clone());
+        let (stamp, labels) = (self.cluster().now(), (*self.labels).clone());
         About { stamp, message: message.into(), labels, ..About::default() }
     }
 
@@ -85,7 +86,7 @@ impl Client {
         let kept = || self.session.writes.lock().unconfirmed.values().next().cloned();
         let mut landed = Vec::new();
         while kept().is_some() {
-            let Ok(_turn) = tokio::time::timeout(self.timeout, self.session.resending.lock()).await else {
+            let Ok(_turn) = tokio::time::timeout(self.timeout(), self.session.resending.lock()).await else {
                 fail!(NotConfirmed, "a write is still being sent again; it may yet land");
             };
             if let Some(sealed) = kept() {
@@ -111,6 +112,23 @@ impl Client {
         let files = sealed.operations().last().map(|last| last.op.files(last.id)).unwrap_or_default();
         self.session.writes.lock().previous = Some((ack, files));
         Ok(self.outcome(sealed, self.live().read_back(sealed).await.ok()))
+    }
+
+    /// Saves a sealed draft stage by stage, and gives the acknowledgement of [`Sealed::op`].
+    pub async fn send(&self, sealed: &Sealed) -> Result<Ack> {
+        let mut receipts = FxHashMap::default();
+        for stage in &sealed.stages {
+            let submissions = stage.iter().map(|outgoing| {
+                let mut submission = outgoing.submission();
+                for (receipt, parent) in submission.receipts.iter_mut().zip(&outgoing.signed.op.parents) {
+                    *receipt = receipts.get(parent).copied().unwrap_or(*receipt);
+                }
+                submission
+            });
+            let acks = self.submit_unordered(submissions.collect()).await?;
+            receipts.extend(acks.into_iter().map(|ack| (ack.op, ack.receipt)));
+        }
+        Ok(Ack { op: sealed.op, receipt: *receipts.get(&sealed.op).ok_or_else(wrong_reply)? })
     }
 
     /// Waits until no open conflict names a change that has landed, and gives its outcome then.

@@ -8,7 +8,6 @@ use std::time::{Duration, SystemTime};
 
 use ogv_core::api::{Author, Call, Request, Welcome};
 use ogv_core::{Code, NodeId, OpId, RepoPath, Result, SecretKey, Shard, Signed, SignedLayout, Token};
-use ogv_edit::Signer;
 use ogv_net::{HEDGE_DELAY, Link, Network, hedged};
 use parking_lot::{Mutex, RwLock};
 use rand::rngs::StdRng;
@@ -69,7 +68,6 @@ pub(crate) struct Shared {
 
 impl Client {
     /// Connects through the first of `addresses` that answers, whose region becomes the client's own.
-    /// [`Home::connect`](crate::Home::connect) does this for URLs.
     pub async fn connect(
         network: Arc<dyn Network>,
         addresses: &[String],
@@ -158,7 +156,7 @@ impl Cluster {
         let reads = self.0.clients.fetch_add(1, Relaxed);
         let turn =
             Turn { region: self.0.home, reads, writes: self.0.random.lock().r#gen::<u16>().into(), round: 0 };
-        Client::new(self.clone(), Signer { repository: self.0.repository, author: grant, key }, turn)
+        Client::new(self.clone(), key, grant, turn)
     }
 
     /// The genesis operation.

@@ -6,9 +6,9 @@ use std::ops::Range;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use ogv_core::api::{Author, Call, Filter, OpKind, Reply, Summary, Target};
 use ogv_core::{Body, Code, FileId, OpId, Position, RepoPath, Result, Signed, StreamId, Wanted};
+use ogv_transport::in_order;
 use rustc_hash::FxHashSet;
 
-use crate::calls::in_order;
 use crate::{Client, Stream, wrong_reply};
 
 /// A stream's first page is small, since most readers want only the newest few.
@@ -46,7 +46,8 @@ impl Client {
     /// The operations that pass `filter`, newest first, without chunks. If the scope is a file, they are
     /// that file's, across renames.
     pub fn log(&self, filter: Filter) -> Stream<Summary> {
-        self.on_snapshot(|exact| stream::once(exact.log_exactly(filter)).try_flatten().boxed())
+        let client = self.clone();
+        stream::once(async move { client.snapshot().await?.log_exactly(filter).await }).try_flatten().boxed()
     }
 
     async fn log_exactly(self, filter: Filter) -> Result<Stream<Summary>> {
@@ -92,7 +93,7 @@ impl Client {
 
     /// The genesis is in no stream, and is its own grant.
     fn genesis(&self) -> Result<Summary> {
-        let Signed { id, op, .. } = Signed::decode(self.cluster.layout().layout.genesis.clone())?;
+        let Signed { id, op, .. } = Signed::decode(self.cluster().layout().layout.genesis.clone())?;
         let (position, vouched, parents, files) = Default::default();
         let (stamp, message, labels, kind) = (op.stamp, op.message, op.labels, OpKind::Genesis);
         Ok(Summary { id, position, author: id, vouched, parents, stamp, message, labels, kind, files })

@@ -1,0 +1,162 @@
+//! One key's use of a repository: the transport's client, with what it remembers of its writes.
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ogv_core::api::{Request, Response};
+use ogv_core::{NodeId, OpId, Result, SecretKey, SignedLayout, Token};
+use ogv_edit::Signer;
+use ogv_net::Network;
+use parking_lot::Mutex;
+
+use crate::Options;
+use crate::land::Writes;
+
+/// Reads see at least all that this client has read or written. Clones, and the variants made by
+/// [`Client::at`] and its like, share that token. The plain calls come through `Deref`.
+#[derive(Clone)]
+pub struct Client {
+    calls: ogv_transport::Client,
+    pub(crate) session: Arc<Session>,
+    pub(crate) labels: Arc<BTreeMap<String, String>>,
+}
+
+pub(crate) struct Session {
+    cluster: Cluster,
+    signer: Signer,
+    pub(crate) writes: Mutex<Writes>,
+    /// So that changes made at once after an outage do not each send all the kept ones.
+    pub(crate) resending: tokio::sync::Mutex<()>,
+}
+
+impl From<ogv_transport::Client> for Client {
+    fn from(calls: ogv_transport::Client) -> Self {
+        let cluster = Cluster(calls.cluster().clone());
+        let signer =
+            Signer { repository: cluster.repository(), author: calls.author(), key: calls.key().clone() };
+        let (writes, resending) = Default::default();
+        Self {
+            calls,
+            session: Arc::new(Session { cluster, signer, writes, resending }),
+            labels: Arc::default(),
+        }
+    }
+}
+
+impl Deref for Client {
+    type Target = ogv_transport::Client;
+
+    fn deref(&self) -> &Self::Target {
+        &self.calls
+    }
+}
+
+impl Client {
+    /// Connects through the first of `addresses` that answers, whose region becomes the client's own.
+    /// [`Home::connect`](crate::Home::connect) does this for URLs.
+    pub async fn connect(
+        network: Arc<dyn Network>,
+        addresses: &[String],
+        key: SecretKey,
+        options: Options,
+    ) -> Result<Client> {
+        Ok(ogv_transport::Client::connect(network, addresses, key, options).await?.into())
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.session.cluster
+    }
+
+    pub fn signer(&self) -> &Signer {
+        &self.session.signer
+    }
+
+    /// The same session, with its calls aimed otherwise.
+    pub fn through(&self, calls: ogv_transport::Client) -> Client {
+        Client { calls, session: self.session.clone(), labels: self.labels.clone() }
+    }
+
+    /// Reads exactly at `token`.
+    pub fn at(&self, token: Token) -> Client {
+        self.through(self.calls.at(token))
+    }
+
+    /// Reads exactly at one cut: this client's own if it has one, or else the current one.
+    pub async fn snapshot(&self) -> Result<Client> {
+        Ok(self.through(self.calls.snapshot().await?))
+    }
+
+    /// Reads at least at the session's token again, rather than exactly at a cut.
+    pub fn live(&self) -> Client {
+        self.through(self.calls.live())
+    }
+
+    /// Asks the nodes of `region` first.
+    pub fn in_region(&self, region: &str) -> Result<Client> {
+        Ok(self.through(self.calls.in_region(region)?))
+    }
+
+    /// Asks only this node.
+    pub fn on_node(&self, node: NodeId) -> Client {
+        self.through(self.calls.on_node(node))
+    }
+
+    /// Returns a retryable error as it is, once each suitable node has been tried.
+    pub fn without_retries(&self) -> Client {
+        self.through(self.calls.without_retries())
+    }
+
+    /// Retries each request for this long.
+    pub fn with_timeout(&self, timeout: Duration) -> Client {
+        self.through(self.calls.with_timeout(timeout))
+    }
+
+    /// Puts these labels, such as model and run, on the operations that it signs.
+    pub fn with_labels(&self, labels: BTreeMap<String, String>) -> Client {
+        Client { labels: Arc::new(labels), ..self.clone() }
+    }
+}
+
+/// A connection or two to each node that is used, however many keys use it. Clones share everything.
+#[derive(Clone)]
+pub struct Cluster(ogv_transport::Cluster);
+
+impl Deref for Cluster {
+    type Target = ogv_transport::Cluster;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl Cluster {
+    /// A client for another granted key.
+    pub async fn client(&self, key: SecretKey) -> Result<Client> {
+        Ok(self.0.client(key).await?.into())
+    }
+
+    /// A client for a key whose grant is known. It asks no node.
+    pub fn client_for(&self, key: SecretKey, grant: OpId) -> Client {
+        self.0.client_for(key, grant).into()
+    }
+}
+
+/// Makes clients inside a node. They use no network, and share one cache of authors.
+pub struct Embedded(ogv_transport::Embedded);
+
+impl Embedded {
+    pub fn new(layout: SignedLayout, node: NodeId) -> Result<Self> {
+        ogv_transport::Embedded::new(layout, node).map(Self)
+    }
+
+    /// A client whose requests go to `answer`, once each. It has no granted key, so no node would take
+    /// what it signs.
+    pub fn client<F>(&self, answer: impl Fn(Request) -> F + Send + Sync + 'static) -> Client
+    where
+        F: Future<Output = Result<Response>> + Send + 'static,
+    {
+        self.0.client(answer).into()
+    }
+}

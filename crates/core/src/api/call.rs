@@ -1,0 +1,169 @@
+//! Every call, and every reply.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::*;
+use crate::*;
+
+/// Each call is answered by the [`Reply`] of the same name, or by `Done`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Call {
+    /// The layout, which node this is, and the caller's grant.
+    Welcome,
+    /// Saves operations, parents first, and answers for each. Best sent to a node that takes writes.
+    Submit(
+        #[serde(deserialize_with = "codec::cut_short::<{ limits::SUBMISSIONS }, _, _, _>")] Vec<Submission>,
+    ),
+    /// Best sent to a node that serves the file's shard.
+    Read {
+        target: Target,
+        wanted: Wanted,
+    },
+    /// The files within `scope`, in byte order of path, after `after`. Unless `recursive`, a
+    /// directory directly beneath `scope` is one item.
+    List {
+        scope: RepoPath,
+        recursive: bool,
+        after: Option<RepoPath>,
+        limit: u32,
+    },
+    /// The bytes of each file. Past a size it answers for a prefix of `files`, of at least one.
+    Contents {
+        files: Vec<FileId>,
+    },
+    /// The files within `scope`, then or now, that may differ between `since` and this cut, by ascending id.
+    Changed {
+        since: Token,
+        scope: RepoPath,
+        after: Option<FileId>,
+        limit: u32,
+    },
+    /// The files within `scope` that have open conflicts, by ascending id, each with an outline of them
+    /// and no lines. With `author`, only files in which a conflict names an edit by that grant.
+    Conflicts {
+        scope: RepoPath,
+        author: Option<OpId>,
+        after: Option<FileId>,
+        limit: u32,
+    },
+    /// The operations on a file, children before parents.
+    History {
+        target: Target,
+        skip: u32,
+        limit: u32,
+    },
+    /// The operations in some packs of one stream that pass `filter`, newest first.
+    Scan {
+        stream: StreamId,
+        packs: Range<u64>,
+        filter: Filter,
+        limit: u32,
+    },
+    /// Operations by id. Past a size it answers for a prefix of `ids`, of at least one.
+    Operations {
+        ids: Vec<OpId>,
+    },
+    /// The one operation whose id starts with these hexadecimal digits, of which there are at least two.
+    Find {
+        prefix: String,
+    },
+    /// Some saved packs of a stream, starting at `packs.start`: at least one.
+    Packs {
+        stream: StreamId,
+        packs: Range<u64>,
+    },
+    /// Every stream's last pack in the cut.
+    Cut,
+    /// `Done`, with a token for all that has been acknowledged; or `Incomplete`, if a group is out of reach.
+    Latest,
+    /// `Done`, as soon as the node has more than the token, or after a few seconds.
+    Wait,
+    Authors {
+        grants: Vec<OpId>,
+    },
+    /// Every grant, by ascending id.
+    Grants {
+        after: Option<OpId>,
+    },
+    /// Every tag or those of one name, by ascending stamp and id.
+    Tags {
+        name: Option<String>,
+        after: Option<(u64, OpId)>,
+    },
+    /// From this node's region, but from another where a node of this one is down or behind.
+    Digest,
+    /// Of every node, as far as this one can tell.
+    Status,
+    /// `Done`. For admins.
+    SetLayout(Box<SignedLayout>),
+    /// As `Conflicts`, for those who poll: each file as it is now, at least at the token but at no one cut.
+    /// That spares reducing every busy file again as it was a moment ago.
+    Contested {
+        scope: RepoPath,
+        author: Option<OpId>,
+        after: Option<FileId>,
+        limit: u32,
+    },
+    /// As `Digest`, but from this node's region alone, for those who compare regions.
+    OwnDigest,
+    /// As `Latest`, but fails retryably unless every group says what it has acknowledged.
+    Everything,
+}
+
+impl Call {
+    /// What an overloaded node puts off first. Writes, read-backs and the reads for a decision finish
+    /// something, and the later they are, the more edits collide.
+    pub fn is_new_work(&self) -> bool {
+        use Call::*;
+        match self {
+            Read { wanted, .. } => wanted.fates.is_empty() && wanted.conflicts == WantedConflicts::None,
+            _ => matches!(
+                self,
+                List { .. } | Contents { .. } | Changed { .. } | History { .. } | Scan { .. } | Packs { .. }
+            ),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Slot(u32),
+    Done,
+    Welcome(Box<Welcome>),
+    Submit(Vec<Result<Ack>>),
+    Read(Box<FileView>),
+    List(Page<Listed>),
+    Contents(Vec<Content>),
+    Changed(Page<Changed>),
+    Conflicts(Page<Conflicted>),
+    History(Page<Summary>),
+    /// `rest` is the packs that were not looked at.
+    Scan {
+        found: Vec<Summary>,
+        rest: Range<u64>,
+    },
+    Operations(Vec<Stored>),
+    Find(OpId),
+    Packs(Vec<Pack>),
+    Cut(Cut),
+    Authors(Vec<Author>),
+    Grants(Page<Author>),
+    Tags(Page<Tagged>),
+    Digest(Digests),
+    Status(Vec<NodeStatus>),
+    /// To any frame's request: the node is overloaded, and takes this one once it has waited so long in all.
+    Later {
+        waited_ms: u32,
+    },
+    /// To `Latest`: a replica group is cut off or has no majority, so the token may lack its newest work.
+    Incomplete,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Welcome {
+    pub layout: SignedLayout,
+    pub node: NodeId,
+    pub caller: Author,
+}

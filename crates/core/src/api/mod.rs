@@ -1,0 +1,15 @@
+//! The calls that a node answers, whichever way they reach it. Any node answers any call.
+//!
+//! Values travel by position, so a released shape never changes. Enums gain variants only at their ends.
+
+mod call;
+mod frame;
+mod read;
+mod status;
+mod write;
+
+pub use call::*;
+pub use frame::*;
+pub use read::*;
+pub use status::*;
+pub use write::*;

@@ -1,19 +1,38 @@
 //! Takes a newer layout, from an admin or from another node, and passes it on.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use ogv_core::{Group, NodeId, Result, SignedLayout, fail};
-use ogv_disk::blocking;
+use ogv_disk::{Disk, blocking};
+use ogv_store::Store;
 
-use crate::Node;
-use crate::cluster::gossip::{PATIENCE, Wait};
-use crate::cluster::peers::PeerCall;
+use crate::cluster::message::PeerCall;
+use crate::cluster::peers::Peers;
 
-impl Node {
+/// How long a seat is waited for. It is more than the longest round trip between regions.
+pub const PATIENCE: Duration = Duration::from_millis(600);
+
+pub struct Membership {
+    peers: Arc<Peers>,
+    store: Arc<Store>,
+    disk: Arc<dyn Disk>,
+    /// Held while the layout is replaced.
+    adopting: tokio::sync::Mutex<()>,
+}
+
+impl Membership {
+    pub fn new(peers: Arc<Peers>, store: Arc<Store>, disk: Arc<dyn Disk>) -> Self {
+        Self { peers, store, disk, adopting: Default::default() }
+    }
+
+    pub fn layout(&self) -> Arc<SignedLayout> {
+        self.peers.topology().signed.clone()
+    }
+
     /// Takes an admin's new layout, and tells the other nodes. Gossip reaches followers, and those that miss it.
-    pub(crate) async fn set_layout(self: &Arc<Self>, layout: SignedLayout) -> Result<()> {
-        self.latest(Wait::Briefly).await;
+    pub async fn set_layout(&self, layout: SignedLayout) -> Result<()> {
         let own = self.layout();
         // A later version is fine: the admin has seen one that has not reached this node.
         if layout != *own && layout.layout.version <= own.layout.version {
@@ -25,9 +44,9 @@ impl Node {
         }
         self.adopt(layout.clone()).await?;
         let call = PeerCall::PutLayout(Box::new(layout));
-        let topology = self.topology();
+        let topology = self.peers.topology();
         let told =
-            join_all(topology.principals().map(|id| self.call_within::<()>(PATIENCE, id, &call))).await;
+            join_all(topology.principals().map(|id| self.peers.call_within::<()>(PATIENCE, id, &call))).await;
         // On a majority of one group's seats, as an operation would be. Any other disks may all be lost at once.
         let has_it =
             |seat: &&NodeId| topology.principals().zip(&told).any(|(id, it)| id == **seat && it.is_ok());
@@ -42,12 +61,15 @@ impl Node {
     }
 
     /// Gives the newer layout to this node or to `other`, which has `version`. `None` if this node stays behind.
-    pub(crate) async fn level_layouts(self: &Arc<Self>, other: NodeId, version: u64) -> Option<()> {
+    pub async fn level_layouts(&self, other: NodeId, version: u64) -> Option<()> {
         let own = self.layout();
         if version > own.layout.version {
-            self.adopt(self.call_within(PATIENCE, other, &PeerCall::GetLayout).await.ok()?).await.ok()?;
+            self.adopt(self.peers.call_within(PATIENCE, other, &PeerCall::GetLayout).await.ok()?)
+                .await
+                .ok()?;
         } else if version < own.layout.version {
-            self.call_within::<()>(PATIENCE, other, &PeerCall::PutLayout(Box::new((*own).clone())))
+            self.peers
+                .call_within::<()>(PATIENCE, other, &PeerCall::PutLayout(Box::new((*own).clone())))
                 .await
                 .ok();
         }
@@ -55,9 +77,9 @@ impl Node {
     }
 
     /// Moves on to `next`, unless this node has it or a later one.
-    pub(crate) async fn adopt(self: &Arc<Self>, next: SignedLayout) -> Result<()> {
+    pub async fn adopt(&self, next: SignedLayout) -> Result<()> {
         let _one_at_a_time = self.adopting.lock().await;
-        let own = self.topology();
+        let own = self.peers.topology();
         if next == *own.signed || next.layout.version < own.layout().version {
             return Ok(());
         }

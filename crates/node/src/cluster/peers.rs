@@ -1,83 +1,29 @@
 //! Calls between nodes. Whoever holds the cluster's certificate is trusted.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, FutureExt};
-use ogv_core::api::Request;
-use ogv_core::{
-    Code, Cut, Error, FileId, NodeId, OpId, Position, PublicKey, Result, ShardSet, SignedLayout, Token,
-    codec, fail, limits,
-};
-use ogv_net::{Connection, Link, Network, hedged};
+use futures::future::BoxFuture;
+use ogv_core::{NodeId, Result, codec, fail};
+use ogv_net::{Link, Network, hedged};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::Node;
-use crate::cluster::status::Counter;
+use crate::cluster::message::PeerCall;
 use crate::cluster::topology::Topology;
-use crate::feed::source::FeedRequest;
-use crate::read::gather::Question;
+use crate::vitals::Counter;
 
 /// The silence after which a call that may take long anywhere is also sent elsewhere.
 pub const SLOW_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// A link to or from a follower, or for bulk, is closed when it has had no call for this long.
 const IDLE_TIME: Duration = Duration::from_secs(20);
 
-/// Each is answered with a `Result` of what its handler in [`Node::handle`] returns.
-#[derive(Serialize, Deserialize)]
-pub enum PeerCall {
-    Store(Bytes),
-    Feed(FeedRequest),
-    /// The same packs, whole.
-    Packs(FeedRequest),
-    /// How far a stand-in has got.
-    Borrowed,
-    /// A client's request, which may be passed on `hops` more times.
-    Answer {
-        key: PublicKey,
-        request: Request,
-        hops: u8,
-    },
-    Locate {
-        ops: Vec<OpId>,
-        token: Token,
-        exact: bool,
-    },
-    Find {
-        first: OpId,
-        last: OpId,
-        token: Token,
-    },
-    Fetch(Vec<(OpId, Position)>),
-    Summarise(Vec<(OpId, Position)>),
-    Contents {
-        files: Vec<FileId>,
-        token: Token,
-    },
-    Part {
-        shards: ShardSet,
-        token: Token,
-        question: Question,
-    },
-    Frontier,
-    Serves(ShardSet),
-    Audited {
-        shards: ShardSet,
-        fault: Option<String>,
-    },
-    Status,
-    GetLayout,
-    PutLayout(Box<SignedLayout>),
-    Relay {
-        shards: ShardSet,
-        cut: Cut,
-    },
-    Latest,
+/// Answers the calls that a node makes to itself.
+pub trait Loopback: Send + Sync {
+    fn call_self(self: Arc<Self>, message: Bytes) -> BoxFuture<'static, Bytes>;
 }
 
 /// Each has its own connection, so that votes never queue behind megabytes of history.
@@ -88,7 +34,8 @@ pub enum Lane {
 }
 
 pub struct Peers {
-    me: NodeId,
+    pub me: NodeId,
+    loopback: OnceLock<Weak<dyn Loopback>>,
     network: Arc<dyn Network>,
     topology: RwLock<Arc<Topology>>,
     /// Each with the time of its last call.
@@ -103,12 +50,17 @@ impl Peers {
     pub fn new(me: NodeId, network: Arc<dyn Network>, topology: Topology) -> Self {
         Self {
             me,
+            loopback: OnceLock::new(),
             network,
             topology: RwLock::new(Arc::new(topology)),
             links: Mutex::default(),
             sent_bytes: Counter::default(),
             round_trips: RwLock::default(),
         }
+    }
+
+    pub fn set_loopback(&self, node: Weak<dyn Loopback>) {
+        assert!(self.loopback.set(node).is_ok(), "a node starts once");
     }
 
     pub fn topology(&self) -> Arc<Topology> {
@@ -193,77 +145,24 @@ impl ogv_store::Peers for Peers {
     }
 }
 
-impl Node {
-    pub async fn serve_peer(self: &Arc<Self>, connection: Connection) {
-        let _open = self.vitals.peer_connections.open();
-        ogv_net::serve(connection, |message| {
-            let (peers, answer) = (self.peers.clone(), self.clone().handle_message(message));
-            answer.inspect(move |answer| peers.sent_bytes.add(answer.len()))
-        })
-        .await;
-    }
-
-    fn handle_message(self: Arc<Self>, message: Bytes) -> BoxFuture<'static, Bytes> {
-        Box::pin(async move {
-            match codec::decode::<(NodeId, NodeId, PeerCall)>(&message) {
-                Ok((from, to, call)) if to == self.id => self.handle(from, call).await,
-                Ok(_) => reply::<()>(Err(Error::new(Code::Unavailable, "another node has this address now"))),
-                Err(error) => reply::<()>(Err(error)),
-            }
-        })
-    }
-
-    async fn handle(self: &Arc<Self>, from: NodeId, call: PeerCall) -> Bytes {
-        match call {
-            PeerCall::Store(message) => reply(self.store.handle(from, message).await),
-            PeerCall::Feed(request) => reply(self.feed(request).await),
-            PeerCall::Packs(request) => reply(self.whole_packs(&request).await.map(|(packs, _)| packs)),
-            PeerCall::Borrowed => reply(Ok(self.stand_in.known())),
-            PeerCall::Answer { key, request, hops } => {
-                reply(Box::pin(self.answer_for_peer(key, request, hops)).await)
-            }
-            PeerCall::Locate { ops, token, exact } => reply(self.locate_here(ops, &token, exact).await),
-            PeerCall::Find { first, last, token } => reply(self.find_here(first, last, &token).await),
-            PeerCall::Fetch(wanted) => reply(self.fetch_here(wanted).await),
-            PeerCall::Summarise(wanted) => reply(self.summarise_here(wanted).await),
-            PeerCall::Contents { files, token } => reply(self.contents_here(files, &token).await),
-            PeerCall::Part { shards, token, question } => {
-                reply(self.part_here(shards, &token, question).await)
-            }
-            PeerCall::Relay { shards, cut } => reply(self.relay(from, shards, cut).await),
-            PeerCall::Frontier => reply(Ok(self.frontier_here())),
-            PeerCall::Latest => reply(Ok(self.latest_for_follower().await)),
-            PeerCall::Serves(shards) => reply(self.views.exactly(shards).map(drop)),
-            PeerCall::Audited { shards, fault } => reply(self.audited(shards, fault)),
-            PeerCall::Status => reply(Ok(self.status())),
-            PeerCall::GetLayout => reply(Ok(self.layout())),
-            PeerCall::PutLayout(layout) => reply(self.adopt(*layout).await),
-        }
-    }
-
+impl Peers {
     /// Calls one node, which may be this one.
-    pub(crate) async fn call<T: DeserializeOwned>(
-        self: &Arc<Self>,
-        to: NodeId,
-        call: &PeerCall,
-    ) -> Result<T> {
+    pub async fn call<T: DeserializeOwned>(&self, to: NodeId, call: &PeerCall) -> Result<T> {
         self.call_in(Lane::Usual, to, call).await
     }
 
-    pub(crate) async fn call_in<T: DeserializeOwned>(
-        self: &Arc<Self>,
-        lane: Lane,
-        to: NodeId,
-        call: &PeerCall,
-    ) -> Result<T> {
-        if to == self.id {
-            return codec::decode(&self.clone().handle_message(codec::encode(&(to, to, call)).into()).await)?;
+    pub async fn call_in<T: DeserializeOwned>(&self, lane: Lane, to: NodeId, call: &PeerCall) -> Result<T> {
+        if to == self.me {
+            let Some(node) = self.loopback.get().and_then(Weak::upgrade) else {
+                fail!(Unavailable, "this node is stopping"; "ask another");
+            };
+            return codec::decode(&node.call_self(codec::encode(&(to, to, call)).into()).await)?;
         }
-        self.peers.send(to, lane, call).await
+        self.send(to, lane, call).await
     }
 
-    pub(crate) async fn call_within<T: DeserializeOwned>(
-        self: &Arc<Self>,
+    pub async fn call_within<T: DeserializeOwned>(
+        &self,
         limit: Duration,
         to: NodeId,
         call: &PeerCall,
@@ -275,23 +174,12 @@ impl Node {
     }
 
     /// Calls the nodes of `route` in turn, the next after a retryable error or `delay` of silence.
-    pub(crate) async fn call_any<T: DeserializeOwned>(
-        self: &Arc<Self>,
+    pub async fn call_any<T: DeserializeOwned>(
+        &self,
         route: &[NodeId],
         delay: Duration,
         call: &PeerCall,
     ) -> Result<T> {
-        hedged(self.peers.by_distance(route), delay, |to| self.call(to, call)).await
+        hedged(self.by_distance(route), delay, |to| self.call(to, call)).await
     }
-}
-
-pub fn reply<T: Serialize>(answer: Result<T>) -> Bytes {
-    // Growing the buffer would take longer than measuring first.
-    let bytes = codec::append(&answer, Vec::with_capacity(codec::size(&answer)));
-    // One that does not fit a frame would close a connection that other calls are using.
-    if bytes.len() > limits::FRAME_BYTES - 8 {
-        let message = format!("the answer has {} bytes, too many for one message; ask for less", bytes.len());
-        return reply::<()>(Err(Error::new(Code::TooLarge, message)));
-    }
-    bytes.into()
 }

@@ -2,9 +2,18 @@
 //!
 //! A follower takes them from its leader's `relay` instead, in `trail`.
 
-pub mod inbox;
+mod decoded;
+mod follow;
+mod inbox;
+mod intake;
+mod latest;
 mod pull;
-pub mod relay;
-pub mod source;
-pub mod standin;
-pub mod trail;
+mod relay;
+mod source;
+mod standin;
+mod trail;
+
+pub use decoded::{Decoded, bytes_of};
+pub use follow::Feeds;
+use follow::ViewFeed;
+pub use source::Supply;

@@ -9,11 +9,10 @@ use ogv_net::{HEDGE_DELAY, hedged, pause_until};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Node;
-use crate::cluster::peers::{Lane, PeerCall, SLOW_HEDGE_DELAY};
-use crate::feed::source::{FEED_WAIT, Fed, FeedRequest, IDLE_WAIT};
-use crate::views::follow::{RETRY, TICK};
-use crate::views::live::LiveView;
+use crate::cluster::{FeedRequest, Lane, PeerCall, SLOW_HEDGE_DELAY};
+use crate::feed::follow::{RETRY, TICK};
+use crate::feed::source::{FEED_WAIT, Fed, IDLE_WAIT};
+use crate::feed::{Feeds, ViewFeed};
 
 /// How long a feed stays with another holder before it tries the nearest again.
 const DETOUR: Duration = Duration::from_secs(2);
@@ -36,17 +35,17 @@ impl Detour {
     }
 }
 
-impl Node {
-    pub(crate) async fn keep_feeding(self: Arc<Self>, live: Arc<LiveView>) -> Result<()> {
+impl Feeds {
+    pub async fn keep_feeding(self: Arc<Self>, feed: Arc<ViewFeed>) -> Result<()> {
         let mut groups = FuturesUnordered::new();
         loop {
-            for group in groups.len()..self.topology().layout().groups.len() {
-                let (node, live) = (&self, &live);
+            for group in groups.len()..self.peers.topology().layout().groups.len() {
+                let (feeds, feed) = (&self, &feed);
                 groups.push(async move {
                     let detour = Mutex::default();
                     futures::join!(
-                        node.pull(live, group, &detour),
-                        node.compare_holders(live, group, &detour)
+                        feeds.pull(feed, group, &detour),
+                        feeds.compare_holders(feed, group, &detour)
                     )
                 });
             }
@@ -54,33 +53,37 @@ impl Node {
         }
     }
 
-    async fn pull(self: &Arc<Self>, live: &LiveView, group: usize, detour: &Mutex<Detour>) {
+    async fn pull(&self, feed: &ViewFeed, group: usize, detour: &Mutex<Detour>) {
         let (mut is_behind, mut more_waits) = (true, false);
         loop {
-            live.trail.until_needed(group).await;
-            let (topology, asked) = (self.topology(), Instant::now());
+            feed.trail.until_needed(group).await;
+            let (topology, asked) = (self.peers.topology(), Instant::now());
             let in_group = |stream| topology.layout().group_of(stream) == Some(group);
             let (after, full): (Cut, Vec<_>) = {
-                let inbox = live.inbox.lock();
+                let inbox = feed.inbox.lock();
                 let after = inbox.received.iter().filter(|last| in_group(last.stream)).collect();
                 (after, inbox.full_streams().filter(|&stream| in_group(stream)).collect())
             };
             let (has_room, is_idle) = (full.is_empty(), detour.lock().is_idle());
             let call =
-                PeerCall::Feed(FeedRequest { group, shards: live.view.shards(), after, full, is_idle });
-            let mut route = self.feeders(&topology, group);
+                PeerCall::Feed(FeedRequest { group, shards: feed.live.view.shards(), after, full, is_idle });
+            let mut route = self.supply.feeders(&topology, group);
             if let Some((holder, _)) = detour.lock().to.filter(|(_, since)| since.elapsed() < DETOUR) {
                 route.sort_by_key(|&id| id != holder);
             }
             let delay = if is_behind || is_idle { SLOW_HEDGE_DELAY } else { HEDGE_DELAY.max(2 * FEED_WAIT) };
             let answer = hedged(route.iter().copied(), delay, |to| {
-                let fed =
-                    self.ask_feeder(if more_waits { Lane::Bulk } else { Lane::Usual }, to, group, &call);
+                let fed = self.supply.ask_feeder(
+                    if more_waits { Lane::Bulk } else { Lane::Usual },
+                    to,
+                    group,
+                    &call,
+                );
                 async move { Ok((to, fed.await?)) }
             });
             let Ok((holder, Fed { slices, more, is_backlog, lags })) = answer.await else {
                 is_behind = false;
-                live.relay.miss(group);
+                feed.relay.miss(group);
                 sleep(RETRY).await;
                 continue;
             };
@@ -94,33 +97,34 @@ impl Node {
                     detour.to = Some((to, Instant::now()));
                 }
             }
-            live.receive(slices, is_backlog);
-            live.relay.hear_from(group);
+            feed.receive(slices, is_backlog);
+            feed.relay.hear_from(group);
             (is_behind, more_waits) = (more, is_backlog);
             if !more {
-                pause_until(asked + self.pace() / 2).await;
+                pause_until(asked + self.pace.get() / 2).await;
             }
         }
     }
 
     /// A holder may answer promptly and yet lag, with a slow disk or a cut link. So the others are asked how
     /// far they are, and the feed moves to one whose packs have not come a tick later.
-    async fn compare_holders(self: &Arc<Self>, live: &LiveView, group: usize, detour: &Mutex<Detour>) {
+    async fn compare_holders(&self, feed: &ViewFeed, group: usize, detour: &Mutex<Detour>) {
         for turn in 0.. {
-            live.trail.until_needed(group).await;
-            let topology = self.topology();
+            feed.trail.until_needed(group).await;
+            let topology = self.peers.topology();
             let holders = topology.holding(group);
             let others = holders.get(1..).filter(|others| !others.is_empty()).unwrap_or(holders);
             let holder = others[turn % others.len()];
-            let mut theirs = self.frontier_of(holder, TICK).await.map(|(cut, _)| cut).unwrap_or_default();
+            let mut theirs =
+                self.frontiers.frontier_of(holder, TICK).await.map(|(cut, _)| cut).unwrap_or_default();
             let stand_in = topology.stand_in(group).filter(|_| !topology.is_near(holder));
             if let Some(to) = stand_in {
-                theirs.join(&self.call_within(TICK, to, &PeerCall::Borrowed).await.unwrap_or_default());
+                theirs.join(&self.peers.call_within(TICK, to, &PeerCall::Borrowed).await.unwrap_or_default());
             }
             let holder = stand_in.unwrap_or(holder);
             let pause = if detour.lock().is_idle() { IDLE_WAIT } else { TICK };
             sleep(pause).await;
-            let missed = theirs.beyond(&live.inbox.lock().received);
+            let missed = theirs.beyond(&feed.inbox.lock().received);
             let mut detour = detour.lock();
             if detour.is_drained
                 && missed.iter().any(|last| topology.layout().group_of(last.stream) == Some(group))

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use crate::Node;
+use crate::feed::Feeds;
 
 /// A leader with nothing to send says so after this long.
 const RELAY_WAIT: Duration = Duration::from_millis(500);
@@ -156,24 +156,24 @@ impl Relay {
     }
 }
 
-impl Node {
+impl Feeds {
     /// Answers a `follower` whose view of `shards` is at `cut`.
-    pub(crate) async fn relay(&self, follower: NodeId, shards: ShardSet, cut: Cut) -> Result<Relayed> {
-        let leader = self.views.kept(shards)?;
+    pub async fn relay(&self, follower: NodeId, shards: ShardSet, cut: Cut) -> Result<Relayed> {
+        let leader = self.of(shards)?;
         let next = || match &mut *leader.relay.ring.lock() {
             Some(ring) => ring.after(&cut),
-            None => Ring::at(&leader.view.cut()).after(&cut),
+            None => Ring::at(&leader.live.view.cut()).after(&cut),
         };
         let grown = leader.relay.grown.notified();
         let (mut batches, mut ahead) = next();
         if batches.as_ref().is_some_and(Vec::is_empty) && timeout(RELAY_WAIT, grown).await.is_ok() {
             (batches, ahead) = next();
         }
-        let topology = self.topology();
+        let topology = self.peers.topology();
         Ok(Relayed {
             next: leader.relay.next_for(follower, batches, !ahead.is_empty()),
             ahead,
-            is_ready: leader.is_ready(),
+            is_ready: leader.live.is_ready(),
             late: leader.relay.late(topology.layout().groups.len()),
             layout_version: topology.layout().version,
         })

@@ -1,23 +1,23 @@
 //! The store's side of a feed: saved packs, cut down to what one view needs.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use ogv_core::api::Health;
-use ogv_core::{Cut, Pack, Position, Result, ShardSet, Signed, StreamId, fail};
+use ogv_core::{Pack, Position, Result, Signed, fail};
 use ogv_disk::{background, blocking};
 use ogv_net::pause_until;
+use ogv_store::Store;
 use ogv_view::Slice;
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::sync::SemaphorePermit;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
-use crate::cluster::topology::Topology;
-use crate::{Node, sized};
+use crate::cluster::{FeedRequest, Pace, Peers, Topology};
+use crate::feed::decoded::{Decoded, bytes_of, decode};
+use crate::feed::standin::StandIn;
+use crate::work::sized;
 
 /// A feed with nothing to send says so after this long, so that silence means trouble.
 pub const FEED_WAIT: Duration = Duration::from_millis(100);
@@ -28,26 +28,14 @@ const LAGGING_WAIT: Duration = Duration::from_millis(10);
 /// Of packs, before they are cut down.
 pub const FEED_BYTES: usize = 4 << 20;
 /// How many feeds are read and cut at once, which bounds their memory however many views catch up.
-pub const FEEDS: usize = 32;
+const FEEDS: usize = 32;
 /// Threads that share the cutting of one feed, for a view that is catching up.
 const CUTTERS: usize = 3;
 /// And that do so for all views. More would gain nothing, and each thread keeps tens of megabytes.
-pub const ALL_CUTTERS: usize = 2 * CUTTERS;
+const ALL_CUTTERS: usize = 2 * CUTTERS;
 const BACKLOG_BYTES: usize = FEED_BYTES / 8;
 /// A store that lacks so many of the packs that a view has of one stream is catching up.
 const LAG_PACKS: u64 = 16;
-const DECODED_BYTES: usize = 4 << 20;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct FeedRequest {
-    pub group: usize,
-    pub shards: ShardSet,
-    /// What the view has received of the group's streams.
-    pub after: Cut,
-    /// The streams that it has no room for now.
-    pub full: Vec<StreamId>,
-    pub is_idle: bool,
-}
 
 impl FeedRequest {
     /// Whether it asks for packs of a stream that ends at `last`.
@@ -76,53 +64,29 @@ pub struct Fed {
     pub lags: bool,
 }
 
-/// The packs decoded last, as each of the region's views asks for the same ones.
-#[derive(Default)]
-pub struct Decoded(Mutex<Recent>);
-
-#[derive(Default)]
-struct Recent {
-    packs: FxHashMap<Position, Arc<[Signed]>>,
-    order: VecDeque<(Position, usize)>,
-    bytes: usize,
+/// What this node's store, or its stand-in for another's, gives to views.
+pub struct Supply {
+    pub(super) peers: Arc<Peers>,
+    store: Arc<Store>,
+    pace: Arc<Pace>,
+    decoded: Arc<Decoded>,
+    pub stand_in: StandIn,
+    feeding: Semaphore,
+    cutting: Semaphore,
 }
 
-pub fn bytes_of(pack: &Pack) -> usize {
-    pack.ops.iter().map(|op| op.len()).sum()
-}
-
-fn decode(pack: &Pack) -> Result<Arc<[Signed]>> {
-    pack.ops.iter().cloned().map(Signed::decode).collect()
-}
-
-impl Decoded {
-    pub fn of(&self, pack: &Pack) -> Result<Arc<[Signed]>> {
-        if let Some(ops) = self.0.lock().packs.get(&pack.position) {
-            return Ok(ops.clone());
-        }
-        let ops = decode(pack)?;
-        let (bytes, mut forgotten) = (bytes_of(pack), Vec::new());
-        let mut recent = self.0.lock();
-        recent.packs.insert(pack.position, ops.clone());
-        recent.order.push_back((pack.position, bytes));
-        recent.bytes += bytes;
-        while recent.bytes > DECODED_BYTES
-            && let Some((oldest, bytes)) = recent.order.pop_front()
-        {
-            forgotten.push(recent.packs.remove(&oldest));
-            recent.bytes -= bytes;
-        }
-        drop(recent);
-        Ok(ops)
+impl Supply {
+    pub fn new(peers: Arc<Peers>, store: Arc<Store>, pace: Arc<Pace>, decoded: Arc<Decoded>) -> Self {
+        let (feeding, cutting) = (Semaphore::new(FEEDS), Semaphore::new(ALL_CUTTERS));
+        Self { peers, store, pace, decoded, stand_in: StandIn::default(), feeding, cutting }
     }
-}
 
-impl Node {
-    pub(crate) async fn feed(self: &Arc<Self>, request: FeedRequest) -> Result<Fed> {
-        let topology = self.topology();
+    /// A backlog is cut at a low priority, unless it `is_urgent`.
+    pub async fn feed(&self, request: FeedRequest, is_urgent: bool) -> Result<Fed> {
+        let topology = self.peers.topology();
         let is_known = request.group < topology.layout().groups.len();
         let (Packs { packs, more }, _turn) =
-            match is_known && topology.stand_in(request.group) == Some(self.id) {
+            match is_known && topology.stand_in(request.group) == Some(self.peers.me) {
                 true => (Box::pin(self.borrow(&request)).await?, self.feeding.acquire().await.ok()),
                 false => self.whole_packs(&request).await?,
             };
@@ -132,12 +96,10 @@ impl Node {
         let bytes = packs.iter().map(|pack| bytes_of(pack)).sum();
         let is_backlog = more && bytes >= BACKLOG_BYTES;
         if !is_backlog {
-            let node = self.clone();
-            let cut = move || packs.iter().map(|pack| Ok(slice(pack, &node.decoded.of(pack)?))).collect();
+            let decoded = self.decoded.clone();
+            let cut = move || packs.iter().map(|pack| Ok(slice(pack, &decoded.of(pack)?))).collect();
             return Ok(Fed { slices: sized::<Result<_>>(bytes, cut).await?, more, is_backlog, lags });
         }
-        // A node that is behind too has no clients to yield to.
-        let is_urgent = self.views.newest().is_some_and(|live| live.has_backlog());
         let shares = packs.chunks(packs.len().div_ceil(CUTTERS).max(1)).map(<[_]>::to_vec);
         let cuts = Vec::from_iter(shares.map(|packs| async move {
             // No other view wants the packs that one is catching up on.
@@ -152,21 +114,18 @@ impl Node {
     fn lags(&self, request: &FeedRequest, topology: &Topology) -> bool {
         let own = self.store.frontier();
         request.group < topology.layout().groups.len()
-            && topology.holding(request.group).contains(&self.id)
+            && topology.holding(request.group).contains(&self.peers.me)
             && request.after.iter().any(|last| last.number >= own.get(last.stream) + LAG_PACKS)
     }
 
     /// Waits a while for the packs that `request` asks for, and reads them from this node's store.
-    pub(crate) async fn whole_packs(
-        &self,
-        request: &FeedRequest,
-    ) -> Result<(Packs, Option<SemaphorePermit<'_>>)> {
-        let topology = self.topology();
+    pub async fn whole_packs(&self, request: &FeedRequest) -> Result<(Packs, Option<SemaphorePermit<'_>>)> {
+        let topology = self.peers.topology();
         let holds_group = topology
             .layout()
             .groups
             .get(request.group)
-            .is_some_and(|it| it.holders().any(|id| id == self.id));
+            .is_some_and(|it| it.holders().any(|id| id == self.peers.me));
         if !holds_group || self.store.health() == Health::Starting {
             fail!(Unavailable, "this node has not caught up with that group");
         }
@@ -190,7 +149,7 @@ impl Node {
             tokio::select! {
                 biased;
                 () = until(&is_own) => {}
-                () = pause_until(asked + self.pace()) => {}
+                () = pause_until(asked + self.pace.get()) => {}
             }
         }
         let ahead = ahead();

@@ -15,10 +15,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::Node;
-use crate::cluster::peers::{Lane, PeerCall, SLOW_HEDGE_DELAY};
-use crate::cluster::topology::Topology;
-use crate::feed::source::{FEED_BYTES, FEED_WAIT, Fed, FeedRequest, Packs, bytes_of};
+use crate::cluster::{FeedRequest, Lane, PeerCall, SLOW_HEDGE_DELAY, Topology};
+use crate::feed::decoded::bytes_of;
+use crate::feed::source::{FEED_BYTES, FEED_WAIT, Fed, Packs, Supply};
 
 const KEPT_BYTES: usize = 128 << 20;
 /// A view that waits here for a region that has been cut off does not notice that the copy is back.
@@ -99,9 +98,9 @@ impl Topology {
     }
 }
 
-impl Node {
+impl Supply {
     /// Whom a view asks for a group's feed, in order.
-    pub(crate) fn feeders(&self, topology: &Topology, group: usize) -> Vec<NodeId> {
+    pub fn feeders(&self, topology: &Topology, group: usize) -> Vec<NodeId> {
         let mut route = self.peers.by_distance(topology.holding(group));
         if let Some(stand_in) = topology.stand_in(group) {
             route.retain(|&id| topology.is_near(id));
@@ -111,19 +110,13 @@ impl Node {
     }
 
     /// Asks one of the feeders. Only if the stand-in fails too does a view go to another region itself.
-    pub(crate) async fn ask_feeder(
-        self: &Arc<Self>,
-        lane: Lane,
-        to: NodeId,
-        group: usize,
-        call: &PeerCall,
-    ) -> Result<Fed> {
-        let topology = self.topology();
+    pub async fn ask_feeder(&self, lane: Lane, to: NodeId, group: usize, call: &PeerCall) -> Result<Fed> {
+        let topology = self.peers.topology();
         if topology.holding(group).contains(&to) {
-            return self.call_in(lane, to, call).await;
+            return self.peers.call_in(lane, to, call).await;
         }
         let route = [to].into_iter().chain(self.far_holders(&topology, group));
-        hedged(route, SLOW_HEDGE_DELAY, |to| self.call_in(lane, to, call)).await
+        hedged(route, SLOW_HEDGE_DELAY, |to| self.peers.call_in(lane, to, call)).await
     }
 
     fn far_holders(&self, topology: &Topology, group: usize) -> Vec<NodeId> {
@@ -133,14 +126,15 @@ impl Node {
     }
 
     /// The next packs for a view of this region: those that are kept, or else some from afar.
-    pub(crate) async fn borrow(self: &Arc<Self>, request: &FeedRequest) -> Result<Packs> {
-        let (topology, StandIn { kept, asking }) = (self.topology(), &self.stand_in);
+    pub async fn borrow(&self, request: &FeedRequest) -> Result<Packs> {
+        let (topology, StandIn { kept, asking }) = (self.peers.topology(), &self.stand_in);
         let at_hand = || kept.lock().after(request, &topology);
         let from_afar = async || {
             // An idle feed's wait would outlast the patience, and the view would then go afar itself.
             let call = PeerCall::Packs(FeedRequest { is_idle: false, ..request.clone() });
             let route = self.far_holders(&topology, request.group);
-            let answer = hedged(route, FAR_PATIENCE / 2, |to| self.call_within(FAR_PATIENCE, to, &call));
+            let answer =
+                hedged(route, FAR_PATIENCE / 2, |to| self.peers.call_within(FAR_PATIENCE, to, &call));
             answer.await.inspect(|found: &Packs| kept.lock().add(&found.packs))
         };
         kept.lock().known.join(&request.after);

@@ -13,11 +13,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use crate::Node;
-use crate::cluster::peers::PeerCall;
-use crate::cluster::status::{Counter, Open};
+use crate::cluster::PeerCall;
 use crate::feed::relay::{Next, Relayed};
-use crate::views::live::LiveView;
+use crate::feed::{Feeds, ViewFeed};
 
 /// How often a follower asks: while a reader waits for a pack, while it has clients, and otherwise.
 const HURRIED_PACE: Duration = Duration::from_millis(4);
@@ -34,8 +32,6 @@ const DEPUTY_GRACE: Duration = Duration::from_secs(3);
 /// How long a view that is starting waits for a leader that is absent, and for one that is starting too.
 const ABSENT_GRACE: Duration = Duration::from_secs(3);
 const STARTING_GRACE: Duration = Duration::from_secs(20);
-/// A follower that has been behind its leader for this long passes its reads on.
-const LAG: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default, PartialEq)]
 pub enum Source {
@@ -54,10 +50,6 @@ pub enum Source {
 pub struct Trail {
     source: Mutex<Source>,
     changed: Notify,
-    /// Since when the leader has always had more.
-    behind_since: Mutex<Option<Instant>>,
-    waiting_readers: Counter,
-    hurried: Notify,
 }
 
 /// What a follower remembers from one round to the next.
@@ -105,53 +97,43 @@ impl Trail {
         }
     }
 
-    /// Whether the leader is known to be well ahead, so that a reader is better off there.
-    pub fn is_lagging(&self) -> bool {
-        self.behind_since.lock().is_some_and(|since| since.elapsed() > LAG)
-    }
-
-    /// Has the leader asked often, until the result is dropped.
-    pub fn hurry(&self) -> Open<'_> {
-        let waiting = self.waiting_readers.open();
-        self.hurried.notify_waiters();
-        waiting
-    }
-
     fn set(&self, source: Source) {
         if std::mem::replace(&mut *self.source.lock(), source.clone()) != source {
             self.changed.notify_waiters();
         }
     }
+}
 
+impl ViewFeed {
     async fn rest(&self, asked: Instant, pace: Duration) {
-        let hurried = self.hurried.notified();
-        if self.waiting_readers.get() > 0.0 || timeout_at(asked + pace, hurried).await.is_ok() {
+        let hurried = self.live.lag.hurried.notified();
+        if self.live.lag.waiting_readers.get() > 0.0 || timeout_at(asked + pace, hurried).await.is_ok() {
             sleep_until(asked + HURRIED_PACE).await;
         }
     }
 }
 
-impl Node {
-    pub(crate) async fn keep_trailing(self: Arc<Self>, live: Arc<LiveView>) -> Result<()> {
+impl Feeds {
+    pub async fn keep_trailing(self: Arc<Self>, feed: Arc<ViewFeed>) -> Result<()> {
         let (mut course, mut used) = (Course::default(), (0.0, Instant::now()));
         loop {
-            let Some((leader, deputy)) = self.topology().upstream(live.view.shards()) else {
-                *live.trail.behind_since.lock() = None;
-                live.trail.set(Source::Stores);
+            let Some((leader, deputy)) = self.peers.topology().upstream(feed.live.view.shards()) else {
+                *feed.live.lag.behind_since.lock() = None;
+                feed.trail.set(Source::Stores);
                 sleep(3 * RETRY).await;
                 continue;
             };
             let asked = Instant::now();
-            let (source, has_more) = self.trail_once(leader, deputy, &live, &mut course).await;
+            let (source, has_more) = self.trail_once(leader, deputy, &feed, &mut course).await;
             let is_fed = matches!(source, Source::Leader { .. });
-            live.trail.set(source);
+            feed.trail.set(source);
             if self.vitals.requests.get() != used.0 {
                 used = (self.vitals.requests.get(), asked);
             }
             match (has_more, is_fed) {
                 (true, _) => {}
-                (_, true) if used.1.elapsed() < UNUSED_TIME => live.trail.rest(asked, PACE).await,
-                (_, true) => live.trail.rest(asked, UNUSED_PACE).await,
+                (_, true) if used.1.elapsed() < UNUSED_TIME => feed.rest(asked, PACE).await,
+                (_, true) => feed.rest(asked, UNUSED_PACE).await,
                 (_, false) => sleep_until(asked + RETRY).await,
             }
         }
@@ -159,20 +141,20 @@ impl Node {
 
     /// Takes what comes next from the leader, or else its deputy. Gives the source, and whether more is waiting.
     async fn trail_once(
-        self: &Arc<Self>,
+        &self,
         leader: NodeId,
         deputy: Option<NodeId>,
-        live: &LiveView,
+        feed: &ViewFeed,
         course: &mut Course,
     ) -> (Source, bool) {
         course.with_deputy_since.take_if(|since| since.elapsed() > DETOUR || deputy.is_none());
         let of_leader = match course.with_deputy_since {
-            None => self.take_from(leader, live).await.ok(),
+            None => self.take_from(leader, feed).await.ok(),
             Some(_) => None,
         };
         let of_deputy = match deputy {
             Some(deputy) if !of_leader.as_ref().is_some_and(|it| it.is_ready && it.late.is_empty()) => {
-                self.take_from(deputy, live).await.ok()
+                self.take_from(deputy, feed).await.ok()
             }
             _ => None,
         };
@@ -188,9 +170,9 @@ impl Node {
         if let Some(relayed) = of_leader.filter(|it| it.is_ready) {
             return (Source::after(relayed, true), has_more);
         }
-        *live.trail.behind_since.lock() = None;
+        *feed.live.lag.behind_since.lock() = None;
         course.stranded_since = Some(stranded_since);
-        let grace = match (live.is_ready(), heard_leader, heard_deputy) {
+        let grace = match (feed.live.is_ready(), heard_leader, heard_deputy) {
             (true, ..) => Duration::ZERO,
             // The deputy is starting too, and will go to the stores if it must.
             (false, _, true) => return (Source::Awaited, has_more),
@@ -202,8 +184,8 @@ impl Node {
     }
 
     /// A link keeps its calls when it falls silent, but a follower has others to ask.
-    async fn ask_unless_silent(self: &Arc<Self>, upstream: NodeId, call: &PeerCall) -> Result<Relayed> {
-        let (mut answer, mut wait) = (pin!(self.call_within(PATIENCE, upstream, call)), 4 * RETRY);
+    async fn ask_unless_silent(&self, upstream: NodeId, call: &PeerCall) -> Result<Relayed> {
+        let (mut answer, mut wait) = (pin!(self.peers.call_within(PATIENCE, upstream, call)), 4 * RETRY);
         loop {
             match timeout(wait, &mut answer).await {
                 Ok(answer) => return answer,
@@ -216,11 +198,12 @@ impl Node {
     }
 
     /// Returns once the answer is applied, so the inbox holds one at most.
-    async fn take_from(self: &Arc<Self>, upstream: NodeId, live: &LiveView) -> Result<Relayed> {
-        let call = PeerCall::Relay { shards: live.view.shards(), cut: Cut::clone(&live.view.cut()) };
+    async fn take_from(&self, upstream: NodeId, feed: &ViewFeed) -> Result<Relayed> {
+        let call =
+            PeerCall::Relay { shards: feed.live.view.shards(), cut: Cut::clone(&feed.live.view.cut()) };
         let mut relayed = self.ask_unless_silent(upstream, &call).await?;
         self.vitals.hear_of(&relayed.ahead);
-        live.trail.behind_since.lock().get_or_insert_with(Instant::now);
+        feed.live.lag.behind_since.lock().get_or_insert_with(Instant::now);
         if let Next::Batches { batches, more } = &relayed.next {
             let mut slices = Vec::new();
             for batch in batches {
@@ -229,18 +212,18 @@ impl Node {
             let sent: Cut = slices.iter().map(|slice| slice.position).collect();
             self.vitals.relayed_slices.add(slices.len());
             if !slices.is_empty() {
-                live.receive(slices, *more);
-                live.until(|cut| cut.covers(&sent)).await;
+                feed.receive(slices, *more);
+                feed.live.until(|cut| cut.covers(&sent)).await;
             }
-            live.trail.behind_since.lock().take_if(|_| !more);
-            let groups = 0..self.topology().layout().groups.len();
+            feed.live.lag.behind_since.lock().take_if(|_| !more);
+            let groups = 0..self.peers.topology().layout().groups.len();
             groups
                 .filter(|group| !relayed.late.contains(group))
-                .for_each(|group| live.relay.hear_from(group));
+                .for_each(|group| feed.relay.hear_from(group));
         }
-        self.level_layouts(upstream, relayed.layout_version).await;
+        self.frontiers.membership.level_layouts(upstream, relayed.layout_version).await;
         // It knows nothing of the groups that a newer layout has added.
-        relayed.is_ready &= relayed.layout_version >= self.topology().layout().version;
+        relayed.is_ready &= relayed.layout_version >= self.peers.topology().layout().version;
         Ok(relayed)
     }
 }

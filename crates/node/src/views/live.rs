@@ -7,16 +7,14 @@ use std::time::Duration;
 use ogv_core::api::Target;
 use ogv_core::{Code, Cut, Error, Hash, Result, Token, Wanted, WantedConflicts, codec, fail};
 use ogv_disk::{background, blocking};
-use ogv_view::{Moment, View};
+use ogv_view::{Moment, Slice, View};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
-use crate::feed::inbox::Inbox;
-use crate::feed::relay::Relay;
-use crate::feed::trail::Trail;
-use crate::views::intake::Intake;
+use crate::views::lag::Lag;
 use crate::views::waiters::Waiters;
+use crate::work::sized;
 
 /// How long a request waits for this view to reach its token, before it is tried elsewhere.
 const REACH_WAIT: Duration = Duration::from_secs(1);
@@ -32,15 +30,9 @@ const LANES: usize = 64;
 
 pub struct LiveView {
     pub view: Arc<View>,
-    pub relay: Relay,
-    pub trail: Trail,
-    pub inbox: Mutex<Inbox>,
-    pub(super) intake: Intake,
-    pub(super) received: Notify,
-    pub(super) applied: Notify,
-    pub(super) waiters: Waiters,
-    /// Since when there has always been more to apply.
-    pub(super) busy_since: Mutex<Option<Instant>>,
+    pub lag: Lag,
+    applied: Notify,
+    waiters: Waiters,
     slow_jobs: Semaphore,
     /// Each lets two slow reads of conflicts run at a time. A file always has the same one.
     lanes: [Semaphore; LANES],
@@ -52,25 +44,19 @@ pub struct LiveView {
     pub was_audited: AtomicBool,
     pub polls: Semaphore,
     pub loads: Semaphore,
-    pub(super) is_ready: AtomicBool,
-    pub(super) failure: Mutex<Option<Error>>,
-    pub(super) failed: Notify,
+    is_ready: AtomicBool,
+    failure: Mutex<Option<Error>>,
+    failed: Notify,
 }
 
 impl LiveView {
-    pub fn new(view: View, ahead_bytes: usize) -> Self {
-        let inbox = Mutex::new(Inbox::new(&view.cut()));
-        let (received, applied, is_ready, failure, failed) = Default::default();
+    pub(super) fn new(view: View) -> Self {
+        let (applied, is_ready, failure, failed) = Default::default();
         Self {
             view: Arc::new(view),
-            relay: Relay::default(),
-            trail: Trail::default(),
-            inbox,
-            intake: Intake::new(ahead_bytes),
-            received,
+            lag: Lag::default(),
             applied,
             waiters: Waiters::default(),
-            busy_since: Mutex::default(),
             slow_jobs: Semaphore::new(SLOW_JOBS),
             exact_lists: Semaphore::new(1),
             digests: Semaphore::new(1),
@@ -88,6 +74,28 @@ impl LiveView {
     /// Whether it has caught up, and has not failed since.
     pub fn is_ready(&self) -> bool {
         self.is_ready.load(Ordering::Acquire)
+    }
+
+    /// Lets it answer, unless it has failed.
+    pub fn set_ready(&self) {
+        let failure = self.failure.lock();
+        self.is_ready.store(failure.is_none(), Ordering::Release);
+    }
+
+    /// Applies `slices`, which weigh `weight`, and wakes the requests that wait for them.
+    pub async fn apply(&self, slices: Vec<Slice>, weight: usize) -> Result<()> {
+        let view = self.view.clone();
+        let weight = if slices.iter().any(Slice::publishes) { usize::MAX } else { weight };
+        sized(weight, move || view.apply(slices)).await?;
+        self.waiters.wake(&self.view.cut());
+        self.applied.notify_waiters();
+        Ok(())
+    }
+
+    /// Waits until it fails.
+    pub(super) async fn failure(&self) -> Error {
+        self.failed.notified().await;
+        self.failure.lock().clone().expect("it has failed")
     }
 
     /// Stops the view from answering. With `Corrupt` it is then rebuilt, and otherwise reopened.
@@ -158,7 +166,7 @@ impl LiveView {
         match self.lacking(packs) {
             0 => false,
             FAR.. => true,
-            _ => self.busy_since.lock().is_some_and(|since| since.elapsed() > REACH_WAIT),
+            _ => self.lag.busy_since.lock().is_some_and(|since| since.elapsed() > REACH_WAIT),
         }
     }
 
@@ -175,14 +183,14 @@ impl LiveView {
 
     /// Waits briefly until the view has `packs`, and gives its cut.
     pub async fn reach(&self, packs: &Cut) -> Result<Arc<Cut>> {
-        if self.trail.is_lagging() {
+        if self.lag.is_behind_leader() {
             fail!(Behind, "this node has fallen behind its region; try again, or ask another");
         }
         let cut = self.view.cut();
         if cut.covers(packs) {
             return Ok(cut);
         }
-        let _waiting = self.trail.hurry();
+        let _waiting = self.lag.hurry();
         match timeout(REACH_WAIT, self.waiters.until(packs, || self.view.cut())).await {
             Ok(cut) => Ok(cut),
             Err(_) => fail!(

@@ -1,8 +1,13 @@
-//! This node's views: `keeper` opens them, `follow` keeps them current, and `audit` checks them.
+//! This node's views. The `manager` opens them and keeps them up, and is given the feed that fills them.
 
-mod audit;
-pub mod follow;
-pub mod intake;
-pub mod keeper;
-pub mod live;
-pub mod waiters;
+mod lag;
+mod live;
+mod manager;
+mod set;
+mod sums;
+mod upkeep;
+mod waiters;
+
+pub use live::LiveView;
+pub use manager::ViewManager;
+pub use set::Views;

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ogv_core::Result;
 use ogv_disk::blocking;
@@ -12,12 +12,11 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::views::live::LiveView;
+use crate::feed::ViewFeed;
 
 pub const WORKERS: usize = 3;
-/// A view has a backlog while so much waits in its inbox, or for so long after a feed brought part of one.
+/// A view has a backlog while so much waits in its inbox.
 const BACKLOG_BYTES: usize = 4 << 20;
-const MEMORY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Intake {
@@ -26,7 +25,6 @@ pub struct Intake {
     /// The inbox counts these, and so bounds them.
     runs: Mutex<VecDeque<Vec<Slice>>>,
     added: Notify,
-    backlog_at: Mutex<Option<Instant>>,
 }
 
 impl Intake {
@@ -35,10 +33,10 @@ impl Intake {
     }
 }
 
-impl LiveView {
+impl ViewFeed {
     pub fn receive(&self, slices: Vec<Slice>, is_backlog: bool) {
         if is_backlog {
-            *self.intake.backlog_at.lock() = Some(Instant::now());
+            *self.live.lag.backlog_at.lock() = Some(Instant::now());
         }
         let (mut inbox, mut slices) = (self.inbox.lock(), slices.into_iter().peekable());
         let (mut run, mut bytes) = (Vec::new(), 0);
@@ -57,16 +55,16 @@ impl LiveView {
                 bytes = 0;
             }
         }
+        self.live.lag.has_much_waiting.store(inbox.bytes() >= BACKLOG_BYTES, Relaxed);
         self.received.notify_one();
     }
 
-    pub fn has_backlog(&self) -> bool {
-        let is_coming = self.intake.backlog_at.lock().is_some_and(|at| at.elapsed() < MEMORY);
-        is_coming || self.has_much_waiting()
-    }
-
-    pub(super) fn has_much_waiting(&self) -> bool {
-        self.inbox.lock().bytes() >= BACKLOG_BYTES
+    /// The next slices to apply, and their weight.
+    pub(super) fn take_ready(&self, enough: usize) -> (Vec<Slice>, usize) {
+        let mut inbox = self.inbox.lock();
+        let ready = inbox.take_ready(enough);
+        self.live.lag.has_much_waiting.store(inbox.bytes() >= BACKLOG_BYTES, Relaxed);
+        ready
     }
 
     pub(super) async fn keep_working_ahead(self: Arc<Self>) -> Result<()> {
@@ -76,7 +74,7 @@ impl LiveView {
                 added.await;
                 continue;
             };
-            let view = self.view.clone();
+            let view = self.live.view.clone();
             let run = blocking(move || view.work_ahead(&mut run).map(|()| run)).await?;
             let mut inbox = self.inbox.lock();
             run.into_iter().for_each(|slice| inbox.fill(slice));

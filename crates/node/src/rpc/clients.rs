@@ -11,9 +11,9 @@ use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
 use super::answer::HOPS;
-use crate::Node;
-use crate::cluster::peers::reply;
-use crate::requests::limiter::Permit;
+use crate::cluster::reply;
+use crate::rpc::Service;
+use crate::scheduler::Permit;
 
 const KEYS_PER_CONNECTION: usize = 65_536;
 /// A request that has no more than this left of its toll waits here, which costs less than coming again.
@@ -31,7 +31,7 @@ enum Job {
     Answer(PublicKey, Approach, Request),
 }
 
-impl Node {
+impl Service {
     pub async fn serve_client(self: &Arc<Self>, connection: Connection) {
         let _open = self.vitals.client_connections.open();
         let proofs = Arc::new(Proofs {
@@ -42,14 +42,14 @@ impl Node {
         ogv_net::serve(connection, |frame| {
             // Taken on arrival, so that requests which wait for a thread are counted too.
             let (job, arrived) = (self.take_job(&proofs, &frame), Instant::now());
-            let (node, proofs) = (self.clone(), proofs.clone());
+            let (service, proofs) = (self.clone(), proofs.clone());
             async move {
                 reply(match job {
                     Ok((Job::Answer(key, approach, request), _permit)) => {
-                        node.receive(key, approach, request, arrived).await
+                        service.receive(key, approach, request, arrived).await
                     }
                     Ok((Job::Hello(key, signature), _permit)) => {
-                        Box::pin(node.greet(&proofs, key, signature)).await
+                        Box::pin(service.greet(&proofs, key, signature)).await
                     }
                     Err(error) => Err(error),
                 })
@@ -78,14 +78,14 @@ impl Node {
     }
 
     async fn receive(
-        self: &Arc<Self>,
+        &self,
         key: PublicKey,
         approach: Approach,
         request: Request,
         arrived: Instant,
     ) -> Result<Response> {
         let queued = arrived.elapsed();
-        self.toll.note(queued);
+        self.scheduler.toll.note(queued);
         // To pass on their calls would take the time and the bandwidth that this node needs to catch up.
         if approach.has_choice {
             let (live, packs) = (self.views.any()?, &request.token.packs);
@@ -93,7 +93,7 @@ impl Node {
                 fail!(Unavailable, "this node has fallen behind; ask another");
             }
         }
-        let toll = self.toll.for_call(&request.call);
+        let toll = self.scheduler.toll.for_call(&request.call);
         let left = toll.saturating_sub(queued + Duration::from_millis(approach.waited_ms.into()));
         if left > LONGEST_HOLD {
             self.vitals.overloads.add(1);
@@ -106,8 +106,8 @@ impl Node {
         self.answer_after(left, key, request, hops).await
     }
 
-    pub(crate) async fn answer_after(
-        self: &Arc<Self>,
+    pub async fn answer_after(
+        &self,
         toll: Duration,
         key: PublicKey,
         request: Request,
@@ -118,7 +118,7 @@ impl Node {
         }
         let began = self.is_plain_read(&request).then(Instant::now);
         let answer = self.answer_or_forward(key, request, hops).await;
-        began.inspect(|began| self.toll.note_service(began.elapsed()));
+        began.inspect(|began| self.scheduler.toll.note_service(began.elapsed()));
         answer
     }
 
@@ -129,12 +129,7 @@ impl Node {
         request.call.is_new_work() && live.is_ok_and(|live| live.view.cut().covers(&request.token.packs))
     }
 
-    async fn greet(
-        self: &Arc<Self>,
-        proofs: &Proofs,
-        key: PublicKey,
-        signature: Signature,
-    ) -> Result<Response> {
+    async fn greet(&self, proofs: &Proofs, key: PublicKey, signature: Signature) -> Result<Response> {
         if !key.verifies(Purpose::Connection, &proofs.binding, &signature) {
             fail!(BadSignature, "the signature does not prove the key {key} on this connection");
         }

@@ -9,13 +9,13 @@ use ogv_view::Effort;
 use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
-use crate::Node;
-use crate::views::live::LiveView;
+use crate::query::Query;
+use crate::views::LiveView;
 
 const LOAD_WAIT: Duration = Duration::from_millis(25);
 
-impl Node {
-    pub(crate) async fn read(
+impl Query {
+    pub async fn read(
         &self,
         any: Arc<LiveView>,
         request: &Request,
@@ -23,7 +23,7 @@ impl Node {
         wanted: &Wanted,
     ) -> Result<Response> {
         let live = self.view_for(any, request, target).await?;
-        if live.is_far_from(&request.token.packs) && self.topology().layout().regions().len() > 1 {
+        if live.is_far_from(&request.token.packs) && self.peers.topology().layout().regions().len() > 1 {
             fail!(Behind, "this node has a backlog to apply; try again, or ask another");
         }
         live.reach(&request.token.packs).await?;
@@ -42,7 +42,7 @@ impl Node {
     }
 
     /// The view that has the content of `target`, once it has reached the request's token.
-    pub(crate) async fn view_for(
+    pub async fn view_for(
         &self,
         any: Arc<LiveView>,
         request: &Request,
@@ -61,7 +61,7 @@ impl Node {
 
     /// A node that has just started has most files to load. It passes on the reads that it has no time for.
     async fn turn_to_load<'a>(&self, live: &'a LiveView) -> Result<Option<SemaphorePermit<'a>>> {
-        if self.topology().layout().regions().len() == 1 {
+        if self.peers.topology().layout().regions().len() == 1 {
             return Ok(live.loads.acquire().await.ok());
         }
         match timeout(LOAD_WAIT, live.loads.acquire()).await {

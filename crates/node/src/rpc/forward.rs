@@ -1,32 +1,31 @@
 //! Passes on a call that this node cannot answer.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use ogv_core::api::{Call, Reply, Request, Response, Target};
 use ogv_core::{Code, Error, NodeId, PublicKey, Result, Shard};
 use ogv_net::HEDGE_DELAY;
 
-use crate::Node;
-use crate::cluster::peers::{PeerCall, SLOW_HEDGE_DELAY};
+use crate::cluster::{PeerCall, SLOW_HEDGE_DELAY};
+use crate::rpc::Service;
 
 /// How many other nodes of each region are tried for a call that this one cannot answer.
 const FORWARDS: usize = 3;
 
-impl Node {
+impl Service {
     pub(super) async fn forward(
-        self: &Arc<Self>,
+        &self,
         key: PublicKey,
         request: Request,
         hops: u8,
         own: Error,
     ) -> Result<Response> {
-        let ((mut route, is_aimed), topology) = (self.route_for(&request), self.topology());
+        let ((mut route, is_aimed), topology) = (self.route_for(&request), self.peers.topology());
         let mut tried = BTreeMap::new();
         route.retain(|&id| {
             let region = tried.entry(&topology.layout().node(id).region).or_insert(0);
-            *region += usize::from(id != self.id);
-            id != self.id && *region <= FORWARDS
+            *region += usize::from(id != self.peers.me);
+            id != self.peers.me && *region <= FORWARDS
         });
         let is_quick = matches!(
             request.call,
@@ -36,9 +35,9 @@ impl Node {
         let delay = if is_quick { HEDGE_DELAY } else { SLOW_HEDGE_DELAY };
         self.vitals.forwards.add(1);
         let mut answer: Result<Response> =
-            self.call_any(&route, delay, &PeerCall::Answer { key, request, hops }).await;
+            self.peers.call_any(&route, delay, &PeerCall::Answer { key, request, hops }).await;
         match &mut answer {
-            Ok(Response { reply: Reply::Welcome(welcome), .. }) => welcome.node = self.id,
+            Ok(Response { reply: Reply::Welcome(welcome), .. }) => welcome.node = self.peers.me,
             Err(error) if error.code == Code::Unavailable => *error = own,
             _ => {}
         }
@@ -47,7 +46,7 @@ impl Node {
 
     /// Who else may answer, and whether they can do so without passing it on.
     fn route_for(&self, request: &Request) -> (Vec<NodeId>, bool) {
-        let topology = self.topology();
+        let topology = self.peers.topology();
         let nearest = topology.nearest.iter().copied();
         let file = |target: &Target| match target {
             Target::File(file) => Ok(*file),

@@ -9,12 +9,12 @@ use ogv_core::api::{Filter, OpKind, Page, Reply, Summary, Target};
 use ogv_core::{Body, Edit, OpId, Pack, Position, RepoPath, Result, Signed, StreamId, Token};
 use ogv_view::{Located, Moment, Standing, View};
 
-use crate::Node;
-use crate::cluster::peers::PeerCall;
-use crate::feed::source::bytes_of;
-use crate::read::bounds::{ANSWER_BYTES, page, up_to_answer_size};
-use crate::read::operations::{OPERATIONS_PER_CALL, inside};
-use crate::views::live::LiveView;
+use crate::cluster::PeerCall;
+use crate::feed::bytes_of;
+use crate::query::Query;
+use crate::query::bounds::{ANSWER_BYTES, page, up_to_answer_size};
+use crate::query::operations::{OPERATIONS_PER_CALL, inside};
+use crate::views::LiveView;
 
 /// A page of history first reads this many more patches than it needs, as some are repeats.
 const SPARE_PATCHES: usize = 32;
@@ -24,9 +24,9 @@ const SCAN_BYTES: usize = 32 << 20;
 /// Once it has found something, it reads only this much for each operation wanted.
 const SCAN_BYTES_EACH: usize = 32 << 10;
 
-impl Node {
-    pub(crate) async fn history(
-        self: &Arc<Self>,
+impl Query {
+    pub async fn history(
+        &self,
         owner: &LiveView,
         target: Target,
         skip: u32,
@@ -64,14 +64,11 @@ impl Node {
         Ok(Page { more: more || items.len() < ops.len(), items })
     }
 
-    pub(crate) async fn summarise_here(
-        self: &Arc<Self>,
-        wanted: Vec<(OpId, Position)>,
-    ) -> Result<Vec<Summary>> {
+    pub async fn summarise_here(&self, wanted: Vec<(OpId, Position)>) -> Result<Vec<Summary>> {
         self.each_stored(wanted, summary, summary_bytes).await
     }
 
-    pub(crate) async fn scan(
+    pub async fn scan(
         &self,
         live: &LiveView,
         stream: StreamId,

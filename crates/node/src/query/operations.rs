@@ -10,23 +10,18 @@ use ogv_net::HEDGE_DELAY;
 use ogv_view::{Located, Moment, Standing};
 use serde::de::DeserializeOwned;
 
-use crate::cluster::peers::{PeerCall, SLOW_HEDGE_DELAY};
-use crate::feed::source::bytes_of;
-use crate::read::bounds::{ANSWER_BYTES, Filling, in_order};
-use crate::read::scatter::all_of;
-use crate::{Node, sized};
+use crate::cluster::{PeerCall, SLOW_HEDGE_DELAY, all_of};
+use crate::feed::bytes_of;
+use crate::query::Query;
+use crate::query::bounds::{ANSWER_BYTES, Filling, in_order};
+use crate::work::sized;
 
 pub const OPERATIONS_PER_CALL: usize = 1024;
 
-impl Node {
+impl Query {
     /// For each of `ops`, what the index has of it.
-    pub(crate) async fn locate(
-        self: &Arc<Self>,
-        ops: &[OpId],
-        token: &Token,
-        exact: bool,
-    ) -> Vec<Result<Option<Located>>> {
-        let topology = self.topology();
+    pub async fn locate(&self, ops: &[OpId], token: &Token, exact: bool) -> Vec<Result<Option<Located>>> {
+        let topology = self.peers.topology();
         let routes = ops.iter().map(|&op| topology.serving(Shard::of_op(op))).collect();
         let ask = |indexes: &[usize]| PeerCall::Locate {
             ops: indexes.iter().map(|&at| ops[at]).collect(),
@@ -34,7 +29,8 @@ impl Node {
             exact,
         };
         let mut located = vec![Ok(None); ops.len()];
-        for (indexes, outcome) in self.scatter::<Vec<Option<Located>>>(routes, HEDGE_DELAY, &ask).await {
+        for (indexes, outcome) in self.peers.scatter::<Vec<Option<Located>>>(routes, HEDGE_DELAY, &ask).await
+        {
             match outcome {
                 Ok(answers) => (answers.into_iter())
                     .flat_map(|(indexes, found)| indexes.into_iter().zip(found))
@@ -45,7 +41,7 @@ impl Node {
         located
     }
 
-    pub(crate) async fn locate_here(
+    pub async fn locate_here(
         &self,
         ops: Vec<OpId>,
         token: &Token,
@@ -58,7 +54,7 @@ impl Node {
         )
     }
 
-    pub(crate) async fn find(self: &Arc<Self>, prefix: &str, moment: &Moment) -> Result<OpId> {
+    pub async fn find(&self, prefix: &str, moment: &Moment) -> Result<OpId> {
         if prefix.len() > 64 {
             fail!(Malformed, "an id has 64 hexadecimal digits, and this has {} bytes", prefix.len());
         }
@@ -69,19 +65,23 @@ impl Node {
             fail!(Malformed, "{prefix:?} is not the start of an id, which is 2 to 64 hexadecimal digits");
         };
         let call = PeerCall::Find { first, last, token: Token::clone(&moment.token) };
-        match self.call_any(self.topology().serving(Shard::of_op(first)), HEDGE_DELAY, &call).await? {
+        match self
+            .peers
+            .call_any(self.peers.topology().serving(Shard::of_op(first)), HEDGE_DELAY, &call)
+            .await?
+        {
             Some(op) => Ok(op),
             None => fail!(NotFound, "no operation's id starts with {prefix}; `ogv log` lists them"),
         }
     }
 
-    pub(crate) async fn find_here(&self, first: OpId, last: OpId, token: &Token) -> Result<Option<OpId>> {
+    pub async fn find_here(&self, first: OpId, last: OpId, token: &Token) -> Result<Option<OpId>> {
         let live = self.views.serving(Shard::of_op(first))?;
         let moment = live.moment(token, true).await?;
         live.slowly(move |view| view.find(first, last, &moment)).await
     }
 
-    pub(super) async fn locate_all(self: &Arc<Self>, ops: &[OpId], token: &Token) -> Result<Vec<Located>> {
+    pub(super) async fn locate_all(&self, ops: &[OpId], token: &Token) -> Result<Vec<Located>> {
         let known = |(op, found): (&OpId, Result<Option<Located>>)| {
             found?.map_or_else(|| fail!(NotFound, "there is no operation {op}"), Ok)
         };
@@ -90,23 +90,23 @@ impl Node {
 
     /// Asks the stores that hold them about a prefix of `ops`.
     pub(super) async fn ask_stores<T: DeserializeOwned + Send>(
-        self: &Arc<Self>,
+        &self,
         ops: &[OpId],
         located: &[Located],
         call: fn(Vec<(OpId, Position)>) -> PeerCall,
         size: fn(&T) -> usize,
     ) -> Result<Vec<T>> {
-        let topology = self.topology();
+        let topology = self.peers.topology();
         let route = |at: Position| {
             if at.number == 0 { Ok(&topology.nearest) } else { topology.holding_stream(at.stream) }
         };
         let routes = located.iter().map(|found| route(found.position)).collect::<Result<Vec<_>>>()?;
         let ask =
             |indexes: &[usize]| call(indexes.iter().map(|&at| (ops[at], located[at].position)).collect());
-        Ok(in_order(all_of(self.scatter(routes, SLOW_HEDGE_DELAY, &ask).await)?, size))
+        Ok(in_order(all_of(self.peers.scatter(routes, SLOW_HEDGE_DELAY, &ask).await)?, size))
     }
 
-    pub(crate) async fn operations(self: &Arc<Self>, ids: &[OpId], moment: &Moment) -> Result<Vec<Stored>> {
+    pub async fn operations(&self, ids: &[OpId], moment: &Moment) -> Result<Vec<Stored>> {
         let ids = &ids[..ids.len().min(OPERATIONS_PER_CALL)];
         let located = self.locate_all(ids, &moment.token).await?;
         let fetched = self.ask_stores(ids, &located, PeerCall::Fetch, Bytes::len).await?;
@@ -117,12 +117,12 @@ impl Node {
         Ok(fetched.into_iter().zip(receipts).map(|(op, receipt)| Stored { op, receipt }).collect())
     }
 
-    pub(crate) async fn fetch_here(self: &Arc<Self>, wanted: Vec<(OpId, Position)>) -> Result<Vec<Bytes>> {
+    pub async fn fetch_here(&self, wanted: Vec<(OpId, Position)>) -> Result<Vec<Bytes>> {
         self.each_stored(wanted, |signed, _| signed.bytes.clone(), Bytes::len).await
     }
 
     pub(super) async fn each_stored<T>(
-        self: &Arc<Self>,
+        &self,
         wanted: Vec<(OpId, Position)>,
         take: fn(&Signed, Position) -> T,
         size: fn(&T) -> usize,
@@ -132,9 +132,11 @@ impl Node {
             let ops = match position.number {
                 0 => Arc::from([Signed::clone(&self.genesis)]),
                 number => {
-                    let (node, pack) =
-                        (self.clone(), self.stored(position.stream, number..number + 1).await?.remove(0));
-                    sized(bytes_of(&pack), move || node.decoded.of(&pack)).await?
+                    let (decoded, pack) = (
+                        self.decoded.clone(),
+                        self.stored(position.stream, number..number + 1).await?.remove(0),
+                    );
+                    sized(bytes_of(&pack), move || decoded.of(&pack)).await?
                 }
             };
             let Some(signed) = ops.iter().find(|signed| signed.id == op) else {
@@ -155,12 +157,7 @@ impl Node {
         }
     }
 
-    pub(crate) async fn packs(
-        &self,
-        stream: StreamId,
-        packs: Range<u64>,
-        moment: &Moment,
-    ) -> Result<Vec<Pack>> {
+    pub async fn packs(&self, stream: StreamId, packs: Range<u64>, moment: &Moment) -> Result<Vec<Pack>> {
         let packs = inside(stream, packs, moment);
         if packs.is_empty() {
             fail!(NotFound, "the cut has none of those packs of stream {stream:?}");

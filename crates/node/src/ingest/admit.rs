@@ -7,14 +7,20 @@ use std::time::Duration;
 use futures::future::{OptionFuture, join_all, select_all};
 use ogv_core::api::{Ack, Reply, Response, Submission};
 use ogv_core::{
-    Body, Code, Cut, Error, OpId, Position, PublicKey, Purpose, Receipt, Result, Signed, Token, fail, limits,
+    Body, Code, Cut, Error, OpId, Position, PublicKey, Purpose, Receipt, ReceiptKey, Result, Signed, Token,
+    fail, limits,
 };
 use ogv_view::{Located, Standing};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::views::live::LiveView;
-use crate::write::packer::Entrant;
-use crate::{Node, sized};
+use crate::cluster::Peers;
+use crate::ingest::keys::Keys;
+use crate::ingest::packer::{Entrant, Packer, bad_signature, missing_parents};
+use crate::query::Query;
+use crate::views::LiveView;
+use crate::vitals::Vitals;
+use crate::work::sized;
 
 /// How long an operation that came before its parents waits for them, unacknowledged.
 const PARENTS_WAIT: Duration = Duration::from_secs(2);
@@ -69,29 +75,26 @@ fn outline(bytes: bytes::Bytes) -> Result<(Signed, usize)> {
     Ok((signed, count))
 }
 
-pub fn bad_signature(op: OpId) -> Error {
-    let message =
-        format!("the signature of operation {op} is not its author's; sign it with the key of its grant");
-    Error::new(Code::BadSignature, message)
+pub struct Admission {
+    pub packer: Arc<Packer>,
+    pub keys: Arc<Keys>,
+    pub query: Arc<Query>,
+    pub peers: Arc<Peers>,
+    pub repository: OpId,
+    pub receipts: ReceiptKey,
+    pub vitals: Arc<Vitals>,
+    pub staging: Semaphore,
 }
 
-pub fn missing_parents(op: OpId, missing: Vec<OpId>) -> Error {
-    let (count, first) = (missing.len(), missing[0]);
-    let message = format!(
-        "operation {op} has {count} parents that are not here, such as {first}; send those, then it again"
-    );
-    Error { missing, ..Error::new(Code::MissingParents, message) }
-}
-
-impl Node {
-    pub(crate) async fn submit(
-        self: &Arc<Self>,
+impl Admission {
+    pub async fn submit(
+        &self,
         live: &LiveView,
         submissions: &[Submission],
         token: &Token,
     ) -> Result<Response> {
-        let topology = self.topology();
-        if !topology.layout().takes_writes(self.id) {
+        let topology = self.peers.topology();
+        if !topology.layout().takes_writes(self.peers.me) {
             fail!(Unavailable, "this node takes no writes; send them to another");
         }
         if submissions.len() > limits::SUBMISSIONS {
@@ -130,16 +133,16 @@ impl Node {
     }
 
     /// Everything that needs no other node, but for the signature, which the packer checks in a batch.
-    async fn examine(self: &Arc<Self>, live: &LiveView, submission: &Submission) -> Result<Candidate> {
+    async fn examine(&self, live: &LiveView, submission: &Submission) -> Result<Candidate> {
         let bytes = submission.op.clone();
         let (signed, edits) = sized(bytes.len(), || outline(bytes)).await?;
-        if signed.op.repository != self.genesis.id {
-            let (theirs, ours) = (signed.op.repository, self.genesis.id);
+        if signed.op.repository != self.repository {
+            let (theirs, ours) = (signed.op.repository, self.repository);
             fail!(WrongRepository, "the operation is for repository {theirs}, and this is {ours}");
         }
         let is_known = || live.view.catalog().name(signed.op.author).is_some();
         if !is_known() {
-            Box::pin(self.learn_keys(live, is_known)).await?;
+            Box::pin(self.keys.learn(live, is_known)).await?;
         }
         let (key, granted_at) = live.view.catalog().authorise(&signed)?;
         let (mut needs, mut missing) = (Cut::from_iter([granted_at]), Vec::new());
@@ -159,23 +162,18 @@ impl Node {
 
     /// What the index has of `ops`, at `token` or later. A shard that cannot be reached leaves its operations missing,
     /// and a lone one that meanwhile comes to this node is not waited for.
-    async fn look_up(self: &Arc<Self>, ops: Vec<OpId>, token: &Token) -> BTreeMap<OpId, Located> {
+    async fn look_up(&self, ops: Vec<OpId>, token: &Token) -> BTreeMap<OpId, Located> {
         self.vitals.look_ups.add(ops.len());
         let arrival = if let [only] = ops[..] { Some(self.packer.arrival(only)) } else { None };
         let located = tokio::select! {
             biased;
             Some(_) = OptionFuture::from(arrival) => Vec::new(),
-            located = timeout(PARENTS_WAIT, self.locate(&ops, token, false)) => located.unwrap_or_default(),
+            located = timeout(PARENTS_WAIT, self.query.locate(&ops, token, false)) => located.unwrap_or_default(),
         };
         ops.into_iter().zip(located).filter_map(|(op, found)| Some((op, found.ok()??))).collect()
     }
 
-    async fn save(
-        self: &Arc<Self>,
-        live: &LiveView,
-        mut candidate: Candidate,
-        own: &BTreeSet<OpId>,
-    ) -> Result<Ack> {
+    async fn save(&self, live: &LiveView, mut candidate: Candidate, own: &BTreeSet<OpId>) -> Result<Ack> {
         if !candidate.missing.is_empty() {
             Box::pin(self.await_parents(live, &mut candidate, own)).await;
         }
@@ -190,6 +188,7 @@ impl Node {
         let cost = STAGING_BYTES.min(bytes.len() + edits * BYTES_PER_EDIT) as u32;
         let _room = if is_staged { Some(self.staging.acquire_many(cost).await) } else { None };
         let position: Position = self
+            .packer
             .enter(Entrant { op, bytes, signature, key, is_staged, is_chunk, needs, seen, earlier })
             .await?;
         if is_staged {
@@ -201,12 +200,7 @@ impl Node {
 
     /// A parent that comes to this node wakes its children at once. One that goes elsewhere is polled for, at
     /// this view's cut: an index that has fallen behind would go on saying that it is not there.
-    async fn await_parents(
-        self: &Arc<Self>,
-        live: &LiveView,
-        candidate: &mut Candidate,
-        own: &BTreeSet<OpId>,
-    ) {
+    async fn await_parents(&self, live: &LiveView, candidate: &mut Candidate, own: &BTreeSet<OpId>) {
         let deadline = Instant::now() + PARENTS_WAIT;
         let mut pause =
             if candidate.missing.iter().all(|id| own.contains(id)) { LONGEST_PAUSE } else { FIRST_PAUSE };

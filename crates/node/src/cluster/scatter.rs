@@ -1,7 +1,6 @@
 //! Calls about many things that different nodes have.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
@@ -9,8 +8,8 @@ use ogv_core::{NodeId, Result};
 use ogv_net::hedged;
 use serde::de::DeserializeOwned;
 
-use crate::Node;
-use crate::cluster::peers::PeerCall;
+use crate::cluster::message::PeerCall;
+use crate::cluster::peers::Peers;
 use crate::cluster::topology::Route;
 
 /// Some items' indexes, and one node's answer about them.
@@ -25,10 +24,10 @@ type Ask<'a> = &'a (dyn Fn(&[usize]) -> PeerCall + Sync);
 /// The rest of a route, and the items that have it.
 type Bound<'a> = (&'a [NodeId], &'a [usize]);
 
-impl Node {
+impl Peers {
     /// Asks about each item along its route, with one call for all that go to the same node next.
-    pub(crate) async fn scatter<'a, T: DeserializeOwned + Send>(
-        self: &Arc<Self>,
+    pub async fn scatter<'a, T: DeserializeOwned + Send>(
+        &self,
         routes: Vec<&'a Route>,
         delay: Duration,
         ask: Ask<'a>,
@@ -38,13 +37,13 @@ impl Node {
             .into_iter()
             .enumerate()
             .for_each(|(index, route)| by_route.entry(route).or_default().push(index));
-        let routes = Vec::from_iter(by_route.keys().map(|route| self.peers.by_distance(route)));
+        let routes = Vec::from_iter(by_route.keys().map(|route| self.by_distance(route)));
         let bound = routes.iter().zip(by_route.values()).map(|(route, items)| (&route[..], &items[..]));
         self.scatter_on(bound.collect(), delay, ask).await
     }
 
     fn scatter_on<'a, T: DeserializeOwned + Send + 'a>(
-        self: &'a Arc<Self>,
+        &'a self,
         bound: Vec<Bound<'a>>,
         delay: Duration,
         ask: Ask<'a>,

@@ -7,15 +7,15 @@ use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::Health;
 use ogv_core::{Cut, Group, NodeId, Result, fail};
+use ogv_store::Store;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Node;
-use crate::cluster::peers::PeerCall;
-use crate::feed::trail::Source;
+use crate::cluster::membership::{Membership, PATIENCE};
+use crate::cluster::message::PeerCall;
+use crate::cluster::peers::Peers;
+use crate::vitals::Vitals;
 
-/// How long a seat is waited for. It is more than the longest round trip between regions.
-pub const PATIENCE: Duration = Duration::from_millis(600);
 /// A starved node sends not even heartbeats for seconds. Only one that is silent for this long is taken as cut off.
 const SILENCE: Duration = Duration::from_secs(5);
 /// The most that a seat which shows life is waited for.
@@ -59,37 +59,40 @@ impl Latest {
     }
 }
 
-impl Node {
-    pub(crate) fn frontier_here(&self) -> Frontier {
+pub struct Frontiers {
+    pub peers: Arc<Peers>,
+    pub store: Arc<Store>,
+    pub membership: Arc<Membership>,
+    pub vitals: Arc<Vitals>,
+}
+
+impl Frontiers {
+    pub fn own(&self) -> Frontier {
         Frontier {
             health: self.store.health(),
             saved: self.store.frontier(),
-            layout_version: self.topology().layout().version,
+            layout_version: self.peers.topology().layout().version,
         }
     }
 
     /// The saved packs that `holder` has, and its store's health, unless it is starting. Whichever of the two
     /// has the older layout is given the newer.
-    pub(crate) async fn frontier_of(
-        self: &Arc<Self>,
-        holder: NodeId,
-        patience: Duration,
-    ) -> Option<(Cut, Health)> {
+    pub async fn frontier_of(&self, holder: NodeId, patience: Duration) -> Option<(Cut, Health)> {
         self.ask_frontier(holder, patience).await.filter(|(_, health)| *health != Health::Starting)
     }
 
-    async fn ask_frontier(self: &Arc<Self>, holder: NodeId, patience: Duration) -> Option<(Cut, Health)> {
+    async fn ask_frontier(&self, holder: NodeId, patience: Duration) -> Option<(Cut, Health)> {
         let asked = Instant::now();
         let Frontier { saved, health, layout_version } =
-            self.call_within(patience, holder, &PeerCall::Frontier).await.ok()?;
+            self.peers.call_within(patience, holder, &PeerCall::Frontier).await.ok()?;
         self.peers.note_round_trip(holder, asked.elapsed());
-        self.level_layouts(holder, layout_version).await?;
+        self.membership.level_layouts(holder, layout_version).await?;
         self.vitals.hear_of(&saved);
         Some((saved, health))
     }
 
-    /// As [`Node::frontier_of`], but a seat that is only slow is waited for, and asked again.
-    async fn frontier_of_living(self: &Arc<Self>, seat: NodeId) -> Option<(Cut, Health)> {
+    /// As [`Self::frontier_of`], but a seat that is only slow is waited for, and asked again.
+    async fn frontier_of_living(&self, seat: NodeId) -> Option<(Cut, Health)> {
         let is_cut_off = || self.peers.silence(seat).is_some_and(|time| time >= SILENCE);
         let asking = async {
             let mut failures = 0;
@@ -114,49 +117,19 @@ impl Node {
         }
     }
 
-    /// All that has been acknowledged, as far as the nodes within reach know. Every acknowledged pack is on a
-    /// majority of its group's seats, so any majority has heard of it, unless one of them is recovering.
-    pub(crate) async fn latest(self: &Arc<Self>, wait: Wait) -> Latest {
-        let is_enough = |latest: &Latest| latest.is_complete || wait == Wait::Briefly;
-        if let Some(latest) = self.latest_from_leader().await.filter(is_enough) {
-            return latest;
-        }
-        loop {
-            let version = self.topology().layout().version;
-            let latest = self.latest_of_groups(wait).await;
-            if is_enough(&latest) || version == self.topology().layout().version {
-                return latest;
-            }
-        }
-    }
-
-    /// A follower leaves the asking to a sound leader, which has links to every store already.
-    async fn latest_from_leader(self: &Arc<Self>) -> Option<Latest> {
-        let leader = self.topology().leader()?;
-        if !matches!(self.views.newest()?.trail.source(), Source::Leader { late, .. } if late.is_empty()) {
-            return None;
-        }
-        let (version, latest) = self.call_within(2 * PATIENCE, leader, &PeerCall::Latest).await.ok()?;
-        self.level_layouts(leader, version).await?;
-        (version == self.topology().layout().version).then_some(latest)
-    }
-
-    /// With the version of the layout whose groups were asked.
-    pub(crate) async fn latest_for_follower(self: &Arc<Self>) -> (u64, Latest) {
-        (self.topology().layout().version, self.latest_of_groups(Wait::Briefly).await)
-    }
-
-    async fn latest_of_groups(self: &Arc<Self>, wait: Wait) -> Latest {
-        let topology = self.topology();
+    /// Every acknowledged pack is on a majority of its group's seats, so any majority has heard of it, unless
+    /// one of them is recovering.
+    pub async fn latest_of_groups(&self, wait: Wait) -> Latest {
+        let topology = self.peers.topology();
         let heard = join_all(topology.layout().groups.iter().map(|group| self.latest_of(group, wait))).await;
-        let is_same_layout = topology.layout().version == self.topology().layout().version;
+        let is_same_layout = topology.layout().version == self.peers.topology().layout().version;
         let cut = heard.iter().flatten().flat_map(|(cut, _)| cut.iter()).collect();
         let heard_every_group = is_same_layout && heard.iter().all(Option::is_some);
         let unheard = heard.iter().position(|group| !matches!(group, Some((_, true))));
         Latest { cut, heard_every_group, is_complete: is_same_layout && unheard.is_none(), unheard }
     }
 
-    async fn latest_of(self: &Arc<Self>, group: &Group, wait: Wait) -> Option<(Cut, bool)> {
+    async fn latest_of(&self, group: &Group, wait: Wait) -> Option<(Cut, bool)> {
         let ask = async |id| match group.seats.contains(&id) {
             true if wait == Wait::WhileAlive => (true, self.frontier_of_living(id).await),
             is_seat => (is_seat, self.frontier_of(id, PATIENCE).await),

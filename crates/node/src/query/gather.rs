@@ -1,7 +1,6 @@
 //! Reads that span shards. One exact cut is picked, and every shard answers at it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -11,31 +10,15 @@ use ogv_view::{Moment, PartSums, Sought};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::Node;
-use crate::cluster::peers::{PeerCall, SLOW_HEDGE_DELAY};
-use crate::read::bounds::{in_order, page, up_to_answer_size};
-use crate::read::scatter::all_of;
+use crate::cluster::{PeerCall, Question, SLOW_HEDGE_DELAY, all_of};
+use crate::query::Query;
+use crate::query::bounds::{in_order, page, up_to_answer_size};
 
 const FILES_PER_CALL: usize = 4096;
 const CONFLICTED_FILES_PER_PAGE: u32 = 1000;
 const LIST_WAIT: Duration = Duration::from_secs(5);
 /// A digest is this region's own unless a node fails: a frozen one is noticed by its silent connection.
 const NEVER: Duration = Duration::from_secs(24 * 60 * 60);
-
-/// What is asked of one view as a whole.
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Question {
-    Changed {
-        since: Token,
-        scope: RepoPath,
-        after: Option<FileId>,
-        limit: u32,
-    },
-    Conflicts(Sought),
-    Sums,
-    /// Nothing. The view gets ready for `Sums`, at a pace that leaves its requests their time.
-    HashAhead,
-}
 
 /// Whose views may answer.
 #[derive(Clone, Copy, PartialEq)]
@@ -84,13 +67,8 @@ impl Cover {
     }
 }
 
-impl Node {
-    pub(crate) async fn part_here(
-        &self,
-        shards: ShardSet,
-        token: &Token,
-        question: Question,
-    ) -> Result<Part> {
+impl Query {
+    pub async fn part_here(&self, shards: ShardSet, token: &Token, question: Question) -> Result<Part> {
         let live = self.views.exactly(shards)?;
         let is_poll =
             matches!(question, Question::Conflicts(Sought { exact: false, .. }) | Question::HashAhead);
@@ -119,15 +97,15 @@ impl Node {
     /// Asks views that hold every shard between them: this region's, and where one fails or is silent for
     /// `delay`, those of the next region that have its shards. Sums add up only over one whole split.
     async fn gather(
-        self: &Arc<Self>,
+        &self,
         question: Question,
         delay: Duration,
         reach: Reach,
         moment: &Moment,
     ) -> Result<Vec<Part>> {
-        let topology = self.topology();
+        let topology = self.peers.topology();
         let mut regions = topology.layout().regions();
-        regions.sort_by_key(|region| *region != topology.layout().node(self.id).region);
+        regions.sort_by_key(|region| *region != topology.layout().node(self.peers.me).region);
         regions.truncate(if reach == Reach::OwnRegion { 1 } else { regions.len() });
         let mut splits: Vec<Vec<ShardSet>> = Vec::new();
         for split in regions.iter().flat_map(|region| topology.splits(region)) {
@@ -140,7 +118,7 @@ impl Node {
                 PeerCall::Part { shards, token: Token::clone(&moment.token), question: question.clone() };
             let mut route = topology.route(|set| *set == shards).to_vec();
             route.retain(|&id| reach == Reach::Anywhere || topology.is_near(id));
-            (shards, self.call_any::<Part>(&route, delay, &call).await)
+            (shards, self.peers.call_any::<Part>(&route, delay, &call).await)
         };
         let mut cover = Cover { may_overlap: !matches!(question, Question::Sums), ..Cover::default() };
         let (mut running, mut failure) = (FuturesUnordered::new(), None);
@@ -168,15 +146,15 @@ impl Node {
         }))
     }
 
-    pub(crate) async fn digest(self: &Arc<Self>, reach: Reach, moment: &Moment) -> Result<Digests> {
+    pub async fn digest(&self, reach: Reach, moment: &Moment) -> Result<Digests> {
         let mut sums = Sums::default();
         let parts = self.gather(Question::Sums, NEVER, reach, moment).await?;
         parts.iter().flat_map(|part| &part.sums).for_each(|part| sums.merge(&part.sums));
         Ok(sums.finish())
     }
 
-    pub(crate) async fn changed(
-        self: &Arc<Self>,
+    pub async fn changed(
+        &self,
         since: Token,
         scope: RepoPath,
         after: Option<FileId>,
@@ -194,11 +172,7 @@ impl Node {
         Ok(merge(parts, limit, |part| part.changed, |item| item.file))
     }
 
-    pub(crate) async fn conflicts(
-        self: &Arc<Self>,
-        sought: Sought,
-        moment: &Moment,
-    ) -> Result<Page<Conflicted>> {
+    pub async fn conflicts(&self, sought: Sought, moment: &Moment) -> Result<Page<Conflicted>> {
         let limit = sought.limit.clamp(1, CONFLICTED_FILES_PER_PAGE);
         let parts = self
             .gather(
@@ -212,13 +186,9 @@ impl Node {
     }
 
     /// The bytes of a prefix of `files`.
-    pub(crate) async fn contents(
-        self: &Arc<Self>,
-        files: &[FileId],
-        moment: &Moment,
-    ) -> Result<Vec<Content>> {
-        let (topology, files) = (self.topology(), &files[..files.len().min(FILES_PER_CALL)]);
-        let own = topology.layout().node(self.id).shards;
+    pub async fn contents(&self, files: &[FileId], moment: &Moment) -> Result<Vec<Content>> {
+        let (topology, files) = (self.peers.topology(), &files[..files.len().min(FILES_PER_CALL)]);
+        let own = topology.layout().node(self.peers.me).shards;
         if files.iter().all(|&file| own.contains(Shard::of_file(file)))
             && let Ok(contents) = self.contents_here(files.to_vec(), &moment.token).await
         {
@@ -229,10 +199,10 @@ impl Node {
             files: indexes.iter().map(|&at| files[at]).collect(),
             token: Token::clone(&moment.token),
         };
-        Ok(in_order(all_of(self.scatter(routes, SLOW_HEDGE_DELAY, &ask).await)?, content_bytes))
+        Ok(in_order(all_of(self.peers.scatter(routes, SLOW_HEDGE_DELAY, &ask).await)?, content_bytes))
     }
 
-    pub(crate) async fn contents_here(&self, files: Vec<FileId>, token: &Token) -> Result<Vec<Content>> {
+    pub async fn contents_here(&self, files: Vec<FileId>, token: &Token) -> Result<Vec<Content>> {
         let live = self.views.covering(files.iter().map(|&file| Shard::of_file(file)).collect())?;
         let moment = live.moment(token, true).await?;
         let _turn = self.checking_out.acquire().await;

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use ogv_core::{Code, Cut, Error, OpId, Position, PublicKey, Result, Signature, StreamId, verify_batch};
 use ogv_net::pause_until;
+use ogv_store::Store;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -15,9 +15,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::write::admit::{bad_signature, missing_parents};
-use crate::write::throttle::Throttle;
-use crate::{INLINE_BYTES, Node, sized};
+use crate::cluster::{Pace, Peers};
+use crate::ingest::throttle::Throttle;
+use crate::vitals::Vitals;
+use crate::work::{INLINE_BYTES, sized};
 
 const QUEUE: usize = 16_384;
 const PACK_BYTES: usize = 1 << 20;
@@ -28,11 +29,6 @@ const LARGE_BYTES: usize = 8 << 20;
 const REMEMBERED: usize = 16_384;
 /// A pack rests on all that the node has seen at least this often, so that dead streams leave tokens.
 const REST_INTERVAL: Duration = Duration::from_secs(1);
-/// Packs and feeds are spaced by this share of the time that saving a pack takes, as that is cheap where
-/// regions are far apart; or by this much for each other group, as every view hears from every group.
-const PACE_SHARE: u32 = 8;
-const PACE_PER_GROUP: Duration = Duration::from_millis(1);
-const LONGEST_PACE: Duration = Duration::from_millis(8);
 
 /// An operation that lacks only a check of its signature.
 pub struct Entrant {
@@ -49,15 +45,17 @@ pub struct Entrant {
     pub earlier: Vec<OpId>,
 }
 
-pub type Queued = (Entrant, oneshot::Sender<Result<Position>>);
+type Queued = (Entrant, oneshot::Sender<Result<Position>>);
 
 pub struct Packer {
     queue: mpsc::Sender<Queued>,
     large: Semaphore,
     throttle: Throttle,
     known: Mutex<Known>,
-    /// A moving average.
-    micros_to_save: AtomicU64,
+    store: Arc<Store>,
+    peers: Arc<Peers>,
+    pace: Arc<Pace>,
+    vitals: Arc<Vitals>,
 }
 
 /// The operations that a child may name without a look-up.
@@ -72,11 +70,19 @@ struct Known {
 }
 
 impl Packer {
-    pub fn new() -> (Self, mpsc::Receiver<Queued>) {
+    pub fn start(
+        store: Arc<Store>,
+        peers: Arc<Peers>,
+        pace: Arc<Pace>,
+        vitals: Arc<Vitals>,
+        random: StdRng,
+    ) -> Arc<Self> {
         let (queue, queued) = mpsc::channel(QUEUE);
         let large = Semaphore::new(LARGE_BYTES);
-        let (throttle, known, micros_to_save) = Default::default();
-        (Self { queue, large, throttle, known, micros_to_save }, queued)
+        let (throttle, known) = Default::default();
+        let packer = Arc::new(Self { queue, large, throttle, known, store, peers, pace, vitals });
+        tokio::spawn(packer.clone().pack(queued, random));
+        packer
     }
 
     /// Takes out of `parents` those that are queued or lately sealed here.
@@ -132,39 +138,31 @@ impl Base {
     }
 }
 
-impl Node {
-    /// The time between two packs of a busy stream, which makes for fewer and fuller messages.
-    pub(crate) fn pace(&self) -> Duration {
-        let for_distance = Duration::from_micros(self.packer.micros_to_save.load(Relaxed)) / PACE_SHARE;
-        let other_groups = self.topology().layout().groups.len().saturating_sub(1) as u32;
-        for_distance.max(PACE_PER_GROUP * other_groups).min(LONGEST_PACE)
-    }
-
+impl Packer {
     /// The round trip to it, as far as that is known.
     fn farthest_seat(&self) -> Duration {
-        let topology = self.topology();
-        let own = topology.layout().groups.iter().filter(|group| group.seats.contains(&self.id));
+        let topology = self.peers.topology();
+        let own = topology.layout().groups.iter().filter(|group| group.seats.contains(&self.peers.me));
         let far = own.flat_map(|group| &group.seats).filter(|&&seat| !topology.is_near(seat));
         far.filter_map(|&seat| self.peers.round_trip(seat)).max().unwrap_or_default()
     }
 
     /// Resolves when a majority of the group has the operation on disk.
-    pub(crate) async fn enter(&self, entrant: Entrant) -> Result<Position> {
-        let packer = &self.packer;
+    pub async fn enter(&self, entrant: Entrant) -> Result<Position> {
         let stopped = || Error::new(Code::Unavailable, "this node is stopping; send it to another");
         let large = Some(entrant.bytes.len()).filter(|&bytes| bytes > INLINE_BYTES);
         let _room = match large {
-            Some(bytes) => Some(packer.large.acquire_many(bytes.min(LARGE_BYTES) as u32).await),
+            Some(bytes) => Some(self.large.acquire_many(bytes.min(LARGE_BYTES) as u32).await),
             None => None,
         };
         if let Some(bytes) = large {
-            pause_until(packer.throttle.book(bytes, !entrant.is_chunk, self.farthest_seat())).await;
+            pause_until(self.throttle.book(bytes, !entrant.is_chunk, self.farthest_seat())).await;
         }
         let (outcome, sealed) = oneshot::channel();
-        let turn = packer.queue.reserve().await.map_err(|_| stopped())?;
+        let turn = self.queue.reserve().await.map_err(|_| stopped())?;
         {
             // Under one lock, so that a child which finds its parent here is queued behind it.
-            let mut known = packer.known.lock();
+            let mut known = self.known.lock();
             if !entrant.is_staged {
                 known.ops.entry(entrant.op).or_default();
                 known.children.remove(&entrant.op);
@@ -174,17 +172,15 @@ impl Node {
         let position = sealed.await.map_err(|_| stopped())??;
         let started = Instant::now();
         self.store.saved(position).await?;
-        let average = packer.micros_to_save.load(Relaxed);
-        packer.micros_to_save.store((15 * average + started.elapsed().as_micros() as u64) / 16, Relaxed);
+        self.pace.note_save(started.elapsed());
         Ok(position)
     }
 
-    pub(crate) async fn pack(self: Arc<Self>, mut queue: mpsc::Receiver<Queued>) {
-        let mut random = StdRng::from_rng(&mut *self.random.lock()).expect("a seeded generator cannot fail");
+    async fn pack(self: Arc<Self>, mut queue: mpsc::Receiver<Queued>, mut random: StdRng) {
         let mut base = Base { stream: StreamId::default(), cut: Cut::default(), renewed: None };
         let mut last = Instant::now();
         while let Some(first) = queue.recv().await {
-            pause_until(last + self.pace()).await;
+            pause_until(last + self.pace.get()).await;
             let writable = self.store.writable().await;
             last = Instant::now();
             let (mut bytes, mut batch) = (first.0.bytes.len(), vec![first]);
@@ -201,14 +197,14 @@ impl Node {
             let verdicts = sized(signatures.len() * 4096, move || verify_batch(&signatures, random)).await;
             if base.stream != self.store.stream() {
                 base = Base { stream: self.store.stream(), cut: Cut::default(), renewed: None };
-                self.packer.known.lock().ops.retain(|_, position| position.is_none());
+                self.known.lock().ops.retain(|_, position| position.is_none());
             }
             let mut good = Vec::with_capacity(batch.len());
             for (queued, is_signed) in batch.into_iter().zip(verdicts) {
                 let op = queued.0.op;
                 match (is_signed, &writable) {
-                    (false, _) => self.packer.refuse(queued, bad_signature(op)),
-                    (true, Err(error)) => self.packer.refuse(queued, error.clone()),
+                    (false, _) => self.refuse(queued, bad_signature(op)),
+                    (true, Err(error)) => self.refuse(queued, error.clone()),
                     (true, Ok(())) => good.push(queued),
                 }
             }
@@ -219,7 +215,7 @@ impl Node {
     fn seal(&self, batch: Vec<Queued>, base: &mut Base) {
         let (mut fresh, mut ops, mut inside) = (Vec::new(), Vec::new(), FxHashSet::default());
         for queued in batch {
-            let known = self.packer.known.lock();
+            let known = self.known.lock();
             let sealed_at = |op: &OpId| known.ops.get(op).copied().flatten();
             let (entrant, _) = &queued;
             let is_absent = |parent: &&OpId| sealed_at(parent).is_none() && !inside.contains(*parent);
@@ -230,7 +226,7 @@ impl Node {
             if let Some(position) = before {
                 queued.1.send(Ok(position)).ok();
             } else if !absent.is_empty() {
-                self.packer.refuse(queued, missing_parents(op, absent));
+                self.refuse(queued, missing_parents(op, absent));
             } else {
                 if inside.insert(op) {
                     ops.push(entrant.bytes.clone());
@@ -245,7 +241,7 @@ impl Node {
         let position = match self.store.append(rests_on.clone(), ops) {
             Ok(position) => position,
             Err(error) => {
-                return fresh.into_iter().for_each(|queued| self.packer.refuse(queued, error.clone()));
+                return fresh.into_iter().for_each(|queued| self.refuse(queued, error.clone()));
             }
         };
         assert!(position.stream == base.stream, "the stream changes only in `writable`");
@@ -254,7 +250,7 @@ impl Node {
             base.renewed = Some(Instant::now());
         }
         self.vitals.packs.add(1);
-        let known = &mut *self.packer.known.lock();
+        let known = &mut *self.known.lock();
         for (entrant, outcome) in fresh {
             if !entrant.is_staged {
                 known.ops.insert(entrant.op, Some(position));
@@ -266,4 +262,18 @@ impl Node {
             known.ops.remove(&op);
         }
     }
+}
+
+pub fn bad_signature(op: OpId) -> Error {
+    let message =
+        format!("the signature of operation {op} is not its author's; sign it with the key of its grant");
+    Error::new(Code::BadSignature, message)
+}
+
+pub fn missing_parents(op: OpId, missing: Vec<OpId>) -> Error {
+    let (count, first) = (missing.len(), missing[0]);
+    let message = format!(
+        "operation {op} has {count} parents that are not here, such as {first}; send those, then it again"
+    );
+    Error { missing, ..Error::new(Code::MissingParents, message) }
 }

@@ -5,66 +5,44 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::{Code, Error, NodeId, Result, Shard, ShardSet, Sums, Token};
-use ogv_view::{Moment, PartSums};
+use ogv_view::PartSums;
+use rand::RngCore;
+use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep};
 
-use crate::Node;
-use crate::cluster::peers::PeerCall;
-use crate::cluster::topology::Topology;
-use crate::read::gather::{Part, Question};
-use crate::views::live::LiveView;
+use crate::cluster::{PeerCall, Peers, Question, Topology};
+use crate::query::Part;
+use crate::views::Views;
+use crate::vitals::Vitals;
 
 /// Files replayed between two comparisons, and the most patches that one of them may have.
 const SAMPLES: u32 = 128;
 const SAMPLE_PATCHES: usize = 20_000;
 const LEAST_PAUSE: Duration = Duration::from_millis(500);
-/// An audit rests this many times as long as it works.
-const AUDIT_REST: u32 = 3;
 /// Views hash ahead until a round of that is this short, which leaves few files to hash at the cut.
 const SHORT_ROUND: Duration = Duration::from_secs(20);
 const MOST_ROUNDS: usize = 5;
-const HASHERS: usize = 4;
 
-impl LiveView {
-    /// Hashes the files that have changed, at a pace that leaves requests their time.
-    pub async fn hash_ahead(&self) -> Result<()> {
-        self.was_audited.store(true, Relaxed);
-        let _one_at_a_time = self.hashing_ahead.acquire().await;
-        for files in self.slowly(|view| view.unhashed(&view.now()?)).await? {
-            let began = Instant::now();
-            self.gently(move |view| view.hash_ahead(&files)).await?;
-            sleep(AUDIT_REST * began.elapsed()).await;
-        }
-        Ok(())
-    }
-
-    /// This view's part of the digests. Files that have left the cache are read from the disk, so several
-    /// threads hash what they can first.
-    pub async fn sums(&self, moment: Moment) -> Result<PartSums> {
-        let (_one_at_a_time, at) = (self.digests.acquire().await, moment.clone());
-        let batches = self.gently(move |view| view.unhashed(&at)).await?;
-        let hash = |files| self.gently(move |view| view.hash_ahead(&files));
-        stream::iter(batches).map(Ok).try_for_each_concurrent(HASHERS, hash).await?;
-        self.gently(move |view| view.sums(&moment)).await
-    }
+pub struct Auditor {
+    pub peers: Arc<Peers>,
+    pub views: Arc<Views>,
+    pub vitals: Arc<Vitals>,
 }
 
-impl Node {
-    pub(crate) async fn keep_auditing(self: Arc<Self>) {
-        let interval = self.tuning.audit_interval;
+impl Auditor {
+    pub async fn run(self: Arc<Self>, interval: Duration, mut random: StdRng) {
         let pause = LEAST_PAUSE.max(interval / SAMPLES);
         let mut compared = None;
         loop {
             // Nodes that start together drift apart. The first to wake compares all, and the rest then skip a turn.
-            let wait = interval.mul_f64(0.5 + (self.random() % 1000) as f64 / 1000.0);
+            let wait = interval.mul_f64(0.5 + (random.next_u64() % 1000) as f64 / 1000.0);
             let audits = self.vitals.audits.get();
             for _ in 0..wait.as_millis().div_ceil(pause.as_millis()) {
                 sleep(pause).await;
-                let random = self.random();
+                let sample = random.next_u64();
                 if let Ok(live) = self.views.any()
-                    && live.gently(move |view| view.check_sample(random, SAMPLE_PATCHES)).await == Ok(true)
+                    && live.gently(move |view| view.check_sample(sample, SAMPLE_PATCHES)).await == Ok(true)
                 {
                     self.vitals.sampled_files.add(1);
                 }
@@ -93,15 +71,18 @@ impl Node {
     }
 
     /// Has the views that will be compared do most of their work first, and slowly.
-    async fn hash_ahead(self: &Arc<Self>) {
-        let topology = self.topology();
-        let nodes = topology.leader().map_or_else(|| topology.principals().collect(), |it| vec![self.id, it]);
+    async fn hash_ahead(&self) {
+        let topology = self.peers.topology();
+        let nodes =
+            topology.leader().map_or_else(|| topology.principals().collect(), |it| vec![self.peers.me, it]);
         // While one is slow, the others' files change again.
         for _ in 0..MOST_ROUNDS {
             let (began, question) = (Instant::now(), Question::HashAhead);
             let calls = nodes.iter().map(async |&id| {
                 let (shards, question) = (topology.layout().node(id).shards, question.clone());
-                self.call::<Part>(id, &PeerCall::Part { shards, token: Token::default(), question }).await
+                self.peers
+                    .call::<Part>(id, &PeerCall::Part { shards, token: Token::default(), question })
+                    .await
             });
             join_all(calls).await;
             if began.elapsed() < SHORT_ROUND {
@@ -111,20 +92,20 @@ impl Node {
     }
 
     /// The sums of those `nodes` that answer.
-    async fn sums_of(self: &Arc<Self>, nodes: Vec<NodeId>, token: &Token) -> Vec<(NodeId, PartSums)> {
-        let topology = self.topology();
+    async fn sums_of(&self, nodes: Vec<NodeId>, token: &Token) -> Vec<(NodeId, PartSums)> {
+        let topology = self.peers.topology();
         let answers = nodes.into_iter().map(async |id| {
             let shards = topology.layout().node(id).shards;
             let call = PeerCall::Part { shards, token: token.clone(), question: Question::Sums };
-            Some((id, self.call::<Part>(id, &call).await.ok()?.sums?))
+            Some((id, self.peers.call::<Part>(id, &call).await.ok()?.sums?))
         });
         join_all(answers).await.into_iter().flatten().collect()
     }
 
     /// A follower troubles the other regions only if it differs from its leader, whom they audit anyway.
-    async fn agrees_with_leader(self: &Arc<Self>, token: &Token) -> bool {
-        let Some(leader) = self.topology().leader() else { return false };
-        let answers = self.sums_of(vec![self.id, leader], token).await;
+    async fn agrees_with_leader(&self, token: &Token) -> bool {
+        let Some(leader) = self.peers.topology().leader() else { return false };
+        let answers = self.sums_of(vec![self.peers.me, leader], token).await;
         let agrees = matches!(&answers[..], [(_, own), (_, theirs)] if own.sums == theirs.sums);
         self.vitals.audits.add(usize::from(agrees));
         agrees
@@ -132,8 +113,8 @@ impl Node {
 
     /// Compares every view but those of other followers, which would only repeat a leader's fault. Says
     /// whether any had another to compare with.
-    async fn compare(self: &Arc<Self>, token: &Token) -> bool {
-        let topology = self.topology();
+    async fn compare(&self, token: &Token) -> bool {
+        let topology = self.peers.topology();
         let shards = |id: NodeId| topology.layout().node(id).shards;
         let shares =
             |id: &NodeId| topology.principals().any(|it| it != *id && shards(it).meets(&shards(*id)));
@@ -151,7 +132,7 @@ impl Node {
                 odd.contains(id).then(|| format!("its digests at {token} differ from the other regions'"));
             (*id, PeerCall::Audited { shards: part.shards, fault })
         }));
-        !join_all(verdicts.iter().map(|(id, call)| self.call::<()>(*id, call))).await.is_empty()
+        !join_all(verdicts.iter().map(|(id, call)| self.peers.call::<()>(*id, call))).await.is_empty()
     }
 
     /// The index of operations has no sum for each shard, so only whole regions can be compared by it. These
@@ -180,7 +161,7 @@ impl Node {
     }
 
     /// Takes the outcome of a comparison that this node's view of `shards` was in.
-    pub(crate) fn audited(&self, shards: ShardSet, fault: Option<String>) -> Result<()> {
+    pub fn audited(&self, shards: ShardSet, fault: Option<String>) -> Result<()> {
         self.vitals.audits.add(1);
         if let Some(fault) = fault {
             self.views.exactly(shards)?.fail(Error::new(Code::Corrupt, fault));

@@ -1,0 +1,99 @@
+//! What nodes ask each other. Values travel by position, so a released shape never changes.
+
+use bytes::Bytes;
+use ogv_core::api::Request;
+use ogv_core::{
+    Code, Cut, Error, FileId, OpId, Position, PublicKey, RepoPath, Result, ShardSet, SignedLayout, StreamId,
+    Token, codec, limits,
+};
+use ogv_view::Sought;
+use serde::{Deserialize, Serialize};
+
+/// Each is answered with a `Result` of what its handler in `rpc/peers.rs` returns. New calls go at the end.
+#[derive(Serialize, Deserialize)]
+pub enum PeerCall {
+    Store(Bytes),
+    Feed(FeedRequest),
+    /// The same packs, whole.
+    Packs(FeedRequest),
+    /// How far a stand-in has got.
+    Borrowed,
+    /// A client's request, which may be passed on `hops` more times.
+    Answer {
+        key: PublicKey,
+        request: Request,
+        hops: u8,
+    },
+    Locate {
+        ops: Vec<OpId>,
+        token: Token,
+        exact: bool,
+    },
+    Find {
+        first: OpId,
+        last: OpId,
+        token: Token,
+    },
+    Fetch(Vec<(OpId, Position)>),
+    Summarise(Vec<(OpId, Position)>),
+    Contents {
+        files: Vec<FileId>,
+        token: Token,
+    },
+    Part {
+        shards: ShardSet,
+        token: Token,
+        question: Question,
+    },
+    Frontier,
+    Serves(ShardSet),
+    Audited {
+        shards: ShardSet,
+        fault: Option<String>,
+    },
+    Status,
+    GetLayout,
+    PutLayout(Box<SignedLayout>),
+    Relay {
+        shards: ShardSet,
+        cut: Cut,
+    },
+    Latest,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FeedRequest {
+    pub group: usize,
+    pub shards: ShardSet,
+    /// What the view has received of the group's streams.
+    pub after: Cut,
+    /// The streams that it has no room for now.
+    pub full: Vec<StreamId>,
+    pub is_idle: bool,
+}
+
+/// What is asked of one view as a whole.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Question {
+    Changed {
+        since: Token,
+        scope: RepoPath,
+        after: Option<FileId>,
+        limit: u32,
+    },
+    Conflicts(Sought),
+    Sums,
+    /// Nothing. The view gets ready for `Sums`, at a pace that leaves its requests their time.
+    HashAhead,
+}
+
+pub fn reply<T: Serialize>(answer: Result<T>) -> Bytes {
+    // Growing the buffer would take longer than measuring first.
+    let bytes = codec::append(&answer, Vec::with_capacity(codec::size(&answer)));
+    // One that does not fit a frame would close a connection that other calls are using.
+    if bytes.len() > limits::FRAME_BYTES - 8 {
+        let message = format!("the answer has {} bytes, too many for one message; ask for less", bytes.len());
+        return reply::<()>(Err(Error::new(Code::TooLarge, message)));
+    }
+    bytes.into()
+}

@@ -1,0 +1,7 @@
+//! What a node knows of its own soundness: its status, and the audit that compares it with the others.
+
+mod audit;
+mod status;
+
+pub use audit::Auditor;
+pub use status::{Gauges, Status};

@@ -1,0 +1,99 @@
+//! A node's account of itself: health, lag, alarms and counters.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use ogv_core::Cut;
+use ogv_core::api::{Health, NodeStatus};
+use ogv_store::Store;
+
+use crate::cluster::{PeerCall, Peers};
+use crate::feed::Feeds;
+use crate::scheduler::Scheduler;
+use crate::views::Views;
+use crate::vitals::Vitals;
+
+/// Figures about the process, which the status includes.
+pub type Gauges = Arc<dyn Fn() -> Vec<(String, f64)> + Send + Sync>;
+
+const PATIENCE: Duration = Duration::from_secs(1);
+/// How many nodes are asked at once, so that the wait for a turn is not taken for silence.
+const ASKED: usize = 128;
+
+pub struct Status {
+    pub peers: Arc<Peers>,
+    pub store: Arc<Store>,
+    pub views: Arc<Views>,
+    pub feeds: Arc<Feeds>,
+    pub scheduler: Arc<Scheduler>,
+    pub vitals: Arc<Vitals>,
+    pub gauges: Gauges,
+}
+
+impl Status {
+    /// This node's.
+    pub fn own(&self) -> NodeStatus {
+        let live = self.views.any().ok().or_else(|| self.views.newest());
+        let cut = live.as_ref().map(|it| Cut::clone(&it.view.cut())).unwrap_or_default();
+        self.vitals.hear_of(&self.store.frontier());
+        let lag = self.vitals.lag(&cut);
+        let own_shards = self.peers.topology().layout().node(self.peers.me).shards;
+        let health = match (self.views.any(), self.views.exactly(own_shards), self.store.health()) {
+            (Err(_), ..) => Health::Starting,
+            (_, Err(_), Health::Ready) => Health::Recovering,
+            (.., of_store) => of_store,
+        };
+        let mut alarms = self.store.alarms();
+        alarms.extend(self.vitals.alarms(health != Health::Starting));
+        let source = live
+            .as_ref()
+            .and_then(|it| self.feeds.of(it.view.shards()).ok())
+            .map(|it| it.trail.source())
+            .unwrap_or_default();
+        let store_feeds =
+            (0..self.peers.topology().layout().groups.len()).filter(|&group| source.pulls(group));
+        let levels = [
+            ("requests_in_hand", self.scheduler.limiter.in_hand().into()),
+            ("toll_seconds", self.scheduler.toll.level().as_secs_f64()),
+            ("store_feeds", store_feeds.count() as f64),
+            ("peer_connections", self.vitals.peer_connections.get()),
+            ("client_connections", self.vitals.client_connections.get()),
+            ("peer_sent_bytes_total", self.peers.sent_bytes.get()),
+        ];
+        let figures = (self.vitals.counters().into_iter().chain(self.store.metrics()))
+            .chain(live.into_iter().flat_map(|it| it.view.metrics()))
+            .chain(levels);
+        let metrics = figures.map(|(name, value)| (name.to_owned(), value)).chain((self.gauges)()).collect();
+        NodeStatus {
+            node: self.peers.me,
+            health,
+            layout_version: self.peers.topology().layout().version,
+            cut,
+            lag,
+            alarms,
+            metrics,
+        }
+    }
+
+    /// Every node's, as far as this one can tell.
+    pub async fn of_cluster(&self) -> Vec<NodeStatus> {
+        let topology = self.peers.topology();
+        let statuses = topology.layout().members().map(async |node| {
+            self.peers.call_within(PATIENCE, node, &PeerCall::Status).await.unwrap_or(NodeStatus {
+                node,
+                health: Health::Unreachable,
+                layout_version: 0,
+                cut: Cut::default(),
+                lag: 0,
+                alarms: Vec::new(),
+                metrics: BTreeMap::new(),
+            })
+        });
+        let statuses = stream::iter(Vec::from_iter(statuses)).buffer_unordered(ASKED);
+        let mut statuses: Vec<NodeStatus> = statuses.collect().await;
+        statuses.sort_by_key(|status| status.node);
+        statuses
+    }
+}

@@ -1,0 +1,155 @@
+//! Puts a node together from its parts.
+
+use std::sync::Arc;
+
+use ogv_core::api::{NodeStatus, Request, Response};
+use ogv_core::{NodeId, PublicKey, ReceiptKey, Result, Signed, SignedLayout};
+use ogv_disk::Disk;
+use ogv_net::{Connection, Network};
+use ogv_store::Store;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::Semaphore;
+
+use crate::cluster::{Frontiers, Membership, Pace, Peers, Topology};
+use crate::feed::{Decoded, Feeds, Supply};
+use crate::health::{Auditor, Gauges, Status};
+use crate::ingest::{Admission, Keys, Packer, STAGING_BYTES};
+use crate::query::Query;
+use crate::rpc::Service;
+use crate::scheduler::Scheduler;
+use crate::tuning::Tuning;
+use crate::views::{ViewManager, Views};
+use crate::vitals::Vitals;
+
+pub struct Config {
+    pub id: NodeId,
+    /// A newer layout on the disk takes its place.
+    pub layout: SignedLayout,
+    /// Shared by the cluster's nodes.
+    pub secret: [u8; 32],
+    pub disk: Arc<dyn Disk>,
+    pub network: Arc<dyn Network>,
+    /// Fresh randomness for each start.
+    pub seed: [u8; 32],
+    pub tuning: Tuning,
+    pub gauges: Gauges,
+}
+
+pub struct Node(Arc<Service>);
+
+impl Node {
+    /// Starts the node's tasks, and returns before it has caught up.
+    pub async fn start(config: Config) -> Result<Arc<Node>> {
+        let Config { id, layout, secret, disk, network, seed, tuning, gauges } = config;
+        let mut random = StdRng::from_seed(seed);
+        let topology = Topology::load(id, layout, &*disk)?;
+        let genesis = Arc::new(Signed::decode(topology.layout().genesis.clone())?);
+        let receipts = ReceiptKey(blake3::derive_key("ogv 1 receipts", &secret));
+        let layout = Arc::new(topology.layout().clone());
+        let (vitals, views) = (Arc::<Vitals>::default(), Arc::<Views>::default());
+
+        let peers = Arc::new(Peers::new(id, network, topology));
+        let store = ogv_store::Config {
+            me: id,
+            layout,
+            disk: disk.clone(),
+            peers: peers.clone(),
+            seed: random.r#gen(),
+        };
+        let store = Store::start_tuned(store, tuning.store)?;
+        let membership = Arc::new(Membership::new(peers.clone(), store.clone(), disk.clone()));
+        let mut fork = || StdRng::from_seed(random.r#gen());
+
+        let (pace, decoded) = (Arc::new(Pace::new(peers.clone())), Arc::<Decoded>::default());
+        let supply = Supply::new(peers.clone(), store.clone(), pace.clone(), decoded.clone());
+        let frontiers = Frontiers {
+            peers: peers.clone(),
+            store: store.clone(),
+            membership: membership.clone(),
+            vitals: vitals.clone(),
+        };
+        let feeds = Arc::new(Feeds::new(supply, frontiers, pace.clone(), tuning.clone()));
+
+        let query = Arc::new(Query {
+            views: views.clone(),
+            peers: peers.clone(),
+            store: store.clone(),
+            decoded,
+            genesis: genesis.clone(),
+            receipts,
+            vitals: vitals.clone(),
+            checking_out: Semaphore::new(tuning.checkout_jobs),
+        });
+
+        let keys = Arc::new(Keys::new(feeds.clone()));
+        let admission = Admission {
+            packer: Packer::start(store.clone(), peers.clone(), pace, vitals.clone(), fork()),
+            keys: keys.clone(),
+            query: query.clone(),
+            peers: peers.clone(),
+            repository: genesis.id,
+            receipts,
+            vitals: vitals.clone(),
+            staging: Semaphore::new(STAGING_BYTES),
+        };
+
+        let scheduler = Arc::<Scheduler>::default();
+        let auditor =
+            Arc::new(Auditor { peers: peers.clone(), views: views.clone(), vitals: vitals.clone() });
+        let status = Status {
+            peers: peers.clone(),
+            store: store.clone(),
+            views: views.clone(),
+            feeds: feeds.clone(),
+            scheduler: scheduler.clone(),
+            vitals: vitals.clone(),
+            gauges,
+        };
+        let service = Arc::new(Service {
+            peers: peers.clone(),
+            membership,
+            store,
+            views: views.clone(),
+            feeds: feeds.clone(),
+            query,
+            keys,
+            admission,
+            scheduler,
+            auditor: auditor.clone(),
+            status,
+            vitals: vitals.clone(),
+        });
+        peers.set_loopback(Arc::<Service>::downgrade(&service));
+
+        tokio::spawn(auditor.run(tuning.audit_interval, fork()));
+        let feed = Arc::new(move |live, tasks: &mut _| feeds.follow(live, tasks));
+        let random = fork().into();
+        let manager = ViewManager { views, feed, peers, disk, genesis, receipts, tuning, vitals, random };
+        tokio::spawn(Arc::new(manager).run());
+        Ok(Arc::new(Node(service)))
+    }
+
+    pub fn layout(&self) -> Arc<SignedLayout> {
+        self.0.membership.layout()
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        self.0.status.own()
+    }
+
+    /// Answers for a key that the caller has proved.
+    pub async fn answer(&self, key: PublicKey, request: Request) -> Result<Response> {
+        self.0.answer(key, request).await
+    }
+
+    /// Answers a client until its connection ends.
+    pub async fn serve_client(&self, connection: Connection) {
+        self.0.serve_client(connection).await;
+    }
+
+    /// Answers another node until its connection ends.
+    pub async fn serve_peer(&self, connection: Connection) {
+        self.0.serve_peer(connection).await;
+    }
+}

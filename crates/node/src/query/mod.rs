@@ -1,0 +1,31 @@
+//! The answers to reads, from this node's views and stores or from others'.
+
+mod answer;
+mod bounds;
+mod file;
+mod gather;
+mod history;
+mod operations;
+
+use std::sync::Arc;
+
+pub use gather::Part;
+use ogv_core::{ReceiptKey, Signed};
+use ogv_store::Store;
+use tokio::sync::Semaphore;
+
+use crate::cluster::Peers;
+use crate::feed::Decoded;
+use crate::views::Views;
+use crate::vitals::Vitals;
+
+pub struct Query {
+    pub views: Arc<Views>,
+    pub peers: Arc<Peers>,
+    pub store: Arc<Store>,
+    pub decoded: Arc<Decoded>,
+    pub genesis: Arc<Signed>,
+    pub receipts: ReceiptKey,
+    pub vitals: Arc<Vitals>,
+    pub checking_out: Semaphore,
+}

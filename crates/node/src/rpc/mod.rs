@@ -1,0 +1,35 @@
+//! A call, from its connection to the part that answers it.
+
+mod answer;
+mod clients;
+mod forward;
+mod peers;
+
+use std::sync::Arc;
+
+use ogv_store::Store;
+
+use crate::cluster::{Membership, Peers};
+use crate::feed::Feeds;
+use crate::health::{Auditor, Status};
+use crate::ingest::{Admission, Keys};
+use crate::query::Query;
+use crate::scheduler::Scheduler;
+use crate::views::Views;
+use crate::vitals::Vitals;
+
+/// The parts that answer calls.
+pub struct Service {
+    pub peers: Arc<Peers>,
+    pub membership: Arc<Membership>,
+    pub store: Arc<Store>,
+    pub views: Arc<Views>,
+    pub feeds: Arc<Feeds>,
+    pub query: Arc<Query>,
+    pub keys: Arc<Keys>,
+    pub admission: Admission,
+    pub scheduler: Arc<Scheduler>,
+    pub auditor: Arc<Auditor>,
+    pub status: Status,
+    pub vitals: Arc<Vitals>,
+}

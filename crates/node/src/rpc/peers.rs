@@ -1,0 +1,68 @@
+//! Gives each call from another node to the part that answers it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, FutureExt};
+use ogv_core::{Code, Error, NodeId, codec};
+use ogv_net::Connection;
+
+use crate::cluster::{Loopback, PeerCall, reply};
+use crate::rpc::Service;
+
+impl Service {
+    pub async fn serve_peer(self: &Arc<Self>, connection: Connection) {
+        let _open = self.vitals.peer_connections.open();
+        ogv_net::serve(connection, |message| {
+            let (peers, answer) = (self.peers.clone(), self.clone().handle_message(message));
+            answer.inspect(move |answer| peers.sent_bytes.add(answer.len()))
+        })
+        .await;
+    }
+
+    fn handle_message(self: Arc<Self>, message: Bytes) -> BoxFuture<'static, Bytes> {
+        Box::pin(async move {
+            match codec::decode::<(NodeId, NodeId, PeerCall)>(&message) {
+                Ok((from, to, call)) if to == self.peers.me => self.handle(from, call).await,
+                Ok(_) => reply::<()>(Err(Error::new(Code::Unavailable, "another node has this address now"))),
+                Err(error) => reply::<()>(Err(error)),
+            }
+        })
+    }
+
+    async fn handle(&self, from: NodeId, call: PeerCall) -> Bytes {
+        match call {
+            PeerCall::Store(message) => reply(self.store.handle(from, message).await),
+            PeerCall::Feed(request) => reply(self.feeds.feed(request).await),
+            PeerCall::Packs(request) => {
+                reply(self.feeds.supply.whole_packs(&request).await.map(|(packs, _)| packs))
+            }
+            PeerCall::Borrowed => reply(Ok(self.feeds.supply.stand_in.known())),
+            PeerCall::Answer { key, request, hops } => {
+                reply(Box::pin(self.answer_for_peer(key, request, hops)).await)
+            }
+            PeerCall::Locate { ops, token, exact } => reply(self.query.locate_here(ops, &token, exact).await),
+            PeerCall::Find { first, last, token } => reply(self.query.find_here(first, last, &token).await),
+            PeerCall::Fetch(wanted) => reply(self.query.fetch_here(wanted).await),
+            PeerCall::Summarise(wanted) => reply(self.query.summarise_here(wanted).await),
+            PeerCall::Contents { files, token } => reply(self.query.contents_here(files, &token).await),
+            PeerCall::Part { shards, token, question } => {
+                reply(self.query.part_here(shards, &token, question).await)
+            }
+            PeerCall::Relay { shards, cut } => reply(self.feeds.relay(from, shards, cut).await),
+            PeerCall::Frontier => reply(Ok(self.feeds.frontiers.own())),
+            PeerCall::Latest => reply(Ok(self.feeds.latest_for_follower().await)),
+            PeerCall::Serves(shards) => reply(self.views.exactly(shards).map(drop)),
+            PeerCall::Audited { shards, fault } => reply(self.auditor.audited(shards, fault)),
+            PeerCall::Status => reply(Ok(self.status.own())),
+            PeerCall::GetLayout => reply(Ok(self.membership.layout())),
+            PeerCall::PutLayout(layout) => reply(self.membership.adopt(*layout).await),
+        }
+    }
+}
+
+impl Loopback for Service {
+    fn call_self(self: Arc<Self>, message: Bytes) -> BoxFuture<'static, Bytes> {
+        self.handle_message(message)
+    }
+}

@@ -1,0 +1,38 @@
+//! The sizes and periods that a node runs with.
+
+use std::time::Duration;
+
+/// None of these changes an answer.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// Memory for reduced files.
+    pub cache_bytes: u64,
+    /// The fewest patches between two checkpoints of a file.
+    pub checkpoint_patches: u32,
+    /// How often the view is committed, which bounds what a restart applies again.
+    pub commit_interval: Duration,
+    /// How often, on average, this node compares its digests with the other regions'.
+    pub audit_interval: Duration,
+    /// Memory for the slices that a leader keeps for its followers.
+    pub relay_bytes: usize,
+    /// So much of one stream's slices, if they come together, is worked on by another thread before it is applied.
+    pub ahead_bytes: usize,
+    /// Parts of checkouts that are read at once. A burst of them takes no more cores than this.
+    pub checkout_jobs: usize,
+    pub store: ogv_store::Tuning,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 1 << 30,
+            checkpoint_patches: 24,
+            commit_interval: Duration::from_secs(20),
+            audit_interval: Duration::from_secs(1800),
+            relay_bytes: 32 << 20,
+            ahead_bytes: 64 << 10,
+            checkout_jobs: 2,
+            store: Default::default(),
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! The counters and alarms that every part of a node adds to.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use ogv_core::Cut;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// An alarm stays up until the view serves again, and for at least this long, so that someone sees it.
+const ALARM_TIME: Duration = Duration::from_secs(600);
+const ALARMS: usize = 8;
+
+#[derive(Default)]
+pub struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, count: usize) {
+        self.0.fetch_add(count as u64, Relaxed);
+    }
+
+    pub fn get(&self) -> f64 {
+        self.0.load(Relaxed) as f64
+    }
+
+    /// Counts one until the result is dropped.
+    pub fn open(&self) -> Open<'_> {
+        self.add(1);
+        Open(self)
+    }
+}
+
+pub struct Open<'a>(&'a Counter);
+
+impl Drop for Open<'_> {
+    fn drop(&mut self) {
+        self.0.0.fetch_sub(1, Relaxed);
+    }
+}
+
+macro_rules! vitals {
+    ($($counter:ident),*) => {
+        #[derive(Default)]
+        pub struct Vitals {
+            $(pub $counter: Counter,)*
+            /// Those that this node has accepted.
+            pub peer_connections: Counter,
+            pub client_connections: Counter,
+            alarms: Mutex<VecDeque<(Instant, String)>>,
+            /// The saved packs that other nodes have spoken of.
+            heard_of: Mutex<Cut>,
+        }
+
+        impl Vitals {
+            pub fn counters(&self) -> Vec<(&'static str, f64)> {
+                vec![$((concat!(stringify!($counter), "_total"), self.$counter.get())),*]
+            }
+        }
+    };
+}
+
+vitals!(
+    requests,
+    overloads,
+    forwards,
+    reads,
+    acknowledged,
+    refused,
+    look_ups,
+    packs,
+    audits,
+    sampled_files,
+    relayed_slices,
+    rebuilds
+);
+
+impl Vitals {
+    pub fn raise(&self, alarm: String) {
+        tracing::error!(alarm);
+        let mut alarms = self.alarms.lock();
+        alarms.retain(|(_, other)| *other != alarm);
+        alarms.push_front((Instant::now(), alarm));
+        alarms.truncate(ALARMS);
+    }
+
+    pub fn hear_of(&self, saved: &Cut) {
+        self.heard_of.lock().join(saved);
+    }
+
+    /// How many of the packs that have been heard of a view at `cut` lacks.
+    pub fn lag(&self, cut: &Cut) -> u64 {
+        self.heard_of.lock().iter().map(|last| last.number.saturating_sub(cut.get(last.stream))).sum()
+    }
+
+    /// The alarms that are up.
+    pub fn alarms(&self, is_serving: bool) -> Vec<String> {
+        let raised = self.alarms.lock();
+        let up = raised.iter().filter(|(since, _)| since.elapsed() < ALARM_TIME || !is_serving);
+        up.map(|(_, alarm)| alarm.clone()).collect()
+    }
+}

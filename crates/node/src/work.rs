@@ -1,0 +1,9 @@
+//! Where a piece of work runs.
+
+/// Work on more bytes than this leaves the threads that answer requests.
+pub const INLINE_BYTES: usize = 128 << 10;
+
+/// Runs `work` in place if it is about few `bytes`, which spares two hand-overs between threads.
+pub async fn sized<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if bytes <= INLINE_BYTES { work() } else { ogv_disk::blocking(work).await }
+}

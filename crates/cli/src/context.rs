@@ -21,7 +21,7 @@ pub struct Context {
     /// Print one JSON value on standard output
     #[arg(long, global = true)]
     pub json: bool,
-    /// Give up waiting after this long
+    /// Wait this long for an answer, or for a node that is starting
     #[arg(long, global = true, env = "OGV_TIMEOUT", value_name = "SECONDS", value_parser = seconds)]
     pub timeout: Option<Duration>,
     /// When to use colour; `auto` honours NO_COLOR
@@ -33,6 +33,9 @@ pub struct Context {
     /// Whether `url` is from the variable, and not the option.
     #[arg(skip)]
     pub url_is_inherited: bool,
+    /// Whether `key` is from the option.
+    #[arg(skip)]
+    pub key_is_given: bool,
     #[arg(skip)]
     pub session: Session,
 }

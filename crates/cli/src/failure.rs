@@ -8,6 +8,7 @@ use ogv_core::Code;
 use serde_json::json;
 
 use crate::output::{self, Safe, style};
+use crate::stdio::Patient;
 
 const USAGE: u8 = 2;
 const RETRYABLE: u8 = 75;
@@ -68,5 +69,5 @@ fn in_our_words(usage: &clap::Error) -> Option<clap::Error> {
 
 fn print_json(code: serde_json::Value, message: &str, retryable: bool) {
     let error = json!({"error": {"code": code, "message": message, "retryable": retryable}});
-    let _ = writeln!(io::stdout(), "{error}");
+    let _ = writeln!(Patient(io::stdout()), "{error}");
 }

@@ -13,6 +13,7 @@ mod patch;
 mod session;
 mod shown;
 mod startup;
+mod stdio;
 
 use std::process::ExitCode;
 
@@ -43,10 +44,17 @@ Examples:
 
 Exit status: 0 done, 1 failed, 2 wrong usage, 75 try again.";
 
+/// A message may start with a dash, as a list does.
+fn with_free_messages(command: clap::Command) -> clap::Command {
+    let free = |arg: clap::Arg| if arg.get_id() == "message" { arg.allow_hyphen_values(true) } else { arg };
+    command.mut_args(free).mut_subcommands(with_free_messages)
+}
+
 fn parse() -> Result<Cli, clap::Error> {
-    let matches = Cli::command().try_get_matches()?;
+    let matches = with_free_messages(Cli::command()).try_get_matches()?;
     let mut cli = Cli::from_arg_matches(&matches)?;
     cli.context.url_is_inherited = matches.value_source("url") == Some(ValueSource::EnvVariable);
+    cli.context.key_is_given = matches.value_source("key") == Some(ValueSource::CommandLine);
     Ok(cli)
 }
 

@@ -11,6 +11,8 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use ogv_workdir::Skipped;
 use serde::Serialize;
 
+use crate::stdio::Patient;
+
 pub mod style {
     use anstyle::{AnsiColor, Style};
 
@@ -49,7 +51,7 @@ impl Out {
         let mut pager = if paged && terminal { start_pager() } else { None };
         let writer: Box<dyn Write + Send> = match pager.as_mut().and_then(|pager| pager.stdin.take()) {
             Some(input) => Box::new(input),
-            None => Box::new(io::stdout()),
+            None => Box::new(Patient(io::stdout())),
         };
         Self { writer: BufWriter::with_capacity(64 << 10, writer), pager, palette, terminal }
     }
@@ -165,7 +167,9 @@ impl Display for Safe<'_> {
 }
 
 pub fn to_stderr(style: Style, label: &str, text: impl Display) {
-    let _ = writeln!(anstream::stderr(), "{style}{label}:{style:#} {text}");
+    let palette = Palette(anstream::AutoStream::choice(&io::stderr()) != anstream::ColorChoice::Never);
+    let line = format!("{} {text}\n", palette.paint(style, format_args!("{label}:")));
+    let _ = Patient(io::stderr()).write_all(line.as_bytes());
 }
 
 /// Tells the user something beside the result, such as what to run next.

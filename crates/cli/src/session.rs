@@ -49,7 +49,11 @@ impl Context {
 
     pub fn client_options(&self) -> Options {
         let options = Options::default();
-        Options { timeout: self.timeout.unwrap_or(options.timeout), ..options }
+        Options {
+            timeout: self.timeout.unwrap_or(options.timeout),
+            wait_for_node: self.timeout.is_some(),
+            ..options
+        }
     }
 
     /// From `--url`, or else the working copy's.

@@ -3,29 +3,23 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use axum::body::{Body, HttpBody};
+use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
-use ogv_client::{Client, Embedded};
+use ogv_client::Embedded;
 use ogv_core::api::Call;
 use ogv_core::{NodeId, PublicKey, Purpose, Result, SecretKey, Signature, fail};
 use ogv_net::Pin;
 use ogv_node::Node;
 use ring::digest::{SHA256, digest};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::body::{Room, Unread};
 use crate::error::Failure;
 
 /// Also how long a header can be used again, so no longer than clocks need.
 const CLOCK_SKEW: Duration = Duration::from_secs(30);
-const BODY_BYTES: usize = 32 << 20;
-const BODY_TIME: Duration = Duration::from_secs(60);
-/// The large bodies in hand on one node. Smaller ones are bounded by the number of requests, so that
-/// whoever uses up this room cannot stop ordinary edits.
-const ROOM_BYTES: usize = 8 * BODY_BYTES;
-const SMALL_BYTES: usize = 64 << 10;
 
 /// On a successful response: its connection belongs to a granted key.
 #[derive(Clone)]
@@ -35,7 +29,7 @@ pub struct Guard {
     node: Arc<Node>,
     pin: Pin,
     clients: Embedded,
-    room: Semaphore,
+    room: Room,
 }
 
 /// The `Authorization` header for a request. `target` is its path and query, and `time` is in
@@ -62,12 +56,13 @@ fn sha256(bytes: &[u8]) -> [u8; 32] {
     digest(&SHA256, bytes).as_ref().as_chunks().0[0]
 }
 
-/// Gives the handler a [`Client`] that acts as the request's key. The node checks its grant at each call.
+/// Gives the handler a `Client` that acts as the request's key. The node checks its grant at each call.
 pub async fn admit(
     State(guard): State<Arc<Guard>>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
+    let body = Unread(std::mem::take(request.body_mut()));
     let (key, body_hash) = guard.verify(&request)?;
     let node = guard.node.clone();
     let client = guard.clients.client(move |request| {
@@ -76,7 +71,15 @@ pub async fn admit(
         let answering = tokio::spawn(async move { node.answer(key, request).await });
         async { answering.await.map_err(std::io::Error::from)? }
     });
-    let _room = guard.receive(&client, request.body_mut(), &body_hash).await?;
+    if !body.0.is_end_stream() {
+        // Only a granted key gets room for a body.
+        client.call(Call::Authors { grants: Vec::new() }).await?;
+    }
+    let (bytes, _room) = guard.room.read(body).await?;
+    if hex::encode(sha256(&bytes)) != body_hash {
+        fail!(BadSignature, "the body does not have the SHA-256 that was signed; sign just what is sent");
+    }
+    *request.body_mut() = bytes.into();
     request.extensions_mut().insert(client);
     let mut response = next.run(request).await;
     if response.status().is_success() {
@@ -88,7 +91,7 @@ pub async fn admit(
 impl Guard {
     pub fn new(node: Arc<Node>, id: NodeId, pin: Pin) -> Result<Self> {
         let clients = Embedded::new((*node.layout()).clone(), id)?;
-        Ok(Self { node, pin, clients, room: Semaphore::new(ROOM_BYTES) })
+        Ok(Self { node, pin, clients, room: Room::default() })
     }
 
     /// The key that signed, and the hash that it gave for the body.
@@ -118,45 +121,6 @@ impl Guard {
             );
         }
         Ok((key, body.into()))
-    }
-
-    /// Reads the body and checks its hash. Only a granted key gets room for one.
-    async fn receive(
-        &self,
-        client: &Client,
-        body: &mut Body,
-        hash: &str,
-    ) -> Result<Option<SemaphorePermit<'_>>> {
-        let size = body.size_hint().upper().unwrap_or(BODY_BYTES as u64);
-        if size > BODY_BYTES as u64 {
-            fail!(TooLarge, "the body has {size} bytes, and the limit is {BODY_BYTES}; send it in parts");
-        }
-        if size > 0 {
-            client.call(Call::Authors { grants: Vec::new() }).await?;
-        }
-        let Ok(room) =
-            (size > SMALL_BYTES as u64).then(|| self.room.try_acquire_many(size as u32)).transpose()
-        else {
-            fail!(Overloaded, "this node has too many large requests in hand; wait a moment and try again");
-        };
-        let bytes =
-            match tokio::time::timeout(BODY_TIME, axum::body::to_bytes(std::mem::take(body), BODY_BYTES))
-                .await
-            {
-                Ok(Ok(bytes)) => bytes,
-                Ok(Err(cause)) => {
-                    fail!(TooLarge, "the body cannot be read ({cause}); keep it within {BODY_BYTES} bytes")
-                }
-                Err(_) => fail!(
-                    Unavailable,
-                    "the body did not arrive within {BODY_TIME:?}; send it again, in parts"
-                ),
-            };
-        if hex::encode(sha256(&bytes)) != hash {
-            fail!(BadSignature, "the body does not have the SHA-256 that was signed; sign just what is sent");
-        }
-        *body = bytes.into();
-        Ok(room)
     }
 }
 

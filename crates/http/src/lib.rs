@@ -1,6 +1,7 @@
 //! The HTTP API: JSON over the same calls, and the same jobs, as the Rust client's.
 
 mod auth;
+mod body;
 mod conflicts;
 mod drafts;
 mod error;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
@@ -48,8 +50,10 @@ impl Api {
     /// Requests are signed for `pin`, so that none is good in another cluster.
     pub fn new(node: Arc<Node>, id: NodeId, pin: Pin) -> Result<Self> {
         let guard = middleware::from_fn_with_state(Arc::new(Guard::new(node, id, pin)?), auth::admit);
-        let unknown =
-            async || Failure(Error::new(Code::NotFound, "there is no such call; see /v1/openapi.json"));
+        let unknown = async |unread: Body| {
+            drop(body::Unread(unread));
+            Failure(Error::new(Code::NotFound, "there is no such call; see /v1/openapi.json"))
+        };
         let description = Arc::new(openapi());
         let parameters = Arc::new(query::parameters(&description));
         let router = Router::from(calls())

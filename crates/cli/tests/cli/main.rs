@@ -1,6 +1,7 @@
 //! The `ogv` binary, run as a user would run it, against real nodes.
 
 mod bench;
+mod conventions;
 mod deciding;
 mod git;
 mod harness;

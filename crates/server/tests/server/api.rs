@@ -1,11 +1,19 @@
 //! The HTTP API, as an agent uses it.
 
+use std::sync::Arc;
+
+use axum::body::Body;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream};
+use ogv_http::authorization;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::Barrier;
 
 use crate::fixture::{Fixture, create, noise};
-use crate::http::{Http, text};
+use crate::http::{Http, now, outcome, text};
 
 fn column(rows: &Value, name: &str) -> Value {
     rows.as_array().unwrap().iter().map(|row| row[name].clone()).collect()
@@ -138,5 +146,45 @@ async fn a_misspelt_parameter_is_refused_and_not_answered_from_another_cut() {
     assert_eq!(http.get(&format!("/v1/welcome?after={token}")).await.unwrap()["you"]["name"], "ann");
     for target in [format!("/v1/file?path=f&token={token}"), "/v1/log?labels=run%3D1".into()] {
         assert_eq!(http.get(&target).await.unwrap_err(), "400 malformed");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_bodies_of_no_stated_length_all_find_room() {
+    let fixture = Fixture::start(1, 1).await;
+    let (http, all_begun) = (fixture.http(0, &fixture.admin, "h2").await, Arc::new(Barrier::new(40)));
+    let posts = (0..40).map(|number| {
+        let (mut http, all_begun) = (http.share(http.key.clone()).unwrap(), all_begun.clone());
+        let body = json!({ "message": "", "create": [{ "path": format!("f{number}"), "text": "x" }] });
+        let body = Bytes::from(body.to_string());
+        let header = authorization(&http.key, http.pin, "POST", "/v1/drafts", &body, now());
+        let (start, rest) = (body.slice(..9), body.slice(9..));
+        let rest = async move { all_begun.wait().map(|_| rest).await };
+        let body = Body::from_stream(stream::iter([start]).chain(rest.into_stream()).map(Ok::<_, String>));
+        async move { outcome(http.stream("POST", "/v1/drafts", body, &header).await).map(drop) }
+    });
+    assert_eq!(futures::future::join_all(posts).await, vec![Ok(()); 40]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_sends_all_of_a_refused_body_before_it_reads_gets_the_refusal() {
+    let fixture = Fixture::start(1, 1).await;
+    let (url, body) = (&fixture.servers[0].url, vec![b' '; 33 << 20]);
+    let (key, pin) = (&fixture.admin.signer().key, url.pin.unwrap());
+    let good = authorization(key, pin, "POST", "/v1/drafts", &body, now());
+    let stated = format!("content-length: {}\r\n\r\n", body.len());
+    let chunked = format!("transfer-encoding: chunked\r\n\r\n{:x}\r\n", body.len());
+    for (target, header, framing, status) in [
+        ("drafts", &good[..], &stated, "413"),
+        ("drafts", &good, &chunked, "413"),
+        ("drafts", "", &stated, "401"),
+        ("draft", "", &stated, "404"),
+    ] {
+        let mut socket = ogv_net::Tls::http(pin, "http/1.1").stream(&url.address).await.unwrap();
+        let head = format!("POST /v1/{target} HTTP/1.1\r\nauthorization: {header}\r\n{framing}");
+        socket.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
+        let mut answer = [0; 12];
+        socket.read_exact(&mut answer).await.unwrap();
+        assert_eq!(str::from_utf8(&answer).unwrap(), format!("HTTP/1.1 {status}"));
     }
 }

@@ -52,8 +52,13 @@ impl Http {
 
     /// Sends just this, whether or not `header` fits it.
     pub async fn send(&mut self, method: &str, target: &str, body: Bytes, header: &str) -> Response<Bytes> {
+        self.stream(method, target, body.into(), header).await
+    }
+
+    /// As `send`, with a body that may have no stated length.
+    pub async fn stream(&mut self, method: &str, target: &str, body: Body, header: &str) -> Response<Bytes> {
         let request = Request::builder().method(method).uri(format!("https://node{target}"));
-        let request = request.header("authorization", header).body(body.into()).unwrap();
+        let request = request.header("authorization", header).body(body).unwrap();
         let response = match &mut self.sender {
             Sender::Two(sender) => sender.send_request(request).await,
             Sender::One(sender) => {

@@ -134,7 +134,7 @@ fn open(view: &FileView, id: ConflictId) -> Result<&Conflict> {
 fn read(file: &Path) -> Result<Bytes> {
     let mut bytes = Vec::new();
     let read = match file.to_str() {
-        Some("-") => std::io::stdin().read_to_end(&mut bytes),
+        Some("-") => crate::stdio::Patient(std::io::stdin()).read_to_end(&mut bytes),
         _ => fs::File::open(file).and_then(|mut file| file.read_to_end(&mut bytes)),
     };
     read.with_context(|| format!("cannot read {}", file.display()))?;

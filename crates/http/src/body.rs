@@ -1,0 +1,80 @@
+//! Reads request bodies, within bounds on their size, their time and the memory that all of them take.
+
+use std::time::Duration;
+
+use axum::body::{Body, Bytes, HttpBody};
+use futures::StreamExt;
+use ogv_core::{Result, fail};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+const BODY_BYTES: usize = 32 << 20;
+const BODY_TIME: Duration = Duration::from_secs(60);
+/// The large bodies in hand on one node. Smaller ones are bounded by the number of requests, so that
+/// whoever uses up this room cannot stop ordinary edits.
+const ROOM_BYTES: usize = 8 * BODY_BYTES;
+const SMALL_BYTES: usize = 64 << 10;
+
+/// The memory that one node has for bodies.
+pub struct Room(Semaphore);
+
+impl Default for Room {
+    fn default() -> Self {
+        Self(Semaphore::new(ROOM_BYTES))
+    }
+}
+
+/// A body that has not been read to its end. Many clients send all of theirs before they look for an answer,
+/// and would see only a broken connection if it were refused unread. So when this is dropped, the rest is
+/// read and thrown away.
+pub struct Unread(pub Body);
+
+impl Drop for Unread {
+    fn drop(&mut self) {
+        if !self.0.is_end_stream() {
+            let mut rest = std::mem::take(&mut self.0).into_data_stream();
+            tokio::spawn(timeout(BODY_TIME, async move { while let Some(Ok(_)) = rest.next().await {} }));
+        }
+    }
+}
+
+impl Room {
+    /// The whole body, and the room that it takes until that is dropped.
+    pub async fn read(&self, mut body: Unread) -> Result<(Bytes, SemaphorePermit<'_>)> {
+        match timeout(BODY_TIME, self.fill(&mut body.0)).await {
+            Ok(read) => read,
+            Err(_) => {
+                fail!(Unavailable, "the body did not arrive within {BODY_TIME:?}; send it again, in parts")
+            }
+        }
+    }
+
+    /// A body of stated length takes its room at once, and any other as it arrives.
+    async fn fill(&self, body: &mut Body) -> Result<(Bytes, SemaphorePermit<'_>)> {
+        let (mut bytes, mut room) = (Vec::new(), self.take(0)?);
+        loop {
+            let size = (body.size_hint().lower() as usize).saturating_add(bytes.len());
+            if size > BODY_BYTES {
+                fail!(TooLarge, "the body has more than {BODY_BYTES} bytes; send it in parts");
+            }
+            room.merge(self.take(size.saturating_sub(SMALL_BYTES + room.num_permits()))?);
+            match std::future::poll_fn(|cx| std::pin::Pin::new(&mut *body).poll_frame(cx)).await {
+                Some(Ok(frame)) => bytes.extend_from_slice(frame.data_ref().map_or(&[], |data| data)),
+                Some(Err(cause)) => fail!(Malformed, "the body cannot be read ({cause}); send it again"),
+                None => break,
+            }
+        }
+        *body = Body::empty();
+        Ok((bytes.into(), room))
+    }
+
+    fn take(&self, bytes: usize) -> Result<SemaphorePermit<'_>> {
+        match self.0.try_acquire_many(bytes as u32) {
+            Ok(room) => Ok(room),
+            Err(_) => fail!(
+                Overloaded,
+                "this node has too many large requests in hand; wait a moment and try again"
+            ),
+        }
+    }
+}

@@ -9,12 +9,16 @@ from matplotlib.figure import Figure
 
 
 def main(picture: str, runs: list[str]) -> None:
-    results = {int(cores): json.loads(Path(path).read_text()) for cores, path in (run.split("=") for run in runs)}
+    results = {
+        int(cores): json.loads(Path(path).read_text()) for cores, path in (run.split("=") for run in runs)
+    }
     rates = [result["landed_per_s"] for result in results.values()]
     figure = Figure(figsize=(7, 3.6), layout="constrained")
     panel = figure.subplots()
     panel.plot(list(results), rates, "o-", label="The machines' cores")
-    panel.plot([result["servers"]["cores"] for result in results.values()], rates, "s--", label="Used by nodes")
+    panel.plot(
+        [result["servers"]["cores"] for result in results.values()], rates, "s--", label="Used by nodes"
+    )
     panel.set(xlabel="Cores", ylabel="Landed a second", xlim=(0, None), ylim=(0, None))
     panel.grid(alpha=0.3)
     panel.legend(fontsize="small")

@@ -13,9 +13,9 @@ from second.digests import digests
 HERE = Path(__file__).parent
 
 
-@pytest.mark.skipif("OGV_BUNDLES" not in os.environ, reason="./test has the Rust tests export these")
 @pytest.mark.parametrize(("tests", "fewest"), [("cases", 200), ("reduce", 400)])
 def test_the_histories_of_the_rust_tests_have_the_same_digests(tests, fewest):
+    assert "OGV_BUNDLES" in os.environ, "run ./test, which has the Rust tests export their histories"
     bundles = sorted(Path(os.environ["OGV_BUNDLES"], tests).glob("*.bundle"))
     assert len(bundles) >= fewest
     for bundle in bundles:

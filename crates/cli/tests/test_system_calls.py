@@ -2,7 +2,6 @@
 
 import os
 import re
-import shutil
 import signal
 import subprocess
 import time
@@ -10,7 +9,6 @@ from contextlib import contextmanager
 
 import pytest
 
-pytestmark = pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
 START = "one\ntwo\nthree\nfour\nfive\n"
 THEIRS = START.replace("one", "theirs")
 SAVED = START.replace("five", "saved")

@@ -1,24 +1,40 @@
-# Prometheus rules for nodes that are scraped as the job `ogv`. docs/operating.md says what to do.
+# Prometheus rules for nodes that are scraped as the job `ogv`. docs/operating.md says what to do about each.
+# After a change, run `promtool test rules alerts.test.yml`.
 groups:
   - name: ogv
     rules:
+      # 1 for each node that is down or does not serve, and 0 for the others.
+      - record: ogv:out
+        expr: 1 - (up{job="ogv"} * on(job, instance) ogv_serving or up{job="ogv"})
       - alert: OgvAlarm
-        expr: ogv_alarms > 0
+        expr: max_over_time(ogv_alarms[5m]) > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} found a fault in itself; `ogv cluster status` names it"
+      - alert: OgvNothingServes
+        expr: min(ogv:out) == 1 or absent(up{job="ogv"})
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No node serves, or none is scraped"
       - alert: OgvSeveralNodesOut
-        expr: count(up{job="ogv"} == 0 or ogv_serving == 0 or ogv_recovering == 1) > 1
+        expr: count(ogv:out == 1 or ogv_recovering == 1) > 1
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "Several nodes are out, so a group may have no majority"
       - alert: OgvNodeOut
-        expr: up{job="ogv"} == 0 or ogv_serving == 0
+        expr: ogv:out == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not serve, and its group can stand no other fault"
+      # A node can restart between two scrapes, and then only its count of processor time shows it.
+      - alert: OgvNodeFlaps
+        expr: changes(ogv:out[30m]) >= 5 or resets(ogv_cpu_seconds_total[30m]) >= 3
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps going down or restarting"
       - alert: OgvStillRecovering
         expr: ogv_recovering == 1
         for: 30m
@@ -26,7 +42,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up with its whole group"
       - alert: OgvViewBehind
-        expr: min_over_time(ogv_lag_packs[5m]) > 1000
+        expr: ogv_lag_packs > 1000
+        for: 5m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} applies packs more slowly than they arrive"
@@ -36,6 +53,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} will fill its disk within a day"
+      - alert: OgvDiskFull
+        expr: ogv_disk_free_bytes < 256 * 2^20 or ogv_disk_free_bytes < ogv_disk_bytes / 50
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has almost no room left on its disk"
       - alert: OgvLayoutsDiffer
         expr: max(ogv_layout_version) != min(ogv_layout_version)
         for: 10m

@@ -192,6 +192,12 @@ impl Layout {
         }
     }
 
+    /// The node that writes `stream`. One that was restored from a backup names a node of another cluster.
+    pub fn writer_of(&self, stream: StreamId) -> Option<NodeId> {
+        let is_adopted = self.adopted.binary_search_by_key(&stream, |(stream, _)| *stream).is_ok();
+        Some(stream.writer()).filter(|id| !is_adopted && usize::from(id.0) < self.nodes.len())
+    }
+
     /// Whether `node` takes new operations itself.
     pub fn takes_writes(&self, node: NodeId) -> bool {
         self.seat_of(node).is_some_and(|group| !self.groups[group].retired)

@@ -19,7 +19,9 @@ pub struct RealDisk {
 impl RealDisk {
     pub fn new(root: &Path) -> io::Result<Self> {
         fs::create_dir_all(root)?;
-        Ok(Self { root: root.canonicalize()? })
+        let root = root.canonicalize()?;
+        sync_name(&root)?;
+        Ok(Self { root })
     }
 
     fn prepare(&self, name: &str) -> io::Result<PathBuf> {
@@ -28,10 +30,26 @@ impl RealDisk {
         Ok(path)
     }
 
-    /// The directories whose entries lead to `path`, up to the one that holds the root.
+    /// The directories whose entries lead to `path`, up to the root.
     fn directories(&self, path: &Path) -> Vec<PathBuf> {
-        let top = self.root.parent().unwrap_or(&self.root);
-        path.ancestors().skip(1).take_while(|above| above.starts_with(top)).map(Path::to_owned).collect()
+        path.ancestors()
+            .skip(1)
+            .take_while(|above| above.starts_with(&self.root))
+            .map(Path::to_owned)
+            .collect()
+    }
+}
+
+/// Makes the name of `directory` durable. A parent that may be entered and not read cannot be synced by itself.
+pub fn sync_name(directory: &Path) -> io::Result<()> {
+    match fs::File::open(directory.parent().unwrap_or(directory)) {
+        #[cfg(target_os = "linux")]
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            Ok(rustix::fs::syncfs(fs::File::open(directory)?)?)
+        }
+        #[cfg(not(target_os = "linux"))]
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(rustix::fs::sync()),
+        parent => parent?.sync_all(),
     }
 }
 

@@ -139,7 +139,9 @@ impl Supply {
             changed.await;
         };
         // Authors in this region are waiting to read their own packs back. The others' can ride along.
-        let (asked, is_own) = (Instant::now(), |last: &Position| topology.is_near(last.stream.writer()));
+        let (asked, is_own) = (Instant::now(), |last: &Position| {
+            topology.layout().writer_of(last.stream).is_some_and(|id| topology.is_near(id))
+        });
         let wait = match () {
             () if self.lags(request, &topology) => LAGGING_WAIT,
             () if request.is_idle => IDLE_WAIT,

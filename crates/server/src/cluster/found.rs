@@ -60,7 +60,8 @@ impl ClusterDir {
         }
         fs::remove_dir(draft)?;
         let cluster = Self::open(path)?;
-        cluster.path.ancestors().take(2).try_for_each(files::sync_directory)?;
+        files::sync_directory(&cluster.path)?;
+        ogv_disk::sync_name(&cluster.path)?;
         Ok(cluster)
     }
 }

@@ -1,11 +1,11 @@
 //! The machines of a cluster: read from a file, or made up on loopback.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use ogv_core::{Layout, fail};
-use ogv_net::Url;
 use rand::seq::SliceRandom;
 use tokio::net::TcpSocket;
 
@@ -31,13 +31,29 @@ impl Host {
             let fields: Vec<&str> = line.split('#').next().unwrap_or_default().split_whitespace().collect();
             let host = match fields[..] {
                 [] => continue,
-                [name, region, address] => Host::new(name, region, address, None),
-                [name, region, address, monitor] => Host::new(name, region, address, Some(monitor)),
+                [name, region, address] => Host::reachable(name, region, address, None),
+                [name, region, address, monitor] => Host::reachable(name, region, address, Some(monitor)),
                 _ => Err(anyhow::anyhow!("give a name, a region and host:port, with spaces between them")),
             };
             hosts.push(host.with_context(|| format!("line {number} of {}", path.display()))?);
         }
         Ok(hosts)
+    }
+
+    /// A machine that others must call at `address`.
+    pub fn reachable(name: &str, region: &str, address: &str, monitor: Option<&str>) -> Result<Host> {
+        let (host, port) = endpoint(address)?;
+        if port == 0 || host.parse().is_ok_and(|ip: IpAddr| ip.is_unspecified() || ip.is_multicast()) {
+            fail!(
+                Malformed,
+                "other nodes cannot call {address}";
+                "give the machine's own host and a fixed port, and set `listen` in its node.toml if that differs"
+            );
+        }
+        if monitor.map(endpoint).transpose()? == Some((host, port)) {
+            fail!(Invalid, "{name} would serve clients and metrics at {address}"; "give the monitor another port");
+        }
+        Host::new(name, region, address, monitor)
     }
 
     pub fn new(name: &str, region: &str, address: &str, monitor: Option<&str>) -> Result<Host> {
@@ -47,9 +63,7 @@ impl Host {
             }
         }
         for address in [address].into_iter().chain(monitor) {
-            if !format!("https://{address}").parse::<Url>().is_ok_and(|url| url.address == address) {
-                fail!(Malformed, "{address:?} is not an address; give it as host:port");
-            }
+            endpoint(address)?;
         }
         Ok(Host {
             name: name.into(),
@@ -100,13 +114,47 @@ fn reserve(address: &str) -> Result<()> {
     Ok(())
 }
 
-/// Refuses two nodes with one name or address. Names are folders, so their case does not tell them apart.
-pub fn check_distinct(layout: &Layout) -> Result<()> {
-    let mut seen = BTreeSet::new();
-    let addresses = layout.members().map(|id| &layout.node(id).address);
-    let mut words = layout.nodes.iter().map(|node| &node.name).chain(addresses);
-    match words.find(|word| !seen.insert(word.to_lowercase())) {
-        Some(word) => fail!(Invalid, "two nodes would have {word}; give each its own name and address"),
-        None => Ok(()),
+/// The host and port of an address, each in one spelling.
+fn endpoint(address: &str) -> Result<(String, u16)> {
+    if let Ok(socket) = address.parse::<SocketAddr>() {
+        return Ok((socket.ip().to_canonical().to_string(), socket.port()));
     }
+    // A name's last label is never a number, so a mistyped IP address is no name.
+    let is_label = |label: &str| {
+        (1..64).contains(&label.len())
+            && label.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c))
+            && label.trim_matches('-') == label
+    };
+    if let Some((host, port)) = address.rsplit_once(':')
+        && let host = host.strip_suffix('.').unwrap_or(host)
+        && host.split('.').all(is_label)
+        && host.rsplit('.').next().is_some_and(|last| !last.bytes().all(|byte| byte.is_ascii_digit()))
+        && let (Ok(port), false) = (port.parse(), port.starts_with('+'))
+    {
+        return Ok((host.to_lowercase(), port));
+    }
+    fail!(Malformed, "{address:?} is not an address"; "give it as host:port, with an IPv6 host in brackets")
+}
+
+/// Refuses two nodes with one name or address, and two spellings of one region. Names are folders, so their case
+/// does not tell them apart.
+pub fn check_distinct(layout: &Layout) -> Result<()> {
+    let (mut names, mut addresses, mut regions) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
+    for node in &layout.nodes {
+        let place = endpoint(&node.address).unwrap_or_else(|_| (node.address.clone(), 0));
+        let repeated = if !names.insert(node.name.to_lowercase()) {
+            Some(&node.name)
+        } else {
+            (!node.is_removed() && !addresses.insert(place)).then_some(&node.address)
+        };
+        if let Some(word) = repeated {
+            fail!(Invalid, "two nodes would have {word}"; "give each its own name and address");
+        }
+    }
+    for region in layout.regions() {
+        if let Some(other) = regions.insert(region.to_lowercase().replace('_', "-"), region.clone()) {
+            fail!(Invalid, "{other} and {region} would be two regions"; "spell each region in one way");
+        }
+    }
+    Ok(())
 }

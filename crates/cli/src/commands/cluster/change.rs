@@ -121,7 +121,7 @@ pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
     let kept =
         Config::load(&cluster.folder(&args.node)).ok().filter(|old| old.local).and_then(|old| old.monitor);
     let region = &cluster.layout.layout.node(id).region;
-    let host = Host::new(&args.node, region, &args.address, args.monitor.or(kept).as_deref())?;
+    let host = Host::reachable(&args.node, region, &args.address, args.monitor.or(kept).as_deref())?;
     let layout = change(&client, |layout| {
         layout.nodes[usize::from(id.0)].address = args.address;
         Ok(())
@@ -227,7 +227,10 @@ async fn change(client: &Client, edit: impl FnOnce(&mut Layout) -> Result<()>) -
     }
     layout.version += 1;
     layout.check_follows(&old.layout)?;
-    check_distinct(&layout)?;
+    // What an earlier release let in must not block every change.
+    if check_distinct(&old.layout).is_ok() {
+        check_distinct(&layout)?;
+    }
     let layout = layout.sign(&client.signer().key);
     client.set_layout(layout.clone()).await?;
     Ok(layout)

@@ -56,6 +56,22 @@ fn a_backup_restores_into_another_shape_with_the_same_digests_and_tags() {
 }
 
 #[test]
+fn a_backup_of_many_nodes_restores_into_few_and_takes_a_load_at_once() {
+    let old = Cluster::up(&["--nodes", "9"]);
+    let admin = client(&old.ogv);
+    for node in (0..9).map(NodeId).filter(|&id| admin.cluster().layout().layout.takes_writes(id)) {
+        wait(admin.on_node(node).land(creating(&format!("from{}", node.0), "\n"), "")).unwrap();
+    }
+    let (digests, backup) = (agreed(&old), export(&old, "backup"));
+    old.ogv.ok(&["cluster", "down", "cluster"]);
+    for nodes in ["1", "3"] {
+        let new = old.another(&["--nodes", nodes, "--restore", &backup]);
+        assert_eq!(agreed(&new), digests);
+        Load::start(&new).finish(&new);
+    }
+}
+
+#[test]
 fn nothing_that_is_kept_leaves_out_a_group_unless_its_cut_is_named() {
     let cluster = Cluster::up(&["--placement", "regional"]);
     let (east, north) = (cluster.at(0), client(&cluster.at(2)).on_node(NodeId(2)));

@@ -1,8 +1,9 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::os::unix::fs::PermissionsExt;
-use std::process::{Child, Stdio};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
 
 use ogv_server::Host;
 use serde_json::Value;
@@ -29,7 +30,11 @@ pub struct Process(Child);
 
 impl Process {
     pub fn start(ogv: &Ogv, args: &[&str]) -> Self {
-        Self(ogv.command(args).arg("--json").stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
+        Self::of(ogv.command(args))
+    }
+
+    fn of(mut command: Command) -> Self {
+        Self(command.arg("--json").stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
     }
 
     /// Waits until it is ready.
@@ -60,6 +65,33 @@ fn one_process_serves_a_repository_alone_and_comes_back_with_it() {
     assert_eq!(Process::start(&ogv, &["serve", "repo"]).url(), url);
     let mut moved = Process::start(&ogv, &["serve", "repo", "--listen", "127.0.0.1:0"]);
     assert_eq!(wait(client(&ogv.with("OGV_URL", moved.url())).cat("f")).unwrap(), "kept\n");
+}
+
+#[test]
+fn a_repository_works_in_a_directory_whose_parent_cannot_be_listed() {
+    let dir = tempfile::tempdir().unwrap();
+    let (ogv, parent) = (Ogv::new(dir.path()), dir.path().join("srv"));
+    let chmod = |path: &Path, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
+    fs::create_dir_all(parent.join("repo")).unwrap();
+    chmod(&parent, 0o311);
+    // Root may list anything, unless it gives that power up.
+    let as_user = |args: &[&str]| {
+        let mut command = ogv.command(args);
+        if dir.path().metadata().unwrap().uid() == 0 {
+            let program = command.get_program().to_owned();
+            command = Command::new("setpriv");
+            command.arg("--bounding-set=-dac_override,-dac_read_search").arg(program).args(args);
+            command.current_dir(dir.path()).env("OGV_HOME", ogv.variable("OGV_HOME").unwrap());
+        }
+        Process::of(command)
+    };
+    for args in [&["serve", "srv/repo"][..], &["node", "srv/repo/nodes/main", "--data", "srv/data"]] {
+        let mut server = as_user(args);
+        let admin = client(&ogv.with("OGV_URL", server.url()));
+        wait(admin.land(creating("f", "kept\n"), "")).unwrap();
+        assert_eq!(wait(admin.cat("f")).unwrap(), "kept\n");
+    }
+    chmod(&parent, 0o700);
 }
 
 #[test]
@@ -113,6 +145,16 @@ fn a_mistake_in_the_hosts_is_named_and_leaves_nothing() {
         ("../a one 127.0.0.1:1\n", "malformed", "cannot name"),
         ("a one 127.0.0.1:1\nA two 127.0.0.1:2\n", "invalid", "its own name"),
         ("# old\rb one 127.0.0.1:1\r\na one\r", "invalid", "line 3 of hosts"),
+        ("a East h:1\nb east h:2\n", "invalid", "East and east"),
+        ("a one [::1]:1\nb one [0::1]:1\n", "invalid", "its own name and address"),
+        ("a one h:0\n", "malformed", "cannot call h:0"),
+        ("a one 0.0.0.0:7420\n", "malformed", "cannot call"),
+        ("a one 10.0.1.256:7420\n", "malformed", "not an address"),
+        ("a one 10.0.1:7420\n", "malformed", "not an address"),
+        ("a one ::1:7420\n", "malformed", "brackets"),
+        ("a one db,1:7420\n", "malformed", "not an address"),
+        ("a one h:1 h..x:2\n", "malformed", "not an address"),
+        ("a one h:1 H:1\n", "invalid", "another port"),
         ("# none\n", "invalid", "one on each line"),
     ] {
         ogv.write("hosts", hosts);
@@ -178,6 +220,14 @@ fn the_monitor_shows_health_and_every_metric_that_an_alert_uses() {
     let log = fs::read_to_string(cluster.nodes[0].dir.with_file_name("node.log")).unwrap();
     let first: Value = serde_json::from_str(log.lines().next().unwrap()).unwrap();
     assert_eq!(first["level"], "INFO");
+}
+
+#[test]
+fn each_alert_fires_for_its_fault_and_only_then() {
+    let rules = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.test.yml");
+    let ran =
+        Command::new("promtool").args(["test", "rules", rules]).output().expect("promtool is installed");
+    assert!(ran.status.success(), "{}", String::from_utf8_lossy(&[ran.stdout, ran.stderr].concat()));
 }
 
 #[test]

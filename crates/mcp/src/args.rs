@@ -4,30 +4,42 @@ use std::collections::BTreeMap;
 
 use ogv_core::RepoPath;
 use rmcp::schemars::JsonSchema;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 /// A misspelt argument is refused, as ignoring one could widen an undo.
 macro_rules! arguments {
     ($($item:item)*) => {$(
-        #[derive(Deserialize, JsonSchema)]
+        #[derive(Deserialize, Serialize, JsonSchema)]
         #[schemars(crate = "rmcp::schemars", inline)]
         #[serde(deny_unknown_fields)]
         $item
     )*};
 }
 
-/// The arguments of a tool that signs an operation.
+pub struct Why {
+    pub message: String,
+    pub model: Option<String>,
+}
+
+/// The arguments of a tool that signs an operation. What is not serialised does not make a repeat another request.
 macro_rules! signing {
     ($(pub struct $name:ident { $($(#[$meta:meta])* pub $field:ident: $kind:ident $(<$($inner:ty),+>)?,)* })*) => {
         arguments! {$(
             pub struct $name {
                 $($(#[$meta])* pub $field: $kind $(<$($inner),+>)?,)*
                 /// Why, as in a commit message.
+                #[serde(skip_serializing)]
                 pub message: String,
                 /// Your model's name, for the record. Once a session is enough.
+                #[serde(skip_serializing)]
                 pub model: Option<String>,
             }
         )*}
+        $(impl $name {
+            pub fn why(&self) -> Why {
+                Why { message: self.message.clone(), model: self.model.clone() }
+            }
+        })*
     };
 }
 
@@ -39,6 +51,17 @@ arguments! {
         pub start: Option<u32>,
         /// The last line.
         pub end: Option<u32>,
+    }
+
+    pub struct Read {
+        /// From the repository's root.
+        pub path: String,
+        /// The first line, counted from 1.
+        pub start: Option<u32>,
+        /// The last line.
+        pub end: Option<u32>,
+        /// From your last read of this file, if you have read some of it.
+        pub version: Option<String>,
     }
 
     pub struct List {
@@ -91,6 +114,9 @@ arguments! {
         pub move_to: Option<String>,
         #[serde(default)]
         pub delete: bool,
+        /// From the first line of your last read of this file. It stays good through your own changes.
+        #[serde(skip_serializing)]
+        pub version: Option<String>,
     }
 }
 
@@ -103,12 +129,18 @@ signing! {
         /// Replace it everywhere instead.
         #[serde(default)]
         pub all: bool,
+        /// From the first line of your last read of this file. It stays good through your own changes.
+        #[serde(skip_serializing)]
+        pub version: Option<String>,
     }
 
     pub struct Write {
         pub path: String,
         /// The whole file.
         pub content: String,
+        /// From the first line of your last read of this file. It stays good through your own changes.
+        #[serde(skip_serializing)]
+        pub version: Option<String>,
     }
 
     pub struct Move {
@@ -119,6 +151,9 @@ signing! {
 
     pub struct Delete {
         pub path: String,
+        /// From the first line of your last read of this file. It stays good through your own changes.
+        #[serde(skip_serializing)]
+        pub version: Option<String>,
     }
 
     pub struct Land {
@@ -136,6 +171,9 @@ signing! {
         pub new: Option<String>,
         /// Instead of those: your merge as the whole file, which you must have read.
         pub content: Option<String>,
+        /// With `content`: from the first line of that read.
+        #[serde(skip_serializing)]
+        pub version: Option<String>,
     }
 
     pub struct Undo {

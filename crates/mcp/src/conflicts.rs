@@ -6,15 +6,14 @@ use futures::TryStreamExt;
 use ogv_client::{Client, Conflicts, rewritten};
 use ogv_core::api::Target;
 use ogv_core::{Conflict, ConflictId, Contender, FileId, FileView, Result, fail};
-use ogv_edit::{Decision, Grain};
+use ogv_edit::{Decision, Draft, Grain};
 
-use crate::Agent;
 use crate::args::{self, path};
-use crate::memory::{Memory, weight};
 use crate::page::{LIST_BYTES, Page};
 use crate::reading::none;
 use crate::sides::rows;
-use crate::writing::{replacement, report_unseen, rewrite};
+use crate::{Agent, Memory};
+use ogv_client::reader::replacement;
 
 /// What a listing shows of one conflict.
 const BRIEF_BYTES: usize = 800;
@@ -68,7 +67,7 @@ impl Listing {
 impl Memory {
     fn show_conflict(&mut self, id: ConflictId, found: &Arc<Conflicts>) {
         let operations: usize = found.operations.values().map(|signed| 3 * signed.bytes.len()).sum();
-        self.conflicts.insert(id, found.clone(), weight(&found.view) + operations);
+        self.conflicts.insert(id, found.clone(), found.view.lines.text.len() + operations);
     }
 
     fn shown_conflict(&self, prefix: &str) -> Option<(ConflictId, Arc<Conflicts>)> {
@@ -94,47 +93,36 @@ impl Agent {
             false => "No more.".into(),
         })
     }
+}
 
-    /// Contenders that came after the conflict was shown stay open.
-    pub async fn decide_conflict(&self, asked: args::Decide) -> Result<String> {
-        let memory = &mut *self.memory.lock().await;
-        let client = self.writer(memory, asked.model).await?;
-        let Some((id, found)) = memory.shown_conflict(&asked.id) else {
-            fail!(
-                Invalid,
-                "a decision covers what you have seen; call `conflicts` with id={:?} first",
-                asked.id
-            );
-        };
-        let view = &found.view;
-        let decision = match (asked.keep.as_deref(), asked.old, asked.new, asked.content) {
-            (Some("all"), None, None, None) => Decision::All,
-            (Some("merge"), None, None, None) => Decision::Merge(Grain::Words),
-            (Some(name), None, None, None) => {
-                Decision::Keep(client.contender(view, open(view, id)?, name).await?)
-            }
-            (None, Some(old), Some(new), None) => {
-                let tree = in_tree(&client, view, id).await?;
-                let wish = replacement(&tree.lines.text, old, new, false);
-                Decision::File(rewritten(&tree, &tree.lines.text, &[wish])?.unwrap_or_default())
-            }
-            (None, None, None, Some(content)) => {
-                let tree = in_tree(&client, view, id).await?;
-                // A deleted file cannot be read, so its whole text is the agent's to give.
-                Decision::File(match tree.entry {
-                    Some(_) => {
-                        let seen = memory.seen(&tree.last_entry.path)?;
-                        seen.onto(&tree, &seen.meant(&[rewrite(&seen.known, content)])?.unwrap_or_default())?
-                    }
-                    None => content.into(),
-                })
-            }
-            _ => fail!(Invalid, "give one of: `keep`, `old` with `new`, or `content`"),
-        };
-        let landed = client.decide_seen(view, id, &decision, &asked.message).await?;
-        memory.conflicts.remove(&id);
-        Ok(report_unseen(&client, memory, &landed).await)
-    }
+/// Contenders that came after the conflict was shown stay open.
+pub async fn deciding(client: &Client, memory: &Memory, asked: args::Decide) -> Result<Draft> {
+    let Some((id, found)) = memory.shown_conflict(&asked.id) else {
+        fail!(Invalid, "a decision covers what you have seen; call `conflicts` with id={:?} first", asked.id);
+    };
+    let view = &found.view;
+    let decision = match (asked.keep.as_deref(), asked.old, asked.new, asked.content) {
+        (Some("all"), None, None, None) => Decision::All,
+        (Some("merge"), None, None, None) => Decision::Merge(Grain::Words),
+        (Some(name), None, None, None) => {
+            Decision::Keep(client.contender(view, open(view, id)?, name).await?)
+        }
+        (None, Some(old), Some(new), None) => {
+            let tree = in_tree(client, view, id).await?;
+            let wish = replacement(&tree.lines.text, old, new, false);
+            Decision::File(rewritten(&tree, &tree.lines.text, &[wish])?.unwrap_or_default())
+        }
+        (None, None, None, Some(content)) => {
+            let tree = in_tree(client, view, id).await?;
+            let contenders =
+                Vec::from_iter(open(view, id)?.contenders.iter().map(|it| view.source(it.source).edit));
+            let is_own =
+                |by: &ogv_core::Source| by.author == client.signer().author || contenders.contains(&by.edit);
+            Decision::File(memory.files.merged(&tree, asked.version.as_deref(), content, is_own)?)
+        }
+        _ => fail!(Invalid, "give one of: `keep`, `old` with `new`, or `content`"),
+    };
+    client.deciding(view, id, &decision).await
 }
 
 /// The file that a merge is written into: where two claim a path, the one that has it.

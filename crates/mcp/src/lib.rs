@@ -1,9 +1,9 @@
-//! The tools that `ogv mcp` offers an agent. One process is one agent: it remembers what that agent has
-//! been shown, and makes each change against that.
+//! The tools that `ogv mcp` offers an agent. One process is one agent, though several conversations
+//! may share it.
 
 mod args;
+mod calls;
 mod conflicts;
-mod memory;
 mod page;
 mod reading;
 mod sides;
@@ -11,13 +11,14 @@ mod tools;
 mod writing;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use ogv_client::{Client, Home, Options};
-use ogv_core::{Code, Error, Result, SecretKey};
+use ogv_client::reader::{Reader, Recent};
+use ogv_client::{Client, Conflicts, Home, Options};
+use ogv_core::{Code, ConflictId, Error, Result, SecretKey};
 use rmcp::ServiceExt;
+use tokio::net::UnixStream;
 use tokio::sync::{Mutex, OnceCell};
-
-use crate::memory::Memory;
 
 /// Refuses a repository that is not the one meant, before any tool uses it.
 pub type Vet = Box<dyn Fn(&Client) -> Result<()> + Send + Sync>;
@@ -26,10 +27,24 @@ pub struct Config {
     pub home: Home,
     pub url: String,
     pub key: SecretKey,
+    /// Whether a person's key signs as itself. Otherwise an agent of that person does.
+    pub signs_as_given: bool,
+    /// That agent's name, if not the person's with `-mcp`.
+    pub agent: Option<String>,
     pub options: Options,
     pub vet: Vet,
     /// For every operation. Without `model`, the agent is asked for it.
     pub labels: BTreeMap<String, String>,
+}
+
+/// What the agent has been shown and has sent.
+#[derive(Default)]
+struct Memory {
+    files: Reader,
+    conflicts: Recent<ConflictId, Arc<Conflicts>>,
+    sent: calls::Record,
+    /// What the agent last called itself.
+    model: Option<String>,
 }
 
 struct Agent {
@@ -42,10 +57,18 @@ struct Agent {
 impl Agent {
     /// Connects on first use, so that an outage fails a call and not the host's start.
     async fn client(&self) -> Result<&Client> {
-        let Config { home, url, key, options, vet, .. } = &self.config;
+        let Config { home, url, key, signs_as_given, agent, options, vet, .. } = &self.config;
         let connect = || async {
             let client = home.connect(url, key.clone(), options.clone()).await?;
-            vet(&client).map(|()| client)
+            vet(&client)?;
+            if *signs_as_given {
+                return Ok(client);
+            }
+            let agent = client.own_agent(|person| agent.clone().unwrap_or(format!("{person}-mcp"))).await;
+            agent.map_err(|error| match error.code {
+                Code::RevokedKey => error.with_hint("the user can start this server with another --name"),
+                _ => error,
+            })
         };
         self.client.get_or_try_init(connect).await
     }
@@ -58,10 +81,10 @@ impl Agent {
     }
 }
 
-/// Answers on standard input and output until the host closes them.
-pub async fn serve(config: Config) -> Result<()> {
+/// Answers on `host` until that is closed.
+pub async fn serve(config: Config, host: UnixStream) -> Result<()> {
     let failed = |cause: String| Error::new(Code::Io, format!("the talk with the MCP host failed: {cause}"));
     let agent = Agent { config, client: OnceCell::new(), memory: Mutex::default() };
-    let running = agent.serve(rmcp::transport::stdio()).await.map_err(|cause| failed(cause.to_string()))?;
+    let running = agent.serve(host).await.map_err(|cause| failed(cause.to_string()))?;
     running.waiting().await.map(drop).map_err(|cause| failed(cause.to_string()))
 }

@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use futures::TryStreamExt;
+use ogv_client::reader::is_shown_as_text;
 use ogv_client::{Client, reply};
 use ogv_core::api::{Call, Filter, Listed, OpKind, Target};
 use ogv_core::{FileView, Mode, Result, fail, split_lines};
-use ogv_edit::is_binary;
 
 use crate::Agent;
 use crate::args::{self, path};
@@ -26,11 +26,11 @@ impl args::Lines {
     }
 
     /// The line above a page that has the lines `shown`, and the one below if more were asked for.
-    fn frame(&self, view: &FileView, shown: Range<u32>, page: &Page) -> String {
+    fn frame(&self, view: &FileView, shown: Range<u32>, page: &Page, version: Option<&str>) -> String {
         let (text, total) = (&view.lines.text, view.total_lines);
         let mut notes = vec![match &view.lines.blob {
             Some(blob) => format!("large or binary, {} bytes", blob.size),
-            None if is_binary(text) => format!("binary, {} bytes", text.len()),
+            None if !is_shown_as_text(view) => format!("binary, {} bytes", text.len()),
             None if shown.is_empty() => format!("{total} lines"),
             None => format!("lines {}-{} of {total}", shown.start + 1, shown.end),
         }];
@@ -42,6 +42,7 @@ impl args::Lines {
             (view.open_conflicts > 0, format!("{} open conflicts", view.open_conflicts)),
         ];
         notes.extend(remarks.into_iter().filter_map(|(holds, remark)| holds.then_some(remark)));
+        notes.extend(version.map(|version| format!("version {version}")));
         let more = is_text && shown.end < self.end.unwrap_or(total).min(total);
         let rest = if more { format!("[more: start={}]", shown.end + 1) } else { String::new() };
         format!("{}: {}\n{}{rest}", one_line(&view.last_entry.path), notes.join(", "), page.text)
@@ -50,19 +51,20 @@ impl args::Lines {
 
 impl Agent {
     /// Fetches the whole file, so that a later change to any of it is against this moment.
-    pub async fn read_lines(&self, asked: args::Lines) -> Result<String> {
+    pub async fn read_lines(&self, asked: args::Read) -> Result<String> {
+        let (version, asked) =
+            (asked.version, args::Lines { path: asked.path, start: asked.start, end: asked.end });
         let (range, mut memory) = (asked.range()?, self.memory.lock().await);
         let view = self.latest().await?.read_path(path(&asked.path)).await;
         let view = view.inspect_err(|error| {
             if !error.retryable() {
-                memory.files.remove(&path(&asked.path));
+                memory.files.forget(&path(&asked.path));
             }
         })?;
         let (mut page, mut shown) = (Page::new(TEXT_BYTES), range.start..range.start);
-        if view.lines.blob.is_some() || is_binary(&view.lines.text) {
-            let (answer, known) = (asked.frame(&view, shown, &page), view.lines.text.clone());
-            memory.keep(view, known, None);
-            return Ok(answer);
+        if !is_shown_as_text(&view) {
+            let version = memory.files.show(view.clone(), 0..usize::MAX, version.as_deref());
+            return Ok(asked.frame(&view, shown, &page, Some(&version)));
         }
         let mut is_cut = false;
         for line in split_lines(&view.lines.text).skip(range.start as usize).take(range.len()) {
@@ -72,17 +74,17 @@ impl Agent {
             }
             (shown.end, is_cut) = (shown.end + 1, text.len() > TEXT_BYTES);
         }
-        let answer = asked.frame(&view, shown.clone(), &page);
         // A line that is cut short fills a page alone, and does not count as read.
-        memory.show(view, shown.start as usize..shown.end as usize - usize::from(is_cut));
-        Ok(answer)
+        let read = shown.start as usize..shown.end as usize - usize::from(is_cut);
+        let version = memory.files.show(view.clone(), read, version.as_deref());
+        Ok(asked.frame(&view, shown, &page, Some(&version)))
     }
 
     pub async fn blame_lines(&self, asked: args::Lines) -> Result<String> {
         let range = asked.range()?;
         let blame = self.latest().await?.blame(Target::Path(path(&asked.path)), Some(range.clone())).await?;
         let (mut page, mut shown, mut last) = (Page::new(TEXT_BYTES), range.start..range.start, None);
-        let is_text = blame.view.lines.blob.is_none() && !is_binary(&blame.view.lines.text);
+        let is_text = is_shown_as_text(&blame.view);
         for line in blame.lines() {
             let (op, mut rows) = (line.source.edit.op, Vec::new());
             if last.replace(op) != Some(op) {
@@ -98,7 +100,7 @@ impl Agent {
             }
             shown.end += u32::from(is_text);
         }
-        Ok(asked.frame(&blame.view, shown, &page))
+        Ok(asked.frame(&blame.view, shown, &page, None))
     }
 
     pub async fn list_paths(&self, asked: args::List) -> Result<String> {

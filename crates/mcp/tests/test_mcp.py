@@ -4,6 +4,7 @@ import re
 import time
 from contextlib import asynccontextmanager
 
+import anyio
 import mcp
 import ogv
 import pytest
@@ -41,8 +42,8 @@ class Tools:
 @pytest.fixture
 def host(cluster):
     @asynccontextmanager
-    async def start(*args, mode="auto"):
-        env = cluster.env(cluster.key("mcp-agent"))
+    async def start(*args, mode="auto", key=None):
+        env = cluster.env(key or cluster.key("mcp-agent"))
         server = mcp.StdioServerParameters(command="ogv", args=["mcp", *args], env=env)
         async with mcp.Client(server, mode=mode) as client:
             yield Tools(client)
@@ -78,6 +79,10 @@ def change(rival, path, old, new):
     time.sleep(0.002)  # Stamps are in milliseconds, and the earlier wins.
 
 
+def version(page):
+    return re.search(r", version (\w+)\n", page)[1]
+
+
 def text(rival, path):
     rival.latest()
     return rival.read(path).text
@@ -90,6 +95,8 @@ async def test_every_tool_is_offered_with_a_plain_schema(host, mode):
         assert "decide" in call.client.instructions
     names = {"read", "list", "edit", "write", "move", "delete", "land", "blame", "log", "conflicts"}
     assert {tool.name for tool in tools} == names | {"decide", "undo"}
+    reading = {"read", "list", "blame", "log", "conflicts"}
+    assert all(tool.annotations.read_only_hint == (tool.name in reading) for tool in tools)
     assert all(tool.description and "$ref" not in str(tool.input_schema) for tool in tools)
 
 
@@ -102,10 +109,8 @@ async def test_an_empty_answer_says_if_the_path_is_misspelt(host, path):
 
 async def test_an_agent_edits_and_its_run_is_on_record(host, rival, path, here):
     async with host("--model", "m1", "--run", "r1") as call:
-        assert (
-            await call("read", path=f"./{path}", start=2, end=3)
-            == f"{path}: lines 2-3 of 5\n2\ttwo\n3\tthree\n"
-        )
+        page = await call("read", path=f"./{path}", start=2, end=3)
+        assert page == f"{path}: lines 2-3 of 5, version {version(page)}\n2\ttwo\n3\tthree\n"
         op = (await call("edit", path=path, old="two", new="2", model="ignored"))[len("Landed ") : -1]
         await call("edit", path=path, old="2\nthree", new="2\n3")
         assert f"{op} mcp-agent (agent)\n2\t2\n" in await call("blame", path=path)
@@ -231,7 +236,7 @@ async def test_files_as_people_save_them_keep_their_bytes(call, rival, here):
     assert "U+FFFD" in await call("write", fails=True, path=f"{here}/a", content="caf\ufffd\r\n")
     await call("edit", path=f"{here}/a", old="b\nc", new="B\nC\nD")
     assert text(rival, f"{here}/a") == "caf\udce9\r\nB\r\nC\r\nD\r\n"
-    assert await call("read", path=f"{here}/b") == f"{here}/b: binary, 2 bytes\n"
+    assert (await call("read", path=f"{here}/b")).startswith(f"{here}/b: binary, 2 bytes, version ")
     await call("delete", path=f"{here}/b")
 
 
@@ -295,3 +300,103 @@ async def test_a_stray_url_is_refused_in_a_working_copy(cluster, path, tmp_path)
         )
         async with mcp.Client(server) as client:
             assert answer in await Tools(client)("read", fails=not args, path=path)
+
+
+@pytest.mark.parametrize("theirs", [("five", "5"), ("five\n", ""), ("five\n", "five\nsix\n")])
+@pytest.mark.parametrize("by_sibling", [False, True])
+async def test_two_conversations_on_one_server_undo_nothing(call, rival, path, theirs, by_sibling):
+    first = version(await call("read", path=path))
+    if by_sibling:
+        await call("read", path=path)
+        await call("edit", path=path, old=theirs[0], new=theirs[1])
+    else:
+        change(rival, path, *theirs)
+        await call("read", path=path)
+    stale, both = START.replace("one", "1"), START.replace("one", "1").replace(*theirs)
+    assert "`version`" in await call("write", fails=True, path=path, content=stale)
+    await call("write", path=path, content=stale, version=first)
+    assert text(rival, path) == both
+    await call("edit", path=path, old="1", new="I", version=first)
+    assert text(rival, path) == both.replace("1", "I")
+
+
+async def test_a_version_is_needed_only_to_change_what_came_between_two_reads(call, rival, path):
+    await call("read", path=path)
+    change(rival, path, "five", "5")
+    second = version(await call("read", path=path))
+    assert "line 5" in await call("delete", fails=True, path=path)
+    await call("write", path=path, content="1\ntwo\nthree\nfour\n5\n")
+    await call("write", path=path, content="I\ntwo\nthree\nfour\n5\n")
+    assert "line 5" in await call("write", fails=True, path=path, content="short\n")
+    assert "read it again" in await call("write", fails=True, path=path, content="", version="other")
+    await call("write", path=path, content="short\n", version=second)
+    assert text(rival, path) == "short\n"
+
+
+async def test_cancelled_work_stops_if_unsent_and_applies_once_if_sent(cluster, call, rival, path, here):
+    await call("write", path=f"{here}/kept", content="x\n")
+    await call("read", path=path)
+    edit = {"path": path, "old": "one", "new": "one\nmore"}
+    with cluster.frozen():
+        with anyio.move_on_after(1):
+            async with anyio.create_task_group() as calls:
+                calls.start_soon(lambda: call("edit", **edit))
+                await anyio.sleep(0.3)
+                calls.start_soon(lambda: call("delete", path=f"{here}/kept"))
+        await call.client.list_tools(cache_mode="refresh")  # By its answer, the cancellations have arrived.
+    assert (await call("edit", **edit, message="Again")).startswith("Landed")
+    assert (text(rival, path), text(rival, f"{here}/kept")) == (START.replace("one", "one\nmore"), "x\n")
+
+
+async def test_with_a_persons_key_the_lines_are_their_agents(cluster, host, rival, here):
+    key = cluster.key("mcp-ada", agent=False)
+    for number, (args, credit) in enumerate(
+        [
+            ([], ("mcp-ada-mcp", "agent", "mcp-ada")),
+            ([], ("mcp-ada-mcp", "agent", "mcp-ada")),
+            (["--name", "scribe"], ("scribe", "agent", "mcp-ada")),
+            (["--key", str(key)], ("mcp-ada", "person", None)),
+        ]
+    ):
+        async with host(*args, key=key) as call:
+            await call("write", path=f"{here}/{number}", content="x\n")
+        rival.latest()
+        assert [(it.author, it.kind, it.sponsor) for it in rival.blame(f"{here}/{number}")] == [credit]
+    assert [each["name"] for each in cluster.json("key", "list")["keys"]].count("mcp-ada-mcp") == 1
+
+
+@pytest.mark.parametrize(
+    ("data", "mode"),
+    [
+        (b"a.txt", "symlink"),
+        ("a b\n".encode("utf-16"), "file"),
+        ("\u4e61\u4e61\u4f60".encode("utf-16")[:-2] + b"\x60\x4f", "file"),
+        (b"\x89PNG\r\n\x1a\n\0\0a", "file"),
+    ],
+    ids=["link", "utf_16", "utf_16_with_no_nul", "png"],
+)
+async def test_what_is_not_shown_as_a_document_is_not_edited(call, rival, here, data, mode):
+    rival.land(ogv.create(f"{here}/f", data, mode=mode), message="Odd")
+    await call("read", path=f"{here}/f")
+    assert "delete" in await call("write", fails=True, path=f"{here}/f", content="text\n")
+    assert "delete" in await call("edit", fails=True, path=f"{here}/f", old="a", new="bc", all=True)
+    rival.latest()
+    assert rival.read(f"{here}/f").data == data
+
+
+async def test_a_rewrite_keeps_the_bytes_that_a_model_cannot_see(call, rival, here):
+    marked, latin = f"{here}/marked", f"{here}/latin"
+    rival.land(ogv.create(marked, "\ufeffa\r\nb\nc\r\n"), ogv.create(latin, b"caf\xe9\nb\n"), message="Odd")
+    for path in (marked, latin):
+        await call("read", path=path)
+    await call("write", path=marked, content="a\nB\nc\n")
+    assert text(rival, marked) == "\ufeffa\r\nB\nc\r\n"
+    assert "garbled" in await call("edit", fails=True, path=latin, old="b", new="\u00fc")
+
+
+async def test_replacing_everywhere_names_the_places_that_came_after_the_read(call, rival, path):
+    await call("read", path=path)
+    change(rival, path, "five\n", "five\nsix\nagain one\n")
+    assert f"Not replaced in {path} at line 7" in await call("edit", path=path, old="one", new="1", all=True)
+    await call("read", path=path)
+    assert "Not replaced" not in await call("edit", path=path, old="one", new="one 1", all=True)

@@ -3,8 +3,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
 use ogv_client::{Client, create_key};
-use ogv_core::api::Author;
-use ogv_core::{Grant, Kind, PublicKey, fail};
+use ogv_core::api::{Ack, Author};
+use ogv_core::{Grant, Kind, PublicKey};
 use serde_json::json;
 
 use crate::context::Context;
@@ -42,8 +42,8 @@ enum Command {
     },
     /// Stop a key, and the agents that it sponsors, for good; what they wrote stays
     Revoke {
-        /// A public key, or the start of one
-        #[arg(id = "public", value_name = "PUBLIC_KEY")]
+        /// A name, SPONSOR/NAME, or a public key or six or more of its first digits
+        #[arg(id = "public", value_name = "WHO")]
         key: String,
     },
     /// List the grants
@@ -109,20 +109,8 @@ async fn grant(client: &Client, key: PublicKey, rights: Rights, cx: &Context) ->
     cx.print(&value, |out| Ok(writeln!(out, "Granted {key} to {}.", Safe::new(&name))?))
 }
 
-async fn revoke(client: &Client, prefix: &str, cx: &Context) -> Result<()> {
-    let (authors, digits) = (authors(client).await?, prefix.to_ascii_lowercase());
-    let mut found = authors.iter().filter(|author| author.grant.key.to_string().starts_with(&digits));
-    let Some(Author { grant: Grant { key, name, .. }, .. }) = found.next() else {
-        fail!(NotFound, "no granted key starts with {prefix:?}; `ogv key list` shows them");
-    };
-    if found.any(|other| other.grant.key != *key) {
-        fail!(Ambiguous, "several keys start with {prefix:?}; give more digits");
-    }
-    let outlasts = |it: &Author| it.grant.key != *key && it.sponsor.as_ref() != Some(name);
-    if !authors.iter().any(|it| it.grant.admin && !it.revoked && outlasts(it)) {
-        fail!(Invalid, "that would leave the repository with no admin; grant another with --admin first");
-    }
-    let op = client.revoke(*key).await?.op;
+async fn revoke(client: &Client, who: &str, cx: &Context) -> Result<()> {
+    let (Author { grant: Grant { key, name, .. }, .. }, Ack { op, .. }) = &client.revoke_named(who).await?;
     let value = json!({"key": key, "name": name, "op": op, "token": client.token().to_string()});
     cx.print(&value, |out| Ok(writeln!(out, "Revoked {key}, the key of {}.", Safe::new(name))?))
 }

@@ -3,10 +3,12 @@ use ogv_client::Home;
 
 use crate::context::Context;
 use crate::options::LabelArgs;
+use crate::stdio;
 
 /// Serve an agent's tools over the Model Context Protocol, on standard input and output
 ///
-/// An agent host starts this. Each operation gets the labels `model` and `run`.
+/// An agent host starts this. Each operation gets the labels `model` and `run`. Without --key, it signs as an
+/// agent that you sponsor, which is granted on first use.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  ogv mcp --url URL --key fixer.key --model MODEL")]
 pub struct Args {
@@ -16,6 +18,9 @@ pub struct Args {
     /// A name for this run, by which it can be listed or undone [default: a random one]
     #[arg(long, env = "OGV_RUN")]
     run: Option<String>,
+    /// The name of that agent [default: yours, with -mcp]
+    #[arg(long)]
+    name: Option<String>,
     #[command(flatten)]
     labels: LabelArgs,
 }
@@ -28,5 +33,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let options = cx.client_options();
     let (home, url, key) = (Home::locate()?, cx.repository_url()?.into(), cx.secret_key()?);
     let vet = Box::new(cx.stray_url_guard()?);
-    Ok(ogv_mcp::serve(ogv_mcp::Config { home, url, key, options, vet, labels }).await?)
+    let (signs_as_given, agent) = (cx.key_is_given && args.name.is_none(), args.name);
+    let config = ogv_mcp::Config { home, url, key, signs_as_given, agent, options, vet, labels };
+    let (host, output) = stdio::as_socket()?;
+    ogv_mcp::serve(config, host).await?;
+    Ok(output.await??)
 }

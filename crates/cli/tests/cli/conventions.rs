@@ -41,3 +41,25 @@ fn a_timeout_waits_for_a_node_that_is_starting() {
     cluster.start(&[]);
     assert!(waiting.wait().unwrap().success());
 }
+
+#[test]
+fn a_key_is_revoked_by_name_and_never_by_a_guess() {
+    let cluster = Cluster::single();
+    let key_of =
+        |agent: &str| cluster.agent(agent).json(&["key", "show"])["key"].as_str().unwrap().to_owned();
+    let first = key_of("first");
+    let (lookalike, typo) = (&first[..2], &first[..4]);
+    key_of(lookalike);
+    for (who, code) in
+        [(lookalike, "ambiguous"), (typo, "ambiguous"), ("", "not_found"), ("firs", "not_found")]
+    {
+        assert_eq!(cluster.ogv.error(&["key", "revoke", who])["code"], code, "{who}");
+    }
+    let keys = cluster.ogv.json(&["key", "list"])["keys"].take();
+    assert!(keys.as_array().unwrap().iter().all(|key| key["revoked"] == false));
+    let sponsor = keys.as_array().unwrap().iter().find_map(|key| key["sponsor"].as_str()).unwrap();
+    assert_eq!(cluster.ogv.json(&["key", "revoke", &format!("{sponsor}/{lookalike}")])["name"], lookalike);
+    for who in ["first", &first[..12]] {
+        assert_eq!(cluster.ogv.json(&["key", "revoke", who])["key"], first);
+    }
+}

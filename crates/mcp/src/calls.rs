@@ -1,0 +1,60 @@
+//! Calls that the host cancels or repeats. Work that is not sent yet stops, and work that was sent applies once.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use ogv_core::{Hash, RepoPath, Result, fail};
+use ogv_edit::Sealed;
+use rmcp::RoleServer;
+use rmcp::model::RequestId;
+use rmcp::service::RequestContext;
+
+pub type Call = RequestContext<RoleServer>;
+
+/// A cancellation can cross its call's answer on the way, so this many answered calls are kept.
+const ANSWERED: usize = 16;
+
+/// Stops `work` if the host cancels the call.
+pub async fn unless_cancelled<T>(call: &Call, work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        () = call.ct.cancelled() => fail!(Invalid, "the call was cancelled, and did nothing"),
+        done = work => done,
+    }
+}
+
+/// A signed change that has gone to the cluster.
+pub struct Sent {
+    pub call: RequestId,
+    /// Names what was asked for, apart from its message.
+    pub request: Hash,
+    pub paths: BTreeSet<RepoPath>,
+    pub change: Sealed,
+    pub news: News,
+}
+
+/// What became of the answer to a call that sent a change.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum News {
+    Delivered,
+    /// The host dropped it, or it went to another call. So the same call may come again.
+    Lost,
+    /// The cluster gave none.
+    Unconfirmed,
+}
+
+/// Oldest first.
+#[derive(Default)]
+pub struct Record(VecDeque<Sent>);
+
+impl Record {
+    pub fn add(&mut self, sent: Sent) {
+        self.0.push_back(sent);
+        if self.0.iter().filter(|it| it.news == News::Delivered).count() > ANSWERED {
+            self.take(|it| it.news == News::Delivered);
+        }
+    }
+
+    pub fn take(&mut self, is_wanted: impl Fn(&Sent) -> bool) -> Option<Sent> {
+        self.0.iter().position(is_wanted).and_then(|place| self.0.remove(place))
+    }
+}

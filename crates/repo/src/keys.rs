@@ -1,0 +1,107 @@
+//! Whom a user means by a name, and the keys that are made and stopped for them.
+
+use std::collections::BTreeSet;
+
+use ogv_core::api::{Ack, Author};
+use ogv_core::{Code, Grant, Hash, Kind, Result, SecretKey, fail};
+
+use crate::Client;
+
+/// A shorter start of a key is too easily a misspelt name, such as `a7` or `cafe`.
+const KEY_DIGITS: usize = 6;
+/// The most keys that a refusal lists.
+const LISTED: usize = 10;
+
+/// `SPONSOR/NAME` for an agent, and otherwise the name.
+fn full_name(author: &Author) -> String {
+    let sponsor = author.sponsor.iter().map(|sponsor| format!("{sponsor}/"));
+    String::from_iter(sponsor) + &author.grant.name
+}
+
+fn is_named(author: &Author, who: &str) -> bool {
+    author.grant.name == who || who.contains('/') && full_name(author) == who
+}
+
+fn key_starts_with(author: &Author, digits: &str) -> bool {
+    !digits.is_empty() && author.grant.key.to_string().starts_with(&digits.to_ascii_lowercase())
+}
+
+fn refuse_several<T>(who: &str, found: &[Author]) -> Result<T> {
+    let each = found.iter().map(|author| format!("{} (key {})", full_name(author), author.grant.key.short()));
+    let mut listed = Vec::from_iter(BTreeSet::from_iter(each));
+    if listed.len() > LISTED {
+        listed[LISTED] = format!("and {} more", listed.len() - LISTED);
+        listed.truncate(LISTED + 1);
+    }
+    fail!(Ambiguous, "{who:?} could be any of {}", listed.join(", "); "give SPONSOR/NAME, or the key")
+}
+
+impl Client {
+    /// Every grant that `who` fits, as a name, as `SPONSOR/NAME`, or as a public key or its start.
+    pub async fn all_called(&self, who: &str) -> Result<Vec<Author>> {
+        let mut found = self.all_authors().await?;
+        found.retain(|author| {
+            is_named(author, who) || who.len() >= KEY_DIGITS && key_starts_with(author, who)
+        });
+        Ok(found)
+    }
+
+    /// As [`Client::all_called`], but they must be the grants of one person, or of one sponsor's agent.
+    pub async fn who(&self, who: &str) -> Result<Vec<Author>> {
+        let found = self.all_called(who).await?;
+        match BTreeSet::from_iter(found.iter().map(|author| (&author.sponsor, &author.grant.name))).len() {
+            0 => fail!(NotFound, "no granted key is called {who:?}"; "check its spelling"),
+            1 => Ok(found),
+            _ => refuse_several(who, &found),
+        }
+    }
+
+    /// Revokes the one key that `who` means. That is for good, so any doubt is refused.
+    pub async fn revoke_named(&self, who: &str) -> Result<(Author, Ack)> {
+        let authors = self.all_authors().await?;
+        let fits = |author: &&Author| is_named(author, who) || key_starts_with(author, who);
+        let mut found = Vec::from_iter(authors.iter().filter(fits).cloned());
+        // Of one holder's keys, those that are revoked already are not meant.
+        let in_force = BTreeSet::from_iter(found.iter().filter(|it| !it.revoked).map(full_name));
+        found.retain(|it| !it.revoked || !in_force.contains(&full_name(it)));
+        let Some(author) = found.first().cloned() else {
+            fail!(NotFound, "no granted key is called {who:?}, or starts with that"; "check its spelling");
+        };
+        let Grant { key, name, .. } = &author.grant;
+        if found.iter().any(|other| other.grant.key != *key) {
+            return refuse_several(who, &found);
+        }
+        if who.len() < KEY_DIGITS && !is_named(&author, who) {
+            fail!(Ambiguous, "no key is called {who:?}, though that of {name:?} starts so"; "if you mean that one, give its name");
+        }
+        let outlasts = |it: &Author| it.grant.key != *key && it.sponsor.as_ref() != Some(name);
+        if !authors.iter().any(|it| it.grant.admin && !it.revoked && outlasts(it)) {
+            fail!(Invalid, "that would leave the repository with no admin"; "grant another admin first");
+        }
+        let ack = self.revoke(*key).await?;
+        Ok((author, ack))
+    }
+
+    /// A client for a program that acts for this one. If this key is a person's, it is that of an agent of theirs,
+    /// granted on first use, whose name `name` makes from the person's. Its key is derived from the person's key and
+    /// that name, so it needs no file and is the same on every machine.
+    pub async fn own_agent(&self, name: impl FnOnce(&str) -> String) -> Result<Client> {
+        let own = self.signer().author;
+        let person = self.authors([own]).await?.get(own).grant.clone();
+        if person.kind != Kind::Person {
+            return Ok(self.clone());
+        }
+        let name = name(&person.name);
+        let material = [b"ogv own agent:", &self.signer().key.seed()[..], name.as_bytes()].concat();
+        let key = SecretKey::from_seed(Hash::of(&material).0);
+        let agent = match self.cluster().client(key.clone()).await {
+            Err(error) if error.code == Code::UnknownKey => {
+                let grant = Grant { key: key.public(), name, kind: Kind::Agent, admin: false, vouch: false };
+                self.cluster().client_for(key, self.grant(grant).await?.op)
+            }
+            known => known?,
+        };
+        agent.observe(&self.token())?;
+        Ok(agent)
+    }
+}

@@ -1,0 +1,99 @@
+//! Editing for a language model, which is shown files a page at a time and answers with plain text.
+//!
+//! A model may change only what it was shown. Several conversations can share one [`Reader`], so each read
+//! gives a *version*: a name for what that conversation knows of the file. It follows the conversation's
+//! own changes. A change that names no version is made against the newest, and is refused if it would undo
+//! something that the holder of an older one has not seen.
+
+mod plan;
+mod recent;
+mod typed;
+mod version;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ogv_core::{FileId, FileView, RepoPath, Result, fail};
+
+pub use self::plan::{Intent, Plan, Remarks, Step};
+pub use self::recent::Recent;
+pub use self::typed::{is_shown_as_text, replacement};
+use self::version::Version;
+
+/// Of one file. Past this, the oldest stays, since it has seen the least, and the next is forgotten.
+const VERSIONS: usize = 32;
+
+/// What has been shown of each file.
+#[derive(Default)]
+pub struct Reader {
+    /// Kept when a file's versions are forgotten.
+    paths: BTreeMap<RepoPath, FileId>,
+    files: Recent<FileId, Versions>,
+}
+
+#[derive(Default)]
+struct Versions {
+    /// Oldest first.
+    all: Vec<Version>,
+    /// Whether a change that names no version may use the last.
+    has_default: bool,
+}
+
+impl Reader {
+    /// Notes that these lines of a whole file were shown, to the holder of `version` if one is named.
+    /// Gives the version that this reader holds now.
+    pub fn show(&mut self, view: FileView, lines: Range<usize>, version: Option<&str>) -> String {
+        let path = view.last_entry.path.clone();
+        let mut versions = self.files.remove(&view.file).unwrap_or_else(|| {
+            let was_forgotten = self.paths.get(&path) == Some(&view.file);
+            Versions {
+                all: Vec::from_iter(was_forgotten.then(|| Version::unknown(&view))),
+                has_default: false,
+            }
+        });
+        let before = match versions.all.iter().position(|it| Some(&*it.name) == version) {
+            Some(place) => Some(versions.all.remove(place)),
+            None => versions.all.last().filter(|_| versions.has_default).map(Version::fork),
+        };
+        let now = Version::shown(before, view, lines);
+        let name = now.name.clone();
+        self.put(versions, now);
+        name
+    }
+
+    /// From now on, a change to this path needs another read, or a version.
+    pub fn forget(&mut self, path: &RepoPath) {
+        if let Some(versions) = self.paths.get(path).and_then(|file| self.files.get_mut(file)) {
+            versions.has_default = false;
+        }
+    }
+
+    fn put(&mut self, mut versions: Versions, version: Version) {
+        let file = version.view.file;
+        self.paths.insert(version.path().clone(), file);
+        versions.all.push(version);
+        versions.has_default = true;
+        if versions.all.len() > VERSIONS {
+            versions.all.remove(1);
+        }
+        let weight = Version::weight(&versions.all);
+        self.files.insert(file, versions, weight);
+    }
+
+    /// The version that a change to `path` is made against, and the others that its author may really hold.
+    fn base(&self, path: &RepoPath, name: Option<&str>) -> Result<(&Version, &[Version])> {
+        let versions = self.paths.get(path).and_then(|file| self.files.get(file));
+        let base = versions.and_then(|versions| match name {
+            Some(name) => versions.all.iter().find(|it| it.name == name),
+            None => versions.all.last().filter(|_| versions.has_default),
+        });
+        match (base.filter(|base| base.path() == path), versions) {
+            (Some(base), _) if name.is_some() && base.is_surely_known() => Ok((base, &[])),
+            (Some(base), Some(versions)) => Ok((base, &versions.all)),
+            _ if name.is_some() => {
+                fail!(Invalid, "that is no version of {path:?} that can be changed"; "read it again")
+            }
+            _ => fail!(Invalid, "a change is made against what you last read"; "read {path:?} first"),
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! From the steps that a model asks for to changes, and from their outcome to what it knows afterwards.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use crate::{Change, Client, Landed, Wish};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use ogv_core::api::Target;
+use ogv_core::{Entry, FileView, Hash, Mode, RepoPath, Result, Source, Wanted, fail};
+use ogv_edit::diff_lines;
+
+use super::Reader;
+use super::typed::{replacement, rewrite};
+use super::version::Version;
+
+/// Files read at once after a change.
+const PARALLEL: usize = 16;
+
+#[derive(Clone, Debug)]
+pub struct Step {
+    pub path: RepoPath,
+    /// As [`Reader::show`] gave it.
+    pub version: Option<String>,
+    pub intent: Intent,
+}
+
+#[derive(Clone, Debug)]
+pub enum Intent {
+    Replace {
+        old: String,
+        new: String,
+        every: bool,
+    },
+    /// Creates the file, if it was not read.
+    Write(String),
+    Move(RepoPath),
+    Delete,
+}
+
+/// The changes of one call, and what their author will know once they have landed.
+#[derive(Default)]
+pub struct Plan {
+    pub changes: Vec<Change>,
+    /// What was known of these no longer holds.
+    paths: BTreeSet<RepoPath>,
+    files: Vec<Meant>,
+}
+
+/// What is meant to become of one file.
+struct Meant {
+    base: Option<Version>,
+    /// `None` if it is deleted.
+    path: Option<RepoPath>,
+    text: Bytes,
+    /// What was to be replaced everywhere.
+    replaced: Vec<Bytes>,
+}
+
+/// What others did meanwhile that the author of a change should hear.
+#[derive(Default)]
+pub struct Remarks {
+    /// Where files are that someone else has moved.
+    pub moved: Vec<RepoPath>,
+    /// Lines, counted from 0, which came after the read and have text that was to be replaced everywhere.
+    pub unreplaced: BTreeMap<RepoPath, BTreeSet<usize>>,
+}
+
+impl Reader {
+    /// Each step is about its file as it was read, and not as earlier steps leave it.
+    pub async fn plan(&self, client: &Client, steps: Vec<Step>) -> Result<Plan> {
+        let mut by_path: BTreeMap<RepoPath, (Option<String>, Vec<Intent>)> = BTreeMap::new();
+        for Step { path, version, intent } in steps {
+            let (named, intents) = by_path.entry(path.clone()).or_default();
+            if version.is_some() && std::mem::replace(named, version).is_some_and(|it| Some(it) != *named) {
+                fail!(Invalid, "the changes to {path:?} name different versions"; "use one for all");
+            }
+            intents.push(intent);
+        }
+        let mut plan = Plan::default();
+        for (path, (version, intents)) in by_path {
+            plan.paths.insert(path.clone());
+            match (self.base(&path, version.as_deref()), &intents[..]) {
+                (Err(_), [Intent::Write(text)]) if version.is_none() => {
+                    plan.create(path, text.clone().into())
+                }
+                // A move loses no line, so it needs no read.
+                (Err(_), [Intent::Move(to)]) => {
+                    client.latest().await?;
+                    let view =
+                        client.read(Target::Path(path), Wanted { lines: Some(0..0), ..Wanted::default() });
+                    plan.paths.insert(to.clone());
+                    plan.changes.push(Change::To(Arc::new(view.await?), Wish::Move(to.clone())));
+                }
+                (base, _) => plan.change(base?, intents, |source| source.author == client.signer().author)?,
+            }
+        }
+        Ok(plan)
+    }
+
+    /// A model's merge of a whole file, with what others have changed in `tree` that it was not shown.
+    /// `is_own` passes the edits that the decision is about.
+    pub fn merged(
+        &self,
+        tree: &FileView,
+        version: Option<&str>,
+        content: String,
+        is_own: impl Fn(&Source) -> bool,
+    ) -> Result<Bytes> {
+        // A deleted file cannot be read, so its whole text is the model's to give.
+        let Some(Entry { path, .. }) = &tree.entry else { return Ok(content.into()) };
+        let (base, others) = self.base(path, version)?;
+        let meant = base.meant(&[rewrite(&base.known, content)])?.unwrap_or_default();
+        base.refuse_undoing(others, &meant, is_own)?;
+        base.onto(&tree.lines.text, &meant)
+    }
+
+    /// Call this before the changes are sent. Until [`Reader::landed`], their files must be read again.
+    pub fn sending(&mut self, plan: &Plan) {
+        plan.paths.iter().for_each(|path| self.forget(path));
+        for base in plan.files.iter().flat_map(|file| &file.base) {
+            if let Some(versions) = self.files.get_mut(&base.view.file) {
+                versions.all.retain(|it| it.name != base.name);
+            }
+        }
+    }
+
+    /// Lets the author go on editing without reading again, except where its edit is contested.
+    pub async fn landed(&mut self, client: &Client, plan: Plan, landed: &Landed) -> Remarks {
+        let now_at = landed.files.iter().map(|file| &file.view.last_entry.path);
+        let moved = now_at.filter(|path| !plan.paths.contains(*path)).cloned().collect();
+        let mut remarks = Remarks { moved, ..Remarks::default() };
+        let is_settled = |path: &RepoPath| {
+            let outcome = landed.files.iter().find(|it| it.view.last_entry.path == *path);
+            outcome.is_some_and(|it| !it.is_held() && it.view.conflicts.is_empty())
+        };
+        let reads = plan.files.into_iter().filter_map(|meant| {
+            let path = meant.path.clone().filter(|path| is_settled(path) || !meant.replaced.is_empty())?;
+            let target = meant.base.as_ref().map_or(Target::Path(path), |base| Target::File(base.view.file));
+            let client = client.clone();
+            Some(async move { (client.read(target, Wanted::default()).await, meant) })
+        });
+        let mut reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(PARALLEL);
+        while let Some((view, Meant { base, text, replaced, .. })) = reads.next().await {
+            let Ok(view) = view else { continue };
+            let path = view.last_entry.path.clone();
+            let lines = new_lines_with(&replaced, &text, &view.lines.text);
+            let is_held = landed.files.iter().any(|it| it.view.file == view.file && it.is_held());
+            remarks.unreplaced.extend((!lines.is_empty() && !is_held).then(|| (path.clone(), lines)));
+            let known = match &view.lines.blob {
+                _ if !is_settled(&path) => continue,
+                Some(blob) if blob.hash != Hash::of(&text) => continue,
+                Some(_) => Bytes::new(),
+                None => text,
+            };
+            let versions = self.files.remove(&view.file).unwrap_or_default();
+            self.put(versions, Version::written(base.as_ref(), view, known));
+        }
+        remarks
+    }
+}
+
+impl Plan {
+    /// The paths that it changes, or gives to files.
+    pub fn paths(&self) -> &BTreeSet<RepoPath> {
+        &self.paths
+    }
+
+    fn create(&mut self, path: RepoPath, text: Bytes) {
+        self.changes.push(Change::Create(Entry { path: path.clone(), mode: Mode::File }, text.clone()));
+        self.files.push(Meant { base: None, path: Some(path), text, replaced: Vec::new() });
+    }
+
+    fn change(
+        &mut self,
+        (base, others): (&Version, &[Version]),
+        intents: Vec<Intent>,
+        is_own: impl Fn(&Source) -> bool,
+    ) -> Result<()> {
+        let wishes = Vec::from_iter(intents.into_iter().map(|intent| match intent {
+            Intent::Replace { old, new, every } => replacement(&base.known, old, new, every),
+            Intent::Write(content) => rewrite(&base.known, content),
+            Intent::Move(to) => Wish::Move(to),
+            Intent::Delete => Wish::Delete,
+        }));
+        let (meant, now) = (base.meant(&wishes)?, &base.view.lines.text);
+        if let Some(meant) = &meant {
+            self.changes.push(Change::To(base.view.clone(), Wish::Write(base.onto(now, meant)?)));
+        }
+        let text = meant.unwrap_or(base.known.clone());
+        let mut file =
+            Meant { base: Some(base.clone()), path: Some(base.path().clone()), text, replaced: Vec::new() };
+        for wish in wishes {
+            match &wish {
+                // A replacement quotes all that it removes.
+                Wish::Replace { old, every, .. } => file.replaced.extend(every.then(|| old.clone())),
+                Wish::Move(to) => file.path = Some(to.clone()),
+                Wish::Delete if base.known != now => return base.refuse_unseen(now),
+                Wish::Delete => (file.path, ()) = (None, base.refuse_undoing(others, b"", &is_own)?),
+                _ => base.refuse_undoing(others, &file.text, &is_own)?,
+            }
+            if matches!(wish, Wish::Move(_) | Wish::Delete) {
+                self.changes.push(Change::To(base.view.clone(), wish));
+            }
+        }
+        self.paths.extend(file.path.clone());
+        self.files.push(file);
+        Ok(())
+    }
+}
+
+/// The lines of `now` at which one of `texts` starts, where `known` does not have it.
+fn new_lines_with(texts: &[Bytes], known: &[u8], now: &[u8]) -> BTreeSet<usize> {
+    if texts.is_empty() || known == now {
+        return BTreeSet::new();
+    }
+    let (changes, ends) = (diff_lines(known, now), Vec::from_iter(memchr::memchr_iter(b'\n', now)));
+    let line_of = |at: usize| ends.partition_point(|&end| end < at);
+    let places = texts.iter().flat_map(|text| {
+        memchr::memmem::find_iter(now, text).map(|at| (line_of(at), line_of(at + text.len() - 1)))
+    });
+    let is_new = |&(first, last): &(usize, usize)| {
+        let next = changes.get(changes.partition_point(|it| it.after.end <= first));
+        next.is_some_and(|it| it.after.start <= last)
+    };
+    places.filter(is_new).map(|(first, _)| first).collect()
+}

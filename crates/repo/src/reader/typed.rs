@@ -1,0 +1,88 @@
+//! From the text that a model types to a file's bytes. Bytes that it cannot see are kept.
+
+use std::collections::BTreeSet;
+
+use crate::Wish;
+use bytes::Bytes;
+use ogv_core::{FileView, Mode, Result, fail, split_lines};
+use ogv_edit::{diff_lines, is_binary};
+
+const BYTE_ORDER_MARK: &str = "\u{feff}";
+
+/// UTF-16 has no NUL if its text has no Latin letters and no line ends.
+pub fn is_shown_as_text(view: &FileView) -> bool {
+    let text = &view.lines.text;
+    let is_utf_16 = text.starts_with(b"\xff\xfe") || text.starts_with(b"\xfe\xff");
+    view.lines.blob.is_none() && !is_binary(text) && !is_utf_16
+}
+
+/// Refuses a file whose bytes are not the document that a model would take them for.
+pub fn require_text(view: &FileView) -> Result<()> {
+    let path = &view.last_entry.path;
+    if view.last_entry.mode == Mode::Symlink {
+        let target = String::from_utf8_lossy(&view.lines.text);
+        fail!(Invalid, "{path:?} is a link to {target:?}"; "change the file that it points to, or delete the link first");
+    }
+    if !is_shown_as_text(view) {
+        fail!(Invalid, "{path:?} is large, binary or UTF-16, so its text was not shown"; "to replace all of it, delete it first");
+    }
+    Ok(())
+}
+
+/// Models write `\n`, also for a file in which every line ends in `\r\n`.
+pub fn replacement(known: &[u8], old: String, new: String, every: bool) -> Wish {
+    let converts = is_crlf(known) && !old.contains('\r') && !new.contains('\r');
+    let [old, new] = [old, new].map(|text| if converts { text.replace('\n', "\r\n") } else { text }.into());
+    Wish::Replace { old, new, every }
+}
+
+/// `content`, with the byte-order mark of `known`. If it has no `\r`, lines that stay keep their endings.
+pub fn rewrite(known: &[u8], mut content: String) -> Wish {
+    if known.starts_with(BYTE_ORDER_MARK.as_bytes()) && !content.starts_with(BYTE_ORDER_MARK) {
+        content.insert_str(0, BYTE_ORDER_MARK);
+    }
+    if content.contains('\r') || !known.contains(&b'\r') {
+        return Wish::Write(content.into());
+    }
+    if is_crlf(known) {
+        return Wish::Write(content.replace('\n', "\r\n").into());
+    }
+    let (old, new) = (Vec::from_iter(split_lines(known)), Vec::from_iter(split_lines(content.as_bytes())));
+    let plain =
+        old.iter().flat_map(|line| line.strip_suffix(b"\r\n").map_or([*line, b""], |text| [text, b"\n"]));
+    let (mut lines, mut done): (Vec<&[u8]>, _) = (Vec::new(), 0);
+    for change in diff_lines(&Vec::from_iter(plain).concat(), content.as_bytes()) {
+        lines.extend(old[done..change.before.start].iter().chain(&new[change.after]));
+        done = change.before.end;
+    }
+    lines.extend(&old[done..]);
+    Wish::Write(lines.concat().into())
+}
+
+fn is_crlf(text: &[u8]) -> bool {
+    let mut lines = split_lines(text).filter(|line| line.ends_with(b"\n")).peekable();
+    lines.peek().is_some() && lines.all(|line| line.ends_with(b"\r\n"))
+}
+
+/// A file that is not UTF-8 was shown with U+FFFD for some bytes. It must not get that character, nor come to
+/// have two encodings.
+pub fn keep_encoding(known: &Bytes, meant: &Bytes) -> Result<()> {
+    if str::from_utf8(known).is_ok() {
+        return Ok(());
+    }
+    let characters = |text: &Bytes| {
+        BTreeSet::from_iter(
+            text.utf8_chunks().flat_map(|chunk| chunk.valid().chars()).filter(|it| !it.is_ascii()),
+        )
+    };
+    let new = &characters(meant) - &characters(known);
+    if new.contains(&char::REPLACEMENT_CHARACTER) {
+        fail!(Invalid, "the file is not UTF-8, and U+FFFD would replace its real bytes"; "edit around them");
+    }
+    match new.first().filter(|_| str::from_utf8(meant).is_err()) {
+        Some(new) => {
+            fail!(Invalid, "the file is not UTF-8, so {new:?} would be garbled in it"; "write only ASCII there")
+        }
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,218 @@
+//! What one conversation knows of one file.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::{Wish, rewritten};
+use bytes::Bytes;
+use ogv_core::{FileView, RepoPath, Result, Source, fail, split_lines};
+use ogv_edit::{Change, Grain, diff_lines, merge};
+
+use super::typed::{keep_encoding, require_text};
+
+#[derive(Clone)]
+pub struct Version {
+    pub name: String,
+    /// The whole file, as last fetched.
+    pub view: Arc<FileView>,
+    /// Its text as the holder knows it: without others' changes that were fetched but never shown.
+    pub known: Bytes,
+    /// The first line of `view` that has yet to be shown, if there is one.
+    unread: Option<usize>,
+    /// The same, counting only what was shown under this name. The rest may have gone to someone else.
+    unsure: Option<usize>,
+}
+
+fn new_name() -> String {
+    format!("v{:05x}", rand::random::<u32>() >> 12)
+}
+
+impl Version {
+    /// Stands for versions that were forgotten, whose holders may know none of the file's lines.
+    pub fn unknown(view: &FileView) -> Self {
+        let view = Arc::new(view.clone());
+        Self { name: new_name(), view, known: Bytes::new(), unread: Some(0), unsure: Some(0) }
+    }
+
+    /// For a reader who is probably this one's holder, but did not say so.
+    pub fn fork(&self) -> Self {
+        Self { name: new_name(), unsure: Some(0), ..self.clone() }
+    }
+
+    /// What the holder of `before` knows once it has been shown `lines` of `view`.
+    pub fn shown(before: Option<Self>, view: FileView, lines: Range<usize>) -> Self {
+        let before =
+            before.unwrap_or_else(|| Self { known: view.lines.text.clone(), ..Self::unknown(&view) });
+        let changes = differences(&before.view.lines.text, &view.lines.text);
+        let read_on = |first: Option<usize>| {
+            let first = follow(first?, &changes);
+            Some(if lines.contains(&first) { lines.end } else { first })
+                .filter(|&it| it < view.total_lines as usize)
+        };
+        let (unread, unsure) = (read_on(before.unread), read_on(before.unsure));
+        let known = learn(&before.known, &view.lines.text, lines);
+        let view = if *before.view == view { before.view } else { Arc::new(view) };
+        Self { name: before.name, view, known, unread, unsure }
+    }
+
+    /// What the holder of `before`, or a file's creator, knows once its change has made the text `meant`.
+    pub fn written(before: Option<&Self>, view: FileView, meant: Bytes) -> Self {
+        let name = before.map_or_else(new_name, |it| it.name.clone());
+        let [unread, unsure] =
+            before.map_or([None; 2], |it| [it.unread, it.unsure].map(|line| line.and(Some(0))));
+        Self { name, view: Arc::new(view), known: meant, unread, unsure }
+    }
+
+    pub fn path(&self) -> &RepoPath {
+        &self.view.last_entry.path
+    }
+
+    pub fn is_surely_known(&self) -> bool {
+        self.unsure.is_none()
+    }
+
+    /// Roughly the bytes that these take, which often share their views.
+    pub fn weight(versions: &[Self]) -> usize {
+        let distinct = versions.chunk_by(|a, b| Arc::ptr_eq(&a.view, &b.view)).map(|same| &same[0].view);
+        let weight = |view: &Arc<FileView>| {
+            2 * view.lines.text.len()
+                + 160 * view.sources.len()
+                + 12 * (view.gaps.len() + view.lines.origins.len())
+        };
+        1024 * versions.len() + distinct.map(weight).sum::<usize>()
+    }
+
+    /// The text that the holder means the file to have, if `wishes` change it.
+    pub fn meant(&self, wishes: &[Wish]) -> Result<Option<Bytes>> {
+        let is_whole = wishes.iter().any(|wish| matches!(wish, Wish::Write(_)));
+        if is_whole || wishes.iter().any(|wish| matches!(wish, Wish::Replace { .. })) {
+            require_text(&self.view)?;
+        }
+        if let Some(line) = self.unread.filter(|_| is_whole) {
+            let (path, start) = (self.path(), line + 1);
+            fail!(Invalid, "you have not read all of {path:?}"; "read on from line {start}, or replace only a part");
+        }
+        let meant = rewritten(&self.view, &self.known, wishes)?;
+        meant.iter().try_for_each(|meant| keep_encoding(&self.known, meant))?;
+        Ok(meant)
+    }
+
+    /// `meant`, with the changes that the holder has not been shown, which it must not undo.
+    pub fn onto(&self, now: &Bytes, meant: &Bytes) -> Result<Bytes> {
+        if self.known == now {
+            return Ok(meant.clone());
+        }
+        merge(&self.known, meant, now, Grain::Apart)
+            .map_or_else(|| self.refuse_unseen(now), |it| Ok(it.into()))
+    }
+
+    pub fn refuse_unseen<T>(&self, now: &[u8]) -> Result<T> {
+        let (path, lines) =
+            (self.path(), numbers(diff_lines(&self.known, now).iter().map(|it| it.after.start)));
+        fail!(Invalid, "nothing was saved: {path:?} has changes that you have not seen, from line {lines}"; "read it again")
+    }
+
+    /// Refuses a whole new text that, if its author really holds one of `others`, undoes what they never saw.
+    /// Changing lines that pass `is_own` is ordinary, so those count only if they go back to what they were.
+    pub fn refuse_undoing(
+        &self,
+        others: &[Self],
+        meant: &[u8],
+        is_own: impl Fn(&Source) -> bool,
+    ) -> Result<()> {
+        let older = BTreeSet::from_iter(others.iter().map(|it| &it.known).filter(|it| **it != self.known));
+        let blob = |version: &Self| version.view.lines.blob.as_ref().map(|blob| blob.hash);
+        let mut undone = BTreeSet::from_iter(others.iter().any(|it| blob(it) != blob(self)).then_some(0));
+        if !older.is_empty() {
+            let written = self.view.authors(&self.view.lines).zip(split_lines(&self.view.lines.text));
+            let foreign = BTreeSet::from_iter(written.filter(|(by, _)| !is_own(by)).map(|(_, line)| line));
+            let (lines, made) = (Vec::from_iter(split_lines(&self.known)), diff_lines(&self.known, meant));
+            let removed = BTreeSet::from_iter(made.iter().flat_map(|it| it.before.clone()));
+            for old in older {
+                let from_old = diff_lines(old, meant);
+                for unseen in diff_lines(old, &self.known) {
+                    let loses =
+                        removed.range(unseen.after.clone()).any(|&line| foreign.contains(lines[line]));
+                    let reverts = touches(&made, &unseen.after) && !touches(&from_old, &unseen.before);
+                    undone.extend((loses || reverts).then_some(unseen.after.start));
+                }
+            }
+        }
+        if undone.is_empty() {
+            return Ok(());
+        }
+        let (path, lines) = (self.path(), numbers(undone.into_iter()));
+        fail!(
+            Invalid,
+            "nothing was saved: {path:?} changed at line {lines} between two reads, and this could undo that";
+            "give the `version` from your own read of it, or read it again and give that one"
+        )
+    }
+}
+
+/// Whether one of `changes` alters these lines of its old text, or adds to them.
+fn touches(changes: &[Change], lines: &Range<usize>) -> bool {
+    let meets = |old: &Range<usize>| {
+        old.start < lines.end && lines.start < old.end || old.is_empty() || lines.is_empty()
+    };
+    let near = changes[changes.partition_point(|it| it.before.end < lines.start)..].iter();
+    near.take_while(|it| it.before.start <= lines.end).any(|it| meets(&it.before))
+}
+
+/// The first few, counted from 1.
+fn numbers(lines: impl Iterator<Item = usize>) -> String {
+    Vec::from_iter(lines.take(5).map(|line| (line + 1).to_string())).join(", ")
+}
+
+fn differences(before: &[u8], now: &[u8]) -> Vec<Change> {
+    if before == now { Vec::new() } else { diff_lines(before, now) }
+}
+
+/// Where a line is after `changes`: at the start of what replaced it, if anything has.
+fn follow(line: usize, changes: &[Change]) -> usize {
+    match changes.iter().rfind(|change| change.before.start < line) {
+        Some(change) if change.before.end > line => change.after.start,
+        Some(change) => change.after.end + line - change.before.end,
+        None => line,
+    }
+}
+
+/// `known`, with those differences from `now` that lie in the lines `shown` of `now`.
+fn learn(known: &[u8], now: &Bytes, shown: Range<usize>) -> Bytes {
+    if known == now {
+        return now.clone();
+    }
+    let (old, new) = (Vec::from_iter(split_lines(known)), Vec::from_iter(split_lines(now)));
+    let (mut lines, mut done): (Vec<&[u8]>, _) = (Vec::new(), 0);
+    for change in diff_lines(known, now) {
+        let (start, end) = (change.after.start.max(shown.start), change.after.end.min(shown.end));
+        // Of a deletion, the reader sees only that its two neighbours have met.
+        if start < end || (change.after.is_empty() && start == end) {
+            lines.extend(old[done..change.before.start].iter().chain(&new[start..end]));
+            done = change.before.end;
+        }
+    }
+    lines.extend(&old[done..]);
+    lines.concat().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_is_shown_is_learnt() {
+        let learnt = |shown| learn(b"a\nb\nc\nd\ne\n", &"A1\nA2\nb\nc\ne\nf\n".into(), shown);
+        assert_eq!(learnt(0..6), "A1\nA2\nb\nc\ne\nf\n");
+        assert_eq!(learnt(2..3), "a\nb\nc\nd\ne\n");
+        assert_eq!(learnt(1..3), "A2\nb\nc\nd\ne\n");
+        assert_eq!(learnt(3..5), "a\nb\nc\ne\n");
+    }
+
+    #[test]
+    fn a_line_is_followed_through_changes() {
+        let changes = diff_lines(b"a\nb\nc\nd\ne\n", b"b\nX\ne\n");
+        assert_eq!([0, 1, 2, 3, 4].map(|line| follow(line, &changes)), [0, 0, 1, 1, 2]);
+    }
+}

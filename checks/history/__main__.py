@@ -12,7 +12,8 @@ from .model import History
 from .outside import with_outside_faults
 from .record import load
 from .report import report
-from .runs import Plan, clients_only, with_faults
+from .runs import Plan, Shape, clients_only, with_faults
+from .upgrade import with_upgrade
 
 
 def parser() -> argparse.ArgumentParser:
@@ -33,15 +34,19 @@ def parser() -> argparse.ArgumentParser:
 
     top = argparse.ArgumentParser(prog="python3 -m checks.history", description=__doc__)
     modes = top.add_subparsers(dest="mode", required=True)
-    add = modes.add_parser(
-        "run", parents=[common], help="start a cluster here, harm it, and check"
-    ).add_argument
+    local = argparse.ArgumentParser(add_help=False, parents=[common])
+    add = local.add_argument
     add("--placement", choices=("global", "regional"), default="global")
     add("--nodes", type=int, choices=(3, 6, 9, 18), help="by default 3, or 9 with regional placement")
     add("--readers", type=int, default=0, help="more nodes in one region; past 32 there, they are followers")
     add("--round-trips", default="0", metavar="MS,MS,MS", help="delays between the regions")
     add("--faults", nargs="+", choices=KINDS, default=list(KINDS), metavar="KIND", help=", ".join(KINDS))
     add("--bench", type=int, default=0, metavar="RATE", help="run `ogv bench` at this rate as well")
+    modes.add_parser("run", parents=[local], help="start a cluster here, harm it, and check")
+    add = modes.add_parser(
+        "upgrade", parents=[local], help="the same, beginning with an older build"
+    ).add_argument
+    add("old", type=Path, help="the older binary, which also runs some of the clients to the end")
     add = modes.add_parser("clients", parents=[common], help="use a running cluster, and check").add_argument
     add("--url", required=True, help="its nodes' URLs, comma-separated")
     add("--ca", required=True, type=Path, help="its ca.pem")
@@ -75,9 +80,13 @@ def main() -> int:
         args.people,
         args.patience,
     )
-    if args.mode == "run":
+    if args.mode in ("run", "upgrade"):
         nodes = args.nodes or (9 if args.placement == "regional" else 3)
-        with_faults(plan, nodes, args.placement, args.round_trips, args.readers, args.faults, args.bench)
+        shape = Shape(nodes, args.placement, args.round_trips, args.readers)
+        if args.mode == "run":
+            with_faults(plan, shape, args.faults, args.bench)
+        else:
+            with_upgrade(plan, str(args.old.resolve()), shape, args.faults, args.bench)
     else:
         try:
             clients_only(plan, args.url.split(","), args.ca.resolve(), args.key.resolve())

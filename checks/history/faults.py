@@ -5,6 +5,7 @@ import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from .cluster import Cluster
 from .layouts import Layouts
@@ -15,6 +16,8 @@ CUT_TAKES_S = 0.5
 """How long a cut is given to reach every node, before writes are held to it."""
 STAND_IN_TAKES_S = 3
 """A copy that dies within about a second of a cut is outside the promise."""
+GIVING_UP_TAKES_S = 6
+"""A node leaves a group out of `latest` after 5 s of silence."""
 
 
 class Faults:
@@ -39,12 +42,23 @@ class Faults:
         recorder.add("calm", start=recorder.now(), rebuilds=self._rebuilds(cluster.status()))
 
     def inject(self, kind: str, hold_s: float) -> None:
+        began = self.cluster.recorder.now()
+        self._hold(kind, began, KINDS[kind](self), hold_s)
+
+    def upgrade(self, name: str, program: str) -> None:
+        """Stops a node as its operator would, and starts another build on its disk."""
+        began = self.cluster.recorder.now()
+        self.cluster.kill([name], signal.SIGTERM)
+        self._hold("upgrade", began, self._without([name]), 0, program)
+
+    def _hold(self, kind: str, began: float, fault: Json, hold_s: float, program: str = "") -> None:
+        """Then undoes the fault, and waits until every node is ready."""
         cluster, recorder = self.cluster, self.cluster.recorder
-        began = recorder.now()
-        fault = KINDS[kind](self)
         start = recorder.now()
         with ThreadPoolExecutor(1) as pool:
-            restart = pool.submit(cluster.restart).result if fault.get("starts_at_once") else cluster.restart
+            restart: Callable[[], None] = partial(cluster.restart, program)
+            if fault.get("starts_at_once"):
+                restart = pool.submit(restart).result
             time.sleep(hold_s)
             if "serving" in fault:
                 self.probe.require(**fault["serving"])
@@ -104,6 +118,13 @@ class Faults:
         urls, writes = self._urls(names), self.cluster.placement == "regional"
         serving = {"urls": urls, "reads": True, "writes": writes}
         return {"nodes": names, "no_majority": [] if writes else urls, "serving": serving}
+
+    def long_cut(self) -> Json:
+        """Lasts until the two sides have given each other up, so that their answers must say what they lack."""
+        fault = self.cut()
+        time.sleep(GIVING_UP_TAKES_S)
+        self.probe.ask_for_latest(self._urls(self.names))
+        return fault
 
     def kill_then_cut(self) -> Json:
         """With regional placement, the node may hold a copy, for which another then stands in."""
@@ -214,6 +235,7 @@ class Faults:
 
 KINDS: dict[str, Callable[[Faults], Json]] = {
     "cut": Faults.cut,
+    "long-cut": Faults.long_cut,
     "kill": Faults.kill,
     "pause": Faults.pause,
     "wipe": Faults.wipe,

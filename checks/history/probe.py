@@ -33,6 +33,12 @@ class Probe:
         recorder.add("probe", start=start, node=node[0], reads=reads, writes=writes, refusal=refusal)
         self.api.close()
 
+    def ask_for_latest(self, urls: list[str]) -> None:
+        """Gives each node longer to answer than the other clients do."""
+        for url in urls:
+            self.api.call(url, "latest", {}, timeout=PATIENCE_S)
+        self.api.close()
+
     def _create(self, node: list[str], token: str | None) -> str:
         mark, root = next(self._marks), self.project.root
         wish, effects = creation(mark, {f"{root}/scratch/{mark}": 1})

@@ -13,6 +13,7 @@
 | `fault`    | A fault, from when it had taken hold until just before it was undone |
 | `recovery` | From just before a fault until every node was ready again |
 | `calm`     | A time with every node ready and no fault |
+| `bench`    | What the benchmark counted, if it ran beside the clients |
 | `trouble`  | Something that should have happened and did not, such as a node becoming ready |
 | `final`    | The token at which the last reads are made, and the nodes |
 | `pack`     | One pack of the bundle that was exported at the end |

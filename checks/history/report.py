@@ -73,8 +73,12 @@ def coverage(history: History) -> Json:
         "kinds": dict(Counter(item["kind"] for item in history.logged)),
         "fates": dict(Counter(f["fate"] for e in history.final_calls("file") for f in e["answer"]["fates"])),
         "file reads": len(history.readings),
+        "incomplete answers": sum(not event["answer"]["complete"] for event in history.calls("latest")),
         "digests": len(history.calls("digest")),
         "unconfirmed writes": dict(Counter(error["code"] for error in refusals)),
+        "landed by the benchmark": sum(
+            it["counts"].get("landed", 0) for it in history.events("bench") if it["counts"]
+        ),
         "highest toll": max((node["toll_seconds"] for node in nodes), default=0),
         "audits": max((node["audits_total"] for node in nodes), default=0),
         "followers fed": len({node["name"] for node in nodes if node["relayed_slices_total"]}),

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from .access import GaveUp, Target, ogv_environment
+from .access import GaveUp, Shell, Target, ogv_environment
 from .cluster import Cluster
 from .ending import Ending
 from .faults import Faults
@@ -32,16 +32,22 @@ class Plan:
         return Load(target, self.seed, self.seconds, self.agents, self.people, self.patience)
 
 
+@dataclass(frozen=True)
+class Shape:
+    nodes: int = 3
+    placement: str = "global"
+    round_trips: str = "0"
+    readers: int = 0
+
+
 @contextlib.contextmanager
-def local_cluster(
-    plan: Plan, nodes: int, placement: str, round_trips: str, readers: int = 0
-) -> Iterator[tuple[Cluster, Target]]:
+def local_cluster(plan: Plan, shape: Shape) -> Iterator[tuple[Cluster, Target]]:
     with contextlib.closing(Recorder(plan.record)) as recorder:
         cluster = Cluster(plan.ogv, plan.scratch, recorder, plan.patience)
         try:
-            cluster.create(nodes, placement, round_trips)
-            if readers:
-                cluster.add_readers(readers)
+            cluster.create(shape.nodes, shape.placement, shape.round_trips)
+            if shape.readers:
+                cluster.add_readers(shape.readers)
             ca = cluster.directory / "ca.pem"
             target = Target(cluster.urls(), ca, cluster.key, plan.ogv, plan.scratch, recorder)
             cluster.on_urls = lambda urls: setattr(target, "urls", urls)
@@ -54,26 +60,31 @@ def local_cluster(
 
 @contextlib.contextmanager
 def extra_load(target: Target, rate: int, seconds: float) -> Iterator[None]:
-    """`ogv bench` beside the clients. Its verdict on speed means nothing under faults, so it is stopped."""
+    """`ogv bench` beside the clients. Its speed means nothing under faults, but its wrong answers count."""
+    if not rate:
+        yield
+        return
+    shell, report = Shell(target, "bench", target.key), target.scratch / "bench.jsonl"
     command = [target.ogv, "bench", "--url", ",".join(target.urls), "--files", "2000", "--rate", str(rate)]
     environment = ogv_environment(target.scratch)
     with (target.scratch / "bench.log").open("w") as log:
         subprocess.run([*command, "--setup-only"], check=True, env=environment, stdout=log, stderr=log)
-        command += ["--seconds", str(int(seconds))]
+        command += ["--seconds", str(int(seconds)), "--no-digests", "--report", str(report)]
         with subprocess.Popen(command, env=environment, stdout=log, stderr=log) as bench:
             try:
                 yield
             finally:
                 bench.kill()
+    figures = shell.unrecorded("bench", "--merge", str(report))["answer"]
+    target.recorder.add("bench", **{name: figures.get(name) for name in ("counts", "error_examples")})
+    if figures.get("wrong") != 0:
+        target.recorder.add("trouble", what=f"the benchmark says {figures.get('wrong_examples', figures)}")
 
 
-def with_faults(
-    plan: Plan, nodes: int, placement: str, round_trips: str, readers: int, kinds: list[str], bench: int
-) -> None:
-    with local_cluster(plan, nodes, placement, round_trips, readers) as (cluster, target):
+def with_faults(plan: Plan, shape: Shape, kinds: list[str], bench: int) -> None:
+    with local_cluster(plan, shape) as (cluster, target):
         load = plan.load(target)
-        beside = extra_load(target, bench, plan.seconds) if bench else contextlib.nullcontext()
-        with beside, surveying(target), load.running():
+        with extra_load(target, bench, plan.seconds), surveying(target), load.running():
             Faults(cluster, load.probe, plan.seed).run(plan.seconds, kinds)
         Ending(load).record()
 

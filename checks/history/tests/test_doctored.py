@@ -9,7 +9,7 @@ from ..ending import Ending
 from ..model import History
 from ..record import load
 from ..report import CHECKS, violations
-from ..runs import local_cluster
+from ..runs import Shape, local_cluster
 from ..survey import survey
 
 LIES = []
@@ -19,7 +19,7 @@ LIES = []
 def sound(plan):
     """Clients take turns, so that the record has one of everything whatever the timing."""
     plan = plan(seconds=1, agents=2)
-    with local_cluster(plan, 3, "global", "0") as (_, target):
+    with local_cluster(plan, Shape()) as (_, target):
         clients = plan.load(target)
         (ada, bob), (person,), project = clients.agents, clients.people, clients.project
         for agent in (ada, bob):

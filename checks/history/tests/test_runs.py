@@ -5,12 +5,12 @@ from ..faults import KINDS, Faults
 from ..model import History
 from ..record import load
 from ..report import coverage, report, violations
-from ..runs import clients_only, local_cluster
+from ..runs import Shape, clients_only, local_cluster
 
 
 def test_the_promises_hold_through_every_kind_of_fault(plan):
     plan = plan(seconds=30, agents=6)
-    with local_cluster(plan, 3, "global", "0") as (cluster, target):
+    with local_cluster(plan, Shape()) as (cluster, target):
         clients = plan.load(target)
         faults = Faults(cluster, clients.probe, plan.seed)
         with clients.running():
@@ -21,11 +21,12 @@ def test_the_promises_hold_through_every_kind_of_fault(plan):
     assert report(history)
     assert coverage(history)["faults"].keys() == KINDS.keys()
     assert coverage(history)["operations"] > 0
+    assert coverage(history)["incomplete answers"] > 0
 
 
 def test_clients_alone_check_a_cluster_that_someone_else_runs(plan):
     theirs, ours = plan(), plan(seconds=1, agents=3)
-    with local_cluster(theirs, 3, "global", "0") as (_, target):
+    with local_cluster(theirs, Shape()) as (_, target):
         clients_only(ours, target.urls, target.ca, target.key)
     assert report(History(load(ours.record)))
 
@@ -33,7 +34,7 @@ def test_clients_alone_check_a_cluster_that_someone_else_runs(plan):
 def test_a_real_loss_is_caught(plan):
     """Rolls back every disk at once, which no cluster can survive."""
     plan = plan(seconds=1, agents=1)
-    with local_cluster(plan, 3, "global", "0") as (cluster, target):
+    with local_cluster(plan, Shape()) as (cluster, target):
         clients, names = plan.load(target), list(cluster.nodes)
         for name in names:
             cluster.copy_disk(name)

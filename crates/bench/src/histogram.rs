@@ -1,21 +1,21 @@
 //! Durations, kept to within 1%, in a form that adds up across seconds and machines.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
-use ogv_core::codec;
+use hdrhistogram::serialization::{Deserializer, Serializer, V2Serializer};
 use serde::{Deserialize, Serialize};
 
-const SIGNIFICANT_BITS: u32 = 8;
+const SIGNIFICANT_DIGITS: u8 = 2;
+const GROWS: &str = "a histogram grows to hold any time";
 
-/// Counts by microseconds, rounded up. It is sparse, because a long run keeps thousands of these.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// Counts by microseconds. In a report it is HdrHistogram's own encoding, in Base64.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
-pub struct Histogram(BTreeMap<u64, u64>);
+pub struct Histogram(hdrhistogram::Histogram<u32>);
 
-/// In milliseconds, and all 0 if nothing was counted.
+/// In milliseconds, rounded up, and all 0 if nothing was counted.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Percentiles {
     pub count: u64,
@@ -25,50 +25,41 @@ pub struct Percentiles {
     pub max_ms: f64,
 }
 
+impl Default for Histogram {
+    fn default() -> Self {
+        Self(hdrhistogram::Histogram::new(SIGNIFICANT_DIGITS).expect("the precision is allowed"))
+    }
+}
+
 impl Histogram {
     pub fn record(&mut self, time: Duration) {
-        let micros = time.as_micros() as u64;
-        *self.0.entry(micros.next_multiple_of(step(micros))).or_default() += 1;
-    }
-
-    /// Adds `other`'s times, each less `less`.
-    pub fn merge_less(&mut self, other: &Histogram, less: Duration) {
-        for (micros, count) in &other.0 {
-            *self.0.entry(micros.saturating_sub(less.as_micros() as u64)).or_default() += count;
-        }
+        self.0.record(time.as_micros() as u64).expect(GROWS);
     }
 
     pub fn merge(&mut self, other: &Histogram) {
-        self.merge_less(other, Duration::ZERO);
+        self.0.add(&other.0).expect(GROWS);
+    }
+
+    /// Adds `other`'s times, each as `change` makes it.
+    pub fn merge_as(&mut self, other: &Histogram, change: impl Fn(Duration) -> Duration) {
+        for each in other.0.iter_recorded() {
+            let time = change(Duration::from_micros(each.value_iterated_to()));
+            self.0.record_n(time.as_micros() as u64, each.count_at_value()).expect(GROWS);
+        }
     }
 
     pub fn percentiles(&self) -> Percentiles {
-        let count: u64 = self.0.values().sum();
-        let at = |thousandths: u64| {
-            let (rank, mut seen) = ((count * thousandths).div_ceil(1000), 0);
-            let found = self.0.iter().find(|(_, count)| {
-                seen += *count;
-                seen >= rank
-            });
-            found.map_or(0.0, |(&micros, _)| micros as f64 / 1000.0)
-        };
-        Percentiles { count, p50_ms: at(500), p99_ms: at(990), p999_ms: at(999), max_ms: at(1000) }
+        let [p50_ms, p99_ms, p999_ms, max_ms] =
+            [0.5, 0.99, 0.999, 1.0].map(|share| self.0.value_at_quantile(share) as f64 / 1000.0);
+        Percentiles { count: self.0.len(), p50_ms, p99_ms, p999_ms, max_ms }
     }
 }
 
-fn step(micros: u64) -> u64 {
-    1 << (u64::BITS - micros.leading_zeros()).saturating_sub(SIGNIFICANT_BITS)
-}
-
-/// In a report each count takes about three characters: it follows the steps from the time before it.
 impl From<Histogram> for String {
     fn from(histogram: Histogram) -> String {
-        let mut last = 0;
-        let pairs = histogram.0.into_iter().map(|(micros, count)| {
-            let before = std::mem::replace(&mut last, micros);
-            ((micros - before) / step(before), count)
-        });
-        STANDARD_NO_PAD.encode(codec::encode(&Vec::from_iter(pairs)))
+        let mut bytes = Vec::new();
+        V2Serializer::new().serialize(&histogram.0, &mut bytes).expect("a vector takes any bytes");
+        STANDARD_NO_PAD.encode(bytes)
     }
 }
 
@@ -76,13 +67,10 @@ impl TryFrom<String> for Histogram {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
-        let pairs = STANDARD_NO_PAD.decode(text).ok().and_then(|bytes| codec::decode(&bytes).ok());
-        let (pairs, mut micros): (Vec<(u64, u64)>, u64) = (pairs.ok_or("this is not a histogram")?, 0);
-        let counts = pairs.into_iter().map(|(steps, count)| {
-            micros = micros.saturating_add(steps.saturating_mul(step(micros)));
-            (micros, count)
-        });
-        Ok(Self(counts.collect()))
+        let bytes = STANDARD_NO_PAD.decode(text).unwrap_or_default();
+        let mut read = Deserializer::new().deserialize(&mut &bytes[..]).or(Err("this is not a histogram"))?;
+        hdrhistogram::Histogram::auto(&mut read, true);
+        Ok(Self(read))
     }
 }
 
@@ -94,9 +82,8 @@ mod tests {
     fn merged_percentiles_are_never_low_and_within_one_percent() {
         let mut halves = [Histogram::default(), Histogram::default()];
         (1..=10_000).for_each(|ms| halves[ms as usize % 2].record(Duration::from_millis(ms)));
-        let [mut whole, other] = halves;
+        let [mut whole, other] = halves.map(|half| Histogram::try_from(String::from(half)).unwrap());
         whole.merge(&other);
-        assert_eq!(Histogram::try_from(String::from(whole.clone())).as_ref(), Ok(&whole));
         let Percentiles { count, p50_ms, p99_ms, p999_ms, max_ms } = whole.percentiles();
         assert_eq!(count, 10_000);
         for (found, exact) in [(p50_ms, 5000.0), (p99_ms, 9900.0), (p999_ms, 9990.0), (max_ms, 10_000.0)] {

@@ -9,7 +9,7 @@ use crate::histogram::Histogram;
 use crate::load::{Load, Share};
 use crate::meter::Usage;
 
-pub const RECORD_FORMAT: u32 = 3;
+pub const RECORD_FORMAT: u32 = 4;
 /// Different messages kept in one slice, of each kind.
 const MESSAGES: usize = 8;
 

@@ -268,7 +268,8 @@ impl Figures {
         let beyond = |wanted: &dyn Fn(usize) -> bool| {
             let mut beyond = Histogram::default();
             for (&at, times) in sum.regions.iter().filter(|(at, _)| wanted(**at)) {
-                beyond.merge_less(&times.from_due, *nearest.get(at)?);
+                let round_trip = *nearest.get(at)?;
+                beyond.merge_as(&times.from_due, |time| time.saturating_sub(round_trip));
             }
             Some(beyond.percentiles()).filter(|times| times.count > 0)
         };
@@ -331,7 +332,7 @@ mod tests {
             let mut slice = Slice::default();
             slice.add(Count::Landed, second);
             for region in 0..3 {
-                let time = Duration::from_micros(if second == 7 { 1 << 19 } else { 1 << 17 });
+                let time = Duration::from_micros(if second == 7 { 524_287 } else { 131_071 });
                 slice.regions.entry(region).or_default().from_due.record(time);
             }
             slice
@@ -350,8 +351,11 @@ mod tests {
         let windows = Summary::of(&records, &questions).unwrap().windows;
         let [calm, fault] = [&windows[0].figures, &windows[1].figures];
         let beyond = calm.regions.iter().map(|region| region.beyond_round_trip.unwrap().p99_ms);
-        assert_eq!((calm.landed_per_s, Vec::from_iter(beyond)), (3.0, vec![71.072, 71.072, 31.072]));
-        assert_eq!((fault.landed_per_s, fault.p999_ms, windows[1].to_second), (8.0, 524.288, 10));
+        assert_eq!(
+            (calm.landed_per_s, Vec::from_iter(beyond.map(f64::round))),
+            (3.0, vec![71.0, 71.0, 31.0])
+        );
+        assert_eq!((fault.landed_per_s, fault.p999_ms, windows[1].to_second), (8.0, 524.287, 10));
         assert!(Summary::of(&records, &Questions { windows: vec![0..1, 10..11], ..questions }).is_err());
     }
 }

@@ -20,7 +20,7 @@ use futures::future::BoxFuture;
 use ogv_core::{Layout, NodeId, Result};
 use ogv_disk::Disk;
 pub use restore::Restorer;
-pub use store::Store;
+pub use store::{Currency, Store};
 
 /// Carries a message to another node's [`Store::handle`], and its answer back. Calls may be lost, delayed
 /// for ever or handled out of order. Dropping the future cancels the call.
@@ -34,6 +34,9 @@ pub trait Peers: Send + Sync {
 
     /// Makes later calls go by a new connection, as the address may lead to another process by now.
     fn reconnect(&self, _to: NodeId) {}
+
+    /// Another node's layout has this version, which is not this store's.
+    fn layout_differs(&self, _node: NodeId, _version: u64) {}
 }
 
 pub struct Config {

@@ -11,10 +11,35 @@ const PROTOCOL: u8 = 1;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// Answered with a [`Report`], once the pushed records are synced.
-    Tell { group: u16, report: Report, push: Option<Push> },
+    /// What a node of the first release sends in place of `Tell`. Answered with the bare [`Report`].
+    TellV1(Telling),
     /// Answered with records from `first` on. They are the same whoever sends them, so nobody is fenced.
     Fetch { stream: StreamId, first: u64, max_bytes: u32 },
+    /// With the version of the sender's layout. Answered with an [`Answer`], once the pushed records are synced.
+    Tell(Telling, u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Telling {
+    pub group: u16,
+    pub report: Report,
+    pub push: Option<Push>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Answer {
+    pub report: Report,
+    pub word: Word,
+    pub layout_version: u64,
+}
+
+/// Whether a seat's claims of saved packs take in all that was acknowledged with its vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Word {
+    None,
+    /// They do since it started, but it may have lost what came before.
+    Recovering,
+    Ready,
 }
 
 /// New records of the sender's own stream, which it has synced.

@@ -74,10 +74,6 @@ impl Stream {
         !self.is_catching_up || self.queue_bytes < LIVE_BYTES
     }
 
-    pub fn disk_is_failing(&self) -> bool {
-        self.write_again_at.is_some()
-    }
-
     /// Forgets the packs from `at` on, unless one is known to be saved or a write is under way.
     pub fn rewind_unsaved(&mut self, at: Mark) -> bool {
         let rewinds = (self.saved..self.end.packs).contains(&at.packs) && self.queue.is_empty();

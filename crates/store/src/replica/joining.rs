@@ -92,6 +92,7 @@ impl Replica {
         {
             self.note_change(id);
             self.reincarnate();
+            self.settle(id, 0);
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use ogv_core::{NodeId, Position, StreamId};
 
 use super::Call;
+use super::vouching::Witness;
 use crate::message::Report;
 use crate::record::Record;
 
@@ -21,12 +22,14 @@ pub struct Link {
     pub holder: usize,
     pub seated: bool,
     pub session: Session,
+    pub witness: Witness,
     /// About the least round trip of late: it falls at once, and rises slowly.
     pub distance: Duration,
     /// Own records that wait to be pushed together, at `push_at`.
     pub gathered: Vec<Record>,
     pub push_at: Duration,
     pub pushed_at: Duration,
+    pub called_at: Duration,
     answered_at: Duration,
     failed: bool,
     report_at: Duration,
@@ -64,10 +67,12 @@ impl Link {
             holder,
             seated,
             session: Session::default(),
+            witness: Witness::default(),
             distance: Duration::MAX,
             gathered: Vec::new(),
             push_at: now,
             pushed_at: now,
+            called_at: now,
             answered_at: now,
             failed: false,
             report_at: now,
@@ -98,11 +103,20 @@ impl Link {
 
     pub fn end_session(&mut self) {
         self.session = Session::default();
+        // What it held then may be gone, and would never come.
+        self.witness.forget_awaited();
         self.report_now();
     }
 
     pub fn report_now(&mut self) {
         self.report_at = Duration::ZERO;
+    }
+
+    /// Says whether that is sooner than it was due.
+    pub fn report_by(&mut self, time: Duration) -> bool {
+        let is_sooner = time < self.report_at;
+        self.report_at = self.report_at.min(time);
+        is_sooner
     }
 
     pub fn report_is_due(&self, now: Duration) -> bool {
@@ -135,7 +149,7 @@ impl Link {
         if bytes > 0 && !(keeping_up && self.is_reachable(now)) {
             return None;
         }
-        self.report_at = now + REPORT_PERIOD;
+        (self.called_at, self.report_at) = (now, now + REPORT_PERIOD);
         self.calls_in_flight += 1;
         self.bytes_in_flight += bytes;
         Some(Call { to: self.node, sent_at: now, bytes })

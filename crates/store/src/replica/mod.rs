@@ -9,6 +9,7 @@ mod joining;
 mod link;
 #[cfg(test)]
 mod tests;
+mod vouching;
 mod writing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +23,7 @@ use writing::Own;
 
 use crate::Tuning;
 use crate::catalog::Kept;
-use crate::message::{Claim, Incarnation, Push, Report};
+use crate::message::{Claim, Incarnation, Push, Report, Word};
 use crate::record::{Mark, Record, total_bytes};
 
 /// How often [`Input::Tick`] is due.
@@ -33,6 +34,8 @@ pub type Ticket = u64;
 
 pub enum Input {
     Tick,
+    /// Someone waits for [`Replica::as_of`] to pass this moment. Calls to one seat stay this far apart.
+    Hurry(Duration),
     /// The next pack of this node's own stream.
     Sealed(Record),
     /// A holder of the group called.
@@ -46,6 +49,7 @@ pub enum Input {
     Answered {
         call: Call,
         report: Option<Report>,
+        word: Word,
     },
     /// An [`Output::Fetch`] ended, with no records if it failed.
     Fetched {
@@ -74,6 +78,7 @@ pub enum Output {
     Reply {
         ticket: Ticket,
         report: Report,
+        word: Word,
     },
     Fetch {
         from: NodeId,
@@ -94,6 +99,8 @@ pub enum Output {
     },
     /// The stream is saved, and held here, up to this.
     Saved(Position),
+    /// [`Replica::as_of`] may have moved.
+    Witnessed,
 }
 
 #[derive(Clone, Copy)]
@@ -119,6 +126,11 @@ pub struct Replica {
     clock: u64,
     /// Streams with something left to fetch or write.
     busy: BTreeSet<StreamId>,
+    /// Streams with saved packs that are not in the frontier yet.
+    unannounced: BTreeSet<StreamId>,
+    /// Other writers' streams, with packs here that are not known to be saved.
+    undecided: BTreeSet<StreamId>,
+    as_of: Option<Duration>,
     own: Own,
     tuning: Tuning,
     now: Duration,
@@ -152,6 +164,9 @@ impl Replica {
             changes: BTreeMap::new(),
             clock: 0,
             busy: BTreeSet::new(),
+            unannounced: BTreeSet::new(),
+            undecided: BTreeSet::new(),
+            as_of: None,
             own: Own::new(stream),
             tuning,
             now,
@@ -186,14 +201,16 @@ impl Replica {
                 self.busy.clone().into_iter().for_each(|stream| self.work_on(stream));
                 (0..self.links.len()).for_each(|link| self.push_if_due(link));
             }
+            Input::Hurry(spacing) => self.hurry(spacing),
             Input::Sealed(record) => self.sealed(record),
             Input::Told { from, ticket, report, push } => self.told(from, ticket, &report, push),
-            Input::Answered { call, report } => self.answered(call, report),
+            Input::Answered { call, report, word } => self.answered(call, report, word),
             Input::Fetched { stream, first, records } => self.fetched(stream, first, records),
             Input::Written { stream, synced } => self.written(stream, synced),
             Input::Damaged { stream, at } => self.damaged(stream, at),
         }
         self.review_standing();
+        self.review_witnesses();
         for link in 0..self.links.len() {
             if self.links[link].report_is_due(self.now) {
                 self.tell(link, None);
@@ -238,7 +255,7 @@ impl Replica {
         }
     }
 
-    fn answered(&mut self, call: Call, report: Option<Report>) {
+    fn answered(&mut self, call: Call, report: Option<Report>, word: Word) {
         let link = self.link_to(call.to).expect("links are never removed");
         self.links[link].call_ended(call, report.is_some(), self.now);
         if let Some(report) = report {
@@ -247,19 +264,21 @@ impl Replica {
                 self.outputs.push(Output::Reconnect(call.to));
             }
             self.merge_incarnations(&report.incarnations);
-            self.hear(link, &report, true);
+            if self.hear(link, &report, true) {
+                self.witnessed(link, call.sent_at, word);
+            }
         }
     }
 
-    /// Believes a report only if it went from the sender's current incarnation to ours.
-    fn hear(&mut self, link: usize, report: &Report, is_answer: bool) {
+    /// Believes a report only if it went from the sender's current incarnation to ours. Says whether it did.
+    fn hear(&mut self, link: usize, report: &Report, is_answer: bool) -> bool {
         let current = |holder: usize| report.incarnations.get(holder) == Some(&self.incarnations[holder]);
         if self.is_fenced() || !current(self.me) || !current(self.links[link].holder) {
-            return;
+            return false;
         }
         if !self.links[link].session.confirmed {
             if !is_answer {
-                return;
+                return false;
             }
             self.links[link].session.confirmed = true;
             self.links[link].report_now();
@@ -274,6 +293,7 @@ impl Replica {
         if began_voting {
             self.settle_all();
         }
+        true
     }
 
     fn report(&self, link: usize) -> Report {
@@ -306,7 +326,7 @@ impl Replica {
     }
 
     fn reply(&mut self, link: usize, ticket: Ticket) {
-        self.outputs.push(Output::Reply { ticket, report: self.report(link) });
+        self.outputs.push(Output::Reply { ticket, report: self.report(link), word: self.word() });
     }
 
     fn report_to_all_now(&mut self) {
@@ -349,6 +369,10 @@ impl Replica {
             stream.announced = readable;
             self.outputs.push(Output::Saved(Position { stream: id, number: readable }));
         }
+        let note =
+            |set: &mut BTreeSet<StreamId>, is_in| _ = if is_in { set.insert(id) } else { set.remove(&id) };
+        note(&mut self.unannounced, stream.announced < stream.saved);
+        note(&mut self.undecided, id != self.own.stream && stream.saved < stream.end.packs);
         if grew {
             self.note_change(id);
             if id == self.own.stream {

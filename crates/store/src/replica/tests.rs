@@ -31,7 +31,7 @@ fn ready() -> Replica {
     let mut replica = Replica::new(Duration::ZERO, start);
     for output in replica.step(TICK, Input::Tick) {
         if let Output::Tell { call, .. } = output {
-            replica.step(TICK, Input::Answered { call, report: Some(report(CURRENT, 0)) });
+            replica.step(TICK, Input::Answered { call, report: Some(report(CURRENT, 0)), word: Word::Ready });
         }
     }
     assert_eq!(replica.health(), ogv_core::api::Health::Ready);

@@ -41,9 +41,6 @@ impl Replica {
             );
         }
         let stream = self.streams.get(&self.own.stream);
-        if stream.is_some_and(|stream| stream.disk_is_failing()) {
-            fail!(Unavailable, "this node cannot write to its disk; try another node");
-        }
         let answering = 1 + self.links.iter().filter(|link| link.seated && link.is_reachable(now)).count();
         if answering < self.majority || self.own.unsaved.front().is_some_and(|(_, at)| *at + STALL <= now) {
             fail!(
@@ -118,7 +115,7 @@ impl Replica {
     }
 
     /// How long to leave between two pushes to a holder: no time, unless a majority is clearly nearer.
-    fn gathering(&self, link: usize) -> Duration {
+    pub(super) fn gathering(&self, link: usize) -> Duration {
         let to = &self.links[link];
         let is_nearer = |it: &&Link| {
             it.session.voting && it.is_reachable(self.now) && it.distance < to.distance - to.distance / 4

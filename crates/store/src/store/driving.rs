@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ogv_core::{NodeId, Position, Result, StreamId, fail};
+use ogv_core::{Code, NodeId, Position, Result, StreamId, fail};
 use tokio::time::{sleep_until, timeout};
 
 use super::{Store, Trouble, count};
 use crate::log::{INLINE_BYTES, by_size};
-use crate::message::{self, Message};
+use crate::message::{self, Answer, Message, Report, Telling, Word};
 use crate::record::{Record, total_bytes};
 use crate::replica::{Input, Output};
 
@@ -27,7 +27,9 @@ impl Store {
         let replica = state.replicas.get_mut(&group).expect("replicas are never removed");
         let mut outputs = replica.step(self.started.elapsed(), input);
         let (mut grew, mut own_grew) = (false, false);
-        for output in outputs.extract_if(.., |it| matches!(it, Output::Saved(_) | Output::Reply { .. })) {
+        let is_quick =
+            |it: &mut Output| matches!(it, Output::Saved(_) | Output::Reply { .. } | Output::Witnessed);
+        for output in outputs.extract_if(.., is_quick) {
             match output {
                 Output::Saved(position) => {
                     state.frontier.add(position);
@@ -36,10 +38,10 @@ impl Store {
                     reached.flat_map(|(_, waiters)| waiters).for_each(|waiter| _ = waiter.send(()));
                     (grew, own_grew) = (true, own_grew || position.stream == self.stream);
                 }
-                Output::Reply { ticket, report } => {
-                    _ = state.tickets.remove(&ticket).map(|it| it.send(report))
+                Output::Reply { ticket, report, word } => {
+                    _ = state.tickets.remove(&ticket).map(|it| it.send((report, word)))
                 }
-                _ => {}
+                _ => grew = true,
             }
         }
         drop(state);
@@ -57,10 +59,8 @@ impl Store {
     async fn perform(self: Arc<Self>, group: u16, output: Output) {
         match output {
             Output::Tell { call, report, push } => {
-                let answer =
-                    self.peers.call(call.to, message::encode(&Message::Tell { group, report, push }));
-                let report = within(TELL_TIMEOUT, call.to, answer).await.and_then(|it| message::decode(&it));
-                self.step(group, Input::Answered { call, report: report.ok() });
+                let (report, word) = self.tell(call.to, Telling { group, report, push }).await.ok().unzip();
+                self.step(group, Input::Answered { call, report, word: word.unwrap_or(Word::None) });
             }
             Output::Fetch { from, stream, first, bulk } => {
                 let records = self.fetch(from, Position { stream, number: first }, bulk, FETCH_TIMEOUT).await;
@@ -98,8 +98,28 @@ impl Store {
                 self.step(group, Input::Tick);
             }
             Output::Reconnect(to) => self.peers.reconnect(to),
-            Output::Saved(_) | Output::Reply { .. } => unreachable!("done within the step"),
+            Output::Saved(_) | Output::Reply { .. } | Output::Witnessed => {
+                unreachable!("done within the step")
+            }
         }
+    }
+
+    async fn tell(&self, to: NodeId, telling: Telling) -> Result<(Report, Word)> {
+        let call = |message| within(TELL_TIMEOUT, to, self.peers.call(to, message::encode(&message)));
+        if !self.state.lock().released.contains(&to) {
+            match call(Message::Tell(telling.clone(), self.layout_version())).await {
+                // A node of the first release cannot read it. Once upgraded, it calls in the new way itself.
+                Err(error) if error.code == Code::Malformed => _ = self.state.lock().released.insert(to),
+                answer => {
+                    let Answer { report, word, layout_version } = message::decode(&answer?)?;
+                    return Ok((
+                        report,
+                        if self.compare_layouts(to, layout_version) { word } else { Word::None },
+                    ));
+                }
+            }
+        }
+        Ok((message::decode(&call(Message::TellV1(telling)).await?)?, Word::None))
     }
 
     /// Sound records from `first` on: at least one.

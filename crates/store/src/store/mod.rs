@@ -4,7 +4,7 @@ mod driving;
 mod reading;
 mod upkeep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -21,7 +21,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::catalog::{Catalog, Kept};
 use crate::log::{Log, by_size};
-use crate::message::{self, Message, Report};
+use crate::message::{self, Answer, Message, Report, Telling, Word};
 use crate::packing::{Packer, Unpacker};
 use crate::recent::Recent;
 use crate::record::total_bytes;
@@ -66,9 +66,21 @@ struct State {
     replicas: BTreeMap<u16, Replica>,
     frontier: Cut,
     awaited: BTreeMap<Position, Vec<oneshot::Sender<()>>>,
-    tickets: BTreeMap<Ticket, oneshot::Sender<Report>>,
+    tickets: BTreeMap<Ticket, oneshot::Sender<(Report, Word)>>,
     last_ticket: Ticket,
     alarms: BTreeMap<Trouble, String>,
+    /// The peers that run the first release.
+    released: BTreeSet<NodeId>,
+}
+
+/// How current a store is with one group that it holds.
+#[derive(Clone, Copy, Debug)]
+pub struct Currency {
+    pub group: u16,
+    /// Whether it has copied what its group had when it started. A copy has no need to.
+    pub is_started: bool,
+    /// The frontier holds all that the group had acknowledged before this moment.
+    pub as_of: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -143,6 +155,7 @@ impl Store {
             tickets: BTreeMap::new(),
             last_ticket: 0,
             alarms: BTreeMap::new(),
+            released: BTreeSet::new(),
         };
         let store = Arc::new_cyclic(|this| Store {
             this: this.clone(),
@@ -173,28 +186,44 @@ impl Store {
                 let records = self.records_for_peer(stream, first, max_bytes as usize).await?;
                 Ok(by_size(total_bytes(&records), move || message::encode(&records)).await)
             }
-            Message::Tell { group, report, push } => {
-                push.iter().try_for_each(|push| message::check_records(push.stream, &push.records))?;
-                let (sender, reply) = oneshot::channel();
-                let ticket = {
-                    let mut state = self.state.lock();
-                    if !state.replicas.get(&group).is_some_and(|replica| replica.knows(from)) {
-                        fail!(
-                            Unavailable,
-                            "this node is starting, or its layout has no group {group} with you"
-                        );
-                    }
-                    let ticket = state.last_ticket + 1;
-                    state.last_ticket = ticket;
-                    state.tickets.insert(ticket, sender);
-                    ticket
-                };
-                self.step(group, Input::Told { from, ticket, report, push });
-                let report =
-                    reply.await.map_err(|_| Error::new(Code::Unavailable, "this node is stopping"))?;
-                Ok(message::encode(&report))
+            Message::TellV1(telling) => Ok(message::encode(&self.told(from, telling).await?.0)),
+            Message::Tell(telling, version) => {
+                self.state.lock().released.remove(&from);
+                self.compare_layouts(from, version);
+                let (report, word) = self.told(from, telling).await?;
+                Ok(message::encode(&Answer { report, word, layout_version: self.layout_version() }))
             }
         }
+    }
+
+    async fn told(&self, from: NodeId, Telling { group, report, push }: Telling) -> Result<(Report, Word)> {
+        push.iter().try_for_each(|push| message::check_records(push.stream, &push.records))?;
+        let (sender, reply) = oneshot::channel();
+        let ticket = {
+            let mut state = self.state.lock();
+            if !state.replicas.get(&group).is_some_and(|replica| replica.knows(from)) {
+                fail!(Unavailable, "this node is starting, or its layout has no group {group} with you");
+            }
+            let ticket = state.last_ticket + 1;
+            state.last_ticket = ticket;
+            state.tickets.insert(ticket, sender);
+            ticket
+        };
+        self.step(group, Input::Told { from, ticket, report, push });
+        reply.await.map_err(|_| Error::new(Code::Unavailable, "this node is stopping"))
+    }
+
+    fn layout_version(&self) -> u64 {
+        self.state.lock().layout.version
+    }
+
+    /// Says whether this store knows of every group that `other` does.
+    fn compare_layouts(&self, other: NodeId, version: u64) -> bool {
+        let own = self.layout_version();
+        if own != version {
+            self.peers.layout_differs(other, version);
+        }
+        own >= version
     }
 
     pub fn set_layout(&self, layout: Arc<Layout>) {
@@ -278,13 +307,22 @@ impl Store {
         let deadline = Instant::now() + PATIENCE;
         loop {
             let room = self.room.notified();
-            if self.state.lock().seat()?.1.may_seal(self.started.elapsed())? {
+            if self.may_seal()? {
                 return Ok(());
             }
             if timeout_at(deadline, room).await.is_err() {
                 fail!(Overloaded, "this node's disk or replica group is not keeping up; try another node");
             }
         }
+    }
+
+    /// Whether a new pack may be sealed now, or must wait. An error says why it could not be saved.
+    pub fn may_seal(&self) -> Result<bool> {
+        let state = self.state.lock();
+        if let Some(cause) = state.alarms.get(&Trouble::Write(self.stream)) {
+            fail!(Unavailable, "this node takes no writes, as {cause}");
+        }
+        state.seat()?.1.may_seal(self.started.elapsed())
     }
 
     /// Seals the next pack of [`Store::stream`]. Call it from one task, after [`Store::writable`].
@@ -310,9 +348,12 @@ impl Store {
             }
             state.awaited.entry(position).or_default().push(sender);
         }
-        match timeout(PATIENCE, saved).await {
-            Ok(Ok(())) => Ok(()),
-            _ => fail!(
+        if let Ok(Ok(())) = timeout(PATIENCE, saved).await {
+            return Ok(());
+        }
+        match self.state.lock().alarms.get(&Trouble::Write(position.stream)) {
+            Some(cause) => fail!(NoMajority, "the write is not confirmed, and may still land, as {cause}"),
+            None => fail!(
                 NoMajority,
                 "a majority of the replica group has not confirmed the write. It may still land; send it again"
             ),
@@ -324,7 +365,26 @@ impl Store {
         self.state.lock().frontier.clone()
     }
 
-    /// Wakes its waiters when the frontier grows.
+    /// The frontier, and how current it is with each group that this node holds.
+    pub fn news(&self) -> (Cut, Vec<Currency>) {
+        let (mut state, now) = (self.state.lock(), self.started.elapsed());
+        let currency = |(&group, replica): (&u16, &mut Replica)| Currency {
+            group,
+            is_started: !replica.is_seated() || replica.health() != Health::Starting,
+            as_of: replica.as_of(now).map(|time| self.started + time),
+        };
+        let groups = state.replicas.iter_mut().map(currency).collect();
+        (state.frontier.clone(), groups)
+    }
+
+    /// Has [`Currency::as_of`] pass this moment soon, with calls to each seat `spacing` apart.
+    pub fn hurry(&self, group: u16, spacing: Duration) {
+        if self.state.lock().replicas.contains_key(&group) {
+            self.step(group, Input::Hurry(spacing));
+        }
+    }
+
+    /// Wakes its waiters when there may be [`Store::news`].
     pub fn changed(&self) -> &Notify {
         &self.changed
     }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use ogv_core::Cut;
 use ogv_core::api::Health;
+use ogv_core::{Cut, Position};
 use ogv_disk::{DiskFaults, MemoryDisk};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::group::Group;
 
@@ -19,6 +19,7 @@ async fn run(seed: u64) {
     let mut group = Group::new(seed, seats, copies).await;
     group.set_stragglers([0.0, 0.02, 0.2][rng.gen_range(0..3)]);
     let (mut reported, mut replaced) = (Cut::default(), Vec::new());
+    let mut acknowledged = Vec::new();
     let mut backups: Vec<MemoryDisk> = group.disks.iter().map(MemoryDisk::after_power_loss).collect();
     // The node whose disk last lost something, until it is ready again.
     let mut suspect = None;
@@ -27,6 +28,13 @@ async fn run(seed: u64) {
         let at = usize::from(node);
         for store in group.running().chain(replaced.iter().map(|it: &crate::group::Process| &it.store)) {
             reported.join(&store.frontier());
+            let own = Position { stream: store.stream(), number: store.frontier().get(store.stream()) };
+            acknowledged.push((Instant::now(), own));
+        }
+        for (frontier, groups) in group.running().map(|store| store.news()) {
+            let as_of = groups.first().and_then(|it| it.as_of);
+            let lacks = acknowledged.iter().find(|(at, pack)| Some(*at) < as_of && !frontier.contains(*pack));
+            assert_eq!(lacks, None, "as of {as_of:?}");
         }
         suspect.take_if(|suspect| group.store(*suspect).health() == Health::Ready);
         match rng.gen_range(0..40) {
@@ -76,6 +84,8 @@ async fn run(seed: u64) {
     group.disks.iter().for_each(|disk| disk.set_faults(DiskFaults::default()));
     group.until("whole", |group| group.running().all(|store| store.frontier().covers(&reported))).await;
     group.settle().await;
+    let now = Instant::now();
+    group.until("current", |group| group.running().all(|it| it.news().1[0].as_of > Some(now))).await;
     for node in 0..nodes {
         group.assert_holds(node, reported.iter()).await;
     }

@@ -11,6 +11,7 @@ use crate::hunks::{FileDraft, require_whole};
 pub struct Beside {
     /// Where it starts in the tree's file, from 0.
     pub line: usize,
+    pub end: usize,
     /// Whether it removes a line that is no older than the conflict, by its author's clock.
     pub undoes_newer: bool,
 }
@@ -33,6 +34,18 @@ pub fn changes_beside(view: &FileView, conflict: ConflictId, merged: &[u8]) -> R
     let changes = diff_lines(&view.lines.text, merged).into_iter().map(|change| change.before);
     let apart = changes.filter(|lines| !contested[lines.start..=lines.end].contains(&true));
     Ok(apart
-        .map(|lines| Beside { line: lines.start, undoes_newer: is_newer[lines].contains(&true) })
+        .map(|lines| Beside {
+            line: lines.start,
+            end: lines.end,
+            undoes_newer: is_newer[lines].contains(&true),
+        })
         .collect())
+}
+
+/// Whether the lines that a change beside a conflict replaces, and the gaps around them, were there in `then`.
+pub fn stood_in(view: &FileView, change: &Beside, then: &FileView) -> bool {
+    let makers =
+        std::collections::BTreeSet::from_iter(then.gaps.iter().map(|run| then.source(run.edit).edit));
+    let gaps = crate::predict::items(&view.gaps).skip(change.line).take(change.end + 1 - change.line);
+    gaps.into_iter().all(|(maker, _)| makers.contains(&view.source(maker).edit))
 }

@@ -12,7 +12,7 @@ use ogv_core::{
 use crate::contest::in_tree;
 use crate::hunks::{FileDraft, Replacement, require_lines, require_whole};
 use crate::tie::chain_to_pause_for;
-use crate::{Change, diff_lines, is_binary, is_blob};
+use crate::{Account, Change, diff_lines, is_binary, is_blob};
 
 /// Past this, a diff's hunks could outgrow an operation, and it is sent as one hunk.
 const MOST_HUNKS: usize = 50_000;
@@ -26,6 +26,7 @@ pub struct Draft {
     /// The bytes of blobs whose chunks are still to be cut and signed.
     pub(crate) unchunked: BTreeMap<Hash, Bytes>,
     pub(crate) receipts: BTreeMap<OpId, Receipt>,
+    pub account: Account,
 }
 
 impl Draft {

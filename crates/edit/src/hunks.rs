@@ -22,6 +22,8 @@ pub(crate) struct FileDraft {
     /// The first and last of each run of gaps that the edits spend.
     spent: BTreeMap<u32, u32>,
     settled: BTreeSet<EditId>,
+    /// For a delete, the makers of the gaps that its author saw.
+    pub seen: BTreeSet<EditId>,
 }
 
 impl FileDraft {
@@ -159,6 +161,7 @@ impl FileDraft {
             }
             _ => true,
         });
+        self.seen.clone_from(&seen);
         let change = Rename { spends: self.refer(view, view.named_by), entry, seen: Vec::from_iter(seen) };
         self.edits.push(Edit::Name { file, change: Some(change), settles, keeps: Vec::new() });
         Ok(())

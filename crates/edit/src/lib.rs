@@ -3,8 +3,11 @@
 //! A [`Draft`] gathers changes and decisions, each made against a [`FileView`](ogv_core::FileView), and
 //! [`Draft::seal`] signs them. Nothing here opens a file or a socket, reads a clock or draws a random number.
 
+mod account;
+mod ahead;
 mod beside;
 mod blend;
+mod check;
 mod chunk;
 mod contest;
 mod decide;
@@ -21,7 +24,10 @@ mod tie;
 mod undo;
 mod weave;
 
-pub use beside::{Beside, changes_beside};
+pub use account::{Account, Left, Loss};
+pub use ahead::view_after;
+pub use beside::{Beside, changes_beside, stood_in};
+pub use check::Why;
 pub use chunk::{Chunks, is_binary, is_blob};
 pub use contest::is_written_merge;
 pub use decide::{Decision, Versions, edits_to_merge, lines_needed, other_files, versions};

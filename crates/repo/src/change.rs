@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{Call, Listed};
-use ogv_core::{Entry, FileId, FileView, Mode, RepoPath, Result, count_lines, fail, split_lines};
+use ogv_core::api::{Call, Listed, Target};
+use ogv_core::{Entry, FileId, FileView, Mode, RepoPath, Result, Wanted, count_lines, fail, split_lines};
 use ogv_edit::{Draft, diff_lines};
 
-use crate::{Client, reply};
+use crate::{Client, Plan, reply};
 
 /// Paths asked about at once. Each answer is tiny.
 const LOOKS: usize = 128;
@@ -20,6 +20,11 @@ pub enum Change {
     Create(Entry, Bytes),
     /// To a file, as it was read.
     To(Arc<FileView>, Wish),
+    /// Moves every file that is under `from` now.
+    MoveDirectory {
+        from: RepoPath,
+        to: RepoPath,
+    },
 }
 
 /// Each is about the text as it was read, and not as other wishes leave it.
@@ -40,48 +45,72 @@ pub enum Wish {
 }
 
 impl Client {
-    /// Turns changes into one draft. Refuses a new path that is in use, which would displace a file.
+    /// The draft of [`Client::plan`].
     pub async fn draft(&self, changes: Vec<Change>) -> Result<Draft> {
-        let (mut draft, mut claimed, mut vacated) = (Draft::new(), Vec::new(), BTreeSet::new());
+        Ok(self.plan(changes).await?.draft)
+    }
+
+    /// Turns changes into one plan. Refuses a new path that is in use, which would displace a file.
+    pub async fn plan(&self, changes: Vec<Change>) -> Result<Plan> {
+        let (mut plan, mut claimed, mut vacated) = (Plan::default(), Vec::new(), BTreeSet::new());
         let mut files: BTreeMap<FileId, (Arc<FileView>, Vec<Wish>)> = BTreeMap::new();
+        let mut directories = Vec::new();
         for change in changes {
             match change {
                 Change::Create(entry, bytes) => {
                     claimed.push(entry.path.clone());
-                    draft.create(entry, bytes)?;
+                    plan.draft.create(entry, bytes)?;
                 }
                 Change::To(view, wish) => {
                     let (first, wishes) = files.entry(view.file).or_insert((view.clone(), Vec::new()));
                     if !Arc::ptr_eq(first, &view) && *first != view {
                         let path = &view.last_entry.path;
-                        fail!(Invalid, "the changes to {path:?} rest on different reads; use one for all");
+                        fail!(Invalid, "the changes to {path:?} rest on different reads"; "use one for all");
                     }
                     wishes.push(wish);
                 }
+                Change::MoveDirectory { from, to } => directories.push((from, to)),
+            }
+        }
+        for (from, to) in directories {
+            for (view, path) in self.moving(&from, &to).await? {
+                files.entry(view.file).or_insert((Arc::new(view), Vec::new())).1.push(Wish::Move(path));
             }
         }
         for (view, wishes) in files.values() {
-            change_content(&mut draft, view, wishes)?;
-            let mut names = wishes.iter().filter(|wish| matches!(wish, Wish::Move(_) | Wish::Delete));
-            match (names.next(), names.next()) {
-                (_, Some(_)) => fail!(Invalid, "{:?} is moved or deleted twice", view.last_entry.path),
-                (Some(Wish::Move(path)), _) => {
-                    claimed.push(path.clone());
-                    draft.rename(view, path.clone())?;
-                }
-                (Some(_), _) => draft.delete(view)?,
-                (None, _) => {}
-            }
+            apply_wishes(&mut plan.draft, view, wishes)?;
             for wish in wishes {
                 match wish {
-                    Wish::Move(_) | Wish::Delete => drop(vacated.insert(view.file)),
-                    Wish::Chmod(mode) => draft.chmod(view, *mode)?,
+                    Wish::Move(path) => claimed.push(path.clone()),
+                    Wish::Replace { old, every: true, .. } => plan.sweeps.push((view.file, old.clone())),
                     _ => {}
                 }
+                vacated.extend(matches!(wish, Wish::Move(_) | Wish::Delete).then_some(view.file));
             }
         }
         self.require_free(claimed, &vacated).await?;
-        Ok(draft)
+        Ok(plan)
+    }
+
+    /// Each file under a directory, without its lines, and its new path.
+    async fn moving(&self, from: &RepoPath, to: &RepoPath) -> Result<Vec<(FileView, RepoPath)>> {
+        from.check().and(to.check())?;
+        if to.is_within(from) {
+            fail!(Invalid, "{from:?} cannot move into itself"; "choose a path outside it");
+        }
+        let exact = self.snapshot().await?;
+        let listed: Vec<Listed> = exact.list(from.clone(), true).try_collect().await?;
+        if listed.is_empty() {
+            fail!(NotFound, "there is no file or directory at {from:?}");
+        }
+        let no_lines = Wanted { lines: Some(0..0), ..Wanted::default() };
+        let reads = listed.iter().filter_map(|it| Some((Target::File(it.file?.0), no_lines.clone())));
+        let moved = |view: FileView| {
+            let path =
+                RepoPath::new([to.as_bytes(), &view.last_entry.path.as_bytes()[from.0.len()..]].concat());
+            (view, path)
+        };
+        Ok(exact.read_all(reads.collect()).await?.into_iter().map(moved).collect())
     }
 
     async fn require_free(&self, claimed: Vec<RepoPath>, vacated: &BTreeSet<FileId>) -> Result<()> {
@@ -121,6 +150,20 @@ impl Client {
         let looks = Vec::from_iter(scopes.into_iter().map(look));
         stream::iter(looks).buffer_unordered(LOOKS).boxed().try_collect().await
     }
+}
+
+pub(crate) fn apply_wishes(draft: &mut Draft, view: &FileView, wishes: &[Wish]) -> Result<()> {
+    change_content(draft, view, wishes)?;
+    let mut names = wishes.iter().filter(|wish| matches!(wish, Wish::Move(_) | Wish::Delete));
+    match (names.next(), names.next()) {
+        (_, Some(_)) => fail!(Invalid, "{:?} is moved or deleted twice", view.last_entry.path),
+        (Some(Wish::Move(path)), _) => draft.rename(view, path.clone())?,
+        (Some(_), _) => draft.delete(view)?,
+        (None, _) => {}
+    }
+    wishes
+        .iter()
+        .try_for_each(|wish| if let Wish::Chmod(mode) = wish { draft.chmod(view, *mode) } else { Ok(()) })
 }
 
 /// Lines that stay keep their authors, so only what differs is replaced. Splices are taken as they are.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,8 @@ use ogv_net::Network;
 use parking_lot::Mutex;
 
 use crate::Options;
-use crate::land::Writes;
+use crate::land::Previous;
+use crate::outbox::Outbox;
 
 /// Reads see at least all that this client has read or written. Clones, and the variants made by
 /// [`Client::at`] and its like, share that token. The plain calls come through `Deref`.
@@ -21,27 +23,21 @@ pub struct Client {
     calls: ogv_transport::Client,
     pub(crate) session: Arc<Session>,
     pub(crate) labels: Arc<BTreeMap<String, String>>,
+    /// Where unconfirmed changes are kept too.
+    pub(crate) outbox: Option<Arc<Path>>,
 }
 
 pub(crate) struct Session {
     cluster: Cluster,
     signer: Signer,
-    pub(crate) writes: Mutex<Writes>,
-    /// So that changes made at once after an outage do not each send all the kept ones.
-    pub(crate) resending: tokio::sync::Mutex<()>,
+    pub(crate) previous: Mutex<Previous>,
+    pub(crate) outbox: Outbox,
 }
 
 impl From<ogv_transport::Client> for Client {
     fn from(calls: ogv_transport::Client) -> Self {
-        let cluster = Cluster(calls.cluster().clone());
-        let signer =
-            Signer { repository: cluster.repository(), author: calls.author(), key: calls.key().clone() };
-        let (writes, resending) = Default::default();
-        Self {
-            calls,
-            session: Arc::new(Session { cluster, signer, writes, resending }),
-            labels: Arc::default(),
-        }
+        let author = calls.author();
+        Self::signing_as(calls, author)
     }
 }
 
@@ -54,6 +50,20 @@ impl Deref for Client {
 }
 
 impl Client {
+    fn signing_as(calls: ogv_transport::Client, author: OpId) -> Self {
+        let cluster = Cluster(calls.cluster().clone());
+        let signer = Signer { repository: cluster.repository(), author, key: calls.key().clone() };
+        let (previous, outbox) = Default::default();
+        let session = Arc::new(Session { cluster, signer, previous, outbox });
+        Self { calls, session, labels: Arc::default(), outbox: None }
+    }
+
+    /// A client whose [`Client::sign`] makes the operations of another grant, for its holder to sign again and
+    /// send. An id does not cover its signature.
+    pub fn drafting_for(&self, grant: OpId) -> Client {
+        Client { labels: self.labels.clone(), ..Self::signing_as(self.calls.clone(), grant) }
+    }
+
     /// Connects through the first of `addresses` that answers, whose region becomes the client's own.
     /// [`Home::connect`](crate::Home::connect) does this for URLs.
     pub async fn connect(
@@ -75,7 +85,12 @@ impl Client {
 
     /// The same session, with its calls aimed otherwise.
     pub fn through(&self, calls: ogv_transport::Client) -> Client {
-        Client { calls, session: self.session.clone(), labels: self.labels.clone() }
+        Client {
+            calls,
+            session: self.session.clone(),
+            labels: self.labels.clone(),
+            outbox: self.outbox.clone(),
+        }
     }
 
     /// Reads exactly at `token`.

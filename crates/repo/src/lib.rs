@@ -1,17 +1,27 @@
 //! The one layer under every interface. It alone knows what a change, a conflict report or an undo is.
 //!
-//! The pure rules are in `ogv-edit`, and the calls in `ogv-transport`. Front ends parse, call this, and render.
+//! A change starts as a [`Plan`], is signed into a [`Parcel`], and ends as a [`Landed`]. The pure rules are
+//! in `ogv-edit`, and the calls in `ogv-transport`. Front ends parse, call this, and render.
 
 mod blame;
 mod change;
+mod check;
 mod client;
 mod conflicts;
+mod decide;
+mod files;
 mod home;
 mod keys;
 mod land;
+mod landed;
 mod log;
+mod outbox;
+mod outcome;
+mod plan;
 pub mod reader;
+pub mod report;
 mod resolve;
+mod seen;
 mod tags;
 mod trace;
 mod undo;
@@ -20,12 +30,17 @@ mod watch;
 pub use blame::{Blame, BlameLine};
 pub use change::{Change, Wish, rewritten};
 pub use client::{Client, Cluster, Embedded};
-pub use conflicts::Conflicts;
+pub use conflicts::{ConflictPage, Conflicts, Listing};
+pub use decide::Choice;
 pub use home::{Home, create_key, is_key_file, read_key, write_private};
-pub use land::{Landed, Outcome};
+pub use landed::{Landed, Lost, Outcome, Standing};
 pub use log::Shown;
+pub use ogv_edit::{Grain, Left, Versions, Why};
 pub use ogv_transport::{Authors, CheckedOut, INCOMPLETE, Options, Stream, reply, wrong_reply};
+pub use outbox::Unconfirmed;
+pub use plan::{Parcel, Plan, Remake, Staged};
 pub use resolve::{Remedy, Resolver, Round, Rule, Tool};
+pub use seen::{Seen, Sight, Sightings};
 pub use trace::{TracedHunk, Tracer};
-pub use undo::Undone;
-pub use watch::Update;
+pub use undo::{Undo, Undone};
+pub use watch::{Happened, Notice, Update, Watching};

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use ogv_core::api::{Author, Call, Filter, OpKind, Reply, Summary, Target};
-use ogv_core::{Body, Code, FileId, OpId, Position, RepoPath, Result, Signed, StreamId, Wanted};
+use ogv_core::{Body, Code, Cut, FileId, OpId, Position, RepoPath, Result, Signed, StreamId, Token, Wanted};
 use ogv_transport::in_order;
 use rustc_hash::FxHashSet;
 
@@ -58,20 +58,33 @@ impl Client {
                 Err(error) => return Err(error),
             }
         }
+        let whole = filter.scope.as_ref().is_none_or(|scope| scope.0.is_empty());
+        let genesis = self.passing(stream::iter(whole.then(|| self.genesis())).boxed(), filter.clone());
+        Ok(self.merged(Cut::default(), filter).await?.chain(genesis).boxed())
+    }
+
+    /// The operations that pass `filter` and that this client's cut has beyond `since`.
+    pub fn log_since(&self, since: Token, filter: Filter) -> Stream<Summary> {
+        let client = self.clone();
+        stream::once(async move { client.merged(client.at(since).cut().await?.0, filter).await })
+            .try_flatten()
+            .boxed()
+    }
+
+    async fn merged(&self, since: Cut, filter: Filter) -> Result<Stream<Summary>> {
         let cursor = |Position { stream, number }| Cursor {
             stream,
-            packs: 1..number + 1,
+            packs: since.get(stream) + 1..number + 1,
             limit: PAGES.start,
             found: VecDeque::new(),
         };
-        let cursors = self.cut().await?.0.iter().map(cursor).collect();
-        let whole = filter.scope.as_ref().is_none_or(|scope| scope.0.is_empty());
-        let genesis = self.passing(stream::iter(whole.then(|| self.genesis())).boxed(), filter.clone());
-        let merge = Merge { client: self, filter, cursors, seen: FxHashSet::default() };
+        let (cut, token) = self.cut().await?;
+        let cursors = cut.beyond(&since).iter().map(cursor).collect();
+        let merge = Merge { client: self.at(token), filter, cursors, seen: FxHashSet::default() };
         let merged = stream::try_unfold(merge, |mut merge| async move {
             Ok(merge.next().await?.map(|summary| (summary, merge)))
         });
-        Ok(merged.chain(genesis).boxed())
+        Ok(merged.boxed())
     }
 
     /// Applies all of `filter` but its scope.

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use ogv_core::api::{Filter, OpKind, Target};
-use ogv_core::{Body, Code, FileId, FileView, OpId, Result, Wanted, WantedConflicts, fail};
+use ogv_core::{Body, Code, FileId, FileView, OpId, RepoPath, Result, Wanted, WantedConflicts, fail};
 use ogv_edit::Draft;
 use ogv_transport::in_order;
+use serde::Serialize;
 
-use crate::{Client, Landed};
+use crate::{Client, Landed, Plan};
 
 /// Files whose histories are in memory at once.
 const BATCH: usize = 256;
@@ -21,7 +22,38 @@ pub enum Undone {
     Passing(Filter),
 }
 
+/// What to take back: an operation, or else all those of an author or with some labels.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Undo {
+    /// The start of its id.
+    pub op: Option<String>,
+    /// A name, `SPONSOR/NAME` or a public key.
+    pub author: Option<String>,
+    pub labels: BTreeMap<String, String>,
+    /// Only the files that are, or were last, within these. With none, all files.
+    pub paths: Vec<RepoPath>,
+}
+
 impl Client {
+    /// The plan that takes back what is left of some operations, and lists what it has to leave.
+    pub async fn plan_undo(&self, undo: &Undo) -> Result<Plan> {
+        let (undone, what) = match (&undo.op, undo.author.is_some() || !undo.labels.is_empty()) {
+            (Some(prefix), false) => {
+                let op = self.whole_of(self.find(prefix).await?).await?;
+                (Undone::Operation(op), op.short())
+            }
+            (None, true) => {
+                let by = undo.author.iter().map(|name| format!(" by {name}"));
+                let with = undo.labels.iter().map(|(key, value)| format!(" with {key}={value}"));
+                let filter =
+                    Filter { author: undo.author.clone(), labels: undo.labels.clone(), ..Filter::default() };
+                (Undone::Passing(filter), format!("the operations{}", String::from_iter(by.chain(with))))
+            }
+            _ => fail!(Invalid, "an undo takes either an operation, or an author or labels"),
+        };
+        Ok(Plan { summary: format!("Undo {what}"), ..self.undoing_within(undone, &undo.paths).await?.into() })
+    }
+
     /// Lands one change that takes back what is left of some operations. Everyone else's later work
     /// stays, and restored lines have their earlier authors.
     pub async fn undo(&self, undone: Undone, message: &str) -> Result<Landed> {
@@ -31,6 +63,10 @@ impl Client {
     /// The draft that [`Client::undo`] lands. Unless the client reads at one cut, a filter fails rather than
     /// miss the operations of a group that is out of reach.
     pub async fn undoing(&self, undone: Undone) -> Result<Draft> {
+        self.undoing_within(undone, &[]).await
+    }
+
+    async fn undoing_within(&self, undone: Undone, paths: &[RepoPath]) -> Result<Draft> {
         if matches!(undone, Undone::Passing(_)) && !self.is_exact() {
             self.everything().await?;
         }
@@ -39,6 +75,8 @@ impl Client {
         if files.is_empty() {
             fail!(NotFound, "no operation that changes a file was chosen; `ogv log` lists them");
         }
+        let is_chosen =
+            |view: &FileView| paths.is_empty() || paths.iter().any(|it| view.last_entry.path.is_within(it));
         let mut draft = Draft::new();
         for batch in Vec::from_iter(files).chunks(BATCH) {
             let reads = batch.iter().enumerate().map(|(place, &file)| {
@@ -49,7 +87,7 @@ impl Client {
             let ids = BTreeSet::from_iter(files.iter().flat_map(|(_, history)| history).copied());
             let fetched = exact.operations(&Vec::from_iter(ids)).await?;
             let signed = BTreeMap::from_iter(fetched.iter().map(|(signed, _)| (signed.id, signed)));
-            for (view, history) in &files {
+            for (view, history) in files.iter().filter(|(view, _)| is_chosen(view)) {
                 draft.undo(view, history.iter().map(|id| signed[id]), &ops)?;
             }
         }

@@ -1,0 +1,99 @@
+//! Whether a draft still fits a file as it is now.
+
+use std::collections::BTreeMap;
+
+use ogv_core::{Edit, EditId, Fate, FileId, FileView, OpId, Span};
+use serde::{Deserialize, Serialize};
+
+use crate::Draft;
+
+/// Why an edit is not in the tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Why {
+    Contested,
+    Renamed,
+    Deleted,
+    Edited,
+    PathTaken,
+    DirectoryMoved,
+    Equal,
+    Decided,
+    WithChange,
+}
+
+impl Why {
+    /// To follow a file's path.
+    pub fn words(self) -> &'static str {
+        match self {
+            Self::Contested => "someone else changed the same lines",
+            Self::Renamed => "someone else moved it, deleted it or changed its mode",
+            Self::Deleted => "someone else deleted it",
+            Self::Edited => "someone else changed it, and the delete has not seen that",
+            Self::PathTaken => "another file or a directory has that path",
+            Self::DirectoryMoved => "its directory has been moved",
+            Self::Equal => "someone else made the very same change",
+            Self::Decided => "someone else decided the conflict first",
+            Self::WithChange => "it waits with the rest of its change",
+        }
+    }
+}
+
+impl Draft {
+    /// The existing files that it changes.
+    pub fn files(&self) -> impl Iterator<Item = FileId> {
+        self.changed.iter().filter(|(_, file)| !file.edits.is_empty()).map(|(id, _)| *id)
+    }
+
+    /// Its edits: those of existing files, and then the new files.
+    pub fn edits(&self) -> impl Iterator<Item = &Edit> {
+        self.changed.values().flat_map(|file| &file.edits).chain(&self.created)
+    }
+
+    /// Takes out all that it does to one file.
+    pub fn forget(&mut self, file: FileId) {
+        self.changed.remove(&file);
+    }
+
+    /// The operations whose fates [`Draft::stale`] needs.
+    pub fn subjects(&self, file: FileId) -> Vec<OpId> {
+        let edits = self.changed.get(&file).into_iter().flat_map(|file| &file.edits);
+        edits.flat_map(settles).map(|edit| edit.op).collect()
+    }
+
+    /// What stands in its way in `now`, a view of a whole file with the fates of its [`Draft::subjects`].
+    pub fn stale(&self, now: &FileView) -> Option<Why> {
+        let file = self.changed.get(&now.file)?;
+        let live = BTreeMap::from_iter(
+            now.gaps.iter().map(|run| ((now.source(run.edit).edit, run.start), run.start + run.count)),
+        );
+        let is_live = |span: &Span| {
+            let run = live.range((span.edit, 0)..=(span.edit, span.start)).next_back();
+            run.is_some_and(|(_, &end)| span.start + span.count <= end)
+        };
+        let fates = BTreeMap::from_iter(now.fates.iter().copied());
+        let is_closed = |edit| matches!(fates.get(edit), Some(Fate::Applied | Fate::Settled(_)));
+        file.edits.iter().find_map(|edit| match edit {
+            _ if settles(edit).iter().any(is_closed) => Some(Why::Decided),
+            Edit::Name { change: Some(rename), .. } if rename.spends != now.source(now.named_by).edit => {
+                Some(Why::Renamed)
+            }
+            Edit::Name { change: Some(rename), .. } if rename.entry.is_none() => {
+                let is_seen = |run: &Span<_>| file.seen.contains(&now.source(run.edit).edit);
+                (!now.gaps.iter().all(is_seen)).then_some(Why::Edited)
+            }
+            _ if edit.hunks().is_empty() => None,
+            _ if now.entry.is_none() && file.entry().is_none() && settles(edit).is_empty() => {
+                Some(Why::Deleted)
+            }
+            _ => (!edit.hunks().iter().flat_map(|hunk| &hunk.spends).all(is_live)).then_some(Why::Contested),
+        })
+    }
+}
+
+pub(crate) fn settles(edit: &Edit) -> &[EditId] {
+    match edit {
+        Edit::Content { settles, .. } | Edit::Name { settles, .. } => settles,
+        Edit::Create { .. } => &[],
+    }
+}

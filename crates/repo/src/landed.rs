@@ -1,0 +1,111 @@
+//! What became of a change.
+
+use ogv_core::{ConflictId, ConflictKind, Fate, FileView, OpId, RepoPath, Token, TrackKind};
+use ogv_edit::{Left, Why};
+use serde::{Deserialize, Serialize};
+
+use crate::report::{Conflict, Credit};
+
+/// The result of a landing, or of a dry run. A change that is contested is saved too.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Landed {
+    /// All zeros unless `saved`.
+    pub op: OpId,
+    pub token: Token,
+    /// False after a dry run, and for a decision that came too late: its caller looks again.
+    pub saved: bool,
+    /// Whether any of it is out of the tree.
+    pub held: bool,
+    /// The open conflicts that name one of its edits, in the tree or held.
+    pub conflicts: Vec<ConflictId>,
+    /// The same conflicts, in outline.
+    pub met: Vec<Conflict>,
+    /// Every file that it changed, or past 64 files, those that have a conflict.
+    pub files: Vec<Outcome>,
+    /// For a decision or an undo: whose lines it takes out of the tree.
+    pub removed: Vec<Lost>,
+    /// And whose held lines it gives up.
+    pub dropped: Vec<Lost>,
+    /// What it was asked to do, and could not.
+    pub left: Vec<Left>,
+    /// False if the cluster could not be read in time afterwards. Conflicts and files are then empty.
+    pub read_back: bool,
+    /// Changes that had not been confirmed, and were sent again first.
+    pub earlier: Vec<Landed>,
+}
+
+/// What became of a change in one file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outcome {
+    /// Its path, or the last that it had.
+    pub path: RepoPath,
+    pub fate: Standing,
+    /// Why it is held.
+    pub why: Option<Why>,
+    /// With `fates` and the conflicts that name the change. It has lines if the plan asked for them.
+    pub view: FileView,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// In the tree, or replaced by edits that had seen it.
+    Applied,
+    /// Out of the tree, and waiting for a decision.
+    Held,
+    /// Taken or dropped by a decision.
+    Settled,
+    /// A repeat of another edit.
+    Quiet,
+}
+
+impl Standing {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Applied => "applied",
+            Self::Held => "held",
+            Self::Settled => "settled",
+            Self::Quiet => "quiet",
+        }
+    }
+}
+
+/// Some lines of one operation, in one file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lost {
+    pub path: RepoPath,
+    pub credit: Credit,
+    pub lines: u32,
+}
+
+impl Outcome {
+    /// From a view with the fates of the change's edits.
+    pub(crate) fn of(view: FileView) -> Self {
+        let fates = || view.fates.iter().map(|(_, fate)| fate);
+        let open = fates().find_map(|fate| if let Fate::Open(id) = fate { Some(*id) } else { None });
+        let fate = match () {
+            () if open.is_some() => Standing::Held,
+            () if fates().any(|fate| matches!(fate, Fate::Settled(_))) => Standing::Settled,
+            () if fates().any(|fate| *fate == Fate::Applied) => Standing::Applied,
+            () => Standing::Quiet,
+        };
+        let why = open.map(|id| match view.conflict(id).map(|conflict| conflict.kind) {
+            Some(ConflictKind::Contended(TrackKind::Name)) => Why::Renamed,
+            Some(ConflictKind::DeletedAndEdited) => Why::Deleted,
+            Some(ConflictKind::PathTaken) => Why::PathTaken,
+            _ => Why::Contested,
+        });
+        Self { path: view.last_entry.path.clone(), fate, why, view }
+    }
+
+    /// For a change that is not saved.
+    pub(crate) fn foreseen(view: FileView, why: Option<Why>) -> Self {
+        let fate = if why.is_some() { Standing::Held } else { Standing::Applied };
+        Self { path: view.last_entry.path.clone(), fate, why, view }
+    }
+
+    /// Whether one of its edits is out of the tree and waits for a decision.
+    pub fn is_held(&self) -> bool {
+        self.fate == Standing::Held
+    }
+}

@@ -1,0 +1,106 @@
+//! A change on its way: planned, then signed.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use ogv_core::api::Submission;
+use ogv_core::{FileId, FileView, OpId, Result, codec, fail};
+use ogv_edit::{Account, Draft, Sealed};
+use serde::{Deserialize, Serialize};
+
+use crate::Wish;
+
+/// Makes a stale file's edit again, from the file as it is now. With `None`, the edit is held.
+pub type Remake = Arc<dyn Fn(Arc<FileView>) -> BoxFuture<'static, Result<Option<Vec<Wish>>>> + Send + Sync>;
+
+/// A draft, and how to land it. Nothing is signed or saved yet.
+#[derive(Clone, Default)]
+pub struct Plan {
+    pub draft: Draft,
+    /// The message, unless another is given.
+    pub summary: String,
+    /// Lets each file apply or be held alone.
+    pub each_file: bool,
+    pub remake: Option<Remake>,
+    /// Reads each file back with its lines and their authors.
+    pub reads_lines: bool,
+    /// Parts of the same change that are saved already.
+    pub staged: Vec<Staged>,
+    pub(crate) decides: Vec<crate::decide::Deciding>,
+    /// Text that was to be replaced everywhere in a file.
+    pub(crate) sweeps: Vec<(FileId, Bytes)>,
+}
+
+/// A part of a change that is too large to hold in memory, from [`Client::stage`](crate::Client::stage).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Staged {
+    pub op: OpId,
+    /// The file of each of its edits.
+    pub files: Vec<FileId>,
+}
+
+impl From<Draft> for Plan {
+    fn from(draft: Draft) -> Self {
+        Self { draft, ..Self::default() }
+    }
+}
+
+impl Plan {
+    /// Whether landing it would change nothing.
+    pub fn is_empty(&self) -> bool {
+        self.draft.is_empty() && self.staged.is_empty()
+    }
+}
+
+/// A signed change. It applies once, however often and from wherever it is sent.
+#[derive(Clone, Debug)]
+pub struct Parcel {
+    pub sealed: Sealed,
+    pub(crate) notes: Notes,
+}
+
+/// What its result needs, beyond the operations.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Notes {
+    pub account: Account,
+    pub reads_lines: bool,
+    pub staged: Vec<Staged>,
+    pub sweeps: Vec<(FileId, Bytes)>,
+}
+
+const FORMAT: u8 = 1;
+
+impl From<Sealed> for Parcel {
+    fn from(sealed: Sealed) -> Self {
+        Self { sealed, notes: Notes::default() }
+    }
+}
+
+impl Parcel {
+    pub fn op(&self) -> OpId {
+        self.sealed.op
+    }
+
+    pub fn message(&self) -> &str {
+        self.sealed.operations().last().map_or("", |last| &last.op.message)
+    }
+
+    /// A file as it will be once this has applied, so that another edit can build on it before it is sent.
+    /// `view` is the whole file that the change was made against.
+    pub fn applied_to(&self, view: &FileView) -> Result<FileView> {
+        ogv_edit::view_after(view, &self.sealed)
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        codec::append(&(self.sealed.op, self.sealed.submissions(), &self.notes), vec![FORMAT])
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let Some((&FORMAT, rest)) = bytes.split_first() else {
+            fail!(UnsupportedVersion, "this is not a signed change of format {FORMAT}"; "upgrade ogv");
+        };
+        let (op, stages, notes): (OpId, Vec<Vec<Submission>>, Notes) = codec::decode(rest)?;
+        Ok(Self { sealed: Sealed::of_submissions(op, &stages)?, notes })
+    }
+}

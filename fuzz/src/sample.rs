@@ -23,7 +23,8 @@ fn history() -> Vec<Signed> {
         EditId { op: ops[ops.len() - 1].id, index: 0 }
     };
     let entry = |path: &str| Entry { path: path.into(), mode: Mode::File };
-    let create = |path, piece| Edit::Create { entry: entry(path), content: Some(piece) };
+    let create =
+        |path, piece| Edit::Create { entry: entry(path), content: Some(piece), terms: Default::default() };
     let text = |text: &'static str| Piece::Text(text.into());
 
     let chunks = vec![add(Body::Chunk("\0\x01".into())).op];
@@ -31,13 +32,21 @@ fn history() -> Vec<Signed> {
     let file = add(Body::Edits(vec![create("d/a", text("oak\nelm\nash")), create("b", blob)]));
     let write = |piece, settles| {
         let hunks = vec![Hunk { spends: vec![Span { edit: file, start: 1, count: 2 }], lines: vec![piece] }];
-        Body::Edits(vec![Edit::Content { file, hunks, settles, keeps: Vec::new() }])
+        Body::Edits(vec![Edit::Content {
+            file,
+            hunks,
+            settles,
+            keeps: Vec::new(),
+            terms: Default::default(),
+        }])
     };
     add(write(text("fir\n"), Vec::new()));
     let held = add(write(text("yew\n"), Vec::new()));
     add(write(Piece::Copy(Span { edit: held, start: 0, count: 1 }), vec![held]));
-    let change = Some(Rename { spends: file, entry: Some(entry("d/a")), seen: vec![file] });
-    let rename = Edit::Name { file, change, settles: Vec::new(), keeps: vec![file] };
+    let change =
+        Some(Rename { spends: file, entry: Some(entry("d/a")), seen: vec![file], seen_short: Vec::new() });
+    let rename =
+        Edit::Name { file, change, settles: Vec::new(), keeps: vec![file], terms: Default::default() };
     let part = add(Body::Staged(vec![rename, create("d", text("in the way\n"))]));
     add(Body::Publish(vec![part.op]));
     let key = SecretKey::from_seed([2; 32]).public();

@@ -198,13 +198,20 @@ impl Script<'_> {
                 spends: on_file(script)?,
                 entry: script.maybe(Self::entry)?,
                 seen: script.list(on_file)?,
+                seen_short: Vec::new(),
             })
         };
         let (settles, keeps) = (self.list(on_file)?, self.list(on_file)?);
         Ok(match kind {
-            0 => Edit::Create { entry: self.entry()?, content: self.maybe(|it| it.piece(None))? },
-            1 | 2 => Edit::Name { file, change: self.maybe(rename)?, settles, keeps },
-            _ => Edit::Content { file, hunks: self.some(hunk)?, settles, keeps },
+            0 => Edit::Create {
+                entry: self.entry()?,
+                content: self.maybe(|it| it.piece(None))?,
+                terms: Default::default(),
+            },
+            1 | 2 => {
+                Edit::Name { file, change: self.maybe(rename)?, settles, keeps, terms: Default::default() }
+            }
+            _ => Edit::Content { file, hunks: self.some(hunk)?, settles, keeps, terms: Default::default() },
         })
     }
 
@@ -212,7 +219,7 @@ impl Script<'_> {
         let key = SecretKey::from_seed([2 + self.below(2)? as u8; 32]).public();
         let grant = Grant { key, name: "other".into(), kind: Kind::Agent, admin: false, vouch: false };
         Ok(match self.below(24)? {
-            0 => Body::Genesis { policy: 1, nonce: 0, admin: grant },
+            0 => Body::Genesis { policy: 1, nonce: 0, admin: grant, level: ogv_core::Level::FORMAT_1 },
             1 => self.either(Body::Grant(grant), Body::Revoke(key))?,
             2 => Body::Tag(Tag {
                 name: self.number()?.to_string(),

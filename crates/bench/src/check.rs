@@ -181,8 +181,14 @@ mod tests {
             open_conflicts: 0,
             conflicts: Vec::new(),
             fates: vec![(id, Fate::Applied)],
+            carried: Vec::new(),
+            firm: false,
         };
-        (id, Edit::Create { entry, content: Some(Piece::Text("a\nb\n".into())) }, view)
+        (
+            id,
+            Edit::Create { entry, content: Some(Piece::Text("a\nb\n".into())), terms: Default::default() },
+            view,
+        )
     }
 
     #[test]

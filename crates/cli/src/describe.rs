@@ -50,7 +50,7 @@ impl Display for Who<'_> {
             (Some(_), ..) => format!("{name} (vouched for by {})", grant.name),
             (None, Kind::Agent, Some(sponsor)) => format!("{name} (agent of {sponsor})"),
             (None, Kind::Agent, None) => format!("{name} (agent)"),
-            (None, Kind::Person, _) => name.into(),
+            (None, Kind::Person | Kind::Node, _) => name.into(),
         };
         Safe::new(&text).fmt(out)
     }

@@ -6,17 +6,44 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{EditId, Entry, FileId, OpId, Result};
+use crate::{Credit, EditId, Entry, FileId, Hash, OpId, Result, ShortId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit<R = EditId, T = Bytes> {
     /// The root of both tracks of a new file. It makes the name slot, and one more gap than it has lines.
     /// An empty file has no content.
-    Create { entry: Entry, content: Option<Piece<R, T>> },
+    Create { entry: Entry, content: Option<Piece<R, T>>, terms: Terms<R> },
     /// With no hunks, this is a drop.
-    Content { file: R, hunks: Vec<Hunk<R, T>>, settles: Vec<R>, keeps: Vec<R> },
+    Content { file: R, hunks: Vec<Hunk<R, T>>, settles: Vec<R>, keeps: Vec<R>, terms: Terms<R> },
     /// With no change, this is a drop.
-    Name { file: R, change: Option<Rename<R>>, settles: Vec<R>, keeps: Vec<R> },
+    Name { file: R, change: Option<Rename<R>>, settles: Vec<R>, keeps: Vec<R>, terms: Terms<R> },
+}
+
+/// What format 2 adds to an edit. The default is what an edit of format 1 means.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms<R = EditId> {
+    pub manner: Manner,
+    /// Edits that it names only to take depth from them: the deepest that its author saw on the track.
+    pub after: Vec<R>,
+    /// Which of the lines that it writes keep an earlier writer. Ascending and apart.
+    pub credits: Vec<Credit<R>>,
+}
+
+impl<R> Default for Terms<R> {
+    fn default() -> Self {
+        Self { manner: Manner::Plain, after: Vec::new(), credits: Vec::new() }
+    }
+}
+
+/// How an edit enters the tree.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Manner {
+    #[default]
+    Plain,
+    /// Its author knew that it is contested. It is never applied, so it displaces nothing. Not in a claim.
+    Waits,
+    /// An insertion in a claim that the claim does not depend on. Once published, it is an ordinary edit.
+    Loose,
 }
 
 /// Spends an unbroken run of gaps, and makes one more gap than it has lines.
@@ -49,7 +76,7 @@ pub enum Piece<R = EditId, T = Bytes> {
 pub struct Blob {
     pub size: u64,
     /// BLAKE3 of the bytes. Readers check it.
-    pub hash: crate::Hash,
+    pub hash: Hash,
     /// `Chunk` operations, in order. Each is a parent.
     pub chunks: Vec<OpId>,
 }
@@ -63,6 +90,8 @@ pub struct Rename<R = EditId> {
     pub entry: Option<Entry>,
     /// For a delete, the makers of the content gaps that its author saw live.
     pub seen: Vec<R>,
+    /// More of the same, which need not be parents. Ascending, and only in format 2.
+    pub seen_short: Vec<ShortId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,6 +99,10 @@ pub struct Rename<R = EditId> {
 pub enum TrackKind {
     Content,
     Name,
+}
+
+impl TrackKind {
+    pub const BOTH: [TrackKind; 2] = [TrackKind::Content, TrackKind::Name];
 }
 
 /// The lines of `text`, each with its `\n`. Only the last may lack one.
@@ -98,12 +131,17 @@ impl Edit {
     /// Every operation that this edit refers to, with repeats. Each must be a parent.
     pub fn referenced(&self) -> Vec<OpId> {
         let mut found: Vec<OpId> = self.blobs().flat_map(|blob| &blob.chunks).copied().collect();
-        let mut note = |edit: &EditId| {
-            found.push(edit.op);
+        self.each_named(|edit| found.push(edit.op));
+        found
+    }
+
+    /// Reports every edit that this one names, with repeats.
+    pub(crate) fn each_named(&self, mut note: impl FnMut(&EditId)) {
+        let refer = |edit: &EditId| {
+            note(edit);
             Ok(())
         };
-        self.convert(&mut note, &|_| ()).expect("noting a reference cannot fail");
-        found
+        self.convert(&mut Recast(refer, |_: &Bytes| ())).expect("noting a reference cannot fail");
     }
 }
 
@@ -122,6 +160,32 @@ impl<R, T> Edit<R, T> {
             Edit::Create { entry, .. } => Some(entry),
             Edit::Name { change, .. } => change.as_ref()?.entry.as_ref(),
             Edit::Content { .. } => None,
+        }
+    }
+
+    pub fn terms(&self) -> &Terms<R> {
+        let (Edit::Create { terms, .. } | Edit::Content { terms, .. } | Edit::Name { terms, .. }) = self;
+        terms
+    }
+
+    pub fn terms_mut(&mut self) -> &mut Terms<R> {
+        let (Edit::Create { terms, .. } | Edit::Content { terms, .. } | Edit::Name { terms, .. }) = self;
+        terms
+    }
+
+    /// The edits that it takes the place of, or gives up.
+    pub fn settles(&self) -> &[R] {
+        match self {
+            Edit::Create { .. } => &[],
+            Edit::Content { settles, .. } | Edit::Name { settles, .. } => settles,
+        }
+    }
+
+    /// The edits that must be in the tree for it to be.
+    pub fn keeps(&self) -> &[R] {
+        match self {
+            Edit::Create { .. } => &[],
+            Edit::Content { keeps, .. } | Edit::Name { keeps, .. } => keeps,
         }
     }
 
@@ -147,65 +211,131 @@ impl<R, T> Edit<R, T> {
         })
     }
 
-    /// The same edit in another form.
-    pub(crate) fn convert<S, U>(
-        &self,
-        refer: &mut impl FnMut(&R) -> Result<S>,
-        text: &impl Fn(&T) -> U,
-    ) -> Result<Edit<S, U>> {
+    /// The same edit in another form. Its parts are visited in the order in which they are encoded.
+    pub(crate) fn convert<F: Form<R, T>>(&self, form: &mut F) -> Result<Edit<F::Ref, F::Text>> {
         Ok(match self {
-            Edit::Create { entry, content } => Edit::Create {
+            Edit::Create { entry, content, terms } => Edit::Create {
                 entry: entry.clone(),
-                content: content.as_ref().map(|piece| piece.convert(refer, text)).transpose()?,
+                content: content.as_ref().map(|piece| piece.convert(form)).transpose()?,
+                terms: terms.convert(form)?,
             },
-            Edit::Content { file, hunks, settles, keeps } => Edit::Content {
-                file: refer(file)?,
+            Edit::Content { file, hunks, settles, keeps, terms } => Edit::Content {
+                file: form.refer(file)?,
                 hunks: each(hunks, |hunk| {
-                    let spends = each(&hunk.spends, |span| span.convert(refer))?;
-                    Ok(Hunk { spends, lines: each(&hunk.lines, |piece| piece.convert(refer, text))? })
+                    let spends = each(&hunk.spends, |span| span.convert(form))?;
+                    Ok(Hunk { spends, lines: each(&hunk.lines, |piece| piece.convert(form))? })
                 })?,
-                settles: each(settles, &mut *refer)?,
-                keeps: each(keeps, &mut *refer)?,
+                settles: form.refer_all(settles)?,
+                keeps: form.refer_all(keeps)?,
+                terms: terms.convert(form)?,
             },
-            Edit::Name { file, change, settles, keeps } => Edit::Name {
-                file: refer(file)?,
+            Edit::Name { file, change, settles, keeps, terms } => Edit::Name {
+                file: form.refer(file)?,
                 change: match change {
-                    Some(Rename { spends, entry, seen }) => Some(Rename {
-                        spends: refer(spends)?,
+                    Some(Rename { spends, entry, seen, seen_short }) => Some(Rename {
+                        spends: form.refer(spends)?,
                         entry: entry.clone(),
-                        seen: each(seen, &mut *refer)?,
+                        seen: form.refer_all(seen)?,
+                        seen_short: seen_short.clone(),
                     }),
                     None => None,
                 },
-                settles: each(settles, &mut *refer)?,
-                keeps: each(keeps, &mut *refer)?,
+                settles: form.refer_all(settles)?,
+                keeps: form.refer_all(keeps)?,
+                terms: terms.convert(form)?,
             },
         })
+    }
+}
+
+/// Turns the references and texts of one form into those of another.
+pub(crate) trait Form<R, T> {
+    type Ref;
+    type Text;
+
+    fn refer(&mut self, edit: &R) -> Result<Self::Ref>;
+
+    fn text(&mut self, text: &T) -> Self::Text;
+
+    fn chunk(&mut self, bytes: &T) -> Self::Text {
+        self.text(bytes)
+    }
+
+    fn blob_hash(&mut self, hash: Hash) -> Hash {
+        hash
+    }
+
+    fn refer_all(&mut self, edits: &[R]) -> Result<Vec<Self::Ref>> {
+        each(edits, |edit| self.refer(edit))
+    }
+}
+
+/// A [`Form`] made of a function for references and one for texts.
+pub(crate) struct Recast<A, B>(pub A, pub B);
+
+impl<R, T, S, U, A: FnMut(&R) -> Result<S>, B: FnMut(&T) -> U> Form<R, T> for Recast<A, B> {
+    type Ref = S;
+    type Text = U;
+
+    fn refer(&mut self, edit: &R) -> Result<S> {
+        self.0(edit)
+    }
+
+    fn text(&mut self, text: &T) -> U {
+        self.1(text)
+    }
+}
+
+impl<R> Terms<R> {
+    fn convert<T, F: Form<R, T>>(&self, form: &mut F) -> Result<Terms<F::Ref>> {
+        let after = form.refer_all(&self.after)?;
+        let credits = each(&self.credits, |credit| {
+            let Credit { first, author, stamp, .. } = *credit;
+            Ok(Credit {
+                first,
+                lines: credit.lines.convert(form)?,
+                author,
+                vouched: credit.vouched.clone(),
+                stamp,
+            })
+        })?;
+        Ok(Terms { manner: self.manner, after, credits })
     }
 }
 
 impl<R> Span<R> {
-    fn convert<S>(&self, refer: &mut impl FnMut(&R) -> Result<S>) -> Result<Span<S>> {
-        Ok(Span { edit: refer(&self.edit)?, start: self.start, count: self.count })
+    pub(crate) fn convert<T, F: Form<R, T>>(&self, form: &mut F) -> Result<Span<F::Ref>> {
+        Ok(Span { edit: form.refer(&self.edit)?, start: self.start, count: self.count })
     }
 }
 
 impl<R, T> Piece<R, T> {
-    fn convert<S, U>(
-        &self,
-        refer: &mut impl FnMut(&R) -> Result<S>,
-        text: &impl Fn(&T) -> U,
-    ) -> Result<Piece<S, U>> {
+    fn convert<F: Form<R, T>>(&self, form: &mut F) -> Result<Piece<F::Ref, F::Text>> {
         Ok(match self {
-            Piece::Text(bytes) => Piece::Text(text(bytes)),
-            Piece::Copy(span) => Piece::Copy(span.convert(refer)?),
-            Piece::Blob(blob) => Piece::Blob(blob.clone()),
+            Piece::Text(bytes) => Piece::Text(form.text(bytes)),
+            Piece::Copy(span) => Piece::Copy(span.convert(form)?),
+            Piece::Blob(blob) => Piece::Blob(Blob { hash: form.blob_hash(blob.hash), ..blob.clone() }),
         })
     }
 }
 
-pub(crate) fn each<A, B>(items: &[A], convert: impl FnMut(&A) -> Result<B>) -> Result<Vec<B>> {
-    items.iter().map(convert).collect()
+impl<R> Piece<R> {
+    /// How many lines it adds to its hunk.
+    pub fn line_count(&self) -> u32 {
+        match self {
+            Piece::Text(text) => count_lines(text),
+            Piece::Copy(span) => span.count,
+            Piece::Blob(_) => 1,
+        }
+    }
+}
+
+pub(crate) fn each<A, B>(items: &[A], mut convert: impl FnMut(&A) -> Result<B>) -> Result<Vec<B>> {
+    let mut converted = Vec::with_capacity(items.len());
+    for item in items {
+        converted.push(convert(item)?);
+    }
+    Ok(converted)
 }
 
 /// An encoded reference: an index into the sorted parents, and the edit's index in that operation.
@@ -226,4 +356,14 @@ impl ParentRef {
             None => crate::fail!(Malformed, "an edit refers to parent {} of {}", self.0, parents.len()),
         }
     }
+}
+
+/// From the form in memory to the encoded one.
+pub(crate) fn encoding(parents: &[OpId]) -> impl Form<EditId, Bytes, Ref = ParentRef, Text = Bytes> {
+    Recast(|edit: &EditId| ParentRef::to(edit, parents), Bytes::clone)
+}
+
+/// From the encoded form to the one in memory.
+pub(crate) fn decoding(parents: &[OpId]) -> impl Form<ParentRef, Bytes, Ref = EditId, Text = Bytes> {
+    Recast(|edit: &ParentRef| edit.resolve(parents), Bytes::clone)
 }

@@ -88,6 +88,17 @@ pub struct EditId {
     pub index: u32,
 }
 
+/// Eight bytes that stand for an edit where a rare false match does no harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShortId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl EditId {
+    /// The first eight bytes of its operation's id, little-endian, plus its index.
+    pub fn short_id(&self) -> ShortId {
+        ShortId(u64::from_le_bytes(self.op.0.as_chunks().0[0]).wrapping_add(self.index.into()))
+    }
+}
+
 /// A file is known by the edit that created it, whatever its path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId(pub EditId);

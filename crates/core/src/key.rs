@@ -4,7 +4,7 @@ use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 use rand::{CryptoRng, RngCore};
 use serde::{Deserialize, Serialize};
 
-use crate::PublicKey;
+use crate::{PublicKey, Seed};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature(pub [[u8; 32]; 2]);
@@ -62,6 +62,12 @@ impl SecretKey {
 
     pub fn public(&self) -> PublicKey {
         PublicKey(VerificationKeyBytes::from(&self.0).into())
+    }
+
+    /// A seed that nobody without this key can tell from a random one, and that the same fields get again.
+    pub(crate) fn seed_for(&self, fields: &[u8]) -> Seed {
+        let key = blake3::derive_key("ogv 2027-01-05 seed of an operation's salts", &self.seed());
+        Seed(blake3::keyed_hash(&key, fields).as_bytes().as_chunks().0[0])
     }
 
     pub fn sign(&self, purpose: Purpose, hash: &[u8; 32]) -> Signature {

@@ -1,34 +1,46 @@
 //! The formats that every part of `ogv` shares. Nothing here does I/O or reads a clock.
 
 pub mod api;
+mod checks;
+mod claim;
 pub mod codec;
+mod credit;
 mod cut;
 mod deal;
 mod digest;
 mod edit;
 mod error;
+mod grant;
 mod id;
 mod key;
 mod layout;
+mod level;
 pub mod limits;
 mod operation;
 mod pack;
 mod patch;
 mod path;
+mod salt;
 mod seat;
 mod signed;
 mod state;
+pub mod v1;
 
+pub use claim::*;
+pub use credit::*;
 pub use cut::*;
 pub use digest::*;
 pub use edit::*;
 pub use error::*;
+pub use grant::*;
 pub use id::*;
 pub use key::*;
 pub use layout::*;
+pub use level::*;
 pub use operation::*;
 pub use pack::*;
 pub use patch::*;
 pub use path::*;
+pub use salt::Seed;
 pub use signed::*;
 pub use state::*;

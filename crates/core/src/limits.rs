@@ -6,9 +6,23 @@ pub const OPERATION_BYTES: usize = 8 << 20;
 pub const TEXT_FILE_BYTES: usize = 4 << 20;
 /// The largest blob.
 pub const FILE_BYTES: u64 = 8 << 30;
+/// The largest file that can be kept as lines where parts may build on each other, as they do in a claim.
+pub const CHAINED_TEXT_FILE_BYTES: usize = 64 << 20;
+/// Of an operation in format 1.
 pub const PARENTS: usize = 65_536;
+/// Of an operation in format 2.
+pub const PARENTS_2: usize = 131_072;
+/// Lines of text in an operation of format 2, each of which is hashed alone.
+pub const LINES: usize = 1 << 20;
+/// The paths that a key is limited to.
+pub const KEY_PATHS: usize = 256;
+/// The directories that one claim moves, and the paths that it has read.
+pub const CLAIM_PATHS: usize = 4096;
+/// The edits of other operations that one claim lists.
+pub const LISTED: u64 = 1 << 22;
 pub const EDITS: usize = 65_536;
-/// Existing files that an operation changes, times its parents: each such file is told every parent.
+/// Existing files that an operation changes, times its parents. Only in format 1, where each such
+/// file is told every parent.
 pub const FILES_TIMES_PARENTS: usize = 1 << 18;
 /// Gaps spent plus lines copied by one operation.
 pub const SPANNED: u64 = 1 << 24;

@@ -1,12 +1,12 @@
 //! What one operation does to one file: the unit that views store and reduction takes.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::Error as _, ser::Error as _};
 
-use crate::edit::{ParentRef, each};
-use crate::{Edit, EditId, FileId, OpId, Signed, TrackKind, codec};
+use crate::edit::{ParentRef, decoding, each, encoding};
+use crate::{Age, Body, Edit, EditId, FileId, Format, OpId, Signed, Step, Terms, TrackKind, codec, v1};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Patch {
@@ -14,57 +14,140 @@ pub struct Patch {
     pub author: OpId,
     pub vouched: Option<String>,
     pub stamp: u64,
-    /// The operation's parents, ascending. Empty if this creates the file, as no parent can have touched it.
+    pub format: Format,
+    pub role: Role,
+    /// The parents that can lend its edits depth, ascending. In format 1 that is all of them, unless this creates
+    /// the file. In format 2 it is those that the operation's edits of this file name.
     pub parents: Vec<OpId>,
     /// Each with its index in the operation, ascending.
     pub edits: Vec<(u32, Edit)>,
 }
 
+/// What a patch is to its file. Only the first three have edits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Its edits are unclaimed.
+    Edits,
+    /// Its edits are claimed, and it does not list them.
+    Part,
+    /// Its operation is a claim of this age, and lists its edits.
+    Claim(Age),
+    /// Its operation is a claim of this age, which lists these edits of other operations.
+    Listing(Age, Vec<(TrackKind, EditId)>),
+    /// Its operation is a claim that lists edits on these tracks, and has been given this step.
+    Step(Step, Vec<TrackKind>),
+    /// These edits wait.
+    Hold(Vec<(TrackKind, EditId)>),
+}
+
 impl Signed {
+    /// What its own edits and holds do to each file. What a claim lists of other operations, and what a step does,
+    /// takes those operations too: see [`Patch::listing`] and [`Patch::step`].
     pub fn patches(&self) -> BTreeMap<FileId, Patch> {
         self.patches_where(|_, _| true)
     }
 
-    /// The patches that the `wanted` edits make up.
+    /// The patches that the `wanted` edits make up, and all of a hold's.
     pub fn patches_where(&self, wanted: impl Fn(FileId, &Edit) -> bool) -> BTreeMap<FileId, Patch> {
+        let role = match &self.op.body {
+            Body::Hold(held) => return self.holds(held),
+            Body::Part(_) => Role::Part,
+            Body::Claim(claim) => Role::Claim(claim.age(self.op.stamp, self.id)),
+            _ => Role::Edits,
+        };
+        let edits = (0..)
+            .zip(self.op.edits())
+            .map(|(index, edit)| (edit.file(EditId { op: self.id, index }), index, edit));
         let mut patches = BTreeMap::new();
-        for (index, edit) in (0..).zip(self.op.edits()) {
-            let file = edit.file(EditId { op: self.id, index });
-            if !wanted(file, edit) {
-                continue;
-            }
-            let patch = patches.entry(file).or_insert_with(|| Patch {
-                op: self.id,
-                author: self.op.author,
-                vouched: self.op.vouched.clone(),
-                stamp: self.op.stamp,
-                parents: if matches!(edit, Edit::Create { .. }) {
-                    Vec::new()
-                } else {
-                    self.op.parents.clone()
-                },
-                edits: Vec::new(),
+        for (file, index, edit) in edits.clone().filter(|(file, _, edit)| wanted(*file, edit)) {
+            let patch = patches.entry(file).or_insert_with(|| {
+                let has_all = self.op.format == Format::One && !matches!(edit, Edit::Create { .. });
+                Patch {
+                    parents: if has_all { self.op.parents.clone() } else { Vec::new() },
+                    ..self.patch(role.clone())
+                }
             });
             patch.edits.push((index, edit.clone()));
         }
+        if self.op.format == Format::Two {
+            for (file, _, edit) in edits {
+                patches
+                    .get_mut(&file)
+                    .into_iter()
+                    .for_each(|patch| edit.each_named(|it| patch.parents.push(it.op)));
+            }
+            for patch in patches.values_mut() {
+                patch.parents.sort_unstable();
+                patch.parents.dedup();
+            }
+        }
         patches
+    }
+
+    fn holds(&self, held: &[crate::Held]) -> BTreeMap<FileId, Patch> {
+        let of_file = |held: &[crate::Held]| {
+            let edits = held.iter().flat_map(|it| {
+                let tracks =
+                    TrackKind::BOTH.into_iter().filter(|&track| track == it.track || it.edit == it.file.0);
+                tracks.map(|track| (track, it.edit))
+            });
+            (held[0].file, self.patch(Role::Hold(edits.collect())))
+        };
+        held.chunk_by(|a, b| a.file == b.file).map(of_file).collect()
+    }
+
+    fn patch(&self, role: Role) -> Patch {
+        let crate::Operation { author, stamp, format, .. } = self.op;
+        Patch { author, vouched: self.op.vouched.clone(), stamp, format, ..Patch::bare(self.id, role) }
     }
 }
 
 impl Patch {
+    fn bare(op: OpId, role: Role) -> Self {
+        let (author, vouched, stamp, parents, edits) = Default::default();
+        Self { op, author, vouched, stamp, format: Format::Two, role, parents, edits }
+    }
+
+    /// Tells a file that `claim` lists these of its edits, which are in other operations. A `Create` is on both tracks.
+    pub fn listing(claim: OpId, age: Age, edits: Vec<(TrackKind, EditId)>) -> Self {
+        Self::bare(claim, Role::Listing(age, edits))
+    }
+
+    /// Tells a file of a step of `claim`, which lists edits on these of its tracks.
+    pub fn step(claim: OpId, step: Step, tracks: Vec<TrackKind>) -> Self {
+        Self::bare(claim, Role::Step(step, tracks))
+    }
+
+    /// Its own edits, each once for each track that it is on.
+    pub fn edits_on_tracks(&self) -> impl Iterator<Item = (TrackKind, EditId)> {
+        self.edits.iter().flat_map(|(index, edit)| {
+            let tracks = TrackKind::BOTH.into_iter().filter(|&track| edit.is_on(track));
+            tracks.map(|track| (track, EditId { op: self.op, index: *index }))
+        })
+    }
+
+    /// Whether its edits enter the tree only when a claim is published.
+    pub fn is_claimed(&self) -> bool {
+        matches!(self.role, Role::Part | Role::Claim(_))
+    }
+
     pub fn touches(&self, track: TrackKind) -> bool {
-        self.edits.iter().any(|(_, edit)| edit.is_on(track))
+        match &self.role {
+            Role::Edits | Role::Part | Role::Claim(_) => self.edits.iter().any(|(_, edit)| edit.is_on(track)),
+            Role::Listing(_, edits) | Role::Hold(edits) => edits.iter().any(|(on, _)| *on == track),
+            Role::Step(_, tracks) => tracks.contains(&track),
+        }
     }
 
     /// Forgets the parents that one track has no use for, given the deepest operation among all that the
     /// track has, which must include every parent that is on it. If that one is a parent it sets the depth,
     /// and the others count only where an edit refers to them.
+    ///
+    /// A patch of format 2 stays as it is. It has no parents to spare, and no one of them stands for the rest.
     pub fn narrow_parents(&mut self, deepest: OpId) {
-        if self.parents.binary_search(&deepest).is_ok() {
+        if self.format == Format::One && self.parents.binary_search(&deepest).is_ok() {
             let mut used = BTreeSet::from([deepest]);
-            for (_, edit) in &self.edits {
-                edit.convert(&mut |id| Ok(used.insert(id.op)), &|_| ()).expect("noting an id cannot fail");
-            }
+            self.edits.iter().for_each(|(_, edit)| edit.each_named(|it| _ = used.insert(it.op)));
             self.parents.retain(|parent| used.contains(parent));
         }
     }
@@ -72,22 +155,32 @@ impl Patch {
     /// The part that the name track needs, without any text.
     pub fn names_only(&self) -> Patch {
         let edits = self.edits.iter().filter_map(|(index, edit)| match edit {
-            Edit::Create { entry, .. } => {
-                Some((*index, Edit::Create { entry: entry.clone(), content: None }))
+            Edit::Create { entry, terms, .. } => {
+                let terms = Terms { manner: terms.manner, ..Terms::default() };
+                Some((*index, Edit::Create { entry: entry.clone(), content: None, terms }))
             }
             Edit::Name { .. } => Some((*index, edit.clone())),
             Edit::Content { .. } => None,
         });
+        let creates = matches!(self.edits[..], [(_, Edit::Create { .. })]);
         Patch {
             vouched: self.vouched.clone(),
-            parents: self.parents.clone(),
+            role: self.role.clone(),
+            parents: if creates { Vec::new() } else { self.parents.clone() },
             edits: edits.collect(),
             ..*self
         }
     }
 }
 
-type Encoded = (OpId, OpId, Option<String>, u64, Vec<OpId>, Vec<(u32, Edit<ParentRef>)>);
+/// What stands between a patch's author and its edits. The first two are format 1, as the first release encoded it.
+#[derive(Serialize, Deserialize)]
+enum Head<'a> {
+    Own(u64, Cow<'a, [OpId]>),
+    Vouched(Cow<'a, str>, u64, Cow<'a, [OpId]>),
+    /// With no role, it is a claim's first attempt, whose age would repeat its stamp and id.
+    Two(Cow<'a, Option<String>>, u64, Cow<'a, [OpId]>, Option<Cow<'a, Role>>),
+}
 
 /// An encoded patch, cut where its kind of bytes changes.
 pub struct PatchParts<'a> {
@@ -101,10 +194,7 @@ pub struct PatchParts<'a> {
 impl<'a> PatchParts<'a> {
     pub fn split(encoded: &'a [u8]) -> crate::Result<Self> {
         let ((op, author), rest) = codec::take(encoded)?;
-        let ((_, _, parents), mut edits) = codec::take::<(Option<&str>, u64, usize)>(rest)?;
-        for _ in 0..parents {
-            edits = codec::take::<&[u8]>(edits)?.1;
-        }
+        let (_, edits) = codec::take::<Head>(rest)?;
         Ok(Self { op, author, hashes: &rest[..rest.len() - edits.len()], edits })
     }
 
@@ -119,21 +209,66 @@ impl<'a> PatchParts<'a> {
 
 impl Serialize for Patch {
     fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
-        let mut refer = |edit: &EditId| ParentRef::to(edit, &self.parents);
-        let edits = each(&self.edits, |(index, edit)| Ok((*index, edit.convert(&mut refer, &Bytes::clone)?)));
-        let edits = edits.map_err(S::Error::custom)?;
-        (self.op, self.author, &self.vouched, self.stamp, &self.parents, edits).serialize(out)
+        let (form, parents) = (&mut encoding(&self.parents), Cow::Borrowed(&self.parents[..]));
+        if self.format == Format::One {
+            let edits = each(&self.edits, |(index, edit)| Ok((*index, v1::Edit::of(edit, form)?)));
+            let head = match &self.vouched {
+                None => Head::Own(self.stamp, parents),
+                Some(name) => Head::Vouched(name.into(), self.stamp, parents),
+            };
+            return (self.op, self.author, head, edits.map_err(S::Error::custom)?).serialize(out);
+        }
+        let edits = each(&self.edits, |(index, edit)| Ok((*index, edit.convert(form)?)));
+        let is_first = self.role == Role::Claim(Age { stamp: self.stamp, first: self.op });
+        let role = (!is_first).then_some(Cow::Borrowed(&self.role));
+        let head = Head::Two(Cow::Borrowed(&self.vouched), self.stamp, parents, role);
+        (self.op, self.author, head, edits.map_err(S::Error::custom)?).serialize(out)
     }
 }
 
 impl<'de> Deserialize<'de> for Patch {
     fn deserialize<D: serde::Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
-        let (op, author, vouched, stamp, parents, edits) = Encoded::deserialize(input)?;
-        if !parents.is_sorted_by(|a, b| a < b) {
-            return Err(D::Error::custom("a patch's parents ascend"));
+        input.deserialize_tuple(4, PatchVisitor)
+    }
+}
+
+struct PatchVisitor;
+
+impl<'de> serde::de::Visitor<'de> for PatchVisitor {
+    type Value = Patch;
+
+    fn expecting(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str("a patch")
+    }
+
+    fn visit_seq<A: serde::de::SeqAccess<'de>>(self, mut fields: A) -> Result<Patch, A::Error> {
+        fn next<'de, T: Deserialize<'de>, A: serde::de::SeqAccess<'de>>(
+            fields: &mut A,
+        ) -> Result<T, A::Error> {
+            fields.next_element()?.ok_or_else(|| A::Error::custom("a patch is cut short"))
         }
-        let mut refer = |edit: &ParentRef| edit.resolve(&parents);
-        let edits = each(&edits, |(index, edit)| Ok((*index, edit.convert(&mut refer, &Bytes::clone)?)));
-        Ok(Self { op, author, vouched, stamp, edits: edits.map_err(D::Error::custom)?, parents })
+        let (op, author) = (next(&mut fields)?, next(&mut fields)?);
+        let (format, vouched, stamp, parents, role) = match next(&mut fields)? {
+            Head::Own(stamp, parents) => (Format::One, None, stamp, parents, Role::Edits),
+            Head::Vouched(name, stamp, parents) => {
+                (Format::One, Some(name.into_owned()), stamp, parents, Role::Edits)
+            }
+            Head::Two(vouched, stamp, parents, role) => {
+                let role = role.map_or(Role::Claim(Age { stamp, first: op }), Cow::into_owned);
+                (Format::Two, vouched.into_owned(), stamp, parents, role)
+            }
+        };
+        if !parents.is_sorted_by(|a, b| a < b) {
+            return Err(A::Error::custom("a patch's parents ascend"));
+        }
+        let edits = if format == Format::One {
+            let edits: Vec<(u32, v1::Edit)> = next(&mut fields)?;
+            each(&edits, |(index, edit)| Ok((*index, edit.to_model(&parents)?)))
+        } else {
+            let edits: Vec<(u32, Edit<ParentRef>)> = next(&mut fields)?;
+            each(&edits, |(index, edit)| Ok((*index, edit.convert(&mut decoding(&parents))?)))
+        };
+        let edits = edits.map_err(A::Error::custom)?;
+        Ok(Patch { op, author, vouched, stamp, format, role, parents: parents.into_owned(), edits })
     }
 }

@@ -1,12 +1,19 @@
 //! An operation's canonical bytes, id and signature.
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
-use crate::edit::ParentRef;
-use crate::{Hash, OpId, Operation, Purpose, Result, SecretKey, Signature, codec, count_lines, fail, limits};
+use crate::edit::{ParentRef, decoding, encoding};
+use crate::salt::Salter;
+use crate::{
+    Body, Cut, Edit, Format, Hash, OpId, Operation, Piece, Purpose, Result, SecretKey, Seed, Signature,
+    codec, count_lines, fail, limits, v1,
+};
 
-/// The first byte of every encoded operation.
-pub const OPERATION_FORMAT: u8 = 1;
+const SIGNATURE_BYTES: usize = 64;
 
 /// An operation in good form, with its id. Whether the signature is right is for admission to say.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,68 +25,181 @@ pub struct Signed {
     pub bytes: Bytes,
 }
 
+/// An operation that lacks only its signature of `id`, whose 64 bytes go after `bytes`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Unsigned {
+    pub id: OpId,
+    pub bytes: Vec<u8>,
+}
+
+/// The fields of format 2, as they are encoded.
+#[derive(Serialize, Deserialize)]
+struct Fields<'a> {
+    head: Head<'a>,
+    message: Cow<'a, str>,
+    labels: Cow<'a, BTreeMap<String, String>>,
+    body: Body<ParentRef>,
+}
+
+/// The fields that hold no text.
+#[derive(Serialize, Deserialize)]
+struct Head<'a> {
+    repository: OpId,
+    author: OpId,
+    vouched: Cow<'a, Option<String>>,
+    parents: Cow<'a, [OpId]>,
+    rests_on: Cow<'a, Cut>,
+    stamp: u64,
+}
+
 impl Operation {
+    /// Signing the same operation with the same key gives the same bytes.
     pub fn sign(self, key: &SecretKey) -> Result<Signed> {
-        check_items(&self)?;
-        self.check_form()?;
-        let encoded = self.convert(|edit| ParentRef::to(edit, &self.parents), Bytes::clone)?;
-        let id = id_of(&encoded);
+        let Unsigned { id, mut bytes } = self.encode(|fields| key.seed_for(fields))?;
         let signature = key.sign(Purpose::Operation, &id.0);
-        let mut bytes = codec::encode(&(OPERATION_FORMAT, encoded));
         bytes.extend(signature.as_bytes());
-        check_size(&bytes)?;
         Ok(Signed { id, op: self, signature, bytes: bytes.into() })
+    }
+
+    /// For a signer that is elsewhere. `seed` must be random, or its text could be guessed once it is erased.
+    pub fn unsigned(&self, seed: Seed) -> Result<Unsigned> {
+        self.encode(|_| seed)
+    }
+
+    fn encode(&self, seed_for: impl FnOnce(&[u8]) -> Seed) -> Result<Unsigned> {
+        check_items(self.edits().iter().map(items_of).sum())?;
+        self.check_form()?;
+        let unsigned = match self.format {
+            Format::One => v1::encode(self)?,
+            Format::Two => {
+                let fields = Fields::of(self)?;
+                let (mut bytes, lines) = (codec::encode(&(Format::Two as u8, &fields)), fields.lines()?);
+                let seed = (lines > 0).then(|| seed_for(&bytes));
+                bytes.extend(seed.iter().flat_map(|seed| seed.0));
+                Unsigned { id: fields.id(seed, lines), bytes }
+            }
+        };
+        check_size(unsigned.bytes.len() + SIGNATURE_BYTES)?;
+        Ok(unsigned)
     }
 }
 
 impl Signed {
-    /// Reads an operation, and refuses any spelling but the canonical one.
+    /// Reads an operation of either format, and refuses any spelling but the canonical one.
     pub fn decode(bytes: Bytes) -> Result<Self> {
-        check_size(&bytes)?;
-        let Some(([format, fields @ ..], signature)) = bytes.split_last_chunk() else {
+        check_size(bytes.len())?;
+        let Some(([format, rest @ ..], signature)) = bytes.split_last_chunk::<SIGNATURE_BYTES>() else {
             fail!(Malformed, "{} bytes are too few for an operation", bytes.len());
         };
-        if *format != OPERATION_FORMAT {
-            fail!(
+        let (id, op) = match format {
+            1 => v1::decode(rest)?,
+            2 => Fields::decode(rest)?,
+            _ => fail!(
                 UnsupportedVersion,
-                "operation format {format} is not supported: this release has {OPERATION_FORMAT}"
-            );
-        }
-        let encoded: Operation<ParentRef, Bytes> = codec::decode(fields)?;
-        check_items(&encoded)?;
-        if codec::append(&encoded, Vec::with_capacity(fields.len())) != fields {
-            fail!(NotCanonical, "the operation is not in its canonical encoding; encode it again");
-        }
-        let op = encoded.convert(|edit| edit.resolve(&encoded.parents), Bytes::clone)?;
+                "operation format {format} is not supported: this release has 1 and 2";
+                "upgrade ogv"
+            ),
+        };
         op.check_form()?;
-        Ok(Self { id: id_of(&encoded), op, signature: Signature::from_bytes(signature), bytes })
+        Ok(Self { id, op, signature: Signature::from_bytes(signature), bytes })
     }
 }
 
-fn check_size(bytes: &[u8]) -> Result<()> {
-    let (size, limit) = (bytes.len(), limits::OPERATION_BYTES);
+impl<'a> Fields<'a> {
+    fn of(op: &'a Operation) -> Result<Self> {
+        let head = Head {
+            repository: op.repository,
+            author: op.author,
+            vouched: Cow::Borrowed(&op.vouched),
+            parents: Cow::Borrowed(&op.parents),
+            rests_on: Cow::Borrowed(&op.rests_on),
+            stamp: op.stamp,
+        };
+        let body = op.body.convert(&mut encoding(&op.parents))?;
+        Ok(Self { head, message: Cow::Borrowed(&op.message), labels: Cow::Borrowed(&op.labels), body })
+    }
+
+    fn decode(bytes: &[u8]) -> Result<(OpId, Operation)> {
+        let (fields, rest) = codec::take::<Fields>(bytes)?;
+        check_items(fields.body.edits().iter().map(items_of).sum())?;
+        check_canonical(&fields, &bytes[..bytes.len() - rest.len()])?;
+        let lines = fields.lines()?;
+        let seed = match (lines, rest.try_into()) {
+            (0, _) if rest.is_empty() => None,
+            (1.., Ok(seed)) => Some(Seed(seed)),
+            _ => fail!(Malformed, "an operation has a seed of 16 bytes if it has text, and otherwise none"),
+        };
+        let (id, Fields { head, message, labels, body }) = (fields.id(seed, lines), fields);
+        let body = body.convert(&mut decoding(&head.parents))?;
+        let op = Operation {
+            format: Format::Two,
+            repository: head.repository,
+            author: head.author,
+            body,
+            vouched: head.vouched.into_owned(),
+            parents: head.parents.into_owned(),
+            rests_on: head.rests_on.into_owned(),
+            stamp: head.stamp,
+            message: message.into_owned(),
+            labels: labels.into_owned(),
+        };
+        Ok((id, op))
+    }
+
+    /// How many salts it takes.
+    fn lines(&self) -> Result<usize> {
+        let pieces = self.body.edits().iter().flat_map(Edit::pieces);
+        let written = pieces.filter(|piece| !matches!(piece, Piece::Copy(_))).map(Piece::line_count);
+        let lines =
+            written.chain([count_lines(self.message.as_bytes())]).map(|lines| lines as usize).sum::<usize>()
+                + 2 * self.labels.len()
+                + usize::from(matches!(self.body, Body::Chunk(_)));
+        if lines > limits::LINES {
+            let limit = limits::LINES;
+            fail!(TooLarge, "the operation has {lines} lines of text, and the limit is {limit}"; "send it in parts");
+        }
+        Ok(lines)
+    }
+
+    fn id(&self, seed: Option<Seed>, lines: usize) -> OpId {
+        let mut salter = Salter::new(seed.unwrap_or(Seed([0; 16])), lines);
+        let message = salter.lines_of(self.message.as_bytes());
+        let labels =
+            self.labels.iter().map(|(key, value)| [key, value].map(|it| salter.whole(it.as_bytes())));
+        let labels = Vec::from_iter(labels);
+        let body = self.body.convert(&mut salter).expect("copying a reference cannot fail");
+        OpId(Hash::of(&codec::encode(&(Format::Two as u8, &self.head, message, labels, body))).0)
+    }
+}
+
+fn check_size(size: usize) -> Result<()> {
+    let limit = limits::OPERATION_BYTES;
     if size > limit {
-        fail!(TooLarge, "the operation has {size} bytes, and the limit is {limit}; send it in parts");
+        fail!(TooLarge, "the operation has {size} bytes, and the limit is {limit}"; "send it in parts");
     }
     Ok(())
 }
 
-fn check_items<R>(op: &Operation<R, Bytes>) -> Result<()> {
-    let hunks = op.edits().iter().flat_map(|edit| edit.hunks());
-    let items = op.edits().len() + hunks.map(|hunk| 1 + hunk.spends.len() + hunk.lines.len()).sum::<usize>();
+pub(crate) fn check_canonical(decoded: &impl Serialize, bytes: &[u8]) -> Result<()> {
+    if codec::append(decoded, Vec::with_capacity(bytes.len())) != bytes {
+        fail!(NotCanonical, "the operation is not in its canonical encoding"; "encode it again");
+    }
+    Ok(())
+}
+
+fn items_of<R>(edit: &Edit<R>) -> usize {
+    let hunks = edit.hunks().iter().map(|hunk| 1 + hunk.spends.len() + hunk.lines.len());
+    1 + edit.terms().credits.len() + hunks.sum::<usize>()
+}
+
+pub(crate) fn check_items(items: usize) -> Result<()> {
     if items > limits::ITEMS {
         let limit = limits::ITEMS;
         fail!(
             TooLarge,
-            "the operation has {items} edits, hunks, spans and pieces, and the limit is {limit}; send it in parts"
+            "the operation has {items} edits, hunks, spans and pieces, and the limit is {limit}";
+            "send it in parts"
         );
     }
     Ok(())
-}
-
-/// Text enters the id as its count of lines and its hash, so it could be erased without changing the id.
-fn id_of(encoded: &Operation<ParentRef, Bytes>) -> OpId {
-    let sealed = encoded.convert(|edit| Ok(*edit), |text| (count_lines(text), Hash::of(text)));
-    let sealed = sealed.expect("copying a reference cannot fail");
-    OpId(Hash::of(&codec::encode(&(OPERATION_FORMAT, sealed))).0)
 }

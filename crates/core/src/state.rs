@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, ConflictId, EditId, Entry, FileId, OpId, Receipt, Span, TrackKind};
+use crate::{Age, Blob, ConflictId, EditId, Entry, FileId, OpId, Receipt, Span, TrackKind};
 
 /// An edit, and who made it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,8 +27,18 @@ pub struct Lines {
     /// Empty for a blob.
     pub text: Bytes,
     pub blob: Option<Blob>,
-    /// Runs of lines, in order. Any part of one can be the span of a `Piece::Copy`.
+    /// Runs of lines, in order. [`FileView::copyable`] turns any part of one into the span of a `Piece::Copy`.
     pub origins: Vec<Span<SourceIx>>,
+}
+
+/// Says that a source is a writer whom an edit of this file credits, and where that edit has the lines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Carried {
+    /// Each credit has a source of its own, which only origins refer to.
+    pub writer: SourceIx,
+    pub by: SourceIx,
+    /// What a line's number in `by` is more than its number in `writer`, wrapping.
+    pub shift: u32,
 }
 
 /// Which parts of a file to report.
@@ -56,6 +66,15 @@ pub enum WantedConflicts {
     Holding(Vec<OpId>),
     /// The same conflicts in outline, which is enough to give the edits up.
     HoldingOutline(Vec<OpId>),
+    /// The conflicts in which these operations wait, with no other contenders than their edits and the applied ones
+    /// in the way of those. It costs the same however many others wait there.
+    Own(Vec<OpId>),
+    /// One conflict, with at most `limit` of its waiting edits, from after `after` on, and the applied ones in their way.
+    Page {
+        id: ConflictId,
+        after: Option<EditId>,
+        limit: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,13 +82,17 @@ pub struct FileView {
     pub file: FileId,
     /// Every edit that the rest refers to. The first created the file.
     pub sources: Vec<Source>,
-    /// `None` if the file is deleted.
+    /// By ascending writer.
+    pub carried: Vec<Carried>,
+    /// `None` if the file is deleted, or its `Create` is not applied.
     pub entry: Option<Entry>,
     /// Its entry, or the last that it had.
     pub last_entry: Entry,
     /// Whether it has a path, and no other file or directory has a better claim to it.
     pub in_tree: bool,
-    /// The maker of the live name slot.
+    /// Whether a published claim gave it its name or keeps that. A claim that changes any other file must keep its name.
+    pub firm: bool,
+    /// The maker of the live name slot, or the `Create` if there is none.
     pub named_by: SourceIx,
     /// The deepest edit, held or not, on the name track.
     pub deepest_name: SourceIx,
@@ -79,7 +102,7 @@ pub struct FileView {
     /// The number of the first line in `lines`, from 0.
     pub first_line: u32,
     pub lines: Lines,
-    /// Runs of the gaps around `lines`: one more gap than lines.
+    /// Runs of the gaps around `lines`: one more gap than lines, or none while the `Create` is not applied.
     pub gaps: Vec<Span<SourceIx>>,
     /// (applied edit, held copy): whoever spends the gaps of the first should drop the second.
     pub quiet_copies: Vec<(SourceIx, SourceIx)>,
@@ -102,6 +125,10 @@ pub enum Fate {
     Settled(EditId),
     /// Held, and in no need of a decision: it repeats this edit, or was overruled by it.
     Quiet(EditId),
+    /// Listed by a claim that has been neither published nor voided. Meanwhile it is in this conflict.
+    Pending(ConflictId),
+    /// Claimed, and in neither the tree nor a conflict: its author withdrew it, or no claim lists it yet.
+    Withdrawn,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +140,14 @@ pub enum ConflictKind {
     DeletedAndEdited,
     /// Another file, or a directory, has a better claim to this file's path.
     PathTaken,
+    /// A contended conflict in which every waiting edit makes the same change as one in the tree.
+    Equal(TrackKind),
+    /// A contended conflict in which every waiting edit is a decision that lost to another.
+    Overruled(TrackKind),
+    /// A claimed change, of which an attempt has been neither published nor voided. It has one id in all its files.
+    PendingChange,
+    /// A claimed change whose attempts were all voided, or a new file that waits.
+    HeldChange,
 }
 
 impl ConflictKind {
@@ -123,6 +158,10 @@ impl ConflictKind {
             Self::Contended(TrackKind::Name) => "name",
             Self::DeletedAndEdited => "deleted_and_edited",
             Self::PathTaken => "path_taken",
+            Self::Equal(_) => "equal",
+            Self::Overruled(_) => "overruled",
+            Self::PendingChange => "pending_change",
+            Self::HeldChange => "held_change",
         }
     }
 
@@ -133,6 +172,18 @@ impl ConflictKind {
             Self::Contended(TrackKind::Name) => "give it different names or modes",
             Self::DeletedAndEdited => "delete it and change it",
             Self::PathTaken => "claim this path",
+            Self::Equal(_) => "make the same change",
+            Self::Overruled(_) => "decide it differently",
+            Self::PendingChange => "meet in a change that is still landing",
+            Self::HeldChange => "meet in a change that is held",
+        }
+    }
+
+    /// The track of a conflict over one slot, which an ordinary decision on that track settles.
+    pub fn track(self) -> Option<TrackKind> {
+        match self {
+            Self::Contended(track) | Self::Equal(track) | Self::Overruled(track) => Some(track),
+            Self::DeletedAndEdited | Self::PathTaken | Self::PendingChange | Self::HeldChange => None,
         }
     }
 }
@@ -142,8 +193,44 @@ impl ConflictKind {
 pub struct Conflict {
     pub id: ConflictId,
     pub kind: ConflictKind,
-    /// Those in the tree first, then by ascending edit.
+    /// How many edits wait in it, in this file, whether or not `contenders` has them all.
+    pub waiting: u32,
+    /// Of a pending or held change.
+    pub change: Option<Change>,
+    /// Those in the tree first, then by ascending edit. A `Create` that is held is there once for each track.
     pub contenders: Vec<Contender>,
+    /// What stands in the tree now wherever one of its sides is: all that taking a side would replace. Ascending and apart.
+    pub standing: Vec<Excerpt>,
+}
+
+/// A change whose edits are kept out of the tree together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub age: Age,
+    /// Its claims that list edits of this file, ascending. None for a new file that waits.
+    pub attempts: Vec<OpId>,
+}
+
+/// A stretch of the file as it is, with all that an edit of it needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Excerpt {
+    /// The number of its first line, from 0.
+    pub first_line: u32,
+    pub lines: Lines,
+    /// Runs of the gaps around `lines`: one more gap than lines.
+    pub gaps: Vec<Span<SourceIx>>,
+}
+
+/// Why an open edit is not in the tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// It met another edit, or was signed or held to wait. Also said of the contenders that are in the tree.
+    Contended,
+    /// An applied edit makes the same change.
+    Equal,
+    /// It is a decision, and an applied one decided otherwise.
+    Overruled,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,7 +238,11 @@ pub struct Contender {
     pub source: SourceIx,
     /// The conflict's own file, except for the winner of a `PathTaken`.
     pub file: FileId,
+    pub track: TrackKind,
     pub in_tree: bool,
+    /// Only a claim may settle it.
+    pub claimed: bool,
+    pub cause: Cause,
     /// The edits that it settles, each with whether that edit is still open.
     pub settles: Vec<(SourceIx, bool)>,
     /// The edits that it keeps.
@@ -190,6 +281,18 @@ pub struct Side {
 impl FileView {
     pub fn source(&self, index: SourceIx) -> &Source {
         &self.sources[index as usize]
+    }
+
+    /// Where an edit of this file has the bytes of these lines of an origin: the span to give a `Piece::Copy`.
+    /// The copy keeps their writer.
+    pub fn copyable(&self, lines: Span<SourceIx>) -> Span<SourceIx> {
+        match self.carried.binary_search_by_key(&lines.edit, |carried| carried.writer) {
+            Ok(at) => {
+                let Carried { by, shift, .. } = self.carried[at];
+                Span { edit: by, start: lines.start.wrapping_add(shift), ..lines }
+            }
+            Err(_) => lines,
+        }
     }
 
     /// `None` unless it is open, and was asked for.

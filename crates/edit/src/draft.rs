@@ -47,14 +47,18 @@ impl Draft {
     pub fn create(&mut self, entry: Entry, bytes: impl Into<Bytes>) -> Result<()> {
         entry.path.check()?;
         let content = self.whole(bytes.into())?;
-        self.created.push(Edit::Create { entry, content });
+        self.created.push(Edit::Create { entry, content, terms: Default::default() });
         Ok(())
     }
 
     /// Adds a file whose chunks the caller sends, from [`Signer::chunks`](crate::Signer::chunks).
     pub fn create_blob(&mut self, entry: Entry, blob: Blob) -> Result<()> {
         entry.path.check()?;
-        self.created.push(Edit::Create { entry, content: Some(Piece::Blob(blob)) });
+        self.created.push(Edit::Create {
+            entry,
+            content: Some(Piece::Blob(blob)),
+            terms: Default::default(),
+        });
         Ok(())
     }
 

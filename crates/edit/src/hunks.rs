@@ -82,7 +82,7 @@ impl FileDraft {
             hunks.push(Hunk { spends, lines: pieces });
         }
         let (file, settles) = (self.begin(view, TrackKind::Content), self.settle(view, settles));
-        self.edits.push(Edit::Content { file, hunks, settles, keeps: Vec::new() });
+        self.edits.push(Edit::Content { file, hunks, settles, keeps: Vec::new(), terms: Default::default() });
         Ok(makers)
     }
 
@@ -127,8 +127,10 @@ impl FileDraft {
         let (file, settles) = (self.begin(view, track), self.settle(view, &[dropped]));
         let keeps = keeps.iter().map(|&kept| self.refer(view, kept)).collect();
         self.edits.push(match track {
-            TrackKind::Content => Edit::Content { file, hunks: Vec::new(), settles, keeps },
-            TrackKind::Name => Edit::Name { file, change: None, settles, keeps },
+            TrackKind::Content => {
+                Edit::Content { file, hunks: Vec::new(), settles, keeps, terms: Default::default() }
+            }
+            TrackKind::Name => Edit::Name { file, change: None, settles, keeps, terms: Default::default() },
         });
     }
 
@@ -162,8 +164,19 @@ impl FileDraft {
             _ => true,
         });
         self.seen.clone_from(&seen);
-        let change = Rename { spends: self.refer(view, view.named_by), entry, seen: Vec::from_iter(seen) };
-        self.edits.push(Edit::Name { file, change: Some(change), settles, keeps: Vec::new() });
+        let change = Rename {
+            spends: self.refer(view, view.named_by),
+            entry,
+            seen: Vec::from_iter(seen),
+            seen_short: Vec::new(),
+        };
+        self.edits.push(Edit::Name {
+            file,
+            change: Some(change),
+            settles,
+            keeps: Vec::new(),
+            terms: Default::default(),
+        });
         Ok(())
     }
 

@@ -11,7 +11,7 @@ type Item = (SourceIx, u32);
 
 /// The view of the file that an edit creates, if it creates one.
 pub fn created(id: EditId, edit: &Edit) -> Option<FileView> {
-    let Edit::Create { entry, content } = edit else { return None };
+    let Edit::Create { entry, content, .. } = edit else { return None };
     let (text, blob, count) = match content {
         Some(Piece::Text(text)) => (text.clone(), None, count_lines(text)),
         Some(Piece::Blob(blob)) => (Bytes::new(), Some(blob.clone()), 1),
@@ -35,6 +35,8 @@ pub fn created(id: EditId, edit: &Edit) -> Option<FileView> {
         open_conflicts: 0,
         conflicts: Vec::new(),
         fates: Vec::new(),
+        carried: Vec::new(),
+        firm: false,
     })
 }
 

@@ -60,7 +60,13 @@ impl Signer {
         let deepest = view.source(view.deepest_content);
         let (mut last, mut chain) = (Ack { op: deepest.edit.op, receipt: deepest.receipt }, Vec::new());
         for _ in 0..steps.max(1) {
-            let idle = Edit::Content { file: view.file.0, hunks: vec![], settles: vec![], keeps: vec![] };
+            let idle = Edit::Content {
+                file: view.file.0,
+                hunks: vec![],
+                settles: vec![],
+                keeps: vec![],
+                terms: Default::default(),
+            };
             let step = self.sign(Body::Edits(vec![idle]), &About { after: vec![last], ..about.clone() })?;
             last = Ack { op: step.signed.id, receipt: Default::default() };
             chain.push(step);

@@ -67,7 +67,8 @@ struct EditFate {
 fn edit_fate((edit, fate): &(EditId, Fate)) -> EditFate {
     let (fate, conflict, by) = match fate {
         Fate::Applied => ("applied", None, None),
-        Fate::Open(conflict) => ("open", Some(conflict.to_string()), None),
+        Fate::Withdrawn => ("withdrawn", None, None),
+        Fate::Open(conflict) | Fate::Pending(conflict) => ("open", Some(conflict.to_string()), None),
         Fate::Settled(by) => ("settled", None, Some(by.to_string())),
         Fate::Quiet(by) => ("quiet", None, Some(by.to_string())),
     };

@@ -58,6 +58,8 @@ fn patch(rng: &mut StdRng, edit: Edit, deepest: Option<OpId>) -> Patch {
         stamp,
         parents,
         edits: vec![(0, edit)],
+        format: ogv_core::Format::One,
+        role: ogv_core::Role::Edits,
     }
 }
 
@@ -66,6 +68,7 @@ impl File {
         let create = Edit::Create {
             entry: Entry { path: "src/main.rs".into(), mode: Mode::File },
             content: Some(text(rng, lines)),
+            terms: Default::default(),
         };
         let create = patch(rng, create, None);
         let id = FileId(EditId { op: create.op, index: 0 });
@@ -119,7 +122,11 @@ impl File {
         });
         let hunks = vec![Hunk { spends: spends.collect(), lines: vec![text(rng, lines.len() as u32)] }];
         let deepest = view.source(view.deepest_content).edit.op;
-        patch(rng, Edit::Content { file: self.id.0, hunks, settles, keeps: Vec::new() }, Some(deepest))
+        patch(
+            rng,
+            Edit::Content { file: self.id.0, hunks, settles, keeps: Vec::new(), terms: Default::default() },
+            Some(deepest),
+        )
     }
 
     /// Checks the track against the definition, and returns that one's microseconds an edit.
@@ -185,6 +192,7 @@ fn hot(rng: &mut StdRng) {
                     hunks: Vec::new(),
                     settles: vec![held],
                     keeps: Vec::new(),
+                    terms: Default::default(),
                 };
                 flying.push_back(patch(rng, drop, None));
             }
@@ -275,6 +283,7 @@ fn jumps(rng: &mut StdRng, count: u32) {
             hunks: hunks.into(),
             settles: vec![],
             keeps: vec![],
+            terms: Default::default(),
         };
         let hunks = Vec::from_iter(gaps.map(hunk));
         for hunks in hunks.chunks(if apart { 1 } else { hunks.len() }) {

@@ -197,7 +197,7 @@ impl<'a> Truth<'a> {
         for (edit, fate) in &view.fates {
             let is_accounted_for = match fate {
                 Fate::Applied => true,
-                Fate::Open(id) => {
+                Fate::Open(id) | Fate::Pending(id) => {
                     view.conflicts.iter().filter(|conflict| conflict.id == *id).any(|conflict| {
                         conflict
                             .contenders
@@ -206,6 +206,7 @@ impl<'a> Truth<'a> {
                     })
                 }
                 Fate::Settled(by) | Fate::Quiet(by) => self.holds(cut, by.op),
+                Fate::Withdrawn => false,
             };
             ensure!(is_accounted_for, "Nothing dropped: nothing bears out that {edit:?} is {fate:?}");
         }

@@ -75,7 +75,9 @@ async fn a_logged_patch_is_the_one_that_was_sent_whoever_signs_after_a_restart()
                 vouched: author.is_multiple_of(2).then(|| "ada".into()),
                 stamp: u64::MAX,
                 parents: (0..author).map(|byte| OpId([byte; 32])).collect(),
-                edits: vec![(0, Edit::Create { entry, content })],
+                edits: vec![(0, Edit::Create { entry, content, terms: Default::default() })],
+                format: ogv_core::Format::One,
+                role: ogv_core::Role::Edits,
             };
             (view.for_log(PatchBytes::new(&patch)).unwrap(), patch)
         };

@@ -18,19 +18,28 @@ fn edits(stamp: u64, edits: impl IntoIterator<Item = Edit>) -> Signed {
 }
 
 fn empty_file(path: &str) -> Edit {
-    Edit::Create { entry: entry(path), content: None }
+    Edit::Create { entry: entry(path), content: None, terms: Default::default() }
 }
 
 async fn with_blank_lines(lines: u32) -> (Running, EditId) {
     let content = Some(Piece::Text("\n".repeat(lines as usize).into()));
-    let (cluster, create) = (Running::new(1).await, edits(0, [Edit::Create { entry: entry("f"), content }]));
+    let (cluster, create) = (
+        Running::new(1).await,
+        edits(0, [Edit::Create { entry: entry("f"), content, terms: Default::default() }]),
+    );
     cluster.save(&create).await.unwrap();
     (cluster, EditId { op: create.id, index: 0 })
 }
 
 fn write(file: EditId, gaps: std::ops::Range<u32>, piece: Piece) -> Edit {
     let spends = vec![Span { edit: file, start: gaps.start, count: gaps.len() as u32 }];
-    Edit::Content { file, hunks: vec![Hunk { spends, lines: vec![piece] }], settles: vec![], keeps: vec![] }
+    Edit::Content {
+        file,
+        hunks: vec![Hunk { spends, lines: vec![piece] }],
+        settles: vec![],
+        keeps: vec![],
+        terms: Default::default(),
+    }
 }
 
 async fn read(cluster: &Running, token: &Token, file: EditId, wanted: Wanted) -> FileView {
@@ -156,8 +165,13 @@ fn one_file_may_claim_thousands_of_paths() {
     simulate(async {
         let (cluster, file) = with_blank_lines(1).await;
         let rename = |number: usize| {
-            let change = Some(Rename { spends: file, entry: Some(entry(&number.to_string())), seen: vec![] });
-            Edit::Name { file, change, settles: vec![], keeps: vec![] }
+            let change = Some(Rename {
+                spends: file,
+                entry: Some(entry(&number.to_string())),
+                seen: vec![],
+                seen_short: Vec::new(),
+            });
+            Edit::Name { file, change, settles: vec![], keeps: vec![], terms: Default::default() }
         };
         let token = cluster.save(&edits(1, (0..limits::EDITS).map(rename))).await.unwrap();
         assert_eq!(read(&cluster, &token, file, Wanted::default()).await.entry, Some(entry("0")));

@@ -48,8 +48,15 @@ impl History {
                 history.add(Body::Edits(vec![rewrite(file, rival)]));
             }
             if number % 4 == 0 {
-                let change = Some(Rename { spends: file, entry: None, seen: vec![file] });
-                history.add(Body::Edits(vec![Edit::Name { file, change, settles: vec![], keeps: vec![] }]));
+                let change =
+                    Some(Rename { spends: file, entry: None, seen: vec![file], seen_short: Vec::new() });
+                history.add(Body::Edits(vec![Edit::Name {
+                    file,
+                    change,
+                    settles: vec![],
+                    keeps: vec![],
+                    terms: Default::default(),
+                }]));
             }
             if number % 5 == 0 {
                 let part = history.add(Body::Staged(vec![create(&format!("s{number}")), rewrite(file, 9)]));
@@ -77,11 +84,12 @@ fn create(path: &str) -> Edit {
     Edit::Create {
         entry: Entry { path: path.into(), mode: Mode::File },
         content: Some(Piece::Text("a\nb\n".into())),
+        terms: Default::default(),
     }
 }
 
 fn rewrite(file: EditId, value: usize) -> Edit {
     let lines = vec![Piece::Text(format!("{value}\n").into())];
     let hunks = vec![Hunk { spends: vec![Span { edit: file, start: 0, count: 2 }], lines }];
-    Edit::Content { file, hunks, settles: vec![], keeps: vec![] }
+    Edit::Content { file, hunks, settles: vec![], keeps: vec![], terms: Default::default() }
 }

@@ -99,6 +99,8 @@ fn fate(fate: Fate) -> String {
     match fate {
         Fate::Applied => "applied".into(),
         Fate::Open(conflict) => format!("held in conflict {}", conflict.short()),
+        Fate::Pending(_) => "pending".into(),
+        Fate::Withdrawn => "withdrawn".into(),
         Fate::Settled(by) => format!("settled by {}", by.op.short()),
         Fate::Quiet(by) => format!("repeats or was overruled by {}", by.op.short()),
     }

@@ -133,7 +133,7 @@ pub enum Reply {
     Done,
     Welcome(Box<Welcome>),
     Submit(Vec<Result<Ack>>),
-    Read(Box<FileView>),
+    Read(#[serde(with = "crate::v1::view")] Box<FileView>),
     List(Page<Listed>),
     Contents(Vec<Content>),
     Changed(Page<Changed>),

@@ -36,7 +36,7 @@ fn parents_ascend_and_hold_all_that_is_referred_to() {
 #[test]
 fn r8_an_unknown_format_or_policy_is_named() {
     let mut bytes = genesis().bytes.to_vec();
-    bytes[0] = 2;
+    bytes[0] = 3;
     assert_eq!(Signed::decode(bytes.clone().into()).unwrap_err().code, Code::UnsupportedVersion);
     bytes[0] = 1;
     let policy = 1 + 2 * 33 + 6;
@@ -66,7 +66,13 @@ fn an_oversized_operation_is_refused_with_the_limit() {
     assert!(error.message.contains(&limits::OPERATION_BYTES.to_string()), "{error}");
 
     let hunks = vec![Hunk { spends: vec![], lines: vec![] }; limits::ITEMS];
-    let edit = Edit::Content { file: EditId::default(), hunks, settles: vec![], keeps: vec![] };
+    let edit = Edit::Content {
+        file: EditId::default(),
+        hunks,
+        settles: vec![],
+        keeps: vec![],
+        terms: Default::default(),
+    };
     assert_eq!(operation(Body::Edits(vec![edit])).sign(&key()).unwrap_err().code, Code::TooLarge);
 }
 

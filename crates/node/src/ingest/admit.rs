@@ -140,6 +140,7 @@ impl Admission {
             let (theirs, ours) = (signed.op.repository, self.repository);
             fail!(WrongRepository, "the operation is for repository {theirs}, and this is {ours}");
         }
+        ogv_core::Features::default().admits(&signed.op)?;
         let is_known = || live.view.catalog().name(signed.op.author).is_some();
         if !is_known() {
             Box::pin(self.keys.learn(live, is_known)).await?;

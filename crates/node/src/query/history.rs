@@ -156,7 +156,10 @@ fn summary(signed: &Signed, position: Position) -> Summary {
         Body::Edits(edits) if edits.iter().any(settles) => OpKind::Decision,
         Body::Edits(_) => OpKind::Edits,
         Body::Staged(_) => OpKind::Staged,
-        Body::Publish(_) => OpKind::Publish,
+        Body::Publish(_) | Body::Step { .. } | Body::Hold(_) => OpKind::Publish,
+        Body::Level(_) | Body::LimitedGrant(..) => OpKind::Grant,
+        Body::Part(_) => OpKind::Staged,
+        Body::Claim(_) => OpKind::Edits,
     };
     Summary {
         id: signed.id,

@@ -6,7 +6,7 @@ use core::cmp::Reverse;
 use core::ops::ControlFlow;
 
 use ogv_core::{
-    Conflict, ConflictId, ConflictKind, Contender, EditId, Fate, OpId, Proposal, Result, TrackKind,
+    Cause, Conflict, ConflictId, ConflictKind, Contender, EditId, Fate, OpId, Proposal, Result, TrackKind,
     WantedConflicts,
 };
 
@@ -148,7 +148,10 @@ impl Reading<'_> {
                 contenders.push(Contender {
                     source,
                     file: claim.file,
+                    track: TrackKind::Name,
                     in_tree: true,
+                    claimed: false,
+                    cause: Cause::Contended,
                     settles,
                     keeps,
                     builds_on,
@@ -173,7 +176,14 @@ impl Reading<'_> {
                     contenders.push(contender);
                 }
             }
-            conflicts.push(Conflict { id: found.id, kind: found.kind, contenders });
+            conflicts.push(Conflict {
+                id: found.id,
+                kind: found.kind,
+                waiting: found.waiting.len() as u32,
+                change: None,
+                contenders,
+                standing: Vec::new(),
+            });
         }
         if let WantedConflicts::Holding(_) = wanted {
             let named = || with_hunks.iter().filter(|(Reverse((named, _)), ..)| *named);
@@ -307,7 +317,18 @@ impl Reader<'_> {
             Some(name) => Proposal::Name(name.live_entry().cloned()),
             None => Proposal::Hunks(Vec::new()),
         };
-        Ok(Contender { source, file: self.track.records.file, in_tree, settles, keeps, builds_on, proposal })
+        Ok(Contender {
+            source,
+            file: self.track.records.file,
+            track: self.kind(),
+            claimed: false,
+            cause: Cause::Contended,
+            in_tree,
+            settles,
+            keeps,
+            builds_on,
+            proposal,
+        })
     }
 
     fn fate(&mut self, edit: Ref) -> Result<(EditId, Fate)> {

@@ -127,6 +127,8 @@ impl<'a> Reading<'a> {
             open_conflicts: self.open_conflicts(),
             conflicts: self.conflicts(&wanted.conflicts, &mut sources)?,
             fates: self.fates(&wanted.fates)?,
+            firm: false,
+            carried: Vec::new(),
             sources: sources.list,
         })
     }

@@ -11,8 +11,10 @@ use super::{Filed, Lookup};
 
 pub fn conflict_id(file: FileId, kind: ConflictKind, edit: EditId, slot: u32) -> ConflictId {
     let kind = match kind {
-        ConflictKind::Contended(TrackKind::Content) => 0,
-        ConflictKind::Contended(TrackKind::Name) => 1,
+        ConflictKind::Contended(track) | ConflictKind::Equal(track) | ConflictKind::Overruled(track) => {
+            u8::from(track == TrackKind::Name)
+        }
+        ConflictKind::PendingChange | ConflictKind::HeldChange => 4,
         ConflictKind::DeletedAndEdited => 2,
         ConflictKind::PathTaken => 3,
     };

@@ -18,8 +18,11 @@ fn a_straight_track_claims_what_its_tip_does() {
             let entry = Some(entry).filter(|_| random.gen_bool(0.7));
             let spends = if random.gen_bool(0.9) { tip } else { any };
             let settles = Vec::from_iter(random.gen_bool(0.1).then_some(any));
-            let change = Some(Rename { spends, entry, seen: vec![file] });
-            edits.push(story.land(Edit::Name { file, change, settles, keeps: vec![] }, &[tip.op]));
+            let change = Some(Rename { spends, entry, seen: vec![file], seen_short: Vec::new() });
+            edits.push(story.land(
+                Edit::Name { file, change, settles, keeps: vec![], terms: Default::default() },
+                &[tip.op],
+            ));
             let patch = story.log.last().unwrap().patches().into_values().next().unwrap();
             let Some((tip, entry)) = straight_on(FileId(file), tip, &patch) else { break };
             let names = story.state().names;

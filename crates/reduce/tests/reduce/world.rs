@@ -152,7 +152,7 @@ impl World {
             1 => Some(self.ending()),
             _ => Some(self.text(12)),
         };
-        Edit::Create { entry: self.entry(), content }
+        Edit::Create { entry: self.entry(), content, terms: Default::default() }
     }
 
     fn write(&mut self, view: &FileView, settles: Vec<EditId>) -> Edit {
@@ -187,15 +187,16 @@ impl World {
         if self.rng.gen_bool(0.1) {
             hunks.reverse();
         }
-        Edit::Content { file: view.file.0, hunks, settles, keeps: Vec::new() }
+        Edit::Content { file: view.file.0, hunks, settles, keeps: Vec::new(), terms: Default::default() }
     }
 
     fn rename(&mut self, view: &FileView, settles: Vec<EditId>) -> Edit {
         let entry = self.rng.gen_bool(0.7).then(|| self.entry());
         let seen =
             view.gaps.iter().filter(|_| entry.is_none()).map(|run| view.source(run.edit).edit).collect();
-        let change = Some(Rename { spends: view.source(view.named_by).edit, entry, seen });
-        Edit::Name { file: view.file.0, change, settles, keeps: Vec::new() }
+        let change =
+            Some(Rename { spends: view.source(view.named_by).edit, entry, seen, seen_short: Vec::new() });
+        Edit::Name { file: view.file.0, change, settles, keeps: Vec::new(), terms: Default::default() }
     }
 
     fn decide(&mut self, view: &FileView, conflict: &Conflict) -> Edit {
@@ -212,9 +213,13 @@ impl World {
         }
         let file = view.file.0;
         match (track, self.rng.gen_bool(0.5)) {
-            (TrackKind::Name, true) => Edit::Name { file, change: None, settles, keeps },
+            (TrackKind::Name, true) => {
+                Edit::Name { file, change: None, settles, keeps, terms: Default::default() }
+            }
             (TrackKind::Name, false) => self.rename(view, settles),
-            (TrackKind::Content, true) => Edit::Content { file, hunks: Vec::new(), settles, keeps },
+            (TrackKind::Content, true) => {
+                Edit::Content { file, hunks: Vec::new(), settles, keeps, terms: Default::default() }
+            }
             (TrackKind::Content, false) => {
                 let taken = side(false).choose(&mut self.rng).map(|it| &it.proposal);
                 let Some(Proposal::Hunks(sides)) = taken else { return self.write(view, settles) };
@@ -223,7 +228,13 @@ impl World {
                     spends: gaps[side.at.start as usize..=side.at.end as usize].to_vec(),
                     lines: singly(view, &side.lines.origins).into_iter().map(Piece::Copy).collect(),
                 });
-                Edit::Content { file, hunks: hunks.collect(), settles, keeps: Vec::new() }
+                Edit::Content {
+                    file,
+                    hunks: hunks.collect(),
+                    settles,
+                    keeps: Vec::new(),
+                    terms: Default::default(),
+                }
             }
         }
     }

@@ -21,7 +21,14 @@ fn signed(client: &Client, edit: Edit) -> Signed {
 }
 
 fn creation(client: &Client, path: &str) -> Signed {
-    signed(client, Edit::Create { entry: entry(path), content: Some(Piece::Text("m\n".into())) })
+    signed(
+        client,
+        Edit::Create {
+            entry: entry(path),
+            content: Some(Piece::Text("m\n".into())),
+            terms: Default::default(),
+        },
+    )
 }
 
 fn submission(op: impl Into<Bytes>) -> Submission {
@@ -69,7 +76,7 @@ async fn a_bad_operation_has_one_verdict_alone_in_a_batch_and_over_http() {
         (unreduced, Code::BadSignature),
         (good.op.clone().sign(&SecretKey::from_seed([9; 32])).unwrap().bytes, Code::BadSignature),
         (altered(&|bytes| drop(bytes.splice(1..2, [0xa0, 0]))), Code::NotCanonical),
-        (altered(&|bytes| bytes[0] = 2), Code::UnsupportedVersion),
+        (altered(&|bytes| bytes[0] = 3), Code::UnsupportedVersion),
         (altered(&|bytes| bytes.truncate(100)), Code::Malformed),
         (altered(&|bytes| bytes.resize(limits::OPERATION_BYTES + 1, 0)), Code::TooLarge),
         (
@@ -107,8 +114,16 @@ async fn a_child_that_comes_first_is_unseen_until_its_parent_lands() {
         spends: vec![Span { edit: file, start: 1, count: 1 }],
         lines: vec![Piece::Text("n\n".into())],
     };
-    let child =
-        signed(admin, Edit::Content { file, hunks: vec![hunk], settles: Vec::new(), keeps: Vec::new() });
+    let child = signed(
+        admin,
+        Edit::Content {
+            file,
+            hunks: vec![hunk],
+            settles: Vec::new(),
+            keeps: Vec::new(),
+            terms: Default::default(),
+        },
+    );
 
     let once = admin.on_node(NodeId(1)).without_retries();
     let refusal = once.submit(vec![submission(child.bytes.clone())]).await.unwrap_err();

@@ -51,8 +51,16 @@ fn r1_a_child_that_comes_first_is_unseen_across_a_restart() {
     let file = EditId { op: parent.id, index: 0 };
     let spends = vec![Span { edit: file, start: 1, count: 1 }];
     let hunks = vec![Hunk { spends, lines: vec![Piece::Text("n\n".into())] }];
-    let child =
-        sign(&admin, Body::Edits(vec![Edit::Content { file, hunks, settles: vec![], keeps: vec![] }]));
+    let child = sign(
+        &admin,
+        Body::Edits(vec![Edit::Content {
+            file,
+            hunks,
+            settles: vec![],
+            keeps: vec![],
+            terms: Default::default(),
+        }]),
+    );
 
     for restart in [true, false] {
         let once = client(&cluster.ogv).without_retries();

@@ -95,7 +95,11 @@ fn w1_unsafe_paths_are_refused_by_the_node_and_never_sent_by_a_land() {
     let (cluster, ann, _) = story(&[]);
     with_client(&cluster, async |client| {
         for path in ["../x", "/x", "a/../../x", ".git/config", ".GIT/config", ".ogv/settings.json"] {
-            let create = Edit::Create { entry: Entry { path: path.into(), mode: Mode::File }, content: None };
+            let create = Edit::Create {
+                entry: Entry { path: path.into(), mode: Mode::File },
+                content: None,
+                terms: Default::default(),
+            };
             let ogv_edit::Signer { repository, author, key } = client.signer();
             let signed =
                 Operation::new(*repository, *author, 1, Body::Edits(vec![create]), &[]).sign(key).unwrap();

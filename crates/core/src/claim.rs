@@ -1,0 +1,114 @@
+//! Claims, which land a change to several files whole or not at all, and holds, which make one edit wait.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Cut, Edit, EditId, FileId, OpId, RepoPath, TrackKind};
+
+/// One attempt to land a change. Its edits are saved outside the tree until a [`Step::Publish`] puts them all in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim<R = EditId, T = Bytes> {
+    /// The change's first attempt, which is a parent. `None` if this is it.
+    pub first: Option<Age>,
+    pub driver: Driver,
+    /// It lists all of these.
+    pub edits: Vec<Edit<R, T>>,
+    /// The edits that it lists of parts and of earlier attempts. Ascending and apart.
+    pub lists: Vec<Listing>,
+    /// The directories that its edits move. Reduction does not read these.
+    pub moves: Vec<DirectoryMove>,
+    /// What must not have changed for it to be published. Reduction does not read this.
+    pub read: Option<Basis>,
+}
+
+impl Claim {
+    /// A first attempt, which its author drives.
+    pub fn new(edits: Vec<Edit>) -> Self {
+        Self { first: None, driver: Driver::Author, edits, lists: Vec::new(), moves: Vec::new(), read: None }
+    }
+
+    /// Its change's age, given its own stamp and id.
+    pub fn age(&self, stamp: u64, own: OpId) -> Age {
+        self.first.unwrap_or(Age { stamp, first: own })
+    }
+
+    /// Whether it lists this edit of another operation.
+    pub fn lists(&self, edit: EditId) -> bool {
+        let past = self.lists.partition_point(|it| (it.op, it.start) <= (edit.op, edit.index));
+        self.lists[..past].last().is_some_and(|it| it.op == edit.op && edit.index - it.start < it.count)
+    }
+}
+
+/// Names a change by its first attempt. Of two rivals, the lower goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Age {
+    pub stamp: u64,
+    pub first: OpId,
+}
+
+/// Who looks for a claim's rivals, and publishes it or tries again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Driver {
+    Author,
+    /// For a program that signs once and posts.
+    Node,
+}
+
+/// Consecutive edits of a `Part` or a `Claim`, which is a parent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub op: OpId,
+    pub start: u32,
+    pub count: u32,
+}
+
+impl Listing {
+    /// The fewest listings that cover these edits, in the order that a claim needs.
+    pub fn covering(edits: impl IntoIterator<Item = EditId>) -> Vec<Listing> {
+        let mut edits = Vec::from_iter(edits);
+        edits.sort_unstable();
+        edits.dedup();
+        let runs = edits.chunk_by(|a, b| a.op == b.op && a.index + 1 == b.index);
+        runs.map(|run| Listing { op: run[0].op, start: run[0].index, count: run.len() as u32 }).collect()
+    }
+}
+
+/// Says that a claim means to leave nothing under `from`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryMove {
+    pub from: RepoPath,
+    pub to: RepoPath,
+}
+
+/// What the author of a claim has read and tested.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Basis {
+    /// As in a token: these packs and all that they rest on.
+    pub cut: Cut,
+    /// Files and directories. The empty path is the whole tree.
+    pub paths: Vec<RepoPath>,
+}
+
+/// What can follow a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    /// Puts its edits in the tree, unless it has a `Void`. The operation rests on the cut that its driver looked at.
+    Publish,
+    /// Keeps its edits out of the tree, and leaves them in a conflict.
+    Void,
+    /// A `Void` by the claim's own author, which leaves no conflict unless the claim has a `Publish`.
+    Withdraw,
+    /// Says that its driver is still at work. It changes no file.
+    Renew,
+}
+
+/// An unclaimed edit that a node found to be contested when it came. It waits, as if its author had said so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Held {
+    pub file: FileId,
+    /// A `Create` is held on both tracks, whichever this is.
+    pub track: TrackKind,
+    /// Its operation is a parent.
+    pub edit: EditId,
+}

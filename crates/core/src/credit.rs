@@ -1,0 +1,151 @@
+//! Lines that keep their writer although another edit carries their bytes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, Edit, EditId, OpId, Piece, Receipt, Result, Signed, Source, Span, fail, split_lines};
+
+/// Says that some of the lines which an edit writes were first written by another, in any file.
+///
+/// Reduction sees one file at a time, so it believes this. Admission and the full replay check it, with [`Credited`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credit<R = EditId> {
+    /// The number of the first of those lines, in the edit that has the credit.
+    pub first: u32,
+    /// The same lines in the edit that first wrote them.
+    pub lines: Span<R>,
+    /// These three repeat that edit's operation.
+    pub author: OpId,
+    pub vouched: Option<String>,
+    pub stamp: u64,
+}
+
+impl Credit {
+    /// Gives `count` lines from `first` on to `writer`, whose lines from `start` on they are.
+    pub fn new(first: u32, writer: &Source, start: u32, count: u32) -> Self {
+        let Source { edit, author, stamp, .. } = *writer;
+        Self { first, lines: Span { edit, start, count }, author, vouched: writer.vouched.clone(), stamp }
+    }
+
+    /// The writer. Where its operation is stored is not known.
+    pub fn source(&self) -> Source {
+        let Self { author, stamp, .. } = *self;
+        Source {
+            edit: self.lines.edit,
+            author,
+            vouched: self.vouched.clone(),
+            stamp,
+            receipt: Receipt::default(),
+        }
+    }
+}
+
+/// One of an edit's new lines.
+#[derive(Clone, Copy)]
+enum Line<'a> {
+    Text(&'a [u8]),
+    Blob(&'a Blob),
+}
+
+/// An edit's lines that have their bytes in it, each with its number.
+fn written(edit: &Edit) -> Vec<(u32, Line<'_>)> {
+    let (mut lines, mut number) = (Vec::new(), 0u32);
+    for piece in edit.pieces() {
+        match piece {
+            Piece::Text(text) => lines.extend((number..u32::MAX).zip(split_lines(text).map(Line::Text))),
+            Piece::Blob(blob) => lines.push((number, Line::Blob(blob))),
+            Piece::Copy(_) => {}
+        }
+        number = number.saturating_add(piece.line_count());
+    }
+    lines
+}
+
+/// `None` unless all of these lines are among them.
+fn stretch<'a, 'b>(lines: &'b [(u32, Line<'a>)], start: u32, count: u32) -> Option<&'b [(u32, Line<'a>)]> {
+    let from = &lines[lines.partition_point(|(number, _)| *number < start)..];
+    from.get(..count as usize).filter(|all| all.last().is_some_and(|(last, _)| last - start == count - 1))
+}
+
+fn is_same(a: Line, b: Line) -> bool {
+    let finishes = |short: &[u8], long: &[u8]| {
+        !short.ends_with(b"\n") && matches!(long.strip_prefix(short), Some(b"\n" | b"\r\n"))
+    };
+    match (a, b) {
+        (Line::Text(a), Line::Text(b)) => a == b || finishes(a, b) || finishes(b, a),
+        (Line::Blob(a), Line::Blob(b)) => (a.size, a.hash) == (b.size, b.hash),
+        _ => false,
+    }
+}
+
+impl Edit {
+    /// Whether its credits ascend, are apart, and each covers only lines whose bytes it has.
+    pub(crate) fn has_sound_credits(&self) -> bool {
+        let credits = &self.terms().credits;
+        if credits.is_empty() {
+            return true;
+        }
+        let own = written(self);
+        credits.iter().all(|it| stretch(&own, it.first, it.lines.count).is_some())
+            && credits.is_sorted_by(|a, b| a.first + a.lines.count <= b.first)
+    }
+
+    fn credits_any(&self, start: u32, count: u32) -> bool {
+        let credits = &self.terms().credits;
+        let next = credits.get(credits.partition_point(|it| it.first + it.lines.count <= start));
+        next.is_some_and(|it| it.first < start + count)
+    }
+}
+
+/// The credits of one operation, ready to be compared with the operations that they name.
+pub struct Credited<'a> {
+    /// By the edit that is credited.
+    credits: Vec<(&'a Credit, Vec<Line<'a>>)>,
+}
+
+impl<'a> Credited<'a> {
+    pub fn new(edits: impl IntoIterator<Item = &'a Edit>) -> Self {
+        let mut credits = Vec::new();
+        for edit in edits.into_iter().filter(|edit| !edit.terms().credits.is_empty()) {
+            let own = written(edit);
+            for credit in &edit.terms().credits {
+                let lines = stretch(&own, credit.first, credit.lines.count).unwrap_or_default();
+                credits.push((credit, lines.iter().map(|(_, line)| *line).collect()));
+            }
+        }
+        credits.sort_by_key(|(credit, _)| credit.lines.edit);
+        Self { credits }
+    }
+
+    /// The operations to [`check`](Self::check) against, ascending. Each is a parent.
+    pub fn writers(&self) -> Vec<OpId> {
+        let mut ops = Vec::from_iter(self.credits.iter().map(|(credit, _)| credit.lines.edit.op));
+        ops.dedup();
+        ops
+    }
+
+    /// Refuses a credit to `writer` for lines that it did not write, or in another name than its own.
+    pub fn check(&self, writer: &Signed) -> Result<()> {
+        let from = self.credits.partition_point(|(credit, _)| credit.lines.edit.op < writer.id);
+        let past = self.credits.partition_point(|(credit, _)| credit.lines.edit.op <= writer.id);
+        for same_edit in self.credits[from..past].chunk_by(|a, b| a.0.lines.edit == b.0.lines.edit) {
+            let id = same_edit[0].0.lines.edit;
+            let edit = writer.op.edits().get(id.index as usize);
+            let theirs = edit.map(written).unwrap_or_default();
+            for (Credit { lines: Span { start, count, .. }, author, vouched, stamp, .. }, own) in same_edit {
+                let equal = stretch(&theirs, *start, *count).is_some_and(|theirs| {
+                    own.len() == theirs.len() && own.iter().zip(theirs).all(|(a, (_, b))| is_same(*a, *b))
+                });
+                let named =
+                    (*author, vouched, *stamp) == (writer.op.author, &writer.op.vouched, writer.op.stamp);
+                if !equal || !named || edit.is_some_and(|edit| edit.credits_any(*start, *count)) {
+                    fail!(
+                        Forbidden,
+                        "lines are credited to the edit {id}, which did not write them";
+                        "credit the edit that first wrote each line, with its own author and stamp"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+}

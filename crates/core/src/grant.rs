@@ -1,0 +1,218 @@
+//! Keys, and what each may sign.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Body, Driver, Edit, Manner, OpId, Operation, PublicKey, RepoPath, Result, Step, fail};
+
+/// Binds a key to a name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub key: PublicKey,
+    pub name: String,
+    pub kind: Kind,
+    /// May grant and revoke any key, and change the layout.
+    pub admin: bool,
+    /// May set `vouched`.
+    pub vouch: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Person,
+    Agent,
+    /// The cluster itself, which holds edits, drives claims and keeps the entries of lists.
+    Node,
+}
+
+/// What a key may not do, beyond its grant. The default is no limit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    /// The files and directories that it may change. With `Some` and no paths, it may only read.
+    pub write: Option<Vec<RepoPath>>,
+    /// When it stops working, in milliseconds since 1970.
+    pub expires: Option<u64>,
+    /// An agent that may grant keys to other agents, within its own limits.
+    pub can_grant: bool,
+}
+
+impl Limits {
+    pub fn may_write(&self, path: &RepoPath) -> bool {
+        self.write.as_ref().is_none_or(|scopes| scopes.iter().any(|scope| path.is_within(scope)))
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.write.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    pub fn has_expired(&self, now: u64) -> bool {
+        self.expires.is_some_and(|end| now >= end)
+    }
+
+    /// Whether these allow no path and no time that `outer` does not.
+    pub fn are_within(&self, outer: &Limits) -> bool {
+        let paths = match &self.write {
+            Some(paths) => paths.iter().all(|path| outer.may_write(path)),
+            None => outer.write.is_none(),
+        };
+        paths && self.expires.unwrap_or(u64::MAX) <= outer.expires.unwrap_or(u64::MAX)
+    }
+}
+
+impl Grant {
+    /// [`permits_within`](Self::permits_within), for a key that has no limits.
+    pub fn permits(&self, op: &Operation) -> Result<()> {
+        self.permits_within(&Limits::default(), op)
+    }
+
+    /// Refuses an operation that needs rights which this grant lacks, whatever else the repository holds.
+    ///
+    /// The paths that changed files have now, and the true time, are for admission to compare with `limits`.
+    pub fn permits_within(&self, limits: &Limits, op: &Operation) -> Result<()> {
+        let name = &self.name;
+        if op.vouched.is_some() && !self.vouch {
+            fail!(Forbidden, "{name:?} may not vouch for other authors"; "ask an admin for that right");
+        }
+        if limits.has_expired(op.stamp) {
+            fail!(Forbidden, "the key of {name:?} has expired"; "ask for a new one");
+        }
+        if self.kind == Kind::Node {
+            return permits_node(op);
+        }
+        match &op.body {
+            Body::Genesis { .. } => fail!(WrongRepository, "this repository has its genesis already"),
+            Body::Grant(new) => self.may_grant(limits, new, &Limits::default()),
+            Body::LimitedGrant(new, narrower) => self.may_grant(limits, new, narrower),
+            Body::Level(_) if self.admin => Ok(()),
+            Body::Level(_) => fail!(Forbidden, "only an admin may change the feature level"),
+            Body::Hold(_) => fail!(Forbidden, "only a node may hold an edit"),
+            // Whose keys these are is for admission to say.
+            Body::Revoke(_) => Ok(()),
+            Body::Tag(_) if limits.write.is_some() => {
+                fail!(Forbidden, "the key of {name:?} is limited to paths, so it may not make tags")
+            }
+            Body::Tag(_)
+            | Body::Chunk(_)
+            | Body::Edits(_)
+            | Body::Staged(_)
+            | Body::Publish(_)
+            | Body::Part(_)
+            | Body::Claim(_)
+            | Body::Step { .. } => self.may_change(limits, op),
+        }
+    }
+
+    fn may_change(&self, limits: &Limits, op: &Operation) -> Result<()> {
+        let name = &self.name;
+        if limits.is_read_only() {
+            fail!(Forbidden, "the key of {name:?} may only read"; "ask for one that may write");
+        }
+        match op.edits().iter().filter_map(Edit::entry).find(|entry| !limits.may_write(&entry.path)) {
+            Some(entry) => {
+                fail!(Forbidden, "the key of {name:?} may not change {:?}", entry.path; "ask for a wider one")
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn may_grant(&self, own: &Limits, new: &Grant, limits: &Limits) -> Result<()> {
+        let sponsors = self.kind == Kind::Person || own.can_grant;
+        let is_agent = new.kind == Kind::Agent && !new.admin && (self.vouch || !new.vouch);
+        if !(self.admin || sponsors && is_agent) {
+            fail!(
+                Forbidden,
+                "only an admin may make this grant: a person may grant agents, and an agent nothing"
+            );
+        }
+        if !limits.are_within(own) {
+            fail!(
+                Forbidden,
+                "the new key would have more rights than that of {:?}", self.name;
+                "limit it to the same paths and time, or to fewer"
+            );
+        }
+        Ok(())
+    }
+
+    /// Refuses a step that is not this key's to take. `own` is this grant's id, and `claim` the operation named.
+    ///
+    /// A `Void` by anyone but the driver must also wait until the claim is idle, which is for admission to say.
+    pub fn permits_step(&self, own: OpId, step: Step, claim: &Claimant) -> Result<()> {
+        let (is_author, is_node) = (own == claim.author, self.kind == Kind::Node);
+        let Some(driver) = claim.driver else {
+            fail!(Malformed, "the operation that a step names must be a claim");
+        };
+        let drives = if driver == Driver::Node { is_node } else { is_author };
+        let (may, who) = match step {
+            Step::Publish | Step::Renew => (drives, "its driver"),
+            Step::Withdraw => (drives || is_author, "its author or driver"),
+            Step::Void => (is_author || is_node || self.admin, "its author, a node or an admin"),
+        };
+        if !may {
+            fail!(Forbidden, "{:?} may not take the step {step:?} for this claim: only {who} may", self.name);
+        }
+        Ok(())
+    }
+
+    /// Refuses a claim by this key that goes on from someone else's work. `own` is this grant's id, and `earlier`
+    /// is the claim's first attempt or an operation whose edits it lists.
+    pub fn permits_listing(&self, own: OpId, earlier: &Claimant) -> Result<()> {
+        if !earlier.is_claimed {
+            fail!(Malformed, "a claim may list only the edits of parts and claims");
+        }
+        // A part does not say who drives it.
+        if own != earlier.author && !(self.kind == Kind::Node && earlier.driver != Some(Driver::Author)) {
+            fail!(Forbidden, "{:?} may not claim the edits of another key", self.name);
+        }
+        Ok(())
+    }
+}
+
+/// What must be known of an operation to say who may take its steps or list its edits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claimant {
+    pub author: OpId,
+    /// It is a part or a claim.
+    pub is_claimed: bool,
+    /// `None` unless it is a claim.
+    pub driver: Option<Driver>,
+}
+
+impl Operation {
+    pub fn claimant(&self) -> Claimant {
+        let driver = self.claim().map(|claim| claim.driver);
+        Claimant { author: self.author, is_claimed: self.is_claimed(), driver }
+    }
+}
+
+/// A node writes no line of its own: it holds edits, drives claims, and decides for lines that others wrote.
+fn permits_node(op: &Operation) -> Result<()> {
+    let decides = |edit: &Edit| {
+        let credited = edit.terms().credits.iter().map(|credit| u64::from(credit.lines.count));
+        let written = edit.pieces().filter(|piece| !matches!(piece, crate::Piece::Copy(_)));
+        matches!(edit, Edit::Content { settles, terms, .. } if !settles.is_empty() && terms.manner == Manner::Plain)
+            && written.map(|piece| u64::from(piece.line_count())).sum::<u64>() == credited.sum()
+    };
+    let may = match &op.body {
+        Body::Hold(_) | Body::Step { .. } => true,
+        Body::Claim(claim) => claim.first.is_some() && claim.driver == Driver::Node && claim.edits.is_empty(),
+        Body::Edits(edits) => edits.iter().all(decides),
+        Body::Genesis { .. }
+        | Body::Grant(_)
+        | Body::Revoke(_)
+        | Body::Tag(_)
+        | Body::Chunk(_)
+        | Body::Staged(_)
+        | Body::Publish(_)
+        | Body::Level(_)
+        | Body::Part(_)
+        | Body::LimitedGrant(..) => false,
+    };
+    if !may {
+        fail!(
+            Forbidden,
+            "a node's key may sign only a hold, a step of a claim, or a decision with no new lines"
+        );
+    }
+    Ok(())
+}

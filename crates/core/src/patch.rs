@@ -34,8 +34,8 @@ pub enum Role {
     Claim(Age),
     /// Its operation is a claim of this age, which lists these edits of other operations.
     Listing(Age, Vec<(TrackKind, EditId)>),
-    /// Its operation is a claim that lists edits on these tracks, and has been given this step.
-    Step(Step, Vec<TrackKind>),
+    /// Its operation is a claim that lists these edits, its own included, and has been given this step.
+    Step(Step, Vec<(TrackKind, EditId)>),
     /// These edits wait.
     Hold(Vec<(TrackKind, EditId)>),
 }
@@ -113,9 +113,9 @@ impl Patch {
         Self::bare(claim, Role::Listing(age, edits))
     }
 
-    /// Tells a file of a step of `claim`, which lists edits on these of its tracks.
-    pub fn step(claim: OpId, step: Step, tracks: Vec<TrackKind>) -> Self {
-        Self::bare(claim, Role::Step(step, tracks))
+    /// Tells a file of a step of `claim`, which lists these of its edits: the claim's own, and those of its listing.
+    pub fn step(claim: OpId, step: Step, edits: Vec<(TrackKind, EditId)>) -> Self {
+        Self::bare(claim, Role::Step(step, edits))
     }
 
     /// Its own edits, each once for each track that it is on.
@@ -134,9 +134,17 @@ impl Patch {
     pub fn touches(&self, track: TrackKind) -> bool {
         match &self.role {
             Role::Edits | Role::Part | Role::Claim(_) => self.edits.iter().any(|(_, edit)| edit.is_on(track)),
-            Role::Listing(_, edits) | Role::Hold(edits) => edits.iter().any(|(on, _)| *on == track),
-            Role::Step(_, tracks) => tracks.contains(&track),
+            Role::Listing(..) | Role::Step(..) | Role::Hold(_) => self.marked(track).next().is_some(),
         }
+    }
+
+    /// The edits on this track that it lists, holds or gives a step, without holding them itself.
+    pub fn marked(&self, track: TrackKind) -> impl Iterator<Item = EditId> {
+        let edits = match &self.role {
+            Role::Edits | Role::Part | Role::Claim(_) => &[][..],
+            Role::Listing(_, edits) | Role::Step(_, edits) | Role::Hold(edits) => edits,
+        };
+        edits.iter().filter(move |(on, _)| *on == track).map(|(_, edit)| *edit)
     }
 
     /// Forgets the parents that one track has no use for, given the deepest operation among all that the
@@ -180,6 +188,8 @@ enum Head<'a> {
     Vouched(Cow<'a, str>, u64, Cow<'a, [OpId]>),
     /// With no role, it is a claim's first attempt, whose age would repeat its stamp and id.
     Two(Cow<'a, Option<String>>, u64, Cow<'a, [OpId]>, Option<Cow<'a, Role>>),
+    /// An edit with no operation is the claim's own.
+    Step(Step, Vec<(TrackKind, Option<OpId>, u32)>),
 }
 
 /// An encoded patch, cut where its kind of bytes changes.
@@ -221,7 +231,13 @@ impl Serialize for Patch {
         let edits = each(&self.edits, |(index, edit)| Ok((*index, edit.convert(form)?)));
         let is_first = self.role == Role::Claim(Age { stamp: self.stamp, first: self.op });
         let role = (!is_first).then_some(Cow::Borrowed(&self.role));
-        let head = Head::Two(Cow::Borrowed(&self.vouched), self.stamp, parents, role);
+        let head = match &self.role {
+            Role::Step(step, listed) => {
+                let short = |&(track, EditId { op, index })| (track, (op != self.op).then_some(op), index);
+                Head::Step(*step, listed.iter().map(short).collect())
+            }
+            _ => Head::Two(Cow::Borrowed(&self.vouched), self.stamp, parents, role),
+        };
         (self.op, self.author, head, edits.map_err(S::Error::custom)?).serialize(out)
     }
 }
@@ -256,6 +272,18 @@ impl<'de> serde::de::Visitor<'de> for PatchVisitor {
             Head::Two(vouched, stamp, parents, role) => {
                 let role = role.map_or(Role::Claim(Age { stamp, first: op }), Cow::into_owned);
                 (Format::Two, vouched.into_owned(), stamp, parents, role)
+            }
+            Head::Step(step, listed) => {
+                let whole = |(track, other, index): (_, Option<_>, _)| {
+                    (track, EditId { op: other.unwrap_or(op), index })
+                };
+                (
+                    Format::Two,
+                    None,
+                    0,
+                    Cow::default(),
+                    Role::Step(step, listed.into_iter().map(whole).collect()),
+                )
             }
         };
         if !parents.is_sorted_by(|a, b| a < b) {

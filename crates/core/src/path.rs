@@ -47,6 +47,11 @@ impl RepoPath {
         scope.0.is_empty() || matches!(self.0.strip_prefix(&scope.0[..]), Some([] | [b'/', ..]))
     }
 
+    /// Whether two files cannot both have these paths: they are equal, or one lies beneath the other.
+    pub fn clashes_with(&self, other: &RepoPath) -> bool {
+        self.is_within(other) || other.is_within(self)
+    }
+
     /// The directories above this path, outermost first, without the root.
     pub fn directories(&self) -> impl Iterator<Item = RepoPath> {
         memchr::memchr_iter(b'/', &self.0).map(|end| Self(self.0.slice(..end)))

@@ -75,6 +75,12 @@ pub enum WantedConflicts {
         after: Option<EditId>,
         limit: u32,
     },
+    /// One conflict, and of other conflicts the open edits that its contenders are built on or are attempts at: all
+    /// that a decision on it settles. The sides of the operations in `first` are the last to be omitted.
+    Deciding {
+        id: ConflictId,
+        first: Vec<OpId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -34,6 +34,7 @@ pub struct Receiver {
     inlet: Inlet,
     pub(crate) activity: Arc<Activity>,
     gate: Gate,
+    peeked: Option<Bytes>,
 }
 
 /// A socket is driven by whichever task uses it, so a message crosses no queue on its way.
@@ -105,7 +106,11 @@ impl Connection {
 
     fn new(binding: [u8; 32], outlet: Outlet, inlet: Inlet, authenticated: bool) -> Self {
         let gate = Gate(Arc::new(authenticated.into()));
-        Self { binding, sender: Sender(outlet), receiver: Receiver { inlet, activity: Arc::default(), gate } }
+        Self {
+            binding,
+            sender: Sender(outlet),
+            receiver: Receiver { inlet, activity: Arc::default(), gate, peeked: None },
+        }
     }
 
     /// To be opened once the other end has proved a granted key.
@@ -151,8 +156,17 @@ impl Sender {
 }
 
 impl Receiver {
+    /// The next message, which is left to be received.
+    pub async fn peek(&mut self) -> Option<Bytes> {
+        self.peeked = self.recv().await;
+        self.peeked.clone()
+    }
+
     /// The next message, or `None` once the connection has ended. Cancel-safe.
     pub async fn recv(&mut self) -> Option<Bytes> {
+        if self.peeked.is_some() {
+            return self.peeked.take();
+        }
         match &mut self.inlet {
             Inlet::Socket(reader) => reader.next(&self.gate, &self.activity).await,
             Inlet::Memory(channel) => channel.recv().await.inspect(|_| self.activity.note()),

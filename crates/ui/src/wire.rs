@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 /// The bytes of a line or a message that the page shows.
 pub const LINE_BYTES: usize = 4000;
-const FILES_IN_ROW: usize = 3;
+const FILES_IN_ROW: usize = 1;
 const PARENTS_IN_ROW: usize = 32;
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
 
@@ -118,7 +118,7 @@ pub async fn rows(client: &Client, summaries: &[Summary], with_parts: bool) -> R
             "who": Who::new(authors.get(op.author), op.vouched.as_deref()),
             "subject": line(op.message.lines().next().unwrap_or_default().as_bytes()),
             "parents": op.parents[..op.parents.len().min(PARENTS_IN_ROW)], "parent_count": op.parents.len(),
-            "paths": Vec::from_iter(op.files.iter().take(FILES_IN_ROW).map(|(_, path)| Path::of(path))),
+            "paths": Vec::from_iter(op.files.iter().take(FILES_IN_ROW).map(|(file, path)| (Path::of(path), file.to_string()))),
             "files": op.files.len(),
         })
     };

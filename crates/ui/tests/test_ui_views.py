@@ -3,6 +3,7 @@
 import os
 import signal
 
+import ogv
 from playwright.sync_api import expect
 
 MARKUP = '<img src=x onerror="window.ran=1">'
@@ -98,3 +99,87 @@ def test_a_frozen_node_shows_and_no_other_region_answers_for_it(page, cluster):
     finally:
         os.kill(cluster.nodes[2]["pid"], signal.SIGCONT)
     expect(page.locator("#health")).to_have_text("healthy")
+
+
+def test_a_cluster_that_is_out_of_reach_is_not_called_healthy(page, cluster):
+    page.goto("#/cluster")
+    expect(page.locator("#health")).to_have_text("healthy")
+    with cluster.frozen():
+        expect(page.locator("#health")).to_have_text("out of reach")
+        expect(page.locator(".nodes .tag")).to_have_text(["unreachable"] * 3)
+    expect(page.locator("#health")).to_have_text("healthy")
+
+
+def test_a_link_at_a_tag_shows_the_tree_as_it_was(page, cluster, copy, scope):
+    writer, tag = copy("writer", agent=False), "v1 & é"
+    writer.land({"f": b"old\n", "gone": b"x\n"}, "Before")
+    cluster.run("tag", tag)
+    writer.land({"f": b"new\n", "gone": None}, "After")
+    page.locator("header").get_by_role("link", name="Tags").click()
+    page.get_by_role("link", name=tag).click()
+    for name in (scope, "gone", "f"):
+        page.locator(".tree").get_by_role("link", name=name, exact=True).click()
+    expect(page.locator(".line code")).to_have_text(["old"])
+    page.locator(".bar").get_by_role("link", name="History").click()
+    expect(page.locator(".op .subject")).to_have_text(["Before"])
+    page.get_by_role("link", name="Back to now").click()
+    expect(page.locator(".op .subject")).to_have_text(["After", "Before"])
+    page.goto(f"?at=v1+%26+%C3%A9#/files/{scope}/f")
+    expect(page.locator(".line code")).to_have_text(["old"])
+    page.goto(f"#/files/{scope}/f?at=v0")
+    expect(page.locator(".pane .notice")).to_contain_text("neither a whole token nor a tag")
+
+
+def test_a_browser_that_is_let_in_goes_on_to_the_place_it_asked_for(browser, link, copy, scope):
+    copy("writer", agent=False).land({"f": b"wanted\n"})
+    tab = browser.new_page()
+    tab.goto(f"{link.split('#')[0]}#/files/{scope}/f")
+    expect(tab.locator("main")).to_contain_text("has not been let in")
+    tab.goto(link)
+    expect(tab.locator(".line code")).to_have_text(["wanted"])
+    tab.close()
+
+
+def test_links_and_the_open_file_follow_a_move_and_a_file_is_found_by_name(page, cluster, scope):
+    agent = ogv.connect(cluster.url, key=cluster.key("mover"))
+    agent.land(ogv.create(f"{scope}/before", "text\n"), message="Add")
+    link = page.locator(".feed .path", has_text=f"{scope}/before").get_attribute("href")
+    page.goto(link)
+    expect(page.locator(".line code")).to_have_text(["text"])
+    agent.land(agent.read(f"{scope}/before").move(f"{scope}/deep/Wanderer.txt"), message="Move")
+    expect(page.locator(".crumbs")).to_contain_text("Wanderer.txt")
+    page.goto("#/cluster")
+    page.goto(link)
+    expect(page.locator(".crumbs")).to_contain_text("Wanderer.txt")
+    page.goto("#/cluster")
+    page.keyboard.press("/")
+    page.keyboard.type("wanderer\n")
+    expect(page.locator(".line code")).to_have_text(["text"])
+
+
+def test_history_is_filtered_by_label_and_time_and_suggests_authors(page, cluster, scope):
+    for run in "ab":
+        agent = ogv.connect(cluster.url, key=cluster.key("labeller"), labels={"run": run})
+        agent.land(ogv.create(f"{scope}/{run}", ""), message=f"Run {run}")
+    page.goto(f"#/history/{scope}")
+    page.get_by_label("Author").fill("abell")
+    expect(page.locator("#authors option")).to_have_attribute("value", "labeller")
+    page.get_by_label("Author").fill("")
+    page.get_by_label("Label").fill("run=a")
+    page.keyboard.press("Enter")
+    expect(page.locator(".op .subject")).to_have_text(["Run a"])
+    page.get_by_label("Before").fill("2001-01-01T00:00")
+    page.get_by_role("button", name="Filter").click()
+    expect(page.locator(".bar")).to_contain_text("0 operations")
+
+
+def test_a_narrow_screen_shows_code_and_the_drawer_takes_the_focus(page, copy, scope):
+    copy("writer", agent=False).land({"f": b"a line of thirty-two characters.\n"})
+    page.set_viewport_size({"width": 390, "height": 700})
+    page.goto(f"#/files/{scope}/f")
+    expect(page.locator(".line code")).to_be_in_viewport(ratio=1)
+    page.locator(".credit").focus()
+    page.keyboard.press("Enter")
+    expect(page.locator("#drawer")).to_be_focused()
+    page.keyboard.press("Escape")
+    expect(page.locator(".credit")).to_be_focused()

@@ -20,16 +20,16 @@ function sparkline(values) {
 
 function ranking(buckets, part, length, label) {
   const totals = new Map();
-  for (const [key, [seen, estimate]] of buckets.flatMap((bucket) => bucket[part])) {
+  for (const [key, [seen, estimate], path] of buckets.flatMap((bucket) => bucket[part])) {
     const total = totals.get(JSON.stringify(key)) ?? { key, seen: 0, estimate: 0 };
-    totals.set(JSON.stringify(key), { key, seen: total.seen + seen, estimate: total.estimate + estimate });
+    totals.set(JSON.stringify(key), { key, path, seen: total.seen + seen, estimate: total.estimate + estimate });
   }
   const isExact = buckets.every((bucket) => bucket.exact);
   const sound = [...totals.values()].filter(({ seen }) => isExact || seen >= SIGHTINGS);
   const top = sound.sort((a, b) => b.estimate - a.estimate).slice(0, length);
-  const row = ({ key, estimate }) =>
+  const row = ({ key, path, estimate }) =>
     h(".rank", { style: { "--share": `${(100 * estimate) / top[0].estimate}%` } },
-      label(key), h("span.number", isExact ? number(estimate) : `≈ ${number(Number(estimate.toPrecision(2)))}`));
+      label(key, path), h("span.number", isExact ? number(estimate) : `≈ ${number(Number(estimate.toPrecision(2)))}`));
   return top.length ? top.map(row) : h("p.dim.pad", "Nothing stands out yet.");
 }
 
@@ -70,7 +70,7 @@ export function activity(main, { signal }) {
       fill(feed, rows.length ? rows.map((_, index) => operationRow(rows, graph, index)) : empty("No operations yet"));
     }
     fill(since, buckets.length > 0 && `edits since ${time(buckets[0].began)}`);
-    if (!isHeld(files)) fill(files, ranking(buckets, "files", 10, (path) => pathLink(path)));
+    if (!isHeld(files)) fill(files, ranking(buckets, "files", 10, (file, path) => pathLink(path, file)));
     const byAuthor = (who) => h("a", { href: `#/history?author=${encodeURIComponent(who.name)}` }, author(who));
     if (!isHeld(authors)) fill(authors, ranking(buckets, "authors", 6, byAuthor));
   });

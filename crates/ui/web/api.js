@@ -1,7 +1,10 @@
 // Calls to the local process, which holds the key.
 
-async function post(url, body, signal) {
+import { param } from "./words.js";
+
+async function post(url, body, signal, at) {
   const headers = { "Content-Type": "application/json", Authorization: `Bearer ${localStorage.session}` };
+  if (at) headers.At = encodeURIComponent(at);
   let response;
   try {
     response = await fetch(url, { method: "POST", headers, body: JSON.stringify(body), signal });
@@ -14,16 +17,25 @@ async function post(url, body, signal) {
   throw Object.assign(new Error(message), { code });
 }
 
-export const call = (name, body = {}, signal) => post(`/api/${name}`, body, signal);
+/** Reads at the tag or token that the address names, if any. */
+export const call = (name, body = {}, signal) => post(`/api/${name}`, body, signal, param("at"));
+
+/** Reads the present, whatever the address names. */
+export const callNow = (name, body = {}, signal) => post(`/api/${name}`, body, signal);
 
 /** Trades the link's ticket for a session. A used link is good in the browser that used it. */
 export async function enter() {
   const ticket = location.hash.match(/^#ticket=(\w+)/)?.[1];
   if (ticket) {
-    history.replaceState(null, "", "#/activity");
+    history.replaceState(null, "", localStorage.wanted ?? "#/activity");
+    delete localStorage.wanted;
     await post("/enter", { ticket }).then(({ session }) => (localStorage.session = session), () => {});
   }
-  return call("welcome");
+  return callNow("welcome").catch((error) => {
+    // The link that lets this browser in leads on to the place that was asked for.
+    if (error.code === "forbidden") localStorage.wanted = location.hash;
+    throw error;
+  });
 }
 
 const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));

@@ -1,17 +1,21 @@
 // The header, and which view the address asks for: `#/VIEW/PATH?PARAMETERS`.
 
 import { activity } from "./activity.js";
-import { call, enter } from "./api.js";
+import { enter } from "./api.js";
 import { cluster } from "./cluster.js";
 import { conflicts } from "./conflicts.js";
 import { $, empty, fill, h } from "./dom.js";
+import { find, startGoTo } from "./goto.js";
 import { history } from "./history.js";
 import { operation } from "./operation.js";
 import { follow, startPulse } from "./pulse.js";
+import { tags } from "./tags.js";
 import { files } from "./tree.js";
-import { author, count, encoded, here, number, readable } from "./words.js";
+import { author, count, here, number, readable, to, withOp } from "./words.js";
 
-const VIEWS = new Map(Object.entries({ activity, files, history, conflicts, cluster }));
+const VIEWS = new Map(Object.entries({ activity, files, history, conflicts, tags, cluster, find }));
+// These show the present, whatever tag was being looked at.
+const LIVE = ["activity", "tags", "cluster"];
 
 const open = { address: null, view: new AbortController(), drawer: new AbortController() };
 
@@ -24,41 +28,25 @@ function route() {
   const [place, query] = location.hash.split("?");
   const [, asked, ...parts] = place.split("/");
   const [name, path, params] = [VIEWS.has(asked) ? asked : "activity", parts.join("/"), new URLSearchParams(query)];
+  if (params.has("at") && LIVE.includes(name)) return location.replace(name === "activity" ? to("history") : here({ at: null }));
   // The drawer opens over a view without disturbing it.
-  if (open.address !== here("op", null)) {
-    open.address = here("op", null);
+  if (open.address !== withOp(null)) {
+    open.address = withOp(null);
     document.title = `${(name === "files" && readable(path)) || name} · ogv`;
-    for (const link of document.querySelectorAll("header nav a")) link.classList.toggle("current", link.hash === `#/${name}`);
+    for (const link of document.querySelectorAll("header nav a")) {
+      const view = link.hash.match(/\w+/)[0];
+      link.classList.toggle("current", view === name);
+      link.href = LIVE.includes(view) ? `#/${view}` : to(view);
+    }
+    fill($("#past"), params.has("at") && ["As it was at ", h("strong", params.get("at")), h("a.link", { href: here({ at: null, op: null, of: null }) }, "Back to now")]);
     VIEWS.get(name)($("main"), { path, params, signal: restart("view") });
   }
   const signal = restart("drawer");
-  $("#drawer").hidden = !params.has("op");
-  if (params.has("op")) operation($("#drawer"), params.get("op"), signal);
-}
-
-function startGoTo() {
-  const input = $("#go input");
-  input.oninput = async () => {
-    const typed = input.value;
-    const path = encoded(typed.slice(0, Math.max(0, typed.lastIndexOf("/"))));
-    // Just before every name that starts with what was typed.
-    const after = /[^/]$/.test(typed) ? encoded(typed).replace(/%..$|.$/, (last) => `%${((last[1] ? parseInt(last.slice(1), 16) : last.charCodeAt(0)) - 1).toString(16).padStart(2, "0")}%FF`) : null;
-    const { entries } = await call("list", { path, after }).catch(() => ({ entries: [] }));
-    const names = entries.map((entry) => readable(entry.path) + (entry.mode ? "" : "/")).filter((name) => name.startsWith(typed));
-    if (input.value === typed) fill($("#paths"), names.slice(0, 20).map((value) => h("option", { value })));
-  };
-  $("#go").onsubmit = async (event) => {
-    event.preventDefault();
-    const path = encoded(input.value.trim().replace(/^\/|\/$/g, ""));
-    const isId = /^[0-9a-f]{4,64}$/.test(path) && !(await call("list", { path })).entries.length;
-    location.hash = isId ? here("op", path) : `#/files/${path}`;
-    input.value = "";
-    input.blur();
-  };
-  document.onkeydown = (event) => {
-    if (event.key === "Escape") location.hash = here("op", null);
-    if (event.key === "/" && !event.target.matches("input")) event.preventDefault(), input.focus();
-  };
+  const [drawer, wasOpen] = [$("#drawer"), !$("#drawer").hidden];
+  if (!wasOpen) open.opener = document.activeElement;
+  drawer.hidden = !params.has("op");
+  if (params.has("op")) operation(drawer, params.get("op"), params.get("of"), signal), drawer.focus();
+  else if (wasOpen) open.opener.focus();
 }
 
 function startTheme() {
@@ -71,16 +59,19 @@ function startTheme() {
 function start({ who, region }) {
   fill($("#me"), author(who)).title = `Decisions are signed as ${who.name}. Reading from ${region}.`;
   follow("conflicts", undefined, ({ open, next }) => fill($("#open"), open > 0 && [number(open), next && "+"]));
-  follow("status", undefined, ({ nodes, ready, alarms }) => {
-    const trouble = alarms ? count(alarms, "alarm") : ready < nodes.length && `${nodes.length - ready} of ${nodes.length} not ready`;
+  follow("status", undefined, ({ error, nodes, ready, alarms }) => {
+    const trouble = error ? "out of reach" : alarms ? count(alarms, "alarm") : ready < nodes.length && `${nodes.length - ready} of ${nodes.length} not ready`;
     fill($("#health"), h(`span.tag.${trouble ? "bad" : "good"}`, trouble || "healthy"));
   });
   startPulse();
   startGoTo();
+  document.addEventListener("keydown", ({ key }) => key === "Escape" && (location.hash = withOp(null)));
   route();
 }
 
 startTheme();
+// Parameters belong after the `#`, but are easily typed before it.
+if (location.search) window.history.replaceState(null, "", `/${here(Object.fromEntries(new URLSearchParams(location.search)))}`);
 let started = false;
 // A new link, pasted into this tab, changes only the fragment.
 window.onhashchange = () => (location.hash.startsWith("#ticket=") ? location.reload() : started && route());

@@ -4,7 +4,7 @@ import { call, poll } from "./api.js";
 import { shown } from "./diff.js";
 import { empty, fill, h, problem } from "./dom.js";
 import { Window } from "./window.js";
-import { age, author, count, here, number, size, tint } from "./words.js";
+import { age, author, count, here, number, size, tint, to, withOp } from "./words.js";
 
 const LINE = 20;
 // A file up to this long is all in the document, so the browser's own search and copying cover it.
@@ -46,21 +46,23 @@ export async function showFile(pane, bar, { path, params, signal }) {
     const starts = at === 0 || found.lines[at - 1][1] !== key;
     const isMain = who.name === file.shares[0][0].name;
     return h(`.line${isMain ? ".main" : ""}${starts ? ".starts" : ""}${index + 1 === chosen ? ".chosen" : ""}`, { style: tint(who) },
-      h("a.credit", { href: here("op", op), tabindex: starts ? 0 : -1, title: who.name }, starts && [author(who), age(stamp)]),
-      h("a.number", { href: here("line", index + 1), tabindex: -1 }, index + 1),
+      h("a.credit", { href: withOp(op, file.file), tabindex: starts ? 0 : -1, title: who.name }, starts && [author(who), age(stamp)]),
+      h("a.number", { href: here({ line: index + 1 }), tabindex: -1 }, index + 1),
       h("code", shown(text)));
   });
   strip.onclick = ({ clientY }) => list.show((file.total * (clientY - strip.getBoundingClientRect().top)) / strip.clientHeight);
 
   async function refresh() {
-    const fresh = await call("file", { path, version: file?.version }, signal);
+    const fresh = await call("file", { path, file: file?.file ?? params.get("file"), version: file?.version }, signal);
     if (!fresh) return;
+    if (fresh.in_tree && fresh.path !== path) return location.replace(to(`files/${fresh.path}`));
     // What is on screen is fetched before the swap, so that a busy file does not flicker.
     const starts = new Set(list.ends.map((index) => index - (index % fresh.window)).filter((start) => start > 0));
     const fetched = await Promise.all([...starts].map(async (start) => [start, await fetchWindow(fresh, start)]));
     [file, windows] = [fresh, new Map([[0, fresh.first], ...fetched])];
     fill(about, legend(file));
-    fill(notice, file.conflicts > 0 && h("a.notice.warn", { href: `#/conflicts?path=${encodeURIComponent(path)}` }, `${count(file.conflicts, "open conflict")} in this file`));
+    fill(notice, !file.in_tree && h(".notice.bad", "This file is no longer in the tree. This is how it last stood."),
+      file.conflicts > 0 && h("a.notice.warn", { href: to("conflicts", { path }) }, `${count(file.conflicts, "open conflict")} in this file`));
     fill(strip, file.strip.map((who) => h("", { style: tint(who) })));
     if (file.opaque || !file.total) fill(body, empty(file.opaque ?? "An empty file"));
     else if (!list.element.parentNode) fill(body, list.element, strip);
@@ -69,6 +71,7 @@ export async function showFile(pane, bar, { path, params, signal }) {
   }
 
   await refresh();
+  if (!file) return;
   fill(pane, bar, about, notice, body);
   if (chosen) list.show(chosen - 1);
   // Someone who is selecting text does not want it replaced.

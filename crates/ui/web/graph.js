@@ -1,7 +1,7 @@
 // Operations as rows, with lines from each to its parents.
 
 import { h, svg } from "./dom.js";
-import { age, author, count, here, pathLink, tint } from "./words.js";
+import { age, author, count, pathLink, tint, withOp } from "./words.js";
 
 export const ROW = 28;
 const LANE = 12;
@@ -66,10 +66,10 @@ export function operationRow(rows, { places, width }, index) {
   const { id, kind, who, subject, paths, files, stamp } = rows[index];
   return h(".op",
     drawing(places[index], width, who),
-    h("a.subject", { href: here("op", id) },
+    h("a.subject", { href: withOp(id) },
       (kind === "decision" || kind === "publish") && h(`span.tag.${kind}`, kind),
       subject || h("span.dim", KINDS[kind] ?? "No message")),
-    h("span.paths", paths.length > 0 && pathLink(paths[0]), files > 1 && h("span.dim", { title: count(files, "file") }, `+${files - 1}`)),
+    h("span.paths", paths.length > 0 && pathLink(...paths[0]), files > 1 && h("span.dim", { title: count(files, "file") }, `+${files - 1}`)),
     author(who),
     h("span.id.dim", id.slice(0, 8)),
     age(stamp));

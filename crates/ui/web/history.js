@@ -4,33 +4,51 @@ import { call } from "./api.js";
 import { fill, h, problem } from "./dom.js";
 import { ROW, layOut, operationRow } from "./graph.js";
 import { Window } from "./window.js";
-import { count, encoded, readable } from "./words.js";
+import { count, encoded, readable, to } from "./words.js";
 
-const MOST = 5000;
+// Laying out the graph costs more than the square of its rows, so older ones are drawn a stretch at a time.
+const STRETCH = 2000;
+
+const FIELDS = { author: "Author", label: "Label, as run=42", from: "From", until: "Before" };
+
+function filter(path, params) {
+  const stamp = (name) => (params.get(name) ? Math.max(0, new Date(params.get(name)).getTime()) : null);
+  const labels = (params.get("label") ?? "").split(",").filter(Boolean).map((label) => label.trim().match(/([^=]*)=?(.*)/).slice(1));
+  return { path: path || null, author: params.get("author"), labels: Object.fromEntries(labels), from: stamp("from"), until: stamp("until") };
+}
 
 export function history(main, { path, params, signal }) {
-  const query = { path: path || null, author: params.get("author") || null };
-  let [rows, graph, cursor, loading] = [[], null, undefined, false];
-  const [state, pathInput, authorInput] = [
-    h("span.dim", "Looking…"),
-    h("input", { placeholder: "Path", "aria-label": "Path", value: readable(path), size: 36 }),
-    h("input", { placeholder: "Author", "aria-label": "Author", value: query.author }),
-  ];
+  const query = filter(path, params);
+  let [rows, graphs, cursor, loading] = [[], [], undefined, false];
+  const [state, names] = [h("span.dim", "Looking…"), h("datalist", { id: "authors" })];
+  const pathInput = h("input", { placeholder: "Path", "aria-label": "Path", value: readable(path), size: 28 });
+  const inputs = Object.entries(FIELDS).map(([name, label]) => {
+    const kind = { author: { list: "authors", oninput: suggest, onfocus: suggest }, label: {} }[name] ?? { type: "datetime-local", title: label };
+    return h("input", { name, placeholder: label, "aria-label": label, value: params.get(name), size: 14, autocomplete: "off", ...kind });
+  });
+
+  async function suggest({ target }) {
+    const text = target.value;
+    const found = await call("authors", { text }, signal).catch(() => []);
+    if (target.value === text) fill(names, found.map((value) => h("option", { value })));
+  }
+
   const list = new Window(ROW, 20, (index) => {
     if (index > rows.length - 20) queueMicrotask(load);
-    return operationRow(rows, graph, index);
+    const [stretch, start] = [Math.floor(index / STRETCH), index - (index % STRETCH)];
+    graphs[stretch] ??= { rows: rows.slice(start, start + STRETCH), ...layOut(rows.slice(start, start + STRETCH)) };
+    return operationRow(graphs[stretch].rows, graphs[stretch], index - start);
   });
 
   async function load() {
-    if (loading || cursor === null || rows.length >= MOST) return;
+    if (loading || cursor === null) return;
     loading = true;
     try {
       const page = await call("history", { ...query, cursor }, signal);
+      graphs = graphs.slice(0, Math.floor(rows.length / STRETCH));
       [rows, cursor, loading] = [rows.concat(page.rows), page.cursor, false];
-      graph = layOut(rows);
       list.redraw(rows.length);
-      const rest = cursor === null ? "" : rows.length >= MOST ? "; filter to see older ones" : " so far";
-      fill(state, count(rows.length, "operation"), rest);
+      fill(state, count(rows.length, "operation"), cursor !== null && " so far");
       if (page.rows.length === 0) load();
     } catch (error) {
       fill(state, problem(error));
@@ -39,9 +57,9 @@ export function history(main, { path, params, signal }) {
 
   function onsubmit(event) {
     event.preventDefault();
-    const [scope, name] = [encoded(pathInput.value.replace(/^\/|\/$/g, "")), encodeURIComponent(authorInput.value)];
-    location.hash = `#/history/${scope}${name && `?author=${name}`}`;
+    const chosen = Object.fromEntries(inputs.map(({ name, value }) => [name, value]));
+    location.hash = to(`history/${encoded(pathInput.value.replace(/^\/|\/$/g, ""))}`, chosen);
   }
-  fill(main, h(".pane.history", h("form.bar", { onsubmit }, h("h1", "History"), pathInput, authorInput, h("button", "Filter"), h(".grow"), state), list.element));
+  fill(main, h(".pane.history", h("form.bar", { onsubmit }, h("h1", "History"), pathInput, inputs, names, h("button", "Filter"), h(".grow"), state), list.element));
   load();
 }

@@ -3,10 +3,10 @@
 import { call } from "./api.js";
 import { diff } from "./diff.js";
 import { fill, h, more, problem } from "./dom.js";
-import { author, count, here, labels, opLink, pathLink, readable, role, time } from "./words.js";
+import { author, count, labels, opLink, pathLink, readable, role, time, to, withOp } from "./words.js";
 
-function outcome({ fate, file }) {
-  if (fate.open) return h("a.tag.warn", { href: `#/conflicts/${file}/${fate.open}` }, "held in a conflict");
+function outcome({ fate }) {
+  if (fate.open) return h("a.tag.warn", { href: to(`conflicts/${fate.open}`) }, "held in a conflict");
   if (fate.settled) return h("span.tag", "settled by ", opLink(fate.settled.op));
   if (fate.quiet) return h("span.tag", "repeats, or was overruled by, ", opLink(fate.quiet.op));
   return h("span.tag.good", "applied");
@@ -16,19 +16,19 @@ function edit(edit) {
   const { creates, names, name, settles, diff: lines } = edit;
   const naming = creates ? "Creates the file." : names && (name ? `Names it ${readable(name)}.` : "Deletes the file.");
   const settling = settles.length > 0 && [names || lines.rows.length ? " Takes in " : " Drops ", settles.map((id) => [opLink(id), " "])];
-  return h(".card", h(".head", pathLink(edit.path), h(".grow"), outcome(edit)), (naming || settling) && h("p.pad.dim", naming, settling), diff(lines));
+  return h(".card", h(".head", pathLink(edit.path, edit.file), h(".grow"), outcome(edit)), (naming || settling) && h("p.pad.dim", naming, settling), diff(lines));
 }
 
-export async function operation(drawer, id, signal) {
+export async function operation(drawer, id, file, signal) {
   const body = h(".body", h("p.dim", "Loading…"));
-  fill(drawer, h(".bar", h("h1", "Operation ", h("span.id", id.slice(0, 12))), h(".grow"), h("a.button", { href: here("op", null), title: "Esc" }, "Close")), body);
+  fill(drawer, h(".bar", h("h1", "Operation ", h("span.id", id.slice(0, 12))), h(".grow"), h("a.button", { href: withOp(null), title: "Esc" }, "Close")), body);
   const edits = (page, skip) => {
     const next = skip + page.edits.length;
-    const load = async () => edits(await call("operation", { id, skip: next }, signal), next);
+    const load = async () => edits(await call("operation", { id, file, skip: next }, signal), next);
     return [page.edits.map(edit), next < page.total && more(count(page.total - next, "more edit"), load)];
   };
   try {
-    const op = await call("operation", { id }, signal);
+    const op = await call("operation", { id, file }, signal);
     const field = (name, ...value) => [h("dt", name), h("dd", value)];
     fill(body,
       h("p.message", op.message || op.purpose || "No message"),

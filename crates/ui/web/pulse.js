@@ -1,6 +1,6 @@
 // What every view shares: the nodes' status with its rates, and the first page of conflicts.
 
-import { call, poll } from "./api.js";
+import { callNow, poll } from "./api.js";
 
 export const POINTS = 90;
 
@@ -14,7 +14,12 @@ export function follow(part, signal, draw) {
 
 async function refreshStatus() {
   const last = pulse.status;
-  const status = Object.assign(await call("status"), { at: performance.now() });
+  const status = await callNow("status").catch((error) => {
+    // Nothing that was last heard is known to hold any more.
+    const silent = ({ name, region, address, group, shards }) => ({ name, region, address, group, shards, health: "unreachable", alarms: [] });
+    return { ...last, error, nodes: last?.nodes.map(silent) ?? [] };
+  });
+  status.at = performance.now();
   status.nodes.forEach((node, index) => {
     const rate = (counter) => {
       const [before, now] = [last?.nodes[index]?.[counter], node[counter]];
@@ -28,13 +33,14 @@ async function refreshStatus() {
   if (last) pulse.rates = [...pulse.rates, total].slice(-POINTS);
   pulse.status = status;
   pulse.dispatchEvent(new Event("status"));
+  if (status.error) throw status.error;
 }
 
 let asked = 0;
 
 export async function refreshConflicts() {
   const turn = ++asked;
-  const page = await call("conflicts");
+  const page = await callNow("conflicts");
   if (turn !== asked) return;
   pulse.conflicts = { ...page, open: page.files.reduce((sum, file) => sum + file.open, 0) };
   pulse.dispatchEvent(new Event("conflicts"));

@@ -3,7 +3,7 @@
 import { call } from "./api.js";
 import { empty, fill, h, more, problem } from "./dom.js";
 import { showFile } from "./file.js";
-import { baseName, crumbs } from "./words.js";
+import { baseName, crumbs, to } from "./words.js";
 
 /** Draws one page of a directory, with a button for the next. Directories come first within a page. */
 function paged(path, page, draw) {
@@ -11,7 +11,7 @@ function paged(path, page, draw) {
   return [page.entries.toSorted((a, b) => !!a.mode - !!b.mode).map(draw), page.more && more("Show more", next)];
 }
 
-const entryLink = ({ path, mode }) => h(`a.entry.${mode ? "file" : "folder"}`, { href: `#/files/${path}` }, baseName(path));
+const entryLink = ({ path, mode }) => h(`a.entry.${mode ? "file" : "folder"}`, { href: to(`files/${path}`) }, baseName(path));
 
 class Branch {
   element = h(".branch");
@@ -56,10 +56,10 @@ class Branch {
 let kept = null;
 
 export async function files(main, route) {
-  const { path, signal } = route;
-  if (!kept?.frame.isConnected) {
+  const { path, params, signal } = route;
+  if (!kept?.frame.isConnected || kept.at !== params.get("at")) {
     const [root, content] = [new Branch(""), h(".pane")];
-    kept = { root, content, frame: h(".split", h("nav.tree", root.element), content) };
+    kept = { root, content, at: params.get("at"), frame: h(".split", h("nav.tree", root.element), content) };
     fill(main, kept.frame);
   }
   const { root, content, frame } = kept;
@@ -70,10 +70,10 @@ export async function files(main, route) {
     link?.scrollIntoView({ block: "nearest" });
   });
 
-  const bar = h(".bar", crumbs(path), h(".grow"), h("a.button", { href: `#/history/${path}` }, "History"));
+  const bar = h(".bar", crumbs(path), h(".grow"), h("a.button", { href: to(`history/${path}`) }, "History"));
   try {
     const page = await call("list", { path }, signal);
-    if (page.entries[0]?.path === path) return await showFile(content, bar, route);
+    if (page.entries[0]?.path === path || params.has("file")) return await showFile(content, bar, route);
     const nothing = path ? empty("Nothing is at this path", "It may have been moved or deleted.") : empty("The tree is empty", "Add files with ogv import or ogv land.");
     fill(content, bar, page.entries.length ? h(".listing", paged(path, page, entryLink)) : nothing);
   } catch (error) {

@@ -13,26 +13,36 @@ export const encoded = (text) =>
 
 export const baseName = (path) => readable(path.slice(path.lastIndexOf("/") + 1));
 
-export function pathLink(path, href = `#/files/${path}`) {
+/** With `file`, the link leads to that file wherever it has been moved. */
+export function pathLink(path, file) {
+  const href = to(`files/${path}`, { file });
   const directory = readable(path.slice(0, path.lastIndexOf("/") + 1));
   return h("a.path", { href, title: readable(path) }, h("span.dim", directory), h("span", baseName(path)));
 }
 
 export function crumbs(path) {
   const parts = path ? path.split("/") : [];
-  const link = (part, at) => [h("span.dim", "/"), h("a", { href: `#/files/${parts.slice(0, at + 1).join("/")}` }, readable(part))];
-  return h("h1.crumbs", h("a", { href: "#/files" }, "root"), parts.map(link));
+  const link = (part, at) => [h("span.dim", "/"), h("a", { href: to(`files/${parts.slice(0, at + 1).join("/")}`) }, readable(part))];
+  return h("h1.crumbs", h("a", { href: to("files") }, "root"), parts.map(link));
 }
 
-const PEOPLE = { hues: [60, 10, 95, 35, 345], given: new Map() };
-const AGENTS = { hues: [255, 160, 305, 205, 135, 280, 230, 182], given: new Map() };
+const PEOPLE = [60, 10, 95, 35, 345];
+const AGENTS = [255, 160, 305, 205, 135, 280, 230, 182];
+const REMEMBERED = 256;
+
+// Each author's place among the hues, kept across reloads. A name's own hash is the first choice.
+const given = new Map(JSON.parse(localStorage.tints ?? "[]"));
 
 /** People get warm colours and agents cool ones. The first few of each never share one, as hashed names would. */
 export function tint({ name, agent }) {
-  const { hues, given } = agent ? AGENTS : PEOPLE;
-  if (!given.has(name) && given.size < 4 * hues.length) given.set(name, given.size);
-  const turn = given.get(name) ?? [...name].reduce((hash, c) => (hash * 31 + c.codePointAt(0)) % 65521, 0);
-  return { "--hue": hues[turn % hues.length] };
+  const [hues, key] = [agent ? AGENTS : PEOPLE, `${agent ? "a" : "p"}${name}`];
+  const hashed = [...name].reduce((hash, c) => (hash * 31 + c.codePointAt(0)) % 65521, 0) % hues.length;
+  if (!given.has(key) && given.size < REMEMBERED) {
+    const taken = new Set([...given].filter(([other]) => other[0] === key[0]).map(([, place]) => place));
+    given.set(key, hues.map((_, step) => (hashed + step) % hues.length).find((place) => !taken.has(place)) ?? hashed);
+    localStorage.tints = JSON.stringify([...given]);
+  }
+  return { "--hue": hues[given.get(key) ?? hashed] };
 }
 
 export function role({ agent, sponsor, vouched_by }) {
@@ -43,16 +53,26 @@ export function role({ agent, sponsor, vouched_by }) {
 export const author = (who) =>
   h(`span.who.${who.agent ? "agent" : "person"}`, { style: tint(who), title: `${who.name}, ${role(who)}` }, who.name);
 
-/** The address of the current view, with one parameter changed. */
-export function here(name, value) {
-  const [route, query] = location.hash.split("?");
-  const params = new URLSearchParams(query);
-  if (value) params.set(name, value);
-  else params.delete(name);
-  return `${route || "#/activity"}${params.size ? `?${params}` : ""}`;
+export const param = (name) => new URLSearchParams(location.hash.split("?")[1]).get(name);
+
+function address(route, params) {
+  const query = new URLSearchParams(Object.entries(params).filter(([, value]) => value));
+  return query.size ? `${route}?${query}` : route;
 }
 
-export const opLink = (id) => h("a.id", { href: here("op", id) }, id.slice(0, 12));
+/** The address of another view, at the same tag. */
+export const to = (route, params) => address(`#/${route}`, { at: param("at"), ...params });
+
+/** The address of the current view, with some parameters changed. */
+export function here(params) {
+  const [route, query] = location.hash.split("?");
+  return address(route || "#/activity", { ...Object.fromEntries(new URLSearchParams(query)), ...params });
+}
+
+/** The address of the current view, with the drawer open on an operation, or closed. */
+export const withOp = (op, file) => here({ op, of: file });
+
+export const opLink = (id) => h("a.id", { href: withOp(id) }, id.slice(0, 12));
 
 export const labels = (map) => Object.entries(map).map(([key, value]) => h("span.tag", `${key}=${value}`));
 

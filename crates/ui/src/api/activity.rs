@@ -52,9 +52,14 @@ pub async fn activity(session: Shared, Json(Since { since }): Json<Since>) -> An
             .iter()
             .filter(|(op, _)| op.kind != OpKind::Staged && (1..=BULK_FILES).contains(&op.files.len()))
     };
-    let files = edits().flat_map(|(op, weight)| op.files.iter().map(|(_, path)| (Path::of(path), *weight)));
+    let files = edits().flat_map(|(op, weight)| op.files.iter().map(|(file, _)| (*file, *weight)));
     let busy = edits().map(|(op, weight)| (Who::new(authors.get(op.author), op.vouched.as_deref()), *weight));
     let (files, busy) = (rank(files), rank(busy));
+    let paths = BTreeMap::from_iter(
+        edits().flat_map(|(op, _)| &op.files).map(|(file, path)| (*file, Path::of(path))),
+    );
+    let files =
+        Vec::from_iter(files.into_iter().map(|(file, tally)| (file.to_string(), tally, &paths[&file])));
     let sampled = sample.iter().any(|(_, weight)| *weight > 1.0);
     let rows = Vec::from_iter(sample.into_iter().take(ROWS).map(|(op, _)| op));
     Ok(Json(json!({

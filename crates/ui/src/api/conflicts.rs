@@ -9,7 +9,7 @@ use ogv_edit::{Decision, Draft};
 use serde::Deserialize;
 use serde_json::json;
 
-use super::Shared;
+use super::Aimed;
 use super::diff::Diff;
 use crate::wire::{self, Answer, Path, Who};
 
@@ -26,12 +26,12 @@ pub struct Scope {
     after: Option<String>,
 }
 
-pub async fn conflicts(session: Shared, Json(Scope { path, after }): Json<Scope>) -> Answer {
+pub async fn conflicts(Aimed(client): Aimed, Json(Scope { path, after }): Json<Scope>) -> Answer {
     let after = after.as_deref().map(wire::file_id).transpose()?;
     let call = Call::Conflicts { scope: path.decode(), author: None, after, limit: FILES };
-    let page = reply!(session.client.call(call).await?.reply, Conflicts);
+    let page = reply!(client.call(call).await?.reply, Conflicts);
     let grants = page.items.iter().flat_map(|file| &file.view.sources).map(|source| source.author);
-    let authors = session.client.authors(Vec::from_iter(grants)).await?;
+    let authors = client.authors(Vec::from_iter(grants)).await?;
     let files = page.items.iter().map(|file| {
         let conflicts = file.view.conflicts.iter().take(CONFLICTS_IN_FILE).map(|conflict| {
             let named = conflict.contenders.iter().take(NAMED);
@@ -135,8 +135,8 @@ pub struct One {
     skip: usize,
 }
 
-pub async fn conflict(session: Shared, Json(One { file, id, token, skip }): Json<One>) -> Answer {
-    let client = &session.client;
+pub async fn conflict(Aimed(client): Aimed, Json(One { file, id, token, skip }): Json<One>) -> Answer {
+    let client = &client;
     let seen = Seen::read(&wire::aimed(client, token.as_deref())?, &file, id).await?;
     let (view, conflict) = (&seen.view, &seen.conflict);
     let mut shown = Vec::from_iter(&conflict.contenders);

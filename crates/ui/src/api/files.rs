@@ -9,7 +9,7 @@ use ogv_core::{Hash, codec};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::Shared;
+use super::{Aimed, Shared};
 use crate::wire::{self, Answer, Path, Who};
 
 const ENTRIES: u32 = 500;
@@ -24,10 +24,10 @@ pub struct Directory {
     after: Option<Path>,
 }
 
-pub async fn list(session: Shared, Json(Directory { path, after }): Json<Directory>) -> Answer {
+pub async fn list(Aimed(client): Aimed, Json(Directory { path, after }): Json<Directory>) -> Answer {
     let (scope, after) = (path.decode(), after.as_ref().map(Path::decode));
     let call = Call::List { scope, recursive: false, after, limit: ENTRIES };
-    let page = reply!(session.client.call(call).await?.reply, List);
+    let page = reply!(client.call(call).await?.reply, List);
     let entries = page
         .items
         .iter()
@@ -38,16 +38,21 @@ pub async fn list(session: Shared, Json(Directory { path, after }): Json<Directo
 #[derive(Deserialize)]
 pub struct File {
     path: Path,
+    /// The file that the page shows already, which is followed when it moves.
+    file: Option<String>,
     /// What the page shows already. If that is still so, the answer is null.
     version: Option<Hash>,
 }
 
-pub async fn file(session: Shared, Json(File { path, version }): Json<File>) -> Answer {
-    let blame = session.client.blame(Target::Path(path.decode()), None).await?;
+pub async fn file(Aimed(client): Aimed, Json(File { path, file, version }): Json<File>) -> Answer {
+    let target =
+        file.as_deref().map(wire::file_id).transpose()?.map_or(Target::Path(path.decode()), Target::File);
+    let blame = client.blame(target, None).await?;
     let view = &blame.view;
     let runs = Vec::from_iter(view.lines.origins.iter().map(|run| (view.source(run.edit), run)));
     let origins = Vec::from_iter(runs.iter().map(|(source, run)| (source.edit, run.start, run.count)));
-    let current = Hash::of(&codec::encode(&(view.file, &view.entry, view.open_conflicts, origins)));
+    let current =
+        Hash::of(&codec::encode(&(view.file, &view.entry, view.in_tree, view.open_conflicts, origins)));
     if version == Some(current) {
         return Ok(Json(Value::Null));
     }
@@ -62,6 +67,7 @@ pub async fn file(session: Shared, Json(File { path, version }): Json<File>) -> 
     let strip = view.authors(&view.lines).step_by(step).map(|source| Who::of(source, &blame.authors));
     Ok(Json(json!({
         "file": view.file.to_string(), "token": blame.token.to_string(), "version": current,
+        "path": Path::of(&view.last_entry.path), "in_tree": view.in_tree,
         "mode": view.last_entry.mode, "total": view.total_lines, "bytes": view.lines.text.len(),
         "opaque": wire::opaque(&view.lines), "conflicts": view.open_conflicts,
         "authors": shares.len(), "shares": shares[..shares.len().min(LEGEND)], "by_agents": by_agents,

@@ -1,6 +1,6 @@
 //! The log, a page at a time and all at one cut.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use axum::Json;
@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{Instant, timeout_at};
 
-use super::Shared;
+use super::{Aimed, Shared};
 use crate::wire::{self, Answer, Path};
 
 const PAGE: usize = 100;
@@ -28,13 +28,20 @@ pub type Logs = Mutex<VecDeque<(u32, Stream<Summary>)>>;
 pub struct Query {
     path: Option<Path>,
     author: Option<String>,
+    #[serde(default)]
+    labels: BTreeMap<String, String>,
+    /// Milliseconds since 1970.
+    from: Option<u64>,
+    until: Option<u64>,
     cursor: Option<u32>,
 }
 
-pub async fn history(session: Shared, Json(Query { path, author, cursor }): Json<Query>) -> Answer {
+pub async fn history(session: Shared, Aimed(client): Aimed, Json(query): Json<Query>) -> Answer {
+    let Query { path, author, labels, from, until, cursor } = query;
+    let stamps = from.or(until).map(|_| from.unwrap_or(0)..until.unwrap_or(u64::MAX));
     let with_parts = path.is_some();
     let mut log = match cursor {
-        None => session.client.log(Filter { author, scope: path.map(|it| it.decode()), ..Filter::default() }),
+        None => client.log(Filter { author, labels, stamps, scope: path.map(|it| it.decode()) }),
         Some(cursor) => {
             let mut logs = session.logs.lock();
             match logs.iter().position(|(id, _)| *id == cursor).and_then(|at| logs.remove(at)) {

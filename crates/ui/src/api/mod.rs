@@ -7,13 +7,19 @@ mod decide;
 mod diff;
 mod files;
 mod history;
+mod names;
 mod operation;
 
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
 use axum::routing::post;
 use ogv_client::Client;
+use percent_encoding::percent_decode;
+
+use crate::wire::Failure;
 
 struct Session {
     client: Client,
@@ -24,6 +30,20 @@ struct Session {
 
 type Shared = axum::extract::State<Arc<Session>>;
 
+/// The client for a call that reads: exactly at the tag or token in its `At` header, if it has one.
+struct Aimed(Client);
+
+impl FromRequestParts<Arc<Session>> for Aimed {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, session: &Arc<Session>) -> Result<Self, Failure> {
+        Ok(Self(match parts.headers.get("at") {
+            Some(at) => session.client.at_named(&percent_decode(at.as_bytes()).decode_utf8_lossy()).await?,
+            None => session.client.clone(),
+        }))
+    }
+}
+
 pub fn router(client: Client) -> Router {
     Router::new()
         .route("/welcome", post(cluster::welcome))
@@ -32,6 +52,9 @@ pub fn router(client: Client) -> Router {
         .route("/list", post(files::list))
         .route("/file", post(files::file))
         .route("/lines", post(files::lines))
+        .route("/find", post(names::find))
+        .route("/tags", post(names::tags))
+        .route("/authors", post(names::authors))
         .route("/activity", post(activity::activity))
         .route("/history", post(history::history))
         .route("/operation", post(operation::operation))

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use anyhow::{Context as _, Result};
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp, Zoned, civil};
-use ogv_core::api::Author;
+use ogv_client::report::Credit;
 use ogv_core::{Entry, Kind, Mode};
 use ogv_workdir::Skipped;
 use serde_json::{Value, json};
@@ -22,22 +22,14 @@ static ZONE: LazyLock<TimeZone> = LazyLock::new(|| {
 
 /// Who an operation is by.
 #[derive(Clone, Copy)]
-pub struct Who<'a> {
-    pub signer: &'a Author,
-    pub vouched: Option<&'a str>,
-}
+pub struct Who<'a>(pub &'a Credit);
 
-impl<'a> Who<'a> {
-    pub fn name(self) -> &'a str {
-        self.vouched.unwrap_or(&self.signer.grant.name)
-    }
-
-    /// An object with `author`, `kind`, `sponsor` and `vouched_by`, and then the fields of `more`.
+impl Who<'_> {
+    /// An object with `op`, `author`, `kind`, `sponsor`, `vouched_by` and `stamp`, and then the fields of `more`.
     pub fn json(self, more: Value) -> Value {
-        let Author { grant, sponsor, .. } = self.signer;
-        let vouched_by = self.vouched.map(|_| &grant.name);
+        let Credit { op, author, kind, sponsor, vouched_by, stamp, .. } = self.0;
         joined(
-            json!({"author": self.name(), "kind": grant.kind, "sponsor": sponsor, "vouched_by": vouched_by}),
+            json!({"op": op, "author": author, "kind": kind, "sponsor": sponsor, "vouched_by": vouched_by, "stamp": stamp}),
             more,
         )
     }
@@ -45,12 +37,13 @@ impl<'a> Who<'a> {
 
 impl Display for Who<'_> {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (name, Author { grant, sponsor, .. }) = (self.name(), self.signer);
-        let text = match (self.vouched, grant.kind, sponsor) {
-            (Some(_), ..) => format!("{name} (vouched for by {})", grant.name),
+        let Credit { author: name, kind, sponsor, vouched_by, .. } = self.0;
+        let text = match (vouched_by, kind, sponsor) {
+            (Some(signer), ..) => format!("{name} (vouched for by {signer})"),
             (None, Kind::Agent, Some(sponsor)) => format!("{name} (agent of {sponsor})"),
             (None, Kind::Agent, None) => format!("{name} (agent)"),
-            (None, Kind::Person | Kind::Node, _) => name.into(),
+            (None, Kind::Node, _) => format!("{name} (node)"),
+            (None, Kind::Person, _) => name.into(),
         };
         Safe::new(&text).fmt(out)
     }
@@ -164,9 +157,4 @@ impl<'a> Names<'a> {
             }
         })
     }
-}
-
-/// What an edit of a file's name does.
-pub fn naming(entry: Option<&Entry>) -> String {
-    entry.map_or("deleted".into(), |entry| format!("named {} ({})", entry.path, mode(entry.mode)))
 }

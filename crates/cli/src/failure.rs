@@ -22,13 +22,31 @@ pub fn report(failure: &anyhow::Error, as_json: bool) -> ExitCode {
     }
     let ours = failure.chain().find_map(|cause| cause.downcast_ref::<ogv_core::Error>());
     let code = ours.map_or(if io.is_some() { Code::Io } else { Code::Invalid }, |error| error.code);
-    let message = format!("{failure:#}");
+    let causes = failure.chain().map(|cause| {
+        cause
+            .downcast_ref::<ogv_core::Error>()
+            .map_or_else(|| cause.to_string(), |error| error.message.clone())
+    });
+    let message = Vec::from_iter(causes).join(": ");
+    let hint = ours.and_then(|error| error.hint.as_deref());
+    let hint = hint.filter(|hint| hint.contains("`ogv ")).or(hint_for(code)).or(hint);
     if as_json {
-        print_json(json!(code), &message, code.retryable());
+        print_json(json!(code), &message, hint, code.retryable());
     } else {
         output::to_stderr(style::BAD, "error", Safe::lines(&message));
+        hint.into_iter().for_each(output::hint);
     }
     if code.retryable() { RETRYABLE.into() } else { ExitCode::FAILURE }
+}
+
+/// The next step, where the command line has its own way to take it.
+fn hint_for(code: Code) -> Option<&'static str> {
+    Some(match code {
+        Code::UnknownKey => "send the output of `ogv key show` to an admin, who runs `ogv key grant`",
+        Code::NotConfirmed => "it may still land; run the same command again, which cannot apply it twice",
+        Code::NoMajority => "see `ogv cluster status`, and try again",
+        _ => return None,
+    })
 }
 
 /// Also prints `--help` and `--version`, which Clap hands over as errors.
@@ -40,7 +58,7 @@ pub fn report_usage(usage: &clap::Error) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     if std::env::args_os().any(|argument| argument == "--json") {
-        print_json(json!("usage"), usage.to_string().trim_end(), false);
+        print_json(json!("usage"), usage.to_string().trim_end(), None, false);
     }
     USAGE.into()
 }
@@ -67,7 +85,9 @@ fn in_our_words(usage: &clap::Error) -> Option<clap::Error> {
     Some(clap::Error::raw(ErrorKind::InvalidSubcommand, format!("there is no `ogv {typed}`: {instead}\n")))
 }
 
-fn print_json(code: serde_json::Value, message: &str, retryable: bool) {
-    let error = json!({"error": {"code": code, "message": message, "retryable": retryable}});
+fn print_json(code: serde_json::Value, message: &str, hint: Option<&str>, retryable: bool) {
+    // Many programs show only the message, so it ends with the hint.
+    let message = hint.map_or(message.into(), |hint| format!("{message}; {hint}"));
+    let error = json!({"error": {"code": code, "message": message, "hint": hint, "retryable": retryable}});
     let _ = writeln!(Patient(io::stdout()), "{error}");
 }

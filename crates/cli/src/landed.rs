@@ -3,59 +3,132 @@
 use std::io::Write;
 
 use anyhow::Result;
-use ogv_client::Landed;
-use ogv_core::Fate;
-use serde_json::json;
+use ogv_client::report::{Conflict, Suggested};
+use ogv_client::{Landed, Lost, Outcome};
+use ogv_core::OpId;
+use serde_json::{Value, json};
 
 use crate::context::Context;
-use crate::output::{Safe, hint, style};
-use crate::shown::{Shown, Sighting};
+use crate::describe::{self, Who};
+use crate::output::{Out, Safe, hint, style};
+
+/// Rows of each kind that a person is shown. JSON has them all.
+const ROWS: usize = 20;
 
 impl Context {
     /// For a change that was made in the repository, and not in the working copy's files.
     pub fn print_landed_aside(&self, landed: &Landed) -> Result<()> {
         self.print_landed(landed)?;
-        if self.home()?.is_some() && !self.json {
+        if landed.saved && self.home()?.is_some() && !self.json {
             hint("`ogv sync` brings the result into your files");
         }
         Ok(())
     }
 
-    /// `{"op", "token", "conflicts"}`, or a line for the operation and one for each conflict that it met.
+    /// A line for the operation, and one for each thing that its author should know.
     pub fn print_landed(&self, landed: &Landed) -> Result<()> {
-        if let Some(client) = self.connected().filter(|_| !landed.conflicts.is_empty()) {
-            let conflicts = landed.conflicts.iter().copied().collect();
-            Shown::of(client, self)?.add(Sighting {
-                token: landed.token.clone(),
-                has_sides: false,
-                conflicts,
-            });
+        tell_of_earlier(&landed.earlier);
+        if let Some(client) = self.connected().filter(|_| !landed.met.is_empty()) {
+            self.sightings(client)?.note(landed.met.iter().map(|conflict| &conflict.seen));
         }
-        let value =
-            json!({"op": landed.op, "token": landed.token.to_string(), "conflicts": landed.conflicts});
-        self.print(&value, |out| {
-            let palette = out.palette;
-            writeln!(out, "Landed {}", palette.paint(style::ID, landed.op.short()))?;
-            for view in landed.files.iter().map(|file| &file.view) {
-                let path = &view.last_entry.path;
-                for conflict in view.conflicts.iter().filter(|each| landed.conflicts.contains(&each.id)) {
-                    let held = view.fates.iter().any(|(_, fate)| *fate == Fate::Open(conflict.id));
-                    let verdict = if held { "saved, but held" } else { "in the tree, but contested" };
-                    let (verdict, id) = (palette.paint(style::BAD, verdict), conflict.id.short());
-                    let path = Safe::new(path.as_bytes());
-                    writeln!(out, "  {path}: {verdict} in conflict {}", palette.paint(style::ID, id))?;
-                }
+        self.print(&as_json(landed), |out| {
+            let op = out.palette.paint(style::ID, landed.op.short());
+            match (landed.saved, landed.held) {
+                (true, false) if landed.left.is_empty() => writeln!(out, "Landed {op}")?,
+                (true, false) => writeln!(out, "Landed {op}, in part")?,
+                (true, true) => writeln!(out, "Held {op}")?,
+                (false, _) => writeln!(out, "Not decided, and nothing was saved")?,
             }
-            Ok(())
+            write_details(out, landed, "")
         })?;
-        if let Some(first) = landed.conflicts.first() {
-            hint(format!(
-                "see the sides with `ogv conflicts`, then run `ogv decide {} --keep OP`",
-                first.short()
-            ));
-        } else if !landed.read_back {
-            hint("it is saved, but could not be read back; `ogv conflicts --mine` shows if it is contested");
+        match landed.met.first() {
+            _ if !landed.saved => hint("look at it again with `ogv conflicts`"),
+            Some(first) => {
+                hint(format!("see the sides with `ogv conflicts`, then run `{}`", deciding(first)))
+            }
+            None if landed.read_back => {}
+            None => hint(
+                "it is saved, but could not be read back; `ogv conflicts --mine` shows if it is contested",
+            ),
         }
         Ok(())
+    }
+
+    /// The result of a dry run.
+    pub fn print_foreseen(&self, landed: &Landed) -> Result<()> {
+        self.print(&as_json(landed), |out| {
+            writeln!(out, "{}; nothing was saved", if landed.held { "Would be held" } else { "Would land" })?;
+            let applied = landed.files.iter().filter(|file| !file.is_held());
+            rows(out, applied.map(|file| format!("{}: would change", Safe::new(&file.path.0))))?;
+            write_details(out, landed, "would ")
+        })
+    }
+}
+
+pub fn tell_of_earlier(earlier: &[Landed]) {
+    for landed in earlier {
+        let how = if landed.held { ", and is held; see `ogv conflicts --mine`" } else { "" };
+        hint(format!("the earlier operation {} is confirmed now{how}", landed.op.short()));
+    }
+}
+
+/// The command to try first.
+pub fn deciding(conflict: &Conflict) -> String {
+    let how = if conflict.suggested == Suggested::All { "--all" } else { "--keep OP" };
+    format!("ogv decide {} {how}", conflict.id.short())
+}
+
+pub fn as_json(landed: &Landed) -> Value {
+    let Landed { op, token, saved, held, conflicts, files, left, removed, dropped, .. } = landed;
+    let file = |it: &Outcome| json!({"path": it.path.to_string(), "fate": it.fate, "reason": it.why.map(|why| why.words())});
+    let left = left.iter().map(
+        |it| json!({"path": it.path.to_string(), "line": it.line.map(|line| line + 1), "reason": it.reason}),
+    );
+    let lost = |it: &Lost| Who(&it.credit).json(json!({"path": it.path.to_string(), "lines": it.lines}));
+    json!({
+        "op": saved.then_some::<&OpId>(op), "token": token.to_string(), "conflicts": conflicts, "saved": saved, "held": held,
+        "files": Vec::from_iter(files.iter().map(file)), "left": Vec::from_iter(left),
+        "removed": Vec::from_iter(removed.iter().map(lost)), "dropped": Vec::from_iter(dropped.iter().map(lost)),
+    })
+}
+
+fn write_details(out: &mut Out, landed: &Landed, would: &str) -> Result<()> {
+    let palette = out.palette;
+    let contested = landed.files.iter().filter_map(|file| {
+        let met = landed.met.iter().filter(|conflict| conflict.paths.contains(&file.path));
+        let ids =
+            Vec::from_iter(met.map(|conflict| palette.paint(style::ID, conflict.id.short()).to_string()));
+        let verdict = match (file.is_held(), landed.saved) {
+            (true, true) => "saved, but held",
+            (true, false) => "does not apply",
+            (false, _) if ids.is_empty() => return None,
+            (false, _) => "in the tree, but contested",
+        };
+        let place = if ids.is_empty() { String::new() } else { format!(" in conflict {}", ids.join(", ")) };
+        let why = String::from_iter(file.why.map(|why| format!(": {}", why.words())));
+        Some(format!("{}: {}{place}{why}", Safe::new(&file.path.0), palette.paint(style::BAD, verdict)))
+    });
+    rows(out, contested)?;
+    let verbs = if would.is_empty() { ["removed", "dropped", "left"] } else { ["remove", "drop", "leave"] };
+    for (lost, verb, thing) in [(&landed.removed, verbs[0], "line"), (&landed.dropped, verbs[1], "held line")]
+    {
+        let row = |it: &Lost| {
+            let (path, lines) = (Safe::new(&it.path.0), describe::count(it.lines as usize, thing));
+            format!("{path}: {would}{verb} {lines} by {}, of {}", Who(&it.credit), it.credit.op.short())
+        };
+        rows(out, lost.iter().map(row))?;
+    }
+    let verb = palette.paint(style::BAD, format!("{would}{}", verbs[2])).to_string();
+    rows(
+        out,
+        landed.left.iter().map(|it| format!("{}: {verb}: {}", Safe::new(&it.path.0), Safe::new(&it.reason))),
+    )
+}
+
+fn rows(out: &mut Out, mut rows: impl Iterator<Item = String>) -> Result<()> {
+    rows.by_ref().take(ROWS).try_for_each(|row| writeln!(out, "  {row}"))?;
+    match rows.count() {
+        0 => Ok(()),
+        more => Ok(writeln!(out, "  and {more} more; --json lists them all")?),
     }
 }

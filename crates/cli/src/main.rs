@@ -7,18 +7,17 @@ mod failure;
 mod landed;
 mod merge_tool;
 mod options;
-mod outbox;
 mod output;
 mod patch;
 mod session;
-mod shown;
 mod startup;
 mod stdio;
 
+use std::ffi::OsString;
 use std::process::ExitCode;
 
 use clap::parser::ValueSource;
-use clap::{CommandFactory, FromArgMatches, Parser};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::context::Context;
 
@@ -50,8 +49,22 @@ fn with_free_messages(command: clap::Command) -> clap::Command {
     command.mut_args(free).mut_subcommands(with_free_messages)
 }
 
+/// As in Git, `log -3` is `log -n3`.
+fn arguments() -> Vec<OsString> {
+    let mut all = Vec::from_iter(std::env::args_os());
+    let is_command = |each: &OsString| each.to_str().is_some_and(commands::Command::has_subcommand);
+    let command = all.iter().position(is_command).filter(|&place| all[place] == "log");
+    let options = all.iter_mut().skip(command.unwrap_or(usize::MAX)).take_while(|each| *each != "--");
+    for option in options {
+        if let Some(count) = option.to_str().and_then(|it| it.strip_prefix('-')?.parse::<u32>().ok()) {
+            *option = format!("-n{count}").into();
+        }
+    }
+    all
+}
+
 fn parse() -> Result<Cli, clap::Error> {
-    let matches = with_free_messages(Cli::command()).try_get_matches()?;
+    let matches = with_free_messages(Cli::command()).try_get_matches_from(arguments())?;
     let mut cli = Cli::from_arg_matches(&matches)?;
     cli.context.url_is_inherited = matches.value_source("url") == Some(ValueSource::EnvVariable);
     cli.context.key_is_given = matches.value_source("key") == Some(ValueSource::CommandLine);

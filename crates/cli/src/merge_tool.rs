@@ -3,18 +3,29 @@
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use ogv_client::{Tool, Versions};
 use ogv_core::{RepoPath, Result, fail};
-use ogv_edit::Versions;
 
 use crate::output::shell;
 
 /// The shell's statuses for a command that cannot be run, and for one that is not found.
 const NOT_RUN: [i32; 2] = [126, 127];
 
+pub fn of(command: &str) -> Tool {
+    let command: Arc<str> = command.into();
+    Arc::new(move |path, versions| {
+        let command = command.clone();
+        let merging = tokio::task::spawn_blocking(move || run(&command, &path, &versions));
+        merging.map(|merged| merged.map_err(std::io::Error::from)?).boxed()
+    })
+}
+
 /// What `command` wrote to `$MERGED`, or `None` if it gave up. Paths reach it only as variables.
-pub fn run(command: &str, path: &RepoPath, versions: &Versions) -> Result<Option<Bytes>> {
+fn run(command: &str, path: &RepoPath, versions: &Versions) -> Result<Option<Bytes>> {
     let dir = tempfile::tempdir()?;
     let name = OsStr::from_bytes(path.as_bytes().rsplit(|&byte| byte == b'/').next().unwrap_or_default());
     let mut tool = shell(command);
@@ -32,9 +43,9 @@ pub fn run(command: &str, path: &RepoPath, versions: &Versions) -> Result<Option
     let merged = dir.path().join("MERGED").join(name);
     match status.code() {
         Some(0) if merged.exists() => Ok(Some(fs::read(merged)?.into())),
-        Some(0) => fail!(Invalid, "the merge command wrote no result; have it write to \"$MERGED\""),
+        Some(0) => fail!(Invalid, "the merge command wrote no result"; "have it write to \"$MERGED\""),
         Some(code) if NOT_RUN.contains(&code) => {
-            fail!(Invalid, "{command:?} could not be run; check its spelling")
+            fail!(Invalid, "{command:?} could not be run"; "check its spelling")
         }
         _ => Ok(None),
     }

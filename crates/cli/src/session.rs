@@ -4,11 +4,12 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use anyhow::{Result, bail};
-use ogv_client::{Client, Home, Options};
-use ogv_core::{RepoPath, SecretKey, Token, fail};
+use ogv_client::{Client, Home, Landed, Options, Plan, Sightings};
+use ogv_core::{Code, Error, Hash, RepoPath, SecretKey, Token, codec, fail};
 use ogv_workdir::WorkingCopy;
 
 use crate::context::Context;
+use crate::landed::tell_of_earlier;
 use crate::options::ReadArgs;
 use crate::output::hint;
 
@@ -128,6 +129,63 @@ impl Context {
         self.session.connected.get()
     }
 
+    /// Lands what `plan` gives, and keeps it on disk until it is confirmed. A repeat of `request` sends that again.
+    pub async fn once(
+        &self,
+        client: &Client,
+        request: &impl serde::Serialize,
+        message: Option<&str>,
+        plan: impl Future<Output = ogv_core::Result<Plan>>,
+    ) -> Result<Landed> {
+        let client = client.with_outbox(&Home::locate()?.0);
+        let kept = || Ok::<_, Error>(Vec::from_iter(client.unconfirmed()?.iter().map(|it| it.parcel.op())));
+        let before = kept()?;
+        match client.once(request, message.unwrap_or_default(), plan).await {
+            Err(cause) if cause.code == Code::NotConfirmed => {
+                let ops = Vec::from_iter(kept()?.iter().map(|op| op.short())).join(", ");
+                let error = Error { message: format!("operation {ops} is kept: {}", cause.message), ..cause };
+                Err(error.with_hint("the next `ogv decide`, `undo`, `land` or `sync` sends it again").into())
+            }
+            Ok(landed) if before.contains(&landed.op) => {
+                tell_of_earlier(std::slice::from_ref(&landed));
+                Ok(landed)
+            }
+            landed => Ok(landed?),
+        }
+    }
+
+    /// Sends again the decisions and undos that were not confirmed.
+    pub async fn resend(&self, client: &Client) -> Result<()> {
+        tell_of_earlier(&client.with_outbox(&Home::locate()?.0).resend().await?);
+        Ok(())
+    }
+
+    /// Does `work` with an outbox for this `request` alone. If that is not confirmed, running the command again
+    /// succeeds, whatever has been run in between.
+    pub async fn repeatable<T>(
+        &self,
+        client: &Client,
+        request: &impl serde::Serialize,
+        work: impl AsyncFnOnce(&Client) -> ogv_core::Result<T>,
+    ) -> Result<T> {
+        let request = (client.signer().author, client.cluster().layout().layout.cluster, request);
+        let directory = Home::locate()?.0.join("repeatable").join(Hash::of(&codec::encode(&request)).short());
+        let done = work(&client.with_outbox(&directory)).await;
+        if !done.as_ref().is_err_and(ogv_core::Error::retryable) {
+            std::fs::remove_dir_all(directory).ok();
+        }
+        Ok(done?)
+    }
+
+    /// What this key was last shown of each conflict, in this working copy or outside any.
+    pub fn sightings(&self, client: &Client) -> Result<Sightings> {
+        let directory = match self.home()? {
+            Some(home) => home.root.join(".ogv"),
+            None => Home::locate()?.0,
+        };
+        Ok(Sightings::open(&directory, client))
+    }
+
     /// The working copy that the current directory is in, if any.
     pub fn home(&self) -> Result<Option<&ogv_workdir::Home>> {
         let find = || ogv_workdir::Home::find(&std::env::current_dir()?);
@@ -174,10 +232,11 @@ impl Context {
                 return cause;
             }
             let message = format!(
-                "not every replica group was heard, so acknowledged work could be left out; \
-                 see `ogv cluster status` and try again, or name a cut with --after\ncause: {cause}"
+                "not every replica group was heard, so acknowledged work could be left out: {}",
+                cause.message
             );
             ogv_core::Error { message, ..cause }
+                .with_hint("see `ogv cluster status` and try again, or name a cut with --after")
         })?;
         Ok(client)
     }

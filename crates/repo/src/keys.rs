@@ -1,11 +1,12 @@
 //! Whom a user means by a name, and the keys that are made and stopped for them.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use ogv_core::api::{Ack, Author};
-use ogv_core::{Code, Grant, Hash, Kind, Result, SecretKey, fail};
+use ogv_core::{Body, Code, Grant, Hash, Kind, OpId, PublicKey, Result, SecretKey, fail};
 
-use crate::Client;
+use crate::{Client, create_key, read_key};
 
 /// A shorter start of a key is too easily a misspelt name, such as `a7` or `cafe`.
 const KEY_DIGITS: usize = 6;
@@ -80,6 +81,28 @@ impl Client {
         }
         let ack = self.revoke(*key).await?;
         Ok((author, ack))
+    }
+
+    /// Makes a key file and grants its key. After `NotConfirmed`, the same call sends the same grant again.
+    pub async fn new_key(
+        &self,
+        file: &Path,
+        grant: impl FnOnce(PublicKey) -> Grant,
+    ) -> Result<(PublicKey, OpId)> {
+        let mut is_made = false;
+        let body = async {
+            let key = create_key(file)?.public();
+            is_made = true;
+            Ok(Body::Grant(grant(key)))
+        };
+        match self.write_once(&("new key", std::path::absolute(file)?.as_os_str()), body).await {
+            Ok(signed) => Ok((read_key(file)?.public(), signed.id)),
+            Err(refusal) if is_made && !refusal.retryable() => {
+                std::fs::remove_file(file).ok();
+                Err(refusal)
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// A client for a program that acts for this one. If this key is a person's, it is that of an agent of theirs,

@@ -2,19 +2,49 @@
 
 use futures::TryStreamExt;
 use ogv_core::api::{Ack, Call, Tagged};
-use ogv_core::{Body, Position, Result, Tag, Token, fail};
+use ogv_core::{Body, Position, Result, Signed, Tag, Token, fail};
+use ogv_edit::Sealed;
+use serde::Serialize;
 
-use crate::{Client, reply};
+use crate::{Client, reply, wrong_reply};
 
 impl Client {
     /// Names the operations in this client's cut. Gives the tag's operation, and the token that it names.
+    /// After `NotConfirmed`, the same call sends the same tag again.
     pub async fn tag(&self, name: &str) -> Result<(Ack, Token)> {
-        if !self.live().tags_named(Some(name.into())).await?.is_empty() {
-            fail!(Invalid, "the tag {name:?} exists, and a tag never moves; choose another name");
+        if name.parse::<Token>().is_ok() {
+            fail!(Invalid, "that name is a token, so nothing could be read at the tag"; "choose another");
         }
-        let (cut, token) = self.cut().await?;
-        let frontier = self.at(token.clone()).digest().await?.0.frontier;
-        Ok((self.write(Body::Tag(Tag { name: name.into(), cut, frontier })).await?, token))
+        let body = async {
+            if !self.live().tags_named(Some(name.into())).await?.is_empty() {
+                fail!(Invalid, "the tag {name:?} exists, and a tag never moves"; "choose another name");
+            }
+            let (cut, token) = self.cut().await?;
+            let frontier = self.at(token).digest().await?.0.frontier;
+            Ok(Body::Tag(Tag { name: name.into(), cut, frontier }))
+        };
+        let signed = self.write_once(&("tag", name), body).await?;
+        let Body::Tag(tag) = signed.op.body else { return Err(wrong_reply()) };
+        // It is saved, so nothing may fail now.
+        let receipt = self.live().operations(&[signed.id]).await.map(|found| found[0].1).unwrap_or_default();
+        Ok((Ack { op: signed.id, receipt }, Token { cluster: self.token().cluster, packs: tag.cut }))
+    }
+
+    /// Signs and saves `body`, unless an unconfirmed operation was signed for the same `request`.
+    pub(crate) async fn write_once(
+        &self,
+        request: &impl Serialize,
+        body: impl Future<Output = Result<Body>>,
+    ) -> Result<Signed> {
+        let mut signed =
+            Vec::from_iter(self.unconfirmed()?.iter().flat_map(|it| it.parcel.sealed.operations().cloned()));
+        let sealed = async {
+            let outgoing = self.signer().sign(body.await?, &self.about(""))?;
+            signed.push(outgoing.signed.clone());
+            Ok(Sealed { op: outgoing.signed.id, stages: vec![vec![outgoing]] })
+        };
+        let op = self.once_signed(request, sealed).await?.op;
+        signed.into_iter().find(|each| each.id == op).ok_or_else(wrong_reply)
     }
 
     /// Oldest first.
@@ -37,14 +67,14 @@ impl Client {
         }
         let named = self.live().tags_named(Some(token_or_tag.into())).await?;
         let Some(first) = named.first() else {
-            fail!(NotFound, "{token_or_tag:?} is neither a whole token nor a tag; check its spelling")
+            fail!(NotFound, "{token_or_tag:?} is neither a whole token nor a tag"; "check its spelling")
         };
         // Two regions can each take a name before hearing of the other. Choosing one would move the tag.
         if named.iter().any(|other| other.tag.frontier != first.tag.frontier) {
             fail!(
                 Ambiguous,
-                "tags named {token_or_tag:?} were made at once, of different operations; \
-                 give the token of the one you mean, from `ogv tag --json`"
+                "tags named {token_or_tag:?} were made at once, of different operations";
+            "list the tags, and give the token of the one you mean"
             );
         }
         self.live().at_tag(first).await
@@ -71,9 +101,7 @@ impl Client {
         }
         fail!(
             NotFound,
-            "the tag {:?} was made in another cluster, and no cut of this one has just its operations; \
-             read at it there, or in a copy made with `ogv serve --restore`",
-            tagged.tag.name
+            "the tag {:?} was made in another cluster, and no cut of this one has just its operations", tagged.tag.name; "read at it there, or in a cluster restored from its backup"
         )
     }
 }

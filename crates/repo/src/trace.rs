@@ -38,8 +38,14 @@ struct Made {
     gaps: Vec<[Side; 2]>,
 }
 
-/// A hunk as in a diff, but with no context or line numbers.
+/// A hunk as in a diff.
+#[derive(Clone, Debug, Default)]
 pub struct TracedHunk {
+    /// Where its first added line stood, counted from 0, if [`Client::tell`] found it in the file.
+    pub line: Option<u32>,
+    /// The lines around it there, apart from those of other hunks.
+    pub above: Vec<Bytes>,
+    pub below: Vec<Bytes>,
     pub removed: Vec<Bytes>,
     pub added: Vec<Bytes>,
     pub is_cut_short: bool,
@@ -74,7 +80,8 @@ impl<'a> Tracer<'a> {
                 added.push(self.text(line).await?);
             }
             let is_cut_short = removed.len() + 1 >= LONGEST || added.len() == LONGEST;
-            hunks.push(TracedHunk { removed, added, is_cut_short });
+            let line = matches!(edit, Edit::Create { .. }).then_some(0);
+            hunks.push(TracedHunk { line, removed, added, is_cut_short, ..TracedHunk::default() });
         }
         Ok(hunks)
     }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, bail};
 use ogv_client::BlameLine;
+use ogv_client::report::Credit;
 use ogv_core::api::Target;
 use ogv_core::{Kind, OpId, Source};
 use serde::Serialize;
@@ -91,7 +92,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     for &BlameLine { source, signer, .. } in &lines {
         names.entry(whose(source)).or_insert_with_key(|(_, vouched, labels)| {
             let labels = labels.map(|labels| format!(" {}", describe::brief_labels(labels)));
-            format!("{}{}", Who { signer, vouched: vouched.as_deref() }, labels.unwrap_or_default())
+            format!(
+                "{}{}",
+                Who(&Credit::new(source.edit.op, signer, vouched.as_deref(), source.stamp)),
+                labels.unwrap_or_default()
+            )
         });
     }
     let wide = names.values().map(|who| who.chars().count()).max().unwrap_or(0).min(80);

@@ -1,10 +1,10 @@
 use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::{Context as _, Result};
-use ogv_client::{Client, create_key};
+use anyhow::Result;
+use ogv_client::Client;
 use ogv_core::api::{Ack, Author};
-use ogv_core::{Grant, Kind, PublicKey};
+use ogv_core::{Grant, Kind, OpId, PublicKey};
 use serde_json::json;
 
 use crate::context::Context;
@@ -52,7 +52,7 @@ enum Command {
     Show,
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, serde::Serialize)]
 struct Rights {
     /// The name that blame and log show
     #[arg(long)]
@@ -72,15 +72,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     match args.command {
         Command::New { file, rights } => {
             let client = cx.connect().await?;
-            let key = create_key(&file)?.public();
-            let granted = grant(&client, key, rights, cx).await;
-            if granted.as_ref().is_err_and(is_refusal) {
-                std::fs::remove_file(&file)?;
-                return granted;
-            }
-            granted.with_context(|| format!("{} is kept, for `ogv key grant {key}`", file.display()))
+            let making = async |client: &Client| client.new_key(&file, |key| rights.of(key)).await;
+            let request = ("key new", std::path::absolute(&file)?.into_os_string(), &rights);
+            let (key, op) = cx.repeatable(&client, &request, making).await?;
+            print_grant(&client, key, op, &rights.name, cx)
         }
-        Command::Grant { key, rights } => grant(&cx.connect().await?, key, rights, cx).await,
+        Command::Grant { key, rights } => {
+            let client = cx.connect().await?;
+            print_grant(&client, key, client.grant(rights.of(key)).await?.op, &rights.name, cx)
+        }
         Command::Revoke { key } => revoke(&cx.connect_latest().await?, &key, cx).await,
         Command::List => list(&cx.connect_latest().await?, cx).await,
         Command::Show => {
@@ -90,9 +90,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     }
 }
 
-/// Whether the cluster said no, so that the grant will never land.
-fn is_refusal(failure: &anyhow::Error) -> bool {
-    failure.downcast_ref::<ogv_core::Error>().is_some_and(|error| !error.retryable())
+impl Rights {
+    fn of(&self, key: PublicKey) -> Grant {
+        let kind = if self.agent { Kind::Agent } else { Kind::Person };
+        Grant { key, name: self.name.clone(), kind, admin: self.admin, vouch: self.vouch }
+    }
 }
 
 async fn authors(client: &Client) -> Result<Vec<Author>> {
@@ -101,12 +103,9 @@ async fn authors(client: &Client) -> Result<Vec<Author>> {
     Ok(authors)
 }
 
-async fn grant(client: &Client, key: PublicKey, rights: Rights, cx: &Context) -> Result<()> {
-    let Rights { name, agent, admin, vouch } = rights;
-    let kind = if agent { Kind::Agent } else { Kind::Person };
-    let op = client.grant(Grant { key, name: name.clone(), kind, admin, vouch }).await?.op;
+fn print_grant(client: &Client, key: PublicKey, op: OpId, name: &str, cx: &Context) -> Result<()> {
     let value = json!({"key": key, "name": name, "op": op, "token": client.token().to_string()});
-    cx.print(&value, |out| Ok(writeln!(out, "Granted {key} to {}.", Safe::new(&name))?))
+    cx.print(&value, |out| Ok(writeln!(out, "Granted {key} to {}.", Safe::new(name))?))
 }
 
 async fn revoke(client: &Client, who: &str, cx: &Context) -> Result<()> {

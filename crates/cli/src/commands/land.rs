@@ -6,7 +6,6 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::options::LabelArgs;
-use crate::outbox::Outbox;
 use crate::output::{Safe, follow, hint, progress, warn_skipped};
 
 /// There is no `add`, so this many new files are named, for a stray one to be noticed.
@@ -38,7 +37,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let mut copy = cx.working_copy().await?;
     copy.check_known(&scopes)?;
     let client = cx.connect_origin().await?.with_labels(args.labels.map());
-    Outbox::of(&client)?.resend().await?;
+    cx.resend(&client).await?;
     let landing =
         copy.land(&client, &scopes, args.ignored, &args.message, &follow(&progress("Landing"))).await?;
     warn_skipped("skipped", &landing.skipped);
@@ -57,11 +56,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             landed.conflicts.sort();
             landed.conflicts.dedup();
             landed.files.extend(earlier.files);
+            landed.met.extend(earlier.met);
             cx.print_landed(&landed)
         }
         (Some(landed), None) | (None, Some(landed)) => cx.print_landed(&landed),
         (None, None) => {
-            let nothing = json!({"op": null, "token": client.token().to_string(), "conflicts": []});
+            let nothing =
+                json!({"op": null, "token": client.token().to_string(), "conflicts": [], "held": false});
             cx.print(&nothing, |out| Ok(writeln!(out, "Nothing to land")?))
         }
     }

@@ -3,10 +3,13 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, future};
-use ogv_client::Client;
-use ogv_core::api::{Filter, OpKind, Summary};
+use ogv_client::{Client, Logged, Search, Telling, ToldEdit};
+use ogv_core::RepoPath;
+use ogv_core::api::OpKind;
+use regex::RegexBuilder;
 use serde_json::{Value, json};
 
+use super::show;
 use crate::context::Context;
 use crate::describe::{self, Who, parse_time};
 use crate::options::{ReadArgs, label};
@@ -24,8 +27,8 @@ const FILES_SHOWN: usize = 5;
 pub struct Args {
     /// Only those that changed this file or directory
     path: Option<PathBuf>,
-    /// Only those by this author
-    #[arg(long, value_name = "NAME")]
+    /// Only those by this author: a name, SPONSOR/NAME or a public key
+    #[arg(long, value_name = "WHO")]
     author: Option<String>,
     /// Only those with this label
     #[arg(long = "label", value_name = "K=V", value_parser = label)]
@@ -36,8 +39,23 @@ pub struct Args {
     /// Only those before this time
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<u64>,
-    /// Stop after this many
-    #[arg(short = 'n', long, value_name = "N")]
+    /// Only those whose message matches this regular expression
+    #[arg(long, value_name = "PATTERN")]
+    grep: Option<String>,
+    /// Let --grep ignore case
+    #[arg(short, long, requires = "grep")]
+    ignore_case: bool,
+    /// Only those that this token or tag lacks
+    #[arg(long, value_name = "CUT")]
+    from: Option<String>,
+    /// Only those that this token or tag has
+    #[arg(long, value_name = "CUT", conflicts_with_all = ["at", "after"])]
+    to: Option<String>,
+    /// Show each one's lines too
+    #[arg(short, long)]
+    patch: bool,
+    /// Stop after this many; -3 means -n 3
+    #[arg(short = 'n', long, alias = "max-count", value_name = "N")]
     limit: Option<usize>,
     /// Print one line for each
     #[arg(long)]
@@ -47,29 +65,38 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let filter = Filter {
+    let scope = cx.scope(args.path.as_deref())?;
+    let cut = ReadArgs { at: args.to.or(args.cut.at), ..args.cut };
+    let client = &cx.read(&cut).await?.snapshot().await?;
+    let search = Search {
+        scope: scope.clone(),
         author: args.author,
         labels: args.labels.into_iter().collect(),
-        stamps: args.since.or(args.until).map(|_| args.since.unwrap_or(0)..args.until.unwrap_or(u64::MAX)),
-        scope: args.path.as_deref().map(|path| cx.path(path)).transpose()?,
+        stamps: Search::between(args.since, args.until),
+        since: match &args.from {
+            Some(from) => Some(client.at_named(from).await?.token()),
+            None => None,
+        },
+        with_carriers: false,
     };
-    let is_filtered = filter.author.is_some() || !filter.labels.is_empty() || filter.stamps.is_some();
-    let client = cx.read(&args.cut).await?.snapshot().await?;
-    // A large change is listed once: as what publishes it or, in one file's history, as its part.
-    let scope = filter.scope.clone().unwrap_or_default();
-    let whole = scope.0.is_empty();
-    let log = client.log(filter).try_filter(|each| future::ready(!whole || each.kind != OpKind::Staged));
-    let log = log.take(args.limit.unwrap_or(usize::MAX));
-    let mut log = log.map_ok(|summary| with_purpose(&client, summary, cx.json)).try_buffered(16);
+    let is_filtered = search.author.is_some() || !search.labels.is_empty() || search.stamps.is_some();
+    let pattern = args
+        .grep
+        .map(|it| RegexBuilder::new(&it).case_insensitive(args.ignore_case).multi_line(true).build())
+        .transpose()?;
+    let matches = |op: &Logged| future::ready(pattern.as_ref().is_none_or(|it| it.is_match(&op.message)));
+    let log = client.search_log(search).try_filter(matches).take(args.limit.unwrap_or(usize::MAX));
+    let mut log = log.map_ok(|op| explained(client, op, &scope, args.patch, cx.json)).try_buffered(16);
     let (mut out, mut listed, mut is_empty) = (cx.paged(), Vec::new(), true);
-    while let Some(summary) = log.try_next().await? {
+    while let Some((op, edits)) = log.try_next().await? {
         is_empty = false;
-        let authors = client.authors([summary.author]).await?;
-        let who = Who { signer: authors.get(summary.author), vouched: summary.vouched.as_deref() };
         if cx.json {
-            listed.push(as_json(&summary, who));
+            let edits = args.patch.then(|| json!({"edits": Vec::from_iter(edits.iter().map(show::as_json))}));
+            listed.push(describe::joined(as_json(&op), edits.unwrap_or_default()));
         } else {
-            write(&mut out, &summary, who, args.oneline)?;
+            write(&mut out, &op, args.oneline)?;
+            edits.iter().try_for_each(|edit| show::write(&mut out, edit))?;
+            out.write_all(if args.oneline { b"" } else { b"\n" })?;
         }
     }
     if cx.json {
@@ -80,31 +107,40 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         if is_filtered {
             hint("no operation passes the filters; names and labels must match exactly");
         }
-        hint_if_absent(&client, &scope).await?;
+        hint_if_absent(client, &scope).await?;
     }
     Ok(())
 }
 
-/// A grant or a tag has no message, so people are shown what it does.
-async fn with_purpose(client: &Client, mut summary: Summary, as_signed: bool) -> ogv_core::Result<Summary> {
-    use OpKind::{Genesis, Grant, Revoke, Tag};
-    if !as_signed && summary.message.is_empty() && matches!(summary.kind, Genesis | Grant | Revoke | Tag) {
-        summary.message = client.operations(&[summary.id]).await?[0].0.op.purpose().unwrap_or_default();
+/// With its edits within `scope`, if they are wanted. A grant or a tag has no message, so people are shown what it does.
+async fn explained(
+    client: &Client,
+    mut op: Logged,
+    scope: &RepoPath,
+    with_edits: bool,
+    as_signed: bool,
+) -> ogv_core::Result<(Logged, Vec<ToldEdit>)> {
+    if !as_signed && op.message.is_empty() && op.files.is_empty() {
+        op.message = client.operation(op.credit.op).await?.op.purpose().unwrap_or_default();
     }
-    Ok(summary)
+    let mut edits = Vec::new();
+    if with_edits {
+        edits = client.tell(&op.credit.op.to_string(), Telling::whole(true)).await?.edits;
+        edits.retain(|edit| edit.path.is_within(scope));
+    }
+    Ok((op, edits))
 }
 
-fn as_json(summary: &Summary, who: Who) -> Value {
-    let Summary { id, kind, stamp, message, labels, parents, files, .. } = summary;
+fn as_json(Logged { credit, kind, message, labels, parents, files }: &Logged) -> Value {
     let paths = Vec::from_iter(files.iter().map(|(_, path)| path.to_string()));
-    let rest = json!({"type": kind, "stamp": stamp, "message": message, "labels": labels, "parents": parents, "paths": paths});
-    describe::joined(json!({"op": id}), who.json(rest))
+    Who(credit)
+        .json(json!({"type": kind, "message": message, "labels": labels, "parents": parents, "paths": paths}))
 }
 
-fn write(out: &mut Out, summary: &Summary, who: Who, oneline: bool) -> Result<()> {
-    let palette = out.palette;
-    let (op, time) = (palette.paint(style::ID, summary.id.short()), describe::time(summary.stamp));
-    write!(out, "{op} {time} {}", palette.paint(style::NAME, who))?;
+fn write(out: &mut Out, summary: &Logged, oneline: bool) -> Result<()> {
+    let (palette, credit) = (out.palette, &summary.credit);
+    let (op, time) = (palette.paint(style::ID, credit.op.short()), describe::time(credit.stamp));
+    write!(out, "{op} {time} {}", palette.paint(style::NAME, Who(credit)))?;
     if !matches!(summary.kind, OpKind::Edits | OpKind::Staged | OpKind::Publish) {
         write!(out, " [{}]", json!(summary.kind).as_str().unwrap_or_default())?;
     }
@@ -126,5 +162,5 @@ fn write(out: &mut Out, summary: &Summary, who: Who, oneline: bool) -> Result<()
     if !paths.is_empty() {
         writeln!(out, "    {}", palette.paint(style::DIM, paths.join(", ")))?;
     }
-    Ok(writeln!(out)?)
+    Ok(())
 }

@@ -1,11 +1,8 @@
 use std::io::Write;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use futures::FutureExt;
-use ogv_client::{Remedy, Resolver, Rule};
-use ogv_edit::Grain;
+use ogv_client::{Grain, Remedy, Resolver, Rule};
 use serde_json::json;
 
 use crate::context::Context;
@@ -45,15 +42,7 @@ fn rule(text: &str) -> Result<Rule> {
         ("all", _) => Remedy::All,
         ("lines", _) => Remedy::Merge(Grain::Lines),
         ("words", _) => Remedy::Merge(Grain::Words),
-        (_, Some(command)) => {
-            let command: Arc<str> = command.into();
-            Remedy::Tool(Arc::new(move |path, versions| {
-                let command = command.clone();
-                let merging =
-                    tokio::task::spawn_blocking(move || merge_tool::run(&command, &path, &versions));
-                merging.map(|merged| merged.map_err(std::io::Error::from)?).boxed()
-            }))
-        }
+        (_, Some(command)) => Remedy::Tool(merge_tool::of(command)),
         _ => bail!("end a rule with =all, =lines, =words or =run:COMMAND"),
     };
     Ok(Rule::new(glob, remedy)?)

@@ -7,7 +7,6 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::describe;
-use crate::outbox::Outbox;
 use crate::output::{Safe, follow, progress, warn_skipped};
 
 /// Bring the working copy up to date, keeping every local edit
@@ -43,7 +42,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         None => cx.connect_origin().await?,
     };
     client.observe(&after.unwrap_or_default())?;
-    Outbox::of(&client)?.resend().await?;
+    cx.resend(&client).await?;
     let (resent, synced) = copy.sync(&client, &discard, &follow(&progress("Syncing"))).await?;
     if let Some(landed) = resent.as_ref().filter(|_| !cx.json) {
         cx.print_landed(landed)?;

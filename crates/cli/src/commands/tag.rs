@@ -2,8 +2,8 @@ use std::io::Write;
 
 use anyhow::Result;
 use ogv_client::Client;
+use ogv_client::report::Credit;
 use ogv_core::api::Tagged;
-use ogv_core::{Token, fail};
 use serde_json::json;
 
 use crate::context::Context;
@@ -22,10 +22,9 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let Some(name) = args.name else { return list(&cx.read(&args.cut).await?, cx).await };
-    if name.parse::<Token>().is_ok() {
-        fail!(Invalid, "that name is a token, so --at could never reach the tag; choose another");
-    }
-    let (ack, token) = cx.read_everything(&args.cut).await?.tag(&name).await?;
+    let client = cx.read_everything(&args.cut).await?;
+    let (ack, token) =
+        cx.repeatable(&client, &("tag", &name), async |client| client.tag(&name).await).await?;
     cx.print(&json!({"name": name, "op": ack.op, "token": token.to_string()}), |out| {
         Ok(writeln!(out, "Tagged {} at {token}", Safe::new(&name))?)
     })
@@ -34,15 +33,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 async fn list(client: &Client, cx: &Context) -> Result<()> {
     let tags = client.tags().await?;
     let authors = client.authors(Vec::from_iter(tags.iter().map(|tagged| tagged.author))).await?;
-    let who = |tagged: &Tagged| Who { signer: authors.get(tagged.author), vouched: None };
+    let who = |tagged: &Tagged| Credit::new(tagged.op, authors.get(tagged.author), None, tagged.stamp);
     let as_json = |each: &Tagged| {
-        let (author, token) = (who(each).name(), each.is_here.then(|| each.token.to_string()));
+        let (author, token) = (who(each).author, each.is_here.then(|| each.token.to_string()));
         json!({"name": each.tag.name, "op": each.op, "author": author, "stamp": each.stamp, "token": token})
     };
     cx.print(&json!({"tags": Vec::from_iter(tags.iter().map(as_json))}), |out| {
         for tagged in &tags {
             let name = out.palette.paint(style::BOLD, Safe::new(&tagged.tag.name));
-            writeln!(out, "{name:20} {} {}", describe::time(tagged.stamp), who(tagged))?;
+            writeln!(out, "{name:20} {} {}", describe::time(tagged.stamp), Who(&who(tagged)))?;
         }
         Ok(())
     })

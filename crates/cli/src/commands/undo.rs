@@ -1,25 +1,27 @@
+use std::path::PathBuf;
+
 use anyhow::Result;
-use ogv_client::{Client, Undone};
-use ogv_core::api::Filter;
-use ogv_edit::Draft;
+use ogv_client::Undo;
 
 use crate::context::Context;
 use crate::options::{ReadArgs, label};
-use crate::outbox::Outbox;
 
 /// Take back an operation, an author's work or a run
 ///
 /// Lands one new change that removes what is left of them. Everyone else's later work stays, and restored
-/// lines get their earlier authors back. The undo can itself be undone.
+/// lines get their earlier authors back. The undo can itself be undone. What it has to leave is listed.
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  ogv undo 3fa9c1\n  ogv undo --author refactor-bot --label run=42")]
+#[command(
+    after_help = "Examples:\n  ogv undo 3fa9c1\n  ogv undo --author refactor-bot --label run=42\n  ogv undo 3fa9c1 docs --dry-run",
+    override_usage = "ogv undo <OP|--author WHO|--label K=V> [PATH]... [OPTIONS]"
+)]
 #[command(group = clap::ArgGroup::new("undone").required(true).multiple(true))]
 pub struct Args {
-    /// The operation, or any unique prefix of its id
-    #[arg(group = "undone", conflicts_with_all = ["author", "labels"])]
-    op: Option<String>,
-    /// Every operation by this author
-    #[arg(long, group = "undone", value_name = "NAME")]
+    /// The operation, or the start of its id, unless --author or --label is given; then the only paths to take back
+    #[arg(group = "undone", value_name = "OP|PATH")]
+    targets: Vec<PathBuf>,
+    /// Every operation by this author: a name, SPONSOR/NAME or a public key
+    #[arg(long, group = "undone", value_name = "WHO")]
     author: Option<String>,
     /// Every operation with this label
     #[arg(long = "label", group = "undone", value_name = "K=V", value_parser = label)]
@@ -27,38 +29,28 @@ pub struct Args {
     /// Go on with this token's work and all within reach, even if a replica group does not answer
     #[arg(long, value_name = "TOKEN")]
     after: Option<String>,
+    /// Say what would happen, and save nothing
+    #[arg(long)]
+    dry_run: bool,
     /// Why [default: what is undone]
     #[arg(short, long)]
     message: Option<String>,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let cut = ReadArgs { after: args.after.clone(), at: None };
-    let client = if args.op.is_none() { cx.read_everything(&cut).await? } else { cx.read(&cut).await? };
-    if args.after.is_some() {
+    let Args { targets, author, labels, after, dry_run, message } = args;
+    let (op, paths) = targets.split_at(usize::from(author.is_none() && labels.is_empty()));
+    let op = op.first().map(|op| op.to_string_lossy().into());
+    let undo = Undo { op, author, labels: labels.into_iter().collect(), paths: cx.paths(paths)? };
+    let cut = ReadArgs { after, at: None };
+    let client = if undo.op.is_none() { cx.read_everything(&cut).await? } else { cx.read(&cut).await? };
+    if cut.after.is_some() {
         client.latest().await?;
     }
-    let request = ("undo", &args.op, &args.author, &args.labels);
-    cx.print_landed_aside(&Outbox::of(&client)?.land(&request, async || draft(&args, &client).await).await?)
-}
-
-/// The undo, and its message.
-async fn draft(args: &Args, client: &Client) -> Result<(Draft, String)> {
-    let (undone, what) = match &args.op {
-        Some(prefix) => {
-            let op = client.whole_of(client.find(prefix).await?).await?;
-            (Undone::Operation(op), op.short())
-        }
-        None => {
-            let by = args.author.iter().map(|name| format!(" by {name}"));
-            let with = args.labels.iter().map(|(key, value)| format!(" with {key}={value}"));
-            let what = format!("the operations{}", String::from_iter(by.chain(with)));
-            let labels = args.labels.iter().cloned().collect();
-            (Undone::Passing(Filter { author: args.author.clone(), labels, ..Filter::default() }), what)
-        }
-    };
-    Ok((
-        client.snapshot().await?.undoing(undone).await?,
-        args.message.clone().unwrap_or(format!("Undo {what}")),
-    ))
+    let plan = async { client.snapshot().await?.plan_undo(&undo).await };
+    if dry_run {
+        return cx.print_foreseen(&client.dry_run(plan.await?).await?);
+    }
+    let landed = cx.once(&client, &("undo", &undo), message.as_deref(), plan).await?;
+    cx.print_landed_aside(&landed)
 }

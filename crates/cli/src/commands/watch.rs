@@ -1,13 +1,14 @@
 use std::io::Write;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt};
-use ogv_client::Update;
+use ogv_client::report::Credit;
+use ogv_client::{Happened, Notice, Update, Watching};
 use serde_json::json;
 
 use crate::context::Context;
-use crate::describe::{self, Names};
+use crate::describe::{self, Names, Who};
 use crate::output::{Out, Safe, hint, style};
 
 /// Print changes and conflicts as they happen, until stopped or until --timeout
@@ -18,6 +19,9 @@ use crate::output::{Out, Safe, hint, style};
 pub struct Args {
     /// Watch only here
     path: Option<PathBuf>,
+    /// Only what happens to your edits: held, contested, decided or removed
+    #[arg(long)]
+    mine: bool,
     /// Start from this token or tag [default: now]
     #[arg(long, value_name = "TOKEN|TAG")]
     after: Option<String>,
@@ -29,45 +33,80 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scope = cx.scope(args.path.as_deref())?;
     let client = cx.connect_latest().await?;
-    let since =
+    let mut since =
         if let Some(after) = &args.after { client.at_named(after).await?.token() } else { client.token() };
     hint(format!("watching from {since}"));
-    let updates = client.watch(since, scope).take(args.limit.unwrap_or(usize::MAX));
-    let mut updates = std::pin::pin!(
-        updates.take_until(tokio::time::sleep(cx.timeout.unwrap_or(std::time::Duration::MAX)))
-    );
-    let mut out = cx.out();
-    while let Some(update) = updates.try_next().await? {
+    let watching = Watching { scope, author: args.mine.then_some(client.signer().author) };
+    let (mut out, began, timeout) = (cx.out(), Instant::now(), cx.timeout.unwrap_or(Duration::MAX));
+    for _ in 0..args.limit.unwrap_or(usize::MAX) {
+        let left = timeout.saturating_sub(began.elapsed());
+        let Some(update) = client.update_within(since, &watching, left).await? else { break };
         write(&mut out, &update, cx.json)?;
         out.flush()?;
+        since = update.token;
+        if left.is_zero() {
+            break;
+        }
     }
     Ok(())
 }
 
 fn write(out: &mut Out, update: &Update, as_json: bool) -> Result<()> {
-    let names = update.changed.iter().map(|each| Names(each.before.as_ref(), each.after.as_ref()));
-    let mut names = Vec::from_iter(names.filter(|names| names.0.or(names.1).is_some()));
-    names.sort_by_key(|names| &names.entry().path);
-    let conflicts =
-        update.conflicts.iter().flat_map(|file| file.view.conflicts.iter().map(|each| (&file.path, each)));
+    let changes =
+        update.changed.iter().filter(|each| each.before.is_some() || each.after.is_some()).map(|each| {
+            (
+                Names(each.before.as_ref(), each.after.as_ref()),
+                update.ops.get(&each.file).map_or(&[][..], |ops| ops),
+            )
+        });
+    let mut changes = Vec::from_iter(changes);
+    changes.sort_by_key(|(names, _)| &names.entry().path);
     if as_json {
-        let conflicts =
-            Vec::from_iter(conflicts.map(|(path, each)| json!({"id": each.id, "path": path.to_string()})));
-        let changes = Vec::from_iter(names.into_iter().map(Names::json));
-        return out
-            .json(&json!({"changes": changes, "conflicts": conflicts, "token": update.token.to_string()}));
+        let by = |credit: &Credit| Who(credit).json(json!({}));
+        let changes = changes.iter().map(|(names, ops)| {
+            describe::joined(names.json(), json!({"ops": Vec::from_iter(ops.iter().map(by))}))
+        });
+        let conflicts = update.opened.iter().map(|each| {
+            let contenders = each.contenders.iter().map(|it| Who(&it.credit).json(json!({"in_tree": it.in_tree})));
+            json!({"id": each.id, "path": each.path.to_string(), "kind": each.kind.name(), "contenders": Vec::from_iter(contenders)})
+        });
+        let notices = update.notices.iter().map(|Notice { op, path, happened, conflict, by: decider }| {
+            json!({"op": op, "path": path.to_string(), "happened": happened, "conflict": conflict, "by": decider.as_ref().map(by)})
+        });
+        return out.json(&json!({
+            "changes": Vec::from_iter(changes), "conflicts": Vec::from_iter(conflicts),
+            "notices": Vec::from_iter(notices), "token": update.token.to_string(),
+        }));
     }
     let palette = out.palette;
-    names.into_iter().try_for_each(|names| writeln!(out, "{}", names.line(palette)))?;
-    for (path, conflict) in conflicts {
+    for (names, ops) in changes {
+        write!(out, "{}", names.line(palette))?;
+        if let [earlier @ .., last] = ops {
+            let more =
+                if earlier.is_empty() { String::new() } else { format!(", and {} before", earlier.len()) };
+            write!(
+                out,
+                "  {}",
+                palette.paint(style::DIM, format!("{} by {}{more}", last.op.short(), Who(last)))
+            )?;
+        }
+        writeln!(out)?;
+    }
+    for conflict in &update.opened {
         let (word, id) =
             (palette.paint(style::BAD, "conflict"), palette.paint(style::ID, conflict.id.short()));
-        writeln!(
-            out,
-            "{word:9} {}: {id}, {}",
-            Safe::new(&path.0),
-            describe::count(conflict.contenders.len(), "edit")
-        )?;
+        let (path, count) = (Safe::new(&conflict.path.0), describe::count(conflict.total as usize, "edit"));
+        writeln!(out, "{word:9} {path}: {id}, {count} {}", conflict.kind.dispute())?;
+    }
+    for Notice { op, path, happened, by, .. } in &update.notices {
+        let (word, sentence) = match happened {
+            Happened::Held => ("held", "is out of the tree"),
+            Happened::Contested => ("contested", "is in the tree, and has a rival"),
+            Happened::Decided => ("decided", "is no longer held"),
+            Happened::Removed => ("removed", "has lost lines"),
+        };
+        let by = String::from_iter(by.iter().map(|by| format!(", by {} of {}", by.op.short(), Who(by))));
+        writeln!(out, "{word:9} {}: your edit {} {sentence}{by}", Safe::new(&path.0), op.short())?;
     }
     Ok(())
 }

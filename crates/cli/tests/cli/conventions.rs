@@ -3,6 +3,7 @@
 use std::io::Read;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::process::Stdio;
 
 use crate::harness::Cluster;
 
@@ -62,4 +63,39 @@ fn a_key_is_revoked_by_name_and_never_by_a_guess() {
     for who in ["first", &first[..12]] {
         assert_eq!(cluster.ogv.json(&["key", "revoke", who])["key"], first);
     }
+}
+
+#[test]
+fn a_tag_or_a_new_key_that_was_not_confirmed_succeeds_when_it_is_run_again() {
+    let cluster = Cluster::up(&[]);
+    let (ogv, others) = (cluster.at(0), &cluster.nodes[1..]);
+    let token = ogv.json(&["digest"])["token"].take();
+    let new_key = |name| vec!["key", "new", name, "--name", name, "--agent"];
+    let commands = [vec!["tag", "v1", "--at", token.as_str().unwrap()], new_key("first"), new_key("second")];
+    others.iter().for_each(|node| node.signal("STOP"));
+    let hasty = ogv.with("OGV_TIMEOUT", 2);
+    let codes = std::thread::scope(|scope| {
+        commands
+            .each_ref()
+            .map(|command| scope.spawn(|| hasty.error(command)))
+            .map(|run| run.join().unwrap()["code"].take())
+    });
+    others.iter().for_each(|node| node.signal("CONT"));
+    assert_eq!(codes, ["not_confirmed"; 3]);
+    commands.iter().for_each(|command| drop(ogv.ok(command)));
+    assert_eq!(ogv.json(&["tag"])["tags"].as_array().unwrap().len(), 1);
+    assert_eq!(ogv.json(&["key", "list"])["keys"].as_array().unwrap().len(), 3);
+    ogv.with("OGV_KEY", "first").ok(&["ls"]);
+    commands.iter().for_each(|command| assert_eq!(ogv.error(command)["code"], "invalid"));
+}
+
+#[test]
+fn a_watch_that_times_out_during_an_outage_fails() {
+    let cluster = Cluster::single();
+    let mut watch = cluster.ogv.command(&["watch", "--timeout", "2"]).stderr(Stdio::piped()).spawn().unwrap();
+    watch.stderr.as_mut().unwrap().read_exact(&mut [0; b"hint: watching".len()]).unwrap();
+    cluster.nodes[0].signal("STOP");
+    let status = watch.wait().unwrap();
+    cluster.nodes[0].signal("CONT");
+    assert_eq!(status.code(), Some(75));
 }

@@ -1,22 +1,21 @@
 mod text;
 
-use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::Conflicts;
-use ogv_core::api::{Conflicted, Target};
-use ogv_core::{Conflict, Contender, Lines, Operation, Proposal, Side};
+use ogv_client::report::{Conflict, Contender, Side};
+use ogv_client::{Listing, Seen, Sight};
 use serde_json::{Value, json};
 
 use crate::context::Context;
-use crate::describe::{self, Who};
+use crate::describe::Who;
+use crate::landed::deciding;
 use crate::options::ReadArgs;
 use crate::output::hint;
 use crate::session::hint_if_absent;
-use crate::shown::{Shown, Sighting};
 
 /// Show the open conflicts, with the base and each side
 #[derive(clap::Args)]
@@ -27,6 +26,9 @@ pub struct Args {
     /// Only those that name an edit of yours
     #[arg(long)]
     mine: bool,
+    /// Show only the conflict with this id, or this start of one
+    #[arg(long, conflicts_with_all = ["path", "mine"])]
+    id: Option<String>,
     /// Show every contender and every line, however many
     #[arg(long)]
     full: bool,
@@ -38,76 +40,63 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scope = cx.scope(args.path.as_deref())?;
     let client = &cx.read(&args.cut).await?.snapshot().await?;
     let me = client.signer().author;
-    let mut files: Vec<Conflicted> =
-        client.conflicted(scope.clone(), args.mine.then_some(me)).try_collect().await?;
-    files.sort_by(|a, b| a.path.cmp(&b.path));
-    let mut files =
-        stream::iter(files).map(|file| client.conflicts(Target::File(file.view.file), None)).buffered(16);
-    let (mut out, mut listed, mut first) = (cx.paged(), Vec::new(), None);
-    let mut shown = BTreeSet::new();
-    while let Some(file) = files.try_next().await? {
-        let is_mine = |contender: &Contender| file.view.source(contender.source).author == me;
-        let wanted = |conflict: &&Conflict| !args.mine || conflict.contenders.iter().any(is_mine);
-        for conflict in file.view.conflicts.iter().filter(wanted) {
-            first.get_or_insert(conflict.id);
-            shown.insert(conflict.id);
-            if cx.json {
-                listed.push(as_json(&file, conflict));
-            } else {
-                text::write(&mut out, &file, conflict, me, args.full)?;
-            }
+    let mut listed: Vec<Conflict> = match &args.id {
+        Some(id) => vec![client.conflict(id).await?],
+        None => {
+            client
+                .list_conflicts(Listing { scope: scope.clone(), author: args.mine.then_some(me) })
+                .try_collect()
+                .await?
+        }
+    };
+    listed.sort_by(|a, b| a.path.cmp(&b.path));
+    let mut reports = stream::iter(&listed).map(|outline| client.sides(&outline.seen)).buffered(16);
+    let (mut out, mut described, mut shown, mut advice) = (cx.paged(), Vec::new(), Vec::new(), None);
+    while let Some(conflict) = reports.try_next().await? {
+        advice.get_or_insert_with(|| deciding(&conflict));
+        shown.push(Seen::at(conflict.id, client.token()).with_sight(Sight::Sides));
+        if cx.json {
+            described.push(as_json(&conflict));
+        } else {
+            text::write(&mut out, &conflict, me, args.full)?;
         }
     }
-    Shown::of(client, cx)?.add(Sighting { token: client.token(), has_sides: true, conflicts: shown });
+    cx.sightings(client)?.note(&shown);
     if cx.json {
-        out.json(&json!({"conflicts": listed, "token": client.token().to_string()}))?;
-    } else if first.is_none() {
+        out.json(&json!({"conflicts": described, "token": client.token().to_string()}))?;
+    } else if advice.is_none() {
         writeln!(out, "No open conflicts")?;
     }
     out.finish()?;
-    if let Some(id) = first.filter(|_| !cx.json) {
-        hint(format!("run `ogv decide {}` with --keep OP, --all, --file FILE or --tool CMD", id.short()));
-    } else if first.is_none() {
-        hint_if_absent(client, &scope).await?;
+    match advice {
+        Some(_) if cx.json => {}
+        Some(command) => {
+            hint(format!("run `{command}`; it takes --keep OP, --all, --file FILE or --tool CMD"))
+        }
+        None => hint_if_absent(client, &scope).await?,
     }
     Ok(())
 }
 
-fn author<'a>(file: &'a Conflicts, contender: &Contender) -> (Who<'a>, &'a Operation) {
-    let source = file.view.source(contender.source);
-    let who = Who { signer: file.authors.get(source.author), vouched: source.vouched.as_deref() };
-    (who, &file.operations[&source.edit.op].op)
-}
-
-fn sides(contender: &Contender) -> &[Side] {
-    if let Proposal::Hunks(sides) = &contender.proposal { sides } else { &[] }
-}
-
-/// What a contender does, where its lines do not say.
-fn proposal(file: &Conflicts, contender: &Contender) -> Option<String> {
-    let settled = contender.settles.iter().map(|(source, _)| file.view.source(*source).edit.op.short());
-    match &contender.proposal {
-        Proposal::Hunks(sides) => sides.is_empty().then(|| "changed".into()),
-        Proposal::Name(entry) => Some(describe::naming(entry.as_ref())),
-        Proposal::Drop => Some(format!("a decision to drop {}", Vec::from_iter(settled).join(", "))),
-        Proposal::Malformed => Some("malformed, so it can only be dropped".into()),
-        Proposal::Omitted => Some("too large to show beside the others; see `ogv show`".into()),
-    }
-}
-
-fn as_json(file: &Conflicts, conflict: &Conflict) -> Value {
+fn as_json(conflict: &Conflict) -> Value {
     let text =
-        |lines: &Lines| lines.blob.is_none().then(|| String::from_utf8_lossy(&lines.text).into_owned());
-    let side =
-        |side: &Side| json!({"line": side.at.start + 1, "base": text(&side.base), "text": text(&side.lines)});
-    let contender = |contender: &Contender| {
-        let (who, Operation { stamp, message, labels, .. }) = author(file, contender);
-        let (does, sides) = (proposal(file, contender), Vec::from_iter(sides(contender).iter().map(side)));
-        let rest = json!({"in_tree": contender.in_tree, "stamp": stamp, "message": message, "labels": labels, "does": does, "sides": sides});
-        describe::joined(json!({"op": file.view.source(contender.source).edit.op}), who.json(rest))
+        |bytes: &Option<Bytes>| bytes.as_ref().map(|bytes| String::from_utf8_lossy(bytes).into_owned());
+    let side = |side: &Side| {
+        let rewritten_by = Vec::from_iter(side.rewritten_by.iter().map(|credit| Who(credit).json(json!({}))));
+        json!({
+            "path": side.path.to_string(), "line": side.start + 1, "base": text(&side.base), "text": text(&side.text),
+            "now": text(&side.now), "rewritten_by": rewritten_by,
+        })
     };
-    let kind = conflict.kind.name();
-    let (path, contenders) =
-        (file.view.last_entry.path.to_string(), conflict.contenders.iter().map(contender));
-    json!({"id": conflict.id, "path": path, "kind": kind, "contenders": Vec::from_iter(contenders)})
+    let contender = |Contender { credit, in_tree, message, labels, does, sides, .. }: &Contender| {
+        let sides = Vec::from_iter(sides.iter().map(side));
+        Who(credit).json(
+            json!({"in_tree": in_tree, "message": message, "labels": labels, "does": does, "sides": sides}),
+        )
+    };
+    json!({
+        "id": conflict.id, "path": conflict.path.to_string(), "kind": conflict.kind.name(), "suggested": conflict.suggested,
+        "paths": Vec::from_iter(conflict.paths.iter().map(ToString::to_string)),
+        "contenders": Vec::from_iter(conflict.contenders.iter().map(contender)),
+    })
 }

@@ -1,16 +1,15 @@
 //! A conflict, for a person to read. A few contenders are each shown as a diff, and a crowd as a table.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 
 use anstyle::Style;
 use anyhow::Result;
-use ogv_client::Conflicts;
-use ogv_core::{Conflict, ConflictKind, Contender, Lines, OpId, Side, split_lines};
-use ogv_edit::is_binary;
+use bytes::Bytes;
+use ogv_client::report::{Conflict, Contender, Side};
+use ogv_core::{ConflictKind, Hash, OpId, split_lines};
 
-use super::{author, proposal, sides};
-use crate::describe;
+use crate::describe::{self, Who};
 use crate::output::{Out, Safe, style};
 
 const CONTEXT: usize = 2;
@@ -22,28 +21,25 @@ const WIDTH: usize = 200;
 
 struct Page<'a> {
     out: &'a mut Out,
-    file: &'a Conflicts,
-    /// The file as the tree has it.
-    lines: Vec<&'a [u8]>,
+    conflict: &'a Conflict,
     me: OpId,
     full: bool,
 }
 
-pub fn write(out: &mut Out, file: &Conflicts, conflict: &Conflict, me: OpId, full: bool) -> Result<()> {
-    let (id, path) =
-        (out.palette.paint(style::ID.bold(), conflict.id.short()), Safe::new(&file.view.last_entry.path.0));
-    let (path, count) =
-        (out.palette.paint(style::BOLD, path), describe::count(conflict.contenders.len(), "edit"));
-    writeln!(out, "Conflict {id} in {path}: {count} {}", conflict.kind.dispute())?;
-    let mut page = Page { out, file, lines: split_lines(&file.view.lines.text).collect(), me, full };
+pub fn write(out: &mut Out, conflict: &Conflict, me: OpId, full: bool) -> Result<()> {
+    let id = out.palette.paint(style::ID.bold(), conflict.id.short());
+    let paths = Vec::from_iter(conflict.paths.iter().map(|path| Safe::new(&path.0).to_string()));
+    let (paths, count) =
+        (out.palette.paint(style::BOLD, paths.join(", ")), describe::count(conflict.total as usize, "edit"));
+    writeln!(out, "Conflict {id} in {paths}: {count} {}", conflict.kind.dispute())?;
+    let mut page = Page { out, conflict, me, full };
     let crowded = !full && conflict.contenders.len() > IN_DETAIL;
     let mut contenders = Vec::from_iter(&conflict.contenders);
-    contenders.sort_by_key(|each| {
-        (!each.in_tree, crowded && !page.is_mine(each), file.view.source(each.source).stamp)
-    });
+    contenders.sort_by_key(|each| (!each.in_tree, crowded && each.credit.grant != me, each.credit.stamp));
     let (detailed, rest) = contenders.split_at(if crowded { 2 } else { contenders.len() });
     detailed.iter().try_for_each(|contender| page.detail(contender))?;
     page.table(rest)?;
+    page.rewrites()?;
     if conflict.kind == ConflictKind::PathTaken {
         writeln!(page.out, "\n  `ogv show OP` prints the lines of a new file.")?;
     }
@@ -51,62 +47,88 @@ pub fn write(out: &mut Out, file: &Conflicts, conflict: &Conflict, me: OpId, ful
 }
 
 impl Page<'_> {
-    fn is_mine(&self, contender: &Contender) -> bool {
-        self.file.view.source(contender.source).author == self.me
-    }
-
     fn heading(&mut self, contender: &Contender) -> Result<()> {
-        let (palette, op) = (self.out.palette, self.file.view.source(contender.source).edit.op);
-        let (colour, place) = if contender.in_tree { (style::GOOD, "in tree") } else { (style::BAD, "held") };
-        let (place, op) = (palette.paint(colour, place), palette.paint(style::ID, op.short()));
-        let you = if self.is_mine(contender) { " (you)" } else { "" };
-        Ok(write!(
-            self.out,
-            "  {place:7} {op} {}{you}",
-            palette.paint(style::NAME, author(self.file, contender).0)
-        )?)
+        let (palette, credit) = (self.out.palette, &contender.credit);
+        let (colour, place) = match contender.in_tree {
+            true if contender.sides.iter().any(|side| !side.rewritten_by.is_empty()) => {
+                (style::DIM, "applied")
+            }
+            true => (style::GOOD, "in tree"),
+            false => (style::BAD, "held"),
+        };
+        let (place, op) = (palette.paint(colour, place), palette.paint(style::ID, credit.op.short()));
+        let you = if credit.grant == self.me { " (you)" } else { "" };
+        Ok(write!(self.out, "  {place:7} {op} {}{you}", palette.paint(style::NAME, Who(credit)))?)
     }
 
     fn detail(&mut self, contender: &Contender) -> Result<()> {
-        let op = author(self.file, contender).1;
+        let Contender { credit, message, labels, does, sides, .. } = contender;
         writeln!(self.out)?;
         self.heading(contender)?;
-        let about = format!("{} {}", describe::time(op.stamp), describe::brief_labels(&op.labels));
+        let about = format!("{} {}", describe::time(credit.stamp), describe::brief_labels(labels));
         writeln!(self.out, " {}", self.out.palette.paint(style::DIM, about.trim_end()))?;
-        if !op.message.is_empty() {
-            writeln!(self.out, "          {:.WIDTH$}", describe::subject(&op.message))?;
+        if let Some(message) = message.as_ref().filter(|message| !message.is_empty()) {
+            writeln!(self.out, "          {:.WIDTH$}", describe::subject(message))?;
         }
-        if let Some(does) = proposal(self.file, contender) {
-            writeln!(self.out, "        * {}", Safe::new(&does))?;
+        if let Some(does) = does {
+            writeln!(self.out, "        * {}", Safe::new(does))?;
         }
-        let sides = sides(contender);
         let shown = if self.full { sides.len() } else { sides.len().min(IN_DETAIL) };
-        sides[..shown].iter().try_for_each(|side| self.side(side))?;
+        for side in &sides[..shown] {
+            self.place(side)?;
+            self.block('-', style::BAD, &side.base, side.opaque[0])?;
+            self.block('+', style::GOOD, &side.text, side.opaque[1])?;
+            self.context(side.end as usize, split_lines(&side.below).take(CONTEXT))?;
+        }
         self.more(sides.len() - shown, "more place")
     }
 
-    fn side(&mut self, side: &Side) -> Result<()> {
-        let (start, end) = (side.at.start as usize, side.at.end as usize);
-        self.context(start.saturating_sub(CONTEXT)..start)?;
-        self.block('-', style::BAD, &side.base)?;
-        self.block('+', style::GOOD, &side.lines)?;
-        self.context(end..end + CONTEXT)
+    /// What others have written in the contested lines since, which keeping a held edit would replace.
+    fn rewrites(&mut self) -> Result<()> {
+        let mut shown = BTreeSet::new();
+        for side in self.conflict.contenders.iter().flat_map(|each| &each.sides) {
+            if side.rewritten_by.is_empty() || !shown.insert((&side.path, side.start, side.end)) {
+                continue;
+            }
+            let by =
+                Vec::from_iter(side.rewritten_by.iter().map(|it| format!("{} {}", it.op.short(), Who(it))));
+            let (place, by) = (self.out.palette.paint(style::GOOD, "in tree"), by.join(", "));
+            writeln!(
+                self.out,
+                "\n  {place} {by}\n          rewrote this since; keeping a held edit would replace it"
+            )?;
+            self.place(side)?;
+            self.block('+', style::GOOD, &side.now, None)?;
+        }
+        Ok(())
     }
 
-    fn context(&mut self, numbers: std::ops::Range<usize>) -> Result<()> {
-        for number in numbers.filter(|_| !is_binary(&self.file.view.lines.text)) {
-            let Some(line) = self.lines.get(number) else { break };
-            let text = format!("{:7}   {}", number + 1, self.clipped(line));
+    /// The file, if the conflict has several, and the lines above a side.
+    fn place(&mut self, side: &Side) -> Result<()> {
+        if side.path != self.conflict.path || self.conflict.paths.len() > 1 {
+            writeln!(self.out, "          {}", self.out.palette.paint(style::BOLD, Safe::new(&side.path.0)))?;
+        }
+        let above = Vec::from_iter(split_lines(&side.above));
+        let above = &above[above.len().saturating_sub(CONTEXT)..];
+        self.context(side.start as usize - above.len(), above.iter().copied())
+    }
+
+    fn context<'a>(&mut self, first: usize, lines: impl Iterator<Item = &'a [u8]>) -> Result<()> {
+        for (number, line) in (first + 1..).zip(lines) {
+            let text = format!("{number:7}   {}", self.clipped(line));
             writeln!(self.out, "{}", self.out.palette.paint(style::DIM, text))?;
         }
         Ok(())
     }
 
-    fn block(&mut self, sign: char, colour: Style, lines: &Lines) -> Result<()> {
-        let all = match opaque(lines) {
-            Some(what) => vec![what],
-            None => Vec::from_iter(split_lines(&lines.text).map(|line| self.clipped(line))),
-        };
+    fn block(
+        &mut self,
+        sign: char,
+        colour: Style,
+        text: &Option<Bytes>,
+        opaque: Option<(u64, Hash)>,
+    ) -> Result<()> {
+        let all = self.lines(text, opaque);
         let shown = if self.full { all.len() } else { all.len().min(BLOCK) };
         for line in &all[..shown] {
             writeln!(self.out, "        {}", self.out.palette.paint(colour, format_args!("{sign} {line}")))?;
@@ -118,12 +140,13 @@ impl Page<'_> {
     fn table(&mut self, contenders: &[&Contender]) -> Result<()> {
         let mut alike = BTreeMap::<_, Vec<usize>>::new();
         for (at, contender) in contenders.iter().enumerate() {
-            let texts =
-                sides(contender).iter().map(|side| (side.at.start, &side.lines.text, opaque(&side.lines)));
-            alike.entry((Vec::from_iter(texts), proposal(self.file, contender))).or_default().push(at);
+            let texts = contender.sides.iter().map(|side| (side.start, &side.text, side.opaque[1]));
+            alike.entry((Vec::from_iter(texts), &contender.does)).or_default().push(at);
         }
         let mut rows = Vec::from_iter(alike.into_values());
-        rows.sort_by_key(|row| (!self.is_mine(contenders[row[0]]), std::cmp::Reverse(row.len()), row[0]));
+        rows.sort_by_key(|row| {
+            (contenders[row[0]].credit.grant != self.me, std::cmp::Reverse(row.len()), row[0])
+        });
         if !rows.is_empty() {
             writeln!(self.out)?;
         }
@@ -133,12 +156,11 @@ impl Page<'_> {
             if row.len() > 1 {
                 write!(self.out, " and {}", describe::count(row.len() - 1, "other"))?;
             }
-            let lines = sides(contender).iter().flat_map(|side| split_lines(&side.lines.text)).count();
-            let first = sides(contender).first().map(|side| &side.lines).and_then(|lines| {
-                opaque(lines)
-                    .or_else(|| split_lines(&lines.text).next().map(|line| self.clipped(line.trim_ascii())))
-            });
-            let gist = proposal(self.file, contender).map(|does| Safe::new(&does).to_string()).or(first);
+            let all = Vec::from_iter(
+                contender.sides.iter().flat_map(|side| self.lines(&side.text, side.opaque[1])),
+            );
+            let (lines, first) = (all.len(), all.first().map(|line| line.trim_ascii().to_owned()));
+            let gist = contender.does.as_ref().map(|does| Safe::new(does).to_string()).or(first);
             let rest =
                 if lines > 1 { format!(" (+{})", describe::count(lines - 1, "line")) } else { String::new() };
             writeln!(self.out, ": {:.60}{rest}", gist.as_deref().unwrap_or("(removes the lines)"))?;
@@ -154,6 +176,13 @@ impl Page<'_> {
         Ok(())
     }
 
+    fn lines(&self, text: &Option<Bytes>, opaque: Option<(u64, Hash)>) -> Vec<String> {
+        match opaque {
+            Some((size, hash)) => vec![format!("({size} bytes of binary data, hash {})", hash.short())],
+            None => text.iter().flat_map(|text| split_lines(text)).map(|line| self.clipped(line)).collect(),
+        }
+    }
+
     fn clipped(&self, line: &[u8]) -> String {
         let line = line.strip_suffix(b"\n").unwrap_or(line);
         match line.split_at_checked(WIDTH).filter(|(_, rest)| !self.full && !rest.is_empty()) {
@@ -161,13 +190,4 @@ impl Page<'_> {
             None => Safe::lines(line).to_string(),
         }
     }
-}
-
-fn opaque(lines: &Lines) -> Option<String> {
-    let (size, hash) = match &lines.blob {
-        Some(blob) => (blob.size, blob.hash),
-        None if is_binary(&lines.text) => (lines.text.len() as u64, ogv_core::Hash::of(&lines.text)),
-        None => return None,
-    };
-    Some(format!("({size} bytes of binary data, hash {})", hash.short()))
 }

@@ -155,7 +155,7 @@ fn imported_tags_can_be_read_at_unless_the_copy_has_gone_its_own_way() {
     }
     assert_eq!(agreed(&copy), agreed(&origin));
     assert!(strayed.ogv.run(&["bundle", "import", &export(&origin, "next")]).stderr.contains("\"b1\""));
-    assert_refused(&strayed.ogv, &["ls", "--at", "b1"], "not_found", "--restore");
+    assert_refused(&strayed.ogv, &["ls", "--at", "b1"], "not_found", "restored");
 }
 
 #[test]

@@ -27,7 +27,10 @@ fn history_follows_renames_and_can_be_filtered_and_read_at_a_tag() {
     let line = &src.json(&["blame", "g", "-L", "1,1", "--labels"])["lines"][0];
     assert_eq!([&line["author"], &line["kind"], &line["labels"]["run"]], ["ann", "agent", "7"]);
     assert_eq!(line["op"], first["op"]);
-    assert!(src.ok(&["show", &first["op"].as_str().unwrap()[..8]]).ends_with("src/g: changed\n@@\n-a\n+A\n"));
+    assert!(
+        src.ok(&["show", &first["op"].as_str().unwrap()[..8]])
+            .contains("src/g: changed\n@@ line 1\n-a\n+A\n b\n")
+    );
     assert_eq!(src.error(&["cat", "../../f"])["code"], "invalid");
     assert_eq!(cluster.ogv.error(&["tag", "v1"])["code"], "invalid");
 }

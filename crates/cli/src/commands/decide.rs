@@ -1,0 +1,121 @@
+use std::fs;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result};
+use bytes::Bytes;
+use futures::TryFutureExt;
+use ogv_client::{Choice, Client, Plan, Seen, Sight};
+use ogv_core::{Code, Error};
+
+use crate::context::Context;
+use crate::merge_tool;
+use crate::options::LabelArgs;
+
+/// Close a conflict, with a signed decision
+///
+/// It is refused if the contenders have changed since `ogv conflicts` last showed them to you.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  ogv decide 7c41 --keep 3fa9
+  ogv decide 7c41 --all
+  ogv decide 7c41 --tool 'meld \"$OURS\" \"$BASE\" \"$THEIRS\" -o \"$MERGED\"'")]
+pub struct Args {
+    /// The conflict's id, or the start of it
+    id: String,
+    #[command(flatten)]
+    how: How,
+    /// Why
+    #[arg(short, long)]
+    message: Option<String>,
+    /// See at least this token first
+    #[arg(long, value_name = "TOKEN")]
+    after: Option<String>,
+    /// Decide it as it was at this token, such as the one from `conflicts`; later work is left alone
+    #[arg(long, value_name = "TOKEN|TAG", conflicts_with = "after")]
+    at: Option<String>,
+    #[command(flatten)]
+    labels: LabelArgs,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct How {
+    /// Keep this contender, given by its operation or its author's name, and drop the others
+    #[arg(long, value_name = "OP")]
+    keep: Option<String>,
+    /// Keep every contender's lines, each block whole
+    #[arg(long)]
+    all: bool,
+    /// Record these bytes as the whole merged file; `-` is standard input
+    #[arg(long)]
+    file: Option<PathBuf>,
+    /// Run a shell command that merges $BASE, $OURS and $THEIRS into $MERGED, once for each held edit
+    #[arg(long, value_name = "CMD")]
+    tool: Option<String>,
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let client = cx.connect_latest().await?.with_labels(args.labels.map());
+    client.observe(&args.after.as_deref().map(str::parse).transpose()?.unwrap_or_default())?;
+    let How { keep, all, file, tool } = &args.how;
+    let merged = file.as_deref().map(read).transpose()?;
+    let choice = match (keep, &merged, tool) {
+        (Some(name), ..) => Choice::Keep(name.clone()),
+        (_, Some(merged), _) => Choice::File(merged.clone()),
+        (.., Some(command)) => Choice::Tool(merge_tool::of(command)),
+        _ => Choice::All,
+    };
+    let (mut sightings, mut decided) = (cx.sightings(&client)?, None);
+    let plan = async {
+        let seen = match &args.at {
+            Some(at) => client.at_named(at).await?.conflict(&args.id).await?.seen,
+            None => {
+                let (file, id) = client.find_conflict(&args.id).await?;
+                client.unchanged(file, id, sightings.last(id), &choice).await?
+            }
+        };
+        decided = Some(seen.conflict);
+        plan(&client, &seen, choice, &args, cx).await
+    };
+    let request = ("decide", &args.id, &args.at, keep, all, &merged, tool);
+    let landed = cx.once(&client, &request, args.message.as_deref(), plan.map_err(in_our_words)).await?;
+    decided.into_iter().filter(|_| landed.saved).for_each(|id| sightings.forget(id));
+    cx.print_landed_aside(&landed)
+}
+
+async fn plan(
+    client: &Client,
+    seen: &Seen,
+    choice: Choice,
+    args: &Args,
+    cx: &Context,
+) -> ogv_core::Result<Plan> {
+    let in_copy = args.how.file.as_deref().and_then(|file| cx.home().ok().flatten().and(cx.path(file).ok()));
+    if let (Choice::File(merged), Some(path), true) = (&choice, in_copy, seen.sight < Sight::File) {
+        client.refuse_copy_of_any_age(seen, &path, merged).await?;
+    }
+    client.plan_decision(seen, choice).await
+}
+
+fn in_our_words(error: Error) -> Error {
+    match (error.code, &error.hint) {
+        (Code::NotFound, _) => error.with_hint("`ogv conflicts` lists the open ones, and their contenders"),
+        (Code::Invalid, Some(hint)) => {
+            let hint =
+                format!("{hint}. `ogv conflicts` shows it, `ogv cat` gives the file, and --at takes a token");
+            error.with_hint(hint)
+        }
+        _ => error,
+    }
+}
+
+fn read(file: &Path) -> Result<Bytes> {
+    let mut bytes = Vec::new();
+    let read = match file.to_str() {
+        Some("-") => crate::stdio::Patient(std::io::stdin()).read_to_end(&mut bytes),
+        _ => fs::File::open(file).and_then(|mut file| file.read_to_end(&mut bytes)),
+    };
+    read.with_context(|| format!("cannot read {}", file.display()))?;
+    Ok(bytes.into())
+}

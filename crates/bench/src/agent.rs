@@ -1,83 +1,91 @@
 //! One client of the load, with its own key and token. Its calls are counted and checked.
+//!
+//! It makes only the calls that the Python package makes, so it finds files by their paths.
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
-use ogv_client::Client;
-use ogv_core::api::{Ack, Call, Reply, Target};
-use ogv_core::{FileId, FileView, NodeId, OpId, Result, Token, Wanted, fail};
-use ogv_edit::{About, Draft, Sealed};
+use ogv_client::{Client, Landed};
+use ogv_core::api::Target;
+use ogv_core::{Code, FileId, FileView, OpId, RepoPath, Result, Wanted};
 use parking_lot::Mutex;
 
 use crate::check;
 use crate::record::Count;
 use crate::run::Run;
 
+/// How many of its landings a client remembers: more than a minute's.
+const REMEMBERED: usize = 256;
+
 pub struct Agent {
     pub number: u32,
     pub region: usize,
     pub client: Client,
-    previous: Mutex<Option<Ack>>,
+    /// Its latest operations that were read back as applied, each with when, by the clock of stamps.
+    applied: Mutex<VecDeque<(OpId, u64)>>,
+}
+
+/// A file to read, where it was last seen.
+#[derive(Clone)]
+pub struct Sought {
+    pub file: FileId,
+    pub path: RepoPath,
+    /// With `None`, all of it.
+    pub lines: Option<Range<u32>>,
 }
 
 impl Agent {
     pub fn new(number: u32, region: usize, client: Client) -> Self {
-        Self { number, region, client, previous: Mutex::default() }
+        Self { number, region, client, applied: Mutex::default() }
     }
 
     pub fn grant(&self) -> OpId {
         self.client.signer().author
     }
 
-    /// Its last acknowledged operation. Take it before reading: a parent lends its depth, so it must
-    /// not be newer than the views that its child is made from.
-    pub fn previous(&self) -> Option<Ack> {
-        *self.previous.lock()
-    }
-
-    /// The file, and the cut that it was read at.
-    pub async fn read(&self, run: &Run, file: FileId, wanted: Wanted) -> Result<(FileView, Token)> {
-        let sent = self.client.token();
-        let response = self.client.call(Call::Read { target: Target::File(file), wanted }).await?;
-        let Reply::Read(view) = response.reply else { fail!(Malformed, "a node answered another call") };
-        run.check(check::no_older(&sent, &response.token).and_then(|()| check::well_formed(&view, file)));
-        let mut slice = run.slice();
-        slice.add(Count::Reads, 1);
-        slice.add(Count::BytesRead, view.lines.text.len() as u64);
-        Ok((*view, response.token))
-    }
-
-    pub fn seal(&self, draft: Draft, previous: Option<Ack>) -> Result<Sealed> {
-        let about = About { after: Vec::from_iter(previous), ..self.client.about("") };
-        draft.seal(self.client.signer(), &about)
-    }
-
-    /// With `twice`, also sends it to a node other than the usual one.
-    pub async fn submit(&self, run: &Arc<Run>, sealed: &Sealed, twice: bool) -> Result<()> {
-        let operations = sealed.operations().count() as u64;
-        run.slice().add(Count::Sent, operations);
-        if twice {
-            let (client, sealed) =
-                (self.client.on_node(self.elsewhere(sealed.op)).without_retries(), sealed.clone());
-            run.spawn(|run| async move {
-                match client.send(&sealed).await {
-                    Err(error) if error.retryable() => {}
-                    outcome => run.note("sending twice", outcome).map_or((), |_| run.count(Count::SentTwice)),
+    /// A file that has moved since this process saw it is read a second time, by its id.
+    pub async fn read(&self, run: &Run, sought: &[Sought]) -> Result<Vec<Arc<FileView>>> {
+        let wanted = |each: &Sought| Wanted { lines: each.lines.clone(), ..Wanted::default() };
+        let reads = sought.iter().map(|each| (Target::Path(each.path.clone()), wanted(each)));
+        let mut views = Vec::with_capacity(sought.len());
+        for (each, found) in sought.iter().zip(self.client.read_each(reads.collect()).await?) {
+            let view = match found {
+                Err(error) if error.code == Code::NotFound => {
+                    run.count(Count::FoundMoved);
+                    let view = self.client.read(Target::File(each.file), wanted(each)).await?;
+                    run.files.saw(&view);
+                    view
                 }
-            });
+                found => found?,
+            };
+            run.check(check::well_formed(&view, each.file));
+            views.push(Arc::new(view));
         }
-        *self.previous.lock() = Some(self.client.send(sealed).await?);
-        run.slice().add(Count::Acknowledged, operations);
-        Ok(())
+        run.count_reads(views.iter().map(Arc::as_ref));
+        Ok(views)
     }
 
-    /// A node that takes writes: in another region, if there is one.
-    fn elsewhere(&self, op: OpId) -> NodeId {
-        let (signed, home) = (self.client.cluster().layout(), self.client.region());
-        let writers = || signed.layout.ids().filter(|&node| signed.layout.takes_writes(node));
-        let mut nodes = Vec::from_iter(writers().filter(|&node| signed.layout.node(node).region != home));
-        if nodes.is_empty() {
-            nodes.extend(writers());
+    pub async fn read_one(&self, run: &Run, sought: Sought) -> Result<Arc<FileView>> {
+        Ok(self.read(run, &[sought]).await?.swap_remove(0))
+    }
+
+    /// Notes a change of any kind that has been sent and answered.
+    pub fn note(&self, run: &Run, landed: &Landed) {
+        run.slice().add(Count::Acknowledged, landed.saved.into());
+        if landed.saved && !landed.held {
+            let mut applied = self.applied.lock();
+            if applied.len() == REMEMBERED {
+                applied.pop_front();
+            }
+            applied.push_back((landed.op, self.client.cluster().now()));
         }
-        nodes[usize::from(op.0[0]) % nodes.len()]
+    }
+
+    /// When an operation was read back as applied, if it was. It answers once.
+    pub fn take_applied(&self, op: OpId) -> Option<u64> {
+        let mut applied = self.applied.lock();
+        let at = applied.iter().rposition(|(each, _)| *each == op)?;
+        applied.remove(at).map(|(_, when)| when)
     }
 }

@@ -3,22 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::Ack;
-use ogv_core::{Entry, FileId, Hash, Mode, RepoPath, Result, Wanted, count_lines};
-use ogv_edit::{Draft, Sealed};
+use ogv_client::{Change, Landed, Parcel, Wish};
+use ogv_core::api::Target;
+use ogv_core::{FileView, Hash, RepoPath, Result, Wanted};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::agent::Agent;
+use crate::agent::{Agent, Sought};
+use crate::land::{Work, check_files};
 use crate::load::Beside;
 use crate::record::{Count, Timing};
 use crate::run::Run;
 use crate::schedule::replaced;
 use crate::text::Writer;
-use crate::{check, checkout, tree};
+use crate::{checkout, held, tree};
 
 /// About 3 KB a file, so 190 MB in all at full size.
 const REFORMATTED_LINES: u32 = 250;
@@ -26,12 +27,15 @@ const BINARY_BYTES: usize = 200 << 20;
 const LINE_BYTES: usize = 3 << 20;
 const REVERSED: usize = 2000;
 const BURST: usize = 100;
-const READS_AT_ONCE: usize = 64;
+const READS_AT_ONCE: usize = 256;
+/// The files of a large change that are read back.
+const CHECKED: usize = 100;
+const MESSAGE: &str = "Work beside the load";
 
 /// Repeats the work through the middle half of the run, resting as long as each round took.
 pub async fn repeat(run: Arc<Run>, work: Beside) {
     let (quarter, mut rng) = ((run.end - run.start) / 4, SmallRng::seed_from_u64(run.nonce));
-    let agent = &run.agents[run.agents.len() - 1];
+    let who = run.agents.len() - 1;
     sleep_until(run.start + quarter).await;
     while Instant::now() < run.end - quarter {
         let began = Instant::now();
@@ -43,7 +47,7 @@ pub async fn repeat(run: Arc<Run>, work: Beside) {
         };
         let outcome = tokio::select! {
             never = marking => never,
-            outcome = once(&run, agent, work, &mut rng) => outcome,
+            outcome = once(&run, who, work, &mut rng) => outcome,
         };
         if run.note("the work beside the load", outcome).is_some() {
             run.time(Timing::Beside, began.elapsed());
@@ -52,10 +56,11 @@ pub async fn repeat(run: Arc<Run>, work: Beside) {
     }
 }
 
-async fn once(run: &Arc<Run>, agent: &Agent, work: Beside, rng: &mut SmallRng) -> Result<()> {
+async fn once(run: &Arc<Run>, who: usize, work: Beside, rng: &mut SmallRng) -> Result<()> {
+    let agent = &run.agents[who];
     let path = RepoPath::new(format!("{}/beside/{:016x}", tree::ROOT, rng.r#gen::<u64>()));
     match work {
-        Beside::Reformat | Beside::Move => large_change(run, agent, work, rng).await,
+        Beside::Reformat | Beside::Move => large_change(run, who, work, rng).await,
         Beside::Binary => {
             let mut rng = SmallRng::seed_from_u64(rng.r#gen());
             let random = move || {
@@ -71,11 +76,11 @@ async fn once(run: &Arc<Run>, agent: &Agent, work: Beside, rng: &mut SmallRng) -
             line.truncate(LINE_BYTES);
             let file = whole_file(run, agent, path, line.clone()).await?;
             line[LINE_BYTES / 2] = b'$';
-            let mut draft = Draft::new();
-            draft.write(&agent.read(run, file, Wanted::default()).await?.0, line)?;
-            land(run, agent, draft).await.map(drop)
+            let plan = agent.client.plan(vec![Change::To(file, Wish::Write(line.into()))]).await?;
+            agent.note(run, &agent.client.land(plan, MESSAGE).await?);
+            Ok(())
         }
-        Beside::Reversed => reversed(run, agent, &path).await,
+        Beside::Reversed => reversed(run, agent, path).await,
         Beside::Checkouts => {
             let (due, seeds) = (Instant::now(), Vec::from_iter((0..BURST).map(|_| rng.r#gen())));
             let take =
@@ -90,86 +95,71 @@ async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> 
     tokio::task::spawn_blocking(work).await.expect("the work does not panic")
 }
 
-/// Reads back and checks about a hundred of the edits.
-async fn land(run: &Arc<Run>, agent: &Agent, draft: Draft) -> Result<Sealed> {
-    let client = agent.client.clone();
-    let sealed = aside(move || draft.seal(client.signer(), &client.about("Work beside the load"))).await?;
-    agent.submit(run, &sealed, false).await?;
-    let edits = Vec::from_iter(sealed.edits().map(|(id, edit)| (id, edit.clone())));
-    let checks = edits.iter().step_by(1 + edits.len() / 100).map(|(id, edit)| async move {
-        let (view, _) =
-            agent.read(run, edit.file(*id), Wanted { fates: vec![id.op], ..Wanted::default() }).await?;
-        run.check(check::read_back(&view, *id, edit, agent.grant(), false));
-        Result::<()>::Ok(())
-    });
-    try_join_all(Vec::from_iter(checks)).await?;
-    Ok(sealed)
+/// Lands it on a thread of its own, as signing it takes long.
+async fn land(run: &Arc<Run>, agent: &Agent, work: &mut Work) -> Result<Landed> {
+    let (plan, client, runtime) =
+        (work.plan(agent).await?, agent.client.clone(), tokio::runtime::Handle::current());
+    let landed = aside(move || runtime.block_on(client.land(plan, MESSAGE))).await?;
+    agent.note(run, &landed);
+    Ok(landed)
 }
 
-async fn large_change(run: &Arc<Run>, agent: &Agent, work: Beside, rng: &mut SmallRng) -> Result<()> {
-    let count = run.load.beside_files;
+async fn large_change(run: &Arc<Run>, who: usize, kind: Beside, rng: &mut SmallRng) -> Result<()> {
+    let (agent, count, mut work) = (&run.agents[who], run.load.beside_files, Work::default());
     let (first, directory) =
         (rng.gen_range(0..=run.load.files - count), format!("moved{:08x}", rng.next_u32()));
-    let lines = (work == Beside::Move).then_some(0..0);
-    let read = |file: u32| {
-        let wanted = Wanted { lines: lines.clone(), ..Wanted::default() };
-        async move {
-            agent.read(run, run.files.numbered[file as usize], wanted).await.map(|(view, _)| (file, view))
-        }
-    };
-    let (mut views, mut draft) =
-        (stream::iter(first..first + count).map(read).buffered(READS_AT_ONCE), Draft::new());
-    while let Some((file, view)) = views.try_next().await? {
-        if work == Beside::Move {
-            draft.rename(&view, tree::path_in(&directory, file))?;
-        } else {
-            let added = tree::lines(file).min(REFORMATTED_LINES);
-            let at = replaced(view.total_lines, added, tree::lines(file), rng);
-            draft.splice(&view, at, Writer::new(rng.r#gen()).lines(added))?;
+    work.window = (kind == Beside::Move).then_some(0..0);
+    for files in Vec::from_iter(first..first + count).chunks(READS_AT_ONCE) {
+        let sought =
+            files.iter().map(|&file| Sought { lines: work.window.clone(), ..run.files.numbered(file) });
+        for (&file, view) in files.iter().zip(agent.read(run, &Vec::from_iter(sought)).await?) {
+            if kind == Beside::Move {
+                work.rename(&view, Some(tree::path_in(&directory, file)));
+            } else {
+                let added = tree::lines(file).min(REFORMATTED_LINES);
+                let at = replaced(view.total_lines, added, tree::lines(file), rng);
+                work.splice(&view, [(at, Writer::new(rng.r#gen()).lines(added))]);
+            }
         }
     }
-    land(run, agent, draft).await.map(drop)
+    let landed = land(run, agent, &mut work).await?;
+    run.slice().add(Count::BesideHeld, landed.held.into());
+    held::after_landing(run, who, &landed);
+    check_files(run, agent, &work.sample(CHECKED), &landed).await
 }
 
 /// Adds a file, and reads all of it back.
-async fn whole_file(run: &Arc<Run>, agent: &Agent, path: RepoPath, bytes: Vec<u8>) -> Result<FileId> {
-    let entry = Entry { path: path.clone(), mode: Mode::File };
-    let (hash, draft) = aside(move || {
-        let (hash, mut draft) = (Hash::of(&bytes), Draft::new());
-        (hash, draft.create(entry, bytes).map(|()| draft))
-    })
-    .await;
-    let file = land(run, agent, draft?).await?.created().next().expect("the draft creates a file").1;
-    let lines = agent.read(run, file, Wanted::default()).await?.0.lines;
-    let found = match &lines.blob {
+async fn whole_file(run: &Arc<Run>, agent: &Agent, path: RepoPath, bytes: Vec<u8>) -> Result<Arc<FileView>> {
+    let (hash, bytes) = aside(move || (Hash::of(&bytes), bytes)).await;
+    let mut work = Work::default();
+    work.create(path.clone(), bytes);
+    land(run, agent, &mut work).await?;
+    let view = agent.client.read(Target::Path(path.clone()), Wanted::default()).await?;
+    let found = match &view.lines.blob {
         // The client checks the chunks against this hash.
         Some(blob) => agent.client.blob(blob).try_for_each(|_| async { Ok(()) }).await.map(|()| blob.hash)?,
-        None => Hash::of(&lines.text),
+        None => Hash::of(&view.lines.text),
     };
     run.check(if found == hash { Ok(()) } else { Err(format!("{path} came back with other bytes")) });
-    Ok(file)
+    Ok(Arc::new(view))
 }
 
-/// A chain of operations that each add a file. All are sent at once, the newest first.
-async fn reversed(run: &Arc<Run>, agent: &Agent, directory: &RepoPath) -> Result<()> {
-    let (mut chain, mut writer) = (Vec::<Sealed>::new(), Writer::new(run.nonce));
-    for number in 0..REVERSED {
-        let (mut draft, path) = (Draft::new(), RepoPath::new(format!("{directory}/{number}")));
-        draft.create(Entry { path, mode: Mode::File }, writer.lines(20))?;
-        let previous = chain.last().map(|last| Ack { op: last.op, receipt: Default::default() });
-        chain.push(agent.seal(draft, previous)?);
+/// A chain of operations that each rewrite the last one's lines. All are sent at once, the newest first.
+async fn reversed(run: &Arc<Run>, agent: &Agent, path: RepoPath) -> Result<()> {
+    let (mut chain, mut writer) = (Vec::<Parcel>::new(), Writer::new(run.nonce));
+    let mut view = whole_file(run, agent, path.clone(), writer.lines(20)).await?;
+    for _ in 0..REVERSED {
+        let change = Change::To(view.clone(), Wish::Splice(0..20, writer.lines(20).into()));
+        let parcel = agent.client.sign(agent.client.plan(vec![change]).await?, MESSAGE)?;
+        view = Arc::new(parcel.applied_to(&view)?);
+        chain.push(parcel);
         tokio::task::yield_now().await;
     }
-    try_join_all(Vec::from_iter(chain.iter().rev().map(|sealed| agent.submit(run, sealed, false)))).await?;
-    let files: Vec<_> = agent.client.checkout(directory.clone()).try_concat().await?;
-    let whole = files.iter().filter(
-        |file| matches!(&file.content, ogv_core::api::Content::Text(text) if count_lines(text) == 20),
-    );
-    let found = whole.count();
-    run.check(if found == REVERSED {
-        Ok(())
-    } else {
-        Err(format!("{directory} has {found} of {REVERSED} files"))
-    });
+    for landed in try_join_all(Vec::from_iter(chain.iter().rev().map(|it| agent.client.deliver(it)))).await? {
+        agent.note(run, &landed);
+    }
+    if agent.client.cat(path.clone()).await? != view.lines.text {
+        run.slice().note_wrong(format!("{path} is not as the last of a chain of operations left it"));
+    }
     Ok(())
 }

@@ -1,8 +1,12 @@
 //! What must hold of the answers. Each check says what is wrong, if anything is.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use ogv_core::{Edit, EditId, Fate, FileId, FileView, Hash, OpId, Piece, Token, count_lines, split_lines};
+use bytes::Bytes;
+use ogv_core::{
+    ConflictId, EditId, Fate, FileId, FileView, Hash, OpId, RepoPath, Token, count_lines, split_lines,
+};
 
 const BLOCK: usize = 512;
 
@@ -59,28 +63,54 @@ pub fn no_older(sent: &Token, reply: &Token) -> Verdict {
     Ok(())
 }
 
-/// The view shows the edit in the tree, with its text and author, or says what became of it.
-/// `has_conflicts` is whether the read asked for those that name the edit.
-pub fn read_back(
-    view: &FileView,
-    id: EditId,
-    edit: &Edit,
-    author: OpId,
-    has_conflicts: bool,
-) -> Verdict<Fate> {
-    let wrong = |what: &str| Err(format!("the read-back of edit {id} {what}"));
-    let Some(&(_, fate)) = view.fates.iter().find(|(other, _)| *other == id) else {
-        return wrong("does not know it");
-    };
-    if view.sources.iter().any(|source| source.edit == id && source.author != author) {
-        return wrong("gives it another author");
+/// What an author meant to make of one file.
+pub struct Meant {
+    /// The file as it was read, unless it is a new one.
+    pub before: Option<Arc<FileView>>,
+    /// The new lines, in order.
+    pub written: Bytes,
+    /// If it gets a new name: its path, or none if it is deleted.
+    pub path: Option<Option<RepoPath>>,
+}
+
+impl Meant {
+    pub fn is_about(&self, view: &FileView) -> bool {
+        match &self.before {
+            Some(before) => before.file == view.file,
+            None => self.path.as_ref().and_then(Option::as_ref) == Some(&view.last_entry.path),
+        }
     }
-    let texts =
-        edit.pieces().filter_map(|piece| if let Piece::Text(text) = piece { Some(text) } else { None });
-    let written: Vec<&[u8]> = texts.flat_map(|text| split_lines(text)).collect();
-    let (mut line, mut shown) = (0, 0);
+}
+
+/// The view, which has the fates of one change, shows it in the tree or says that one of `conflicts` has it.
+pub fn read_back(view: &FileView, meant: &Meant, author: OpId, conflicts: &[ConflictId]) -> Verdict {
+    let wrong = |what: &str| Err(format!("the read-back of {} {what}", view.last_entry.path));
+    if view.fates.is_empty() {
+        return wrong("does not know the edit");
+    }
+    if view.fates.iter().any(|(_, fate)| matches!(fate, Fate::Open(id) if !conflicts.contains(id))) {
+        return wrong("says that the edit is held, and no conflict names it");
+    }
+    let is_named_by_it = view.fates.contains(&(view.source(view.named_by).edit, Fate::Applied));
+    match &meant.path {
+        Some(path) if is_named_by_it && view.entry.as_ref().map(|entry| &entry.path) != path.as_ref() => {
+            wrong("shows another name than was given")
+        }
+        _ => as_written(view, meant, author),
+    }
+}
+
+/// The lines that the view has of the edits in its `fates` have the bytes and the author that they were given.
+pub fn as_written(view: &FileView, meant: &Meant, author: OpId) -> Verdict {
+    let wrong = |what: &str| Err(format!("the read-back of {} {what}", view.last_entry.path));
+    well_formed(view, view.file)?;
+    let is_own = |edit: &EditId| view.fates.iter().any(|(own, _)| own == edit);
+    if view.sources.iter().any(|source| is_own(&source.edit) && source.author != author) {
+        return wrong("gives the edit another author");
+    }
+    let (written, mut line, mut shown) = (Vec::from_iter(split_lines(&meant.written)), 0, 0);
     for (writer, numbers) in runs(view) {
-        if *writer == id {
+        if is_own(writer) {
             let found = lines_from(&view.lines.text, line).take(numbers.len());
             let expected = written.get(numbers.start as usize..numbers.end as usize).unwrap_or_default();
             if view.lines.blob.is_none() && !found.eq(expected.iter().copied()) {
@@ -90,32 +120,20 @@ pub fn read_back(
         }
         line += numbers.len();
     }
-    match fate {
-        // Whatever replaces an edit's lines is deeper than that edit.
-        Fate::Applied
-            if shown < written.len() && is_whole(view) && view.source(view.deepest_content).edit == id =>
-        {
-            wrong("lacks lines that nothing has replaced")
+    // Whatever replaces an edit's lines leaves lines or gaps of its own, which the file did not have before.
+    let is_old = |edit: &EditId| meant.before.iter().flat_map(|it| &it.sources).any(|it| it.edit == *edit);
+    let is_applied = !view.fates.is_empty() && view.fates.iter().all(|(_, fate)| *fate == Fate::Applied);
+    if is_applied && shown < written.len() && view.lines.blob.is_none() && is_whole(view) {
+        let mut makers = view.gaps.iter().map(|run| &view.source(run.edit).edit);
+        if makers.all(|maker| is_own(maker) || is_old(maker)) {
+            return wrong("lacks lines that nothing has replaced");
         }
-        Fate::Applied if view.source(view.named_by).edit == id && view.entry.as_ref() != edit.entry() => {
-            wrong("shows another name than was given")
-        }
-        Fate::Open(conflict) => {
-            let named =
-                view.conflicts.iter().filter(|each| each.id == conflict).flat_map(|each| &each.contenders);
-            let is_named = named.into_iter().any(|each| view.source(each.source).edit == id);
-            if view.open_conflicts > 0 && (is_named || !has_conflicts) {
-                Ok(fate)
-            } else {
-                wrong("says that it is held, and no conflict names it")
-            }
-        }
-        _ => Ok(fate),
     }
+    meant.before.as_ref().map_or(Ok(()), |before| same_old_lines(before, view))
 }
 
 /// Lines that two views both hold at their start have the same bytes.
-pub fn same_old_lines(before: &FileView, after: &FileView) -> Verdict {
+fn same_old_lines(before: &FileView, after: &FileView) -> Verdict {
     let mut shared = 0;
     for (old, new) in runs(before).zip(runs(after)) {
         if (old.0, old.1.start) == (new.0, new.1.start) {
@@ -148,14 +166,14 @@ pub fn fingerprint(view: &FileView) -> Hash {
 
 #[cfg(test)]
 mod tests {
-    use ogv_core::{ConflictId, Entry, Lines, Mode, Position, Source, Span, StreamId};
+    use ogv_core::{Entry, Lines, Mode, Position, Source, Span, StreamId};
 
     use super::*;
 
     const AUTHOR: OpId = OpId([7; 32]);
 
     /// An edit that creates a file of two lines, and a true view of it.
-    fn created() -> (EditId, Edit, FileView) {
+    fn created() -> (Meant, FileView) {
         let (id, entry) = (EditId::default(), Entry { path: "f".into(), mode: Mode::File });
         let span = |count| vec![Span { edit: 0, start: 0, count }];
         let view = FileView {
@@ -184,19 +202,14 @@ mod tests {
             carried: Vec::new(),
             firm: false,
         };
-        (
-            id,
-            Edit::Create { entry, content: Some(Piece::Text("a\nb\n".into())), terms: Default::default() },
-            view,
-        )
+        (Meant { before: None, written: "a\nb\n".into(), path: Some(Some(entry.path)) }, view)
     }
 
     #[test]
     fn each_fault_in_a_read_back_is_caught() {
-        let (id, edit, sound) = created();
-        let verdict =
-            |view: &FileView| well_formed(view, sound.file).and(read_back(view, id, &edit, AUTHOR, true));
-        assert_eq!(verdict(&sound), Ok(Fate::Applied));
+        let (meant, sound) = created();
+        let verdict = |view: &FileView| read_back(view, &meant, AUTHOR, &[]);
+        assert_eq!(verdict(&sound), Ok(()));
         let faults: [fn(&mut FileView); 7] = [
             |view| view.fates.clear(),
             |view| view.sources[0].author = OpId::default(),

@@ -6,16 +6,16 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use ogv_client::CheckedOut;
-use ogv_core::api::Content;
-use ogv_core::{Entry, FileId, FileView, Hash, Result, Token};
+use ogv_core::api::{Content, Target};
+use ogv_core::{Entry, FileId, Hash, Result, Token, Wanted};
 use parking_lot::Mutex;
-use rand::Rng;
 use rand::rngs::SmallRng;
-use tokio::time::Instant;
+use rand::{Rng, SeedableRng};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::record::{Count, Timing};
 use crate::run::Run;
-use crate::tree;
+use crate::{check, tree};
 
 const OLDEST: Duration = Duration::from_secs(300);
 const SPACING: Duration = Duration::from_millis(100);
@@ -40,28 +40,32 @@ struct Past {
     checkout: OnceLock<Hash>,
 }
 
-impl Cuts {
-    /// Takes a view of a whole file, every so often.
-    pub fn offer(&self, view: &FileView, token: Token) {
-        let Some(mut past) = self.past.try_lock() else { return };
-        if past.back().is_none_or(|last| last.seen.elapsed() >= SPACING)
-            && let Some(number) =
-                view.entry.as_ref().filter(|_| view.in_tree).and_then(|at| tree::number(&at.path))
-        {
-            let (project, text) = (number / tree::PROJECT_FILES, Hash::of(&view.lines.text));
-            let checkout = OnceLock::new();
-            past.push_back(Arc::new(Past {
-                seen: Instant::now(),
-                token,
-                project,
-                file: view.file,
-                text,
-                checkout,
-            }));
+/// Reads a popular file every so often, and remembers it with the cut that it was read at.
+pub async fn note_cuts(run: Arc<Run>, seed: u64) {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    sleep_until(run.start).await;
+    while let Ok(read) = timeout_at(run.end, read_any(&run, &mut rng)).await
+        && run.is_loaded()
+    {
+        if let Some(read) = run.note("reading a file for a later checkout", read) {
+            let mut past = run.cuts.past.lock();
+            past.push_back(Arc::new(read));
             while past.pop_front_if(|first| first.seen.elapsed() > OLDEST).is_some() {}
         }
+        sleep(SPACING).await;
     }
+}
 
+async fn read_any(run: &Run, rng: &mut SmallRng) -> Result<Past> {
+    let (client, project) = (&run.agents[rng.gen_range(0..run.agents.len())].client, run.skew.project(rng));
+    let (file, sent) = (run.files.numbered(run.skew.file(project, rng)).file, client.token());
+    let (view, token) = client.read_with_token(Target::File(file), Wanted::default()).await?;
+    run.check(check::no_older(&sent, &token));
+    let text = Hash::of(&view.lines.text);
+    Ok(Past { seen: Instant::now(), token, project, file, text, checkout: OnceLock::new() })
+}
+
+impl Cuts {
     fn choose(&self, rng: &mut SmallRng) -> Option<Arc<Past>> {
         let (past, mut last) = (self.past.lock(), self.last_taken.lock());
         if last.is_none() || !rng.gen_bool(REPEATED) {
@@ -71,7 +75,7 @@ impl Cuts {
     }
 }
 
-/// Does nothing until some operation has landed.
+/// Does nothing until some cut has been noted.
 pub async fn checkout(run: &Run, due: Instant, rng: &mut SmallRng) -> Result<()> {
     let Some(past) = run.cuts.choose(rng) else { return Ok(()) };
     let agent = &run.agents[rng.gen_range(0..run.agents.len())];

@@ -3,26 +3,30 @@
 
 use std::collections::VecDeque;
 use std::iter::Peekable;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::{Code, Error};
 use parking_lot::Mutex;
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::agent::Agent;
 use crate::load::Shape;
 use crate::record::{Count, Timing};
 use crate::run::{Outcome, Run};
 use crate::schedule::{Arrival, Schedule};
-use crate::{beside, checkout, decide, hot, land};
+use crate::{arbiters, beside, checkout, held, hot, inspect, land};
 
 /// After the end of the load, how long a backlog may still be begun, and how long it has to land.
 const TO_BEGIN: Duration = Duration::from_secs(1);
 const TO_LAND: Duration = Duration::from_secs(20);
 const CHECKOUTS_AT_ONCE: usize = 32;
+/// How long a slow author thinks, in seconds.
+const THOUGHT: Range<f64> = 1.0..30.0;
 
 type Arrivals = Arc<Mutex<Peekable<Schedule>>>;
 
@@ -30,11 +34,14 @@ type Arrivals = Arc<Mutex<Peekable<Schedule>>>;
 pub async fn drive(run: &Arc<Run>) {
     let (load, mut tasks) = (&run.load, JoinSet::new());
     let seed = |lane: u32| load.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ u64::from(lane);
-    let lane_of = |&who: &usize| (run.agents[who].number < load.hot_agents, run.agents[who].region);
+    let lane_of = |&who: &usize| {
+        let Agent { number, region, .. } = run.agents[who];
+        (number < load.hot_agents, load.is_slow(number), region)
+    };
     let mut everyone = Vec::from_iter(0..run.agents.len());
     everyone.sort_by_key(lane_of);
     for lane in everyone.chunk_by(|a, b| lane_of(a) == lane_of(b)) {
-        let (is_hot, _) = lane_of(&lane[0]);
+        let (is_hot, is_slow, _) = lane_of(&lane[0]);
         let each = match is_hot {
             true => load.hot_rate / f64::from(load.hot_agents),
             false => (load.rate - load.hot_rate) / f64::from(load.clients - load.hot_agents),
@@ -42,9 +49,13 @@ pub async fn drive(run: &Arc<Run>) {
         let schedule =
             Schedule::new(seed(run.agents[lane[0]].number), each * lane.len() as f64, load.seconds, !is_hot);
         tasks.spawn(count_due(run.clone(), schedule.clone()));
+        if is_slow {
+            tasks.spawn(think(run.clone(), lane.to_vec(), schedule));
+            continue;
+        }
         let schedule = Arc::new(Mutex::new(schedule.peekable()));
         // An appender waits for its line to be in the tree, so its next would not be independent.
-        if load.shape == Shape::Peak || load.shape == Shape::Append && !is_hot {
+        if matches!(load.shape, Shape::Peak | Shape::Fleet) || load.shape == Shape::Append && !is_hot {
             tasks.spawn(overlap(run.clone(), lane.to_vec(), schedule.clone()));
         }
         for &who in lane {
@@ -60,7 +71,22 @@ pub async fn drive(run: &Arc<Run>) {
     for _ in 0..CHECKOUTS_AT_ONCE {
         tasks.spawn(check_out(run.clone(), schedule.clone()));
     }
-    if let Some(work) = load.beside.filter(|_| run.agents[0].number == 0) {
+    if load.checkouts_per_s > 0.0 {
+        tasks.spawn(checkout::note_cuts(run.clone(), seed(u32::MAX - run.agents[0].number)));
+    }
+    for (who, arbiter) in run.arbiters.agents.iter().enumerate() {
+        for hand in 0..u64::from(load.in_flight) {
+            tasks.spawn(arbiters::arbitrate(run.clone(), who, seed(arbiter.number).rotate_left(8) ^ hand));
+        }
+    }
+    if run.is_first() {
+        let run = run.clone();
+        tasks.spawn(async move {
+            let inspected = timeout_at(run.end + TO_LAND, inspect::inspect(&run)).await;
+            run.note("asking about the whole repository", inspected.map_err(|_| too_late()));
+        });
+    }
+    if let Some(work) = load.beside.filter(|_| run.is_first()) {
         tasks.spawn(beside::repeat(run.clone(), work));
     }
     tasks.join_all().await;
@@ -106,6 +132,25 @@ async fn overlap(run: Arc<Run>, lane: Vec<usize>, schedule: Arrivals) {
     begun.join_all().await;
 }
 
+/// Gives arrivals to slow authors in turn, however many each has in hand. An arrival is when the write is due, and
+/// its reads come earlier. Early in a run, thoughts are shortened in proportion, so that none begins before the start.
+async fn think(run: Arc<Run>, lane: Vec<usize>, schedule: Schedule) {
+    let (mut begun, longest) = (JoinSet::new(), Duration::from_secs_f64(THOUGHT.end));
+    for (Arrival { due, pair, mut rng }, &who) in schedule.zip(lane.iter().cycle()) {
+        sleep_until(run.start + due.saturating_sub(longest)).await;
+        let thought = due.min(longest).mul_f64(rng.gen_range(THOUGHT) / THOUGHT.end);
+        let run = run.clone();
+        begun.spawn(async move {
+            sleep_until(run.start + (due - thought)).await;
+            Box::pin(operate(&run, who, run.start + due, pair, &mut rng)).await;
+        });
+        while let Some(ended) = begun.try_join_next() {
+            ended.expect("a task of the benchmark does not panic");
+        }
+    }
+    begun.join_all().await;
+}
+
 /// Counts each slice's arrivals as it begins, from a copy of their schedule.
 async fn count_due(run: Arc<Run>, schedule: Schedule) {
     let (mut arrivals, width) = (schedule.peekable(), Duration::from_secs(run.slice_seconds.into()));
@@ -131,33 +176,36 @@ async fn unpaced(run: Arc<Run>, who: usize, seed: u64) {
 async fn operate(run: &Arc<Run>, who: usize, due: Instant, pair: bool, rng: &mut SmallRng) {
     let (agent, now) = (&run.agents[who], Instant::now());
     let is_hot = agent.number < run.load.hot_agents;
-    let appends = is_hot && run.load.shape == Shape::Append;
+    let (appends, mut appended) = (is_hot && run.load.shape == Shape::Append, None);
     let work = async {
         // The rarer kinds are boxed, to keep each client's task small.
         match () {
-            () if appends => Box::pin(hot::append(run, who, rng)).await,
-            () if is_hot => Box::pin(hot::edit(run, who, rng)).await,
-            () if pair => Box::pin(land::pair(run, who, rng)).await,
-            () => land::ordinary(run, who, rng).await,
+            () if appends => Box::pin(hot::append(run, who, due, rng)).await.map(|(done, landed)| {
+                appended = Some(landed);
+                done
+            }),
+            () if is_hot => Box::pin(hot::edit(run, who, due, rng)).await,
+            () if pair => Box::pin(land::pair(run, who, due, rng)).await,
+            () => land::ordinary(run, who, due, rng).await,
         }
     };
     let outcome = if now > run.end + TO_BEGIN {
+        drop(work);
         Outcome::Missed
     } else {
         run.time(Timing::Waiting, now - due);
         match timeout_at(run.end + TO_LAND, work).await {
-            Ok(Ok(submitted)) => Outcome::Landed { submitted },
+            Ok(Ok(done)) => Outcome::Landed(done),
             Ok(Err(error)) => Outcome::Failed(error),
             Err(_) => Outcome::Failed(too_late()),
         }
     };
-    let is_waiting = appends && matches!(outcome, Outcome::Landed { .. });
     for outcome in std::iter::repeat_n(outcome, 1 + usize::from(pair)) {
         run.finish(agent.region, is_hot, due, outcome);
     }
-    if is_waiting {
-        let waited = timeout_at(run.end + TO_LAND, Box::pin(decide::await_append(run, who))).await;
-        run.note("an append", waited.map_err(|_| too_late()));
+    if let Some(landed) = appended {
+        let waited = timeout_at(run.end + TO_LAND, Box::pin(held::await_append(run, who, &landed))).await;
+        run.note("an append", waited.unwrap_or_else(|_| Err(too_late())));
         run.time(Timing::Appended, due.elapsed());
     }
 }

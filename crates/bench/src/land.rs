@@ -1,189 +1,259 @@
-//! One operation from start to finish: read, edit, sign, submit, read back.
+//! One operation from start to finish: read, edit, land, and check what is read back.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{try_join, try_join_all};
-use ogv_core::api::Ack;
-use ogv_core::{
-    Edit, EditId, Entry, Fate, FileId, FileView, Mode, RepoPath, Result, Wanted, WantedConflicts,
-};
-use ogv_edit::{Draft, Outgoing, Sealed};
+use bytes::Bytes;
+use futures::future::try_join;
+use ogv_client::{Change, Landed, Parcel, Plan, Standing, Wish};
+use ogv_core::api::Target;
+use ogv_core::{Entry, FileView, Mode, RepoPath, Result, Wanted, count_lines, fail};
 use rand::Rng;
 use rand::rngs::SmallRng;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::agent::Agent;
+use crate::agent::{Agent, Sought};
+use crate::check::{self, Meant};
 use crate::load::Shape;
 use crate::record::{Count, Timing};
-use crate::run::Run;
-use crate::schedule::{RETRY_SHARE, Wish, replaced};
+use crate::run::{Done, Run};
+use crate::schedule::{Outline, RETRY_SHARE, replaced};
 use crate::text::Writer;
-use crate::{check, decide, probe, tree};
+use crate::tree::{self, Shared};
+use crate::{around, held, probe};
 
 /// How long before its parent an early operation is sent.
 const HEAD_START: Duration = Duration::from_millis(5);
+const MESSAGE: &str = "Edit";
 
-/// A draft, with the views that it was made from.
-pub struct Change {
-    pub draft: Draft,
-    pub views: Vec<FileView>,
-    /// What to read back.
+/// Changes, with what they should make of each file.
+#[derive(Default)]
+pub struct Work {
+    changes: Vec<Change>,
+    meant: Vec<Meant>,
+    /// If only these lines of its one file were read, and are to be read back.
     pub window: Option<Range<u32>>,
 }
 
-/// Reads the files of a wish, each with one other of its project as context, and changes them.
-pub async fn prepare(run: &Run, agent: &Agent, wish: &Wish, rng: &mut SmallRng) -> Result<Change> {
-    let mut draft = Draft::new();
-    let deleted = if wish.delete { run.created.lock().pop_front() } else { None };
-    let deleted = deleted.map(|(file, token)| agent.client.observe(&token).map(|()| file)).transpose()?;
-    let numbers = wish.edits.iter().map(|(file, _)| *file).chain(wish.rename);
-    let files: Vec<FileId> = numbers.map(|file| run.files.numbered[file as usize]).chain(deleted).collect();
-    let others = if run.load.shape == Shape::Simple { 0 } else { files.len() };
-    let others =
-        Vec::from_iter((0..others).map(|_| run.files.numbered[run.skew.file(wish.project, rng) as usize]));
-    let reads = files.iter().chain(&others).map(|&file| agent.read(run, file, Wanted::default()));
-    let mut views = Vec::from_iter(try_join_all(reads).await?.into_iter().map(|(view, _)| view));
-    views.truncate(files.len());
+impl Work {
+    /// `splices` ascend.
+    pub fn splice(&mut self, view: &Arc<FileView>, splices: impl IntoIterator<Item = (Range<u32>, Vec<u8>)>) {
+        let mut written = Vec::new();
+        for (lines, text) in splices {
+            written.extend_from_slice(&text);
+            self.changes.push(Change::To(view.clone(), Wish::Splice(lines, text.into())));
+        }
+        self.meant.push(Meant { before: Some(view.clone()), written: written.into(), path: None });
+    }
 
-    let mut writer = Writer::new(rng.r#gen());
-    for (view, &(file, added)) in views.iter().zip(&wish.edits) {
-        draft.splice(view, replaced(view.total_lines, added, tree::lines(file), rng), writer.lines(added))?;
+    pub fn create(&mut self, path: RepoPath, text: Vec<u8>) {
+        let written = Bytes::from(text);
+        self.changes.push(Change::Create(Entry { path: path.clone(), mode: Mode::File }, written.clone()));
+        self.meant.push(Meant { before: None, written, path: Some(Some(path)) });
     }
-    if let Some(file) = wish.rename {
-        draft.rename(
-            &views[wish.edits.len()],
-            tree::path_in(&format!("r{:02}", rng.gen_range(0..50)), file),
-        )?;
+
+    /// Moves a file, or with no path deletes it.
+    pub fn rename(&mut self, view: &Arc<FileView>, path: Option<RepoPath>) {
+        if view.entry.as_ref().map(|entry| &entry.path) != path.as_ref() {
+            self.changes.push(Change::To(view.clone(), path.clone().map_or(Wish::Delete, Wish::Move)));
+            self.meant.push(Meant { before: Some(view.clone()), written: Bytes::new(), path: Some(path) });
+        }
     }
-    if deleted.is_some() {
-        draft.delete(&views[files.len() - 1])?;
+
+    /// About this many of its files, to check.
+    pub fn sample(self, files: usize) -> Self {
+        let step = 1 + self.meant.len() / files;
+        Self { meant: self.meant.into_iter().step_by(step).collect(), ..self }
     }
-    if let Some(lines) = wish.create {
-        // Beside the project, so that a checkout of it stays at 500 files however long the run.
-        let name = run.nonce ^ rng.r#gen::<u64>();
-        let path = RepoPath::new(format!("{}-new/n{name:016x}.rs", tree::project_path(wish.project)));
-        draft.create(Entry { path, mode: Mode::File }, writer.lines(lines))?;
+
+    pub async fn plan(&mut self, agent: &Agent) -> Result<Plan> {
+        let mut plan = agent.client.plan(std::mem::take(&mut self.changes)).await?;
+        plan.reads_lines = self.window.is_none();
+        Ok(plan)
     }
-    Ok(Change { draft, views, window: None })
 }
 
-/// Lands a change that was prepared after `previous` was acknowledged. Returns when it was submitted.
+/// Reads the files of an outline, each with one other of its project as context, and changes them.
+async fn prepare(run: &Run, agent: &Agent, outline: &Outline, rng: &mut SmallRng) -> Result<Work> {
+    let deleted = if outline.delete { run.files.created.lock().pop_front() } else { None };
+    let deleted = deleted.map(|(file, token)| agent.client.observe(&token).map(|()| file)).transpose()?;
+    let numbers = outline.edits.iter().map(|(file, _)| *file).chain(outline.rename);
+    let lock = outline.locks.then(|| run.files.shared(Shared::Lock, None));
+    let mut sought: Vec<Sought> =
+        numbers.map(|it| run.files.numbered(it)).chain(lock).chain(deleted).collect();
+    let changed = sought.len();
+    if run.load.shape != Shape::Simple {
+        sought.extend((0..changed).map(|_| run.files.numbered(run.skew.file(outline.project, rng))));
+    }
+    let views = agent.read(run, &sought).await?;
+
+    let (mut views, mut work, mut writer) =
+        (views[..changed].iter(), Work::default(), Writer::new(rng.r#gen()));
+    for (&(file, added), view) in outline.edits.iter().zip(&mut views) {
+        work.splice(view, [(replaced(view.total_lines, added, tree::lines(file), rng), writer.lines(added))]);
+    }
+    for (file, view) in outline.rename.into_iter().zip(&mut views) {
+        work.rename(view, Some(tree::path_in(&format!("r{:02}", rng.gen_range(0..50)), file)));
+    }
+    for view in (&mut views).take(outline.locks.into()) {
+        work.splice(view, three_lines(view.total_lines, rng).map(|line| (line..line + 1, writer.lines(1))));
+    }
+    views.for_each(|view| work.rename(view, None));
+    if let Some(lines) = outline.create {
+        // Beside the project, so that a checkout of it stays at 500 files however long the run.
+        let name = run.nonce ^ rng.r#gen::<u64>();
+        let path = RepoPath::new(format!("{}-new/n{name:016x}.rs", tree::project_path(outline.project)));
+        work.create(path, writer.lines(lines));
+    }
+    Ok(work)
+}
+
+/// Ascending, and not next to each other.
+fn three_lines(total: u32, rng: &mut SmallRng) -> [u32; 3] {
+    let mut lines = [(); 3].map(|()| rng.gen_range(0..total - 4));
+    lines.sort_unstable();
+    [lines[0], lines[1] + 2, lines[2] + 4]
+}
+
+/// A slow author reads at once, and writes no earlier than `due`.
+pub async fn ordinary(run: &Arc<Run>, who: usize, due: Instant, rng: &mut SmallRng) -> Result<Done> {
+    let outline = match run.load.shape {
+        Shape::Simple => Outline::single(&run.skew, rng),
+        Shape::Peak | Shape::Append => Outline::draw(&run.skew, rng),
+        Shape::Fleet => Outline::draw(&run.skew, rng).roughened(&run.skew, rng),
+    };
+    let work = prepare(run, &run.agents[who], &outline, rng).await?;
+    land(run, who, work, due, rng).await.map(|(done, _)| done)
+}
+
+/// Lands a change of the schedule, once it is due.
 pub async fn land(
     run: &Arc<Run>,
     who: usize,
-    change: Change,
-    previous: Option<Ack>,
-    twice: bool,
-) -> Result<Instant> {
-    let Change { draft, views, window } = change;
-    let sealed = run.agents[who].seal(draft, previous)?;
-    deliver(run, who, &sealed, &views, window, twice).await
-}
-
-pub fn is_sent_twice(run: &Run, rng: &mut SmallRng) -> bool {
-    run.load.shape != Shape::Simple && rng.gen_bool(RETRY_SHARE)
-}
-
-pub async fn ordinary(run: &Arc<Run>, who: usize, rng: &mut SmallRng) -> Result<Instant> {
-    let agent = &run.agents[who];
-    let draw = if run.load.shape == Shape::Simple { Wish::single } else { Wish::draw };
-    let (wish, previous) = (draw(&run.skew, rng), agent.previous());
-    let change = prepare(run, agent, &wish, rng).await?;
-    land(run, who, change, previous, is_sent_twice(run, rng)).await
-}
-
-/// Two operations, of which the second names the first as its parent, and is sent before it.
-pub async fn pair(run: &Arc<Run>, who: usize, rng: &mut SmallRng) -> Result<Instant> {
-    let (agent, first) = (&run.agents[who], Wish::single(&run.skew, rng));
-    let mut others = std::iter::repeat_with(|| Wish::single(&run.skew, rng));
-    let second = others.find(|wish| wish.edits[0].0 != first.edits[0].0).expect("the draws never end");
-    let (previous, mut other_rng) = (agent.previous(), rand::SeedableRng::seed_from_u64(rng.r#gen()));
-    let (first, second) =
-        try_join(prepare(run, agent, &first, rng), prepare(run, agent, &second, &mut other_rng)).await?;
-    let parent = agent.seal(first.draft, previous)?;
-    let child = agent.seal(second.draft, Some(Ack { op: parent.op, receipt: Default::default() }))?;
-    run.count(Count::SentEarly);
-    let late = async {
-        sleep(HEAD_START).await;
-        deliver(run, who, &parent, &first.views, None, false).await
-    };
-    Ok(try_join(deliver(run, who, &child, &second.views, None, false), late).await?.0)
-}
-
-/// Submits, reads every changed file back and checks it. Held edits go to their author's desk.
-async fn deliver(
-    run: &Arc<Run>,
-    who: usize,
-    sealed: &Sealed,
-    before: &[FileView],
-    window: Option<Range<u32>>,
-    twice: bool,
-) -> Result<Instant> {
+    mut work: Work,
+    due: Instant,
+    rng: &mut SmallRng,
+) -> Result<(Done, Landed)> {
+    if Instant::now() < due {
+        sleep_until(due).await;
+    }
     let (agent, submitted) = (&run.agents[who], Instant::now());
-    agent.submit(run, sealed, twice).await?;
-    let acknowledged = Instant::now();
-    let mut edits: Vec<(FileId, EditId, &Edit)> =
-        sealed.edits().map(|(id, edit)| (edit.file(id), id, edit)).collect();
-    edits.sort_by_key(|(file, ..)| *file);
-    probe::sample(run, who, edits[0].0, edits[0].1.op);
-
-    let by_file = edits.chunk_by(|a, b| a.0 == b.0);
-    let reads = Vec::from_iter(by_file.map(|edits| read_back(run, who, edits, before, window.clone())));
-    let files = try_join_all(reads).await?.len();
-
-    let texts = edits.iter().flat_map(|(.., edit)| edit.pieces()).filter_map(|piece| match piece {
-        ogv_core::Piece::Text(text) => Some((u64::from(ogv_core::count_lines(text)), text.len() as u64)),
-        _ => None,
-    });
-    let (lines, bytes) = texts.fold((0, 0), |sum, text| (sum.0 + text.0, sum.1 + text.1));
-    let size = |outgoing: &Outgoing| outgoing.signed.bytes.len() as u64;
-    let mut slice = run.slice();
-    slice.time(Timing::Acknowledge).record(acknowledged - submitted);
-    slice.time(Timing::ReadBack).record(acknowledged.elapsed());
-    slice.add(Count::FilesChanged, files as u64);
-    slice.add(Count::NewLines, lines);
-    slice.add(Count::NewBytes, bytes);
-    slice.add(Count::OperationBytes, sealed.stages.iter().flatten().map(size).sum());
-    Ok(submitted)
+    let plan = work.plan(agent).await?;
+    let landed = if run.load.shape != Shape::Simple && rng.gen_bool(RETRY_SHARE) {
+        let parcel = Arc::new(agent.client.sign(plan, MESSAGE)?);
+        send_elsewhere(run, agent, parcel.clone(), rng)?;
+        agent.client.deliver(&parcel).await?
+    } else {
+        agent.client.land(plan, MESSAGE).await?
+    };
+    let landed = conclude(run, who, &work, landed, submitted).await?;
+    around::sometimes(run, who, &landed, rng);
+    Ok((Done { submitted, is_several: work.meant.len() > 1 }, landed))
 }
 
-/// Reads one file with its authors, and checks the operation's edits to it.
-async fn read_back(
+/// Sends a second copy to another region, if there is one.
+fn send_elsewhere(run: &Arc<Run>, agent: &Agent, parcel: Arc<Parcel>, rng: &mut SmallRng) -> Result<()> {
+    let region = (agent.region + rng.gen_range(1..run.regions.len().max(2))) % run.regions.len();
+    let client = agent.client.in_region(&run.regions[region])?.without_retries();
+    run.spawn(|run| async move {
+        match client.deliver(&parcel).await {
+            Err(error) if error.retryable() => {}
+            outcome => run.note("sending twice", outcome).map_or((), |_| run.count(Count::SentTwice)),
+        }
+    });
+    Ok(())
+}
+
+/// Two operations, of which the second builds on the first, and is sent before it.
+pub async fn pair(run: &Arc<Run>, who: usize, due: Instant, rng: &mut SmallRng) -> Result<Done> {
+    let (agent, outlines) = (&run.agents[who], [(); 2].map(|()| Outline::single(&run.skew, rng)));
+    let mut other_rng = rand::SeedableRng::seed_from_u64(rng.r#gen());
+    // The second reads as much as any operation does.
+    let (mut first, _) =
+        try_join(prepare(run, agent, &outlines[0], rng), prepare(run, agent, &outlines[1], &mut other_rng))
+            .await?;
+    sleep_until(due).await;
+
+    let submitted = Instant::now();
+    let parent = agent.client.sign(first.plan(agent).await?, MESSAGE)?;
+    let view = Arc::new(parent.applied_to(first.meant[0].before.as_ref().expect("it edits a file"))?);
+    let (mut second, added) = (Work::default(), outlines[1].edits[0].1);
+    let lines = replaced(view.total_lines, added, tree::lines(outlines[0].edits[0].0), rng);
+    second.splice(&view, [(lines, Writer::new(rng.r#gen()).lines(added))]);
+    let child = agent.client.sign(second.plan(agent).await?, MESSAGE)?;
+    run.count(Count::SentEarly);
+    let deliver = async |work: &Work, parcel: &Parcel, delay| {
+        sleep(delay).await;
+        conclude(run, who, work, agent.client.deliver(parcel).await?, submitted).await
+    };
+    try_join(deliver(&second, &child, Duration::ZERO), deliver(&first, &parent, HEAD_START)).await?;
+    Ok(Done { submitted, is_several: false })
+}
+
+/// Reads back what the landing has not, checks every file, and has a held change seen to.
+async fn conclude(
     run: &Arc<Run>,
     who: usize,
-    edits: &[(FileId, EditId, &Edit)],
-    before: &[FileView],
-    lines: Option<Range<u32>>,
-) -> Result<()> {
-    let (agent, (file, EditId { op, .. }, first)) = (&run.agents[who], edits[0]);
-    // A crowded file's conflicts cost more to read than its lines. The id of one is enough until it is decided.
-    let appended = file == run.files.log;
-    let is_crowded = appended || file == run.files.hot;
-    let conflicts = if is_crowded { WantedConflicts::None } else { WantedConflicts::Holding(vec![op]) };
-    let (view, token) = agent.read(run, file, Wanted { lines, conflicts, fates: vec![op] }).await?;
-    let mut held = false;
-    for &(_, id, edit) in edits {
-        held |= matches!(
-            run.check(check::read_back(&view, id, edit, agent.grant(), !is_crowded)),
-            Some(Fate::Open(_))
-        );
+    work: &Work,
+    landed: Landed,
+    submitted: Instant,
+) -> Result<Landed> {
+    let agent = &run.agents[who];
+    agent.note(run, &landed);
+    check_files(run, agent, work, &landed).await?;
+    probe::sample(run, who, &landed);
+    let applied = landed.files.iter().filter(|file| file.fate == Standing::Applied);
+    let is_half = landed.held && applied.clone().next().is_some();
+    for file in applied.filter(|_| work.meant.len() > 1) {
+        match work.meant.iter().find(|meant| meant.is_about(&file.view)) {
+            Some(Meant { before: None, .. }) => {
+                let sought = Sought { file: file.view.file, path: file.path.clone(), lines: None };
+                run.files.created.lock().push_back((sought, landed.token.clone()));
+            }
+            Some(Meant { path: Some(_), .. }) => run.files.saw(&file.view),
+            _ => {}
+        }
     }
-    if let Some(before) = before.iter().find(|before| before.file == file) {
-        run.check(check::same_old_lines(before, &view));
+    let written = work.meant.iter().map(|meant| &meant.written);
+    let mut slice = run.slice();
+    slice.time(Timing::Landing).record(submitted.elapsed());
+    slice.add(Count::FilesChanged, work.meant.len() as u64);
+    slice.add(Count::NewLines, written.clone().map(|text| u64::from(count_lines(text))).sum());
+    slice.add(Count::NewBytes, written.map(|text| text.len() as u64).sum());
+    slice.add(Count::Held, landed.held.into());
+    slice.add(Count::HalfApplied, is_half.into());
+    slice.add(Count::SeveralFiles, (work.meant.len() > 1).into());
+    drop(slice);
+    held::after_landing(run, who, &landed);
+    Ok(landed)
+}
+
+/// Every file must be read back with its lines and their authors. Those that `landed` lacks are read now.
+pub async fn check_files(run: &Run, agent: &Agent, work: &Work, landed: &Landed) -> Result<()> {
+    if !landed.read_back {
+        fail!(Unavailable, "a change was saved, and could not be read back");
     }
-    if matches!(first, Edit::Create { .. }) {
-        run.created.lock().push_back((file, token.clone()));
+    let mut unread = Vec::new();
+    for meant in &work.meant {
+        match (landed.files.iter().find(|file| meant.is_about(&file.view)), &meant.before) {
+            (Some(file), _) => {
+                run.check(check::read_back(&file.view, meant, agent.grant(), &landed.conflicts));
+                unread.extend(work.window.is_some().then_some((file.view.file, meant)));
+            }
+            (None, Some(before)) => unread.push((before.file, meant)),
+            (None, None) => {}
+        }
     }
-    run.cuts.offer(&view, token);
-    if held {
-        run.count(Count::Held);
-    }
-    if appended {
-        run.desk.note_appended(who, held.then_some(op), view.total_lines);
-    } else if held {
-        decide::assign(run, who, file, op, Some(view).filter(|_| !is_crowded));
+    run.count_reads(landed.files.iter().filter(|_| work.window.is_none()).map(|file| &file.view));
+    if !unread.is_empty() {
+        let wanted = Wanted { lines: work.window.clone(), fates: vec![landed.op], ..Wanted::default() };
+        let reads = unread.iter().map(|(file, _)| (Target::File(*file), wanted.clone()));
+        let views = agent.client.read_all(reads.collect()).await?;
+        for (view, (_, meant)) in views.iter().zip(unread) {
+            run.check(check::as_written(view, meant, agent.grant()));
+        }
+        run.count_reads(&views);
     }
     Ok(())
 }

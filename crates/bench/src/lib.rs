@@ -1,17 +1,24 @@
-//! A seeded load of agents on a synthetic monorepo. It uses only the public client, and checks every answer.
+//! A seeded load of agents on a synthetic monorepo. They use only the layer that every interface uses, and check
+//! every answer.
 //!
-//! `setup` imports the `tree` and grants the keys. `drive` follows the `schedule`, and `land`, `hot`,
-//! `decide`, `checkout` and `beside` do the work. Each process keeps a [`Record`], and a [`Summary`] adds them up.
+//! `setup` imports the `tree` and grants the keys. `drive` follows the `schedule`. Authors `land` edits, some on the
+//! `hot` file, and see to what is `held`; `arbiters` take the rest, and both `decide`. `checkout`, `around`, `inspect`
+//! and `beside` are the other work. Each process keeps a [`Record`], and a [`Summary`] adds them up.
 
 mod agent;
+mod arbiters;
+mod around;
 mod backlog;
 mod beside;
 mod check;
 mod checkout;
 mod decide;
 mod drive;
+mod files;
+mod held;
 mod histogram;
 mod hot;
+mod inspect;
 mod land;
 mod load;
 mod meter;
@@ -30,11 +37,12 @@ use std::fs::File;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use ogv_client::Client;
+use ogv_client::{Client, Home};
 use ogv_core::{Result, fail};
+use ogv_net::Url;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use crate::agent::Agent;
 pub use crate::backlog::Backlog;
 pub use crate::histogram::Percentiles;
 pub use crate::load::{Beside, Load, Options, Shape, Share};
@@ -42,7 +50,7 @@ use crate::meter::own_cpu_seconds;
 pub use crate::record::{Count, Record, Timing};
 use crate::record::{Ending, Header, Line, RECORD_FORMAT};
 use crate::run::Run;
-use crate::setup::Survey;
+use crate::setup::{Staff, Survey};
 pub use crate::summary::{Figures, Moment, Questions, Step, Summary, Window};
 use crate::watch::Reporter;
 
@@ -50,6 +58,9 @@ use crate::watch::Reporter;
 const PATIENCE: Duration = Duration::from_secs(120);
 /// From the end of the setup to the first arrival, in which the clients' tasks start.
 const LEAD_IN: Duration = Duration::from_millis(100);
+
+/// Off while watching one's own edits polls the whole log. Displaced edits then wait for the final sweep.
+const LISTENS: bool = false;
 
 /// Progress, for whoever is watching.
 pub enum Event<'a> {
@@ -64,6 +75,8 @@ pub type Watcher = Arc<dyn Fn(Event) + Send + Sync>;
 pub struct Bench {
     /// A person, who grants the agents. Every process of a run needs the same key.
     pub sponsor: Client,
+    /// The sponsor's, for clients that connect by themselves.
+    pub url: String,
     pub share: Share,
     /// Whether to compare the regions' digests, and the count of operations, at the end.
     pub digests: bool,
@@ -76,23 +89,21 @@ impl Bench {
         self.own_part(load).await.map(drop)
     }
 
-    async fn own_part(&self, load: &Load) -> Result<(Vec<Agent>, Survey)> {
+    async fn own_part(&self, load: &Load) -> Result<(Staff, Survey)> {
         (self.watcher)(Event::Stage("granting keys and listing files"));
         let numbers = self.share.clients(load.clients, &self.sponsor.cluster().layout().layout.regions())?;
-        let agents = setup::agents(&self.sponsor, &numbers).await?;
+        let staff = Staff::hire(&self.sponsor, load, &numbers).await?;
         let survey = Survey::take(&self.sponsor, load.files).await?;
-        survey.import(load, &agents, &self.watcher).await?;
-        Ok((agents, survey))
+        survey.import(load, &staff.agents, &self.watcher).await?;
+        Ok((staff, survey))
     }
 
     /// Makes this share of the load, from `start` or else as soon as it is set up.
     pub async fn run(&self, load: &Load, start: Option<SystemTime>, report: Option<File>) -> Result<Record> {
-        let (agents, survey) = self.own_part(load).await?;
-        let (files, grants) = setup::complete(&self.sponsor, load, survey, &self.watcher).await?;
-        agents.iter().try_for_each(|agent| agent.client.observe(&self.sponsor.token()))?;
+        let (mut staff, survey) = self.own_part(load).await?;
+        let files = survey.complete(&self.sponsor, load, &self.watcher).await?;
         (self.watcher)(Event::Stage("connecting the clients"));
-        setup::greet(&agents).await;
-        let stamp = self.sponsor.cluster().now();
+        staff.connect(&self.sponsor, load, Home::locate()?.pin(&Url::parse_list(&self.url)?)?).await?;
         let operations =
             if self.digests { Some(watch::count_operations(&self.sponsor).await?) } else { None };
         let header = Header {
@@ -100,7 +111,7 @@ impl Bench {
             load: load.clone(),
             share: self.share.clone(),
             regions: self.sponsor.cluster().layout().layout.regions(),
-            clients: agents.len() as u32,
+            clients: staff.agents.len() as u32,
             slice_seconds: if load.seconds > 300 { 5 } else { 1 },
             operations,
         };
@@ -108,8 +119,7 @@ impl Bench {
         reporter.write(&Line::Header(header.clone()))?;
 
         (self.watcher)(Event::Stage("waiting for the start"));
-        let run =
-            Arc::new(Run::new(self.sponsor.clone(), &header, instant_of(start)?, agents, files, &grants));
+        let run = Arc::new(Run::new(self.sponsor.clone(), &header, instant_of(start)?, staff, files));
         if let Some(late) = Instant::now().checked_duration_since(run.start) {
             run.slice().note_error(
                 Count::OtherFailed,
@@ -118,7 +128,7 @@ impl Bench {
             );
         }
         let ending = tokio::select! {
-            ending = self.conduct(&run, operations, stamp) => ending,
+            ending = self.conduct(&run) => ending,
             () = reporter.follow(&run) => unreachable!("it reports until it is dropped"),
         };
         let slices = run.slices.lock().clone();
@@ -127,8 +137,8 @@ impl Bench {
         Ok(Record { header, slices, ending: Some(ending) })
     }
 
-    async fn conduct(&self, run: &Arc<Run>, before: Option<u64>, stamp: u64) -> Ending {
-        let servers = async { if run.agents[0].number == 0 { Some(watch::meter(run).await) } else { None } };
+    async fn conduct(&self, run: &Arc<Run>) -> Ending {
+        let servers = async { if run.is_first() { Some(watch::meter(run).await) } else { None } };
         let own_cpu = async {
             sleep_until(run.start).await;
             let at_start = own_cpu_seconds();
@@ -136,25 +146,28 @@ impl Bench {
             (self.watcher)(Event::Stage("waiting for the conflicts to drain"));
             own_cpu_seconds() - at_start
         };
+        let mut listeners = JoinSet::new();
+        for (who, run) in std::iter::repeat_n(run.clone(), run.agents.len()).enumerate().filter(|_| LISTENS) {
+            listeners.spawn(async move { run.note("hearing of conflicts", held::listen(&run, who).await) });
+        }
+        let load = async {
+            drive::drive(run).await;
+            watch::drain(run).await
+        };
         let ((drained, open_conflicts), servers, generator_cpu_seconds) =
-            tokio::join!(watch::sweep_beside(run, drive::drive(run)), servers, own_cpu);
+            tokio::join!(load, servers, own_cpu);
+        listeners.shutdown().await;
         run.stop().await;
         if run.load.shape == Shape::Append && drained.is_some() {
             run.note("reading the log", watch::check_log(run).await);
         }
-        let (mut digests, mut other_operations) = (None, 0);
-        if let Some(before) = before {
+        let mut digests = None;
+        if self.digests {
             (self.watcher)(Event::Stage("comparing the regions"));
             digests = run.note("comparing digests", watch::compare_regions(run).await);
-            let surplus =
-                digests.map_or(0, |after| after.operations.saturating_sub(before + run.total(Count::Sent)));
-            if surplus > 0 && self.share == Share::default() {
-                let counted = watch::count_others(&self.sponsor, stamp, surplus).await;
-                other_operations = run.note("looking for other writers", counted).unwrap_or(0);
-            }
         }
         let drain_ms = drained.map(|time| time.as_millis() as f64);
-        Ending { drain_ms, open_conflicts, digests, other_operations, generator_cpu_seconds, servers }
+        Ending { drain_ms, open_conflicts, digests, generator_cpu_seconds, servers }
     }
 }
 

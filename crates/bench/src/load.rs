@@ -8,19 +8,25 @@ const PEAK_RATE: f64 = 30_000.0;
 const PEAK_CLIENTS: f64 = 9420.0;
 const PEAK_HOT_RATE: f64 = 1000.0;
 const PEAK_HOT_AGENTS: f64 = 300.0;
+const PEAK_HOT_CONFLICTS: f64 = 1000.0;
+const PEAK_ARBITERS: f64 = 40.0;
 const PEAK_CHECKOUTS: f64 = 10.0;
 /// A large change takes one file in this many: 60,000 of 1.5 million.
 const LARGE_SHARE: u32 = 25;
+/// A multiple of 10, so that an arbiter is in the region of the client that it is numbered after.
+const FIRST_ARBITER: u32 = 1_000_000_000;
 const IN_FLIGHT: u32 = 3;
 const MOST_IN_FLIGHT: u32 = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Shape {
-    /// A fleet of agents on a monorepo, with a hot file, checkouts and retries
+    /// Agents on a monorepo, with a hot file, checkouts and retries
     #[default]
     Peak,
-    /// The same, but every hot agent appends to the end of one file
+    /// The peak with ordinary clients: separate connections, slow authors, a lock file and conflicts left to others
+    Fleet,
+    /// The peak, but every hot agent appends to the end of one file
     Append,
     /// Writers that each read a file, edit it, land and read back, without a pause
     Simple,
@@ -71,6 +77,8 @@ pub struct Load {
     pub clients: u32,
     pub hot_agents: u32,
     pub hot_rate: f64,
+    /// How many conflicts the arbiters leave open on the hot file.
+    pub hot_conflicts: u32,
     /// The most operations that a client has in hand. It takes a second only if that is overdue.
     pub in_flight: u32,
     pub checkouts_per_s: f64,
@@ -92,6 +100,7 @@ impl Options {
             clients: self.clients.unwrap_or(64),
             hot_agents: 0,
             hot_rate: 0.0,
+            hot_conflicts: 0,
             in_flight: self.in_flight.unwrap_or(IN_FLIGHT),
             checkouts_per_s: 0.0,
             seed,
@@ -121,6 +130,9 @@ impl Options {
         load.clients = self.clients.unwrap_or(scaled_clients.round() as u32 - scaled_hot + load.hot_agents);
         load.hot_rate =
             self.hot_rate.unwrap_or(if load.hot_agents > 0 { PEAK_HOT_RATE * scale } else { 0.0 });
+        if shape == Shape::Fleet {
+            load.hot_conflicts = (PEAK_HOT_CONFLICTS * load.hot_rate / PEAK_HOT_RATE).round() as u32;
+        }
         load.checkouts_per_s = (PEAK_CHECKOUTS * scale).max(1.0);
         if !(rate > 0.0 && rate.is_finite() && (0.0..=rate).contains(&load.hot_rate)) {
             fail!(Invalid, "the rate must be above 0, and no lower than the hot file's, which it includes");
@@ -136,6 +148,20 @@ impl Options {
             );
         }
         Ok(load)
+    }
+}
+
+impl Load {
+    /// Whether a client thinks for a long time between reading and writing. A tenth of each region's do.
+    pub fn is_slow(&self, client: u32) -> bool {
+        self.shape == Shape::Fleet && (client / 10 + client).is_multiple_of(10)
+    }
+
+    /// The arbiters of a process that runs these clients. Their numbers lie above those of all clients.
+    pub fn arbiters(&self, clients: &[u32]) -> Vec<u32> {
+        let count = (PEAK_ARBITERS * clients.len() as f64 / PEAK_CLIENTS).round().max(2.0) as usize;
+        let own = clients.iter().take(if self.shape == Shape::Fleet { count } else { 0 });
+        own.map(|client| FIRST_ARBITER + client).collect()
     }
 }
 
@@ -196,6 +222,10 @@ mod tests {
         let load = Options::default().load(30_000.0, 10).unwrap();
         assert_eq!((load.clients, load.hot_agents), (9420, 300));
         assert_eq!((load.hot_rate, load.checkouts_per_s), (1000.0, 10.0));
+
+        let fleet = Options { shape: Shape::Fleet, ..Options::default() }.load(30_000.0, 10).unwrap();
+        let (clients, slow) = (Vec::from_iter(0..9420), (0..9420).filter(|&client| fleet.is_slow(client)));
+        assert_eq!((fleet.hot_conflicts, fleet.arbiters(&clients).len(), slow.count()), (1000, 40, 942));
     }
 
     #[test]

@@ -8,6 +8,9 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 pub const CPU: &str = "cpu_seconds_total";
+pub const CALLS: &str = "client_calls_total";
+pub const RECEIVED: &str = "client_bytes_received_total";
+pub const SENT: &str = "client_bytes_sent_total";
 const MEMORY: &str = "resident_bytes";
 const DISK: &str = "disk_bytes";
 

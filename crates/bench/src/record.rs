@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ogv_core::{Digests, Result, fail};
 use serde::{Deserialize, Serialize};
 
-use crate::histogram::Histogram;
+use crate::histogram::{Histogram, Percentiles};
 use crate::load::{Load, Share};
 use crate::meter::Usage;
 
@@ -31,53 +31,126 @@ pub enum Count {
     /// Landed in a conflict, and not in the tree.
     Held,
     HotLanded,
+    /// Changes to several files that landed.
+    SeveralFiles,
+    /// Of those, how many were read again at some cut from while they were landing.
+    SeveralFilesProbed,
+    /// Seen with one file applied and another not: at the read-back, or at such a cut.
+    HalfApplied,
+    /// Read back as applied, and later out of the tree.
+    Displaced,
+    HotDisplaced,
+    /// Displaced by an edit that was signed 2 s or more after they landed.
+    DisplacedLate,
+    /// Held edits that their authors left to others.
+    Abandoned,
     Decisions,
     RivalDecisions,
-    /// Given up because they could not be applied again.
+    /// Decisions that no longer fitted, and so were not saved.
+    DecidedTooLate,
+    /// Decisions that were refused, so that the tree was kept instead.
     NotTaken,
+    /// Conflicts that were still open after the load, each time that one was tried.
+    Swept,
     SentTwice,
     SentEarly,
-    /// Distinct operations of any kind.
-    Sent,
+    /// Changes of any kind. Each is one operation or more.
     Acknowledged,
     Reads,
+    /// Reads that found no file at the path where it had last been seen.
+    FoundMoved,
+    /// Of text.
     BytesRead,
     FilesChanged,
     NewLines,
     NewBytes,
-    OperationBytes,
     CheckoutsRepeated,
     /// Not 0 while the uneven work is going on.
     BesideActive,
+    /// Large changes that were held.
+    BesideHeld,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Timing {
-    /// From due to landed, outside the hot file.
     Ordinary,
     Hot,
-    /// From due until a client began it.
     Waiting,
-    Acknowledge,
-    ReadBack,
+    Landing,
     Visible,
-    Checkout,
-    /// From an append being due until its line is in the tree.
     Appended,
+    Displaced,
+    Sides,
+    Decision,
+    FileConflicts,
+    OwnConflicts,
+    FirstConflicts,
+    AllConflicts,
+    Checkout,
+    Blame,
+    Listing,
+    FileLog,
+    LogByAuthor,
+    LogByLabel,
+    LogByPath,
+    Undo,
+    UndoByLabel,
+    Digest,
     Beside,
+}
+
+impl Timing {
+    /// What it measures.
+    pub fn words(self) -> &'static str {
+        match self {
+            Self::Ordinary => "due to landed, ordinary files",
+            Self::Hot => "due to landed, hot file",
+            Self::Waiting => "due to begun",
+            Self::Landing => "submit to landed",
+            Self::Visible => "landed to every region",
+            Self::Appended => "due to appended in the tree",
+            Self::Displaced => "landed to hearing it displaced",
+            Self::Sides => "a conflict's sides",
+            Self::Decision => "a decision",
+            Self::FileConflicts => "a file's conflicts",
+            Self::OwnConflicts => "an author's conflicts",
+            Self::FirstConflicts => "all conflicts, first page",
+            Self::AllConflicts => "all conflicts",
+            Self::Checkout => "checkout at a past cut",
+            Self::Blame => "blame",
+            Self::Listing => "listing a project",
+            Self::FileLog => "a file's log",
+            Self::LogByAuthor => "log by author",
+            Self::LogByLabel => "log by label",
+            Self::LogByPath => "log by path",
+            Self::Undo => "undo",
+            Self::UndoByLabel => "undo by label",
+            Self::Digest => "digest",
+            Self::Beside => "the work beside the load",
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RegionTimes {
-    pub from_due: Histogram,
+    /// From due to landed, for one file and for changes to several. What did not land counts as one file.
+    pub one_file: Histogram,
+    pub several_files: Histogram,
     pub from_submit: Histogram,
 }
 
 impl RegionTimes {
     pub fn merge(&mut self, other: &RegionTimes) {
-        self.from_due.merge(&other.from_due);
+        self.one_file.merge(&other.one_file);
+        self.several_files.merge(&other.several_files);
         self.from_submit.merge(&other.from_submit);
+    }
+
+    pub fn due_to_landed(&self) -> Percentiles {
+        let mut all = self.one_file.clone();
+        all.merge(&self.several_files);
+        all.percentiles()
     }
 }
 
@@ -107,6 +180,10 @@ impl Slice {
         self.times.entry(what).or_default()
     }
 
+    pub fn note_open(&mut self, conflicts: u64) {
+        self.open_conflicts = self.open_conflicts.max(conflicts);
+    }
+
     pub fn note_wrong(&mut self, message: String) {
         self.add(Count::Wrong, 1);
         keep(&mut self.wrong, message);
@@ -121,7 +198,7 @@ impl Slice {
         other.counts.iter().for_each(|(&what, &amount)| self.add(what, amount));
         other.times.iter().for_each(|(&what, times)| self.time(what).merge(times));
         other.regions.iter().for_each(|(&at, times)| self.regions.entry(at).or_default().merge(times));
-        self.open_conflicts = self.open_conflicts.max(other.open_conflicts);
+        self.note_open(other.open_conflicts);
         other.wrong.iter().for_each(|message| keep(&mut self.wrong, message.clone()));
         other.errors.iter().for_each(|message| keep(&mut self.errors, message.clone()));
     }
@@ -153,8 +230,6 @@ pub struct Ending {
     pub open_conflicts: u64,
     /// If every region answered.
     pub digests: Option<Digests>,
-    /// By keys outside the load, as far as they explain a surplus.
-    pub other_operations: u64,
     pub generator_cpu_seconds: f64,
     /// Only one of a run's processes asks the nodes.
     pub servers: Option<Usage>,

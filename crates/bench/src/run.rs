@@ -1,30 +1,34 @@
 //! What the tasks of one run share.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use ogv_client::Client;
-use ogv_core::{Error, FileId, OpId, Token};
+use ogv_core::{Error, FileView, OpId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use rustc_hash::FxHashMap;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::agent::Agent;
+use crate::arbiters::Arbiters;
 use crate::check::Verdict;
 use crate::checkout::Cuts;
-use crate::decide::Desk;
+use crate::files::Files;
+use crate::held::Desk;
 use crate::load::Load;
 use crate::probe::Probes;
 use crate::record::{Count, Header, Slice, Timing};
 use crate::schedule::Skew;
-use crate::setup::Files;
+use crate::setup::Staff;
 
 pub struct Run {
     /// For what is no part of the load.
     pub sponsor: Client,
     pub load: Load,
+    pub regions: Vec<String>,
     pub start: Instant,
     /// When the last operation is due.
     pub end: Instant,
@@ -32,13 +36,12 @@ pub struct Run {
     pub nonce: u64,
     /// This process's own, by ascending number.
     pub agents: Vec<Agent>,
-    /// For each grant whose held edits this process decides, an index into `agents`.
-    pub owners: FxHashMap<OpId, usize>,
+    pub arbiters: Arbiters,
+    pub inspector: Agent,
     pub files: Files,
+    /// The log's length, as last seen.
+    pub log_lines: AtomicU32,
     pub skew: Skew,
-    /// Files that this process created, oldest first, each with a token that has it. Its deletes take
-    /// them, so the tree keeps its size.
-    pub created: Mutex<VecDeque<(FileId, Token)>>,
     pub cuts: Cuts,
     pub desk: Desk,
     pub probes: Probes,
@@ -49,28 +52,20 @@ pub struct Run {
 }
 
 impl Run {
-    /// `grants` has every client that any load has had, so that none's held edits are left undecided.
-    pub fn new(
-        sponsor: Client,
-        header: &Header,
-        start: Instant,
-        agents: Vec<Agent>,
-        files: Files,
-        grants: &[(OpId, u32)],
-    ) -> Self {
+    pub fn new(sponsor: Client, header: &Header, start: Instant, staff: Staff, files: Files) -> Self {
         let load = header.load.clone();
-        let owner =
-            |number: u32| agents.binary_search_by_key(&(number % load.clients), |agent| agent.number).ok();
         Self {
             sponsor,
+            regions: header.regions.clone(),
             start,
             end: start + Duration::from_secs(load.seconds.into()),
             nonce: rand::random(),
-            owners: grants.iter().filter_map(|&(grant, number)| Some((grant, owner(number)?))).collect(),
-            agents,
+            agents: staff.agents,
+            arbiters: Arbiters::new(staff.arbiters),
+            inspector: staff.inspector,
             files,
+            log_lines: AtomicU32::default(),
             skew: Skew::new(load.seed, load.files),
-            created: Mutex::default(),
             cuts: Cuts::default(),
             desk: Desk::default(),
             probes: Probes::new(start),
@@ -79,6 +74,21 @@ impl Run {
             tasks: Mutex::new(Some(JoinSet::new())),
             load,
         }
+    }
+
+    /// Whether this is the process that does what a run does only once.
+    pub fn is_first(&self) -> bool {
+        self.agents[0].number == 0
+    }
+
+    /// Whether operations are still falling due.
+    pub fn is_loaded(&self) -> bool {
+        Instant::now() < self.end
+    }
+
+    /// For choices about an operation, which differ each time that it comes up.
+    pub fn dice(&self, op: OpId) -> SmallRng {
+        SmallRng::seed_from_u64(u64::from_le_bytes(op.0.as_chunks().0[0]) ^ self.sponsor.cluster().now())
     }
 
     /// The slice that the present falls in.
@@ -102,6 +112,22 @@ impl Run {
         self.slice().time(what).record(time);
     }
 
+    /// Records how long a call takes, whether or not it succeeds.
+    pub async fn timed<T>(&self, what: Timing, call: impl Future<Output = T>) -> T {
+        let began = Instant::now();
+        let outcome = call.await;
+        self.time(what, began.elapsed());
+        outcome
+    }
+
+    pub fn count_reads<'a>(&self, views: impl IntoIterator<Item = &'a FileView>) {
+        let (reads, bytes) =
+            views.into_iter().fold((0, 0), |(reads, bytes), view| (reads + 1, bytes + view.lines.text.len()));
+        let mut slice = self.slice();
+        slice.add(Count::Reads, reads);
+        slice.add(Count::BytesRead, bytes as u64);
+    }
+
     pub fn check<T>(&self, verdict: Verdict<T>) -> Option<T> {
         verdict.map_err(|wrong| self.slice().note_wrong(wrong)).ok()
     }
@@ -116,8 +142,9 @@ impl Run {
     /// Records an operation of the schedule. One that did not land counts with the time that it had taken.
     pub fn finish(&self, region: usize, hot: bool, due: Instant, outcome: Outcome) {
         let (now, mut slice) = (Instant::now(), self.slice());
+        let is_several = matches!(outcome, Outcome::Landed(Done { is_several: true, .. }));
         match outcome {
-            Outcome::Landed { submitted } => {
+            Outcome::Landed(Done { submitted, .. }) => {
                 slice.add(if now < self.end { Count::Landed } else { Count::LandedLate }, 1);
                 slice.add(Count::HotLanded, hot.into());
                 slice.regions.entry(region).or_default().from_submit.record(now - submitted);
@@ -125,7 +152,8 @@ impl Run {
             Outcome::Failed(error) => slice.note_error(Count::Failed, 1, error.message),
             Outcome::Missed => slice.add(Count::Missed, 1),
         }
-        slice.regions.entry(region).or_default().from_due.record(now - due);
+        let times = slice.regions.entry(region).or_default();
+        if is_several { &mut times.several_files } else { &mut times.one_file }.record(now - due);
         slice.time(if hot { Timing::Hot } else { Timing::Ordinary }).record(now - due);
     }
 
@@ -159,9 +187,17 @@ fn reap(tasks: &mut JoinSet<()>) {
     }
 }
 
+/// An operation of the schedule that has landed.
+#[derive(Clone, Copy)]
+pub struct Done {
+    pub submitted: Instant,
+    /// Whether it changes several files.
+    pub is_several: bool,
+}
+
 #[derive(Clone)]
 pub enum Outcome {
-    Landed { submitted: Instant },
+    Landed(Done),
     Failed(Error),
     Missed,
 }

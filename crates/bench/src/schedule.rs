@@ -90,7 +90,7 @@ impl Skew {
 
 /// The outline of one operation outside the hot file.
 #[derive(Debug, Default)]
-pub struct Wish {
+pub struct Outline {
     pub project: u32,
     /// Distinct files, each with how many new lines it gets.
     pub edits: Vec<(u32, u32)>,
@@ -99,12 +99,16 @@ pub struct Wish {
     /// Deletes a file that the load created.
     pub delete: bool,
     pub rename: Option<u32>,
+    /// Also edits the lock file.
+    pub locks: bool,
 }
 
 /// With the creates, this makes a mean of 23 new lines an operation.
 const MEAN_NEW_LINES: f64 = 14.7;
+/// The files of a wide change.
+const WIDE: std::ops::RangeInclusive<usize> = 65..=500;
 
-impl Wish {
+impl Outline {
     /// One file, drawn by popularity.
     pub fn single(skew: &Skew, rng: &mut SmallRng) -> Self {
         let project = skew.project(rng);
@@ -114,20 +118,35 @@ impl Wish {
 
     /// Counting the hot file's edits, which are 1 in 30, 92% change one file, and the rest a mean of six.
     pub fn draw(skew: &Skew, rng: &mut SmallRng) -> Self {
-        let mut wish = Self::single(skew, rng);
+        let mut outline = Self::single(skew, rng);
         if rng.gen_bool(0.08 * 30.0 / 29.0) {
             for _ in 0..at_least_one(4.4, rng) {
-                let file = skew.file(wish.project, rng);
-                if wish.edits.iter().all(|(other, _)| *other != file) {
-                    wish.edits.push((file, at_least_one(MEAN_NEW_LINES, rng)));
+                let file = skew.file(outline.project, rng);
+                if outline.edits.iter().all(|(other, _)| *other != file) {
+                    outline.edits.push((file, at_least_one(MEAN_NEW_LINES, rng)));
                 }
             }
-            wish.create = rng.gen_bool(0.25).then(|| tree::draw_lines(rng));
-            wish.delete = rng.gen_bool(0.25);
-            wish.rename = rng.gen_bool(0.25).then(|| skew.file(wish.project, rng));
-            wish.rename.take_if(|file| wish.edits.iter().any(|(other, _)| other == file));
+            outline.create = rng.gen_bool(0.25).then(|| tree::draw_lines(rng));
+            outline.delete = rng.gen_bool(0.25);
+            outline.rename = rng.gen_bool(0.25).then(|| skew.file(outline.project, rng));
+            outline.rename.take_if(|file| outline.edits.iter().any(|(other, _)| other == file));
         }
-        wish
+        outline
+    }
+
+    /// In a fleet, one change to several files in ten also edits the lock file, and one in 200 is wide.
+    pub fn roughened(mut self, skew: &Skew, rng: &mut SmallRng) -> Self {
+        if self.edits.len() > 1 || self.create.is_some() || self.delete || self.rename.is_some() {
+            self.locks = rng.gen_bool(0.1);
+            if rng.gen_bool(0.005) {
+                let (files, count) = (tree::files_of(self.project, skew.files), rng.gen_range(WIDE));
+                let chosen = rand::seq::index::sample(rng, files.len(), files.len().min(count)).into_iter();
+                self.edits =
+                    chosen.map(|at| (files.start + at as u32, at_least_one(MEAN_NEW_LINES, rng))).collect();
+                self.rename = None;
+            }
+        }
+        self
     }
 }
 
@@ -154,7 +173,7 @@ mod tests {
         let (total, hot) = (600_000, 20_000);
         let (mut single, mut files, mut lines) = (hot, hot, 2 * hot);
         for _ in hot..total {
-            let Wish { edits, create, delete, rename, .. } = Wish::draw(&skew, &mut rng);
+            let Outline { edits, create, delete, rename, .. } = Outline::draw(&skew, &mut rng);
             let named = [create.is_some(), delete, rename.is_some()].map(u32::from);
             let touched = edits.len() as u32 + named.iter().sum::<u32>();
             single += u32::from(touched == 1);
@@ -165,6 +184,17 @@ mod tests {
             let found = f64::from(sum) / f64::from(total);
             assert!((found - mean).abs() < within, "{found} for {mean}");
         }
+    }
+
+    #[test]
+    fn a_fleet_has_the_stated_lock_file_edits_and_wide_changes() {
+        let (skew, mut rng) = (Skew::new(1, 1_500_000), SmallRng::seed_from_u64(1));
+        let drawn =
+            Vec::from_iter((0..290_000).map(|_| Outline::draw(&skew, &mut rng).roughened(&skew, &mut rng)));
+        // With the hot file's 10,000 edits, 24,000 of them would change several files.
+        let locks = drawn.iter().filter(|outline| outline.locks).count();
+        let wide = drawn.iter().filter(|outline| WIDE.contains(&outline.edits.len())).count();
+        assert!(locks.abs_diff(2400) < 150 && wide.abs_diff(120) < 30, "{locks} and {wide}");
     }
 
     #[test]

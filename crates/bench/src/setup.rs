@@ -1,36 +1,84 @@
 //! Makes sure that the repository has the load's keys and files. What is there already is left alone.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::Client;
+use ogv_client::{Change, Client, Options};
 use ogv_core::api::Listed;
-use ogv_core::{Body, Entry, FileId, Grant, Kind, Mode, OpId, RepoPath, Result, SecretKey, fail};
-use ogv_edit::Draft;
+use ogv_core::{Body, Entry, FileId, Grant, Kind, Mode, RepoPath, Result, SecretKey, fail};
+use ogv_net::{Pin, Tls};
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
 
 use crate::agent::Agent;
-use crate::load::{Load, region_of};
-use crate::text::Writer;
-use crate::{Event, Watcher, tree};
+use crate::files::Files;
+use crate::load::{Load, Shape, region_of};
+use crate::tree::{self, Shared};
+use crate::{Event, Watcher};
 
-const NAME: &str = "bench-";
 const PROJECTS_AT_ONCE: usize = 8;
 const GREETINGS_AT_ONCE: usize = 256;
 /// How long to wait while the other parts add nothing.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// Each process's inspector has this number, plus that of its first client.
+const FIRST_INSPECTOR: u32 = 2_000_000_000;
 
-pub struct Files {
-    pub numbered: Vec<FileId>,
-    pub hot: FileId,
-    /// What the appenders append to.
-    pub log: FileId,
+/// The clients of one process.
+pub struct Staff {
+    pub agents: Vec<Agent>,
+    pub arbiters: Vec<Agent>,
+    pub inspector: Agent,
 }
 
-/// The number of the client with this name, if it is one of a load's.
-pub fn client_number(name: &str) -> Option<u32> {
-    name.strip_prefix(NAME)?.parse().ok()
+impl Staff {
+    /// Grants the keys that are new. All share the sponsor's connections, for now.
+    pub async fn hire(sponsor: &Client, load: &Load, clients: &[u32]) -> Result<Self> {
+        let numbers = [clients, &load.arbiters(clients), &[FIRST_INSPECTOR + clients[0]]].concat();
+        let mut agents = agents(sponsor, &numbers).await?;
+        let inspector = agents.pop().expect("the inspector is the last");
+        Ok(Self { arbiters: agents.split_off(clients.len()), agents, inspector })
+    }
+
+    /// Proves each key to the nodes that it will use, as a client that has been running has done long ago. In a
+    /// fleet, each first gets connections of its own.
+    pub async fn connect(&mut self, sponsor: &Client, load: &Load, pin: Pin) -> Result<()> {
+        let is_apart = load.shape == Shape::Fleet;
+        if is_apart {
+            let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).maximum;
+            let limits = rustix::process::Rlimit { current: limit, maximum: limit };
+            rustix::process::setrlimit(rustix::process::Resource::Nofile, limits)
+                .map_err(std::io::Error::from)?;
+        }
+        let everyone = self.agents.iter_mut().chain(&mut self.arbiters).chain([&mut self.inspector]);
+        let connect = async |agent: &mut Agent| {
+            if is_apart {
+                agent.client = apart(agent, pin).await?;
+            }
+            agent.client.observe(&sponsor.token())?;
+            for node in agent.client.usual_nodes() {
+                // A node that is down is greeted when it is next used.
+                agent.client.on_node(node).without_retries().cut().await.ok();
+            }
+            Ok(())
+        };
+        stream::iter(everyone).map(Ok).try_for_each_concurrent(GREETINGS_AT_ONCE, connect).await
+    }
+}
+
+/// A client that connects as a program of its own does, through one of its region's nodes.
+async fn apart(agent: &Agent, pin: Pin) -> Result<Client> {
+    let (signed, region) = (agent.client.cluster().layout(), agent.client.region());
+    let mut addresses =
+        Vec::from_iter(signed.layout.in_region(&region).map(|it| signed.layout.node(it).address.clone()));
+    let first = (agent.number / 10) as usize % addresses.len();
+    addresses.rotate_left(first);
+    let options = Options { timeout: crate::PATIENCE, ..Options::default() };
+    Client::connect(Arc::new(Tls::client(pin)), &addresses, agent.client.key().clone(), options).await
+}
+
+pub fn name(number: u32) -> String {
+    format!("bench-{number}")
 }
 
 /// Every machine that has the sponsor's key derives the same keys, and nobody else can.
@@ -41,7 +89,7 @@ fn key(sponsor: &Client, number: u32) -> SecretKey {
 }
 
 /// The clients with these numbers, each granted and at home in its region.
-pub async fn agents(sponsor: &Client, numbers: &[u32]) -> Result<Vec<Agent>> {
+async fn agents(sponsor: &Client, numbers: &[u32]) -> Result<Vec<Agent>> {
     sponsor.latest().await?;
     let authors = sponsor.all_authors().await?.into_iter();
     let granted: FxHashMap<_, _> = authors.map(|author| (author.grant.key, author.id)).collect();
@@ -52,7 +100,7 @@ pub async fn agents(sponsor: &Client, numbers: &[u32]) -> Result<Vec<Agent>> {
         let grant = match granted.get(&key.public()) {
             Some(&grant) => grant,
             None => {
-                let name = format!("{NAME}{number}");
+                let name = name(number);
                 let grant = Grant { key: key.public(), name, kind: Kind::Agent, admin: false, vouch: false };
                 let outgoing = sponsor.signer().sign(Body::Grant(grant), &sponsor.about(""))?;
                 grants.push(outgoing.submission());
@@ -68,39 +116,27 @@ pub async fn agents(sponsor: &Client, numbers: &[u32]) -> Result<Vec<Agent>> {
     Ok(agents)
 }
 
-/// Proves each key to the nodes that it will use, as a client that has been running has done long ago.
-pub async fn greet(agents: &[Agent]) {
-    let mut clients = Vec::new();
-    for agent in agents {
-        let nodes = agent.client.usual_nodes().into_iter();
-        clients.extend(nodes.map(|node| agent.client.on_node(node).without_retries()));
-    }
-    // A node that is down is greeted when it is next used.
-    let greet = |client: Client| async move { drop(client.call(ogv_core::api::Call::Cut).await) };
-    stream::iter(clients).for_each_concurrent(GREETINGS_AT_ONCE, greet).await;
-}
-
 /// What the repository has of the tree.
 pub struct Survey {
     numbered: Vec<Option<FileId>>,
-    /// The hot file and the log.
-    shared: [Option<FileId>; 2],
+    shared: [Option<FileId>; Shared::ALL.len()],
+    moved: FxHashMap<u32, RepoPath>,
 }
 
 impl Survey {
     pub async fn take(sponsor: &Client, files: u32) -> Result<Self> {
-        let mut survey = Survey { numbered: vec![None; files as usize], shared: [None; 2] };
+        let (shared, moved) = Default::default();
+        let mut survey = Survey { numbered: vec![None; files as usize], shared, moved };
         sponsor.latest().await?;
         let mut listing =
             sponsor.list(tree::ROOT.into(), true).chain(sponsor.list(tree::HOT_ROOT.into(), true));
         while let Some(Listed { path, file }) = listing.try_next().await? {
-            let place = match tree::SHARED.iter().position(|(shared, _)| shared.as_bytes() == path.as_bytes())
-            {
-                Some(at) => survey.shared.get_mut(at),
-                None => tree::number(&path).and_then(|number| survey.numbered.get_mut(number as usize)),
-            };
-            if let Some(place) = place {
-                *place = file.map(|(file, _)| file);
+            let file = file.map(|(file, _)| file);
+            if let Some(number) = tree::number(&path).filter(|&number| number < files) {
+                survey.numbered[number as usize] = file;
+                survey.moved.extend((path != tree::path(number)).then_some((number, path)));
+            } else if let Some(which) = Shared::ALL.into_iter().find(|which| which.path() == path) {
+                survey.shared[which as usize] = file;
             }
         }
         Ok(survey)
@@ -129,60 +165,51 @@ impl Survey {
             done += imported.expect("an import does not panic")?;
             watcher(Event::Importing { done, total });
         }
-        let missing =
-            tree::SHARED.iter().zip(self.shared).filter(|(_, file)| file.is_none() && agents[0].number == 0);
-        let texts = missing.map(|(&(path, lines), _)| (path.into(), Writer::new(u64::MAX).lines(lines)));
-        create(&agents[0].client, texts.collect()).await
+        if agents[0].number == 0 {
+            let missing = Shared::ALL.into_iter().filter(|&which| self.shared[which as usize].is_none());
+            let mut texts = Vec::from_iter(missing.map(|which| (which.path(), which.content())));
+            if load.shape == Shape::Append && !agents[0].client.has(&".ogvrules".into()).await? {
+                texts.push((".ogvrules".into(), format!("{}=all\n", Shared::Log.path()).into()));
+            }
+            create(&agents[0].client, texts).await?;
+        }
+        Ok(())
     }
 
     fn files(&self) -> Option<Files> {
         let numbered = self.numbered.iter().copied().collect::<Option<_>>()?;
-        Some(Files { numbered, hot: self.shared[0]?, log: self.shared[1]? })
+        Some(Files::new(numbered, self.shared.into_iter().collect::<Option<_>>()?, self.moved.clone()))
+    }
+
+    /// Waits until every part's files are there.
+    pub async fn complete(mut self, sponsor: &Client, load: &Load, watcher: &Watcher) -> Result<Files> {
+        let (mut most, mut since) = (0, Instant::now());
+        loop {
+            if self.files().is_none() {
+                self = Survey::take(sponsor, load.files).await?;
+            }
+            if let Some(files) = self.files() {
+                return Ok(files);
+            }
+            let files = self.numbered.iter().flatten().count();
+            if files > most {
+                (most, since) = (files, Instant::now());
+            } else if since.elapsed() > PATIENCE {
+                fail!(Invalid, "only {files} files are there"; "start every part, with the same options");
+            }
+            watcher(Event::Stage("waiting for the other parts"));
+            sleep(Duration::from_millis(200 + u64::from(load.files) / 500)).await;
+        }
     }
 }
 
 async fn create(client: &Client, files: Vec<(RepoPath, Vec<u8>)>) -> Result<()> {
-    let mut draft = Draft::new();
-    for (path, text) in files {
-        draft.create(Entry { path, mode: Mode::File }, text)?;
-    }
-    if !draft.is_empty() {
-        client
-            .send(&draft.seal_unstaged(client.signer(), &client.about("Import the benchmark's tree"))?)
-            .await?;
+    if !files.is_empty() {
+        let create =
+            |(path, text): (_, Vec<u8>)| Change::Create(Entry { path, mode: Mode::File }, text.into());
+        let mut plan = client.plan(files.into_iter().map(create).collect()).await?;
+        plan.each_file = true;
+        client.land(plan, "Import the benchmark's tree").await?;
     }
     Ok(())
-}
-
-/// Waits until every part's files and keys are there. Gives the files, and each grant with its client's number.
-pub async fn complete(
-    sponsor: &Client,
-    load: &Load,
-    mut survey: Survey,
-    watcher: &Watcher,
-) -> Result<(Files, Vec<(OpId, u32)>)> {
-    let (mut most, mut since) = (0, Instant::now());
-    loop {
-        sponsor.latest().await?;
-        let authors = sponsor.all_authors().await?.into_iter();
-        let grants = Vec::from_iter(authors.filter_map(|it| Some((it.id, client_number(&it.grant.name)?))));
-        let keys = grants.iter().filter(|(_, number)| *number < load.clients).count();
-        if survey.files().is_none() {
-            survey = Survey::take(sponsor, load.files).await?;
-        }
-        if let Some(files) = survey.files().filter(|_| keys >= load.clients as usize) {
-            return Ok((files, grants));
-        }
-        let files = survey.numbered.iter().flatten().count();
-        if files + keys > most {
-            (most, since) = (files + keys, Instant::now());
-        } else if since.elapsed() > PATIENCE {
-            fail!(
-                Invalid,
-                "only {files} files and {keys} keys are there; start every part, with the same options"
-            );
-        }
-        watcher(Event::Stage("waiting for the other parts"));
-        sleep(Duration::from_millis(200 + u64::from(load.files) / 500)).await;
-    }
 }

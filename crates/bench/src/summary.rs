@@ -68,6 +68,8 @@ pub struct Summary {
     pub complete: bool,
     /// The same in every region, unless `wrong` says otherwise.
     pub digests: Option<Digests>,
+    /// The operations that the repository gained, for each that landed: decisions and the steps of claims too.
+    pub saved_per_op: Option<f64>,
     pub last_5_minutes: Option<Figures>,
     /// The small writers, while the uneven work went on.
     pub meanwhile: Option<Figures>,
@@ -89,8 +91,12 @@ pub struct Figures {
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub p999_ms: f64,
-    /// Less the round trip from each operation's region to the nearest other, if those are known.
+    pub one_file_p99_ms: f64,
+    pub several_files_p99_ms: f64,
+    /// For one file, less the round trip from its client's region to the nearest other, if those are known.
     pub beyond_round_trip: Option<Percentiles>,
+    /// For changes to several files, in those round trips.
+    pub several_files_p99_round_trips: Option<f64>,
     pub submit_p99_ms: f64,
     pub hot_p99_ms: f64,
     pub ordinary_p99_ms: f64,
@@ -98,6 +104,8 @@ pub struct Figures {
     /// How much longer than its region's median the slowest operation took.
     pub longest_stall_ms: f64,
     pub most_open_conflicts: u64,
+    pub half_applied: u64,
+    pub displaced_late: u64,
     pub wrong: u64,
     pub failed: u64,
     pub missed: u64,
@@ -119,8 +127,12 @@ pub struct Servers {
     pub cores: f64,
     /// For each landed operation, on all nodes together.
     pub cpu_us_per_op: f64,
-    /// How much one region's disks grew for each acknowledged operation.
+    /// How much one region's disks grew for each acknowledged change.
     pub disk_bytes_per_op: f64,
+    /// Between clients and nodes, for each landed operation.
+    pub calls_per_op: f64,
+    pub received_bytes_per_op: f64,
+    pub sent_bytes_per_op: f64,
     #[serde(flatten)]
     pub usage: Usage,
 }
@@ -191,26 +203,25 @@ impl Summary {
             endings.iter().filter_map(|ending| ending.digests).max_by_key(|digests| digests.operations);
         let before = records.iter().map(|record| record.header.operations).min().flatten();
         let acknowledged = whole.count(Count::Acknowledged);
-        let unconfirmed = whole.count(Count::Sent).saturating_sub(acknowledged);
-        let others: u64 = endings.iter().map(|ending| ending.other_operations).sum();
-        if complete
-            && endings.iter().all(|ending| ending.digests.is_some())
-            && let Some((before, Digests { operations: after, .. })) = before.zip(digests)
-            && !(before + acknowledged..=before + acknowledged + unconfirmed + others).contains(&after)
-        {
+        let saved = before.zip(digests).map(|(before, after)| after.operations.saturating_sub(before));
+        let saved = saved.filter(|_| complete && endings.iter().all(|ending| ending.digests.is_some()));
+        if let Some(saved) = saved.filter(|&saved| saved < acknowledged) {
             whole.note_wrong(format!(
-                "the repository went from {before} to {after} operations, with {acknowledged} acknowledged \
-                 and {unconfirmed} not confirmed; did another load write to it?"
+                "{acknowledged} changes were acknowledged, and only {saved} operations saved"
             ));
         }
         let landed = (whole.count(Count::Landed) + whole.count(Count::LandedLate)).max(1) as f64;
         let servers = endings.iter().find_map(|ending| ending.servers.clone()).map(|usage| {
-            let cpu = usage.counters.get(meter::CPU).copied().unwrap_or(0.0);
+            let rise = |counter| usage.counters.get(counter).copied().unwrap_or(0.0);
+            let cpu = rise(meter::CPU);
             let grown = (usage.disk_bytes - usage.disk_bytes_before) / header.regions.len() as f64;
             Servers {
                 cores: cpu / f64::from(load.seconds),
                 cpu_us_per_op: cpu * 1e6 / landed,
                 disk_bytes_per_op: grown / acknowledged.max(1) as f64,
+                calls_per_op: rise(meter::CALLS) / landed,
+                received_bytes_per_op: rise(meter::RECEIVED) / landed,
+                sent_bytes_per_op: rise(meter::SENT) / landed,
                 usage,
             }
         });
@@ -226,6 +237,7 @@ impl Summary {
             drain_ms: drains.and_then(|drains| drains.into_iter().reduce(f64::max)),
             complete,
             digests,
+            saved_per_op: saved.map(|saved| saved as f64 / landed),
             last_5_minutes: (reached > LAST_SECONDS).then(|| figures(over(&last))),
             meanwhile: load.beside.map(|_| figures(over(&|_, slice| slice.count(Count::BesideActive) > 0))),
             windows: questions.windows.iter().map(window).collect(),
@@ -258,10 +270,21 @@ fn landed_per_s(slice: &Slice, seconds: u32) -> f64 {
     slice.count(Count::Landed) as f64 / f64::from(seconds.max(1))
 }
 
+/// The p99 of changes to several files, each in its own region's round trips.
+fn in_round_trips(slice: &Slice, nearest: &[Duration]) -> Option<f64> {
+    // A second stands for a round trip.
+    let mut scaled = Histogram::default();
+    for (&at, times) in &slice.regions {
+        let round_trip = nearest.get(at).filter(|time| !time.is_zero())?.as_secs_f64();
+        scaled.merge_as(&times.several_files, |time| time.div_f64(round_trip));
+    }
+    Some(scaled.percentiles().p99_ms / 1000.0)
+}
+
 impl Figures {
     fn of(sum: &Slice, seconds: u32, names: &[String], nearest: &[Duration]) -> Self {
         let all = all_regions(sum);
-        let Percentiles { p50_ms, p99_ms, p999_ms, .. } = all.from_due.percentiles();
+        let Percentiles { p50_ms, p99_ms, p999_ms, .. } = all.due_to_landed();
         let times: BTreeMap<_, _> =
             sum.times.iter().map(|(&what, times)| (what, times.percentiles())).collect();
         let p99 = |what| times.get(&what).map_or(0.0, |times| times.p99_ms);
@@ -269,13 +292,13 @@ impl Figures {
             let mut beyond = Histogram::default();
             for (&at, times) in sum.regions.iter().filter(|(at, _)| wanted(**at)) {
                 let round_trip = *nearest.get(at)?;
-                beyond.merge_as(&times.from_due, |time| time.saturating_sub(round_trip));
+                beyond.merge_as(&times.one_file, |time| time.saturating_sub(round_trip));
             }
             Some(beyond.percentiles()).filter(|times| times.count > 0)
         };
         let regions = sum.regions.iter().map(|(&at, times)| Region {
             name: names.get(at).cloned().unwrap_or_default(),
-            from_due: times.from_due.percentiles(),
+            from_due: times.due_to_landed(),
             from_submit: times.from_submit.percentiles(),
             beyond_round_trip: beyond(&|region| region == at),
         });
@@ -286,13 +309,18 @@ impl Figures {
             p50_ms,
             p99_ms,
             p999_ms,
+            one_file_p99_ms: all.one_file.percentiles().p99_ms,
+            several_files_p99_ms: all.several_files.percentiles().p99_ms,
             beyond_round_trip: beyond(&|_| true),
+            several_files_p99_round_trips: in_round_trips(sum, nearest),
             submit_p99_ms: all.from_submit.percentiles().p99_ms,
             hot_p99_ms: p99(Timing::Hot),
             ordinary_p99_ms: p99(Timing::Ordinary),
             visible_p99_ms: p99(Timing::Visible),
             longest_stall_ms: stalls.fold(0.0, f64::max).round(),
             most_open_conflicts: sum.open_conflicts,
+            half_applied: sum.count(Count::HalfApplied),
+            displaced_late: sum.count(Count::DisplacedLate),
             wrong: sum.count(Count::Wrong),
             failed: sum.count(Count::Failed),
             missed: sum.count(Count::Missed),
@@ -305,7 +333,7 @@ impl Figures {
 
 impl Moment {
     pub(crate) fn of(slice: &Slice, second: u32, seconds: u32) -> Self {
-        let Percentiles { p50_ms, p99_ms, p999_ms, max_ms, .. } = all_regions(slice).from_due.percentiles();
+        let Percentiles { p50_ms, p99_ms, p999_ms, max_ms, .. } = all_regions(slice).due_to_landed();
         Moment {
             second,
             landed_per_s: landed_per_s(slice, seconds),
@@ -333,7 +361,7 @@ mod tests {
             slice.add(Count::Landed, second);
             for region in 0..3 {
                 let time = Duration::from_micros(if second == 7 { 524_287 } else { 131_071 });
-                slice.regions.entry(region).or_default().from_due.record(time);
+                slice.regions.entry(region).or_default().one_file.record(time);
             }
             slice
         };

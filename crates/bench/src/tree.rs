@@ -11,13 +11,32 @@ use rand_distr::StandardNormal;
 use crate::text::Writer;
 
 pub const ROOT: &str = "bench";
-/// Apart from the rest, so that listing the tree's conflicts leaves the hot files out.
+/// For the files that all share.
 pub const HOT_ROOT: &str = "bench-hot";
 /// A checkout takes one project.
 pub const PROJECT_FILES: u32 = 500;
 pub const HOT_LINES: u32 = 3000;
-/// The hot file and the log, each with its first size.
-pub const SHARED: [(&str, u32); 2] = [("bench-hot/registry.rs", HOT_LINES), ("bench-hot/log.txt", 1)];
+
+/// The files that many clients change.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Shared {
+    Hot,
+    /// What the appenders append to.
+    Log,
+    Lock,
+}
+
+impl Shared {
+    pub const ALL: [Self; 3] = [Self::Hot, Self::Log, Self::Lock];
+
+    pub fn path(self) -> RepoPath {
+        ["bench-hot/registry.rs", "bench-hot/log.txt", "bench-hot/packages.lock"][self as usize].into()
+    }
+
+    pub fn content(self) -> Vec<u8> {
+        Writer::new(u64::MAX).lines([HOT_LINES, 1, 30_000][self as usize])
+    }
+}
 
 pub fn projects(files: u32) -> u32 {
     files.div_ceil(PROJECT_FILES)
@@ -87,6 +106,6 @@ mod tests {
     fn a_file_is_known_wherever_it_moves() {
         assert_eq!(number(&path(1234)), Some(1234));
         assert_eq!(number(&path_in("elsewhere", 7)), Some(7));
-        assert_eq!(number(&SHARED[0].0.into()), None);
+        assert_eq!(number(&Shared::Hot.path()), None);
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context as _, Result, bail};
-use ogv_bench::{Backlog, Questions, Summary, Timing, Watcher};
+use ogv_bench::{Backlog, Questions, Summary, Watcher};
 use ogv_bench::{Bench, Beside, Count, Event, Figures, Options, Percentiles, Record, Shape, Share};
 use ogv_bundle::Part;
 use serde_json::json;
@@ -25,6 +25,7 @@ use crate::output::{self, Out, Safe, style};
 Examples:
   ogv bench                                      Find the highest rate that holds
   ogv bench --rate 5000 --seconds 30 --json
+  ogv bench --shape fleet --rate 5000 --seconds 60
   ogv bench --rate 3000 --hot-agents 300 --hot-rate 1000
   ogv bench --rate 30000 --region east --part 1/5 --start-at 1800000000 --report east-1.jsonl
   ogv bench --merge *.jsonl --round-trips 60,100,150 --window 600..660")]
@@ -136,7 +137,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let load = options.load(args.rate.unwrap_or(hot_rate.unwrap_or(0.0).max(1000.0)), 10)?;
     let sponsor = cx.connect().await?;
     questions.check(load.seconds, sponsor.cluster().layout().layout.regions().len())?;
-    let bench = Bench { sponsor, share, digests: !args.no_digests, watcher: watcher() };
+    let url = cx.repository_url()?.into();
+    let bench = Bench { sponsor, url, share, digests: !args.no_digests, watcher: watcher() };
     if args.setup_only {
         bench.set_up(&load).await?;
         drop(bench);
@@ -225,18 +227,7 @@ fn show(summary: &Summary, out: &mut Out) -> Result<()> {
         row(out, &format!("{}: submit to landed", region.name), &region.from_submit)?;
     }
     for (timing, times) in &whole.times {
-        let name = match timing {
-            Timing::Ordinary => "due to landed, ordinary files",
-            Timing::Hot => "due to landed, hot file",
-            Timing::Waiting => "due to begun",
-            Timing::Acknowledge => "submit to acknowledged",
-            Timing::ReadBack => "read-back",
-            Timing::Visible => "acknowledged to every region",
-            Timing::Checkout => "checkout at a past cut",
-            Timing::Appended => "due to appended in the tree",
-            Timing::Beside => "the work beside the load",
-        };
-        row(out, name, times)?;
+        row(out, timing.words(), times)?;
     }
     let count = |what| whole.counts.get(&what).copied().unwrap_or(0);
     let (held, decisions) = (count(Count::Held), count(Count::Decisions) + count(Count::RivalDecisions));
@@ -249,11 +240,17 @@ fn show(summary: &Summary, out: &mut Out) -> Result<()> {
         Some(drain) => writeln!(out, "none {drain} ms after the load")?,
         None => writeln!(out, "{} still are", summary.open_conflicts)?,
     }
+    let (half, several) = (whole.half_applied, count(Count::SeveralFiles));
+    write!(out, "{half} of {several} changes to several files were seen half applied; ")?;
+    writeln!(out, "{} edits were displaced, {} of them late", count(Count::Displaced), whole.displaced_late)?;
     if let Some(servers) = &summary.servers {
         let (cpu, disk, memory) =
             (servers.cpu_us_per_op, servers.disk_bytes_per_op, servers.usage.peak_memory_bytes);
         write!(out, "Servers: {:.1} cores and {:.0} MiB; ", servers.cores, memory / f64::from(1 << 20))?;
         writeln!(out, "each operation took {cpu:.0} µs, and {disk:.0} bytes of a region's disks")?;
+        let (calls, received, sent) =
+            (servers.calls_per_op, servers.received_bytes_per_op, servers.sent_bytes_per_op);
+        writeln!(out, "  and {calls:.1} calls from clients, with {received:.0} bytes in and {sent:.0} out")?;
     }
     writeln!(out, "Generator: {:.2} cores", summary.generator_cores)?;
     let (wrong, failed, missed, other) = (whole.wrong, whole.failed, whole.missed, count(Count::OtherFailed));
@@ -273,13 +270,16 @@ fn headline(out: &mut Out, title: &str, figures: &Figures) -> Result<()> {
     write!(out, "{title}: {rate}; p99 {p99_ms:.1} ms from due, {submit_p99_ms:.1} ms from submit; ")?;
     writeln!(out, "p99.9 {:.1} ms; longest stall {longest_stall_ms} ms", figures.p999_ms)?;
     if let Some(all) = figures.beyond_round_trip {
-        write!(out, "  p99 beyond the nearest round trip: {:.1} ms", all.p99_ms)?;
+        write!(out, "  p99 for one file, beyond the nearest round trip: {:.1} ms", all.p99_ms)?;
         for region in &figures.regions {
             let p99 = region.beyond_round_trip.unwrap_or_default().p99_ms;
             write!(out, "; {} {p99:.1}", Safe::new(&region.name))?;
         }
         writeln!(out)?;
     }
+    write!(out, "  p99 for several files: {:.1} ms", figures.several_files_p99_ms)?;
+    let round_trips = figures.several_files_p99_round_trips;
+    writeln!(out, "{}", round_trips.map(|count| format!(", or {count:.1} round trips")).unwrap_or_default())?;
     Ok(())
 }
 

@@ -19,6 +19,9 @@ fn contended_loads_drain_and_equal_a_full_replay() {
     let cluster = Cluster::up(&[]);
     let hot = [&SMALL[..], &["--hot-agents=20", "--hot-rate=100"]].concat();
     assert_sound(&cluster.ogv.json(&[&hot[..], &["--beside=move"]].concat()));
+    let fleet = cluster.ogv.json(&[&hot[..], &["--shape=fleet"]].concat());
+    assert_sound(&fleet);
+    assert!(["digest", "all_conflicts", "undo_by_label"].iter().all(|it| fleet["times"][it]["count"] == 1));
     let summary = cluster.ogv.json(&[&hot[..], &["--shape=append"]].concat());
     assert_sound(&summary);
     let verified = cluster.ogv.json(&["verify"]);
@@ -42,8 +45,8 @@ fn parts_that_share_only_the_repository_add_up() {
     assert!((250..350).contains(&(due[0] + due[1])), "{due:?}");
     assert_eq!(ogv.error(&["bench", "--merge", "a", "a"])["code"], "invalid");
 
-    // An acknowledged operation that the repository lacks is a wrong answer.
-    ogv.write("a", ogv.read("a").replacen(r#""acknowledged":"#, r#""acknowledged":1"#, 1));
+    // Acknowledged changes that the repository lacks are a wrong answer.
+    ogv.write("a", ogv.read("a").replacen(r#""acknowledged":"#, r#""acknowledged":100"#, 1));
     let ran = ogv.run(&["bench", "--json", "--merge", "a", "b"]);
     assert_eq!(ran.code, Some(1));
     assert_eq!(serde_json::from_str::<Value>(&ran.stdout).unwrap()["wrong"], 1);

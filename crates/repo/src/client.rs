@@ -30,7 +30,7 @@ pub struct Client {
 pub(crate) struct Session {
     cluster: Cluster,
     signer: Signer,
-    pub(crate) previous: Mutex<Previous>,
+    pub(crate) previous: Arc<Mutex<Previous>>,
     pub(crate) outbox: Outbox,
 }
 
@@ -56,6 +56,15 @@ impl Client {
         let (previous, outbox) = Default::default();
         let session = Arc::new(Session { cluster, signer, previous, outbox });
         Self { calls, session, labels: Arc::default(), outbox: None }
+    }
+
+    /// The same client with an empty outbox of its own, for one of many callers that share a key. It neither
+    /// sends their unconfirmed changes nor waits for them.
+    pub fn apart(&self) -> Client {
+        let Session { cluster, signer, previous, .. } = &*self.session;
+        let (cluster, signer, previous) = (cluster.clone(), signer.clone(), previous.clone());
+        let session = Arc::new(Session { cluster, signer, previous, outbox: Outbox::default() });
+        Client { session, outbox: None, ..self.clone() }
     }
 
     /// A client whose [`Client::sign`] makes the operations of another grant, for its holder to sign again and

@@ -5,40 +5,28 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, future};
-use ogv_client::{Home, Options, Undone, read_key};
-use ogv_core::api::{Filter, OpKind};
-use ogv_core::{Code, Error, Result, Wanted, fail};
-use ogv_edit::{Decision, Draft, Grain, Sealed};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use ogv_client::{Choice, Difference, Grain, Home, Listing, Options, Plan, Search, Undo, Watching, read_key};
+use ogv_core::api::Content;
+use ogv_core::{Code, Entry, Result, Wanted, fail};
 use pyo3::exceptions::{PyTimeoutError, PyValueError};
 use pyo3::prelude::*;
 
+use crate::conflicts::{self, parse_seen};
 use crate::file::{Edit, File};
 use crate::job::{Job, Runtime, plain};
-use crate::records::{self, each};
-use crate::seen::Seen;
+use crate::records::{self, each, record};
 use crate::text::{Place, Text};
-
-/// Files whose conflicts are fetched at once.
-const PARALLEL: usize = 16;
+use crate::writes::{self, Change};
 
 type Labels = BTreeMap<String, String>;
 
-/// A signed change. However often it is sent, it applies once.
-#[pyclass(frozen, module = "ogv")]
-#[derive(Clone)]
-pub struct Change(Arc<Sealed>);
-
-#[pymethods]
-impl Change {
-    #[getter]
-    fn op(&self) -> String {
-        self.0.op.to_string()
-    }
-
-    fn __repr__(&self) -> String {
-        format!("<ogv.Change {}>", self.0.op.short())
-    }
+/// A merged file, or one for each contested path.
+#[derive(FromPyObject)]
+enum Merged {
+    One(Text),
+    Several(BTreeMap<Place, Text>),
 }
 
 #[pyclass(frozen, module = "ogv._native")]
@@ -60,9 +48,11 @@ fn lines(start: u32, end: Option<u32>) -> Option<std::ops::Range<u32>> {
 }
 
 #[pyfunction]
-pub fn connect(url: String, key: Option<PathBuf>, labels: Labels, timeout: f64) -> PyResult<Job> {
-    let (runtime, options) =
-        (Runtime::current()?, Options { timeout: seconds(timeout)?, ..Options::default() });
+pub fn connect(url: String, key: Option<PathBuf>, labels: Labels, timeout: Option<f64>) -> PyResult<Job> {
+    let (runtime, mut options) = (Runtime::current()?, Options::default());
+    if let Some(timeout) = timeout {
+        (options.timeout, options.wait_for_node) = (seconds(timeout)?, true);
+    }
     let own = runtime.clone();
     let work = async move {
         let home = Home::locate()?;
@@ -91,28 +81,32 @@ impl Client {
         self.runtime.job(work(self.client.clone()), finish)
     }
 
-    fn signing(&self, edits: &[Py<Edit>], message: String) -> impl Future<Output = Result<Change>> + use<> {
-        let (client, changes) =
-            (self.client.clone(), edits.iter().map(|edit| edit.get().0.clone()).collect());
-        async move { seal(&client, client.draft(changes).await?, &message) }
+    /// For records that fetch more later.
+    fn held(&self, py: Python<'_>) -> PyResult<Py<Self>> {
+        Py::new(py, Self { runtime: self.runtime.clone(), client: self.client.clone() })
     }
 
-    /// Every write ends here, so that each unconfirmed one comes back with its signed bytes.
-    fn landing(&self, signed: impl Future<Output = Result<Change>> + Send + 'static) -> Job {
-        self.job(
-            |client| {
-                signed.and_then(async move |change| Ok((client.live().land_sealed(&change.0).await, change)))
-            },
-            |py, (landed, change)| match landed {
-                Ok(landed) => records::landed(py, landed, change),
-                Err(error) => Err(records::error(py, error, Some(change))),
-            },
-        )
+    fn planning(
+        &self,
+        edits: &[Py<Edit>],
+        each_file: bool,
+        blame: bool,
+    ) -> impl Future<Output = Result<Plan>> + use<> {
+        let (client, changes) =
+            (self.client.clone(), edits.iter().map(|edit| edit.get().0.clone()).collect());
+        async move {
+            let mut plan = client.plan(changes).await?;
+            (plan.each_file, plan.reads_lines) = (each_file, blame);
+            Ok(plan)
+        }
     }
 }
 
-fn seal(client: &ogv_client::Client, draft: Draft, message: &str) -> Result<Change> {
-    Ok(Change(Arc::new(client.seal(draft, message)?)))
+async fn filled(client: &ogv_client::Client, (entry, content): (Entry, Content)) -> Result<(Entry, Bytes)> {
+    Ok(match content {
+        Content::Text(text) => (entry, text),
+        Content::Blob(blob) => (entry, client.blob(&blob).try_collect::<Vec<_>>().await?.concat().into()),
+    })
 }
 
 #[pymethods]
@@ -142,6 +136,16 @@ impl Client {
         )
     }
 
+    fn with_key(&self, key: PathBuf, labels: Labels) -> Job {
+        let runtime = self.runtime.clone();
+        let work = async move |own: ogv_client::Client| {
+            let client = own.cluster().client(read_key(&key)?).await?.with_labels(labels);
+            client.observe(&own.live().token())?;
+            Ok(Client { runtime, client })
+        };
+        self.job(work, plain)
+    }
+
     /// Makes later reads see all that anyone has landed so far, and gives that token. If a replica group is
     /// out of reach, it warns with `IncompleteWarning`, and `complete` is false.
     fn latest(&self) -> Job {
@@ -157,9 +161,82 @@ impl Client {
         let wanted = Wanted { lines: lines(start, end), ..Wanted::default() };
         let work = async move |client: ogv_client::Client| {
             let (view, token) = client.read_with_token(path.target(), wanted).await?;
-            Ok(File { bytes: client.bytes(&view.lines).await?, view: Arc::new(view), token })
+            File::of(&client, Arc::new(view), token).await
         };
         self.job(work, plain)
+    }
+
+    /// Reads several whole files, with one call to each node. With `missing_ok`, those that are not there are left out.
+    #[pyo3(signature = (paths, *, missing_ok = false))]
+    fn read_many(&self, paths: Vec<Place>, missing_ok: bool) -> Job {
+        let reads = paths.into_iter().map(|path| (path.target(), Wanted::default())).collect();
+        let work = async move |client: ogv_client::Client| {
+            let mut files = Vec::new();
+            for view in client.read_each(reads).await? {
+                if !(missing_ok && view.as_ref().is_err_and(|error| error.code == Code::NotFound)) {
+                    files.push(File::of(&client, Arc::new(view?), client.token()).await?);
+                }
+            }
+            Ok(files)
+        };
+        self.job(work, plain)
+    }
+
+    /// The bytes of every file within `path`, all at one cut, in byte order of path.
+    #[pyo3(signature = (path = None))]
+    fn checkout(&self, path: Option<Place>) -> Job {
+        let work = async move |client: ogv_client::Client| {
+            let (mut batches, mut files) = (client.checkout(Place::scope(path)), Vec::new());
+            while let Some(batch) = batches.try_next().await? {
+                for file in batch {
+                    files.push(filled(&client, (file.entry, file.content)).await?);
+                }
+            }
+            files.sort_unstable_by(|a, b| a.0.path.cmp(&b.0.path));
+            Ok(files)
+        };
+        self.job(work, |py, files| each(py, files, |file| records::content(py, file)))
+    }
+
+    /// The files within `path` that differ between two tokens or tags. The second is the present unless given.
+    #[pyo3(signature = (since, until = None, *, path = None))]
+    fn diff(&self, since: String, until: Option<String>, path: Option<Place>) -> Job {
+        let work = async move |mut client: ogv_client::Client| {
+            let since = client.at_named(&since).await?.token();
+            if let Some(until) = until {
+                client = client.at_named(&until).await?;
+            }
+            let mut sides = Vec::new();
+            for Difference { before, after } in client.differences(since, Place::scope(path)).await? {
+                for side in [before, after] {
+                    sides.push(if let Some(side) = side { Some(filled(&client, side).await?) } else { None });
+                }
+            }
+            Ok(sides)
+        };
+        self.job(work, |py, sides| {
+            let side = |side: &Option<_>| side.clone().map(|it| records::content(py, it)).transpose();
+            each(py, sides.chunks(2), |pair| record!(py, Difference, side(&pair[0])?, side(&pair[1])?))
+        })
+    }
+
+    /// Names all that has been acknowledged, or the cut that this client reads exactly at. Gives its token.
+    fn tag(&self, name: String) -> Job {
+        let work = async move |client: ogv_client::Client| {
+            if !client.is_exact() {
+                client.everything().await?;
+            }
+            Ok(client.tag(&name).await?.1.to_string())
+        };
+        self.job(work, plain)
+    }
+
+    /// The names of all tags, oldest first.
+    fn tags(&self) -> Job {
+        self.job(
+            async |client| Ok(Vec::from_iter(client.tags().await?.into_iter().map(|it| it.tag.name))),
+            plain,
+        )
     }
 
     /// The files within `path`, in byte order. Unless `recursive`, a subdirectory is one entry.
@@ -186,127 +263,176 @@ impl Client {
         labels: Option<Labels>,
         limit: Option<usize>,
     ) -> Job {
-        let scope = Some(Place::scope(path)).filter(|scope| !scope.0.is_empty());
-        let whole = scope.is_none();
-        let filter = Filter { author, labels: labels.unwrap_or_default(), stamps: None, scope };
-        let work = async move |client: ogv_client::Client| {
-            let log =
-                client.log(filter).try_filter(move |op| future::ready(!whole || op.kind != OpKind::Staged));
-            let found: Vec<_> = log.take(limit.unwrap_or(usize::MAX)).boxed().try_collect().await?;
-            let grants = Vec::from_iter(found.iter().map(|op| op.author));
-            Ok((found, client.authors(grants).await?))
+        let search = Search {
+            scope: Place::scope(path),
+            author,
+            labels: labels.unwrap_or_default(),
+            ..Search::default()
         };
-        self.job(work, records::log)
+        self.job(
+            |client| client.search_log(search).take(limit.unwrap_or(usize::MAX)).try_collect::<Vec<_>>(),
+            |py, found| each(py, found, |op| records::operation(py, op)),
+        )
     }
 
-    /// The open conflicts within `path`, with their sides. With `mine`, those that name this key's edits.
+    /// The open conflicts within `path`. With `mine`, those that name this key's edits. Each fetches its sides,
+    /// as they were when it was listed, when they are first used.
     #[pyo3(signature = (path = None, *, mine = false))]
-    fn conflicts(&self, path: Option<Place>, mine: bool) -> Job {
-        let author = mine.then_some(self.client.signer().author);
-        let work = |client: ogv_client::Client| {
-            let files = client.conflicted(Place::scope(path), author);
-            let files = files.map_ok(move |file| Seen::in_file(client.clone(), file.view.file, author));
-            files.try_buffered(PARALLEL).boxed().try_concat()
-        };
-        self.job(work, |py, mut all| {
-            all.sort_by(|a, b| a.found.view.last_entry.path.cmp(&b.found.view.last_entry.path));
-            each(py, all, |seen| records::conflict(py, seen))
-        })
+    fn conflicts(&self, py: Python<'_>, path: Option<Place>, mine: bool) -> PyResult<Job> {
+        let listing =
+            Listing { scope: Place::scope(path), author: mine.then_some(self.client.signer().author) };
+        let held = self.held(py)?;
+        Ok(self.job(
+            |client| client.list_conflicts(listing).try_collect::<Vec<_>>(),
+            move |py, mut all| {
+                all.sort_by(|a, b| a.path.cmp(&b.path));
+                each(py, &all, |outline| conflicts::lazy(py, &held, outline))
+            },
+        ))
     }
 
-    /// Signs edits to any number of files as one change, saves it, and reads back its outcome.
-    #[pyo3(signature = (*edits, message))]
-    fn land(&self, edits: Vec<Py<Edit>>, message: String) -> Job {
-        self.landing(self.signing(&edits, message))
+    /// The open conflict with this id, or this start of one, with its sides.
+    fn conflict(&self, id: String) -> Job {
+        self.job(async move |client| client.conflict(&id).await, conflicts::whole)
+    }
+
+    fn sides(&self, seen: String) -> Job {
+        self.job(async move |client| client.sides(&parse_seen(&seen)?).await, conflicts::whole)
+    }
+
+    /// Lands edits to any number of files as one change, whole or not at all, and reads back its outcome.
+    ///
+    /// With `each_file`, each file applies or is held alone. `remake` is given each file that has changed under
+    /// its edit, and returns a new edit of it, a list of them, or `None`. With `blame`, each outcome has the
+    /// file's lines. With `dry_run`, nothing is saved.
+    #[pyo3(signature = (*edits, message, each_file = false, remake = None, blame = false, dry_run = false))]
+    fn land(
+        &self,
+        edits: Vec<Py<Edit>>,
+        message: String,
+        each_file: bool,
+        remake: Option<Py<PyAny>>,
+        blame: bool,
+        dry_run: bool,
+    ) -> Job {
+        let options = writes::Options { message, dry_run, remake };
+        writes::land(&self.runtime, &self.client, self.planning(&edits, each_file, blame), options)
     }
 
     /// The first half of `land`. It saves nothing.
-    #[pyo3(signature = (*edits, message))]
-    fn sign(&self, edits: Vec<Py<Edit>>, message: String) -> Job {
-        self.runtime.job(self.signing(&edits, message), plain)
+    #[pyo3(signature = (*edits, message, each_file = false))]
+    fn sign(&self, edits: Vec<Py<Edit>>, message: String, each_file: bool) -> Job {
+        let plan = self.planning(&edits, each_file, false);
+        self.job(async move |client| Ok(Change(Arc::new(client.sign(plan.await?, &message)?))), plain)
     }
 
     /// The second half of `land`. Repeat it after `NotConfirmed` or a cancellation.
     fn send(&self, change: &Change) -> Job {
-        self.landing(future::ok(change.clone()))
+        let change = change.clone();
+        let work = async move |client: ogv_client::Client| {
+            let landed = client.live().deliver(&change.0).await;
+            Ok(landed.map(|landed| (landed, Vec::new())).map_err(|error| (error, Some(change))))
+        };
+        self.job(work, writes::finish)
     }
 
     /// Waits until no open conflict names this change, and gives its outcome then. Raises `TimeoutError`.
     #[pyo3(signature = (landed, *, timeout = None))]
-    fn wait(&self, landed: &Bound<'_, PyAny>, timeout: Option<f64>) -> PyResult<Job> {
-        let change = landed.getattr("change")?.cast_into::<Change>()?.get().clone();
+    fn wait(&self, landed: Bound<'_, PyAny>, timeout: Option<f64>) -> PyResult<Job> {
         let timeout = seconds(timeout.unwrap_or(f64::INFINITY))?;
-        let token: String = landed.getattr("token")?.extract()?;
+        if !landed.getattr("saved")?.is_truthy()? {
+            let unsaved = landed.unbind();
+            return Ok(self.job(async |_| Ok(unsaved), plain));
+        }
+        let (op, token): (String, String) =
+            (landed.getattr("op")?.extract()?, landed.getattr("token")?.extract()?);
         let work = async move |client: ogv_client::Client| {
             client.observe(&token.parse()?)?;
-            let patient = client.with_timeout(Duration::MAX);
-            let landed = tokio::time::timeout(timeout, patient.decided(&change.0)).await;
-            Ok((landed.ok().transpose()?, change))
+            client.decided_within(op.parse()?, timeout).await
         };
-        Ok(self.job(work, |py, (landed, change)| match landed {
-            Some(landed) => records::landed(py, landed, change),
+        Ok(self.job(work, |py, landed| match landed {
+            Some(landed) => records::landed(py, landed, Vec::new()),
             None => Err(PyTimeoutError::new_err("the change is not known to be decided yet")),
         }))
     }
 
     /// Closes a conflict as it was listed. Give one of: `keep`, a contender's operation or author;
-    /// `keep_all`, for every block whole; `merge`, to combine changes to different words; or `content`,
-    /// the whole merged file, made from `conflict.text`.
-    #[pyo3(signature = (conflict, *, keep = None, keep_all = false, merge = false, content = None, message = None))]
+    /// `keep_all`, for every block whole; `merge`, to combine changes to different words; `content`, the whole
+    /// merged file, made from `conflict.text`, or a dictionary of them by path; or `replace`, the text in the
+    /// tree and what it becomes.
+    #[pyo3(signature = (conflict, *, keep = None, keep_all = false, merge = false, content = None, replace = None, message = None))]
+    #[expect(clippy::too_many_arguments)]
     fn decide(
         &self,
         conflict: &Bound<'_, PyAny>,
         keep: Option<String>,
         keep_all: bool,
         merge: bool,
-        content: Option<Text>,
+        content: Option<Merged>,
+        replace: Option<(Text, Text)>,
         message: Option<String>,
     ) -> PyResult<Job> {
-        let seen = conflict.getattr("_seen")?.cast_into::<Seen>()?.get().clone();
-        let client = self.client.live();
-        Ok(self.landing(async move {
-            let view = &seen.found.view;
-            let decision = match (keep, keep_all, merge, content) {
-                (Some(name), false, false, None) => {
-                    Decision::Keep(client.contender(view, seen.conflict(), &name).await?)
+        let (seen, client): (String, _) = (conflict.getattr("seen")?.extract()?, self.client.live());
+        let plan = async move {
+            let choice = match (keep, keep_all, merge, content, replace) {
+                (Some(name), false, false, None, None) => Choice::Keep(name),
+                (None, true, false, None, None) => Choice::All,
+                (None, false, true, None, None) => Choice::Merge(Grain::Words),
+                (None, false, false, Some(Merged::One(file)), None) => Choice::File(file.0),
+                (None, false, false, Some(Merged::Several(files)), None) => {
+                    Choice::Files(files.into_iter().map(|(path, file)| (path.0, file.0)).collect())
                 }
-                (None, true, false, None) => Decision::All,
-                (None, false, true, None) => Decision::Merge(Grain::Words),
-                (None, false, false, Some(content)) => Decision::File(content.0),
-                _ => fail!(Invalid, "give exactly one of keep, keep_all, merge and content"),
+                (None, false, false, None, Some((old, new))) => Choice::Replace { old: old.0, new: new.0 },
+                _ => fail!(Invalid, "give exactly one of keep, keep_all, merge, content and replace"),
             };
-            let message = message.unwrap_or_else(|| format!("Decide a conflict in {}", view.last_entry.path));
-            let mut draft = Draft::new();
-            draft.decide(view, &seen.others, seen.conflict().id, &decision)?;
-            seal(&client, draft, &message)
-        }))
+            client.plan_decision(&parse_seen(&seen)?, choice).await
+        };
+        let options = writes::Options { message: message.unwrap_or_default(), ..Default::default() };
+        Ok(writes::land(&self.runtime, &self.client, plan, options))
     }
 
-    /// Takes back what is left of one operation, or of all those by `author` and with `labels`.
-    #[pyo3(signature = (op = None, *, author = None, labels = None, message = "Undo"))]
-    fn undo(&self, op: Option<String>, author: Option<String>, labels: Option<Labels>, message: &str) -> Job {
-        let (client, labels, message) = (self.client.live(), labels.unwrap_or_default(), message.to_owned());
-        self.landing(async move {
+    /// Takes back what is left of one operation, or of all those by `author` and with `labels`; with `paths`,
+    /// only there. The result's `left` has what it had to leave. With `dry_run`, nothing is saved.
+    #[pyo3(signature = (op = None, *, author = None, labels = None, paths = None, dry_run = false, message = None))]
+    fn undo(
+        &self,
+        op: Option<String>,
+        author: Option<String>,
+        labels: Option<Labels>,
+        paths: Option<Vec<Place>>,
+        dry_run: bool,
+        message: Option<String>,
+    ) -> Job {
+        let (client, names_none) = (self.client.live(), paths.as_ref().is_some_and(Vec::is_empty));
+        let paths = paths.into_iter().flatten().map(|path| Place::scope(Some(path))).collect();
+        let undo = Undo { op, author, labels: labels.unwrap_or_default(), paths };
+        let plan = async move {
+            if names_none {
+                fail!(Invalid, "`paths` is empty"; "leave it out to take back every path");
+            }
             client.latest().await?;
-            let undone = match (op, author.is_some() || !labels.is_empty()) {
-                (Some(prefix), false) => Undone::Operation(client.find(&prefix).await?),
-                (None, true) => Undone::Passing(Filter { author, labels, ..Filter::default() }),
-                _ => return Err(Error::new(Code::Invalid, "give either an operation, or author or labels")),
-            };
-            seal(&client, client.undoing(undone).await?, &message)
-        })
+            client.plan_undo(&undo).await
+        };
+        let options = writes::Options { message: message.unwrap_or_default(), dry_run, remake: None };
+        writes::land(&self.runtime, &self.client, plan, options)
     }
 
     /// It keeps no state, so a cancelled call loses no update.
-    fn next_update(&self, path: Option<Place>, since: String, timeout: f64) -> PyResult<Job> {
-        let timeout = seconds(timeout)?;
+    fn next_update(
+        &self,
+        py: Python<'_>,
+        path: Option<Place>,
+        mine: bool,
+        since: String,
+        timeout: f64,
+    ) -> PyResult<Job> {
+        let watching =
+            Watching { scope: Place::scope(path), author: mine.then_some(self.client.signer().author) };
+        let (timeout, held) = (seconds(timeout)?, self.held(py)?);
         let work = async move |client: ogv_client::Client| {
-            let next = async {
-                let since = client.at_named(&since).await?.token();
-                client.live().watch(since, Place::scope(path)).try_next().await
-            };
-            tokio::time::timeout(timeout, next).await.unwrap_or(Ok(None))
+            client.update_within(client.at_named(&since).await?.token(), &watching, timeout).await
         };
-        Ok(self.job(work, records::update))
+        Ok(self
+            .job(work, move |py, update| update.map_or(Ok(py.None()), |it| records::update(py, &held, it))))
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ogv_client::{Change, Wish};
-use ogv_core::{Entry, FileView, Mode, Token};
+use ogv_client::{Change, Client, Wish};
+use ogv_core::{Entry, FileView, Mode, Token, codec};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -23,6 +23,12 @@ pub fn create(path: Place, content: Text, mode: &str) -> PyResult<Edit> {
     Ok(Edit(Change::Create(Entry { path: path.0, mode: mode_named(mode)? }, content.0)))
 }
 
+/// Moves every file that is under `path` when the change is made.
+#[pyfunction]
+pub fn move_directory(path: Place, to: Place) -> Edit {
+    Edit(Change::MoveDirectory { from: Place::scope(Some(path)), to: Place::scope(Some(to)) })
+}
+
 fn mode_named(name: &str) -> PyResult<Mode> {
     serde_json::from_value(name.into()).map_err(|cause| PyValueError::new_err(format!("mode: {cause}")))
 }
@@ -36,6 +42,10 @@ pub struct File {
 }
 
 impl File {
+    pub async fn of(client: &Client, view: Arc<FileView>, token: Token) -> ogv_core::Result<Self> {
+        Ok(Self { bytes: client.bytes(&view.lines).await?, view, token })
+    }
+
     fn edit(&self, wish: Wish) -> Edit {
         Edit(Change::To(self.view.clone(), wish))
     }
@@ -43,6 +53,18 @@ impl File {
 
 #[pymethods]
 impl File {
+    /// For `pickle` and `copy`.
+    #[new]
+    fn new(state: &[u8]) -> PyResult<Self> {
+        let (view, bytes, token) =
+            codec::decode(state).map_err(|cause| PyValueError::new_err(cause.message))?;
+        Ok(Self { view, bytes, token })
+    }
+
+    fn __getnewargs__<'py>(&self, py: Python<'py>) -> (Bound<'py, PyBytes>,) {
+        (PyBytes::new(py, &codec::encode(&(&self.view, &self.bytes, &self.token))),)
+    }
+
     #[getter]
     fn path(&self) -> Text {
         Text::from(&self.view.last_entry.path)

@@ -3,20 +3,21 @@
 #![cfg(feature = "module")]
 
 mod client;
+mod conflicts;
 mod file;
 mod job;
 mod records;
-mod seen;
 mod text;
+mod writes;
 
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
-    use crate::client::{Change, Client, connect};
+    use crate::client::{Client, connect};
     #[pymodule_export]
-    use crate::file::{Edit, File, create};
+    use crate::file::{Edit, File, create, move_directory};
     #[pymodule_export]
     use crate::job::{Bell, Job};
     #[pymodule_export]
-    use crate::seen::Seen;
+    use crate::writes::{Change, Question};
 }

@@ -1,29 +1,34 @@
 //! Makes the dataclasses and exceptions of `ogv._records`. Arguments are in the order of their fields there.
 
-use ogv_client::{Authors, Blame, Landed, Update};
-use ogv_core::api::{Author, Listed, Summary};
-use ogv_core::{Code, Contender, Entry, Error, Fate, Lines, OpId, Proposal, Side};
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use ogv_client::report::Credit;
+use ogv_client::{Blame, Landed, Logged, Lost, Notice, Update};
+use ogv_core::api::Listed;
+use ogv_core::{Code, Entry, Error, OpId};
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyTuple, PyType};
+use pyo3::types::PyTuple;
 use serde_json::{Value, json};
 
-use crate::client::Change;
-use crate::seen::Seen;
+use crate::client::Client;
+use crate::conflicts;
 use crate::text::{Text, string};
+use crate::writes::Change;
 
-type Made = PyResult<Py<PyAny>>;
+pub type Made = PyResult<Py<PyAny>>;
 
 /// An instance of a class, from the fields that it inherits, if any, and its own.
 macro_rules! record {
     ($py:expr, $class:ident $(: $inherited:expr)?, $($field:expr),+ $(,)?) => {{
-        static CLASS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
-        let fields = [$($field.into_bound_py_any($py)?),+].into_iter();
+        static CLASS: pyo3::sync::PyOnceLock<Py<pyo3::types::PyType>> = pyo3::sync::PyOnceLock::new();
+        let fields = [$(pyo3::IntoPyObjectExt::into_bound_py_any($field, $py)?),+].into_iter();
         $(let fields = Vec::from_iter($inherited.iter().chain(fields));)?
-        CLASS.import($py, "ogv._records", stringify!($class))?.call1(PyTuple::new($py, fields)?).map(Bound::unbind)
+        CLASS.import($py, "ogv._records", stringify!($class))?.call1(pyo3::types::PyTuple::new($py, fields)?).map(Bound::unbind)
     }};
 }
+pub(crate) use record;
 
 pub fn each<T>(py: Python<'_>, items: impl IntoIterator<Item = T>, make: impl FnMut(T) -> Made) -> Made {
     items.into_iter().map(make).collect::<PyResult<Vec<_>>>()?.into_py_any(py)
@@ -36,44 +41,57 @@ pub fn word(variant: Value) -> String {
 
 /// With `sent`, an error that leaves the change's fate open carries it.
 pub fn error(py: Python<'_>, error: Error, sent: Option<Change>) -> PyErr {
+    let (message, hint) = (error.to_string(), &error.hint);
     let make = || match sent.filter(|_| error.retryable()) {
         Some(change) => {
-            record!(py, NotConfirmed, &error.message, word(json!(Code::NotConfirmed)), true, change)
+            let hint = "give this error's `change` to `send`, and do not make the change again";
+            let message = format!("{}; {hint}", error.message);
+            record!(py, NotConfirmed, message, word(json!(Code::NotConfirmed)), true, change, hint)
         }
-        None => record!(py, Error, &error.message, word(json!(error.code)), error.retryable()),
+        None => record!(py, Error, message, word(json!(error.code)), error.retryable(), hint),
     };
     make().map_or_else(|failed| failed, |made| PyErr::from_value(made.into_bound(py)))
 }
 
 /// The fields of `Credit`.
-fn credit<'py>(
-    py: Python<'py>,
-    op: OpId,
-    signer: &Author,
-    vouched: Option<&str>,
-    stamp: u64,
-) -> PyResult<Bound<'py, PyTuple>> {
-    let (name, kind) = (&*signer.grant.name, word(json!(signer.grant.kind)));
-    (op.to_string(), vouched.unwrap_or(name), kind, &signer.sponsor, vouched.map(|_| name), stamp)
-        .into_pyobject(py)
+pub fn credit<'py>(py: Python<'py>, credit: &Credit) -> PyResult<Bound<'py, PyTuple>> {
+    let Credit { op, author, kind, sponsor, vouched_by, stamp, .. } = credit;
+    (op.to_string(), author, word(json!(kind)), sponsor, vouched_by, stamp).into_pyobject(py)
+}
+
+fn one_credit(py: Python<'_>, it: &Credit) -> Made {
+    record!(
+        py,
+        Credit,
+        it.op.to_string(),
+        &it.author,
+        word(json!(it.kind)),
+        &it.sponsor,
+        &it.vouched_by,
+        it.stamp
+    )
+}
+
+pub fn credits(py: Python<'_>, all: &[Credit]) -> Made {
+    each(py, all, |it| one_credit(py, it))
 }
 
 pub fn listed(py: Python<'_>, Listed { path, file }: Listed) -> Made {
     record!(py, Entry, Text::from(&path), file.map_or("directory".into(), |(_, mode)| word(json!(mode))))
 }
 
-fn entry(py: Python<'_>, entry: Option<&Entry>) -> PyResult<Option<Py<PyAny>>> {
+pub fn entry(py: Python<'_>, entry: Option<&Entry>) -> PyResult<Option<Py<PyAny>>> {
     entry.map(|entry| record!(py, Entry, Text::from(&entry.path), word(json!(entry.mode)))).transpose()
 }
 
+pub fn content(py: Python<'_>, (entry, data): (Entry, Bytes)) -> Made {
+    record!(py, Content, Text::from(&entry.path), word(json!(entry.mode)), &data[..])
+}
+
 pub fn blame(py: Python<'_>, blame: Blame) -> Made {
-    let mut credits = std::collections::BTreeMap::new();
+    let mut credits = BTreeMap::new();
     for source in &blame.view.sources {
-        let signer = blame.authors.get(source.author);
-        credits.insert(
-            source.edit,
-            credit(py, source.edit.op, signer, source.vouched.as_deref(), source.stamp)?,
-        );
+        credits.insert(source.edit, credit(py, &Credit::of(source, &blame.authors))?);
     }
     each(
         py,
@@ -82,72 +100,54 @@ pub fn blame(py: Python<'_>, blame: Blame) -> Made {
     )
 }
 
-pub fn log(py: Python<'_>, (operations, authors): (Vec<Summary>, Authors)) -> Made {
-    each(py, operations, |op| {
-        let credit = credit(py, op.id, authors.get(op.author), op.vouched.as_deref(), op.stamp)?;
-        let paths = Vec::from_iter(op.files.iter().map(|(_, path)| Text::from(path)));
-        let parents = Vec::from_iter(op.parents.iter().map(OpId::to_string));
-        record!(py, Operation: credit, word(json!(op.kind)), op.message, op.labels, paths, parents)
-    })
+pub fn operation(py: Python<'_>, op: Logged) -> Made {
+    let paths = Vec::from_iter(op.files.iter().map(|(_, path)| Text::from(path)));
+    let parents = Vec::from_iter(op.parents.iter().map(OpId::to_string));
+    record!(py, Operation: credit(py, &op.credit)?, word(json!(op.kind)), op.message, op.labels, paths, parents)
 }
 
-pub fn landed(py: Python<'_>, landed: Landed, change: Change) -> Made {
-    let mut outcomes = Vec::new();
-    for file in &landed.files {
-        let any = |is: fn(&Fate) -> bool| file.view.fates.iter().any(|(_, fate)| is(fate));
-        let fate = match () {
-            () if file.is_held() => "held",
-            () if any(|fate| matches!(fate, Fate::Settled(_))) => "settled",
-            () if any(|fate| *fate == Fate::Applied) => "applied",
-            () => "quiet",
-        };
-        outcomes.push(record!(py, Outcome, Text::from(&file.view.last_entry.path), fate)?);
-    }
+/// `blames` are those of the first files, if they were asked for.
+pub fn landed(py: Python<'_>, landed: Landed, blames: Vec<Blame>) -> Made {
+    let mut blames = blames.into_iter();
+    let files = each(py, &landed.files, |file| {
+        let lines = blames.next().map(|it| blame(py, it)).transpose()?;
+        record!(py, Outcome, Text::from(&file.path), file.fate.name(), file.why.map(|why| why.words()), lines)
+    })?;
+    let left = each(py, &landed.left, |it| record!(py, Left, Text::from(&it.path), it.line, &it.reason))?;
+    let lost = |it: &Lost| record!(py, Lost: credit(py, &it.credit)?, Text::from(&it.path), it.lines);
+    let (removed, dropped) = (each(py, &landed.removed, lost)?, each(py, &landed.dropped, lost)?);
+    let op = if landed.saved { landed.op.to_string() } else { String::new() };
     let conflicts = Vec::from_iter(landed.conflicts.iter().map(ToString::to_string));
+    let Landed { token, read_back, held, saved, .. } = landed;
     record!(
         py,
         Landed,
-        landed.op.to_string(),
-        landed.token.to_string(),
+        op,
+        token.to_string(),
         conflicts,
-        outcomes,
-        landed.read_back,
-        change
+        files,
+        read_back,
+        held,
+        saved,
+        left,
+        removed,
+        dropped
     )
 }
 
-pub fn conflict(py: Python<'_>, seen: Seen) -> Made {
-    let (found, conflict) = (&seen.found, seen.conflict());
-    let text = |lines: &Lines| lines.blob.is_none().then(|| Text(lines.text.clone()));
-    let side =
-        |side: &Side| record!(py, Side, side.at.start, side.at.end, text(&side.base), text(&side.lines));
-    let contender = |contender: &Contender| {
-        let source = found.view.source(contender.source);
-        let (id, signer) = (source.edit.op, found.authors.get(source.author));
-        let (proposes, place, sides) = match &contender.proposal {
-            Proposal::Hunks(sides) => ("lines", None, &sides[..]),
-            Proposal::Name(Some(entry)) => ("name", Some(entry), &[][..]),
-            Proposal::Name(None) => ("delete", None, &[][..]),
-            Proposal::Drop => ("drop", None, &[][..]),
-            Proposal::Malformed => ("malformed", None, &[][..]),
-            Proposal::Omitted => ("omitted", None, &[][..]),
-        };
-        let (credit, op) =
-            (credit(py, id, signer, source.vouched.as_deref(), source.stamp)?, &found.operations[&id].op);
-        let (place, sides) = (entry(py, place)?, each(py, sides, side)?);
-        record!(py, Contender: credit, contender.in_tree, &op.message, &op.labels, proposes, place, sides)
-    };
-    let (path, contenders) =
-        (Text::from(&found.view.last_entry.path), each(py, &conflict.contenders, contender)?);
-    record!(py, Conflict, conflict.id.to_string(), path, conflict.kind.name(), contenders, seen.clone())
-}
-
-pub fn update(py: Python<'_>, update: Option<Update>) -> Made {
-    let Some(update) = update else { return Ok(py.None()) };
+pub fn update(py: Python<'_>, client: &Py<Client>, update: Update) -> Made {
     let changed = update.changed.iter().filter(|it| it.before.is_some() || it.after.is_some());
     let changed = each(py, changed, |it| {
-        record!(py, Changed, entry(py, it.before.as_ref())?, entry(py, it.after.as_ref())?)
+        let ops = credits(py, update.ops.get(&it.file).map_or(&[], |ops| ops))?;
+        record!(py, Changed, entry(py, it.before.as_ref())?, entry(py, it.after.as_ref())?, ops)
     })?;
-    let conflicted = Vec::from_iter(update.conflicts.iter().map(|file| Text::from(&file.path)));
-    record!(py, Update, update.token.to_string(), changed, conflicted)
+    let conflicted = std::collections::BTreeSet::from_iter(update.opened.iter().flat_map(|it| &it.paths));
+    let conflicted = Vec::from_iter(conflicted.into_iter().map(Text::from));
+    let opened = each(py, &update.opened, |it| conflicts::lazy(py, client, it))?;
+    let notices = each(py, &update.notices, |Notice { op, path, happened, conflict, by }| {
+        let (conflict, by) =
+            (conflict.map(|id| id.to_string()), by.as_ref().map(|it| one_credit(py, it)).transpose()?);
+        record!(py, Notice, op.to_string(), Text::from(path), word(json!(happened)), conflict, by)
+    })?;
+    record!(py, Update, update.token.to_string(), changed, conflicted, opened, notices)
 }

@@ -11,6 +11,7 @@ use pyo3::types::{PyBytes, PyString};
 pub struct Text(pub Bytes);
 
 /// A path in the tree: text, or an `os.PathLike`.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place(pub RepoPath);
 
 impl Place {

@@ -1,3 +1,5 @@
+import dataclasses
+import json
 import pickle
 import time
 from pathlib import PurePosixPath
@@ -187,3 +189,95 @@ def test_an_edit_to_a_deleted_file_is_held_and_can_restore_it(ada, bob, path):
     assert (landed.conflicts, landed.held, conflict.kind) == ([conflict.id], True, "deleted_and_edited")
     bob.decide(conflict, keep=landed.op)
     assert bob.read(path).text == his.text.replace("one", "1")
+
+
+def test_results_are_plain_data_and_still_work_as_copies(ada, bob, path):
+    def copied(value):
+        return pickle.loads(pickle.dumps(value))
+
+    before, file = ada.token, ada.read(path)
+    landed = rivals(ada, bob, path)
+    update = next(bob.watch(path, after=before))
+    for result in (landed, bob.conflicts(path)[0], update, *bob.log(path), *bob.blame(path)):
+        assert copied(result) == result
+        assert json.loads(json.dumps(dataclasses.asdict(result))) == dataclasses.asdict(result)
+    assert dataclasses.asdict(bob.conflicts(path)[0])["contenders"][1]["sides"][0]["text"] == "two II\n"
+    ada.decide(copied(bob.conflicts(path)[0]), keep_all=True)
+    assert bob.wait(copied(landed)).conflicts == []
+    change = ada.sign(copied(file).replace("five", "5"), message="Later")
+    assert bob.send(copied(change)).op == ada.send(ogv.Change(bytes(change))).op == change.op
+
+
+def test_a_listing_fetches_sides_when_they_are_used_as_they_were_listed(cluster, ada, bob, path):
+    landed = rivals(ada, bob, path)
+    [listed], whole = bob.conflicts(path), bob.conflict(landed.conflicts[0][:10])
+    with cluster.frozen():
+        assert [(each.author, each.in_tree) for each in listed.contenders] == [
+            ("py-ada", True),
+            ("py-bob", False),
+        ]
+        assert whole.contenders[1].sides[0].text == "two II\n"
+    ada.decide(whole, keep_all=True)
+    assert (listed, listed.text) == (whole, whole.text)
+    assert (code_of(bob.conflict, ""), code_of(ada.conflict, whole.id)) == ("invalid", "not_found")
+
+
+def test_many_files_are_read_checked_out_moved_tagged_and_compared(ada, here):
+    names = [f"{here}/old/{number}" for number in range(3)]
+    ada.land(*(ogv.create(name, f"{name[-1]}\nend") for name in names), message="Many")
+    assert [file.text[0] for file in ada.read_many(names[::-1])] == ["2", "1", "0"]
+    assert code_of(ada.read_many, [*names, "absent"]) == "not_found"
+    assert [file.path for file in ada.read_many(["absent", names[0]], missing_ok=True)] == names[:1]
+    token = ada.tag("py-before")
+    assert ("py-before" in ada.tags(), code_of(ada.tag, "py-before")) == (True, "invalid")
+    ada.land(ada.read(names[0]).replace("end", "END"), message="Shout")
+    [difference] = ada.diff("py-before", path=here)
+    assert difference.patch.endswith(
+        " 0\n-end\n\\ No newline at end of file\n+END\n\\ No newline at end of file\n"
+    )
+    ada.land(ogv.move_directory(f"{here}/old", f"{here}/new"), message="Move")
+    assert [(it.path, it.text[0]) for it in ada.checkout(here)] == [
+        (f"{here}/new/{n}", str(n)) for n in range(3)
+    ]
+    assert (
+        [it.path for it in ada.at(token).checkout(here)]
+        == [it.before.path for it in ada.diff(token, path=here)]
+        == names
+    )
+
+
+def test_an_edit_builds_on_one_that_is_not_sent_yet(ada, path):
+    file = ada.read(path)
+    first = ada.sign(file.replace("one", "1"), message="First")
+    second = ada.sign(first.applied_to(file).replace("1\n", "I\n"), message="Second")
+    assert [ada.send(change).conflicts for change in (first, second)] == [[], []]
+    assert ada.read(path).text == file.text.replace("one", "I")
+
+
+def test_several_keys_share_a_connection_and_a_landing_can_read_the_lines_back(cluster, ada, path):
+    cy = ada.with_key(cluster.key("py-cy"), labels={"run": "shared"})
+    [outcome] = cy.land(cy.read(path).replace("one", "1"), message="Mine", blame=True).files
+    assert [(line.author, line.text) for line in outcome.lines[:2]] == [
+        ("py-cy", "1\n"),
+        ("py-ada", "two 2\n"),
+    ]
+    assert cy.log(path, limit=1)[0].labels == {"run": "shared"}
+
+
+def test_a_function_makes_a_stale_edit_again(ada, bob, path):
+    def bump(file):
+        return file.splice(0, 1, file.text.splitlines()[0] + "+\n")
+
+    def broken(file):
+        raise KeyError(file.path)
+
+    stale = bob.read(path)
+    bob.observe(ada.land(bump(ada.read(path)), message="Hers").token)
+    with pytest.raises(KeyError):
+        bob.land(bump(stale), message="Never", remake=broken)
+    assert bob.land(bump(stale), message="Would", dry_run=True).held
+    assert bob.land(bump(stale), message="His", remake=bump).conflicts == []
+    assert (bob.read(path, 0, 1).text, [op.message for op in bob.log(path)]) == (
+        "one++\n",
+        ["His", "Hers", "Start"],
+    )

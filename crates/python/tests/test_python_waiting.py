@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import pickle
 import signal
 import subprocess
 import sys
@@ -27,7 +28,7 @@ def test_an_unconfirmed_write_is_sent_again_and_applies_once(cluster, connect, a
     with cluster.frozen(), pytest.raises(ogv.NotConfirmed) as caught:
         hasty.land(file.append("six\n"), message="Once")
     assert (caught.value.code, caught.value.retryable) == ("not_confirmed", True)
-    change = caught.value.change
+    change = pickle.loads(pickle.dumps(caught.value)).change
     assert ada.send(change).op == ada.send(change).op == change.op
     assert ada.read(path).text == file.text + "six\n"
     assert [op.message for op in ada.log(path)] == ["Once", "Start"]
@@ -128,3 +129,33 @@ def test_latest_warns_while_it_must_leave_out_a_group(cluster, ada, path):
     cluster.wait_until_ready()
     ada.latest()
     assert ada.complete
+
+
+@pytest.mark.parametrize("timeout", [0, 0.01])
+def test_a_short_wait_gets_what_is_there_already(ada, path, timeout):
+    before = ada.token
+    landed = ada.land(ada.read(path).append("six\n"), message="More")
+    [update] = ada.watch(path, after=before, timeout=timeout)
+    assert [(op.op, op.author) for op in update.changed[0].ops] == [(landed.op, "py-ada")]
+    assert ada.wait(landed, timeout=timeout).files == landed.files
+
+
+def test_a_watch_that_ends_during_an_outage_says_so(cluster, ada, here):
+    with cluster.frozen(), pytest.raises(ogv.Error) as caught:
+        list(ada.watch(here, timeout=0.1))
+    assert caught.value.retryable
+
+
+def test_a_coroutine_can_make_a_stale_edit_again(cluster, ada, path):
+    async def main():
+        repo = await ogv.connect_async(cluster.url, key=cluster.key("py-bob"))
+
+        async def again(file):
+            return [file.append(f"after {len(await repo.log(path))}\n")]
+
+        stale = await repo.read(path)
+        repo.observe(ada.land(ada.read(path).append("six\n"), message="Hers").token)
+        await repo.land(stale.append("lost\n"), message="His", remake=again)
+        return (await repo.read(path, 5)).text
+
+    assert asyncio.run(main()) == "six\nafter 2\n"

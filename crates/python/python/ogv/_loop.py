@@ -1,11 +1,12 @@
-"""Waits for native jobs in an asyncio event loop."""
+"""Waits for native jobs, in a thread or in an asyncio event loop."""
 
 import asyncio
+import inspect
 import itertools
-from typing import TypeVar
+from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
-from ogv._native import Bell, Job
+from ogv._native import Bell, Edit, Job, Question
 
 T = TypeVar("T")
 
@@ -29,8 +30,25 @@ class _Waiters:
 _waiters: WeakKeyDictionary[asyncio.AbstractEventLoop, _Waiters] = WeakKeyDictionary()
 
 
+def _answered(question: Question, edits: Any) -> Job[Any]:
+    return question.answer(None if edits is None else [edits] if isinstance(edits, Edit) else list(edits))
+
+
+def wait(job: Job[T]) -> T:
+    while isinstance(result := job.wait(), Question):
+        job = _answered(result, result.remake(result.file))
+    return result
+
+
 async def run(job: Job[T]) -> T:
     """Cancelling this stops the job."""
+    while isinstance(result := await _finished(job), Question):
+        edits = result.remake(result.file)
+        job = _answered(result, await edits if inspect.isawaitable(edits) else edits)
+    return result
+
+
+async def _finished(job: Job[T]) -> T:
     loop = asyncio.get_running_loop()
     waiters = _waiters.get(loop) or _waiters.setdefault(loop, _Waiters(loop))
     key = next(waiters.keys)

@@ -1,9 +1,15 @@
-"""What calls return and raise. The native module fills these in by position."""
+"""What calls return and raise: plain data, which can be copied and pickled.
 
-from dataclasses import dataclass, field
-from typing import Literal
+The native module fills these in by position.
+"""
 
-from ogv._native import Change, Seen
+import difflib
+import io
+from collections.abc import Callable
+from dataclasses import dataclass, field, fields
+from typing import TYPE_CHECKING, Any, Literal
+
+from ogv._native import Change, Client
 
 
 class IncompleteWarning(RuntimeWarning):
@@ -11,11 +17,14 @@ class IncompleteWarning(RuntimeWarning):
 
 
 class Error(Exception):
-    """`code` is for programs, such as "not_found". If `retryable`, the same call may succeed later."""
+    """`code` is for programs, such as "not_found". If `retryable`, the same call may succeed later.
 
-    def __init__(self, message: str, code: str, retryable: bool) -> None:
-        super().__init__(message, code, retryable)
-        self.message, self.code, self.retryable = message, code, retryable
+    `hint` is the next step, if there is one. The message ends with it.
+    """
+
+    def __init__(self, message: str, code: str, retryable: bool, hint: str | None = None) -> None:
+        super().__init__(message, code, retryable, hint)
+        self.message, self.code, self.retryable, self.hint = message, code, retryable, hint
 
     def __str__(self) -> str:
         return self.message
@@ -24,13 +33,28 @@ class Error(Exception):
 class NotConfirmed(Error):
     """A write got no answer in time, and may still land. Do not make it again: `send(error.change)`."""
 
-    def __init__(self, message: str, code: str, retryable: bool, change: Change) -> None:
-        super().__init__(message, code, retryable)
-        self.change = change
+    def __init__(
+        self, message: str, code: str, retryable: bool, change: Change, hint: str | None = None
+    ) -> None:
+        super().__init__(message, code, retryable, hint)
+        self.args, self.change = (message, code, retryable, change, hint), change
 
-    def __reduce__(self) -> tuple[type[Error], tuple[str, str, bool]]:
-        # The signed bytes stay in this process, so another must not take this for something to repeat.
-        return Error, (self.message, self.code, False)
+
+class _Deferred:
+    """A record that fetches some of its fields when one of them is first used."""
+
+    __slots__ = ("_fetch",)
+    _fetch: Callable[[], None]
+
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, name: str) -> Any:
+            if name in self.__dataclass_fields__:
+                self._fetch()
+            return object.__getattribute__(self, name)
+
+    def __reduce__(self: Any) -> tuple[type, tuple[object, ...]]:
+        return type(self), tuple(getattr(self, each.name) for each in fields(self))
 
 
 @dataclass(slots=True)
@@ -40,12 +64,42 @@ class Entry:
 
 
 @dataclass(slots=True)
-class Credit:
+class Content(Entry):
+    data: bytes = field(repr=False)
+
+    @property
+    def text(self) -> str:
+        return self.data.decode(errors="surrogateescape")
+
+
+@dataclass(slots=True)
+class Difference:
+    """One file at two cuts. `None` where it was not in the tree."""
+
+    before: Content | None
+    after: Content | None
+
+    @property
+    def patch(self) -> str:
+        """The changed lines, as a unified diff."""
+        old, new = (
+            list(io.StringIO(it.text, newline="\n")) if it else [] for it in (self.before, self.after)
+        )
+        old_name = f"a/{self.before.path}" if self.before else "/dev/null"
+        new_name = f"b/{self.after.path}" if self.after else "/dev/null"
+        rows = difflib.unified_diff(old, new, old_name, new_name)
+        return "".join(
+            row if row.endswith("\n") else f"{row}\n\\ No newline at end of file\n" for row in rows
+        )
+
+
+@dataclass(slots=True)
+class Credit(_Deferred):
     """Who made an operation."""
 
     op: str
     author: str
-    kind: Literal["person", "agent"]
+    kind: Literal["person", "agent", "node"]
     sponsor: str | None
     """Who granted this agent its key."""
     vouched_by: str | None
@@ -79,6 +133,11 @@ class Side:
     end: int
     base: str | None
     text: str | None
+    path: str = field(default="", compare=False)
+    now: str | None = field(default=None, compare=False)
+    """Those lines as they stand in the tree, which keeping a held contender replaces."""
+    rewritten_by: list[Credit] = field(default_factory=list, compare=False)
+    """Who has written there since the contest, apart from the contenders."""
 
 
 @dataclass(slots=True)
@@ -93,18 +152,52 @@ class Contender(Credit):
 
 
 @dataclass(slots=True)
-class Conflict:
+class Conflict(_Deferred):
     id: str
     path: str
-    kind: Literal["content", "name", "deleted_and_edited", "path_taken"]
+    kind: Literal[
+        "content",
+        "name",
+        "deleted_and_edited",
+        "path_taken",
+        "equal",
+        "overruled",
+        "pending_change",
+        "held_change",
+    ]
     contenders: list[Contender]
     """Those in the tree first."""
-    _seen: Seen = field(repr=False, compare=False)
+    text: str | None = field(repr=False, compare=False)
+    """The whole file when this was listed, from which to make a merge. `None` if large or binary."""
+    paths: list[str]
+    """Every contested file of a held change."""
+    suggested: Literal["all", "keep"]
+    """It is "all" if every contender only adds lines."""
+    seen: str = field(repr=False, compare=False)
+    """Stands for the conflict as it was listed, which is all that a decision covers."""
 
-    @property
-    def text(self) -> str | None:
-        """The whole file when this was listed, from which to make a merge. `None` if large or binary."""
-        return self._seen.text
+    def _defer(self, client: Client, lacks_contenders: bool) -> None:
+        """Makes an outline fetch the rest of itself when that is first used."""
+        known = [] if lacks_contenders else self.contenders
+
+        def fetch() -> None:
+            whole = client.sides(self.seen).wait()
+            alike: dict[object, list[Contender]] = {}
+            for each in reversed(whole.contenders):
+                alike.setdefault((each.op, each.in_tree), []).append(each)
+            for each in known:
+                found = alike[each.op, each.in_tree].pop()
+                each.message, each.labels, each.sides = found.message, found.labels, found.sides
+                each.proposes = found.proposes
+            self.contenders, self.text = whole.contenders, whole.text
+
+        for each in known:
+            del each.message, each.labels, each.sides
+            each._fetch = fetch
+        if lacks_contenders:
+            del self.contenders
+        del self.text
+        self._fetch = fetch
 
 
 @dataclass(slots=True)
@@ -112,13 +205,35 @@ class Outcome:
     path: str
     fate: Literal["applied", "held", "settled", "quiet"]
     """In the tree; waiting for a decision; taken or dropped by one; or a repeat of another edit."""
+    reason: str | None = field(default=None, compare=False)
+    """Why it is held."""
+    lines: list[Line] | None = field(default=None, repr=False, compare=False)
+    """With `blame=True`, the file as it was read back."""
+
+
+@dataclass(slots=True)
+class Left:
+    """Something that a change was asked to do, and could not."""
+
+    path: str
+    line: int | None
+    reason: str
+
+
+@dataclass(slots=True)
+class Lost(Credit):
+    """Some lines of this operation, in one file."""
+
+    path: str
+    lines: int
 
 
 @dataclass(slots=True)
 class Landed:
-    """A change that is saved. If it is contested, it is saved too."""
+    """What became of a change. If it is contested, it is saved too."""
 
     op: str
+    """Empty if it is not saved."""
     token: str
     conflicts: list[str]
     """The ids of the open conflicts that name it, whether it is in the tree or held."""
@@ -126,12 +241,15 @@ class Landed:
     """Past 64 files, only those with a conflict."""
     read_back: bool
     """False if its outcome could not be read in time. The lists are then empty, and `wait` fills them."""
-    change: Change = field(repr=False, compare=False)
-
-    @property
-    def held(self) -> bool:
-        """Whether some of it is out of the tree, and waits for a decision."""
-        return any(file.fate == "held" for file in self.files)
+    held: bool
+    """Whether any of it is out of the tree."""
+    saved: bool
+    """False after a dry run, and for a decision that came too late: look at the conflict again."""
+    left: list[Left]
+    removed: list[Lost]
+    """For a decision or an undo: whose lines it takes out of the tree."""
+    dropped: list[Lost]
+    """And whose held lines it gives up."""
 
 
 @dataclass(slots=True)
@@ -140,6 +258,20 @@ class Changed:
 
     before: Entry | None
     after: Entry | None
+    ops: list[Credit] = field(default_factory=list, compare=False)
+    """Who changed it, oldest first."""
+
+
+@dataclass(slots=True)
+class Notice:
+    """Something that happened to an edit of yours."""
+
+    op: str
+    path: str
+    happened: Literal["held", "contested", "decided", "removed"]
+    conflict: str | None
+    by: Credit | None
+    """The decision, if one did it."""
 
 
 @dataclass(slots=True)
@@ -148,4 +280,8 @@ class Update:
     """Watching after this goes on with no gap."""
     changed: list[Changed]
     conflicted: list[str]
-    """The paths of the changed files that have open conflicts."""
+    """The paths of `conflicts`."""
+    conflicts: list[Conflict]
+    """Those that have opened or gained a contender."""
+    notices: list[Notice]
+    """With `mine=True`, what has happened to your edits."""

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from ogv import _native
-from ogv._loop import run
+from ogv._loop import run, wait
 from ogv._native import Client, Job
 from ogv._records import Error, Update
 
@@ -45,7 +45,7 @@ def _described(method: T, like: object) -> T:
 
 def _blocking(call: Callable[Concatenate[Client, P], Job[T]]) -> Callable[Concatenate[_Session, P], T]:
     def method(self: _Session, /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return call(self._client, *args, **kwargs).wait()
+        return wait(call(self._client, *args, **kwargs))
 
     return _described(method, call)
 
@@ -63,29 +63,32 @@ class _Watch:
     """Where a watch has got to. It moves only when an update is handed over."""
 
     def __init__(
-        self, client: Client, path: PathLike | None, after: str | None, timeout: float | None
+        self, client: Client, path: PathLike | None, mine: bool, after: str | None, timeout: float | None
     ) -> None:
-        self.client, self.path, self.token = client, path, after or client.token
+        self.client, self.path, self.mine, self.token = client, path, mine, after or client.token
+        self.is_over = False
         self.deadline = math.inf if timeout is None else time.monotonic() + timeout
 
     def job(self) -> Job[Update | None]:
-        return self.client.next_update(self.path, self.token, max(0, self.deadline - time.monotonic()))
+        return self.client.next_update(
+            self.path, self.mine, self.token, max(0, self.deadline - time.monotonic())
+        )
 
     def hand_over(self, update: Update | None, end: type[Exception]) -> Update:
         if update is None:
             raise end
-        self.token = update.token
+        self.token, self.is_over = update.token, time.monotonic() >= self.deadline
         return update
 
 
 class _BlockingWatch(_Watch, Iterator[Update]):
     def __next__(self) -> Update:
-        return self.hand_over(self.job().wait(), StopIteration)
+        return self.hand_over(None if self.is_over else self.job().wait(), StopIteration)
 
 
 class _AsyncWatch(_Watch, AsyncIterator[Update]):
     async def __anext__(self) -> Update:
-        return self.hand_over(await run(self.job()), StopAsyncIteration)
+        return self.hand_over(None if self.is_over else await run(self.job()), StopAsyncIteration)
 
 
 class Repository(_Session):
@@ -93,10 +96,16 @@ class Repository(_Session):
 
     latest = _blocking(Client.latest)
     read = _blocking(Client.read)
+    read_many = _blocking(Client.read_many)
+    checkout = _blocking(Client.checkout)
+    diff = _blocking(Client.diff)
+    tag = _blocking(Client.tag)
+    tags = _blocking(Client.tags)
     ls = _blocking(Client.ls)
     blame = _blocking(Client.blame)
     log = _blocking(Client.log)
     conflicts = _blocking(Client.conflicts)
+    conflict = _blocking(Client.conflict)
     land = _blocking(Client.land)
     sign = _blocking(Client.sign)
     send = _blocking(Client.send)
@@ -104,15 +113,28 @@ class Repository(_Session):
     decide = _blocking(Client.decide)
     undo = _blocking(Client.undo)
 
+    def with_key(self, key: PathLike, *, labels: dict[str, str] | None = None) -> "Repository":
+        """Another key's client on the same connections. It starts at this one's token, and has its own from then on."""
+        return Repository(self._client.with_key(key, labels or {}).wait())
+
     def at(self, token_or_tag: str) -> "Repository":
         """The same connection, reading exactly at one cut."""
         return Repository(self._client.at(token_or_tag).wait())
 
     def watch(
-        self, path: PathLike | None = None, *, after: str | None = None, timeout: float | None = None
+        self,
+        path: PathLike | None = None,
+        *,
+        mine: bool = False,
+        after: str | None = None,
+        timeout: float | None = None,
     ) -> Iterator[Update]:
-        """Every change within `path` after a token or tag, or else after `token`. It waits out outages."""
-        return _BlockingWatch(self._client, path, after, timeout)
+        """Every change within `path` after a token or tag, or else after `token`.
+
+        With `mine`, only what happens to this key's edits. It waits out outages, but if no node answers when
+        `timeout` is up, it raises an error.
+        """
+        return _BlockingWatch(self._client, path, mine, after, timeout)
 
 
 class AsyncRepository(_Session):
@@ -120,10 +142,16 @@ class AsyncRepository(_Session):
 
     latest = _awaiting(Client.latest)
     read = _awaiting(Client.read)
+    read_many = _awaiting(Client.read_many)
+    checkout = _awaiting(Client.checkout)
+    diff = _awaiting(Client.diff)
+    tag = _awaiting(Client.tag)
+    tags = _awaiting(Client.tags)
     ls = _awaiting(Client.ls)
     blame = _awaiting(Client.blame)
     log = _awaiting(Client.log)
     conflicts = _awaiting(Client.conflicts)
+    conflict = _awaiting(Client.conflict)
     land = _awaiting(Client.land)
     sign = _awaiting(Client.sign)
     send = _awaiting(Client.send)
@@ -131,19 +159,28 @@ class AsyncRepository(_Session):
     decide = _awaiting(Client.decide)
     undo = _awaiting(Client.undo)
 
+    async def with_key(self, key: PathLike, *, labels: dict[str, str] | None = None) -> "AsyncRepository":
+        """As `Repository.with_key`."""
+        return AsyncRepository(await run(self._client.with_key(key, labels or {})))
+
     async def at(self, token_or_tag: str) -> "AsyncRepository":
         """As `Repository.at`."""
         return AsyncRepository(await run(self._client.at(token_or_tag)))
 
     def watch(
-        self, path: PathLike | None = None, *, after: str | None = None, timeout: float | None = None
+        self,
+        path: PathLike | None = None,
+        *,
+        mine: bool = False,
+        after: str | None = None,
+        timeout: float | None = None,
     ) -> AsyncIterator[Update]:
         """As `Repository.watch`."""
-        return _AsyncWatch(self._client, path, after, timeout)
+        return _AsyncWatch(self._client, path, mine, after, timeout)
 
 
 def _connecting(
-    url: str | None, key: PathLike | None, labels: dict[str, str] | None, timeout: float
+    url: str | None, key: PathLike | None, labels: dict[str, str] | None, timeout: float | None
 ) -> Job[Client]:
     url = url or os.environ.get("OGV_URL")
     if not url:
@@ -156,11 +193,12 @@ def connect(
     *,
     key: PathLike | None = None,
     labels: dict[str, str] | None = None,
-    timeout: float = 30,
+    timeout: float | None = None,
 ) -> Repository:
     """Connects to `url` or OGV_URL, with the key file `key`, OGV_KEY or the user's own.
 
-    `labels`, such as model and run, go on every operation. Each request is retried for `timeout` seconds.
+    `labels`, such as model and run, go on every operation. Each request is retried for `timeout` seconds,
+    or 30. If it is given, connecting also waits that long for a node that is starting.
     """
     return Repository(_connecting(url, key, labels, timeout).wait())
 
@@ -170,7 +208,7 @@ async def connect_async(
     *,
     key: PathLike | None = None,
     labels: dict[str, str] | None = None,
-    timeout: float = 30,
+    timeout: float | None = None,
 ) -> AsyncRepository:
     """As `connect`."""
     return AsyncRepository(await run(_connecting(url, key, labels, timeout)))

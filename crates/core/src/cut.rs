@@ -51,7 +51,7 @@ impl Cut {
     }
 
     pub fn covers(&self, other: &Cut) -> bool {
-        other.iter().all(|position| self.contains(position))
+        self.lacks_of(other).next().is_none()
     }
 
     pub fn add(&mut self, position: Position) {
@@ -63,7 +63,10 @@ impl Cut {
     }
 
     pub fn join(&mut self, other: &Cut) {
-        self.extend(other.iter());
+        if self.is_empty() {
+            return self.0.clone_from(&other.0);
+        }
+        other.beyond(self).iter().for_each(|position| self.add(position));
     }
 
     /// What both cuts hold.
@@ -73,7 +76,25 @@ impl Cut {
 
     /// The entries that `other` does not contain.
     pub fn beyond(&self, other: &Cut) -> Cut {
-        Cut(self.iter().filter(|&position| !other.contains(position)).collect())
+        Cut(other.lacks_of(self).collect())
+    }
+
+    /// The entries of `other` that this cut does not contain. Two cuts mostly list the same streams, so each is first
+    /// looked for just after the last.
+    fn lacks_of<'a>(&'a self, other: &'a Cut) -> impl Iterator<Item = Position> + 'a {
+        let mut rest = &self.0[..];
+        other.iter().filter(move |position| {
+            if rest.first().is_some_and(|own| own.stream < position.stream) {
+                rest = &rest[rest.partition_point(|own| own.stream < position.stream)..];
+            }
+            match rest.split_first() {
+                Some((own, later)) if own.stream == position.stream => {
+                    rest = later;
+                    own.number < position.number
+                }
+                _ => true,
+            }
+        })
     }
 
     /// The last pack of each stream, by ascending stream.
@@ -98,9 +119,10 @@ impl Extend<Position> for Cut {
 
 impl FromIterator<Position> for Cut {
     fn from_iter<I: IntoIterator<Item = Position>>(positions: I) -> Self {
-        let mut cut = Cut::default();
-        cut.extend(positions);
-        cut
+        let mut positions = Vec::from_iter(positions.into_iter().filter(|position| position.number > 0));
+        positions.sort_unstable_by_key(|position| (position.stream, !position.number));
+        positions.dedup_by_key(|position| position.stream);
+        Cut(positions)
     }
 }
 

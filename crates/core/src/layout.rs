@@ -39,6 +39,12 @@ impl Shard {
 pub struct ShardSet([u64; 4]);
 
 impl ShardSet {
+    pub const ALL: Self = Self([u64::MAX; 4]);
+
+    pub fn union(&self, other: &ShardSet) -> ShardSet {
+        Self(std::array::from_fn(|at| self.0[at] | other.0[at]))
+    }
+
     pub fn contains(&self, shard: Shard) -> bool {
         self.0[usize::from(shard.0 / 64)] >> (shard.0 % 64) & 1 == 1
     }
@@ -192,15 +198,19 @@ impl Layout {
         }
     }
 
-    /// The node that writes `stream`. One that was restored from a backup names a node of another cluster.
-    pub fn writer_of(&self, stream: StreamId) -> Option<NodeId> {
-        let is_adopted = self.adopted.binary_search_by_key(&stream, |(stream, _)| *stream).is_ok();
-        Some(stream.writer()).filter(|id| !is_adopted && usize::from(id.0) < self.nodes.len())
-    }
-
     /// Whether `node` takes new operations itself.
     pub fn takes_writes(&self, node: NodeId) -> bool {
         self.seat_of(node).is_some_and(|group| !self.groups[group].retired)
+    }
+
+    /// The nodes that feed the others of `region`: its seats that take writes, or failing those, all that keep packs.
+    pub fn hubs(&self, region: &str) -> Vec<NodeId> {
+        let near = |ids: BTreeSet<NodeId>| {
+            Vec::from_iter(ids.into_iter().filter(|&id| self.node(id).region == region))
+        };
+        let open = self.groups.iter().filter(|group| !group.retired);
+        let seats = near(open.flat_map(|group| group.seats.iter().copied()).collect());
+        if seats.is_empty() { near(self.groups.iter().flat_map(Group::holders).collect()) } else { seats }
     }
 
     /// Whether every shard has a node in `region`.

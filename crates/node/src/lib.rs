@@ -26,6 +26,7 @@ mod views;
 mod vitals;
 mod work;
 
+pub use feed::Tuning as FeedTuning;
 pub use health::Gauges;
 pub use node::{Config, Node};
 pub use tuning::Tuning;

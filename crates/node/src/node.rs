@@ -11,8 +11,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::Semaphore;
 
-use crate::cluster::{Frontiers, Membership, Pace, Peers, Topology};
-use crate::feed::{Decoded, Feeds, Supply};
+use crate::cluster::{Membership, Pace, Peers, Topology};
+use crate::feed::{Decoded, Feeds};
 use crate::health::{Auditor, Gauges, Status};
 use crate::ingest::{Admission, Keys, Packer, STAGING_BYTES};
 use crate::query::Query;
@@ -61,21 +61,17 @@ impl Node {
         let membership = Arc::new(Membership::new(peers.clone(), store.clone(), disk.clone()));
         let mut fork = || StdRng::from_seed(random.r#gen());
 
-        let (pace, decoded) = (Arc::new(Pace::new(peers.clone())), Arc::<Decoded>::default());
-        let supply = Supply::new(peers.clone(), store.clone(), pace.clone(), decoded.clone());
-        let frontiers = Frontiers {
-            peers: peers.clone(),
-            store: store.clone(),
-            membership: membership.clone(),
-            vitals: vitals.clone(),
-        };
-        let feeds = Arc::new(Feeds::new(supply, frontiers, pace.clone(), tuning.clone()));
+        tokio::spawn(membership.clone().keep_levelling());
+        tokio::spawn(peers.clone().keep_measuring());
+        let pace = Pace::start(peers.clone());
+        let (feeds, handed) =
+            Feeds::start(membership.clone(), views.clone(), pace.clone(), vitals.clone(), tuning.clone());
 
         let query = Arc::new(Query {
             views: views.clone(),
             peers: peers.clone(),
             store: store.clone(),
-            decoded,
+            decoded: Arc::<Decoded>::default(),
             genesis: genesis.clone(),
             receipts,
             vitals: vitals.clone(),
@@ -84,7 +80,14 @@ impl Node {
 
         let keys = Arc::new(Keys::new(feeds.clone()));
         let admission = Admission {
-            packer: Packer::start(store.clone(), peers.clone(), pace, vitals.clone(), fork()),
+            packer: Packer::start(
+                store.clone(),
+                peers.clone(),
+                (feeds.clone(), handed),
+                pace,
+                vitals.clone(),
+                fork(),
+            ),
             keys: keys.clone(),
             query: query.clone(),
             peers: peers.clone(),

@@ -13,12 +13,11 @@ pub struct Tuning {
     pub commit_interval: Duration,
     /// How often, on average, this node compares its digests with the other regions'.
     pub audit_interval: Duration,
-    /// Memory for the slices that a leader keeps for its followers.
-    pub relay_bytes: usize,
     /// So much of one stream's slices, if they come together, is worked on by another thread before it is applied.
     pub ahead_bytes: usize,
     /// Parts of checkouts that are read at once. A burst of them takes no more cores than this.
     pub checkout_jobs: usize,
+    pub feed: crate::feed::Tuning,
     pub store: ogv_store::Tuning,
 }
 
@@ -29,9 +28,9 @@ impl Default for Tuning {
             checkpoint_patches: 24,
             commit_interval: Duration::from_secs(20),
             audit_interval: Duration::from_secs(1800),
-            relay_bytes: 32 << 20,
             ahead_bytes: 64 << 10,
             checkout_jobs: 2,
+            feed: Default::default(),
             store: Default::default(),
         }
     }

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use ogv_core::Cut;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -48,8 +47,6 @@ macro_rules! vitals {
             pub peer_connections: Counter,
             pub client_connections: Counter,
             alarms: Mutex<VecDeque<(Instant, String)>>,
-            /// The saved packs that other nodes have spoken of.
-            heard_of: Mutex<Cut>,
         }
 
         impl Vitals {
@@ -72,6 +69,7 @@ vitals!(
     audits,
     sampled_files,
     relayed_slices,
+    feed_messages,
     rebuilds
 );
 
@@ -82,15 +80,6 @@ impl Vitals {
         alarms.retain(|(_, other)| *other != alarm);
         alarms.push_front((Instant::now(), alarm));
         alarms.truncate(ALARMS);
-    }
-
-    pub fn hear_of(&self, saved: &Cut) {
-        self.heard_of.lock().join(saved);
-    }
-
-    /// How many of the packs that have been heard of a view at `cut` lacks.
-    pub fn lag(&self, cut: &Cut) -> u64 {
-        self.heard_of.lock().iter().map(|last| last.number.saturating_sub(cut.get(last.stream))).sum()
     }
 
     /// The alarms that are up.

@@ -97,7 +97,13 @@ impl World {
             checkpoint_patches: pick([1, 3, 24]) as u32,
             commit_interval: Duration::from_millis(pick([200, 1000, 10_000])),
             audit_interval: Duration::from_millis(pick([3000, 600_000, 600_000])),
-            relay_bytes: [2000, 1 << 20][(seed / FOLLOWED % 2) as usize],
+            feed: ogv_node::FeedTuning {
+                cache_bytes: [2000, 1 << 20][(seed / FOLLOWED % 2) as usize],
+                busy_beat: Duration::from_millis([25, 60][(seed % 11 % 2) as usize]),
+                idle_beat: Duration::from_millis(100),
+                least_grace: Duration::from_millis([10, 40, 150][(seed % 13 % 3) as usize]),
+                probation: Duration::from_millis([0, 1000][(seed % 17 % 2) as usize]),
+            },
             ahead_bytes: [1, 1000, 64 << 10][(seed % 7 % 3) as usize],
             checkout_jobs: 2,
             store: ogv_store::Tuning {

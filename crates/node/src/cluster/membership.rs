@@ -12,11 +12,11 @@ use crate::cluster::message::PeerCall;
 use crate::cluster::peers::Peers;
 
 /// How long a seat is waited for. It is more than the longest round trip between regions.
-pub const PATIENCE: Duration = Duration::from_millis(600);
+const PATIENCE: Duration = Duration::from_millis(600);
 
 pub struct Membership {
-    peers: Arc<Peers>,
-    store: Arc<Store>,
+    pub peers: Arc<Peers>,
+    pub store: Arc<Store>,
     disk: Arc<dyn Disk>,
     /// Held while the layout is replaced.
     adopting: tokio::sync::Mutex<()>,
@@ -58,6 +58,14 @@ impl Membership {
             );
         }
         Ok(())
+    }
+
+    /// Stores and feeds name their layout's version in every message, and this acts on any difference.
+    pub async fn keep_levelling(self: Arc<Self>) {
+        loop {
+            let others = self.peers.other_layouts().await;
+            join_all(others.into_iter().map(|(node, version)| self.level_layouts(node, version))).await;
+        }
     }
 
     /// Gives the newer layout to this node or to `other`, which has `version`. `None` if this node stays behind.

@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 #[derive(Serialize, Deserialize)]
 pub enum PeerCall {
     Store(Bytes),
+    /// Only nodes of the first release send this, and `Borrowed`, `Relay` and `Latest`.
     Feed(FeedRequest),
     /// The same packs, whole.
     Packs(FeedRequest),
-    /// How far a stand-in has got.
     Borrowed,
     /// A client's request, which may be passed on `hops` more times.
     Answer {
@@ -59,6 +59,8 @@ pub enum PeerCall {
         cut: Cut,
     },
     Latest,
+    /// What a view has missed of one group.
+    Parcels(FeedRequest),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

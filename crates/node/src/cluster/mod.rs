@@ -1,6 +1,5 @@
-//! The other nodes: who they are, how to call them, and how far their stores are.
+//! The other nodes: who they are, and how to call them.
 
-mod frontiers;
 mod membership;
 mod message;
 mod pace;
@@ -8,8 +7,7 @@ mod peers;
 mod scatter;
 mod topology;
 
-pub use frontiers::{Frontiers, Latest, Wait};
-pub use membership::{Membership, PATIENCE};
+pub use membership::Membership;
 pub use message::{FeedRequest, PeerCall, Question, reply};
 pub use pace::Pace;
 pub use peers::{Lane, Loopback, Peers, SLOW_HEDGE_DELAY};

@@ -5,12 +5,13 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use ogv_core::{NodeId, Result, codec, fail};
 use ogv_net::{Link, Network, hedged};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::message::PeerCall;
 use crate::cluster::topology::Topology;
@@ -18,8 +19,10 @@ use crate::vitals::Counter;
 
 /// The silence after which a call that may take long anywhere is also sent elsewhere.
 pub const SLOW_HEDGE_DELAY: Duration = Duration::from_secs(2);
-/// A link to or from a follower, or for bulk, is closed when it has had no call for this long.
-const IDLE_TIME: Duration = Duration::from_secs(20);
+/// A link is closed when it has had no call for this long.
+const IDLE_TIME: Duration = Duration::from_secs(60);
+/// The distance to another region is the quickest of so many calls.
+const MEASUREMENTS: usize = 4;
 
 /// Answers the calls that a node makes to itself.
 pub trait Loopback: Send + Sync {
@@ -36,14 +39,16 @@ pub enum Lane {
 pub struct Peers {
     pub me: NodeId,
     loopback: OnceLock<Weak<dyn Loopback>>,
-    network: Arc<dyn Network>,
+    pub network: Arc<dyn Network>,
     topology: RwLock<Arc<Topology>>,
     /// Each with the time of its last call.
     links: Mutex<BTreeMap<(NodeId, Lane), (Link, Instant)>>,
     /// The bytes of calls and answers that went to other nodes.
     pub sent_bytes: Counter,
-    /// The quickest answer so far from each region.
+    /// To each other region.
     round_trips: RwLock<BTreeMap<String, Duration>>,
+    other_layouts: Mutex<BTreeMap<NodeId, u64>>,
+    layouts_differ: Notify,
 }
 
 impl Peers {
@@ -56,6 +61,8 @@ impl Peers {
             links: Mutex::default(),
             sent_bytes: Counter::default(),
             round_trips: RwLock::default(),
+            other_layouts: Mutex::default(),
+            layouts_differ: Notify::new(),
         }
     }
 
@@ -74,29 +81,39 @@ impl Peers {
     }
 
     pub fn close_idle_links(&self) {
-        let topology = self.topology();
-        let is_kept = |id| !topology.is_follower(self.me) && !topology.is_follower(id);
-        self.links.lock().retain(|&(id, lane), (_, used)| {
-            (lane == Lane::Usual && is_kept(id)) || used.elapsed() < IDLE_TIME
-        });
+        self.links.lock().retain(|_, (_, used)| used.elapsed() < IDLE_TIME);
     }
 
-    /// Whether `node` has calls to answer, and has sent not even a heartbeat.
-    pub fn is_silent(&self, node: NodeId) -> bool {
-        self.links.lock().get(&(node, Lane::Usual)).is_some_and(|(link, _)| link.is_silent())
+    /// Finds out how far the other regions are, and again now and then.
+    pub async fn keep_measuring(self: Arc<Self>) {
+        loop {
+            let envoys = self.topology().envoys.clone();
+            let are_known = join_all(envoys.iter().map(|&envoy| self.measure(envoy))).await;
+            sleep(if are_known.contains(&false) { SLOW_HEDGE_DELAY } else { IDLE_TIME / 2 }).await;
+        }
     }
 
-    /// For how long, across attempts to connect.
-    pub fn silence(&self, node: NodeId) -> Option<Duration> {
-        self.links.lock().get(&(node, Lane::Usual))?.0.silence()
+    async fn measure(&self, envoy: NodeId) -> bool {
+        let mut least = None::<Duration>;
+        for _ in 0..MEASUREMENTS {
+            // Any answer will do, and every release refuses this at once.
+            let (asked, call) =
+                (Instant::now(), self.send_bytes(envoy, Lane::Usual, &PeerCall::Store(Bytes::new())));
+            let Ok(Ok(_)) = tokio::time::timeout(SLOW_HEDGE_DELAY, call).await else { break };
+            least = Some(least.unwrap_or(Duration::MAX).min(asked.elapsed()));
+        }
+        let region = self.topology().layout().node(envoy).region.clone();
+        self.round_trips.write().extend(least.map(|time| (region, time)));
+        self.round_trip(envoy).is_some()
     }
 
-    pub fn note_round_trip(&self, node: NodeId, time: Duration) {
-        let region = self.topology().layout().node(node).region.clone();
-        self.round_trips.write().entry(region).and_modify(|least| *least = time.min(*least)).or_insert(time);
+    /// Waits for nodes that have said that their layout is not this one's, and gives each with its version.
+    pub async fn other_layouts(&self) -> BTreeMap<NodeId, u64> {
+        self.layouts_differ.notified().await;
+        std::mem::take(&mut self.other_layouts.lock())
     }
 
-    /// The quickest so far to the region of `node`.
+    /// To the region of `node`.
     pub fn round_trip(&self, node: NodeId) -> Option<Duration> {
         self.round_trips.read().get(&self.topology().layout().node(node).region).copied()
     }
@@ -116,6 +133,16 @@ impl Peers {
         lane: Lane,
         call: &PeerCall,
     ) -> impl Future<Output = Result<T>> + use<T> {
+        let answer = self.send_bytes(to, lane, call);
+        async move { codec::decode(&answer.await?)? }
+    }
+
+    fn send_bytes(
+        &self,
+        to: NodeId,
+        lane: Lane,
+        call: &PeerCall,
+    ) -> impl Future<Output = Result<Bytes>> + use<> {
         let connect = || Link::new(self.network.clone(), &self.topology().layout().node(to).address);
         let now = Instant::now();
         let (link, _) = self
@@ -127,13 +154,21 @@ impl Peers {
             .clone();
         let message = codec::encode(&(self.me, to, call));
         self.sent_bytes.add(message.len());
-        async move { codec::decode(&link.call(message.into()).await?)? }
+        async move { link.call(message.into()).await }
     }
 }
 
 impl ogv_store::Peers for Peers {
     fn reconnect(&self, to: NodeId) {
         self.links.lock().retain(|(id, _), _| *id != to);
+    }
+
+    fn layout_differs(&self, node: NodeId, version: u64) {
+        // A node that is newer than this one's layout cannot be called. It gives its layout unasked.
+        if usize::from(node.0) < self.topology().layout().nodes.len() {
+            self.other_layouts.lock().insert(node, version);
+            self.layouts_differ.notify_one();
+        }
     }
 
     fn call(&self, to: NodeId, message: Bytes) -> BoxFuture<'static, Result<Bytes>> {

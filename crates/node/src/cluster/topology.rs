@@ -24,12 +24,10 @@ pub struct Topology {
     pub nearest: Route,
     shards: Vec<Route>,
     groups: Vec<Route>,
-    /// By node, with the present shards and with the former.
-    leaders: [Vec<Option<NodeId>>; 2],
-    /// Likewise, the first follower of this node's leader.
-    deputies: [Option<NodeId>; 2],
-    /// Whether any node follows this one, or would if their leader failed.
-    pub leads: bool,
+    /// By node, the first of its region with the same shards, if it keeps no packs and is not that one.
+    leaders: Vec<Option<NodeId>>,
+    /// One node of each other region, by which to measure its distance.
+    pub envoys: Vec<NodeId>,
 }
 
 impl Topology {
@@ -48,18 +46,14 @@ impl Topology {
             Route::from(route)
         };
         let groups = layout.groups.iter().map(holding).collect();
-        let leaders = [layout.leaders(), layout.leaders_with(former.iter().copied())];
-        let siblings = leaders.each_ref().map(|leaders| {
-            let own = leaders.get(usize::from(me.0)).copied().flatten();
-            let follows_it = |(id, leader): (NodeId, &Option<NodeId>)| (own? == (*leader)?).then_some(id);
-            Vec::from_iter(layout.ids().zip(leaders).filter_map(follows_it))
-        });
+        let envoy = |region: &String| {
+            let nodes = Vec::from_iter(layout.in_region(region));
+            nodes.get(rank % nodes.len().max(1)).copied().filter(|_| *region != layout.node(me).region)
+        };
         let mut topology = Topology {
             me,
-            leads: leaders.iter().any(|leaders| leaders.contains(&Some(me)))
-                || siblings.iter().any(|all| all.len() > 1 && all[0] == me),
-            deputies: siblings.map(|all| all.first().copied()),
-            leaders,
+            leaders: layout.leaders(),
+            envoys: layout.regions().iter().filter_map(envoy).collect(),
             former,
             nearest: nearest.into(),
             shards: Vec::new(),
@@ -89,7 +83,7 @@ impl Topology {
     }
 
     pub fn is_follower(&self, id: NodeId) -> bool {
-        self.leaders[0][usize::from(id.0)].is_some()
+        self.leaders[usize::from(id.0)].is_some()
     }
 
     /// This node and all that are not followers, nearest first. Their number is bounded.
@@ -97,17 +91,9 @@ impl Topology {
         self.nearest.iter().copied().filter(|&id| id == self.me || !self.is_follower(id))
     }
 
-    /// The leader that feeds this node's view of `shards`, unless the stores do, and its deputy, unless that
-    /// is this node.
-    pub fn upstream(&self, shards: ShardSet) -> Option<(NodeId, Option<NodeId>)> {
-        let which = usize::from(shards != self.layout().node(self.me).shards);
-        let leader = (*self.leaders[which].get(usize::from(self.me.0))?)?;
-        Some((leader, self.deputies[which].filter(|&id| id != self.me)))
-    }
-
     /// The leader of this node's present shards.
     pub fn leader(&self) -> Option<NodeId> {
-        self.leaders[0][usize::from(self.me.0)]
+        self.leaders[usize::from(self.me.0)]
     }
 
     /// The newer of `given` and the layout on the disk.

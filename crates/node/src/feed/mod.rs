@@ -1,19 +1,29 @@
-//! Saved packs on their way to a view: cut in `source`, asked for in `pull`, and held in `inbox` until their turn.
+//! Brings saved packs from the stores to every view, and operations from every node to a store.
 //!
-//! A follower takes them from its leader's `relay` instead, in `trail`.
+//! `machine` decides, and never sees a socket or a clock; `driver` does what it says. `stored` gives it this node's
+//! own packs, and `view` takes what it delivers. A view that has missed some fetches them from a holder's `supply`.
+//! `v1` lets all that work beside nodes of the first release.
 
 mod decoded;
-mod follow;
+mod driver;
+mod feeds;
 mod inbox;
 mod intake;
-mod latest;
-mod pull;
-mod relay;
-mod source;
-mod standin;
-mod trail;
+mod machine;
+mod message;
+mod parcel;
+mod routes;
+mod stored;
+mod supply;
+mod tuning;
+pub mod v1;
+mod view;
+mod wire;
 
 pub use decoded::{Decoded, bytes_of};
-pub use follow::Feeds;
-use follow::ViewFeed;
-pub use source::Supply;
+pub use feeds::{Feeds, Handed};
+pub use machine::{LinkId, Wait};
+pub use message::Entrant;
+pub use tuning::Tuning;
+use view::ViewFeed;
+pub use wire::is_feed_link;

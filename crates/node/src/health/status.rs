@@ -37,8 +37,9 @@ impl Status {
     pub fn own(&self) -> NodeStatus {
         let live = self.views.any().ok().or_else(|| self.views.newest());
         let cut = live.as_ref().map(|it| Cut::clone(&it.view.cut())).unwrap_or_default();
-        self.vitals.hear_of(&self.store.frontier());
-        let lag = self.vitals.lag(&cut);
+        let mut known = self.feeds.known();
+        known.join(&self.store.frontier());
+        let lag = known.beyond(&cut).iter().map(|last| last.number - cut.get(last.stream)).sum();
         let own_shards = self.peers.topology().layout().node(self.peers.me).shards;
         let health = match (self.views.any(), self.views.exactly(own_shards), self.store.health()) {
             (Err(_), ..) => Health::Starting,
@@ -47,17 +48,10 @@ impl Status {
         };
         let mut alarms = self.store.alarms();
         alarms.extend(self.vitals.alarms(health != Health::Starting));
-        let source = live
-            .as_ref()
-            .and_then(|it| self.feeds.of(it.view.shards()).ok())
-            .map(|it| it.trail.source())
-            .unwrap_or_default();
-        let store_feeds =
-            (0..self.peers.topology().layout().groups.len()).filter(|&group| source.pulls(group));
         let levels = [
             ("requests_in_hand", self.scheduler.limiter.in_hand().into()),
             ("toll_seconds", self.scheduler.toll.level().as_secs_f64()),
-            ("store_feeds", store_feeds.count() as f64),
+            ("store_feeds", self.feeds.groups_gathered() as f64),
             ("peer_connections", self.vitals.peer_connections.get()),
             ("client_connections", self.vitals.client_connections.get()),
             ("peer_sent_bytes_total", self.peers.sent_bytes.get()),

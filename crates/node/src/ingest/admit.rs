@@ -15,8 +15,9 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::cluster::Peers;
+use crate::feed::Entrant;
 use crate::ingest::keys::Keys;
-use crate::ingest::packer::{Entrant, Packer, bad_signature, missing_parents};
+use crate::ingest::packer::{Packer, bad_signature, missing_parents};
 use crate::query::Query;
 use crate::views::LiveView;
 use crate::vitals::Vitals;
@@ -94,9 +95,6 @@ impl Admission {
         token: &Token,
     ) -> Result<Response> {
         let topology = self.peers.topology();
-        if !topology.layout().takes_writes(self.peers.me) {
-            fail!(Unavailable, "this node takes no writes; send them to another");
-        }
         if submissions.len() > limits::SUBMISSIONS {
             fail!(TooLarge, "one call carries at most {} operations; split it", limits::SUBMISSIONS);
         }
@@ -190,7 +188,19 @@ impl Admission {
         let _room = if is_staged { Some(self.staging.acquire_many(cost).await) } else { None };
         let position: Position = self
             .packer
-            .enter(Entrant { op, bytes, signature, key, is_staged, is_chunk, needs, seen, earlier })
+            .enter(Entrant {
+                op,
+                bytes,
+                signature,
+                key,
+                is_staged,
+                is_chunk,
+                ends_pack: false,
+                riders: Vec::new(),
+                needs,
+                seen,
+                earlier,
+            })
             .await?;
         if is_staged {
             live.reach(&Cut::from_iter([position])).await.ok();

@@ -6,8 +6,7 @@ use ogv_core::{Code, OpId, PublicKey, Result, fail};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use crate::cluster::Wait;
-use crate::feed::Feeds;
+use crate::feed::{Feeds, Wait};
 use crate::views::LiveView;
 
 pub struct Keys {

@@ -1,11 +1,11 @@
 //! Group commit: checks the signatures of whatever has queued up, and seals it as the stream's next pack.
+//! A node that cannot seal hands its operations to a hub, whose packer takes them beside its own.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use ogv_core::{Code, Cut, Error, OpId, Position, PublicKey, Result, Signature, StreamId, verify_batch};
+use ogv_core::{Code, Cut, Error, OpId, Placement, Position, Result, StreamId, fail, verify_batch};
 use ogv_net::pause_until;
 use ogv_store::Store;
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::cluster::{Pace, Peers};
+use crate::feed::{Entrant, Feeds, Handed, LinkId};
 use crate::ingest::throttle::Throttle;
 use crate::vitals::Vitals;
 use crate::work::{INLINE_BYTES, sized};
@@ -30,22 +31,26 @@ const REMEMBERED: usize = 16_384;
 /// A pack rests on all that the node has seen at least this often, so that dead streams leave tokens.
 const REST_INTERVAL: Duration = Duration::from_secs(1);
 
-/// An operation that lacks only a check of its signature.
-pub struct Entrant {
-    pub op: OpId,
-    pub bytes: Bytes,
-    pub signature: Signature,
-    pub key: PublicKey,
-    pub is_staged: bool,
-    pub is_chunk: bool,
-    /// Where its parents are, and a cut of this node's view that holds them.
-    pub needs: Cut,
-    pub seen: Arc<Cut>,
-    /// The parents that must turn out to be earlier in the stream.
-    pub earlier: Vec<OpId>,
+type Queued = (Entrant, Origin);
+
+/// Who waits to hear where an operation is sealed.
+enum Origin {
+    Here(oneshot::Sender<Result<Position>>),
+    /// By the link that it came on, and its number at the other end.
+    Handed(LinkId, u64),
 }
 
-type Queued = (Entrant, oneshot::Sender<Result<Position>>);
+/// What one pack has to tell other nodes.
+type Outcomes = BTreeMap<LinkId, Vec<(u64, Result<Position>)>>;
+
+impl Origin {
+    fn tell(self, outcome: Result<Position>, outcomes: &mut Outcomes) {
+        match self {
+            Origin::Here(waiting) => _ = waiting.send(outcome),
+            Origin::Handed(link, number) => outcomes.entry(link).or_default().push((number, outcome)),
+        }
+    }
+}
 
 pub struct Packer {
     queue: mpsc::Sender<Queued>,
@@ -54,6 +59,7 @@ pub struct Packer {
     known: Mutex<Known>,
     store: Arc<Store>,
     peers: Arc<Peers>,
+    feeds: Arc<Feeds>,
     pace: Arc<Pace>,
     vitals: Arc<Vitals>,
 }
@@ -73,6 +79,7 @@ impl Packer {
     pub fn start(
         store: Arc<Store>,
         peers: Arc<Peers>,
+        (feeds, handed): (Arc<Feeds>, mpsc::UnboundedReceiver<Handed>),
         pace: Arc<Pace>,
         vitals: Arc<Vitals>,
         random: StdRng,
@@ -80,8 +87,8 @@ impl Packer {
         let (queue, queued) = mpsc::channel(QUEUE);
         let large = Semaphore::new(LARGE_BYTES);
         let (throttle, known) = Default::default();
-        let packer = Arc::new(Self { queue, large, throttle, known, store, peers, pace, vitals });
-        tokio::spawn(packer.clone().pack(queued, random));
+        let packer = Arc::new(Self { queue, large, throttle, known, store, peers, feeds, pace, vitals });
+        tokio::spawn(packer.clone().pack(queued, handed, random));
         packer
     }
 
@@ -110,12 +117,26 @@ impl Packer {
         woken
     }
 
-    fn refuse(&self, (entrant, outcome): Queued, error: Error) {
+    /// An operation that was expected here is not going to be sealed here.
+    fn forget(&self, op: OpId) {
         let mut known = self.known.lock();
-        if known.ops.get(&entrant.op) == Some(&None) {
-            known.ops.remove(&entrant.op);
+        if known.ops.get(&op) == Some(&None) {
+            known.ops.remove(&op);
         }
-        outcome.send(Err(error)).ok();
+    }
+
+    fn refuse(&self, (entrant, origin): Queued, error: Error, outcomes: &mut Outcomes) {
+        self.forget(entrant.op);
+        origin.tell(Err(error), outcomes);
+    }
+}
+
+/// An operation that is with a hub. Its children follow it there only until it is answered.
+struct Leaving<'a>(&'a Packer, OpId);
+
+impl Drop for Leaving<'_> {
+    fn drop(&mut self) {
+        self.0.forget(self.1);
     }
 }
 
@@ -134,20 +155,30 @@ impl Base {
         if !is_old && !entrants.clone().any(|entrant| entrant.needs.iter().any(|at| is_new(&at))) {
             return Cut::default();
         }
-        entrants.flat_map(|entrant| entrant.seen.iter().filter(is_new)).collect()
+        let mut seen = Vec::from_iter(entrants.map(|entrant| &entrant.seen));
+        seen.dedup_by(|a, b| Arc::ptr_eq(a, b));
+        let mut all = Cut::default();
+        seen.into_iter().for_each(|cut| all.join(cut));
+        all.beyond(&self.cut).iter().filter(|at| at.stream != self.stream).collect()
     }
 }
 
 impl Packer {
-    /// The round trip to it, as far as that is known.
+    /// To the farthest region that votes, as far as that is known.
     fn farthest_seat(&self) -> Duration {
         let topology = self.peers.topology();
-        let own = topology.layout().groups.iter().filter(|group| group.seats.contains(&self.peers.me));
-        let far = own.flat_map(|group| &group.seats).filter(|&&seat| !topology.is_near(seat));
-        far.filter_map(|&seat| self.peers.round_trip(seat)).max().unwrap_or_default()
+        let far = topology.envoys.iter().filter(|_| topology.layout().placement == Placement::Global);
+        far.filter_map(|&node| self.peers.round_trip(node)).max().unwrap_or_default()
     }
 
-    /// Resolves when a majority of the group has the operation on disk.
+    fn check_takes_writes(&self) -> Result<()> {
+        if !self.peers.topology().layout().takes_writes(self.peers.me) {
+            fail!(Unavailable, "this node has no seat that takes writes"; "send them to another");
+        }
+        Ok(())
+    }
+
+    /// Resolves when a majority of some group has the operation on disk: this node's, or else its hub's.
     pub async fn enter(&self, entrant: Entrant) -> Result<Position> {
         let stopped = || Error::new(Code::Unavailable, "this node is stopping; send it to another");
         let large = Some(entrant.bytes.len()).filter(|&bytes| bytes > INLINE_BYTES);
@@ -158,35 +189,60 @@ impl Packer {
         if let Some(bytes) = large {
             pause_until(self.throttle.book(bytes, !entrant.is_chunk, self.farthest_seat())).await;
         }
+        if self.check_takes_writes().and_then(|()| self.store.may_seal()).is_err() && self.feeds.has_writers()
+        {
+            let _leaving = Leaving(self, entrant.op);
+            return self.announce(entrant, |entrant| self.feeds.hand_over(entrant)).await;
+        }
         let (outcome, sealed) = oneshot::channel();
         let turn = self.queue.reserve().await.map_err(|_| stopped())?;
-        {
-            // Under one lock, so that a child which finds its parent here is queued behind it.
-            let mut known = self.known.lock();
-            if !entrant.is_staged {
-                known.ops.entry(entrant.op).or_default();
-                known.children.remove(&entrant.op);
-            }
-            turn.send((entrant, outcome));
-        }
+        self.announce(entrant, |entrant| turn.send((entrant, Origin::Here(outcome))));
         let position = sealed.await.map_err(|_| stopped())??;
-        let started = Instant::now();
         self.store.saved(position).await?;
-        self.pace.note_save(started.elapsed());
         Ok(position)
     }
 
-    async fn pack(self: Arc<Self>, mut queue: mpsc::Receiver<Queued>, mut random: StdRng) {
-        let mut base = Base { stream: StreamId::default(), cut: Cut::default(), renewed: None };
-        let mut last = Instant::now();
-        while let Some(first) = queue.recv().await {
-            pause_until(last + self.pace.get()).await;
-            let writable = self.store.writable().await;
+    /// Under one lock, so that a child which finds its parent here is queued behind it.
+    fn announce<T>(&self, entrant: Entrant, queue: impl FnOnce(Entrant) -> T) -> T {
+        let mut known = self.known.lock();
+        if !entrant.is_staged {
+            known.ops.entry(entrant.op).or_default();
+            known.children.remove(&entrant.op);
+        }
+        queue(entrant)
+    }
+
+    async fn pack(
+        self: Arc<Self>,
+        mut queue: mpsc::Receiver<Queued>,
+        mut handed: mpsc::UnboundedReceiver<Handed>,
+        mut random: StdRng,
+    ) -> Option<()> {
+        let mut base = Base { stream: self.store.stream(), cut: Cut::default(), renewed: None };
+        let (mut waiting, mut last) = (VecDeque::<Queued>::new(), Instant::now());
+        let unpack = |(link, entrants): Handed| {
+            entrants.into_iter().map(move |(number, entrant)| (entrant, Origin::Handed(link, number)))
+        };
+        loop {
+            // What did not fit the last pack has waited its tick already.
+            if waiting.is_empty() {
+                tokio::select! {
+                    biased;
+                    first = queue.recv() => waiting.push_back(first?),
+                    first = handed.recv() => waiting.extend(unpack(first?)),
+                }
+                pause_until(last + self.pace.get()).await;
+            }
+            let writable = self.store.writable().await.and(self.check_takes_writes());
             last = Instant::now();
-            let (mut bytes, mut batch) = (first.0.bytes.len(), vec![first]);
+            waiting.extend(std::iter::from_fn(|| handed.try_recv().ok()).flat_map(unpack));
+            let room = PACK_OPERATIONS.saturating_sub(waiting.len());
+            waiting.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room.max(PACK_OPERATIONS / 8)));
+            let (mut bytes, mut batch) = (0, Vec::<Queued>::new());
             while bytes < PACK_BYTES
                 && batch.len() < PACK_OPERATIONS
-                && let Ok(next) = queue.try_recv()
+                && batch.last().is_none_or(|(entrant, _)| !entrant.ends_pack)
+                && let Some(next) = waiting.pop_front()
             {
                 bytes += next.0.bytes.len();
                 batch.push(next);
@@ -194,25 +250,22 @@ impl Packer {
             let signatures: Vec<_> = batch.iter().map(|(it, _)| (it.key, it.op, it.signature)).collect();
             let random = StdRng::from_rng(&mut random).expect("a seeded generator cannot fail");
             // Checking one signature takes as long as handling some kilobytes.
-            let verdicts = sized(signatures.len() * 4096, move || verify_batch(&signatures, random)).await;
-            if base.stream != self.store.stream() {
-                base = Base { stream: self.store.stream(), cut: Cut::default(), renewed: None };
-                self.known.lock().ops.retain(|_, position| position.is_none());
-            }
-            let mut good = Vec::with_capacity(batch.len());
+            let verdicts = sized(signatures.len() * 2048, move || verify_batch(&signatures, random)).await;
+            let (mut good, mut outcomes) = (Vec::with_capacity(batch.len()), Outcomes::new());
             for (queued, is_signed) in batch.into_iter().zip(verdicts) {
                 let op = queued.0.op;
                 match (is_signed, &writable) {
-                    (false, _) => self.refuse(queued, bad_signature(op)),
-                    (true, Err(error)) => self.refuse(queued, error.clone()),
+                    (false, _) => self.refuse(queued, bad_signature(op), &mut outcomes),
+                    (true, Err(error)) => self.refuse(queued, error.clone(), &mut outcomes),
                     (true, Ok(())) => good.push(queued),
                 }
             }
-            self.seal(good, &mut base);
+            self.seal(good, &mut base, &mut outcomes);
+            outcomes.into_iter().for_each(|(link, outcomes)| self.feeds.sealed(link, outcomes));
         }
     }
 
-    fn seal(&self, batch: Vec<Queued>, base: &mut Base) {
+    fn seal(&self, batch: Vec<Queued>, base: &mut Base, outcomes: &mut Outcomes) {
         let (mut fresh, mut ops, mut inside) = (Vec::new(), Vec::new(), FxHashSet::default());
         for queued in batch {
             let known = self.known.lock();
@@ -224,12 +277,12 @@ impl Packer {
             let before = sealed_at(&op);
             drop(known);
             if let Some(position) = before {
-                queued.1.send(Ok(position)).ok();
+                queued.1.tell(Ok(position), outcomes);
             } else if !absent.is_empty() {
-                self.refuse(queued, missing_parents(op, absent));
+                self.refuse(queued, missing_parents(op, absent), outcomes);
             } else {
                 if inside.insert(op) {
-                    ops.push(entrant.bytes.clone());
+                    ops.extend([&entrant.bytes].into_iter().chain(&entrant.riders).cloned());
                 }
                 fresh.push(queued);
             }
@@ -241,22 +294,21 @@ impl Packer {
         let position = match self.store.append(rests_on.clone(), ops) {
             Ok(position) => position,
             Err(error) => {
-                return fresh.into_iter().for_each(|queued| self.refuse(queued, error.clone()));
+                return fresh.into_iter().for_each(|queued| self.refuse(queued, error.clone(), outcomes));
             }
         };
-        assert!(position.stream == base.stream, "the stream changes only in `writable`");
         if !rests_on.is_empty() {
             base.cut.join(&rests_on);
             base.renewed = Some(Instant::now());
         }
         self.vitals.packs.add(1);
         let known = &mut *self.known.lock();
-        for (entrant, outcome) in fresh {
+        for (entrant, origin) in fresh {
             if !entrant.is_staged {
                 known.ops.insert(entrant.op, Some(position));
                 known.sealed.push_back(entrant.op);
             }
-            outcome.send(Ok(position)).ok();
+            origin.tell(Ok(position), outcomes);
         }
         for op in known.sealed.drain(..known.sealed.len().saturating_sub(REMEMBERED)) {
             known.ops.remove(&op);

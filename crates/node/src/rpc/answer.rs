@@ -7,7 +7,7 @@ use ogv_core::api::{Call, Reply, Request, Response, Welcome};
 use ogv_core::{Code, OpId, PublicKey, Result, SignedLayout, Token, fail};
 use tokio::time::timeout;
 
-use crate::cluster::Wait;
+use crate::feed::Wait;
 use crate::rpc::Service;
 use crate::scheduler::Permit;
 use crate::views::LiveView;

@@ -8,11 +8,16 @@ use ogv_core::{Code, Error, NodeId, codec};
 use ogv_net::Connection;
 
 use crate::cluster::{Loopback, PeerCall, reply};
+use crate::feed::is_feed_link;
 use crate::rpc::Service;
 
 impl Service {
-    pub async fn serve_peer(self: &Arc<Self>, connection: Connection) {
+    pub async fn serve_peer(self: &Arc<Self>, mut connection: Connection) {
         let _open = self.vitals.peer_connections.open();
+        let Some(first) = connection.receiver.peek().await else { return };
+        if let Some(from) = is_feed_link(&first, self.peers.me) {
+            return self.feeds.serve_link(from, connection).await;
+        }
         ogv_net::serve(connection, |message| {
             let (peers, answer) = (self.peers.clone(), self.clone().handle_message(message));
             answer.inspect(move |answer| peers.sent_bytes.add(answer.len()))
@@ -33,11 +38,13 @@ impl Service {
     async fn handle(&self, from: NodeId, call: PeerCall) -> Bytes {
         match call {
             PeerCall::Store(message) => reply(self.store.handle(from, message).await),
-            PeerCall::Feed(request) => reply(self.feeds.feed(request).await),
-            PeerCall::Packs(request) => {
-                reply(self.feeds.supply.whole_packs(&request).await.map(|(packs, _)| packs))
+            PeerCall::Parcels(request) => reply(self.feeds.supply(&request).await),
+            PeerCall::Feed(request) => reply(self.feeds.v1_feed(&request).await),
+            PeerCall::Packs(request) => reply(self.feeds.v1_packs(&request).await),
+            PeerCall::Frontier => reply(Ok(self.feeds.v1_frontier())),
+            PeerCall::Borrowed | PeerCall::Relay { .. } | PeerCall::Latest => {
+                reply::<()>(Err(Error::new(Code::Unavailable, "this node relays only by feed links")))
             }
-            PeerCall::Borrowed => reply(Ok(self.feeds.supply.stand_in.known())),
             PeerCall::Answer { key, request, hops } => {
                 reply(Box::pin(self.answer_for_peer(key, request, hops)).await)
             }
@@ -49,9 +56,6 @@ impl Service {
             PeerCall::Part { shards, token, question } => {
                 reply(self.query.part_here(shards, &token, question).await)
             }
-            PeerCall::Relay { shards, cut } => reply(self.feeds.relay(from, shards, cut).await),
-            PeerCall::Frontier => reply(Ok(self.feeds.frontiers.own())),
-            PeerCall::Latest => reply(Ok(self.feeds.latest_for_follower().await)),
             PeerCall::Serves(shards) => reply(self.views.exactly(shards).map(drop)),
             PeerCall::Audited { shards, fault } => reply(self.auditor.audited(shards, fault)),
             PeerCall::Status => reply(Ok(self.status.own())),

@@ -183,14 +183,10 @@ impl LiveView {
 
     /// Waits briefly until the view has `packs`, and gives its cut.
     pub async fn reach(&self, packs: &Cut) -> Result<Arc<Cut>> {
-        if self.lag.is_behind_leader() {
-            fail!(Behind, "this node has fallen behind its region; try again, or ask another");
-        }
         let cut = self.view.cut();
         if cut.covers(packs) {
             return Ok(cut);
         }
-        let _waiting = self.lag.hurry();
         match timeout(REACH_WAIT, self.waiters.until(packs, || self.view.cut())).await {
             Ok(cut) => Ok(cut),
             Err(_) => fail!(

@@ -2,7 +2,7 @@
 
 mod api;
 mod fixture;
-mod followers;
 mod http;
 mod jobs;
+mod leaves;
 mod refusals;

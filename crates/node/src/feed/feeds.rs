@@ -1,0 +1,156 @@
+//! What the rest of a node asks of the feed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use ogv_core::{Cut, NodeId, Position, Result, error};
+use ogv_net::Connection;
+use ogv_store::Store;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
+use tokio::time::Instant;
+
+use crate::cluster::{Membership, Pace, Peers};
+use crate::feed::driver::{Driver, Look, Request};
+use crate::feed::machine::{Input, Latest, LinkId, Machine, Wait};
+use crate::feed::message::Entrant;
+use crate::feed::routes::Routes;
+use crate::feed::supply::FETCHES;
+use crate::feed::tuning::FRESH;
+use crate::feed::v1::Released;
+use crate::tuning::Tuning;
+use crate::views::Views;
+use crate::vitals::Vitals;
+
+pub struct Feeds {
+    pub(super) peers: Arc<Peers>,
+    pub(super) membership: Arc<Membership>,
+    pub(super) store: Arc<Store>,
+    pub(super) views: Arc<Views>,
+    pub(super) pace: Arc<Pace>,
+    pub(super) vitals: Arc<Vitals>,
+    pub(super) tuning: Tuning,
+    /// Only the driver steps it.
+    pub(super) machine: Mutex<Machine>,
+    requests: mpsc::UnboundedSender<Request>,
+    /// Recent times, oldest first, each with a cut of all that the groups in reach had acknowledged by then.
+    pub(super) news: Mutex<VecDeque<(Instant, Arc<Cut>)>>,
+    pub(super) store_hurried: Notify,
+    pub(super) fetches: Semaphore,
+    pub(super) released: Released,
+    pub(super) last_view: AtomicU64,
+}
+
+/// Operations that came by one link for this node to seal, each with its number at the other end.
+pub type Handed = (LinkId, Vec<(u64, Entrant)>);
+
+impl Feeds {
+    /// Also gives the operations that other nodes hand to this one.
+    pub fn start(
+        membership: Arc<Membership>,
+        views: Arc<Views>,
+        pace: Arc<Pace>,
+        vitals: Arc<Vitals>,
+        tuning: Tuning,
+    ) -> (Arc<Self>, mpsc::UnboundedReceiver<Handed>) {
+        let (peers, store) = (membership.peers.clone(), membership.store.clone());
+        let routes = Routes::new(peers.topology().layout(), peers.me, <[_]>::to_vec);
+        let machine = Mutex::new(Machine::new(peers.me, routes, tuning.feed, Instant::now()));
+        let ((requests, asked), (hand, handed)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let (news, store_hurried, released, last_view) = Default::default();
+        let fetches = Semaphore::new(FETCHES);
+        let feeds = Arc::new(Self {
+            peers,
+            membership,
+            store,
+            views,
+            pace,
+            vitals,
+            tuning,
+            machine,
+            requests,
+            news,
+            store_hurried,
+            fetches,
+            released,
+            last_view,
+        });
+        tokio::spawn(Driver::new(feeds.clone(), asked, hand).run());
+        tokio::spawn(feeds.clone().keep_reading_store());
+        tokio::spawn(feeds.clone().keep_polling_released_nodes());
+        (feeds, handed)
+    }
+
+    pub(super) fn ask(&self, request: Request) {
+        // The driver ends only with the process.
+        self.requests.send(request).ok();
+    }
+
+    pub(super) fn tell(&self, input: Input) {
+        self.ask(Request::Input(input));
+    }
+
+    /// Takes a link that `from` has dialled, and returns when it ends.
+    pub async fn serve_link(&self, from: NodeId, connection: Connection) {
+        let (open, ended) = oneshot::channel();
+        self.ask(Request::Accept(from, connection, open));
+        ended.await.ok();
+    }
+
+    /// All that had been acknowledged when it was called, in each group that is heard from in time.
+    pub async fn latest(&self, wait: Wait) -> Latest {
+        // What was read at this very instant may have come before the call.
+        self.look(Instant::now() + Duration::from_nanos(1), wait).await
+    }
+
+    /// All that each group in reach had acknowledged 750 ms ago. It is nearly always at hand, and applied already.
+    #[allow(dead_code, reason = "the check before signing is about to use it")]
+    pub async fn news(&self) -> Arc<Cut> {
+        let now = Instant::now();
+        let at_hand = self.news.lock().iter().find(|(at, _)| now < *at + FRESH).map(|(_, cut)| cut.clone());
+        match at_hand {
+            Some(cut) => cut,
+            None => self.look(now.checked_sub(FRESH).unwrap_or(now), Wait::InReach).await.cut.into(),
+        }
+    }
+
+    async fn look(&self, before: Instant, wait: Wait) -> Latest {
+        let (answer, answered) = oneshot::channel();
+        self.ask(Request::Look(Look { before, began: Instant::now(), wait, answer }));
+        match answered.await {
+            Ok(latest) => latest,
+            Err(_shutting_down) => std::future::pending().await,
+        }
+    }
+
+    /// Whether there is another node to hand operations to.
+    pub fn has_writers(&self) -> bool {
+        !self.machine.lock().routes().writers.is_empty()
+    }
+
+    /// Has a hub seal and save an operation. Operations go in the order of these calls.
+    pub fn hand_over(&self, entrant: Entrant) -> impl Future<Output = Result<Position>> + use<> {
+        let (outcome, written) = oneshot::channel();
+        self.ask(Request::Write(entrant, outcome));
+        async {
+            written.await.unwrap_or_else(|_| Err(error!(Unavailable, "this node is stopping"; "ask another")))
+        }
+    }
+
+    /// Says where some [`Handed`] operations were sealed. The feed waits until that is saved.
+    pub fn sealed(&self, link: LinkId, outcomes: Vec<(u64, Result<Position>)>) {
+        self.tell(Input::Sealed(link, outcomes));
+    }
+
+    /// Every saved pack that this node has heard of.
+    pub fn known(&self) -> Cut {
+        self.machine.lock().known()
+    }
+
+    /// How many groups this node takes straight from a holder, and not through a hub.
+    pub fn groups_gathered(&self) -> usize {
+        self.machine.lock().groups_gathered()
+    }
+}

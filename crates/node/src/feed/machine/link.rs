@@ -1,0 +1,307 @@
+//! Links to other nodes: when to speak on each, and when its silence is suspect.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ogv_core::{Cut, NodeId, Position, Result};
+use ogv_net::Pulse;
+use tokio::time::Instant;
+
+use super::group::Reader;
+use super::{LinkId, Machine, Output};
+use crate::feed::message::{Batch, Message, News, Round, Terms};
+use crate::feed::tuning::{
+    self, DEAD_LINK, FAR_ANSWER, NEAR_ANSWER, REDIAL, REVIEW, SPARE_BEAT, UNUSED_LINK,
+};
+
+/// The rounds of a peer that are remembered until they can be sent back.
+const ROUNDS: usize = 1024;
+
+pub struct Link {
+    pub node: NodeId,
+    /// How many groups the peer takes from this node, and this node from the peer.
+    pub readers: usize,
+    pub sources: usize,
+    used_at: Instant,
+
+    pub is_suspect: bool,
+    heard_at: Option<Instant>,
+    /// When it has said that it will speak, and when it is suspected if it has not.
+    expected_at: Instant,
+    suspect_at: Instant,
+    /// Its rounds, each with the time when it came, and the last such time at which someone was waiting.
+    rounds: VecDeque<(Round, Instant)>,
+    awaited: Option<Instant>,
+
+    pub has_news: bool,
+    pub is_flushing: bool,
+    /// When this node has said that it will speak.
+    beat_at: Instant,
+    /// The last message that was more than a heartbeat, and the last that was urgent.
+    ticked_at: Option<Instant>,
+    asked_at: Option<Instant>,
+    pub terms: Vec<(u16, Option<Terms>)>,
+
+    /// This node's writes that are still to be sent, and the cut that it has said it has seen.
+    pub writes: VecDeque<u64>,
+    pub seen_here: Cut,
+    /// The peer's writes: the cut that it has seen, those that are sealed and not saved, and those to be reported.
+    pub seen_there: Arc<Cut>,
+    pub unsaved: Vec<(u64, Position)>,
+    pub outcomes: Vec<(u64, Result<Position>)>,
+}
+
+/// What is remembered of a node between its links.
+pub struct Peer {
+    pulse: Pulse,
+    /// Its last link failed. A new one is suspect until it answers.
+    is_down: bool,
+    dial_at: Instant,
+    /// It is asked to seal writes last, until this time.
+    pub rests_until: Option<Instant>,
+    compared_layouts_at: Option<Instant>,
+}
+
+impl Link {
+    /// The last of its rounds that had begun by `as_of`.
+    fn round_by(&self, as_of: Option<Instant>) -> Option<Round> {
+        let count = self.rounds.partition_point(|(_, came)| Some(*came) <= as_of);
+        Some(self.rounds[count.checked_sub(1)?].0)
+    }
+
+    /// Whether someone at the other end may be waiting for news that has got from `before` to `after`.
+    pub fn awaits_round_after(&self, before: Option<Instant>, after: Option<Instant>) -> bool {
+        before < self.awaited && self.round_by(before) < self.round_by(after)
+    }
+}
+
+impl Machine {
+    pub(super) fn peer(&mut self, node: NodeId) -> &mut Peer {
+        let pulse = Pulse::new(self.tuning.least_grace);
+        let new =
+            Peer { pulse, is_down: false, dial_at: self.now, rests_until: None, compared_layouts_at: None };
+        self.peers.entry(node).or_insert(new)
+    }
+
+    /// Whether this node has found `node` silent or unreachable, and has not heard from it since.
+    pub fn suspects(&self, node: NodeId) -> bool {
+        let mut links = self.links.values().filter(|link| link.node == node).peekable();
+        match links.peek() {
+            Some(_) => links.all(|link| link.is_suspect),
+            None => {
+                self.peers.get(&node).is_some_and(|peer| peer.is_down && self.now < peer.dial_at + REDIAL)
+            }
+        }
+    }
+
+    pub(super) fn open(&mut self, id: LinkId, node: NodeId) {
+        let (now, expected_at) = (self.now, self.first_answer_by(node));
+        let (rounds, terms, writes, seen_here, seen_there, unsaved, outcomes) = Default::default();
+        let link = Link {
+            node,
+            readers: 0,
+            sources: 0,
+            used_at: now,
+            is_suspect: self.peer(node).is_down,
+            heard_at: None,
+            expected_at,
+            suspect_at: expected_at + self.peer(node).pulse.grace(now),
+            rounds,
+            awaited: None,
+            has_news: false,
+            is_flushing: false,
+            beat_at: now,
+            ticked_at: None,
+            asked_at: None,
+            terms,
+            writes,
+            seen_here,
+            seen_there,
+            unsaved,
+            outcomes,
+        };
+        self.links.insert(id, link);
+    }
+
+    fn first_answer_by(&self, node: NodeId) -> Instant {
+        self.now + self.tick + if self.routes.is_near(node) { NEAR_ANSWER } else { FAR_ANSWER }
+    }
+
+    /// A link that had little to do is about to be relied on.
+    pub(super) fn expect_answer(&mut self, id: LinkId) {
+        let (node, now) = (self.links[&id].node, self.now);
+        let (by, grace) = (self.first_answer_by(node), self.peer(node).pulse.grace(now));
+        if let Some(link) = self.links.get_mut(&id).filter(|link| by < link.expected_at) {
+            (link.expected_at, link.suspect_at) = (by, by + grace);
+        }
+    }
+
+    /// The link to use for `node`, which is dialled if there is none. Of two nodes that have dialled each other both
+    /// pick the same link, so that their messages carry each other's acknowledgements.
+    pub(super) fn link_to(&mut self, node: NodeId) -> Option<LinkId> {
+        let is_second = |id: LinkId| is_dialled(id) == (node < self.me);
+        let links = self.links.iter().filter(|(_, link)| link.node == node);
+        let best = links.min_by_key(|&(&id, link)| (link.is_suspect, is_second(id), !id));
+        let id = match best.map(|(&id, _)| id) {
+            Some(id) => id,
+            None if self.peers.get(&node).is_some_and(|peer| peer.dial_at > self.now) => return None,
+            None => {
+                let id = self.next_serial();
+                self.open(id, node);
+                self.outputs.push(Output::Dial(id, node));
+                id
+            }
+        };
+        self.links.entry(id).and_modify(|link| link.used_at = self.now);
+        Some(id)
+    }
+
+    pub(super) fn closed(&mut self, id: LinkId) {
+        let Some(link) = self.links.remove(&id) else { return };
+        for group in &mut self.groups {
+            group.sources.remove(&id);
+            group.readers.remove(&Reader::Link(id));
+        }
+        if !self.links.values().any(|other| other.node == link.node && !other.is_suspect) {
+            let dial_at = self.now + if link.heard_at.is_some() { Duration::ZERO } else { REDIAL };
+            let peer = self.peer(link.node);
+            (peer.is_down, peer.dial_at) = (true, dial_at);
+        }
+        self.take_writes_from(id, true);
+        self.is_unsettled = true;
+    }
+
+    /// Takes a message as a sign of life. Says whether its link is still open.
+    pub(super) fn note_message(&mut self, id: LinkId, message: &Message) -> bool {
+        let (now, resumed, own_version) = (self.now, self.resumed, self.routes.layout_version);
+        let Some(&Link { node, expected_at, .. }) = self.links.get(&id) else { return false };
+        let peer = self.peer(node);
+        if resumed < expected_at {
+            peer.pulse.note(now.saturating_duration_since(expected_at), now);
+        }
+        peer.is_down = false;
+        let grace = peer.pulse.grace(now);
+        if message.layout_version != own_version
+            && peer.compared_layouts_at.is_none_or(|at| at + REVIEW <= now)
+        {
+            peer.compared_layouts_at = Some(now);
+            self.outputs.push(Output::LayoutDiffers(node, message.layout_version));
+        }
+        let link = self.links.get_mut(&id).expect("it was just found");
+        (link.heard_at, link.expected_at) = (Some(now), now + message.next_within);
+        link.suspect_at = link.expected_at + grace;
+        if link.rounds.len() == ROUNDS {
+            link.rounds.pop_front();
+        }
+        link.rounds.push_back((message.round, now));
+        if message.is_urgent {
+            (link.awaited, self.wanted) = (Some(now), self.wanted.max(Some(now)));
+        }
+        if std::mem::take(&mut link.is_suspect) {
+            let sources = self.groups.iter_mut().filter_map(|group| group.sources.get_mut(&id));
+            sources.for_each(|source| source.since = Some(now));
+            self.is_unsettled = true;
+        }
+        true
+    }
+
+    /// This process has not run for a while, and its peers' messages may still be waiting to be read.
+    pub(super) fn resume(&mut self, now: Instant) {
+        let lost = now - self.wake_at;
+        for link in self.links.values_mut() {
+            link.suspect_at =
+                (link.suspect_at + lost).min(link.suspect_at.max(now + self.tuning.least_grace));
+        }
+        self.resumed = now;
+    }
+
+    pub(super) fn watch_links(&mut self) {
+        let is_overdue = |link: &Link| !link.is_suspect && link.suspect_at <= self.now;
+        for id in Vec::from_iter(self.links.iter().filter(|(_, link)| is_overdue(link)).map(|(id, _)| *id)) {
+            self.links.entry(id).and_modify(|link| link.is_suspect = true);
+            self.take_writes_from(id, false);
+            self.is_unsettled = true;
+        }
+    }
+
+    pub(super) fn tidy_links(&mut self) {
+        self.routes.spares.clone().into_iter().for_each(|node| _ = self.link_to(node));
+        let mut spent = Vec::new();
+        for (&id, link) in &mut self.links {
+            link.readers = self.groups.iter().filter(|it| it.readers.contains_key(&Reader::Link(id))).count();
+            link.sources = self.groups.iter().filter(|it| it.sources.contains_key(&id)).count();
+            if link.readers + link.sources > 0 {
+                link.used_at = self.now;
+            }
+            if link.suspect_at + DEAD_LINK <= self.now
+                || (is_dialled(id) && link.used_at + UNUSED_LINK <= self.now)
+            {
+                spent.push(id);
+            }
+        }
+        for id in spent {
+            self.closed(id);
+            self.outputs.push(Output::Close(id));
+        }
+    }
+
+    pub(super) fn send_what_is_due(&mut self) {
+        let mut due = Vec::new();
+        for (&id, link) in &self.links {
+            let is_pressing = link.has_news
+                || !(link.terms.is_empty() && link.writes.is_empty() && link.outcomes.is_empty())
+                || (link.sources > 0 && link.asked_at < self.wanted && self.wanted <= Some(self.now));
+            let next_tick = link.ticked_at.map_or(self.now, |at| at + self.tick);
+            let at = if is_pressing { next_tick.min(link.beat_at) } else { link.beat_at };
+            match link.is_flushing {
+                false if at <= self.now + tuning::TIMER_SLACK => due.push((id, is_pressing)),
+                false => self.wake_at = self.wake_at.min(at),
+                true => {}
+            }
+            if !link.is_suspect {
+                self.wake_at = self.wake_at.min(link.suspect_at);
+            }
+        }
+        due.into_iter().for_each(|(id, is_pressing)| self.send(id, is_pressing));
+    }
+
+    fn send(&mut self, id: LinkId, is_pressing: bool) {
+        let (now, round, mut room) = (self.now, self.round_of(self.now), tuning::MESSAGE_BYTES);
+        let (writes, seen) = self.writes_for(id, &mut room);
+        let link = self.links.get_mut(&id).expect("only open links are due");
+        let (mut news, mut has_more) = (Vec::new(), false);
+        for (index, group) in (0..).zip(&mut self.groups).filter(|_| link.readers > 0) {
+            let mut batch = Batch::default();
+            has_more |= group.read(Reader::Link(id), &mut batch, &mut room);
+            let Some(reader) = group.readers.get_mut(&Reader::Link(id)) else { continue };
+            let (standing, round) = (group.reported, link.round_by(group.as_of));
+            if reader.told.replace((standing, round)) != Some((standing, round)) || !batch.is_empty() {
+                news.push(News { group: index, epoch: reader.epoch, standing, round, batch });
+            }
+        }
+        let is_busy = self.last_parcel_at.is_some_and(|at| now < at + tuning::IDLE_AFTER);
+        let next_within = match () {
+            () if !link.unsaved.is_empty() || (link.readers > 0 && is_busy) => {
+                self.tuning.busy_beat.max(2 * self.tick)
+            }
+            () if link.readers + link.sources > 0 => self.tuning.idle_beat.max(2 * self.tick),
+            () => SPARE_BEAT,
+        };
+        let is_urgent = link.sources > 0 && link.asked_at < self.wanted;
+        link.asked_at = if is_urgent { Some(now) } else { link.asked_at };
+        // A backlog goes as fast as the link takes it.
+        let is_full = has_more || !link.writes.is_empty();
+        link.ticked_at = if is_pressing { Some(now).filter(|_| !is_full) } else { link.ticked_at };
+        (link.has_news, link.is_flushing, link.beat_at) = (has_more, true, now + next_within);
+        let (terms, outcomes) = (std::mem::take(&mut link.terms), std::mem::take(&mut link.outcomes));
+        let layout_version = self.routes.layout_version;
+        let message =
+            Message { round, is_urgent, next_within, layout_version, terms, news, writes, seen, outcomes };
+        self.outputs.push(Output::Send(id, message));
+    }
+}
+
+fn is_dialled(link: LinkId) -> bool {
+    link.is_multiple_of(2)
+}

@@ -1,0 +1,110 @@
+//! Finds out how far the whole cluster is, with no message of its own and no shared clock.
+//!
+//! Every message starts a numbered round. A node sends a peer's round back for a group once it has named all that
+//! the group had acknowledged when that round arrived. It knows that from its store, or from a round of its own that
+//! began later. So each node knows, for each group, a time on its own clock as of which it has heard of everything.
+//! Waiting callers only make the rounds go round faster, and any number of them share each.
+
+use std::time::Duration;
+
+use ogv_core::{Cut, Result, fail};
+use tokio::time::Instant;
+
+use super::group::Group;
+use super::{Machine, Output};
+use crate::feed::message::{Round, Standing};
+use crate::feed::tuning::{BRIEFLY, LONGEST_WAIT, OUT_OF_REACH};
+
+/// When to stop waiting for a group.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Wait {
+    /// Soon, for a caller that asks again or does without.
+    Briefly,
+    /// As soon as no source is sound, or else soon.
+    InReach,
+    /// Only once it has been unheard for seconds.
+    WhileAlive,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Latest {
+    pub cut: Cut,
+    /// A majority of every group was heard, so nothing acknowledged is missing from `cut`.
+    pub is_complete: bool,
+    /// The first group of which it was not.
+    unheard: Option<usize>,
+}
+
+impl Latest {
+    pub fn require_complete(&self) -> Result<()> {
+        match self.unheard {
+            Some(group) => fail!(Unavailable, "too few seats of replica group {group} answered"),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Machine {
+    pub(super) fn round_of(&self, moment: Instant) -> Round {
+        (moment - self.started).as_nanos() as Round
+    }
+
+    pub(super) fn moment_of(&self, round: Round) -> Instant {
+        self.started + Duration::from_nanos(round)
+    }
+
+    fn listed_groups(&self) -> &[Group] {
+        &self.groups[..self.routes.groups.len()]
+    }
+
+    /// The time as of which all that was acknowledged is known: in every group, or in each that has a sound source.
+    pub fn as_of(&self, in_reach: bool) -> Option<Instant> {
+        let counted = self.listed_groups().iter().filter(|it| !in_reach || it.standing >= Standing::Pending);
+        counted.map(|group| group.as_of).min().unwrap_or(Some(self.now))
+    }
+
+    /// Whether a caller that began to wait at `began`, for all that was acknowledged `before`, is to be answered.
+    pub fn is_answer_due(&self, before: Instant, began: Instant, wait: Wait) -> bool {
+        let is_done = |group: &Group| {
+            let is_lost =
+                self.now >= group.as_of.map_or(self.resumed, |at| at.max(self.resumed)) + OUT_OF_REACH;
+            group.as_of >= Some(before)
+                || is_lost
+                || (wait == Wait::InReach && group.standing < Standing::Pending)
+        };
+        let patience = if wait == Wait::WhileAlive { LONGEST_WAIT } else { BRIEFLY };
+        self.now >= began + patience || self.listed_groups().iter().all(is_done)
+    }
+
+    /// The packs of each group that has been heard since `before`. Those of the others may be named and yet out of
+    /// this region's reach.
+    pub fn latest(&self, before: Instant) -> Latest {
+        let is_heard = |group: &Group| group.as_of >= Some(before);
+        let unheard = self.listed_groups().iter().position(|group| !is_heard(group));
+        let cut = self.listed_groups().iter().filter(|it| is_heard(it)).flat_map(Group::known).collect();
+        Latest { cut, is_complete: unheard.is_none(), unheard }
+    }
+
+    /// Whether some holder of every group has said how far it is.
+    pub fn has_heard_every_group(&self) -> bool {
+        let has_answered = |standing: Standing| matches!(standing, Standing::Stale | Standing::Current);
+        self.listed_groups().iter().all(|group| {
+            group
+                .sources
+                .values()
+                .chain([&group.store, &group.polled])
+                .any(|source| has_answered(source.standing))
+        })
+    }
+
+    pub(super) fn ask_store(&mut self) {
+        match self.wanted {
+            Some(wanted) if wanted > self.now => self.wake_at = self.wake_at.min(wanted),
+            wanted if self.store_asked < wanted && self.routes.groups.iter().any(|it| it.is_held) => {
+                self.store_asked = Some(self.now);
+                self.outputs.push(Output::HurryStore);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! A pack on its way to views. Its holder decodes it once, and whoever passes it on only leaves bytes out.
+
+use bytes::Bytes;
+use ogv_core::{Cut, Pack, Position, Result, Shard, ShardSet, Signed, codec};
+use ogv_view::Slice;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parcel {
+    pub position: Position,
+    /// Entries, end to end. The first is what the pack rests on, and the rest are a view's pieces.
+    pub(super) entries: Bytes,
+}
+
+/// The shard that it is for, unless it is for every view, and its encoding.
+type Entry<'a> = (Option<Shard>, &'a [u8]);
+
+impl Parcel {
+    /// What views of `shards` need of a pack.
+    pub fn cut(pack: &Pack, shards: ShardSet) -> Result<Parcel> {
+        let ops = pack.ops.iter().cloned().map(Signed::decode).collect::<Result<Vec<_>>>()?;
+        let mut encoded = codec::encode(&pack.rests_on);
+        let mut entries = Vec::with_capacity(encoded.len() + super::bytes_of(pack));
+        let mut put = |audience: Option<Shard>, encoded: &[u8]| {
+            entries = codec::append(&(audience, encoded.len()), std::mem::take(&mut entries));
+            entries.extend_from_slice(encoded);
+        };
+        put(None, &encoded);
+        ogv_view::pieces(pack.position, &ops, shards, |audience, piece| {
+            encoded.clear();
+            encoded = codec::append(&piece, std::mem::take(&mut encoded));
+            put(audience, &encoded);
+        });
+        entries.shrink_to_fit();
+        Ok(Parcel { position: pack.position, entries: entries.into() })
+    }
+
+    /// Each entry that is for `shards`: as it is stored, and its content.
+    fn entries_for(&self, shards: ShardSet) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let mut rest = &self.entries[..];
+        std::iter::from_fn(move || {
+            loop {
+                let ((audience, content), after): (Entry, _) = codec::take(rest).ok()?;
+                let whole = &rest[..rest.len() - after.len()];
+                rest = after;
+                if audience.is_none_or(|shard| shards.contains(shard)) {
+                    return Some((whole, content));
+                }
+            }
+        })
+    }
+
+    pub fn narrow(&self, shards: ShardSet) -> Parcel {
+        let kept = Vec::from_iter(self.entries_for(shards).map(|(whole, _)| whole));
+        let is_whole = kept.iter().map(|entry| entry.len()).sum::<usize>() == self.entries.len();
+        Parcel {
+            position: self.position,
+            entries: if is_whole { self.entries.clone() } else { kept.concat().into() },
+        }
+    }
+
+    pub fn slice(&self, shards: ShardSet) -> Result<Slice> {
+        let mut contents = self.entries_for(shards).map(|(_, content)| content);
+        let rests_on: Cut = codec::decode(contents.next().unwrap_or_default())?;
+        Ok(Slice::of(self.position, rests_on, contents.map(codec::decode).collect::<Result<_>>()?))
+    }
+
+    /// About the memory that it takes.
+    pub fn weight(&self) -> usize {
+        128 + self.entries.len()
+    }
+}

@@ -1,0 +1,76 @@
+//! Gives the machine the packs that this node's store saves, each decoded once for every view in the region.
+
+use std::sync::Arc;
+
+use ogv_core::{Cut, Position, Result, ShardSet};
+use tokio::time::timeout;
+
+use crate::feed::machine::{Input, Stored};
+use crate::feed::message::Batch;
+use crate::feed::parcel::Parcel;
+use crate::feed::tuning::{FAR_BEHIND, FETCH_BYTES, REVIEW};
+use crate::feed::{Feeds, bytes_of};
+use crate::work::sized;
+
+impl Feeds {
+    pub(super) fn hurry_store(&self) {
+        let topology = self.peers.topology();
+        for (index, group) in (0..).zip(&topology.layout().groups) {
+            if group.seats == [self.peers.me] {
+                self.store_hurried.notify_one();
+            } else if group.holders().any(|id| id == self.peers.me) {
+                self.store.hurry(index, self.pace.get());
+            }
+        }
+    }
+
+    pub(super) async fn keep_reading_store(self: Arc<Self>) {
+        let (mut passed_on, mut started) = (Cut::default(), Vec::new());
+        loop {
+            let changed = self.store.changed().notified();
+            let ((frontier, groups), topology) = (self.store.news(), self.peers.topology());
+            let (new, mut has_more) = (frontier.beyond(&passed_on), false);
+            for ogv_store::Currency { group, is_started, as_of } in groups {
+                let mut batch = Batch::default();
+                for last in
+                    new.iter().filter(|last| topology.layout().group_of(last.stream) == Some(group.into()))
+                {
+                    // History is no news. Views that lack it fetch it, each at its own pace.
+                    let first = passed_on.get(last.stream) + 1;
+                    let is_news = started.contains(&group) && last.number < first + FAR_BEHIND;
+                    let parcels = if is_news { self.cut_new(first, last).await } else { Vec::new() };
+                    let reached = parcels.last().map_or(last, |parcel| parcel.position);
+                    batch.skipped.extend(parcels.is_empty().then_some(last));
+                    batch.coming.extend((reached != last).then_some(last));
+                    batch.parcels.extend(parcels);
+                    passed_on.add(reached);
+                }
+                has_more |= !batch.coming.is_empty();
+                started.extend((!started.contains(&group)).then_some(group));
+                self.tell(Input::Stored(Stored { group, batch, is_started, as_of, is_polled: false }));
+            }
+            if has_more {
+                tokio::task::yield_now().await;
+                continue;
+            }
+            let woken = async {
+                tokio::select! {
+                    biased;
+                    () = changed => {}
+                    () = self.store_hurried.notified() => {}
+                }
+            };
+            timeout(REVIEW, woken).await.ok();
+        }
+    }
+
+    /// Some of the packs from `first` to `last`. None, if the disk would hold up the other streams.
+    async fn cut_new(&self, first: u64, last: Position) -> Vec<Parcel> {
+        let read =
+            timeout(REVIEW, self.store.read(last.stream, first..last.number + 1, FETCH_BYTES / 4)).await;
+        let packs = read.ok().and_then(Result::ok).unwrap_or_default();
+        let bytes = packs.iter().map(|pack| bytes_of(pack)).sum();
+        let cut = move || packs.iter().map(|pack| Parcel::cut(pack, ShardSet::ALL)).collect::<Result<_>>();
+        sized(bytes, cut).await.unwrap_or_default()
+    }
+}

@@ -1,0 +1,228 @@
+//! One view's end of the feed: it takes what is delivered, fetches what it has missed, and applies both in order.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use ogv_core::api::Health;
+use ogv_core::{Code, Cut, NodeId, Result, fail};
+use ogv_net::{HEDGE_DELAY, hedged};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::cluster::{FeedRequest, Lane, PeerCall, SLOW_HEDGE_DELAY};
+use crate::feed::driver::Request;
+use crate::feed::inbox::Inbox;
+use crate::feed::intake::{Intake, WORKERS};
+use crate::feed::machine::{Input, ViewId};
+use crate::feed::message::Batch;
+use crate::feed::parcel::Parcel;
+use crate::feed::tuning::{FAR_BEHIND, OVERDUE, RETRY};
+use crate::feed::{Feeds, Wait};
+use crate::views::LiveView;
+
+/// Readers wait while a batch is applied. A view with a backlog has few.
+const BATCH_BYTES: usize = 256 << 10;
+const BACKLOG_BATCH_BYTES: usize = 1 << 20;
+/// A call that a frozen holder never answers is given up after this long.
+const FETCH_PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct ViewFeed {
+    id: ViewId,
+    pub live: Arc<LiveView>,
+    pub(super) inbox: Mutex<Inbox>,
+    pub(super) intake: Intake,
+    pub(super) received: Notify,
+    /// Packs that will not be delivered.
+    lacking: Mutex<Cut>,
+    /// There are more of those, or the layout has changed.
+    pub(super) missed: Notify,
+}
+
+/// Ends a view's subscriptions when its tasks are dropped.
+struct Following(Arc<Feeds>, Arc<ViewFeed>);
+
+impl Drop for Following {
+    fn drop(&mut self) {
+        self.0.tell(Input::ViewEnded(self.1.id));
+    }
+}
+
+impl ViewFeed {
+    /// Takes the parcels that are next and have room. Any others will have to be fetched.
+    pub(super) fn take(&self, batch: Batch, is_backlog: bool) {
+        let (mut missed, mut next) = (batch.skipped, Vec::new());
+        let (mut reached, full) = {
+            let inbox = self.inbox.lock();
+            (inbox.received.clone(), Vec::from_iter(inbox.full_streams()))
+        };
+        for parcel in batch.parcels {
+            let at = parcel.position;
+            if at.number == reached.get(at.stream) + 1 && (is_backlog || !full.contains(&at.stream)) {
+                reached.add(at);
+                next.push(parcel.slice(self.live.view.shards()));
+            } else {
+                missed.push(at);
+            }
+        }
+        match next.into_iter().collect::<Result<Vec<_>>>() {
+            Ok(slices) if slices.is_empty() => {}
+            Ok(slices) => self.receive(slices, is_backlog),
+            Err(error) => self.live.fail(error),
+        }
+        missed.retain(|&pack| !reached.contains(pack));
+        if !missed.is_empty() {
+            self.lacking.lock().extend(missed);
+            self.missed.notify_waiters();
+        }
+    }
+}
+
+impl Feeds {
+    /// Feeds `live` for as long as `tasks` run.
+    pub fn follow(self: &Arc<Self>, live: Arc<LiveView>, tasks: &mut JoinSet<Result<()>>) {
+        let feed = Arc::new(ViewFeed {
+            id: self.last_view.fetch_add(1, Relaxed),
+            inbox: Mutex::new(Inbox::new(&live.view.cut())),
+            intake: Intake::new(self.tuning.ahead_bytes),
+            received: Notify::new(),
+            lacking: Mutex::default(),
+            missed: Notify::new(),
+            live,
+        });
+        self.ask(Request::Follow(feed.id, Arc::downgrade(&feed)));
+        for _ in 0..WORKERS {
+            tasks.spawn(feed.clone().keep_working_ahead());
+        }
+        tasks.spawn(feed.clone().keep_applying());
+        tasks.spawn(self.clone().catch_up(feed.clone()));
+        tasks.spawn(Following(self.clone(), feed).keep_fetching());
+    }
+
+    /// The view answers once it has what every group had a moment ago, or as much of that as some holder has.
+    async fn catch_up(self: Arc<Self>, feed: Arc<ViewFeed>) -> Result<()> {
+        loop {
+            let is_started = self.store.health() != Health::Starting;
+            if is_started
+                && (self.latest(Wait::Briefly).await.is_complete
+                    || self.machine.lock().has_heard_every_group())
+                && feed.live.reach(&self.known()).await.is_ok()
+            {
+                feed.live.set_ready();
+                return Ok(());
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    async fn fetch(&self, request: &FeedRequest, lacking: &Cut, is_much: bool) -> Result<Vec<Parcel>> {
+        let route = self.machine.lock().suppliers(request.group);
+        let (lane, delay) = if is_much { (Lane::Bulk, SLOW_HEDGE_DELAY) } else { (Lane::Usual, HEDGE_DELAY) };
+        let from = async |node: NodeId| {
+            let parcels = match node == self.peers.me {
+                true => self.supply(request).await,
+                false => self.peers.call_in(lane, node, &PeerCall::Parcels(request.clone())).await,
+            };
+            let parcels = match parcels {
+                Err(error) if error.code == Code::Malformed => {
+                    self.fetch_from_released(lane, node, request).await?
+                }
+                other => other?,
+            };
+            if !parcels.iter().any(|parcel| lacking.contains(parcel.position)) {
+                fail!(Behind, "node {} lacks those packs too", node.0);
+            }
+            Ok(parcels)
+        };
+        match timeout(FETCH_PATIENCE, hedged(route, delay, from)).await {
+            Ok(outcome) => outcome,
+            Err(_) => fail!(Unavailable, "no holder answered"),
+        }
+    }
+}
+
+impl Following {
+    /// Subscribes to each group, and runs its fetches.
+    async fn keep_fetching(self) -> Result<()> {
+        let (Following(feeds, feed), mut groups) = (&self, FuturesUnordered::new());
+        let (mut named, mut named_at) = (Cut::default(), Instant::now());
+        loop {
+            let changed = feed.missed.notified();
+            for group in groups.len()..feeds.peers.topology().layout().groups.len() {
+                groups.push(self.keep_fetching_group(group));
+            }
+            // A source may name a pack and fail before it sends it.
+            if named_at.elapsed() >= OVERDUE {
+                feed.take(Batch { skipped: named.iter().collect(), ..Batch::default() }, false);
+                (named, named_at) = (feeds.known(), Instant::now());
+            }
+            tokio::select! {
+                biased;
+                _ = groups.next() => {}
+                _ = timeout(OVERDUE, changed) => {}
+            }
+        }
+    }
+
+    async fn keep_fetching_group(&self, group: usize) {
+        let Following(feeds, feed) = self;
+        let (shards, mut must_subscribe) = (feed.live.view.shards(), true);
+        loop {
+            let (missed, topology) = (feed.missed.notified(), feeds.peers.topology());
+            let in_group = |stream| topology.layout().group_of(stream) == Some(group);
+            let (after, full): (Cut, Vec<_>) = {
+                let inbox = feed.inbox.lock();
+                let after = inbox.received.iter().filter(|last| in_group(last.stream)).collect();
+                (after, inbox.full_streams().filter(|&stream| in_group(stream)).collect())
+            };
+            let lacking =
+                Vec::from_iter(feed.lacking.lock().beyond(&after).iter().filter(|it| in_group(it.stream)));
+            let is_much = lacking.iter().any(|last| last.number > after.get(last.stream) + FAR_BEHIND / 8);
+            // What came while the fetch was under way may still be in the cache.
+            if std::mem::take(&mut must_subscribe) {
+                feeds.tell(Input::View { view: feed.id, shards, group: group as u16, after: after.clone() });
+            }
+            let with_room: Cut =
+                lacking.iter().copied().filter(|last| !full.contains(&last.stream)).collect();
+            if lacking.is_empty() {
+                missed.await;
+            } else if with_room.is_empty() {
+                sleep(RETRY / 5).await;
+            } else {
+                let request = FeedRequest { group, shards, after, full, is_idle: false };
+                match feeds.fetch(&request, &with_room, is_much).await {
+                    Ok(parcels) => {
+                        let fetched: Cut = parcels.iter().map(|parcel| parcel.position).collect();
+                        feed.take(Batch { parcels, ..Batch::default() }, is_much);
+                        must_subscribe = fetched.covers(&with_room);
+                    }
+                    Err(_) => sleep(RETRY).await,
+                }
+            }
+        }
+    }
+}
+
+impl ViewFeed {
+    async fn keep_applying(self: Arc<Self>) -> Result<()> {
+        let lag = &self.live.lag;
+        loop {
+            let (slices, weight) =
+                self.take_ready(if lag.has_backlog() { BACKLOG_BATCH_BYTES } else { BATCH_BYTES });
+            if slices.is_empty() {
+                // It may only be waiting for the threads that work ahead.
+                if !lag.has_much_waiting.load(Relaxed) {
+                    *lag.busy_since.lock() = None;
+                }
+                self.received.notified().await;
+                continue;
+            }
+            lag.busy_since.lock().get_or_insert_with(Instant::now);
+            self.live.apply(slices, weight).await?;
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+}

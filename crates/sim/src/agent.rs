@@ -35,7 +35,7 @@ pub struct Agent {
 }
 
 /// Passes on what no fault excuses, and turns the rest into `None`.
-fn excuse<T>(outcome: ogv_core::Result<T>) -> Result<Option<T>> {
+pub fn excuse<T>(outcome: ogv_core::Result<T>) -> Result<Option<T>> {
     match outcome {
         Ok(value) => Ok(Some(value)),
         Err(error) if error.retryable() => Ok(None),
@@ -106,7 +106,7 @@ impl Agent {
         self.history.lock().reads.push(Read { asked, exact, at, answer });
     }
 
-    async fn read(&mut self, target: Target, exactly: Option<Token>) -> Result<Option<FileView>> {
+    pub async fn read(&mut self, target: Target, exactly: Option<Token>) -> Result<Option<FileView>> {
         let exact = exactly.is_some();
         let client = self.aimed(&exactly.map_or(self.client.clone(), |token| self.client.at(token)));
         let (asked, wanted) =
@@ -245,7 +245,7 @@ impl Agent {
         read.or(history.acks.choose(&mut self.rng).map(|(_, token)| token)).cloned().unwrap_or_default()
     }
 
-    async fn look_back(&mut self) -> Result<()> {
+    pub async fn look_back(&mut self) -> Result<()> {
         let (token, target) = (self.any_token(), self.any_target());
         match self.rng.r#gen() {
             true => self.read(target, Some(token)).await.map(drop),
@@ -254,7 +254,7 @@ impl Agent {
     }
 
     /// One of the reads that span shards.
-    async fn survey(&mut self, client: Client) -> Result<()> {
+    pub async fn survey(&mut self, client: Client) -> Result<()> {
         let (client, since, kind) = (self.aimed(&client), self.any_token(), self.rng.gen_range(0..4));
         let asked = client.token();
         let survey = async {
@@ -311,7 +311,7 @@ impl Agent {
         Ok(self.client.observe(&newest.unwrap_or_default())?)
     }
 
-    fn roam(&mut self) -> Result<()> {
+    pub fn roam(&mut self) -> Result<()> {
         let regions = self.client.cluster().layout().layout.regions();
         self.client = self.client.in_region(regions.choose(&mut self.rng).expect("there is a region"))?;
         Ok(())

@@ -19,6 +19,8 @@ pub struct Nemesis {
     admin: Client,
     /// Old processes of nodes that have been replaced.
     pub replaced: Vec<Pid>,
+    /// Whether it also stops the clients for seconds, so that what they send is late.
+    pub pauses_clients: bool,
     changing_layout: Option<JoinHandle<Result<()>>>,
 }
 
@@ -117,6 +119,15 @@ impl World {
         }
     }
 
+    fn pause_clients(&mut self) {
+        let (region, time) = (self.rng.gen_range(0..self.clients.len()), self.rng.gen_range(300..4000));
+        self.tell(format!("the clients of region {region} are paused for {time} ms"));
+        for (is_paused, time) in [(true, time), (false, 0)] {
+            self.processes.entry(self.clients[region]).and_modify(|process| process.is_paused = is_paused);
+            self.run_for(time);
+        }
+    }
+
     /// Starts and wakes every node, and mends the disks and the network.
     pub fn mend(&mut self) -> Result<()> {
         self.tell("all is mended");
@@ -130,7 +141,7 @@ impl World {
 
 impl Nemesis {
     pub fn new(admin: Client) -> Self {
-        Self { admin, replaced: Vec::new(), changing_layout: None }
+        Self { admin, replaced: Vec::new(), pauses_clients: false, changing_layout: None }
     }
 
     pub fn strike(&mut self, world: &mut World) -> Result<()> {
@@ -139,6 +150,9 @@ impl Nemesis {
             let calm = world.rng.gen_range(0..longest_calm);
             world.run_for(calm);
             self.any_fault(world)?;
+            if self.pauses_clients && world.rng.gen_bool(0.3) {
+                world.pause_clients();
+            }
             let node = world.any_node();
             if world.machine(node).harm.is_none() {
                 world.machine(node).backup = world.machine(node).disk.after_power_loss();

@@ -1,6 +1,6 @@
 //! The real nodes and clients, on a simulated clock, disk and network. A seed replays a run exactly.
 //!
-//! A `world` steps the processes and the `network`. `agent`s work and keep a `history`, while `faults` does
+//! A `world` steps the processes and the `network`. `agent`s and `user`s work and keep a `history`, while `faults` does
 //! its worst within the fault model. Then everything heals, and `check` holds the history to the promises.
 
 mod agent;
@@ -14,11 +14,26 @@ mod process;
 mod scenario;
 #[cfg(test)]
 mod stories;
+mod user;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+pub use crate::history::Counts;
 use crate::world::World;
+
+/// Who works in a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Cast {
+    /// Programs that sign and send operations of format 1 themselves, in every order that is allowed
+    Untidy,
+    /// Clients of the one layer, mostly at the highest level, and at times beside one untidy program
+    Users,
+}
+
+impl Cast {
+    pub const ALL: [Cast; 2] = [Cast::Untidy, Cast::Users];
+}
 
 /// What happened in one run.
 pub struct Run {
@@ -30,14 +45,17 @@ pub struct Run {
     pub trace: u64,
     pub acknowledged: usize,
     pub reads_checked: usize,
+    /// How often the cases came up that the promises about changes are for, and their exceptions.
+    pub counts: Counts,
 }
 
 /// Runs one seed on this thread, which must not be inside a Tokio runtime.
-pub fn run(seed: u64) -> Run {
+pub fn run(seed: u64, cast: Cast) -> Run {
     let panics = panics::Watch::new();
     let mut world = World::new(seed);
-    let outcome = catch_unwind(AssertUnwindSafe(|| scenario::play(&mut world)));
-    let broken = panics.first().or_else(|| outcome.ok()?.err().map(|cause| format!("{cause:#}")));
+    let outcome = catch_unwind(AssertUnwindSafe(|| scenario::play(&mut world, cast)));
+    let outcome = outcome.unwrap_or_else(|_| Ok(Counts::default()));
+    let broken = panics.first().or_else(|| outcome.as_ref().err().map(|cause| format!("{cause:#}")));
     let history = world.history.lock();
     Run {
         broken,
@@ -45,5 +63,6 @@ pub fn run(seed: u64) -> Run {
         trace: world.network.trace(),
         acknowledged: history.acks.len(),
         reads_checked: history.reads.len(),
+        counts: outcome.unwrap_or_default(),
     }
 }

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, pending};
@@ -34,6 +35,10 @@ pub struct Network {
     pub distance: Time,
     /// The share of messages that take far longer.
     pub stragglers: f64,
+    /// The time of the last step.
+    pub clock: Arc<AtomicU64>,
+    /// Every message that a client has sent, with when.
+    pub from_clients: Vec<(Time, Bytes)>,
     dialled: Arc<Mutex<Vec<Dial>>>,
     pipes: Vec<Pipe>,
     connections: u64,
@@ -79,7 +84,7 @@ impl ogv_net::Network for Socket {
 impl Network {
     pub fn new(rng: StdRng) -> Self {
         let (addresses, blocked, vanished, regions, dialled, pipes, trace) = Default::default();
-        let (distance, stragglers, connections) = Default::default();
+        let (distance, stragglers, clock, from_clients, connections) = Default::default();
         Self {
             rng,
             addresses,
@@ -88,6 +93,8 @@ impl Network {
             regions,
             distance,
             stragglers,
+            clock,
+            from_clients,
             dialled,
             pipes,
             connections,
@@ -116,13 +123,19 @@ impl Network {
 
     /// Takes what has been sent, and delivers what has arrived by `now`.
     pub fn step(&mut self, now: Time, processes: &BTreeMap<Pid, Process>) {
+        self.clock.store(now, Relaxed);
         let dials = std::mem::take(&mut *self.dialled.lock());
         dials.into_iter().for_each(|dial| self.connect(dial, processes));
-        let Self { rng, blocked, vanished, regions, distance, stragglers, pipes, trace, .. } = self;
+        let Self {
+            rng, blocked, vanished, regions, distance, stragglers, from_clients, pipes, trace, ..
+        } = self;
         pipes.retain_mut(|pipe| {
             while let Some(source) = &mut pipe.source {
                 match source.try_recv() {
                     Ok(message) => {
+                        if processes.get(&pipe.sender).is_some_and(|sender| sender.node.is_none()) {
+                            from_clients.push((now, message.clone()));
+                        }
                         let usual =
                             if regions[pipe.sites.0] == regions[pipe.sites.1] { 1 } else { *distance };
                         let extra = if rng.gen_bool(*stragglers) { 1500 } else { usual / 2 + 2 };

@@ -10,7 +10,8 @@ use futures::future::try_join_all;
 use ogv_client::{Client, Options};
 use ogv_core::api::Target;
 use ogv_core::{
-    Body, Cut, Entry, FileId, Grant, Kind, Mode, OpId, SecretKey, Token, Wanted, WantedConflicts,
+    Body, Cut, Entry, FileId, Grant, Kind, Layout, Level, Mode, OpId, Operation, Pack, SecretKey, Signed,
+    Token, Wanted, WantedConflicts,
 };
 use ogv_edit::Draft;
 use rand::rngs::StdRng;
@@ -18,30 +19,64 @@ use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
 
 use crate::agent::{self, Agent, PATHS};
-use crate::check;
 use crate::faults::Nemesis;
-use crate::history::{Answer, Read};
+use crate::history::{Answer, Counts, Read};
+use crate::process::Time;
+use crate::user::{FIRST_FILES, LIST, User};
 use crate::world::{PATIENCE, World};
+use crate::{Cast, check};
 
-pub fn play(world: &mut World) -> Result<()> {
+/// Long enough for the nodes to void every claim whose driver has gone.
+const IDLE: Time = 8000;
+
+pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
+    if cast == Cast::Users {
+        let level = if world.rng.gen_bool(0.8) { Level::SUPPORTED } else { Level::FORMAT_1 };
+        found_at(world, level)?;
+    }
     world.add_machines()?;
     let admins = connect(world)?;
-    let agents = hire(world, &admins)?;
+    let agents = hire(world, &admins, cast)?;
     let longest_rest = [60, 200, 500][world.rng.gen_range(0..3)];
-    let working = agents.into_iter().enumerate();
-    let working: Vec<_> =
-        working.map(|(it, agent)| world.spawn(it % admins.len(), agent.work(longest_rest))).collect();
+    let untidy = match cast {
+        Cast::Untidy => agents.len(),
+        Cast::Users => world.rng.gen_bool(0.3).into(),
+    };
+    let start = |(it, agent)| match it < untidy {
+        true => world.spawn(it % admins.len(), Agent::work(agent, longest_rest)),
+        false => {
+            world.spawn(it % admins.len(), User::new(agent, world.network.clock.clone()).work(longest_rest))
+        }
+    };
+    let working: Vec<_> = agents.into_iter().enumerate().map(start).collect();
 
     world.cut_off_without_a_copy()?;
     let mut nemesis = Nemesis::new(admins[0].clone());
+    nemesis.pauses_clients = cast == Cast::Users;
+    let (calm, idle) = if cast == Cast::Users { (2000, IDLE) } else { (0, 0) };
+    world.run_for(calm);
     nemesis.strike(world)?;
     nemesis.heal(world)?;
-    world.run_for(300);
+    world.run_for(300 + calm);
     world.history.lock().is_closing = true;
     working.into_iter().try_for_each(|agent| world.finish("an agent's work", agent))?;
     nemesis.last_blow(world)?;
     world.converge()?;
-    audit(world, admins[0].clone())
+    if idle > 0 {
+        world.run_for(idle);
+        world.converge()?;
+    }
+    audit(world, admins[0].clone(), cast)
+}
+
+/// Gives a world that has not started another genesis.
+fn found_at(world: &mut World, level: Level) -> Result<()> {
+    world.tell(format!("the repository is at level {level}"));
+    world.genesis = Operation::genesis_at(level, world.admin.public(), "admin", 0, world.rng.r#gen())
+        .sign(&world.admin)?;
+    let layout = Layout { genesis: world.genesis.bytes.clone(), ..world.layout().clone() };
+    world.layouts = vec![layout.sign(&world.admin)];
+    Ok(())
 }
 
 /// Gives each region a process of clients, and the admin's client there.
@@ -67,7 +102,7 @@ pub fn connect(world: &mut World) -> Result<Vec<Client>> {
 }
 
 /// Grants the agents their keys, and makes the first files.
-fn hire(world: &mut World, admins: &[Client]) -> Result<Vec<Agent>> {
+fn hire(world: &mut World, admins: &[Client], cast: Cast) -> Result<Vec<Agent>> {
     let rng = StdRng::seed_from_u64(world.rng.r#gen());
     let mut admin = Agent::new("admin".into(), admins[0].clone(), rng, world.history.clone());
     let (mut grants, mut agents) = (Vec::new(), Vec::new());
@@ -89,10 +124,15 @@ fn hire(world: &mut World, admins: &[Client]) -> Result<Vec<Agent>> {
     let hiring = world.spawn(0, async move {
         try_join_all(grants.iter().map(|it| admin.offer(&admin.client, &it.signed, it.submission()))).await?;
         let mut draft = Draft::new();
-        for path in &PATHS[..3] {
+        for path in if cast == Cast::Users { &FIRST_FILES[..] } else { &PATHS[..3] } {
             draft.create(Entry { path: (*path).into(), mode: Mode::File }, admin.new_lines(4))?;
         }
-        admin.land(draft).await?;
+        if cast == Cast::Users {
+            draft.create(Entry { path: ".ogvrules".into(), mode: Mode::File }, format!("{LIST}=all\n"))?;
+            admin.client.land(draft, "").await?;
+        } else {
+            admin.land(draft).await?;
+        }
         Ok(admin.client.token())
     });
     let base = world.finish("making the repository", hiring)?;
@@ -101,16 +141,28 @@ fn hire(world: &mut World, admins: &[Client]) -> Result<Vec<Agent>> {
 }
 
 /// Reads everything from the healed cluster, and checks the whole history against it.
-fn audit(world: &mut World, admin: Client) -> Result<()> {
+fn audit(world: &mut World, admin: Client, cast: Cast) -> Result<Counts> {
     let history = world.history.clone();
     let nodes: Vec<_> = world.layout().ids().collect();
     let auditing = world.spawn(0, async move {
         // A new session, so that only the cluster says what there is.
         let client = admin.cluster().client_for(admin.signer().key.clone(), admin.signer().author);
         let exact = client.at(client.latest().await?);
-        let packs: Vec<_> = exact.packs(Cut::default()).try_collect().await?;
+        let packs: Vec<Pack> = exact.packs(Cut::default()).try_collect().await?;
+        // The layer signs out of our sight, as do the nodes.
+        for bytes in packs.iter().flat_map(|pack| &pack.ops).filter(|_| cast == Cast::Users) {
+            let signed = Signed::decode(bytes.clone())?;
+            history.lock().sent.insert(signed.id, signed);
+        }
         let mut ops: BTreeMap<FileId, BTreeSet<OpId>> = BTreeMap::new();
-        for signed in history.lock().sent.values() {
+        let sent = history.lock().sent.clone();
+        let published = sent
+            .values()
+            .filter_map(|it| if let Body::Publish(parts) = &it.op.body { Some(parts) } else { None });
+        let published = BTreeSet::from_iter(published.flatten());
+        for signed in
+            sent.values().filter(|it| !matches!(it.op.body, Body::Staged(_)) || published.contains(&it.id))
+        {
             signed
                 .op
                 .files(signed.id)
@@ -147,5 +199,5 @@ fn audit(world: &mut World, admin: Client) -> Result<()> {
         let alarms = world.status(node).map(|status| status.alarms).unwrap_or_default();
         ensure!(!alarms.iter().any(|it| it.contains("no holder")), "Saved: node {} says {alarms:?}", node.0);
     }
-    check::promises(&world.genesis, packs, &world.history.lock())
+    check::promises(world, packs)
 }

@@ -1,6 +1,9 @@
+use std::collections::BTreeSet;
 use std::io::Write;
+use std::sync::Mutex;
 
 use anyhow::Result;
+use ogv_sim::{Cast, Counts, Run};
 use rayon::prelude::*;
 use serde_json::json;
 
@@ -13,7 +16,7 @@ const SHOWN: usize = 10;
 /// Run the fault simulator
 ///
 /// Each run puts real nodes and clients on a simulated clock, disk and network, breaks things, heals them,
-/// and checks the five promises. A seed replays its run exactly. A single run prints its faults.
+/// and checks the promises. A seed replays its run exactly. A single run prints its faults.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  ogv sim --runs 10000\n  ogv sim --seed 4711")]
 pub struct Args {
@@ -23,41 +26,44 @@ pub struct Args {
     /// How many seeds to run, on all cores [default: 1 with --seed, or else 200]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     runs: Option<u64>,
+    /// Who works [default: each in turn, for every seed]
+    #[arg(long)]
+    cast: Option<Cast>,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let (first, runs) =
         (args.seed.unwrap_or(0), args.runs.unwrap_or(if args.seed.is_some() { 1 } else { 200 }));
-    let bar = output::progress("Simulating");
+    let casts = args.cast.map_or(Cast::ALL.into(), |cast| vec![cast]);
+    let (bar, counts) = (output::progress("Simulating"), Mutex::new(Counts::default()));
     bar.set_length(runs);
-    // A run makes runtimes of its own, so it needs a thread that is in none: one of Rayon's.
-    let simulate = move || {
-        let outcomes = (0..runs)
-            .into_par_iter()
-            .map(|run| first.wrapping_add(run))
-            .map(|seed| (seed, ogv_sim::run(seed)));
-        outcomes
-            .inspect(|_| bar.inc(1))
-            .filter(|(_, run)| runs == 1 || run.broken.is_some())
-            .collect::<Vec<_>>()
+    let play = |seed| {
+        let played = Vec::from_iter(casts.iter().map(|&cast| (seed, ogv_sim::run(seed, cast))));
+        played.iter().for_each(|(_, run)| counts.lock().expect("nothing panics under it").merge(&run.counts));
+        bar.inc(1);
+        played.into_iter().filter(|(_, run)| runs == 1 || run.broken.is_some())
     };
-    let kept = tokio::task::spawn_blocking(move || rayon::scope(|_| simulate())).await?;
+    // A run makes runtimes of its own, so it needs a thread that is in none: one of Rayon's.
+    let simulate = || (0..runs).into_par_iter().flat_map_iter(|run| play(first.wrapping_add(run))).collect();
+    let kept: Vec<(u64, Run)> = rayon::scope(|_| simulate());
+    drop(bar);
+    let Counts(counts) = counts.into_inner()?;
     let failed: Vec<(u64, &String)> =
         kept.iter().filter_map(|(seed, run)| Some((*seed, run.broken.as_ref()?))).collect();
-    let seeds: Vec<u64> = failed.iter().map(|(seed, _)| *seed).collect();
-    cx.print(&json!({ "runs": runs, "failed": failed.len(), "seeds": seeds }), |out| {
-        if let (1, [(_, run)]) = (runs, &kept[..]) {
+    let seeds = BTreeSet::from_iter(failed.iter().map(|(seed, _)| *seed));
+    cx.print(&json!({ "runs": runs, "failed": seeds.len(), "seeds": seeds, "counts": counts }), |out| {
+        for (_, run) in kept.iter().filter(|_| runs == 1) {
+            let Run { acknowledged, reads_checked, trace, .. } = run;
             writeln!(out, "{}", run.story.join("\n"))?;
-            writeln!(
-                out,
-                "{} acknowledgements, {} reads, trace {:016x}",
-                run.acknowledged, run.reads_checked, run.trace
-            )?;
+            writeln!(out, "{acknowledged} acknowledgements, {reads_checked} reads, trace {trace:016x}\n")?;
+        }
+        for (what, count) in &counts {
+            writeln!(out, "{count:9} {what}")?;
         }
         for (seed, reason) in failed.iter().take(SHOWN) {
             writeln!(out, "seed {seed}: {reason}")?;
         }
-        Ok(writeln!(out, "{} of {runs} runs kept the promises", runs - failed.len() as u64)?)
+        Ok(writeln!(out, "{} of {runs} seeds kept the promises", runs - seeds.len() as u64)?)
     })?;
     if let Some(seed) = seeds.first() {
         // The report above is the one result, so no error is printed beside it.

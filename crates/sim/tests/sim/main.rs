@@ -1,10 +1,11 @@
 //! A quick share of the seeds. `ogv sim --runs N` tries more.
 
+use ogv_sim::{Cast, Counts};
 use rayon::prelude::*;
 
 #[test]
 fn the_promises_hold() {
-    let runs: Vec<_> = (0..200).into_par_iter().map(ogv_sim::run).collect();
+    let runs: Vec<_> = (0..200).into_par_iter().map(|seed| ogv_sim::run(seed, Cast::Untidy)).collect();
     for (seed, run) in runs.iter().enumerate() {
         assert!(run.broken.is_none(), "seed {seed}:\n{}\n{:?}", run.story.join("\n"), run.broken);
     }
@@ -14,8 +15,28 @@ fn the_promises_hold() {
 }
 
 #[test]
+fn the_promises_hold_for_users() {
+    let (runs, mut counts): (Vec<_>, _) =
+        ((0..60).into_par_iter().map(|seed| ogv_sim::run(seed, Cast::Users)).collect(), Counts::default());
+    for (seed, run) in runs.iter().enumerate() {
+        assert!(run.broken.is_none(), "seed {seed}:\n{}\n{:?}", run.story.join("\n"), run.broken);
+        counts.merge(&run.counts);
+    }
+    for (what, fewest) in [("landings", 15), ("clients killed", 1)] {
+        assert!(counts.0[what] > fewest * runs.len(), "{counts:?}");
+    }
+}
+
+#[test]
 fn a_seed_replays_its_run_exactly() {
-    let traces = || (1000..1020).into_par_iter().map(|seed| ogv_sim::run(seed).trace).collect::<Vec<_>>();
+    let traces = || {
+        let runs =
+            (1000..1020).map(|seed| (seed, Cast::Untidy)).chain((1000..1004).map(|seed| (seed, Cast::Users)));
+        Vec::from_iter(runs)
+            .into_par_iter()
+            .map(|(seed, cast)| ogv_sim::run(seed, cast).trace)
+            .collect::<Vec<_>>()
+    };
     let first = traces();
     assert_eq!(first, traces());
     assert_ne!(first[0], first[1]);
@@ -24,5 +45,5 @@ fn a_seed_replays_its_run_exactly() {
 /// The group's one seat is paused, and the only other node confirms a layout and then loses its disk.
 #[test]
 fn a_layout_is_not_confirmed_by_a_node_with_no_seat() {
-    assert_eq!(ogv_sim::run(1_064_680).broken, None);
+    assert_eq!(ogv_sim::run(1_064_680, Cast::Untidy).broken, None);
 }

@@ -1,17 +1,22 @@
 //! Holds what the clients were told against the packs that the healed cluster has, and their replay.
 
+mod kept;
+mod whole;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use ogv_core::api::{Content, Target};
 use ogv_core::{
-    Body, Cut, Digests, Edit, Fate, FileId, FileView, OpId, Pack, Position, Receipt, RepoPath, Signed, Token,
-    Wanted,
+    Body, Cut, Digests, Edit, Fate, Features, FileId, FileView, Format, Level, OpId, Pack, Placement,
+    Position, Receipt, RepoPath, Signed, Source, Token, Wanted, split_lines,
 };
 use ogv_reduce::Repository;
 use ogv_reduce::plain::Replay;
 
-use crate::history::{Answer, History, Read};
+use crate::history::{Answer, Counts, History, Landing, Read};
+use crate::user::LIST;
+use crate::world::World;
 
 struct Truth<'a> {
     genesis: &'a Signed,
@@ -26,8 +31,11 @@ struct Truth<'a> {
     digests: Option<(Cut, Digests)>,
 }
 
-pub fn promises(genesis: &Signed, packs: Vec<Pack>, history: &History) -> Result<()> {
-    let mut truth = Truth::new(genesis, &packs, history)?;
+/// Gives how often each case came up.
+pub fn promises(world: &World, packs: Vec<Pack>) -> Result<Counts> {
+    let (history, placement) = (&*world.history.lock(), world.layout().placement);
+    let (mut truth, mut counts) = (Truth::new(&world.genesis, &packs, history)?, history.counts.clone());
+    let level = Features::of(&world.genesis).level();
     for (ack, token) in &history.acks {
         let is_stored =
             truth.places.get(&ack.op).is_some_and(|places| places.contains(&ack.receipt.position));
@@ -46,7 +54,24 @@ pub fn promises(genesis: &Signed, packs: Vec<Pack>, history: &History) -> Result
     for read in &history.reads {
         truth.check(read).with_context(|| format!("a read at {:?}", read.at.packs))?;
     }
-    Ok(())
+    for landing in &history.landings {
+        let Landing { op, token, applied, is_whole, .. } = landing;
+        ensure!(
+            truth.holds(&truth.cut_of(token)?, *op),
+            "Saved: {op:?} landed, and is not in its result's token"
+        );
+        let is_claimed = applied.iter().all(|(_, edit)| history.sent[&edit.op].op.is_claimed());
+        ensure!(
+            is_claimed || !is_whole || level < Level::CLAIMS,
+            "Whole: {op:?} changes several files with no claim"
+        );
+    }
+    counts.add("landings", history.landings.len());
+    whole::check(&mut truth, history, placement, &mut counts)?;
+    if level >= Level::FORMAT_2 && placement == Placement::Global {
+        kept::check(&truth, history, &world.network.from_clients, &mut counts)?;
+    }
+    Ok(counts)
 }
 
 impl<'a> Truth<'a> {
@@ -171,11 +196,29 @@ impl<'a> Truth<'a> {
         ops.into_iter().any(|signed| signed.id == op || publishes(signed))
     }
 
-    /// Keeping all of a clash over a path writes one file's lines anew in the other. Nothing else that agents
+    /// Keeping all of a clash over a path writes one file's lines anew in the other, in format 1. Nothing else that agents
     /// do has both a name and new text.
     fn joins_files(&self, op: OpId) -> bool {
-        let mut ops = self.packs.iter().flat_map(|(_, ops)| ops).filter(|signed| signed.id == op);
-        ops.any(|signed| signed.op.edits().iter().any(|edit| matches!(edit, Edit::Name { .. })))
+        let is_name = |edit: &Edit| matches!(edit, Edit::Name { .. });
+        self.signed(op).is_some_and(|it| it.op.format == Format::One && it.op.edits().iter().any(is_name))
+    }
+
+    fn signed(&self, op: OpId) -> Option<&'a Signed> {
+        self.packs.iter().flat_map(|(_, ops)| ops).copied().find(|signed| signed.id == op)
+    }
+
+    /// A line begins with its writer's name. Only format 1 cannot always keep that credit.
+    fn check_writer(&self, text: &[u8], writer: &Source) -> Result<()> {
+        let name = self.signed(writer.author).unwrap_or(self.genesis).op.grant().map(|grant| &grant.name);
+        let is_named =
+            name.is_some_and(|name| text.starts_with(name.as_bytes()) || text.starts_with(LIST.as_bytes()));
+        let is_excused = self.signed(writer.edit.op).is_some_and(|signed| signed.op.format == Format::One);
+        ensure!(
+            is_named || is_excused,
+            "Authors: {:?} is credited to {name:?}",
+            text.escape_ascii().to_string()
+        );
+        Ok(())
     }
 
     /// Every line that agents write is different, so a repeated one was applied twice.
@@ -190,6 +233,9 @@ impl<'a> Truth<'a> {
                 written.insert((writer, line)) && (self.joins_files(writer.op) || texts.insert(text)),
                 "Nothing dropped: line {line} of {writer:?} is applied twice"
             );
+        }
+        for (text, writer) in split_lines(&view.lines.text).zip(view.authors(&view.lines)) {
+            self.check_writer(text, writer)?;
         }
         for &op in wanted.fates.iter().filter(|op| self.holds(cut, **op)) {
             ensure!(view.fates.iter().any(|(edit, _)| edit.op == op), "Nothing dropped: {op:?} has no fate");
@@ -206,7 +252,8 @@ impl<'a> Truth<'a> {
                     })
                 }
                 Fate::Settled(by) | Fate::Quiet(by) => self.holds(cut, by.op),
-                Fate::Withdrawn => false,
+                // `whole` checks that its author withdrew it.
+                Fate::Withdrawn => self.signed(edit.op).is_some_and(|signed| signed.op.is_claimed()),
             };
             ensure!(is_accounted_for, "Nothing dropped: nothing bears out that {edit:?} is {fate:?}");
         }

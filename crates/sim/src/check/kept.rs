@@ -1,0 +1,86 @@
+//! An edit that has landed is not displaced by one that was first sent 2 s or more later.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use ogv_core::api::Target;
+use ogv_core::{Body, Edit, EditId, Fate, FileId, OpId, Signed, Step, Wanted};
+use ogv_reduce::Repository;
+
+use super::Truth;
+use crate::history::{Counts, History};
+use crate::process::Time;
+
+const LATE: Time = 2000;
+const SIGNATURE_BYTES: usize = 64;
+
+/// Reduces the operations in the order in which they were first sent. `messages` are all that clients sent.
+pub fn check(
+    truth: &Truth,
+    history: &History,
+    messages: &[(Time, Bytes)],
+    counts: &mut Counts,
+) -> Result<()> {
+    let mut landings = Vec::from_iter(&history.landings);
+    landings.sort_by_key(|landing| std::cmp::Reverse(landing.at));
+    let (mut repository, mut standing) = (Repository::default(), Vec::<(FileId, EditId, Time)>::new());
+    for (sent, ops) in by_first_sending(truth, messages) {
+        while let Some(landing) = landings.pop_if(|landing| landing.at + LATE <= sent) {
+            let edits = landing.applied.iter().map(|&(file, edit)| (file, edit, landing.at));
+            let before = standing.len();
+            standing.extend(
+                edits.filter(|&(file, edit, _)| fate(&repository, file, edit) == Some(Fate::Applied)),
+            );
+            counts.add("edits that had to stay", standing.len() - before);
+        }
+        ops.iter().try_for_each(|signed| repository.add(signed))?;
+        let is_displaced =
+            |&mut (file, edit, _): &mut _| fate(&repository, file, edit) != Some(Fate::Applied);
+        for (file, edit, landed) in standing.extract_if(.., is_displaced) {
+            let (kind, fate) =
+                (ops.iter().find_map(|signed| exception(signed)), fate(&repository, file, edit));
+            let ids = Vec::from_iter(ops.iter().map(|signed| signed.id));
+            ensure!(
+                kind.is_some() && matches!(fate, Some(Fate::Open(_) | Fate::Settled(_))),
+                "Kept: {edit:?} landed at {landed} ms, and is {fate:?} after {ids:?}, first sent at {sent} ms"
+            );
+            counts.add(kind.unwrap_or_default(), 1);
+        }
+    }
+    Ok(())
+}
+
+/// Which of the rule's exceptions lets this operation take out an edit that landed long ago.
+fn exception(signed: &Signed) -> Option<&'static str> {
+    let has_name_edit = signed.op.edits().iter().any(|edit| matches!(edit, Edit::Name { .. }));
+    match signed.op.body {
+        Body::Step { step: Step::Void | Step::Withdraw, .. } => Some("displaced by a late Void"),
+        _ => (has_name_edit && !signed.op.is_claimed()).then_some("displaced by an unclaimed Name edit"),
+    }
+}
+
+fn fate(repository: &Repository, file: FileId, edit: EditId) -> Option<Fate> {
+    let wanted = Wanted { lines: Some(0..0), fates: vec![edit.op], ..Wanted::default() };
+    let fates = repository.read(&Target::File(file), &wanted).ok()?.fates;
+    fates.into_iter().find_map(|(other, fate)| (other == edit).then_some(fate))
+}
+
+/// Parents first. A `Hold` comes together with what it holds, and a node's other operations when its clock says.
+fn by_first_sending<'a>(truth: &Truth<'a>, messages: &[(Time, Bytes)]) -> BTreeMap<Time, Vec<&'a Signed>> {
+    let (mut times, mut order) = (BTreeMap::<OpId, Time>::new(), BTreeMap::<Time, Vec<&Signed>>::new());
+    for &signed in truth.packs.iter().flat_map(|(_, ops)| ops) {
+        let signature = memchr::memmem::Finder::new(&signed.bytes[signed.bytes.len() - SIGNATURE_BYTES..]);
+        let own = match messages.iter().find(|(_, message)| signature.find(message).is_some()) {
+            Some(&(sent, _)) => sent,
+            None if matches!(signed.op.body, Body::Hold(_)) => 0,
+            None => signed.op.stamp,
+        };
+        let parents = signed.op.parents.iter().filter_map(|parent| times.get(parent).copied());
+        let sent = parents.fold(own, Time::max);
+        if times.insert(signed.id, sent).is_none() {
+            order.entry(sent).or_default().push(signed);
+        }
+    }
+    order
+}

@@ -1,0 +1,171 @@
+//! At every cut, a claimed change is in the tree whole or not at all. Each exception is one that the rule states, and
+//! is named in a conflict.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail, ensure};
+use ogv_core::api::Target;
+use ogv_core::{Body, Cut, Edit, EditId, Fate, FileId, Manner, OpId, Placement, Signed, Step, Wanted};
+
+use super::Truth;
+use crate::history::{Counts, History};
+
+/// One attempt, and what has followed it in a cut.
+#[derive(Default)]
+struct Attempt<'a> {
+    edits: Vec<(EditId, &'a Edit)>,
+    steps: BTreeSet<Step>,
+}
+
+impl Attempt<'_> {
+    fn is_voided(&self) -> bool {
+        self.steps.contains(&Step::Void) || self.steps.contains(&Step::Withdraw)
+    }
+
+    fn is_firm(&self) -> bool {
+        self.steps.contains(&Step::Publish) && !self.is_voided()
+    }
+
+    /// A `Void` was in flight when its `Publish` was saved.
+    fn is_crossed(&self) -> bool {
+        self.steps.contains(&Step::Publish) && self.is_voided()
+    }
+}
+
+fn is_drop(edit: &Edit) -> bool {
+    matches!(edit, Edit::Name { change: None, .. })
+        || matches!(edit, Edit::Content { hunks, .. } if hunks.is_empty())
+}
+
+/// What one cut holds.
+struct Scene<'a> {
+    ops: BTreeMap<OpId, &'a Signed>,
+    attempts: BTreeMap<OpId, Attempt<'a>>,
+    fates: BTreeMap<EditId, Fate>,
+    /// The files that are not deleted, and have lost their paths.
+    pathless: BTreeSet<FileId>,
+}
+
+/// Checks the cut of every pack and every read, and last the whole.
+pub fn check(truth: &mut Truth, history: &History, placement: Placement, counts: &mut Counts) -> Result<()> {
+    let mut cuts = Vec::from_iter(truth.closures.values().cloned());
+    for read in &history.reads {
+        cuts.push(truth.cut_of(&read.at)?);
+    }
+    cuts.sort_by_cached_key(|cut| {
+        (cut.iter().map(|last| last.number).sum::<u64>(), Vec::from_iter(cut.iter()))
+    });
+    cuts.dedup();
+    let all: Cut = truth.closures.keys().copied().collect();
+    let mut exceptions = BTreeSet::new();
+    for cut in &cuts {
+        let scene = Scene::at(truth, cut)?;
+        let may_split = placement == Placement::Regional && *cut != all;
+        scene.check(may_split, &mut exceptions).with_context(|| format!("at {cut:?}"))?;
+    }
+    let scene = Scene::at(truth, &all)?;
+    scene.check(false, &mut exceptions).context("at the end")?;
+    for (id, attempt) in &scene.attempts {
+        ensure!(
+            attempt.is_firm() || attempt.is_voided(),
+            "Whole: the claim {id:?} is still pending at the end"
+        );
+        counts.add(if attempt.is_firm() { "claims published" } else { "claims voided" }, 1);
+        counts.add("claims voided though published", attempt.is_crossed().into());
+    }
+    exceptions.into_iter().for_each(|(kind, _)| counts.add(kind, 1));
+    Ok(())
+}
+
+impl<'a> Scene<'a> {
+    fn at(truth: &mut Truth<'a>, cut: &Cut) -> Result<Self> {
+        let packs = truth.packs.iter().filter(|(at, _)| cut.contains(*at));
+        let ops = BTreeMap::from_iter(packs.flat_map(|(_, ops)| ops).map(|&signed| (signed.id, signed)));
+        let mut attempts = BTreeMap::<OpId, Attempt>::new();
+        for signed in ops.values() {
+            match &signed.op.body {
+                Body::Step { claim, step } => _ = attempts.entry(*claim).or_default().steps.insert(*step),
+                Body::Claim(claim) => {
+                    let own = (signed.id, 0..claim.edits.len() as u32);
+                    let listed =
+                        claim.lists.iter().map(|it| (it.op, it.start..it.start + it.count)).chain([own]);
+                    let ids = listed.flat_map(|(op, range)| range.map(move |index| EditId { op, index }));
+                    attempts.entry(signed.id).or_default().edits =
+                        ids.map(|id| (id, &ops[&id.op].op.edits()[id.index as usize])).collect();
+                }
+                _ => {}
+            }
+        }
+        let mut asked = BTreeMap::<FileId, BTreeSet<OpId>>::new();
+        for (id, edit) in attempts.values().flat_map(|attempt| &attempt.edits) {
+            asked.entry(edit.file(*id)).or_default().insert(id.op);
+        }
+        let (mut fates, mut pathless) = (BTreeMap::new(), BTreeSet::new());
+        for (file, ops) in asked {
+            let wanted = Wanted { lines: Some(0..0), fates: Vec::from_iter(ops), ..Wanted::default() };
+            let view = truth.repository(cut)?.read(&Target::File(file), &wanted)?;
+            pathless.extend((view.entry.is_some() && !view.in_tree).then_some(file));
+            fates.extend(view.fates);
+        }
+        Ok(Self { ops, attempts, fates, pathless })
+    }
+
+    /// `may_split` is whether rival claims from two sides of a cut may still stand against each other.
+    fn check(&self, may_split: bool, exceptions: &mut BTreeSet<(&'static str, OpId)>) -> Result<()> {
+        let firm = self.attempts.values().filter(|attempt| attempt.is_firm());
+        let firm = BTreeSet::from_iter(firm.flat_map(|attempt| &attempt.edits).map(|(id, _)| *id));
+        for (&claim, attempt) in &self.attempts {
+            for &(id, edit) in &attempt.edits {
+                let fate =
+                    *self.fates.get(&id).with_context(|| format!("Nothing dropped: {id:?} has no fate"))?;
+                if !firm.contains(&id) {
+                    ensure!(fate != Fate::Applied, "Whole: {id:?} is applied, and no firm claim lists it");
+                    let is_withdrawn = attempt.steps.contains(&Step::Withdraw) && !attempt.is_crossed();
+                    ensure!(
+                        fate != Fate::Withdrawn || is_withdrawn,
+                        "Nothing dropped: nobody withdrew {id:?}"
+                    );
+                }
+                let is_out = fate != Fate::Applied && edit.terms().manner != Manner::Loose;
+                if attempt.is_firm() && (is_out || self.pathless.contains(&edit.file(id))) {
+                    let Some(kind) = self.exception(claim, fate, may_split) else {
+                        bail!(
+                            "Whole: the claim {claim:?} is firm, and {id:?} is {fate:?} or its file has no path"
+                        );
+                    };
+                    let is_named = matches!(fate, Fate::Applied | Fate::Open(_) | Fate::Settled(_));
+                    ensure!(is_named || is_drop(edit), "Whole: {id:?} is {fate:?}, and so in no conflict");
+                    exceptions.insert((kind, claim));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Which of the rule's exceptions could have split a firm claim.
+    fn exception(&self, claim: OpId, fate: Fate, may_split: bool) -> Option<&'static str> {
+        let mut crossed = self.attempts.iter().filter(|(_, attempt)| attempt.is_crossed()).map(|(id, _)| *id);
+        let unclaimed = self.ops.values().filter(|signed| !signed.op.is_claimed());
+        let mut unclaimed_names =
+            unclaimed.flat_map(|signed| signed.op.edits()).filter(|it| matches!(it, Edit::Name { .. }));
+        let ancestors = self.ancestors(claim);
+        // A file can lose its path, or be deleted unseen, through a change that this one knew nothing of.
+        let is_about_name = matches!(fate, Fate::Applied | Fate::Open(_));
+        match () {
+            () if crossed.any(|other| is_about_name || ancestors.contains(&other)) => {
+                Some("split by a late Void")
+            }
+            () if unclaimed_names.next().is_some() => Some("split by an unclaimed Name edit"),
+            () => may_split.then_some("split until regions met"),
+        }
+    }
+
+    fn ancestors(&self, op: OpId) -> BTreeSet<OpId> {
+        let (mut found, mut next) = (BTreeSet::new(), vec![op]);
+        while let Some(op) = next.pop() {
+            let parents = self.ops.get(&op).into_iter().flat_map(|signed| &signed.op.parents);
+            next.extend(parents.filter(|parent| found.insert(**parent)));
+        }
+        found
+    }
+}

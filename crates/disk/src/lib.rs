@@ -2,11 +2,9 @@
 
 mod memory;
 mod real;
-mod table;
 mod threads;
 
 use std::io;
-use std::ops::Bound;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -24,10 +22,8 @@ pub trait Disk: Send + Sync {
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
     /// The names directly in a directory, without its own, ascending. Empty if it does not exist.
     fn list(&self, directory: &str) -> io::Result<Vec<String>>;
-    /// Removes a file, a table or a whole directory, if it exists.
+    /// Removes a file or a whole directory, if it exists.
     fn remove(&self, name: &str) -> io::Result<()>;
-    /// Opens a table, or creates it.
-    fn table(&self, name: &str) -> io::Result<Arc<dyn Table>>;
 }
 
 /// After a crash, any part of what was written since the last sync may be missing.
@@ -50,14 +46,3 @@ pub trait File: Send + Sync {
 }
 
 pub type Writes = Box<dyn FnOnce() -> io::Result<()> + Send>;
-
-pub type Row = (Vec<u8>, Vec<u8>);
-pub type KeyRange = (Bound<Vec<u8>>, Bound<Vec<u8>>);
-
-/// An ordered map on disk.
-pub trait Table: Send + Sync {
-    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
-    fn range(&self, keys: KeyRange) -> Box<dyn DoubleEndedIterator<Item = io::Result<Row>> + '_>;
-    /// Writes rows, ascending and without repeats: durably, and all or none.
-    fn commit(&self, rows: &mut dyn Iterator<Item = (&[u8], &[u8])>) -> io::Result<()>;
-}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::ops::{Bound, Range};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Disk, File, KeyRange, Row, Table, Writes};
+use crate::{Disk, File, Writes};
 
 /// Unsynced writes survive a power loss in pieces of this size: far below a sector, to tear small writes too.
 const PIECE: usize = 48;
@@ -39,12 +39,7 @@ struct Weather {
     faults: DiskFaults,
 }
 
-enum Entry {
-    File(Arc<Mutex<Content>>),
-    Table(Arc<Mutex<Rows>>),
-}
-
-type Rows = Arc<BTreeMap<Vec<u8>, Vec<u8>>>;
+type Entry = Arc<Mutex<Content>>;
 
 #[derive(Default)]
 struct Content {
@@ -58,11 +53,7 @@ struct Content {
 
 impl Content {
     fn synced(bytes: Vec<u8>) -> Entry {
-        Entry::File(Arc::new(Mutex::new(Self {
-            durable: Some(bytes.clone()),
-            cached: bytes,
-            ..Self::default()
-        })))
+        Arc::new(Mutex::new(Self { durable: Some(bytes.clone()), cached: bytes, ..Self::default() }))
     }
 
     /// Copies to `image` those pieces of `changes` that `keep` picks.
@@ -101,24 +92,18 @@ impl MemoryDisk {
     pub fn after_power_loss(&self) -> Self {
         let mut rng = StdRng::seed_from_u64(self.weather.lock().rng.r#gen());
         let disk = Self::new(rng.r#gen());
-        for (name, entry) in self.entries.lock().iter() {
-            let copy = match entry {
-                Entry::Table(rows) => Entry::Table(Arc::new(Mutex::new(rows.lock().clone()))),
-                Entry::File(content) => {
-                    let content = content.lock();
-                    let chance = [0.0, 0.0, 0.7, 1.0][rng.gen_range(0..4)];
-                    if content.durable.is_none() && chance == 0.0 {
-                        continue;
-                    }
-                    let mut image = content.durable.clone().unwrap_or_default();
-                    if rng.gen_bool(chance) {
-                        image.resize(content.cached.len(), 0);
-                    }
-                    content.write_out(&mut image, &content.dirty, || rng.gen_bool(chance));
-                    Content::synced(image)
-                }
-            };
-            disk.entries.lock().insert(name.clone(), copy);
+        for (name, content) in self.entries.lock().iter() {
+            let content = content.lock();
+            let chance = [0.0, 0.0, 0.7, 1.0][rng.gen_range(0..4)];
+            if content.durable.is_none() && chance == 0.0 {
+                continue;
+            }
+            let mut image = content.durable.clone().unwrap_or_default();
+            if rng.gen_bool(chance) {
+                image.resize(content.cached.len(), 0);
+            }
+            content.write_out(&mut image, &content.dirty, || rng.gen_bool(chance));
+            disk.entries.lock().insert(name.clone(), Content::synced(image));
         }
         disk
     }
@@ -126,12 +111,8 @@ impl MemoryDisk {
     /// Changes one byte of one file whose name starts with `prefix`, and says which file.
     pub fn corrupt(&self, prefix: &str) -> Option<String> {
         let entries = self.entries.lock();
-        let files = entries.iter().filter_map(|(name, entry)| match entry {
-            Entry::File(file) if name.starts_with(prefix) && !file.lock().cached.is_empty() => {
-                Some((name, file))
-            }
-            _ => None,
-        });
+        let files =
+            entries.iter().filter(|(name, file)| name.starts_with(prefix) && !file.lock().cached.is_empty());
         let files: Vec<_> = files.collect();
         let rng = &mut self.weather.lock().rng;
         let (name, content) = files.get(rng.gen_range(0..files.len().max(1)))?;
@@ -147,20 +128,12 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        match self.entries.lock().entry(name.into()).or_insert_with(|| Entry::File(Arc::default())) {
-            Entry::File(content) => {
-                Ok(Arc::new(MemoryFile { content: content.clone(), weather: self.weather.clone() }))
-            }
-            Entry::Table(_) => Err(ErrorKind::IsADirectory.into()),
-        }
+        let content = self.entries.lock().entry(name.into()).or_default().clone();
+        Ok(Arc::new(MemoryFile { content, weather: self.weather.clone() }))
     }
 
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        match self.entries.lock().get(name) {
-            Some(Entry::File(content)) => Ok(Some(content.lock().cached.clone())),
-            Some(Entry::Table(_)) => Err(ErrorKind::IsADirectory.into()),
-            None => Ok(None),
-        }
+        Ok(self.entries.lock().get(name).map(|content| content.lock().cached.clone()))
     }
 
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
@@ -181,15 +154,6 @@ impl Disk for MemoryDisk {
     fn remove(&self, name: &str) -> io::Result<()> {
         self.entries.lock().retain(|other, _| other != name && beneath(name, other).is_none());
         Ok(())
-    }
-
-    fn table(&self, name: &str) -> io::Result<Arc<dyn Table>> {
-        match self.entries.lock().entry(name.into()).or_insert_with(|| Entry::Table(Arc::default())) {
-            Entry::Table(rows) => {
-                Ok(Arc::new(MemoryTable { rows: rows.clone(), weather: self.weather.clone() }))
-            }
-            Entry::File(_) => Err(ErrorKind::NotADirectory.into()),
-        }
     }
 }
 
@@ -260,65 +224,5 @@ impl File for MemoryFile {
             content.durable = Some(image);
             outcome
         })
-    }
-}
-
-struct MemoryTable {
-    rows: Arc<Mutex<Rows>>,
-    weather: Arc<Mutex<Weather>>,
-}
-
-impl Table for MemoryTable {
-    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.rows.lock().get(key).cloned())
-    }
-
-    fn range(&self, keys: KeyRange) -> Box<dyn DoubleEndedIterator<Item = io::Result<Row>> + '_> {
-        Box::new(Scan { rows: self.rows.lock().clone(), keys })
-    }
-
-    fn commit(&self, rows: &mut dyn Iterator<Item = (&[u8], &[u8])>) -> io::Result<()> {
-        self.weather.lock().check(true, true)?;
-        let rows: Vec<Row> = rows.map(|(key, value)| (key.to_vec(), value.to_vec())).collect();
-        assert!(rows.is_sorted_by(|a, b| a.0 < b.0), "rows are committed ascending, without repeats");
-        Arc::make_mut(&mut self.rows.lock()).extend(rows);
-        Ok(())
-    }
-}
-
-/// The rows of a snapshot that have not been yielded from either end.
-struct Scan {
-    rows: Rows,
-    keys: KeyRange,
-}
-
-impl Scan {
-    fn take_one(&mut self, from_back: bool) -> Option<io::Result<Row>> {
-        match &self.keys {
-            (Bound::Included(low), Bound::Included(high)) if low == high => {}
-            (Bound::Included(low) | Bound::Excluded(low), Bound::Included(high) | Bound::Excluded(high))
-                if low >= high =>
-            {
-                return None;
-            }
-            _ => {}
-        }
-        let mut rest = self.rows.range(self.keys.clone());
-        let (key, value) = if from_back { rest.next_back() } else { rest.next() }?;
-        *(if from_back { &mut self.keys.1 } else { &mut self.keys.0 }) = Bound::Excluded(key.clone());
-        Some(Ok((key.clone(), value.clone())))
-    }
-}
-
-impl Iterator for Scan {
-    type Item = io::Result<Row>;
-    fn next(&mut self) -> Option<Self::Item> {
-        self.take_one(false)
-    }
-}
-
-impl DoubleEndedIterator for Scan {
-    fn next_back(&mut self) -> Option<Self::Item> {
-        self.take_one(true)
     }
 }

@@ -9,8 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::BoxFuture;
 
-use crate::table::RealTable;
-use crate::{Disk, File, Table, Writes, blocking};
+use crate::{Disk, File, Writes, blocking};
 
 pub struct RealDisk {
     root: PathBuf,
@@ -98,15 +97,6 @@ impl Disk for RealDisk {
         let path = self.root.join(name);
         unless_missing(if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }).map(drop)
     }
-
-    fn table(&self, name: &str) -> io::Result<Arc<dyn Table>> {
-        // The journal stays empty. Yet without one Fjall numbers commits from 0 again, and old rows hide new ones.
-        let files = self.list(name)?;
-        if !files.is_empty() && !files.iter().any(|file| file.ends_with(".jnl")) {
-            return Err(io::Error::new(ErrorKind::InvalidData, format!("{name} has lost its journal file")));
-        }
-        Ok(Arc::new(RealTable::open(&self.prepare(name)?)?))
-    }
 }
 
 struct OpenFile {
@@ -158,58 +148,5 @@ impl File for RealFile {
             }
             Ok(())
         }))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::ops::Bound;
-
-    use super::*;
-
-    fn put(table: &dyn Table, value: u32) {
-        let value = value.to_be_bytes();
-        table.commit(&mut [(&b"a"[..], &value[..]), (b"z", &value)].into_iter()).unwrap();
-    }
-
-    /// As a look-up and as a scan give them.
-    fn values(table: &dyn Table) -> Vec<u32> {
-        let scanned = table.range((Bound::Unbounded, Bound::Unbounded)).map(|row| row.unwrap().1);
-        let all = scanned.chain(table.get(b"a").unwrap());
-        all.map(|value| u32::from_be_bytes(value.try_into().unwrap())).collect()
-    }
-
-    #[test]
-    fn the_last_commit_wins_across_restarts() {
-        let root = tempfile::tempdir().unwrap();
-        let open = || RealDisk::new(root.path()).unwrap().table("table").unwrap();
-        for first in [0, 20, 40] {
-            let table = open();
-            (first..first + 20).for_each(|value| put(&*table, value));
-            drop(table);
-            assert_eq!(values(&*open()), [first + 19; 3]);
-        }
-    }
-
-    #[test]
-    fn every_commit_is_read_at_once_while_compaction_replaces_the_files() {
-        let root = tempfile::tempdir().unwrap();
-        let table = RealDisk::new(root.path()).unwrap().table("table").unwrap();
-        put(&*table, 0);
-        let mut begun = table.range((Bound::Unbounded, Bound::Unbounded));
-        for value in 1..40 {
-            put(&*table, value);
-            assert_eq!(values(&*table), [value; 3]);
-        }
-        assert_eq!(begun.next_back().unwrap().unwrap(), (b"z".to_vec(), vec![0; 4]));
-    }
-
-    #[test]
-    fn a_table_that_lost_its_journal_is_damaged() {
-        let root = tempfile::tempdir().unwrap();
-        let open = || RealDisk::new(root.path()).unwrap().table("table");
-        put(&*open().unwrap(), 1);
-        fs::remove_file(root.path().join("table/0.jnl")).unwrap();
-        assert_eq!(open().err().unwrap().kind(), ErrorKind::InvalidData);
     }
 }

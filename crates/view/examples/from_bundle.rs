@@ -12,11 +12,11 @@ use std::time::Instant;
 use ogv_bundle::Reader;
 use ogv_core::{ClusterId, Edit, EditId, FileId, ReceiptKey, Result, Shard, Signed};
 use ogv_disk::RealDisk;
-use ogv_view::{Config, Moment, Slice, View};
+use ogv_view::{Config, Slice, Snapshot, View};
 use rand::prelude::*;
 
-/// The operations between two settlings, marks and commits.
-const RHYTHM: [u64; 3] = [400, 1000, 80_000];
+/// The operations between two rounds of materialising, two tokens that are kept, and two commits.
+const RHYTHM: [u64; 3] = [80, 1000, 20_000];
 const READS: usize = 2000;
 
 /// The processor time of this thread in microseconds.
@@ -32,11 +32,11 @@ fn size(path: &Path) -> u64 {
     }
 }
 
-fn read(what: &str, view: &View, files: &[FileId], moment: &Moment) {
+fn read(what: &str, view: &View, files: &[FileId], snapshot: &Snapshot) {
     let (before, mut bytes) = (spent(), 0);
     let mut times = Vec::from_iter(files.iter().map(|&file| {
         let began = Instant::now();
-        bytes += view.content(file, moment).map_or(0, |content| ogv_core::codec::size(&content));
+        bytes += view.content(file, snapshot).map_or(0, |content| ogv_core::codec::size(&content));
         began.elapsed()
     }));
     let each = (spent() - before) / files.len() as f64;
@@ -59,8 +59,8 @@ async fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
         cache_bytes: 4 << 30,
         checkpoint_patches: 24,
     };
-    let (disk, table) = (RealDisk::new(root.path())?, root.path().join("view/table"));
-    let view = Arc::new(View::open(&disk, "view", config.clone())?);
+    let (disk, table) = (Arc::new(RealDisk::new(root.path())?), root.path().join("view/table"));
+    let view = Arc::new(View::open(disk.clone(), "view", config.clone())?);
     let (mut files, mut tokens, mut count, mut time) = (Vec::new(), Vec::new(), 0, 0.0);
     let (mut start, mut slices) = (None, Vec::new());
     for pack in packs {
@@ -79,13 +79,14 @@ async fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
             }
         }
         slices.push(Slice::new(pack.position, pack.rests_on, &ops, config.shards));
-        let [settles, marks, commits] = RHYTHM.map(|every| (count % every + ops.len() as u64) >= every);
+        let [materialises, is_noted, commits] =
+            RHYTHM.map(|every| (count % every + ops.len() as u64) >= every);
         count += ops.len() as u64;
-        if slices.len() >= 8 || start.is_none() || settles || marks {
+        if slices.len() >= 8 || start.is_none() || materialises || is_noted {
             let before = spent();
             view.apply(std::mem::take(&mut slices))?;
-            if settles || start.is_none() {
-                view.settle(usize::MAX)?;
+            if materialises || start.is_none() {
+                view.materialise(usize::MAX)?;
             }
             time += spent() - before;
         }
@@ -94,16 +95,18 @@ async fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
             view.learn();
             println!("learnt a dictionary in {:.0} ms", (spent() - before) / 1e3);
         }
-        if marks {
-            view.mark()?;
+        if is_noted {
             tokens.push(view.now()?.token);
         }
         if commits {
+            let before = spent();
             view.commit().await?;
+            view.compact().await?;
+            time += spent() - before;
         }
     }
     view.apply(slices)?;
-    view.settle(usize::MAX)?;
+    view.materialise(usize::MAX)?;
     view.commit().await?;
     let (log_before, table_before) = start.ok_or("the bundle has no edit")?;
     println!("{} files imported in {log_before} bytes, and then {count} operations", files.len());
@@ -115,7 +118,7 @@ async fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     read("a tenth of the history ago", &view, &files, &view.at(past(90))?);
     read("half of the history ago", &view, &files, &view.at(past(50))?);
     drop(view);
-    let view = View::open(&disk, "view", config)?;
+    let view = View::open(disk.clone(), "view", config)?;
     read("after a restart", &view, &files, &view.now()?);
     Ok(())
 }

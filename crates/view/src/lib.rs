@@ -3,65 +3,62 @@
 //! Applying a pack only appends each patch to its file's chain in a log. A file is reduced when it is
 //! read, or soon after in the background, under its own lock. So no file can hold up another, and a read
 //! at an old cut is the same walk with some links left out. A view can always be thrown away.
+//!
+//! Each part owns its state, and uses only those above it.
+//!
+//! | Part | What it has |
+//! |---|---|
+//! | `storage` | The logs and the table |
+//! | `timeline` | The cut, and what each pack depends on |
+//! | `auth` | Keys, tags and the feature level |
+//! | `chain` | Tracks as chains of patches and checkpoints, and their reduction |
+//! | `slice` | What a view needs of a pack |
+//! | `files` | Where each file's chains end |
+//! | `operations`, `history`, `sets` | The indexes by id; by time, author, label and file; and of staged and claimed edits |
+//! | `namespace` | Which file has which path |
+//! | `content` | Reduced files |
+//! | `conflicts`, `digest` | The index of open conflicts; the running sums |
+//! | `apply`, `commit`, `read`, `audit` | No state: the work that takes several parts |
 
-mod ahead;
 mod apply;
-mod archive;
-mod authors;
-mod bases;
-mod cache;
-mod catalog;
+mod audit;
+mod auth;
 mod chain;
+mod commit;
+mod conflicts;
+mod content;
 mod digest;
-mod feed;
 mod files;
 mod history;
-mod index;
-mod log;
-mod names;
-mod naming;
-mod pieces;
-mod prepare;
+mod namespace;
+mod operations;
 mod read;
-mod recent;
-mod rows;
-mod settle;
-mod squeeze;
-mod staged;
-mod sweep;
-#[cfg(test)]
-mod tests;
+mod sets;
+mod slice;
+mod storage;
 mod timeline;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 
-pub use catalog::Catalog;
+pub use auth::Catalog;
+pub use conflicts::Sought;
+pub use content::Effort;
 pub use digest::{PartSums, Unhashed};
-pub use feed::Slice;
-pub use index::{Located, Standing};
-use ogv_core::{ClusterId, Cut, ReceiptKey, Result, ShardSet, Signed, codec, fail};
-use ogv_disk::{Disk, background, blocking};
+pub use history::Found;
+use ogv_core::api::{Conflicted, Listed, LogCursor, LogFilter, Page, Target};
+use ogv_core::{
+    ClusterId, Cut, FileId, OpId, Position, ReceiptKey, RepoPath, Result, Shard, ShardSet, Signed, Step,
+    Token,
+};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-pub use pieces::{Piece, pieces};
-pub use read::Effort;
 use serde::{Deserialize, Serialize};
-pub use sweep::Sought;
-pub use timeline::Moment;
-
-use crate::cache::Cache;
-use crate::digest::Hashed;
-use crate::files::Files;
-use crate::index::Index;
-use crate::log::Log;
-use crate::rows::{Key, Rows};
-use crate::timeline::Timeline;
+pub use sets::PendingClaim;
+pub use slice::{Piece, Slice, pieces};
+pub use timeline::{Snapshot, Snapshot as Moment};
 
 /// A view in another format is rebuilt from the stores.
-pub const FORMAT: (u32, u32) = (5, ogv_reduce::CHECKPOINT_FORMAT);
-
-/// A commit collects this many rows before it lets packs be applied.
-const ROWS_PER_LOCK: usize = 256;
+pub const FORMAT: (u32, u32) = (6, ogv_reduce::CHECKPOINT_FORMAT);
 
 #[derive(Clone)]
 pub struct Config {
@@ -76,184 +73,181 @@ pub struct Config {
 }
 
 pub struct View {
-    config: Config,
-    log: Log,
-    recent: recent::RecentLinks,
-    rows: Rows,
-    authors: authors::Authors,
-    bases: bases::Bases,
-    squeezer: squeeze::Squeezer,
-    state: RwLock<State>,
+    storage: Arc<storage::Storage>,
+    timeline: Arc<timeline::Timeline>,
     catalog: RwLock<Catalog>,
-    cache: Cache,
-    recalled: archive::Recalled,
-    renamed: Mutex<naming::Renamed>,
-    /// The cuts that recent tokens stand for, as a checkout asks many times at one.
-    closures: quick_cache::sync::Cache<Cut, Arc<Cut>>,
-    best_claims: names::BestClaims,
-    /// Of the checkpoints written since the view was opened.
-    head_bytes: AtomicU64,
-    /// A digest moves the running sums to its cut, and has this to itself. Those who hash ahead share it.
-    digesting: RwLock<()>,
+    chains: Arc<chain::Chains>,
+    files: Arc<files::Files>,
+    operations: Arc<operations::Operations>,
+    history: history::History,
+    sets: sets::Sets,
+    namespace: Arc<namespace::Namespace>,
+    contents: Arc<content::Contents>,
+    conflicts: conflicts::Conflicts,
+    digests: digest::Digests,
+    /// Held while packs are applied, and while a commit sets aside what it will save.
+    applying: Mutex<()>,
 }
 
-/// What moves as one from cut to cut.
-struct State {
-    timeline: Timeline,
-    files: Files,
-    index: Index,
-    hashed: Hashed,
-    /// Where the log has those that have been learnt.
-    dictionaries: Vec<u64>,
-    /// Set while packs are applied. If it is seen set, that failed half way.
-    torn: bool,
-    committed_log_end: u64,
+/// Where an operation is stored: of several copies, the one that all its children come after.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Located {
+    pub position: Position,
+    pub standing: Standing,
 }
 
-/// Committed with the rows that it describes, after the log is synced up to `log_end`.
-#[derive(Serialize, Deserialize)]
-struct Manifest {
-    log_end: u64,
-    timeline: Timeline,
-    index: Index,
-    hashed: Hashed,
-    dictionaries: Vec<u64>,
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Standing {
+    /// It counts in every cut that holds this pack: its own, or for a staged part its `Publish`'s.
+    Counts(Position),
+    Unpublished,
 }
 
 impl View {
-    /// Opens the view in `directory` at its last commit, or starts an empty one.
-    pub fn open(disk: &dyn Disk, directory: &str, config: Config) -> Result<View> {
-        let rows = Rows::new(disk.table(&format!("{directory}/table"))?);
-        let manifest = rows.get::<Manifest>(Key::Manifest)?.unwrap_or_else(|| Manifest {
-            log_end: 0,
-            timeline: Timeline::new(config.cluster),
-            index: Index::new(&config),
-            hashed: Hashed::default(),
-            dictionaries: Vec::new(),
-        });
-        let Manifest { log_end, timeline, index, hashed, dictionaries } = manifest;
-        let log = Log::open(disk.open(&format!("{directory}/log"))?, log_end)?;
-        let squeezer = squeeze::Squeezer::default();
-        for (index, &offset) in dictionaries.iter().enumerate() {
-            squeezer.add_dictionary(index, &log.read::<bytes::Bytes>(offset)?);
-        }
-        Ok(View {
-            log,
-            squeezer,
-            authors: authors::Authors::load(&rows)?,
-            recent: recent::RecentLinks::new(config.cache_bytes),
-            bases: Default::default(),
-            renamed: Mutex::default(),
-            state: RwLock::new(State {
-                timeline,
-                files: Files::load(&rows, config.shards)?,
-                index,
-                hashed,
-                dictionaries,
-                torn: false,
-                committed_log_end: log_end,
-            }),
-            catalog: RwLock::new(Catalog::load(&config.genesis, &rows)?),
-            cache: cache::new_cache(config.cache_bytes),
-            closures: quick_cache::sync::Cache::new(256),
-            recalled: archive::new_recalled(config.cache_bytes / 64),
-            best_claims: quick_cache::sync::Cache::new(4096),
-            digesting: RwLock::new(()),
-            head_bytes: AtomicU64::new(0),
-            rows,
-            config,
-        })
-    }
-
-    /// Makes everything so far survive a restart. One at a time.
-    pub async fn commit(self: &Arc<Self>) -> Result<()> {
-        let view = self.clone();
-        let changed = blocking(move || -> Result<_> {
-            let mut state = view.state.write();
-            state.check()?;
-            view.mark_locked(&mut state)?;
-            let State { timeline, index, hashed, dictionaries, .. } = &*state;
-            let manifest = codec::encode(&(view.log.end(), timeline, index, hashed, dictionaries));
-            view.bases.close(&view.rows);
-            view.rows.put_bytes(Key::Manifest, manifest);
-            view.rows.freeze();
-            state.committed_log_end = view.log.end();
-            let mut changed = state.files.begin_commit();
-            drop(state);
-            changed.sort_unstable();
-            let mut rows = Vec::with_capacity(changed.len());
-            for some in changed.chunks(ROWS_PER_LOCK) {
-                let files = &view.state.read().files;
-                rows.extend(some.iter().map(|&ix| (Key::File(ix), files.row_to_commit(ix))));
-            }
-            view.state.write().files.end_commit();
-            Ok(rows)
-        });
-        let changed = changed.await?;
-        self.sync().await?;
-        let view = self.clone();
-        background(move || view.rows.commit(changed.into_iter())).await
-    }
-
-    /// Writes out the log. Doing so often keeps each sync short, so that packs do not wait behind it.
-    pub async fn sync(self: &Arc<Self>) -> Result<()> {
-        let view = self.clone();
-        Ok(blocking(move || view.log.flush()).await?.sync().await?)
-    }
-
-    /// Whether a commit would save anything.
-    pub fn is_changed(&self) -> bool {
-        let state = self.state.read();
-        state.committed_log_end != self.log.end() || !state.timeline.is_marked() || state.files.are_changed()
-    }
-
-    pub fn log_bytes(&self) -> u64 {
-        self.log.end()
-    }
-
     pub fn shards(&self) -> ShardSet {
-        self.config.shards
+        self.files.shards
+    }
+
+    pub fn serves(&self, file: FileId) -> bool {
+        self.files.serves(file)
     }
 
     /// The packs that have been applied.
     pub fn cut(&self) -> Arc<Cut> {
-        self.state.read().timeline.cut.clone()
+        self.timeline.cut()
+    }
+
+    pub fn now(&self) -> Result<Snapshot> {
+        Ok(self.timeline.now())
+    }
+
+    /// Exactly the packs that `token` lists, and all that they depend on.
+    pub fn at(&self, token: &Token) -> Result<Snapshot> {
+        self.timeline.at(token)
     }
 
     pub fn catalog(&self) -> RwLockReadGuard<'_, Catalog> {
         self.catalog.read()
     }
 
-    pub fn metrics(&self) -> [(&'static str, f64); 7] {
-        let state = self.state.read();
+    /// Where `op` is stored, if it is in `snapshot`.
+    pub fn locate(&self, op: OpId, snapshot: &Snapshot) -> Result<Option<Located>> {
+        let Some((position, is_staged)) = self.operations.locate(op, snapshot)? else { return Ok(None) };
+        let counts = match is_staged {
+            true => {
+                self.sets.steps(&self.sets.get(op)?.unwrap_or_default(), snapshot)?.first().map(|step| step.1)
+            }
+            false => Some(position),
+        };
+        Ok(Some(Located { position, standing: counts.map_or(Standing::Unpublished, Standing::Counts) }))
+    }
+
+    /// The one operation from `first` to `last` that is in `snapshot`.
+    pub fn find(&self, first: OpId, last: OpId, snapshot: &Snapshot) -> Result<Option<OpId>> {
+        self.operations.find(first, last, snapshot)
+    }
+
+    /// The claims of this view's shards that are pending now.
+    pub fn pending_claims(&self) -> Vec<PendingClaim> {
+        let mut claims = self.sets.pending();
+        claims.retain(|claim| self.shards().contains(Shard::of_op(claim.id)));
+        claims
+    }
+
+    /// The files within `scope`, in byte order of path. Unless `recursive`, a directory is one item.
+    pub fn list(
+        &self,
+        scope: &RepoPath,
+        recursive: bool,
+        after: Option<&RepoPath>,
+        limit: usize,
+        snapshot: &Snapshot,
+    ) -> Result<Page<Listed>> {
+        self.namespace.list(scope, recursive, after, limit, snapshot)
+    }
+
+    /// The file's last `count` patches whose packs are not above the height `highest`, each with the height and position
+    /// of its pack, by those. An operation is there once for each copy and track.
+    pub fn history(
+        &self,
+        target: &Target,
+        highest: u64,
+        count: usize,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<(OpId, u64, Position)>> {
+        let patches = self.history.of_file(self.find_served(target, snapshot)?, highest, count, snapshot)?;
+        Ok(patches.into_iter().map(|(op, pack)| (op, pack.height, pack.position)).collect())
+    }
+
+    /// About `limit` copies of this view's operations that are before `before`, newest first. Some may not pass `filter`.
+    pub fn search(
+        &self,
+        filter: &LogFilter,
+        before: Option<LogCursor>,
+        limit: usize,
+        snapshot: &Snapshot,
+    ) -> Result<Found> {
+        self.history.search(filter, before, limit, snapshot)
+    }
+
+    /// Where `path` is now, if a published claim has moved a directory above it and that is still empty.
+    pub fn moved(&self, path: &RepoPath, snapshot: &Snapshot) -> Result<Option<RepoPath>> {
+        for directory in Vec::from_iter(path.directories()).into_iter().rev() {
+            let published = self.sets.moves_of(&directory, snapshot)?.into_iter();
+            let published = published
+                .filter(|(_, steps)| !steps.is_empty() && steps.iter().all(|it| *it == Step::Publish));
+            if let Some((last, _)) = published.max_by_key(|(moved, _)| moved.age) {
+                let rest = &path.0[directory.0.len() + usize::from(last.to.0.is_empty())..];
+                return Ok(Some(RepoPath::new([last.to.as_bytes(), rest].concat())));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn conflicts(&self, sought: &Sought, snapshot: &Snapshot) -> Result<Page<Conflicted>> {
+        self.conflicts.list(sought, snapshot)
+    }
+
+    /// How many changed files wait for [`View::materialise`].
+    pub fn unmaterialised(&self) -> usize {
+        self.conflicts.index.lock().queued()
+    }
+
+    /// Reduces up to `most` of the changed files that have waited longest, and saves checkpoints of them. No answer
+    /// depends on it: it only keeps reads and lists of conflicts short.
+    pub fn materialise(&self, most: usize) -> Result<()> {
+        self.conflicts.materialise(most)?;
+        self.storage.make_room()
+    }
+
+    /// This view's part of the digests.
+    pub fn sums(&self, snapshot: &Snapshot) -> Result<PartSums> {
+        self.digests.sums(snapshot)
+    }
+
+    /// The files that a digest at `snapshot` would have to hash, less those that have changed since, in small batches.
+    pub fn unhashed(&self, snapshot: &Snapshot) -> Result<Vec<Unhashed>> {
+        Ok(self.digests.unhashed(snapshot))
+    }
+
+    /// Hashes files as they are now, so that the next digest has few left.
+    pub fn hash_ahead(&self, files: &Unhashed) -> Result<()> {
+        self.digests.hash_ahead(files)
+    }
+
+    pub fn metrics(&self) -> [(&'static str, f64); 9] {
+        let (cached_files, cache_bytes) = self.contents.load();
+        let (files, open_files) = (self.files.read().len(), self.conflicts.index.lock().open_files());
         [
-            ("view_files", state.files.len() as f64),
-            ("view_operations", state.index.count() as f64),
-            ("view_unsettled_files", state.files.unsettled() as f64),
-            ("view_log_bytes", self.log.end() as f64),
-            ("view_checkpoint_bytes_total", self.head_bytes.load(Ordering::Relaxed) as f64),
-            ("view_cache_bytes", self.cache.weight() as f64),
-            ("view_cached_files", self.cache.len() as f64),
+            ("view_files", files.into()),
+            ("view_operations", self.operations.count() as f64),
+            ("view_unsettled_files", self.unmaterialised() as f64),
+            ("view_conflicted_files", open_files as f64),
+            ("view_log_bytes", self.log_bytes() as f64),
+            ("view_table_bytes", self.storage.table_bytes() as f64),
+            ("view_checkpoint_bytes_total", self.chains.checkpoint_bytes.load(Ordering::Relaxed) as f64),
+            ("view_cache_bytes", cache_bytes as f64),
+            ("view_cached_files", cached_files as f64),
         ]
     }
-
-    fn state(&self) -> Result<RwLockReadGuard<'_, State>> {
-        let state = self.state.read();
-        state.check()?;
-        Ok(state)
-    }
-}
-
-impl State {
-    fn check(&self) -> Result<()> {
-        if self.torn {
-            fail!(Unavailable, "this node's view failed and is being reopened; ask another node");
-        }
-        Ok(())
-    }
-}
-
-/// Decodes what the view itself wrote, so a failure means damage rather than a bad request.
-fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
-    codec::decode(bytes).or_else(|cause| fail!(Corrupt, "the view is damaged: {cause}"))
 }

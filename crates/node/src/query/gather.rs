@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::{Changed, Conflicted, Content, Page};
 use ogv_core::{Code, Digests, Error, FileId, RepoPath, Result, Shard, ShardSet, Sums, Token, fail};
-use ogv_view::{Moment, PartSums, Sought};
+use ogv_view::{PartSums, Snapshot, Sought};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -72,12 +72,12 @@ impl Query {
         let live = self.views.exactly(shards)?;
         let is_poll =
             matches!(question, Question::Conflicts(Sought { exact: false, .. }) | Question::HashAhead);
-        let moment = live.moment(token, !is_poll).await?;
+        let snapshot = live.moment(token, !is_poll).await?;
         match question {
             Question::Changed { since, scope, after, limit } => {
                 let since = live.moment(&since, true).await?;
                 let found = live
-                    .slowly(move |view| view.changed(&since, &scope, after, page(limit), &moment))
+                    .slowly(move |view| view.changed(&since, &scope, after, page(limit), &snapshot))
                     .await?;
                 Ok(Part { changed: found.items, more: found.more, ..Part::default() })
             }
@@ -86,11 +86,11 @@ impl Query {
                 let Ok(_turn) = timeout(LIST_WAIT, lane.acquire()).await else {
                     fail!(Overloaded, "too many are listing conflicts; wait a moment and try again");
                 };
-                let found = live.slowly(move |view| view.conflicts(&sought, &moment)).await?;
+                let found = live.slowly(move |view| view.conflicts(&sought, &snapshot)).await?;
                 Ok(Part { conflicted: found.items, more: found.more, ..Part::default() })
             }
             Question::HashAhead => live.hash_ahead().await.map(|()| Part::default()),
-            Question::Sums => Ok(Part { sums: Some(live.sums(moment).await?), ..Part::default() }),
+            Question::Sums => Ok(Part { sums: Some(live.sums(snapshot).await?), ..Part::default() }),
         }
     }
 
@@ -101,7 +101,7 @@ impl Query {
         question: Question,
         delay: Duration,
         reach: Reach,
-        moment: &Moment,
+        snapshot: &Snapshot,
     ) -> Result<Vec<Part>> {
         let topology = self.peers.topology();
         let mut regions = topology.layout().regions();
@@ -115,7 +115,7 @@ impl Query {
         }
         let ask = async |shards: ShardSet| {
             let call =
-                PeerCall::Part { shards, token: Token::clone(&moment.token), question: question.clone() };
+                PeerCall::Part { shards, token: Token::clone(&snapshot.token), question: question.clone() };
             let mut route = topology.route(|set| *set == shards).to_vec();
             route.retain(|&id| reach == Reach::Anywhere || topology.is_near(id));
             (shards, self.peers.call_any::<Part>(&route, delay, &call).await)
@@ -146,9 +146,9 @@ impl Query {
         }))
     }
 
-    pub async fn digest(&self, reach: Reach, moment: &Moment) -> Result<Digests> {
+    pub async fn digest(&self, reach: Reach, snapshot: &Snapshot) -> Result<Digests> {
         let mut sums = Sums::default();
-        let parts = self.gather(Question::Sums, NEVER, reach, moment).await?;
+        let parts = self.gather(Question::Sums, NEVER, reach, snapshot).await?;
         parts.iter().flat_map(|part| &part.sums).for_each(|part| sums.merge(&part.sums));
         Ok(sums.finish())
     }
@@ -159,55 +159,55 @@ impl Query {
         scope: RepoPath,
         after: Option<FileId>,
         limit: u32,
-        moment: &Moment,
+        snapshot: &Snapshot,
     ) -> Result<Page<Changed>> {
         let parts = self
             .gather(
                 Question::Changed { since, scope, after, limit },
                 SLOW_HEDGE_DELAY,
                 Reach::Anywhere,
-                moment,
+                snapshot,
             )
             .await?;
         Ok(merge(parts, limit, |part| part.changed, |item| item.file))
     }
 
-    pub async fn conflicts(&self, sought: Sought, moment: &Moment) -> Result<Page<Conflicted>> {
+    pub async fn conflicts(&self, sought: Sought, snapshot: &Snapshot) -> Result<Page<Conflicted>> {
         let limit = sought.limit.clamp(1, CONFLICTED_FILES_PER_PAGE);
         let parts = self
             .gather(
                 Question::Conflicts(Sought { limit, ..sought }),
                 SLOW_HEDGE_DELAY,
                 Reach::Anywhere,
-                moment,
+                snapshot,
             )
             .await?;
         Ok(merge(parts, limit, |part| part.conflicted, |item| item.view.file))
     }
 
     /// The bytes of a prefix of `files`.
-    pub async fn contents(&self, files: &[FileId], moment: &Moment) -> Result<Vec<Content>> {
+    pub async fn contents(&self, files: &[FileId], snapshot: &Snapshot) -> Result<Vec<Content>> {
         let (topology, files) = (self.peers.topology(), &files[..files.len().min(FILES_PER_CALL)]);
         let own = topology.layout().node(self.peers.me).shards;
         if files.iter().all(|&file| own.contains(Shard::of_file(file)))
-            && let Ok(contents) = self.contents_here(files.to_vec(), &moment.token).await
+            && let Ok(contents) = self.contents_here(files.to_vec(), &snapshot.token).await
         {
             return Ok(contents);
         }
         let routes = files.iter().map(|&file| topology.serving(Shard::of_file(file))).collect();
         let ask = |indexes: &[usize]| PeerCall::Contents {
             files: indexes.iter().map(|&at| files[at]).collect(),
-            token: Token::clone(&moment.token),
+            token: Token::clone(&snapshot.token),
         };
         Ok(in_order(all_of(self.peers.scatter(routes, SLOW_HEDGE_DELAY, &ask).await)?, content_bytes))
     }
 
     pub async fn contents_here(&self, files: Vec<FileId>, token: &Token) -> Result<Vec<Content>> {
         let live = self.views.covering(files.iter().map(|&file| Shard::of_file(file)).collect())?;
-        let moment = live.moment(token, true).await?;
+        let snapshot = live.moment(token, true).await?;
         let _turn = self.checking_out.acquire().await;
         live.gently(move |view| {
-            up_to_answer_size(files.iter().map(|&file| view.content(file, &moment)), content_bytes)
+            up_to_answer_size(files.iter().map(|&file| view.content(file, &snapshot)), content_bytes)
         })
         .await
     }

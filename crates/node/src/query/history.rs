@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ogv_core::api::{Filter, OpKind, Page, Reply, Summary, Target};
 use ogv_core::{Body, Edit, OpId, Pack, Position, RepoPath, Result, Signed, StreamId, Token};
-use ogv_view::{Located, Moment, Standing, View};
+use ogv_view::{Located, Snapshot, Standing, View};
 
 use crate::cluster::PeerCall;
 use crate::feed::bytes_of;
@@ -33,20 +33,20 @@ impl Query {
         limit: u32,
         token: &Token,
     ) -> Result<Page<Summary>> {
-        let (moment, limit) = (owner.moment(token, true).await?, page(limit).min(OPERATIONS_PER_CALL));
+        let (snapshot, limit) = (owner.moment(token, true).await?, page(limit).min(OPERATIONS_PER_CALL));
         let (skip, mut count) = (skip as usize, skip as usize + limit + SPARE_PATCHES);
         let Page { items: ops, more } = loop {
-            let (target, at) = (target.clone(), moment.clone());
-            let patches = owner.slowly(move |view| view.history(&target, count, &at)).await?;
-            let located = self.locate_all(&Vec::from_iter(patches.iter().map(|(op, _)| *op)), token).await?;
+            let (target, at) = (target.clone(), snapshot.clone());
+            let patches = owner.slowly(move |view| view.history(&target, u64::MAX, count, &at)).await?;
+            let located = self.locate_all(&Vec::from_iter(patches.iter().map(|(op, ..)| *op)), token).await?;
             let (is_all, mut seen) = (patches.len() < count, BTreeSet::new());
             // A late retry of an operation may come after its children, so only its first copy counts.
-            let firsts = patches.into_iter().zip(located).filter(|((op, position), found)| {
+            let firsts = patches.into_iter().zip(located).filter(|((op, _, position), found)| {
                 let is_staged =
                     !matches!(found.standing, Standing::Counts(counts) if counts == found.position);
                 (is_staged || *position == found.position) && seen.insert(*op)
             });
-            let page = Page::of(firsts.map(|((op, _), found)| (op, found)).skip(skip).collect(), limit);
+            let page = Page::of(firsts.map(|((op, ..), found)| (op, found)).skip(skip).collect(), limit);
             if page.more || is_all {
                 break page;
             }
@@ -57,7 +57,7 @@ impl Query {
         let named = owner.slowly(move |view| {
             items
                 .iter_mut()
-                .try_for_each(|item| name_files(view, item, &RepoPath::default(), &moment).map(drop))?;
+                .try_for_each(|item| name_files(view, item, &RepoPath::default(), &snapshot).map(drop))?;
             up_to_answer_size(items.into_iter().map(Ok), summary_bytes)
         });
         let items = named.await?;
@@ -75,9 +75,9 @@ impl Query {
         packs: Range<u64>,
         filter: Filter,
         limit: u32,
-        moment: &Moment,
+        snapshot: &Snapshot,
     ) -> Result<Reply> {
-        let (mut rest, mut found, mut read, mut answer) = (inside(stream, packs, moment), Vec::new(), 0, 0);
+        let (mut rest, mut found, mut read, mut answer) = (inside(stream, packs, snapshot), Vec::new(), 0, 0);
         let (filter, mut step) = (Arc::new(filter), 1);
         while !rest.is_empty() && found.len() < page(limit) && read < SCAN_BYTES && answer < ANSWER_BYTES {
             let mut packs: Vec<Arc<Pack>> = Vec::new();
@@ -89,13 +89,13 @@ impl Query {
             }
             (rest.end, step) = (first, SCAN_PACKS.min(2 * step));
             read += packs.iter().map(|pack| bytes_of(pack)).sum::<usize>();
-            let (filter, moment) = (filter.clone(), moment.clone());
+            let (filter, snapshot) = (filter.clone(), snapshot.clone());
             let passed = live.slowly(move |view| {
                 let ops = packs
                     .iter()
                     .rev()
                     .flat_map(|pack| pack.ops.iter().rev().map(|op| (op.clone(), pack.position)));
-                ops.filter_map(|(op, at)| passing(view, op, at, &filter, &moment).transpose())
+                ops.filter_map(|(op, at)| passing(view, op, at, &filter, &snapshot).transpose())
                     .collect::<Result<Vec<_>>>()
             });
             let passed = passed.await?;
@@ -114,7 +114,7 @@ fn passing(
     op: Bytes,
     position: Position,
     filter: &Filter,
-    moment: &Moment,
+    snapshot: &Snapshot,
 ) -> Result<Option<Summary>> {
     let signed = Signed::decode(op)?;
     let op = &signed.op;
@@ -128,16 +128,16 @@ fn passing(
     }
     let mut summary = summary(&signed, position);
     let is_within =
-        name_files(view, &mut summary, filter.scope.as_ref().unwrap_or(&RepoPath::default()), moment)?;
+        name_files(view, &mut summary, filter.scope.as_ref().unwrap_or(&RepoPath::default()), snapshot)?;
     Ok((is_within || filter.scope.as_ref().is_none_or(|scope| scope.0.is_empty())).then_some(summary))
 }
 
 /// Fills in the paths of the files, and says whether any is or was within `scope`.
-fn name_files(view: &View, summary: &mut Summary, scope: &RepoPath, moment: &Moment) -> Result<bool> {
+fn name_files(view: &View, summary: &mut Summary, scope: &RepoPath, snapshot: &Snapshot) -> Result<bool> {
     let mut any_within = false;
     for (file, path) in &mut summary.files {
         let is_within;
-        (*path, is_within) = view.whereabouts(*file, scope, moment)?;
+        (*path, is_within) = view.whereabouts(*file, scope, snapshot)?;
         any_within |= is_within;
     }
     Ok(any_within)

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ogv_core::api::Stored;
 use ogv_core::{OpId, Pack, Position, Receipt, Result, Shard, Signed, StreamId, Token, fail};
 use ogv_net::HEDGE_DELAY;
-use ogv_view::{Located, Moment, Standing};
+use ogv_view::{Located, Snapshot, Standing};
 use serde::de::DeserializeOwned;
 
 use crate::cluster::{PeerCall, SLOW_HEDGE_DELAY, all_of};
@@ -48,13 +48,13 @@ impl Query {
         exact: bool,
     ) -> Result<Vec<Option<Located>>> {
         let live = self.views.covering(ops.iter().map(|&op| Shard::of_op(op)).collect())?;
-        let (moment, view) = (live.moment(token, exact).await?, live.view.clone());
+        let (snapshot, view) = (live.moment(token, exact).await?, live.view.clone());
         live.watch(
-            sized(ops.len() * 4096, move || ops.iter().map(|&op| view.locate(op, &moment)).collect()).await,
+            sized(ops.len() * 4096, move || ops.iter().map(|&op| view.locate(op, &snapshot)).collect()).await,
         )
     }
 
-    pub async fn find(&self, prefix: &str, moment: &Moment) -> Result<OpId> {
+    pub async fn find(&self, prefix: &str, snapshot: &Snapshot) -> Result<OpId> {
         if prefix.len() > 64 {
             fail!(Malformed, "an id has 64 hexadecimal digits, and this has {} bytes", prefix.len());
         }
@@ -64,7 +64,7 @@ impl Query {
         let (2.., Ok(first), Ok(last)) = (prefix.len(), padded("0"), padded("f")) else {
             fail!(Malformed, "{prefix:?} is not the start of an id, which is 2 to 64 hexadecimal digits");
         };
-        let call = PeerCall::Find { first, last, token: Token::clone(&moment.token) };
+        let call = PeerCall::Find { first, last, token: Token::clone(&snapshot.token) };
         match self
             .peers
             .call_any(self.peers.topology().serving(Shard::of_op(first)), HEDGE_DELAY, &call)
@@ -77,8 +77,8 @@ impl Query {
 
     pub async fn find_here(&self, first: OpId, last: OpId, token: &Token) -> Result<Option<OpId>> {
         let live = self.views.serving(Shard::of_op(first))?;
-        let moment = live.moment(token, true).await?;
-        live.slowly(move |view| view.find(first, last, &moment)).await
+        let snapshot = live.moment(token, true).await?;
+        live.slowly(move |view| view.find(first, last, &snapshot)).await
     }
 
     pub(super) async fn locate_all(&self, ops: &[OpId], token: &Token) -> Result<Vec<Located>> {
@@ -106,9 +106,9 @@ impl Query {
         Ok(in_order(all_of(self.peers.scatter(routes, SLOW_HEDGE_DELAY, &ask).await)?, size))
     }
 
-    pub async fn operations(&self, ids: &[OpId], moment: &Moment) -> Result<Vec<Stored>> {
+    pub async fn operations(&self, ids: &[OpId], snapshot: &Snapshot) -> Result<Vec<Stored>> {
         let ids = &ids[..ids.len().min(OPERATIONS_PER_CALL)];
-        let located = self.locate_all(ids, &moment.token).await?;
+        let located = self.locate_all(ids, &snapshot.token).await?;
         let fetched = self.ask_stores(ids, &located, PeerCall::Fetch, Bytes::len).await?;
         let receipts = ids.iter().zip(located).map(|(&id, Located { position, standing })| match standing {
             Standing::Counts(counts) => self.receipts.issue(id, counts),
@@ -157,8 +157,8 @@ impl Query {
         }
     }
 
-    pub async fn packs(&self, stream: StreamId, packs: Range<u64>, moment: &Moment) -> Result<Vec<Pack>> {
-        let packs = inside(stream, packs, moment);
+    pub async fn packs(&self, stream: StreamId, packs: Range<u64>, snapshot: &Snapshot) -> Result<Vec<Pack>> {
+        let packs = inside(stream, packs, snapshot);
         if packs.is_empty() {
             fail!(NotFound, "the cut has none of those packs of stream {stream:?}");
         }
@@ -166,6 +166,6 @@ impl Query {
     }
 }
 
-pub fn inside(stream: StreamId, packs: Range<u64>, moment: &Moment) -> Range<u64> {
-    packs.start.max(1)..packs.end.min(moment.cut.get(stream) + 1)
+pub fn inside(stream: StreamId, packs: Range<u64>, snapshot: &Snapshot) -> Range<u64> {
+    packs.start.max(1)..packs.end.min(snapshot.cut.get(stream) + 1)
 }

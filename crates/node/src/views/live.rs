@@ -7,7 +7,7 @@ use std::time::Duration;
 use ogv_core::api::Target;
 use ogv_core::{Code, Cut, Error, Hash, Result, Token, Wanted, WantedConflicts, codec, fail};
 use ogv_disk::{background, blocking};
-use ogv_view::{Moment, Slice, View};
+use ogv_view::{Slice, Snapshot, View};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
@@ -85,7 +85,7 @@ impl LiveView {
     /// Applies `slices`, which weigh `weight`, and wakes the requests that wait for them.
     pub async fn apply(&self, slices: Vec<Slice>, weight: usize) -> Result<()> {
         let view = self.view.clone();
-        let weight = if slices.iter().any(Slice::publishes) { usize::MAX } else { weight };
+        let weight = if slices.iter().any(|slice| view.is_long(slice)) { usize::MAX } else { weight };
         sized(weight, move || view.apply(slices)).await?;
         self.waiters.wake(&self.view.cut());
         self.applied.notify_waiters();
@@ -196,7 +196,7 @@ impl LiveView {
         }
     }
 
-    pub async fn moment(&self, token: &Token, exact: bool) -> Result<Moment> {
+    pub async fn moment(&self, token: &Token, exact: bool) -> Result<Snapshot> {
         self.reach(&token.packs).await?;
         self.watch(if exact { self.view.at(token) } else { self.view.now() })
     }

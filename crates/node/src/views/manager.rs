@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ogv_core::{Code, Error, Hash, ReceiptKey, Result, ShardSet, Signed, codec};
-use ogv_disk::{Disk, background, blocking};
+use ogv_disk::{Disk, blocking};
 use ogv_view::View;
 use parking_lot::Mutex;
 use rand::RngCore;
@@ -18,7 +18,7 @@ use crate::cluster::{PeerCall, Peers};
 use crate::tuning::Tuning;
 use crate::views::live::LiveView;
 use crate::views::set::Views;
-use crate::views::upkeep::Feed;
+use crate::views::upkeep::{Feed, Upkeep};
 use crate::vitals::Vitals;
 
 const DIRECTORY: &str = "views";
@@ -104,20 +104,14 @@ impl ViewManager {
     }
 
     async fn keep_view(self: Arc<Self>, shards: ShardSet) {
-        let mut failed_before = false;
         loop {
             let manager = self.clone();
-            // The table's own threads start from this one, and so compact at its priority.
-            let (error, is_damaged) = match background(move || manager.open_view(shards)).await {
-                Ok(view) => {
-                    let error = self.serve_view(view).await;
-                    // A disk that is full or fails once leaves the last commit whole. Twice is taken for damage.
-                    let is_damaged = error.code == Code::Corrupt || failed_before;
-                    (error, is_damaged)
-                }
-                Err(error) => (error, true),
+            let error = match blocking(move || manager.open_view(shards)).await {
+                Ok(view) => self.serve_view(view).await,
+                Err(error) => error,
             };
-            failed_before = !is_damaged;
+            // A disk that is full or fails leaves the last commit whole, and whatever else is wrong fails a checksum.
+            let is_damaged = !matches!(error.code, Code::Io | Code::Unavailable);
             let remedy = if is_damaged { "rebuilt from the stores" } else { "reopened" };
             self.vitals.raise(format!("the view failed, so it was set aside to be {remedy}: {error}"));
             if is_damaged {
@@ -138,7 +132,7 @@ impl ViewManager {
             cache_bytes: self.tuning.cache_bytes,
             checkpoint_patches: self.tuning.checkpoint_patches,
         };
-        View::open(&*self.disk, &format!("{DIRECTORY}/{}", name_of(shards)), config)
+        View::open(self.disk.clone(), &format!("{DIRECTORY}/{}", name_of(shards)), config)
     }
 
     /// Returns why the view failed, once its last reader has let go of it.
@@ -146,7 +140,12 @@ impl ViewManager {
         let live = Arc::new(LiveView::new(view));
         let (view, random) = (Arc::downgrade(&live.view), self.random.lock().next_u64());
         let listed = self.views.list(live.clone());
-        let error = live.run(self.feed.clone(), self.tuning.commit_interval, random).await;
+        let upkeep = Upkeep {
+            commit_interval: self.tuning.commit_interval,
+            vitals: self.vitals.clone(),
+            committed: Arc::default(),
+        };
+        let error = live.run(self.feed.clone(), upkeep, random).await;
         drop((listed, live));
         while view.strong_count() > 0 {
             sleep(TICK).await;

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::Result;
-use ogv_view::{Moment, PartSums};
+use ogv_view::{PartSums, Snapshot};
 use tokio::time::{Instant, sleep};
 
 use crate::views::live::LiveView;
@@ -28,11 +28,11 @@ impl LiveView {
 
     /// This view's part of the digests. Files that have left the cache are read from the disk, so several
     /// threads hash what they can first.
-    pub async fn sums(&self, moment: Moment) -> Result<PartSums> {
-        let (_one_at_a_time, at) = (self.digests.acquire().await, moment.clone());
+    pub async fn sums(&self, snapshot: Snapshot) -> Result<PartSums> {
+        let (_one_at_a_time, at) = (self.digests.acquire().await, snapshot.clone());
         let batches = self.gently(move |view| view.unhashed(&at)).await?;
         let hash = |files| self.gently(move |view| view.hash_ahead(&files));
         stream::iter(batches).map(Ok).try_for_each_concurrent(HASHERS, hash).await?;
-        self.gently(move |view| view.sums(&moment)).await
+        self.gently(move |view| view.sums(&snapshot)).await
     }
 }

@@ -1,34 +1,47 @@
-//! The tasks that materialise, mark and commit a view.
+//! The tasks that materialise, commit and compact a view.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use ogv_core::{Error, Result};
-use ogv_disk::blocking;
+use ogv_core::{Code, Error, Result};
+use ogv_disk::{background, blocking};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::views::live::LiveView;
+use crate::vitals::Vitals;
 
 /// Starts the tasks that bring a view its packs, and that say when it is ready. An error from one fails the view.
 pub type Feed = Arc<dyn Fn(Arc<LiveView>, &mut JoinSet<Result<()>>) + Send + Sync>;
 
-/// How often the timeline is marked and the log synced.
 const TICK: Duration = Duration::from_millis(250);
-const SETTLE_INTERVAL: Duration = Duration::from_millis(100);
-const SETTLE_FILES: usize = 256;
-const SETTLE_FILES_WHEN_BEHIND: usize = 16;
-const SETTLERS: usize = 3;
+/// Changed files gather for this long before they are reduced.
+const MATERIALISE_PAUSE: Duration = Duration::from_millis(20);
+const MATERIALISE_FILES: usize = 256;
+const MATERIALISE_FILES_WHEN_BEHIND: usize = 16;
+const MATERIALISERS: usize = 3;
+/// Past these, the logs are synced and the view is committed before its time.
+const SYNC_BYTES: usize = 4 << 20;
+const COMMIT_ROWS: usize = 250_000;
+
+/// What a view's upkeep needs of its node.
+#[derive(Clone)]
+pub(super) struct Upkeep {
+    pub commit_interval: Duration,
+    pub vitals: Arc<Vitals>,
+    pub committed: Arc<Notify>,
+}
 
 impl LiveView {
     /// Runs `feed` and the view's own upkeep until it fails. Dropping the future stops them.
-    pub(super) async fn run(self: &Arc<Self>, feed: Feed, commit_interval: Duration, random: u64) -> Error {
+    pub(super) async fn run(self: &Arc<Self>, feed: Feed, upkeep: Upkeep, random: u64) -> Error {
         let mut tasks = JoinSet::new();
         feed(self.clone(), &mut tasks);
-        tasks.spawn(self.clone().keep_settling());
-        tasks.spawn(self.clone().keep_marking());
-        tasks.spawn(self.clone().keep_committing(commit_interval, random));
+        tasks.spawn(self.clone().keep_materialising());
+        tasks.spawn(self.clone().keep_compacting(upkeep.clone()));
+        tasks.spawn(self.clone().keep_committing(upkeep, random));
         loop {
             tokio::select! {
                 biased;
@@ -43,51 +56,62 @@ impl LiveView {
     }
 
     /// A view that has not served yet has its cores to itself, and so comes to serve with its files reduced. One
-    /// whose clients have had to go elsewhere gets level first, and meanwhile settles little but the busiest files.
-    async fn keep_settling(self: Arc<Self>) -> Result<()> {
+    /// whose clients have had to go elsewhere gets level first, and meanwhile does little of this.
+    async fn keep_materialising(self: Arc<Self>) -> Result<()> {
         loop {
-            sleep(SETTLE_INTERVAL).await;
-            let mut batches = self.view.unsettled().div_ceil(SETTLE_FILES);
+            self.until(|_| self.view.unmaterialised() > 0).await;
+            sleep(MATERIALISE_PAUSE).await;
+            let mut batches = self.view.unmaterialised().div_ceil(MATERIALISE_FILES);
             while batches > 0 {
-                if self.is_ready() && self.lag.has_backlog() {
-                    let view = self.view.clone();
-                    blocking(move || view.settle(SETTLE_FILES_WHEN_BEHIND)).await?;
-                    break;
-                }
-                let at_once = batches.min(if self.is_ready() { 1 } else { SETTLERS });
+                let is_behind = self.is_ready() && self.lag.has_backlog();
+                let files = if is_behind { MATERIALISE_FILES_WHEN_BEHIND } else { MATERIALISE_FILES };
+                let at_once = batches.min(if self.is_ready() { 1 } else { MATERIALISERS });
                 let views = std::iter::repeat_n(&self.view, at_once).cloned();
-                try_join_all(views.map(|view| blocking(move || view.settle(SETTLE_FILES)))).await?;
-                batches -= at_once;
+                try_join_all(views.map(|view| blocking(move || view.materialise(files)))).await?;
+                batches = if is_behind { 0 } else { batches - at_once };
             }
-        }
-    }
-
-    async fn keep_marking(self: Arc<Self>) -> Result<()> {
-        loop {
-            sleep(TICK).await;
-            self.view.mark()?;
         }
     }
 
     /// Nodes that started together do not commit together.
-    async fn keep_committing(self: Arc<Self>, interval: Duration, random: u64) -> Result<()> {
-        let first = interval / 16 * (1 + random as u32 % 16);
-        let (mut due, mut synced) = (Instant::now() + first, self.view.log_bytes());
+    async fn keep_committing(self: Arc<Self>, upkeep: Upkeep, random: u64) -> Result<()> {
+        let mut due = Instant::now() + upkeep.commit_interval / 16 * (1 + random as u32 % 16);
+        let mut is_failing = false;
         loop {
             sleep(TICK).await;
             if self.view.can_learn() {
                 let view = self.view.clone();
-                blocking(move || view.learn()).await;
+                background(move || view.learn()).await;
             }
-            if Instant::now() >= due {
+            if Instant::now() >= due || !is_failing && self.view.uncommitted_rows() > COMMIT_ROWS {
                 if self.view.is_changed() {
-                    self.view.commit().await?;
+                    is_failing = !self.bear(self.view.commit().await, "saved", &upkeep.vitals)?;
+                    upkeep.committed.notify_one();
                 }
-                due = Instant::now() + interval;
-            } else if self.view.log_bytes() > synced + (1 << 20) {
-                synced = self.view.log_bytes();
-                self.view.sync().await?;
+                due = Instant::now() + upkeep.commit_interval;
+            } else if !is_failing && self.view.unwritten_bytes() > SYNC_BYTES {
+                is_failing = !self.bear(self.view.sync().await, "saved", &upkeep.vitals)?;
             }
+        }
+    }
+
+    async fn keep_compacting(self: Arc<Self>, upkeep: Upkeep) -> Result<()> {
+        loop {
+            upkeep.committed.notified().await;
+            self.bear(self.view.compact().await, "compacted", &upkeep.vitals)?;
+        }
+    }
+
+    /// Says whether some writing went well. A disk that is full raises an alarm, and the view goes on answering.
+    fn bear(&self, outcome: Result<()>, done: &str, vitals: &Vitals) -> Result<bool> {
+        match outcome {
+            Err(error) if error.code == Code::Io && !self.view.is_broken() => {
+                vitals.raise(format!(
+                    "the view could not be {done}, and will be once the disk allows: {error}"
+                ));
+                Ok(false)
+            }
+            other => other.map(|()| true),
         }
     }
 }

@@ -24,7 +24,7 @@ pub fn open(disk: &MemoryDisk, world: &World) -> Arc<View> {
         cache_bytes: 1 << 30,
         checkpoint_patches: 4,
     };
-    Arc::new(View::open(disk, "view", config).unwrap())
+    Arc::new(View::open(Arc::new(disk.clone()), "view", config).unwrap())
 }
 
 /// Packs are applied in the crowd's order, so their number tells the cut.
@@ -34,10 +34,10 @@ fn count(cut: &Cut) -> usize {
 
 fn check_now(view: &View, crowd: &Crowd, file: usize) {
     let target = Target::File(crowd.busy[file]);
-    let (moment, read) = view.read(&target, &Gist::wanted(), None, Effort::Full).unwrap().unwrap();
-    let count = count(&moment.cut);
+    let (snapshot, read) = view.read(&target, &Gist::wanted(), None, Effort::Full).unwrap().unwrap();
+    let count = count(&snapshot.cut);
     assert_eq!(Gist::of(&read), crowd.after_pack[count - 1][file], "file {file} after {count} packs");
-    let (path, _) = view.whereabouts(read.file, &RepoPath::default(), &moment).unwrap();
+    let (path, _) = view.whereabouts(read.file, &RepoPath::default(), &snapshot).unwrap();
     assert_eq!(path, read.last_entry.path, "the table of names differs from the name track");
 }
 
@@ -46,8 +46,8 @@ fn check_past(view: &View, crowd: &Crowd, file: usize, random: &mut StdRng) {
     let (count, reach) = (count(&view.cut()), *[8, 8, usize::MAX].choose(random).unwrap());
     let pack = random.gen_range(count.saturating_sub(reach)..count);
     let token = Token { cluster: ClusterId(1), packs: Cut::from_iter([crowd.world.packs[pack].position]) };
-    let (target, moment) = (Target::File(crowd.busy[file]), view.at(&token).unwrap());
-    let (_, read) = view.read(&target, &Gist::wanted(), Some(&moment), Effort::Full).unwrap().unwrap();
+    let (target, snapshot) = (Target::File(crowd.busy[file]), view.at(&token).unwrap());
+    let (_, read) = view.read(&target, &Gist::wanted(), Some(&snapshot), Effort::Full).unwrap().unwrap();
     assert_eq!(Gist::of(&read), crowd.at_pack[pack][file], "file {file} at pack {pack}");
 }
 
@@ -88,8 +88,8 @@ async fn no_answer_depends_on_batches_or_on_what_was_in_memory() {
                     check_at_rest(&view, &crowd);
                 }
                 1..4 => view.commit().await.unwrap(),
-                4..6 => view.mark().unwrap(),
-                6..10 => view.settle(ALL).unwrap(),
+                4..6 => view.compact().await.unwrap(),
+                6..10 => view.materialise(ALL).unwrap(),
                 10..14 => check_past(&view, &crowd, file, random),
                 14..17 => check_now(&view, &crowd, file),
                 _ => check_at_rest(&view, &crowd),
@@ -145,7 +145,7 @@ fn reads_checkpoints_and_commits_overlap_with_applying() {
                 });
             }
             for _ in 0..2 {
-                threads.spawn(move || repeat(&mut || view.settle(8).and_then(|()| view.mark()).unwrap()));
+                threads.spawn(move || repeat(&mut || view.materialise(8).unwrap()));
             }
             threads.spawn(move || repeat(&mut || hash_ahead(view)));
             threads.spawn(|| {

@@ -13,7 +13,7 @@ use ogv_core::*;
 use ogv_disk::MemoryDisk;
 use ogv_edit::{About, Draft};
 use ogv_reduce::Repository;
-use ogv_view::{Config, Effort, Moment, Slice, Sought, View};
+use ogv_view::{Config, Effort, Slice, Snapshot, Sought, View};
 use rand::prelude::*;
 use world::{World, Written};
 
@@ -28,7 +28,7 @@ fn open(disk: &MemoryDisk, world: &World, half: u8) -> Result<Arc<View>> {
         cache_bytes: 100_000,
         checkpoint_patches: 2,
     };
-    View::open(disk, &format!("half-{half}"), config).map(Arc::new)
+    View::open(Arc::new(disk.clone()), &format!("half-{half}"), config).map(Arc::new)
 }
 
 /// Applies those of the first `count` packs that the view lacks.
@@ -59,8 +59,8 @@ async fn feed_working_ahead(
         after_each(view);
         match random.gen_range(0..3) {
             0 => view.commit().await.unwrap(),
-            1 => view.mark().unwrap(),
-            _ => view.settle(ALL).unwrap(),
+            1 => view.compact().await.unwrap(),
+            _ => view.materialise(ALL).unwrap(),
         }
     }
 }
@@ -85,14 +85,14 @@ fn tree(repository: &Repository) -> BTreeMap<FileId, (Entry, Content)> {
 }
 
 /// Lists a page of one at a time, and walks into directories.
-fn walk(view: &View, scope: &RepoPath, moment: &Moment, found: &mut Vec<FileId>) {
+fn walk(view: &View, scope: &RepoPath, snapshot: &Snapshot, found: &mut Vec<FileId>) {
     let mut after = None;
     loop {
-        let page = view.list(scope, false, after.as_ref(), 1, moment).unwrap();
+        let page = view.list(scope, false, after.as_ref(), 1, snapshot).unwrap();
         for item in page.items {
             match item.file {
                 Some((file, _)) => found.push(file),
-                None => walk(view, &item.path, moment, found),
+                None => walk(view, &item.path, snapshot, found),
             }
             after = Some(item.path);
         }
@@ -111,26 +111,27 @@ fn check(views: &[Arc<View>], world: &World, (token, cut): &(Token, Cut), (since
     let (now, before) = (tree(&model), tree(&world.repository(since_cut)));
     let (mut sums, mut conflicted, mut changed) = (Sums::default(), BTreeSet::new(), BTreeSet::new());
     for view in views {
-        let moment = view.at(token).unwrap();
-        assert_eq!(*moment.cut, *cut);
-        sums.merge(&view.sums(&moment).unwrap().sums);
+        let snapshot = view.at(token).unwrap();
+        assert_eq!(*snapshot.cut, *cut);
+        sums.merge(&view.sums(&snapshot).unwrap().sums);
         conflicted
-            .extend(view.conflicts(&sought(true), &moment).unwrap().items.iter().map(|it| it.view.file));
+            .extend(view.conflicts(&sought(true), &snapshot).unwrap().items.iter().map(|it| it.view.file));
         let since = view.at(since).unwrap();
-        changed
-            .extend(view.changed(&since, &root, None, ALL, &moment).unwrap().items.iter().map(|it| it.file));
+        changed.extend(
+            view.changed(&since, &root, None, ALL, &snapshot).unwrap().items.iter().map(|it| it.file),
+        );
 
         let expected: Vec<FileId> = model.list(&root).into_iter().map(|(file, _)| file).collect();
-        let listed = view.list(&root, true, None, ALL, &moment).unwrap().items;
+        let listed = view.list(&root, true, None, ALL, &snapshot).unwrap().items;
         assert_eq!(listed.iter().map(|it| it.file.unwrap().0).collect::<Vec<_>>(), expected);
         let mut walked = Vec::new();
-        walk(view, &root, &moment, &mut walked);
+        walk(view, &root, &snapshot, &mut walked);
         assert_eq!(walked, expected);
 
         for (file, (entry, content)) in now.iter().filter(|(file, _)| view.serves(**file)) {
-            assert_eq!(view.content(*file, &moment).unwrap(), *content);
+            assert_eq!(view.content(*file, &snapshot).unwrap(), *content);
             let (target, wanted) = (Target::Path(entry.path.clone()), Wanted::default());
-            let (_, read) = view.read(&target, &wanted, Some(&moment), Effort::Full).unwrap().unwrap();
+            let (_, read) = view.read(&target, &wanted, Some(&snapshot), Effort::Full).unwrap().unwrap();
             let authors = |it: &FileView| it.authors(&it.lines).map(|source| source.edit).collect::<Vec<_>>();
             assert_eq!(authors(&read), authors(&model.read(&target, &wanted).unwrap()));
         }
@@ -161,8 +162,8 @@ async fn views_equal_the_model_at_every_cut_whatever_they_have_been_through() {
                 }
                 match random.gen_range(0..8) {
                     0 => view.commit().await.unwrap(),
-                    1 | 2 => view.mark().unwrap(),
-                    3..6 => view.settle(ALL).unwrap(),
+                    1 | 2 => view.compact().await.unwrap(),
+                    3..6 => view.materialise(ALL).unwrap(),
                     _ => _ = view.check_sample(random.r#gen(), ALL).unwrap(),
                 }
             }
@@ -234,8 +235,9 @@ async fn a_file_has_one_history_in_whatever_order_its_packs_came() {
         world.packs.iter().flat_map(|pack| &pack.ops).flat_map(|it| it.op.files(it.id)).collect();
     let mut longest = 0;
     for target in files.into_iter().map(Target::File) {
-        let history =
-            |view: &View, count| view.history(&target, count, &view.now().unwrap()).unwrap_or_default();
+        let history = |view: &View, count| {
+            view.history(&target, u64::MAX, count, &view.now().unwrap()).unwrap_or_default()
+        };
         let all = history(&one, ALL);
         longest = longest.max(all.len());
         for count in 1..=all.len() {

@@ -27,11 +27,11 @@ fn check_every_file(view: &View, world: &World, count: usize, (token, cut): (Tok
     let ops = || world.packs[..count].iter().flat_map(|pack| &pack.ops);
     let wanted =
         Wanted { lines: None, conflicts: WantedConflicts::All, fates: ops().map(|it| it.id).collect() };
-    let (model, moment) = (world.repository(&cut), view.at(&token).unwrap());
+    let (model, snapshot) = (world.repository(&cut), view.at(&token).unwrap());
     for target in BTreeSet::from_iter(ops().flat_map(|it| it.op.files(it.id))).into_iter().map(Target::File) {
         // This puts it in memory, unless it was never published.
         view.read(&target, &Wanted::default(), None, Effort::Full).ok();
-        let read = view.read(&target, &wanted, Some(&moment), Effort::Full).map(|read| {
+        let read = view.read(&target, &wanted, Some(&snapshot), Effort::Full).map(|read| {
             let (_, mut read) = read.unwrap();
             for source in &mut read.sources {
                 let receipt = std::mem::take(&mut source.receipt);
@@ -53,9 +53,9 @@ fn a_rewound_file_is_the_models_in_every_field() {
         for count in 1..=world.packs.len() {
             feed(&view, &world, count);
             match random.gen_range(0..4) {
-                0 => view.settle(ALL).unwrap(),
+                0 => view.materialise(ALL).unwrap(),
                 1 => check_every_file(&view, &world, count, lately(random, &world, count)),
-                _ => view.mark().unwrap(),
+                _ => {}
             }
         }
     }
@@ -69,7 +69,7 @@ fn a_digest_is_the_plain_replay_while_others_hash_ahead_and_settle() {
         let random = &mut StdRng::seed_from_u64(seed);
         let world = &World::new(random, 120);
         let (view, is_done) = (&open(&MemoryDisk::new(seed), world), &AtomicBool::new(false));
-        let settle = |view: &View| view.settle(2).and_then(|()| view.mark()).unwrap();
+        let settle = |view: &View| view.materialise(2).unwrap();
         thread::scope(|threads| {
             let _ends_the_others = SetOnDrop(is_done);
             for step in [hash_ahead, hash_ahead, settle, settle] {

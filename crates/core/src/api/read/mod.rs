@@ -1,0 +1,146 @@
+//! What reads ask for, and what they return.
+
+mod log;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+pub use log::*;
+use serde::{Deserialize, Serialize};
+
+use crate::*;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    Path(RepoPath),
+    /// Also finds a file that is deleted, or that lost its path to another.
+    File(FileId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    pub more: bool,
+}
+
+impl<T: Serialize> Page<T> {
+    /// The first `limit` of `items`, or fewer once they come to [`limits::PAGE_BYTES`].
+    pub fn of(mut items: Vec<T>, limit: usize) -> Self {
+        let mut bytes = 0;
+        let has_room = |item: &&T| {
+            let before = bytes;
+            bytes += codec::size(item);
+            before < limits::PAGE_BYTES
+        };
+        let limit = items.iter().take(limit).take_while(has_room).count();
+        let more = items.len() > limit;
+        items.truncate(limit);
+        Self { items, more }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    pub path: RepoPath,
+    /// `None` for a directory.
+    pub file: Option<(FileId, Mode)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    Text(Bytes),
+    Blob(Blob),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changed {
+    pub file: FileId,
+    /// Its place in the tree at `since`, if it had one.
+    pub before: Option<Entry>,
+    pub after: Option<Entry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conflicted {
+    /// The file's path, or the last that it had.
+    pub path: RepoPath,
+    #[serde(with = "crate::v1::view")]
+    pub view: FileView,
+}
+
+/// An operation passes if it meets every condition given.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filter {
+    /// The name in the grant, or the vouched name.
+    pub author: Option<String>,
+    /// No operation has more than the limit, so a longer list passes none, whole or not.
+    #[serde(deserialize_with = "codec::cut_short::<{ limits::LABELS }, _, _, _>")]
+    pub labels: BTreeMap<String, String>,
+    pub stamps: Option<Range<u64>>,
+    /// It changes a file that is or was within this.
+    pub scope: Option<RepoPath>,
+}
+
+/// An operation without its text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub id: OpId,
+    pub position: Position,
+    pub author: OpId,
+    pub vouched: Option<String>,
+    pub parents: Vec<OpId>,
+    pub stamp: u64,
+    pub message: String,
+    pub labels: BTreeMap<String, String>,
+    pub kind: OpKind,
+    /// Each with its path, or the last that it had.
+    pub files: Vec<(FileId, RepoPath)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OpKind {
+    Genesis,
+    Grant,
+    Revoke,
+    Tag,
+    Chunk,
+    Edits,
+    /// Edits, of which one or more settles another.
+    Decision,
+    Staged,
+    Publish,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    /// [`Signed::bytes`].
+    pub op: Bytes,
+    pub receipt: Receipt,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Author {
+    /// The grant's operation, which is what `Operation::author` holds.
+    pub id: OpId,
+    pub grant: Grant,
+    /// The name of whoever granted this agent.
+    pub sponsor: Option<String>,
+    /// Its key is revoked, or its sponsor's is.
+    pub revoked: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tagged {
+    pub op: OpId,
+    pub author: OpId,
+    pub stamp: u64,
+    pub tag: Tag,
+    /// For reading at it in the cluster where it was made.
+    pub token: Token,
+    /// Whether the cut that was read has its packs. They may be on their way, or another cluster's.
+    pub is_here: bool,
+    /// Where its own operation is stored.
+    pub copies: Vec<Position>,
+}

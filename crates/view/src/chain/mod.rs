@@ -1,0 +1,178 @@
+//! A track in the logs: a backward chain of patches, and another of checkpoints.
+
+mod archive;
+mod record;
+mod replay;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use archive::Recalled;
+use bytes::Bytes;
+use ogv_core::{FileId, OpId, Patch, ReceiptKey, Result, Shard, TrackKind};
+use parking_lot::Mutex;
+use record::Decoder;
+pub use record::{Link, encode_edits, plain_create, with_edits};
+pub use replay::{Prepared, Reduced};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::storage::{FileIx, Space, Storage, for_sending};
+use crate::timeline::{Applied, Snapshot, Tick};
+
+/// Enough for the patches that come between two rounds of materialising.
+const FRESH_BYTES: usize = 2 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Chain {
+    /// The offset of the newest [`Link`], or 0.
+    pub tail: u64,
+    /// The tick of that link. Ticks never fall along a chain.
+    pub tick: Tick,
+    /// The offset of the newest checkpoint, or 0.
+    pub head: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct TrackId {
+    pub ix: FileIx,
+    pub file: FileId,
+    pub kind: TrackKind,
+}
+
+impl TrackId {
+    fn space(&self) -> Space {
+        match self.kind {
+            TrackKind::Name => Space::NAMES,
+            TrackKind::Content => Space::of(Shard::of_file(self.file)),
+        }
+    }
+}
+
+/// A patch that is about to be logged.
+pub struct Incoming {
+    /// Without its edits.
+    pub head: Patch,
+    /// Those as they were sent, and as they are logged.
+    pub sent: Bytes,
+    pub compressed: Bytes,
+}
+
+impl Incoming {
+    /// For a patch that the view makes up, which has no edits.
+    pub fn of(head: Patch) -> Self {
+        let sent = for_sending(encode_edits(&head));
+        Self { head, compressed: sent.clone(), sent }
+    }
+}
+
+/// The patches that were logged last, as they came. Nearly every patch is reduced within a moment, and then costs no
+/// decompression.
+#[derive(Default)]
+struct Fresh {
+    patches: FxHashMap<(Space, u64), (Patch, Bytes)>,
+    bytes: usize,
+}
+
+pub struct Chains {
+    storage: Arc<Storage>,
+    receipts: ReceiptKey,
+    /// The fewest patches between two checkpoints of a track.
+    checkpoint_patches: u32,
+    fresh: Mutex<Fresh>,
+    recalled: Recalled,
+    /// Of the checkpoints written since the view was opened.
+    pub checkpoint_bytes: AtomicU64,
+}
+
+impl Chains {
+    pub fn new(
+        storage: Arc<Storage>,
+        receipts: ReceiptKey,
+        checkpoint_patches: u32,
+        cache_bytes: u64,
+    ) -> Self {
+        let (fresh, checkpoint_bytes) = Default::default();
+        let recalled = archive::new_recalled(cache_bytes);
+        Self { storage, receipts, checkpoint_patches, fresh, recalled, checkpoint_bytes }
+    }
+
+    /// Logs a patch at the end of `chain`. `locate` may know where the track has a link of an operation.
+    pub fn link(
+        &self,
+        id: TrackId,
+        chain: &mut Chain,
+        pack: Applied,
+        patch: &Incoming,
+        locate: impl Fn(OpId) -> Option<u64>,
+    ) {
+        let head = record::link_head(&self.storage, chain.tail, pack);
+        let head = record::append_patch(head, &self.storage, id, &patch.head, locate);
+        (chain.tail, chain.tick) =
+            (self.storage.logs.append(id.space(), &[&head, &patch.compressed]), pack.tick);
+    }
+
+    /// Keeps the patch that was just linked at `offset` at hand, for whoever reduces it first.
+    pub fn keep_fresh(&self, id: TrackId, offset: u64, Incoming { head, sent, .. }: Incoming) {
+        let mut fresh = self.fresh.lock();
+        if fresh.bytes > FRESH_BYTES {
+            *fresh = Fresh::default();
+        }
+        fresh.bytes += size_of::<Patch>() + sent.len();
+        fresh.patches.insert((id.space(), offset), (head, sent));
+    }
+
+    /// Logs a staged patch, in no chain, and gives its offset.
+    pub fn park(&self, id: TrackId, patch: &Incoming) -> u64 {
+        let head = record::append_patch(Vec::new(), &self.storage, id, &patch.head, |_| None);
+        self.storage.logs.append(id.space(), &[&head, &patch.compressed])
+    }
+
+    pub fn link_parked(&self, id: TrackId, chain: &mut Chain, pack: Applied, parked: u64) {
+        let link = record::append_parked(record::link_head(&self.storage, chain.tail, pack), parked);
+        (chain.tail, chain.tick) = (self.storage.logs.append(id.space(), &[&link]), pack.tick);
+    }
+
+    /// The links from the one at `tail` back, as far as the one at `through`, which is left out.
+    pub fn links(&self, id: TrackId, tail: u64, through: u64) -> impl Iterator<Item = Result<Link>> {
+        let mut next = tail;
+        std::iter::from_fn(move || {
+            let offset = Some(std::mem::take(&mut next)).filter(|&offset| offset > through)?;
+            Some(record::read_link(&self.storage, id, offset).inspect(|link| next = link.previous))
+        })
+    }
+
+    /// The links of `chain` that are later than `tick`, newest first.
+    pub fn links_after(&self, id: TrackId, chain: &Chain, tick: Tick) -> impl Iterator<Item = Result<Link>> {
+        let links = self.links(id, if chain.tick > tick { chain.tail } else { 0 }, 0);
+        links.take_while(move |link| link.as_ref().map_or(true, |link| link.pack.tick > tick))
+    }
+
+    pub fn decoder(&self, id: TrackId) -> Decoder<'_> {
+        Decoder::new(&self.storage, id)
+    }
+
+    fn patch(&self, id: TrackId, link: &Link, decoder: &mut Decoder) -> Result<Patch> {
+        let mut fresh = self.fresh.lock();
+        let Some((head, sent)) = fresh.patches.remove(&(id.space(), link.offset)) else {
+            drop(fresh);
+            return decoder.patch(link);
+        };
+        fresh.bytes -= size_of::<Patch>() + sent.len();
+        drop(fresh);
+        with_edits(head, &self.storage.compressor.expand(&sent)?)
+    }
+
+    /// Whether every link of `chain` is in `snapshot`, so that the track is now as it was then.
+    pub fn is_whole_at(&self, id: TrackId, chain: &Chain, snapshot: &Snapshot) -> Result<bool> {
+        if chain.tick > snapshot.upper {
+            return Ok(chain.tick <= snapshot.lower);
+        }
+        for link in self.links_after(id, chain, snapshot.lower) {
+            if !snapshot.cut.contains(link?.pack.position) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}

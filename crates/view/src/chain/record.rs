@@ -1,0 +1,211 @@
+//! Patches and links as the logs have them.
+
+use bytes::Bytes;
+use ogv_core::{
+    Age, Edit, EditId, Entry, Format, Manner, OpId, Patch, PatchParts, Result, Role, Step, codec,
+};
+use serde::{Deserialize, Serialize};
+
+use super::TrackId;
+use crate::storage::{ShortPosition, Storage, decode, take};
+use crate::timeline::{Applied, Tick};
+
+/// The entry that a patch gives its file, if it only creates that, in a way that nothing can contest.
+pub fn plain_create(patch: &Patch) -> Option<&Entry> {
+    match (&patch.role, &patch.edits[..]) {
+        (Role::Edits, [(_, Edit::Create { entry, terms, .. })]) if terms.manner == Manner::Plain => {
+            Some(entry)
+        }
+        _ => None,
+    }
+}
+
+pub fn encode_edits(patch: &Patch) -> Vec<u8> {
+    PatchParts::split(&codec::encode(patch)).unwrap().edits.to_vec()
+}
+
+pub fn with_edits(head: Patch, edits: &[u8]) -> Result<Patch> {
+    let mut bytes = codec::encode(&head);
+    bytes.pop();
+    bytes.extend_from_slice(edits);
+    decode(&bytes)
+}
+
+/// An operation, as a record of some track names it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Named {
+    /// The one that created the file.
+    Creator,
+    Id(OpId),
+    /// That of the track's link at this offset.
+    At(u64),
+}
+
+/// A [`Role`], without what the rest of its record says.
+#[derive(Serialize, Deserialize)]
+enum ShortRole {
+    Edits,
+    FirstClaim,
+    /// With the indexes of its claim's own edits.
+    Step(Step, Vec<u32>),
+    Other(Role),
+}
+
+/// What comes first in a link: the link before, its pack's position and tick, and how far its height is below that.
+type LinkHead = (u64, ShortPosition, Tick, u64);
+
+/// What follows, or stands alone while a staged patch waits.
+#[derive(Serialize, Deserialize)]
+enum Body {
+    /// Its compressed edits follow.
+    Patch {
+        op: Named,
+        author: u32,
+        vouched: Option<String>,
+        stamp: u64,
+        format: Format,
+        role: ShortRole,
+        parents: Vec<Named>,
+    },
+    /// A staged patch was logged when it came, at this offset.
+    Parked(u64),
+}
+
+/// One step of a track's chain.
+#[derive(Clone)]
+pub struct Link {
+    pub offset: u64,
+    pub previous: u64,
+    pub pack: Applied,
+    pub(super) body: Bytes,
+}
+
+pub(super) fn link_head(storage: &Storage, previous: u64, pack: Applied) -> Vec<u8> {
+    let head: LinkHead = (previous, storage.shorten(pack.position), pack.tick, pack.tick - pack.height);
+    codec::encode(&head)
+}
+
+pub(super) fn read_link(storage: &Storage, id: TrackId, offset: u64) -> Result<Link> {
+    let record = storage.logs.read(id.space(), offset)?;
+    let ((previous, position, tick, below), body) = take::<LinkHead>(&record)?;
+    let pack = Applied { height: tick - below, position: storage.position(position)?, tick };
+    Ok(Link { offset, previous, pack, body: record.slice_ref(body) })
+}
+
+pub(super) fn append_parked(out: Vec<u8>, offset: u64) -> Vec<u8> {
+    codec::append(&Body::Parked(offset), out)
+}
+
+/// Appends all of `patch` but its edits. `locate` may know where the track has a link of an operation.
+pub(super) fn append_patch(
+    out: Vec<u8>,
+    storage: &Storage,
+    id: TrackId,
+    patch: &Patch,
+    locate: impl Fn(OpId) -> Option<u64>,
+) -> Vec<u8> {
+    let name = |&op: &OpId| {
+        if op == id.file.0.op { Named::Creator } else { locate(op).map_or(Named::Id(op), Named::At) }
+    };
+    let role = match &patch.role {
+        Role::Edits => ShortRole::Edits,
+        Role::Claim(age) if *age == (Age { stamp: patch.stamp, first: patch.op }) => ShortRole::FirstClaim,
+        Role::Step(step, edits)
+            if edits.iter().all(|(track, edit)| (*track, edit.op) == (id.kind, patch.op)) =>
+        {
+            ShortRole::Step(*step, edits.iter().map(|(_, edit)| edit.index).collect())
+        }
+        other => ShortRole::Other(other.clone()),
+    };
+    let body = Body::Patch {
+        op: name(&patch.op),
+        author: storage.authors.number(patch.author),
+        vouched: patch.vouched.clone(),
+        stamp: patch.stamp,
+        format: patch.format,
+        role,
+        parents: patch.parents.iter().map(name).collect(),
+    };
+    codec::append(&body, out)
+}
+
+/// Decodes the patches of one track, and remembers the operations of the links that it has seen.
+pub struct Decoder<'a> {
+    storage: &'a Storage,
+    id: TrackId,
+    known: rustc_hash::FxHashMap<u64, OpId>,
+}
+
+impl<'a> Decoder<'a> {
+    pub(super) fn new(storage: &'a Storage, id: TrackId) -> Self {
+        Self { storage, id, known: Default::default() }
+    }
+
+    /// A patch's record, and what follows that.
+    fn body(&self, bytes: &Bytes) -> Result<(Body, Bytes)> {
+        match take(bytes)? {
+            (Body::Parked(offset), _) => self.body(&self.storage.logs.read(self.id.space(), offset)?),
+            (body, edits) => Ok((body, bytes.slice_ref(edits))),
+        }
+    }
+
+    fn resolve(&mut self, named: Named) -> Result<OpId> {
+        match named {
+            Named::Creator => Ok(self.id.file.0.op),
+            Named::Id(op) => Ok(op),
+            Named::At(offset) => match self.known.get(&offset) {
+                Some(&op) => Ok(op),
+                None => self.op(&read_link(self.storage, self.id, offset)?),
+            },
+        }
+    }
+
+    /// The link's operation, if that has edits in it or lists some.
+    pub fn editor(&mut self, link: &Link) -> Result<Option<OpId>> {
+        match self.body(&link.body)? {
+            (
+                Body::Patch {
+                    role: ShortRole::Step(..) | ShortRole::Other(Role::Step(..) | Role::Hold(_)),
+                    ..
+                },
+                _,
+            ) => Ok(None),
+            _ => self.op(link).map(Some),
+        }
+    }
+
+    fn op(&mut self, link: &Link) -> Result<OpId> {
+        let (Body::Patch { op, .. }, _) = self.body(&link.body)? else {
+            unreachable!("parked ones are followed")
+        };
+        let op = self.resolve(op)?;
+        self.known.insert(link.offset, op);
+        Ok(op)
+    }
+
+    /// The patch without its edits, and those as they are logged.
+    pub fn head(&mut self, link: &Link) -> Result<(Patch, Bytes)> {
+        let (Body::Patch { op, author, vouched, stamp, format, role, parents }, edits) =
+            self.body(&link.body)?
+        else {
+            unreachable!("parked ones are followed")
+        };
+        let (op, author) = (self.resolve(op)?, self.storage.authors.id(author)?);
+        self.known.insert(link.offset, op);
+        let parents = parents.into_iter().map(|parent| self.resolve(parent)).collect::<Result<_>>()?;
+        let role = match role {
+            ShortRole::Edits => Role::Edits,
+            ShortRole::FirstClaim => Role::Claim(Age { stamp, first: op }),
+            ShortRole::Step(step, own) => {
+                Role::Step(step, own.into_iter().map(|index| (self.id.kind, EditId { op, index })).collect())
+            }
+            ShortRole::Other(role) => role,
+        };
+        Ok((Patch { op, author, vouched, stamp, format, role, parents, edits: Vec::new() }, edits))
+    }
+
+    pub fn patch(&mut self, link: &Link) -> Result<Patch> {
+        let (head, edits) = self.head(link)?;
+        with_edits(head, &self.storage.compressor.expand(&edits)?)
+    }
+}

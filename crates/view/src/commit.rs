@@ -1,0 +1,176 @@
+//! Saving a view, and opening it as it was last saved.
+
+use std::sync::Arc;
+
+use ogv_core::Result;
+use ogv_disk::{Disk, blocking};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+
+use crate::chain::Chains;
+use crate::conflicts::{Conflicts, Index};
+use crate::content::Contents;
+use crate::digest::{self, Digests, Running};
+use crate::files::Files;
+use crate::history::History;
+use crate::namespace::{Namespace, Paths};
+use crate::operations::{Frontier, Operations};
+use crate::sets::{PendingClaim, Sets};
+use crate::storage::{FileIx, Key, Storage};
+use crate::timeline::{Head, Timeline};
+use crate::{Catalog, Config, View};
+
+/// The part of the memory for caches that is for records which tracks have put out of theirs.
+const RECALLED_SHARE: u64 = 64;
+
+/// What the parts keep in memory alone. It is committed with the rows, after the logs are synced.
+#[derive(Default, Serialize, Deserialize)]
+struct Manifest {
+    head: Option<Head>,
+    files: FileIx,
+    path_serials: u32,
+    frontier: Frontier,
+    pending: Vec<PendingClaim>,
+    unmaterialised: Vec<FileIx>,
+    running: Running,
+}
+
+impl View {
+    /// Opens the view in `directory` at its last commit, or starts an empty one.
+    pub fn open(disk: Arc<dyn Disk>, directory: &str, config: Config) -> Result<View> {
+        let Config { cluster, genesis, shards, receipts, cache_bytes, checkpoint_patches } = config;
+        let (storage, saved) = Storage::open::<Manifest>(disk, directory)?;
+        let (saved, rows, storage) = (saved.unwrap_or_default(), storage.rows.clone(), Arc::new(storage));
+        let timeline = Arc::new(Timeline::new(storage.clone(), cluster, saved.head));
+        let chains = Arc::new(Chains::new(
+            storage.clone(),
+            receipts,
+            checkpoint_patches,
+            cache_bytes / RECALLED_SHARE,
+        ));
+        let files = Arc::new(Files::load(storage.clone(), shards, saved.files, timeline.tick())?);
+        let operations = Operations::new(
+            storage.clone(),
+            timeline.clone(),
+            (genesis.id, shards),
+            cache_bytes,
+            saved.frontier,
+        );
+        let paths = Paths::load(rows.clone(), saved.path_serials, timeline.tick())?;
+        let (operations, namespace) =
+            (Arc::new(operations), Arc::new(Namespace::new(files.clone(), chains.clone(), paths)));
+        let contents = Arc::new(Contents::new(
+            files.clone(),
+            timeline.clone(),
+            chains.clone(),
+            namespace.clone(),
+            cache_bytes,
+        ));
+        Ok(View {
+            catalog: RwLock::new(Catalog::load(&genesis, &rows)?),
+            history: History {
+                storage: storage.clone(),
+                files: files.clone(),
+                chains: chains.clone(),
+                namespace: namespace.clone(),
+            },
+            sets: Sets::new(storage.clone(), saved.pending),
+            conflicts: Conflicts {
+                files: files.clone(),
+                namespace: namespace.clone(),
+                contents: contents.clone(),
+                index: Mutex::new(Index::load(rows.clone(), saved.unmaterialised)?),
+            },
+            digests: Digests {
+                state: digest::State::load(&rows, saved.running)?,
+                rows,
+                timeline: timeline.clone(),
+                files: files.clone(),
+                namespace: namespace.clone(),
+                contents: contents.clone(),
+                operations: operations.clone(),
+            },
+            applying: Mutex::default(),
+            storage,
+            timeline,
+            chains,
+            files,
+            operations,
+            namespace,
+            contents,
+        })
+    }
+
+    /// Makes everything so far survive a restart. One call at a time. After a failure, as on a full disk, the view goes
+    /// on in memory and the next commit makes up for it, unless [`View::is_broken`].
+    pub async fn commit(self: &Arc<Self>) -> Result<()> {
+        let view = self.clone();
+        blocking(move || view.freeze()).await?;
+        self.storage.commit().await
+    }
+
+    fn freeze(&self) -> Result<()> {
+        let (applying, running) = (self.applying.lock(), self.digests.running());
+        self.storage.check()?;
+        let mut manifest = Manifest {
+            head: Some(self.timeline.save()),
+            files: 0,
+            path_serials: self.namespace.paths.serials(),
+            frontier: self.operations.running(),
+            pending: self.sets.pending(),
+            unmaterialised: self.conflicts.index.lock().waiting(),
+            running: running.clone(),
+        };
+        let mut table = self.files.write();
+        manifest.files = table.len();
+        self.storage.freeze(&manifest);
+        let mut unsaved = table.take_unsaved();
+        drop((table, running, applying));
+        unsaved.sort_unstable_by_key(|(ix, _)| *ix);
+        self.storage.freeze_also(unsaved.into_iter().map(|(ix, file)| (Key::File(ix), file)));
+        Ok(())
+    }
+
+    /// Whether it must be opened again before it can be changed or committed. It can still be read.
+    pub fn is_broken(&self) -> bool {
+        self.storage.is_broken()
+    }
+
+    /// Whether a commit would save anything.
+    pub fn is_changed(&self) -> bool {
+        self.storage.rows_in_memory() > 0 || self.timeline.is_unsaved() || self.files.read().has_unsaved()
+    }
+
+    /// Writes out the logs. Doing so often keeps each sync short, so that packs do not wait behind it.
+    pub async fn sync(&self) -> Result<()> {
+        self.storage.sync().await
+    }
+
+    /// Merges the table's files until few are left. One call at a time. A failure changes nothing.
+    pub async fn compact(&self) -> Result<()> {
+        self.storage.compact().await
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        self.storage.logs.bytes()
+    }
+
+    /// What the logs have in memory alone.
+    pub fn unwritten_bytes(&self) -> usize {
+        self.storage.logs.buffered()
+    }
+
+    pub fn uncommitted_rows(&self) -> usize {
+        self.storage.rows_in_memory()
+    }
+
+    /// Whether [`View::learn`] has anything to do.
+    pub fn can_learn(&self) -> bool {
+        self.storage.compressor.can_learn(self.log_bytes())
+    }
+
+    /// Learns a dictionary for compressing patches, which takes a fraction of a second. One call at a time.
+    pub fn learn(&self) {
+        self.storage.compressor.learn();
+    }
+}

@@ -1,0 +1,236 @@
+//! The table of files, in memory: where each one's chains end. Every view has every file.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+use ogv_core::{FileId, Mode, Result, Shard, ShardSet, TrackKind};
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+
+use crate::chain::{Chain, Prepared, Reduced, TrackId};
+use crate::storage::{FileIx, Key, Storage};
+use crate::timeline::Tick;
+
+/// The list grows by blocks, as moving all of it would hold up every reader. So does a sweep.
+const FILES_PER_BLOCK: usize = 4096;
+/// So many of the latest changes can be found without a sweep.
+const RECENT_CHANGES: usize = 1 << 17;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct File {
+    pub id: FileId,
+    pub names: Chain,
+    /// Empty if the file is in another node's shard.
+    pub content: Chain,
+    /// The tick of the last link that may have changed its path or mode.
+    pub renamed: Tick,
+    /// What its name track has come to since then.
+    pub place: Place,
+    /// Whether a name edit other than its `Create` may change its path or mode.
+    pub has_renames: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Place {
+    /// Nobody has asked.
+    #[default]
+    Unknown,
+    /// It claims no path.
+    Nowhere,
+    /// It claims the path whose row has this serial number.
+    At(u32, Mode),
+}
+
+impl File {
+    /// The tick of its newest link.
+    pub fn tick(&self) -> Tick {
+        self.names.tick.max(self.content.tick)
+    }
+
+    pub fn chain(&self, kind: TrackKind) -> &Chain {
+        if kind == TrackKind::Name { &self.names } else { &self.content }
+    }
+
+    pub fn chain_mut(&mut self, kind: TrackKind) -> &mut Chain {
+        if kind == TrackKind::Name { &mut self.names } else { &mut self.content }
+    }
+
+    /// Takes the new links of a copy. A checkpoint may have been installed since that was made.
+    pub fn move_on(&mut self, copy: &File) {
+        let place = if copy.renamed == self.renamed { self.place } else { copy.place };
+        let (names, content) = (
+            Chain { head: self.names.head, ..copy.names },
+            Chain { head: self.content.head, ..copy.content },
+        );
+        *self = File { names, content, place, ..*copy };
+    }
+
+    pub fn track(&self, ix: FileIx, kind: TrackKind) -> TrackId {
+        TrackId { ix, file: self.id, kind }
+    }
+}
+
+pub struct Files {
+    storage: Arc<Storage>,
+    pub shards: ShardSet,
+    table: RwLock<FileTable>,
+}
+
+/// The view's cut moves only while this is locked for writing, so whoever has it locked sees the files at that cut.
+#[derive(Default)]
+pub struct FileTable {
+    blocks: Vec<Vec<File>>,
+    /// Each with its [`short_hash`], so that this grows without a look at any file.
+    by_id: HashTable<(u32, FileIx)>,
+    /// Those that the next commit must save, as a list and as bits.
+    unsaved: Vec<FileIx>,
+    is_unsaved: Vec<u64>,
+    /// Files of this view's shards that got a link, with every one since the tick `forgotten`.
+    recent: VecDeque<(Tick, FileIx)>,
+    forgotten: Tick,
+}
+
+fn short_hash(id: FileId) -> u32 {
+    FxBuildHasher.hash_one(id) as u32
+}
+
+/// The hash table uses both ends of a hash.
+fn spread(hash: u32) -> u64 {
+    u64::from(hash).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+impl FileTable {
+    pub fn len(&self) -> FileIx {
+        self.by_id.len() as FileIx
+    }
+
+    pub fn find(&self, id: FileId) -> Option<FileIx> {
+        let hash = short_hash(id);
+        let found = self.by_id.find(spread(hash), |&(other, ix)| other == hash && self.get(ix).id == id);
+        found.map(|&(_, ix)| ix)
+    }
+
+    pub fn get(&self, ix: FileIx) -> &File {
+        &self.blocks[ix as usize / FILES_PER_BLOCK][ix as usize % FILES_PER_BLOCK]
+    }
+
+    /// The next commit saves the change.
+    pub fn change(&mut self, ix: FileIx) -> &mut File {
+        let (word, bit) = (&mut self.is_unsaved[ix as usize / 64], 1 << (ix % 64));
+        self.unsaved.extend((*word & bit == 0).then_some(ix));
+        *word |= bit;
+        &mut self.blocks[ix as usize / FILES_PER_BLOCK][ix as usize % FILES_PER_BLOCK]
+    }
+
+    fn push(&mut self, file: File) -> FileIx {
+        let (ix, hash) = (self.len(), short_hash(file.id));
+        match self.blocks.last_mut().filter(|last| last.len() < FILES_PER_BLOCK) {
+            Some(last) => last.push(file),
+            None => self.blocks.push(vec![file]),
+        }
+        self.is_unsaved.resize(ix as usize / 64 + 1, 0);
+        self.by_id.insert_unique(spread(hash), (hash, ix), |&(hash, _)| spread(hash));
+        ix
+    }
+
+    /// Call for each file of this view's shards that has new links, with a tick that none of those is after.
+    pub fn note_change(&mut self, ix: FileIx, tick: Tick) {
+        if self.recent.len() == RECENT_CHANGES {
+            self.forgotten = self.recent.pop_front().map_or(0, |(tick, _)| tick);
+        }
+        self.recent.push_back((tick, ix));
+    }
+
+    /// The rows that a commit must save.
+    pub fn take_unsaved(&mut self) -> Vec<(FileIx, File)> {
+        self.is_unsaved.fill(0);
+        std::mem::take(&mut self.unsaved).into_iter().map(|ix| (ix, *self.get(ix))).collect()
+    }
+
+    pub fn has_unsaved(&self) -> bool {
+        !self.unsaved.is_empty()
+    }
+}
+
+impl Files {
+    /// `count` is how many there were at the last commit, and `tick` is that commit's.
+    pub fn load(storage: Arc<Storage>, shards: ShardSet, count: FileIx, tick: Tick) -> Result<Files> {
+        let mut table = FileTable {
+            by_id: HashTable::with_capacity(count as usize),
+            forgotten: tick,
+            ..FileTable::default()
+        };
+        storage.rows.each(&Key::File(0).kind(), |_, file| _ = table.push(file))?;
+        Ok(Files { storage, shards, table: RwLock::new(table) })
+    }
+
+    pub fn read(&self) -> RwLockReadGuard<'_, FileTable> {
+        self.table.read()
+    }
+
+    pub fn write(&self) -> RwLockWriteGuard<'_, FileTable> {
+        self.table.write()
+    }
+
+    pub fn get(&self, ix: FileIx) -> File {
+        *self.read().get(ix)
+    }
+
+    pub fn serves(&self, file: FileId) -> bool {
+        self.shards.contains(Shard::of_file(file))
+    }
+
+    /// Only whoever applies packs may call this.
+    pub fn find_or_add(&self, id: FileId) -> FileIx {
+        let found = self.read().find(id);
+        found.unwrap_or_else(|| {
+            let mut table = self.write();
+            let ix = table.push(File { id, ..File::default() });
+            table.change(ix);
+            ix
+        })
+    }
+
+    /// Puts a checkpoint in its chain, unless another has come first. A commit has all of it or none.
+    pub fn install(&self, Prepared { reduced, previous, rows }: Prepared) -> Option<Reduced> {
+        let mut table = self.write();
+        let chain = table.change(reduced.id.ix).chain_mut(reduced.id.kind);
+        (chain.head == previous).then(|| {
+            rows.into_iter().for_each(|key| self.storage.rows.put(key, &()));
+            chain.head = reduced.head;
+            reduced
+        })
+    }
+
+    /// The files of this view's shards that are `wanted`.
+    pub fn select(&self, wanted: impl Fn(FileIx, &File) -> bool) -> Vec<FileIx> {
+        let (mut found, blocks) = (Vec::new(), self.read().blocks.len());
+        for block in 0..blocks {
+            let table = self.read();
+            let numbered = ((block * FILES_PER_BLOCK) as FileIx..).zip(&table.blocks[block]);
+            found.extend(
+                numbered.filter(|(ix, file)| self.serves(file.id) && wanted(*ix, file)).map(|(ix, _)| ix),
+            );
+        }
+        found
+    }
+
+    /// Those of `files` that this view serves and whose ids are after `after`, by ascending id and without repeats.
+    pub fn by_id(&self, files: Vec<FileIx>, after: Option<FileId>) -> Vec<(FileId, FileIx)> {
+        let mut found = Vec::from_iter(files.into_iter().map(|ix| (self.get(ix).id, ix)));
+        found.retain(|&(id, _)| self.serves(id) && Some(id) > after);
+        found.sort_unstable();
+        found.dedup();
+        found
+    }
+
+    /// Those that may have a link after `tick`, with repeats, if that is recent enough to be known without a sweep.
+    pub fn recently_changed(&self, tick: Tick) -> Option<Vec<FileIx>> {
+        let table = self.read();
+        let later = table.recent.iter().rev().take_while(|(changed, _)| *changed > tick);
+        (tick >= table.forgotten).then(|| later.map(|&(_, ix)| ix).collect())
+    }
+}

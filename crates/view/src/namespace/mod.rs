@@ -1,0 +1,213 @@
+//! Which file has which path, at any cut. Every view can answer, whatever its shards.
+//!
+//! Applying a rename only logs it and notes the path. A name track is reduced when someone asks, and the table of
+//! files then remembers the outcome.
+
+mod list;
+mod paths;
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use ogv_core::api::Target;
+use ogv_core::{Cut, Entry, Mode, RepoPath, Result, TrackKind, fail, limits};
+use ogv_reduce::Claim;
+pub use paths::Paths;
+use paths::{Claimant, prefix_of};
+use quick_cache::sync::Cache;
+
+use crate::chain::{Chains, Reduced};
+use crate::files::{Files, Place};
+use crate::storage::FileIx;
+use crate::timeline::Snapshot;
+
+/// The best of more claims on one path is remembered, or a sweep would find it again for each of them.
+const FEW_CLAIMANTS: usize = 8;
+const CACHED: usize = 4096;
+
+/// A file that claims some path, and its mode.
+type Holder = (FileIx, Mode);
+
+pub struct Namespace {
+    files: Arc<Files>,
+    chains: Arc<Chains>,
+    pub paths: Paths,
+    /// A listing meets a file once for each path that it has ever had.
+    named: Cache<(FileIx, Version), Arc<Named>>,
+    /// Which file has the best claim on a crowded path, at a cut.
+    best_claims: Cache<(RepoPath, Arc<Cut>), Option<Holder>>,
+}
+
+/// Some state of a name track: all of its chain up to a link, or as it was at a cut.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Version {
+    Through(u64),
+    At(Arc<Cut>),
+}
+
+/// What a name track has come to.
+pub struct Named {
+    pub claim: Option<Claim>,
+    /// Its path, or the last that it had. Empty if the file does not exist.
+    pub last_path: RepoPath,
+    pub has_open_conflicts: bool,
+}
+
+impl Namespace {
+    pub fn new(files: Arc<Files>, chains: Arc<Chains>, paths: Paths) -> Self {
+        Self { files, chains, paths, named: Cache::new(CACHED), best_claims: Cache::new(CACHED) }
+    }
+
+    pub fn named(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Arc<Named>> {
+        let file = self.files.get(ix);
+        let is_whole = file.names.tick <= snapshot.lower;
+        let version =
+            if is_whole { Version::Through(file.names.tail) } else { Version::At(snapshot.cut.clone()) };
+        self.named.get_or_insert_with(&(ix, version), || {
+            let reduced = self.chains.reduce_at(file.track(ix, TrackKind::Name), &file.names, snapshot)?;
+            let Reduced { track, .. } = &reduced;
+            let (last_path, has_open_conflicts) =
+                (track.last_path().unwrap_or_default(), track.has_open_conflicts());
+            let named = Named { claim: track.claim(), last_path, has_open_conflicts };
+            if is_whole && self.chains.checkpoint_is_due(&reduced) {
+                self.files.install(self.chains.prepare_checkpoint(reduced));
+            }
+            Ok(Arc::new(named))
+        })
+    }
+
+    /// The path that the file claims, whether or not it gets it.
+    pub fn entry(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Option<Entry>> {
+        Ok(self.named(ix, snapshot)?.claim.as_ref().map(|claim| claim.entry.clone()))
+    }
+
+    /// The mode of a file that has claimed `path` at some time, if it claims that at `snapshot`.
+    fn claiming(&self, path: &[u8], (ix, serial): Claimant, snapshot: &Snapshot) -> Result<Option<Mode>> {
+        let file = self.files.get(ix);
+        let is_current = file.renamed <= snapshot.lower;
+        match file.place {
+            Place::At(at, mode) if is_current => return Ok((at == serial).then_some(mode)),
+            Place::Nowhere if is_current => return Ok(None),
+            _ => {}
+        }
+        let entry = self.entry(ix, snapshot)?;
+        if is_current {
+            let place = match &entry {
+                None => Place::Nowhere,
+                Some(entry) if entry.path.0 == path => Place::At(serial, entry.mode),
+                Some(entry) => {
+                    self.paths.serial(&entry.path, ix)?.map_or(Place::Unknown, |at| Place::At(at, entry.mode))
+                }
+            };
+            let mut files = self.files.write();
+            if files.get(ix).renamed == file.renamed {
+                files.change(ix).place = place;
+            }
+        }
+        Ok(entry.filter(|entry| entry.path.0 == path).map(|entry| entry.mode))
+    }
+
+    /// Of the files that have ever claimed `path`, the one with the best claim to it.
+    fn best(&self, path: &[u8], claimants: &[Claimant], snapshot: &Snapshot) -> Result<Option<Holder>> {
+        let find = || {
+            let mut claiming = smallvec::SmallVec::<[_; 2]>::new();
+            for &claimant in claimants {
+                claiming.extend(self.claiming(path, claimant, snapshot)?.map(|mode| (claimant.0, mode)));
+            }
+            if claiming.len() > 1 {
+                let claims = claiming.iter().filter_map(|&(ix, _)| self.claim(ix, snapshot).transpose());
+                let best = ogv_reduce::best(&claims.collect::<Result<Vec<_>>>()?).map(|claim| claim.file);
+                claiming.retain(|(ix, _)| Some(self.files.get(*ix).id) == best);
+            }
+            Ok(claiming.pop())
+        };
+        match claimants.len() {
+            ..=FEW_CLAIMANTS => find(),
+            _ => self.best_claims.get_or_insert_with(&(RepoPath::new(path), snapshot.cut.clone()), find),
+        }
+    }
+
+    fn best_on(&self, path: &RepoPath, snapshot: &Snapshot) -> Result<Option<Holder>> {
+        let known = self.best_claims.get(&(path.clone(), snapshot.cut.clone()));
+        known.map_or_else(|| self.best(&path.0, &self.paths.claimants(path)?, snapshot), Ok)
+    }
+
+    fn claim(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Option<Claim>> {
+        Ok(self.named(ix, snapshot)?.claim.clone())
+    }
+
+    /// The best claim on the first claimed path beneath `directory`.
+    fn first_beneath(&self, directory: &RepoPath, snapshot: &Snapshot) -> Result<Option<FileIx>> {
+        if !directory.0.is_empty() && !self.paths.is_directory(directory)? {
+            return Ok(None);
+        }
+        self.paths.scan(&prefix_of(directory), &[], |path, claimants| {
+            Ok(self
+                .best(path, claimants, snapshot)?
+                .map_or(ControlFlow::Continue(()), |(ix, _)| ControlFlow::Break(ix)))
+        })
+    }
+
+    /// The claim that keeps the file out of the tree.
+    pub fn rival(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Option<Claim>> {
+        if !self.paths.may_clash(ix) {
+            return Ok(None);
+        }
+        let Some(Entry { path, .. }) = self.entry(ix, snapshot)? else { return Ok(None) };
+        let winner = match self.first_beneath(&path, snapshot)? {
+            None => self.best_on(&path, snapshot)?.map(|(winner, _)| winner),
+            beneath => beneath,
+        };
+        winner.filter(|&winner| winner != ix).map_or(Ok(None), |winner| self.claim(winner, snapshot))
+    }
+
+    /// The file's place in the tree.
+    pub fn place(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Option<Entry>> {
+        Ok(if self.rival(ix, snapshot)?.is_some() { None } else { self.entry(ix, snapshot)? })
+    }
+
+    /// Of the files that have ever claimed `path`, the one that has it in the tree.
+    fn holder(&self, path: &[u8], claimants: &[Claimant], snapshot: &Snapshot) -> Result<Option<Holder>> {
+        match self.best(path, claimants, snapshot)? {
+            Some((ix, _)) if self.rival(ix, snapshot)?.is_some() => Ok(None),
+            best => Ok(best),
+        }
+    }
+
+    /// The file that has `path` in the tree.
+    pub fn at_path(&self, path: &RepoPath, snapshot: &Snapshot) -> Result<Option<Holder>> {
+        self.holder(&path.0, &self.paths.claimants(path)?, snapshot)
+    }
+
+    pub fn find(&self, target: &Target, snapshot: &Snapshot) -> Result<FileIx> {
+        match target {
+            Target::File(id) => {
+                self.files.read().find(*id).map_or_else(|| fail!(NotFound, "there is no file {id}"), Ok)
+            }
+            Target::Path(path) if path.0.len() > limits::PATH_BYTES => {
+                fail!(NotFound, "there is no file with a path of {} bytes", path.0.len())
+            }
+            Target::Path(path) => match self.at_path(path, snapshot)? {
+                Some((ix, _)) => Ok(ix),
+                None if self.first_beneath(path, snapshot)?.is_none() => {
+                    fail!(NotFound, "there is no file {path:?}")
+                }
+                None => fail!(NotFound, "{path:?} is a directory"; "name a file in it"),
+            },
+        }
+    }
+
+    /// Whether the file has ever claimed a path within `scope`.
+    pub fn was_within(&self, ix: FileIx, scope: &RepoPath) -> Result<bool> {
+        let file = self.files.get(ix);
+        let id = file.track(ix, TrackKind::Name);
+        let mut decoder = self.chains.decoder(id);
+        for link in self.chains.links(id, file.names.tail, 0) {
+            let edits = decoder.patch(&link?)?.edits;
+            if edits.iter().filter_map(|(_, edit)| edit.entry()).any(|entry| entry.path.is_within(scope)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

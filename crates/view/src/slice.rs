@@ -1,0 +1,199 @@
+//! The part of a pack that one view needs. A store cuts a pack into pieces once, and each view gets those for its
+//! shards and those for all, in the same order.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use ogv_core::{
+    Age, Basis, Body, Cut, DirectoryMove, Driver, FileId, Listing, OpId, Patch, Position, Shard, ShardSet,
+    Signed, Step, TrackKind,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::auth::Event;
+use crate::storage::for_sending;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Slice {
+    pub position: Position,
+    pub rests_on: Cut,
+    pub(crate) pieces: Vec<Piece>,
+}
+
+/// What one operation means for one file, one index or one set.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Piece(pub(crate) Item);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Item {
+    /// For the operation's own shard.
+    Operation(Sighting),
+    /// Every view gets the patches of name tracks. Content goes to the shard of its file.
+    Patch(Box<TrackPatch>),
+    /// Follows the patches of a staged part or a part.
+    Part(OpId),
+    /// Follows the patches of a claim.
+    Claim(Box<ClaimOutline>),
+    /// Publishes staged parts.
+    Publish(Vec<OpId>),
+    Step {
+        op: OpId,
+        claim: OpId,
+        step: Step,
+    },
+    Event(Box<Event>),
+}
+
+/// What the indexes of operations need of one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sighting {
+    pub id: OpId,
+    /// Its place in its pack.
+    pub place: u32,
+    pub is_staged: bool,
+    /// `None` for one that no log shows.
+    pub about: Option<About>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct About {
+    pub author: OpId,
+    pub vouched: Option<String>,
+    pub stamp: u64,
+    pub labels: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TrackPatch {
+    pub file: FileId,
+    pub track: TrackKind,
+    /// Its operation's place in its pack.
+    pub place: u32,
+    pub is_staged: bool,
+    /// Whether it only creates the file, in a way that nothing can contest.
+    pub is_plain_create: bool,
+    /// The indexes of its edits on this track, if they are claimed.
+    pub claimed: Vec<u32>,
+    /// The patch without its edits, and those as [`for_sending`] left them.
+    pub head: Patch,
+    pub edits: Bytes,
+    /// The edits as the view will log them, if that was worked out ahead.
+    #[serde(skip)]
+    pub compressed: Option<Bytes>,
+}
+
+/// A claim without its edits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ClaimOutline {
+    pub id: OpId,
+    pub author: OpId,
+    pub stamp: u64,
+    pub first: Option<Age>,
+    pub driver: Driver,
+    /// Those of the files of its own edits.
+    pub shards: Vec<Shard>,
+    pub lists: Vec<Listing>,
+    pub moves: Vec<DirectoryMove>,
+    pub read: Option<Basis>,
+}
+
+/// Cuts a pack into the pieces that a view of `shards` needs. Each comes with the shard that it is for, or with
+/// `None` if it is for every view.
+pub fn pieces(
+    position: Position,
+    pack: &[Signed],
+    shards: ShardSet,
+    mut take: impl FnMut(Option<Shard>, Piece),
+) {
+    let mut give = |shard: Option<Shard>, item: Item| take(shard, Piece(item));
+    for (place, signed) in (0..).zip(pack) {
+        let (id, op, is_staged) = (signed.id, &signed.op, matches!(signed.op.body, Body::Staged(_)));
+        if shards.contains(Shard::of_op(id)) {
+            let about = (!matches!(op.body, Body::Chunk(_))).then(|| About {
+                author: op.author,
+                vouched: op.vouched.clone(),
+                stamp: op.stamp,
+                labels: op.labels.clone(),
+            });
+            give(Some(Shard::of_op(id)), Item::Operation(Sighting { id, place, is_staged, about }));
+        }
+        let has_content = |file: FileId| shards.contains(Shard::of_file(file));
+        for (file, patch) in
+            signed.patches_where(|file, edit| has_content(file) || edit.is_on(TrackKind::Name))
+        {
+            let item =
+                |track, patch| Item::Patch(Box::new(TrackPatch::new(file, track, place, is_staged, patch)));
+            if patch.touches(TrackKind::Name) {
+                give(None, item(TrackKind::Name, patch.names_only()));
+            }
+            if patch.touches(TrackKind::Content) && has_content(file) {
+                give(Some(Shard::of_file(file)), item(TrackKind::Content, patch));
+            }
+        }
+        let item = match &op.body {
+            Body::Staged(_) | Body::Part(_) => Some(Item::Part(id)),
+            Body::Claim(claim) => Some(Item::Claim(Box::new(ClaimOutline {
+                id,
+                author: op.author,
+                stamp: op.stamp,
+                first: claim.first,
+                driver: claim.driver,
+                shards: ShardSet::from_iter(op.files(id).into_iter().map(Shard::of_file)).iter().collect(),
+                lists: claim.lists.clone(),
+                moves: claim.moves.clone(),
+                read: claim.read.clone(),
+            }))),
+            Body::Publish(parts) => Some(Item::Publish(parts.clone())),
+            &Body::Step { claim, step } => Some(Item::Step { op: id, claim, step }),
+            _ => Event::of(signed, position).map(Box::new).map(Item::Event),
+        };
+        item.into_iter().for_each(|item| give(None, item));
+    }
+}
+
+impl ClaimOutline {
+    pub fn age(&self) -> Age {
+        self.first.unwrap_or(Age { stamp: self.stamp, first: self.id })
+    }
+}
+
+impl TrackPatch {
+    fn new(file: FileId, track: TrackKind, place: u32, is_staged: bool, patch: Patch) -> Self {
+        let claimed = patch.edits_on_tracks().filter(|(on, _)| *on == track && patch.is_claimed());
+        Self {
+            file,
+            track,
+            place,
+            is_staged,
+            is_plain_create: crate::chain::plain_create(&patch).is_some(),
+            claimed: claimed.map(|(_, edit)| edit.index).collect(),
+            edits: for_sending(crate::chain::encode_edits(&patch)),
+            head: Patch { edits: Vec::new(), ..patch },
+            compressed: None,
+        }
+    }
+}
+
+impl Slice {
+    pub fn of(position: Position, rests_on: Cut, pieces: Vec<Piece>) -> Slice {
+        Slice { position, rests_on, pieces }
+    }
+
+    pub fn new(position: Position, rests_on: Cut, pack: &[Signed], shards: ShardSet) -> Slice {
+        let mut wanted = Vec::new();
+        pieces(position, pack, shards, |_, piece| wanted.push(piece));
+        Slice::of(position, rests_on, wanted)
+    }
+
+    /// Roughly the memory that it takes.
+    pub fn weight(&self) -> usize {
+        let pieces = self.pieces.iter().map(|Piece(item)| match item {
+            Item::Patch(patch) => size_of::<TrackPatch>() + 32 * patch.head.parents.len() + patch.edits.len(),
+            Item::Claim(claim) => size_of::<ClaimOutline>() + size_of_val(&claim.lists[..]),
+            Item::Publish(parts) => size_of_val(&parts[..]),
+            Item::Event(_) => size_of::<Event>(),
+            Item::Operation(_) | Item::Part(_) | Item::Step { .. } => 0,
+        });
+        128 + 16 * self.rests_on.iter().len() + size_of_val(&self.pieces[..]) + pieces.sum::<usize>()
+    }
+}

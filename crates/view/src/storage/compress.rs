@@ -1,0 +1,156 @@
+//! Compression of single records, with dictionaries that the view learns from its own patches.
+
+use std::cell::RefCell;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+use ogv_core::{Result, fail};
+use parking_lot::Mutex;
+use zstd::zstd_safe::{CCtx, CDict, DCtx, DDict, compress_bound, get_frame_content_size};
+
+use super::{Key, Rows};
+
+/// The last byte of a record says how the rest is stored. Each dictionary takes the next number.
+const PLAIN: u8 = 0;
+const ZSTD: u8 = 1;
+const LEVEL: i32 = 1;
+/// A shorter record gains too little.
+const WORTH_TRYING: usize = 100;
+/// A longer one gains little from a dictionary, so its sender compresses it.
+const LONG: usize = 4096;
+/// A dictionary is learnt as the logs pass each of these sizes, so that it follows what is written now.
+const LEARNT_AT: [u64; 4] = [1 << 20, 32 << 20, 1 << 30, 32 << 30];
+const SAMPLE_BYTES: usize = 512 << 10;
+const DICTIONARY_BYTES: usize = 16 << 10;
+
+thread_local! {
+    static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::default();
+    static DECOMPRESSOR: RefCell<DCtx<'static>> = RefCell::default();
+}
+
+pub struct Compressor {
+    rows: Rows,
+    dictionaries: [OnceLock<(CDict<'static>, DDict<'static>)>; LEARNT_AT.len()],
+    is_sampling: AtomicBool,
+    /// While a dictionary is due: the edits of some short patches end to end, and their lengths.
+    samples: Mutex<(Vec<u8>, Vec<usize>)>,
+}
+
+/// As the edits of a patch travel to a view.
+pub fn for_sending(bytes: Vec<u8>) -> Bytes {
+    let sent = compressed(&bytes, LONG, None);
+    sent.unwrap_or_else(|| plain(bytes)).into()
+}
+
+fn plain(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.push(PLAIN);
+    bytes
+}
+
+/// `None` unless it is shorter so.
+fn compressed(bytes: &[u8], shortest: usize, dictionary: Option<(u8, &CDict)>) -> Option<Vec<u8>> {
+    let mut out = (bytes.len() >= shortest).then(|| Vec::with_capacity(compress_bound(bytes.len()) + 1))?;
+    let done = COMPRESSOR.with_borrow_mut(|zstd| match dictionary {
+        Some((_, dictionary)) => zstd.compress_using_cdict(&mut out, bytes, dictionary),
+        None => zstd.compress(&mut out, bytes, LEVEL),
+    });
+    out.push(dictionary.map_or(ZSTD, |(number, _)| number));
+    (done.expect("the buffer is large enough") < bytes.len()).then_some(out)
+}
+
+impl Compressor {
+    pub fn load(rows: &Rows) -> Result<Self> {
+        let (dictionaries, is_sampling, samples) = Default::default();
+        let compressor = Self { rows: rows.clone(), dictionaries, is_sampling, samples };
+        rows.all::<Bytes>(Key::Dictionary(0))?.iter().for_each(|bytes| compressor.add(bytes));
+        Ok(compressor)
+    }
+
+    fn count(&self) -> usize {
+        self.dictionaries.iter().take_while(|it| it.get().is_some()).count()
+    }
+
+    fn add(&self, bytes: &[u8]) {
+        self.dictionaries[self.count()].get_or_init(|| (CDict::create(bytes, LEVEL), DDict::create(bytes)));
+    }
+
+    /// For what is not like a patch.
+    pub fn compress(&self, bytes: Vec<u8>) -> Vec<u8> {
+        compressed(&bytes, WORTH_TRYING, None).unwrap_or_else(|| plain(bytes))
+    }
+
+    /// Finishes what [`for_sending`] began.
+    pub fn compress_sent(&self, sent: &Bytes) -> Bytes {
+        let ([edits @ .., PLAIN], ..=LONG) = (&sent[..], sent.len()) else { return sent.clone() };
+        if self.is_sampling.load(Relaxed)
+            && let (samples, lengths) = &mut *self.samples.lock()
+            && samples.len() < SAMPLE_BYTES
+        {
+            samples.extend_from_slice(edits);
+            lengths.push(edits.len());
+        }
+        let numbered =
+            (ZSTD + 1..).zip(&self.dictionaries).map_while(|(number, it)| Some((number, &it.get()?.0)));
+        compressed(edits, WORTH_TRYING, numbered.last()).map_or_else(|| sent.clone(), Bytes::from)
+    }
+
+    pub fn expand(&self, stored: &Bytes) -> Result<Bytes> {
+        let expand = || {
+            let (&how, body) = stored.split_last()?;
+            if how == PLAIN {
+                return Some(stored.slice(..body.len()));
+            }
+            let mut bytes = Vec::with_capacity(get_frame_content_size(body).ok()?? as usize);
+            let done = DECOMPRESSOR.with_borrow_mut(|zstd| match (how - ZSTD).checked_sub(1) {
+                Some(index) => {
+                    let (_, dictionary) = self.dictionaries.get(usize::from(index))?.get()?;
+                    zstd.decompress_using_ddict(&mut bytes, body, dictionary).ok()
+                }
+                None => zstd.decompress(&mut bytes, body).ok(),
+            });
+            done.map(|_| bytes.into())
+        };
+        expand().map_or_else(|| fail!(Corrupt, "a record of the view cannot be decompressed"), Ok)
+    }
+
+    /// Whether [`Compressor::learn`] has anything to do, once so much has been logged.
+    pub fn can_learn(&self, logged_bytes: u64) -> bool {
+        let is_due = LEARNT_AT.get(self.count()).is_some_and(|&at| logged_bytes >= at);
+        self.is_sampling.store(is_due, Relaxed);
+        is_due && self.samples.lock().0.len() >= SAMPLE_BYTES
+    }
+
+    /// Learns the next dictionary, which takes a fraction of a second. One call at a time.
+    pub fn learn(&self) {
+        self.is_sampling.store(false, Relaxed);
+        let (samples, lengths) = std::mem::take(&mut *self.samples.lock());
+        // Samples that have nothing in common give none, and an empty one is as good.
+        let mut dictionary =
+            zstd::dict::from_continuous(&samples, &lengths, DICTIONARY_BYTES).unwrap_or_default();
+        // These bytes are its id, which every frame would repeat unless it is 0.
+        dictionary.iter_mut().skip(4).take(4).for_each(|byte| *byte = 0);
+        // Its row comes first, so that no commit has a record without its dictionary.
+        self.rows.put(Key::Dictionary(self.count() as u32), &dictionary);
+        self.add(&dictionary);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::storage::Storage;
+
+    #[test]
+    fn a_dictionary_that_could_not_be_learnt_is_empty_and_works() {
+        let (storage, _) = Storage::open::<()>(Arc::new(ogv_disk::MemoryDisk::new(1)), "view").unwrap();
+        storage.compressor.learn();
+        for length in [WORTH_TRYING, LONG - 1] {
+            let small = storage.compressor.compress_sent(&for_sending(vec![7; length]));
+            assert_eq!(small.last(), Some(&(ZSTD + 1)));
+            assert_eq!(storage.compressor.expand(&small).unwrap(), vec![7; length]);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Every kind of row in a view's table. Numbers are big-endian, so that rows sort by them.
+
+use ogv_core::{OpId, RepoPath, StreamId, TrackKind};
+
+use super::log::Space;
+use super::table::KeyBytes;
+
+/// A file's place in this view's table of files.
+pub type FileIx = u32;
+
+/// So much of a set's id tells it from all others.
+const SET_ID: usize = 20;
+/// So much of a spilled record's key is in its row. The page has more.
+const SPILLED_KEY: usize = 5;
+
+#[derive(Clone, Copy)]
+pub enum Key<'a> {
+    /// The author that a number stands for.
+    Author(u32),
+    /// A page of what a stream's packs depend on.
+    Bases(StreamId, u64),
+    /// That a file has claimed a path which clashes with this one.
+    Clash(&'a RepoPath, FileIx),
+    /// When a file was last contested, and whether it has open conflicts.
+    Contested(FileIx),
+    Dictionary(u32),
+    /// That some file has claimed a path beneath this.
+    Directory(&'a [u8]),
+    /// The catalog's events, in the order applied.
+    Event(u64),
+    Extent(Space, u32),
+    File(FileIx),
+    /// The start of the history index's rows for a term of some kind.
+    History(u8, &'a [u8]),
+    /// What a file adds to the running sums.
+    Leaves(FileIx),
+    Manifest,
+    /// That a claim moves this directory.
+    Move(&'a [u8], OpId),
+    /// Where an operation of this view's shards is stored.
+    Operation(OpId),
+    /// That a file has claimed this path at some time.
+    Path(&'a [u8], FileIx),
+    /// The edits of a staged part, a part or a claim.
+    Set(OpId),
+    /// The page at this offset has a record of this track whose key starts like this one. Newest first.
+    Spilled(FileIx, TrackKind, OpId, u64),
+    /// The stream that a number stands for.
+    Stream(u32),
+}
+
+impl Key<'_> {
+    pub fn bytes(self) -> KeyBytes {
+        let join = |parts: &[&[u8]]| {
+            let mut bytes = KeyBytes::new();
+            parts.iter().for_each(|part| bytes.extend_from_slice(part));
+            bytes
+        };
+        match self {
+            Key::Author(number) => join(&[b"a", &number.to_be_bytes()]),
+            Key::Bases(stream, page) => join(&[b"b", &stream.0.to_be_bytes(), &page.to_be_bytes()]),
+            Key::Clash(path, ix) => join(&[b"c", &path.0, &[0], &ix.to_be_bytes()]),
+            Key::Contested(ix) => join(&[b"C", &ix.to_be_bytes()]),
+            Key::Dictionary(number) => join(&[b"D", &number.to_be_bytes()]),
+            Key::Directory(path) => join(&[b"d", path, &[0]]),
+            Key::Event(number) => join(&[b"e", &number.to_be_bytes()]),
+            Key::Extent(space, index) => join(&[b"x", &space.0.to_be_bytes(), &index.to_be_bytes()]),
+            Key::File(ix) => join(&[b"f", &ix.to_be_bytes()]),
+            Key::History(kind, term) => join(&[&[b'h', kind], term]),
+            Key::Leaves(ix) => join(&[b"l", &ix.to_be_bytes()]),
+            Key::Manifest => join(&[b"z"]),
+            Key::Move(from, claim) => join(&[b"m", from, &[0], &claim.0]),
+            Key::Operation(op) => join(&[b"o", &op.0]),
+            Key::Path(path, ix) => join(&[b"p", path, &[0], &ix.to_be_bytes()]),
+            Key::Set(op) => join(&[b"S", &op.0[..SET_ID]]),
+            Key::Spilled(ix, kind, key, page) => join(&[
+                b"s",
+                &ix.to_be_bytes(),
+                &[kind as u8],
+                &key.0[..SPILLED_KEY],
+                &(!page).to_be_bytes()[3..],
+            ]),
+            Key::Stream(number) => join(&[b"t", &number.to_be_bytes()]),
+        }
+    }
+
+    /// What every row of this kind starts with.
+    pub fn kind(self) -> [u8; 1] {
+        [self.bytes()[0]]
+    }
+
+    /// What this row starts with, as do all that differ from it only in their last part.
+    pub fn family(self) -> KeyBytes {
+        let bytes = self.bytes();
+        filtered(&bytes).expect("such rows are looked up by their start").into()
+    }
+}
+
+/// The start of a key by which rows of its kind are looked up, if they are often looked for in vain.
+pub fn filtered(key: &[u8]) -> Option<&[u8]> {
+    match key.first()? {
+        b'o' => key.get(..33),
+        b'S' => key.get(..1 + SET_ID),
+        b's' => key.get(..6 + SPILLED_KEY),
+        b'b' => key.get(..17),
+        b'l' => key.get(..5),
+        b'd' | b'm' | b'p' => key.iter().position(|&byte| byte == 0).map(|end| &key[..=end]),
+        _ => None,
+    }
+}
+
+/// The file that the key of a `Clash`, `Contested`, `Leaves` or `Path` row ends in, and the path before that if any.
+pub fn path_and_file(key: &[u8]) -> (&[u8], FileIx) {
+    let (start, ix) = key.split_last_chunk().expect("such a key ends in a file");
+    (start.get(1..start.len() - 1).unwrap_or_default(), FileIx::from_be_bytes(*ix))
+}
+
+/// The page that the key of a `Spilled` row ends in.
+pub fn page_of(key: &[u8]) -> u64 {
+    key[6 + SPILLED_KEY..].iter().fold(0, |page, byte| page << 8 | u64::from(!byte))
+}

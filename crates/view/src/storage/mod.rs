@@ -1,0 +1,152 @@
+//! What a view keeps on disk: logs and a table, which are committed together. It knows nothing of files or cuts.
+
+mod compress;
+pub mod keys;
+mod log;
+mod numbers;
+mod rows;
+mod table;
+pub mod varint;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use compress::Compressor;
+pub use compress::for_sending;
+pub use keys::{FileIx, Key};
+pub use log::Space;
+use log::{Ends, Logs};
+use numbers::Numbers;
+use ogv_core::{OpId, Position, Result, StreamId, codec, fail};
+use ogv_disk::{Disk, File, blocking};
+pub use rows::Rows;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use table::Table;
+
+/// Whoever appends writes the logs out past this. Upkeep does so long before.
+const BUFFER_BYTES: usize = 16 << 20;
+/// A view that cannot write goes on in memory, up to so much of its logs.
+const UNWRITTEN_BYTES: usize = 256 << 20;
+
+pub struct Storage {
+    pub logs: Logs,
+    pub rows: Rows,
+    pub compressor: Compressor,
+    pub authors: Numbers<OpId>,
+    pub streams: Numbers<StreamId>,
+    /// Set once what is in memory may differ from what a commit would save.
+    is_broken: AtomicBool,
+}
+
+/// A [`Position`] as records have it.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct ShortPosition(u32, u64);
+
+/// Decodes what the view itself wrote, so a failure means damage rather than a bad request.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    codec::decode(bytes).or_else(|cause| fail!(Corrupt, "the view is damaged: {cause}"))
+}
+
+/// The same for the start of `bytes`. It gives the rest too.
+pub fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
+    codec::take(bytes).or_else(|cause| fail!(Corrupt, "the view is damaged: {cause}"))
+}
+
+/// What the disk cannot give back is as lost as what fails its checksum.
+fn read_at(file: &dyn File, offset: u64, buffer: &mut [u8]) -> Result<()> {
+    file.read_at(offset, buffer).or_else(|cause| fail!(Corrupt, "the view cannot be read: {cause}"))
+}
+
+impl Storage {
+    /// Opens what is in `directory` at its last commit, and gives the manifest of that, if there has been one.
+    pub fn open<M: DeserializeOwned>(disk: Arc<dyn Disk>, directory: &str) -> Result<(Storage, Option<M>)> {
+        let file = disk.open(&format!("{directory}/log"))?;
+        let rows = Rows(Arc::new(Table::open(disk, format!("{directory}/table"), keys::filtered)?));
+        let (ends, manifest) = rows.get::<(Ends, M)>(Key::Manifest)?.unzip();
+        let storage = Storage {
+            logs: Logs::open(file, &ends.unwrap_or_default(), rows.all(Key::Extent(Space::NAMES, 0))?)?,
+            compressor: Compressor::load(&rows)?,
+            authors: Numbers::load(&rows, Key::Author)?,
+            streams: Numbers::load(&rows, Key::Stream)?,
+            is_broken: AtomicBool::new(false),
+            rows,
+        };
+        Ok((storage, manifest))
+    }
+
+    pub fn shorten(&self, position: Position) -> ShortPosition {
+        ShortPosition(self.streams.number(position.stream), position.number)
+    }
+
+    pub fn position(&self, ShortPosition(stream, number): ShortPosition) -> Result<Position> {
+        Ok(Position { stream: self.streams.id(stream)?, number })
+    }
+
+    pub fn break_off(&self) {
+        self.is_broken.store(true, Relaxed);
+    }
+
+    /// Whether it must be opened again before it can be changed or committed.
+    pub fn is_broken(&self) -> bool {
+        self.is_broken.load(Relaxed)
+    }
+
+    pub fn check(&self) -> Result<()> {
+        if self.is_broken() {
+            fail!(Unavailable, "this node's view failed and is being reopened"; "ask another node");
+        }
+        Ok(())
+    }
+
+    /// Bounds the logs' buffers. Call it with no lock held.
+    pub fn make_room(&self) -> Result<()> {
+        let buffered = self.logs.buffered();
+        match (buffered >= BUFFER_BYTES).then(|| self.logs.flush()) {
+            Some(Err(error)) if buffered >= UNWRITTEN_BYTES => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Sets all that has been written so far aside for [`Storage::commit`], with a manifest that describes it.
+    pub fn freeze(&self, manifest: &impl Serialize) {
+        let (ends, extents) = self.logs.report();
+        extents.iter().for_each(|extent| self.rows.put(Key::Extent(extent.space, extent.index), extent));
+        self.rows.put(Key::Manifest, &(ends, manifest));
+        self.rows.0.freeze();
+    }
+
+    /// Adds rows to what was set aside. They must be ones that are only read when the view is opened.
+    pub fn freeze_also<'a, T: Serialize>(&self, rows: impl Iterator<Item = (Key<'a>, T)>) {
+        self.rows.0.freeze_also(rows.map(|(key, row)| (key.bytes(), rows::value(&row))).collect());
+    }
+
+    /// Makes the logs durable. Nothing is known of a file whose sync has failed, so that breaks the storage.
+    pub async fn sync(self: &Arc<Self>) -> Result<()> {
+        let storage = self.clone();
+        Ok(blocking(move || storage.logs.flush()).await?.sync().await.inspect_err(|_| self.break_off())?)
+    }
+
+    /// Makes what was set aside durable. Unless a failure breaks the storage, the next commit makes up for it.
+    pub async fn commit(self: &Arc<Self>) -> Result<()> {
+        self.sync().await?;
+        self.check()?;
+        self.rows.0.commit().await
+    }
+
+    /// Merges the table's files until few are left. One call at a time.
+    pub async fn compact(&self) -> Result<()> {
+        while let count @ 1.. = self.rows.0.runs_to_compact() {
+            self.rows.0.compact(count, |_| true).await?;
+        }
+        Ok(())
+    }
+
+    pub fn rows_in_memory(&self) -> usize {
+        self.rows.0.rows_in_memory()
+    }
+
+    pub fn table_bytes(&self) -> u64 {
+        self.rows.0.stored_bytes()
+    }
+}

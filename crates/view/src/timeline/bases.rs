@@ -1,0 +1,260 @@
+//! For each pack, what it depends on in other streams and when it was applied, in pages of small differences.
+//!
+//! The first page of a stream starts with all that its first pack depends on, dead streams included. Each later
+//! page starts with what has been added since that pack. So two pages give any pack's base.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ogv_core::{Cut, Position, Result, StreamId, codec, fail};
+use parking_lot::RwLock;
+use quick_cache::sync::Cache;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::Tick;
+use crate::storage::{Key, Storage, decode, varint};
+
+const PACKS_PER_PAGE: u64 = 128;
+const CACHED_PAGES: usize = 1024;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Page {
+    start: Cut,
+    streams: Vec<StreamId>,
+    /// Pairs of numbers: which of `streams` moved on, and by how many packs.
+    steps: Vec<u8>,
+    /// For each pack: how much later it was applied than the one before, and how many bytes of steps it has.
+    packs: Vec<(Tick, u32)>,
+}
+
+impl Page {
+    /// As of the pack at this place in the page.
+    fn cut(&self, place: usize) -> Cut {
+        let mut numbers = Vec::from_iter(self.streams.iter().map(|&stream| self.start.get(stream)));
+        let mut steps = &self.steps[..self.packs.iter().take(place + 1).map(|it| it.1 as usize).sum()];
+        while let Some((column, packs)) = varint::take(&mut steps).zip(varint::take(&mut steps)) {
+            numbers[column as usize] += packs;
+        }
+        let mut cut = self.start.clone();
+        cut.extend(self.streams.iter().zip(numbers).map(|(&stream, number)| Position { stream, number }));
+        cut
+    }
+
+    fn tick(&self, place: usize) -> Tick {
+        self.packs.iter().take(place + 1).map(|(later, _)| later).sum()
+    }
+}
+
+/// How far a stream's packs after its first depend on another stream.
+struct Column {
+    last: Position,
+    /// And how far its first does.
+    first: u64,
+    /// Its place among the open page's streams.
+    place: Option<usize>,
+}
+
+/// A stream that has moved lately.
+struct Open {
+    number: u64,
+    page: Page,
+    first: Arc<Page>,
+    /// By ascending stream.
+    columns: Vec<Column>,
+    /// How many packs its last pack depends on, and when that was applied.
+    base: u64,
+    tick: Tick,
+    has_moved: bool,
+}
+
+impl Open {
+    fn new(number: u64, page: Page, first: Arc<Page>) -> Open {
+        let later = page.cut(PACKS_PER_PAGE as usize);
+        let column = |last: Position| {
+            let place = page.streams.iter().position(|&stream| stream == last.stream);
+            Column { last, first: first.start.get(last.stream), place }
+        };
+        let columns = Vec::from_iter(later.iter().map(column));
+        let added = columns.iter().map(|column| column.last.number.saturating_sub(column.first));
+        let base = first.start.iter().map(|last| last.number).chain(added).sum();
+        Open {
+            number,
+            tick: page.tick(PACKS_PER_PAGE as usize),
+            page,
+            first,
+            columns,
+            base,
+            has_moved: false,
+        }
+    }
+
+    fn add(&mut self, rests_on: &Cut, tick: Tick) {
+        let Open { page, columns, base, .. } = self;
+        let (before, mut at) = (page.steps.len(), 0);
+        for last in rests_on.iter() {
+            at += columns[at..].iter().take_while(|column| column.last.stream < last.stream).count();
+            if columns.get(at).is_none_or(|column| column.last.stream != last.stream) {
+                let first = self.first.start.get(last.stream);
+                columns.insert(at, Column { last: Position { number: 0, ..last }, first, place: None });
+            }
+            let column = &mut columns[at];
+            if let Some(packs @ 1..) = last.number.checked_sub(column.last.number) {
+                let place = *column.place.get_or_insert_with(|| {
+                    page.streams.push(last.stream);
+                    page.streams.len() - 1
+                });
+                varint::put(&mut page.steps, place as u64);
+                varint::put(&mut page.steps, packs);
+                *base += last.number.saturating_sub(column.last.number.max(column.first));
+                column.last = last;
+            }
+        }
+        page.packs.push((tick - self.tick, (page.steps.len() - before) as u32));
+        (self.tick, self.has_moved) = (tick, true);
+    }
+}
+
+pub struct Bases {
+    storage: Arc<Storage>,
+    open: RwLock<FxHashMap<StreamId, Open>>,
+    /// Pages as they were last saved.
+    saved: Cache<(StreamId, u64), Arc<Page>>,
+}
+
+/// The page that has a pack, and its place there. The first pack has a page to itself.
+fn place(number: u64) -> (u64, usize) {
+    let shifted = number + PACKS_PER_PAGE - 2;
+    if number == 1 { (0, 0) } else { (shifted / PACKS_PER_PAGE, (shifted % PACKS_PER_PAGE) as usize) }
+}
+
+impl Bases {
+    pub fn new(storage: Arc<Storage>) -> Self {
+        Self { storage, open: RwLock::default(), saved: Cache::new(CACHED_PAGES) }
+    }
+
+    fn save(&self, stream: StreamId, number: u64, page: Page) {
+        let bytes = Bytes::from(self.storage.compressor.compress(codec::encode(&page)));
+        self.storage.rows.put(Key::Bases(stream, number), &bytes);
+        self.saved.insert((stream, number), Arc::new(page));
+    }
+
+    /// One that has at least so many packs.
+    fn load(&self, stream: StreamId, number: u64, packs: usize) -> Result<Arc<Page>> {
+        if let Some(page) = self.saved.get(&(stream, number)).filter(|page| page.packs.len() >= packs) {
+            return Ok(page);
+        }
+        let Some(bytes) = self.storage.rows.get(Key::Bases(stream, number))? else {
+            fail!(Corrupt, "the view has lost what the packs of stream {stream:?} depend on");
+        };
+        let page: Arc<Page> = Arc::new(decode(&self.storage.compressor.expand(&bytes)?)?);
+        self.saved.insert((stream, number), page.clone());
+        Ok(page)
+    }
+
+    /// Notes the next pack of a stream, and gives how many packs its closure has. One call at a time.
+    pub fn add(&self, Position { stream, number }: Position, rests_on: &Cut, tick: Tick) -> Result<u64> {
+        if number == 1 {
+            self.save(stream, 0, Page { start: rests_on.clone(), packs: vec![(tick, 0)], ..Page::default() });
+            return Ok(rests_on.iter().map(|last| last.number).sum::<u64>() + 1);
+        }
+        if !self.open.read().contains_key(&stream) {
+            let (page, last) = place(number - 1);
+            let earlier = if page == 0 { Arc::default() } else { self.load(stream, page, last + 1)? };
+            let open = Open::new(page.max(1), Page::clone(&earlier), self.load(stream, 0, 1)?);
+            self.open.write().insert(stream, open);
+        }
+        let mut streams = self.open.write();
+        let open = streams.get_mut(&stream).expect("it was just opened");
+        if open.number != place(number).0 {
+            let next =
+                Page { start: open.columns.iter().map(|column| column.last).collect(), ..Page::default() };
+            let full = std::mem::replace(open, Open::new(open.number + 1, next, open.first.clone()));
+            self.save(stream, full.number, full.page);
+        }
+        open.add(rests_on, tick);
+        Ok(open.base + number)
+    }
+
+    /// Looks at the page of an applied pack, given the pack's place there.
+    fn with_page<T>(
+        &self,
+        Position { stream, number }: Position,
+        look: impl FnOnce(&Page, usize) -> T,
+    ) -> Result<T> {
+        let ((page, place), streams) = (place(number), self.open.read());
+        if let Some(open) = streams.get(&stream).filter(|open| open.number == page) {
+            return Ok(look(&open.page, place));
+        }
+        drop(streams);
+        Ok(look(&*self.load(stream, page, place + 1)?, place))
+    }
+
+    /// All that an applied pack depends on in other streams.
+    pub fn of(&self, position: Position) -> Result<Cut> {
+        if position.number == 0 {
+            return Ok(Cut::default());
+        }
+        let mut base = self.with_page(position, Page::cut)?;
+        base.join(&self.load(position.stream, 0, 1)?.start);
+        Ok(base)
+    }
+
+    pub fn tick(&self, position: Position) -> Result<Tick> {
+        if position.number == 0 { Ok(0) } else { self.with_page(position, Page::tick) }
+    }
+
+    pub fn has_moved(&self) -> bool {
+        self.open.read().values().any(|open| open.has_moved)
+    }
+
+    /// Hands the unfinished pages to the table, for a commit.
+    pub fn save_open(&self) {
+        self.open.write().retain(|&stream, open| {
+            let has_moved = std::mem::take(&mut open.has_moved);
+            if has_moved {
+                self.save(stream, open.number, open.page.clone());
+            }
+            has_moved
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ogv_disk::MemoryDisk;
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn every_pack_has_the_join_of_what_its_stream_depended_on_across_pages_and_commits() {
+        let mut random = StdRng::seed_from_u64(1);
+        let storage = Arc::new(Storage::open::<()>(Arc::new(MemoryDisk::new(1)), "view").unwrap().0);
+        let (mut bases, stream, mut expected) =
+            (Bases::new(storage.clone()), StreamId(99), vec![Cut::default()]);
+        for number in 1..=3 * PACKS_PER_PAGE + 5 {
+            let others = (0..random.gen_range(0..4)).map(|_| Position {
+                stream: StreamId(random.gen_range(0..9)),
+                number: random.gen_range(1..number + 20),
+            });
+            let rests_on: Cut = others.collect();
+            let base: Cut = expected.last().unwrap().iter().chain(rests_on.iter()).collect();
+            let height = bases.add(Position { stream, number }, &rests_on, number * number).unwrap();
+            assert_eq!(height, number + base.iter().map(|last| last.number).sum::<u64>());
+            expected.push(base);
+            if random.gen_bool(0.05) || number <= 2 || number == PACKS_PER_PAGE + 1 {
+                bases.save_open();
+                bases = Bases::new(storage.clone());
+            }
+            for (number, base) in (0..).zip(&expected).filter(|(at, _)| *at == number || random.gen_bool(0.1))
+            {
+                let position = Position { stream, number };
+                assert_eq!(
+                    (&bases.of(position).unwrap(), bases.tick(position).unwrap()),
+                    (base, number * number)
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Cuts: which one a token stands for, and how it lies among the packs in the order that this view applied them.
+
+mod bases;
+
+use std::sync::Arc;
+
+use bases::Bases;
+use ogv_core::{ClusterId, Cut, Position, Result, Token, fail};
+use parking_lot::RwLock;
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+
+use crate::storage::Storage;
+
+/// The view's own clock: a pack's tick is how many packs the view had once it had applied that one.
+pub type Tick = u64;
+
+const CACHED_TOKENS: usize = 1024;
+
+/// A cut that the view has reached.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub token: Arc<Token>,
+    pub cut: Arc<Cut>,
+    /// It has every pack up to this tick.
+    pub(crate) lower: Tick,
+    /// It has none after this one.
+    pub(crate) upper: Tick,
+}
+
+/// An applied pack. Packs compare in an order that every view agrees on, which puts each after all that it depends on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Applied {
+    /// How many packs its closure has, which is never more than its tick.
+    pub height: u64,
+    pub position: Position,
+    pub tick: Tick,
+}
+
+/// How far the view is.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Head {
+    cut: Arc<Cut>,
+    /// The cut's last packs, less those that another depends on.
+    token: Arc<Token>,
+    tick: Tick,
+}
+
+/// Packs that are being applied, and that readers do not see yet.
+pub struct Advance {
+    cut: Cut,
+    last_packs: Cut,
+    depended_on: Cut,
+    tick: Tick,
+}
+
+pub struct Timeline {
+    head: RwLock<Head>,
+    bases: Bases,
+    /// By the packs of recent tokens, as a checkout asks many times at one.
+    snapshots: Cache<Cut, Snapshot>,
+}
+
+impl Timeline {
+    pub fn new(storage: Arc<Storage>, cluster: ClusterId, saved: Option<Head>) -> Self {
+        let empty = || Head {
+            cut: Arc::default(),
+            token: Arc::new(Token { cluster, packs: Cut::default() }),
+            tick: 0,
+        };
+        let (head, snapshots) = (RwLock::new(saved.unwrap_or_else(empty)), Cache::new(CACHED_TOKENS));
+        Self { head, bases: Bases::new(storage), snapshots }
+    }
+
+    pub fn cut(&self) -> Arc<Cut> {
+        self.head.read().cut.clone()
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.head.read().tick
+    }
+
+    pub fn now(&self) -> Snapshot {
+        let Head { cut, token, tick } = self.head.read().clone();
+        Snapshot { token, cut, lower: tick, upper: tick }
+    }
+
+    /// Exactly the packs that `token` lists, and all that they depend on.
+    pub fn at(&self, token: &Token) -> Result<Snapshot> {
+        let now = self.now();
+        if *now.token == *token {
+            return Ok(now);
+        }
+        if !now.cut.covers(&token.packs) {
+            fail!(Behind, "this node has not reached the token yet"; "try again, or ask another node");
+        }
+        self.snapshots.get_or_insert_with(&token.packs, || {
+            let (mut cut, mut lower, mut upper) = (token.packs.clone(), now.lower, 0);
+            for last in token.packs.iter() {
+                cut.join(&self.bases.of(last)?);
+                upper = upper.max(self.bases.tick(last)?);
+            }
+            for Position { stream, .. } in now.cut.beyond(&cut).iter() {
+                lower = lower.min(self.bases.tick(Position { stream, number: cut.get(stream) + 1 })? - 1);
+            }
+            let token = Arc::new(Token { cluster: now.token.cluster, packs: token.packs.clone() });
+            Ok(Snapshot { token, cut: Arc::new(cut), lower, upper })
+        })
+    }
+
+    pub fn applied(&self, position: Position) -> Result<Applied> {
+        let height = self.bases.of(position)?.iter().chain([position]).map(|last| last.number).sum();
+        Ok(Applied { height, position, tick: self.bases.tick(position)? })
+    }
+
+    pub fn begin(&self) -> Advance {
+        let Head { cut, token, tick } = &*self.head.read();
+        Advance {
+            cut: Cut::clone(cut),
+            last_packs: token.packs.clone(),
+            depended_on: Cut::default(),
+            tick: *tick,
+        }
+    }
+
+    pub fn add(&self, advance: &mut Advance, position: Position, rests_on: &Cut) -> Result<Applied> {
+        assert!(position.number == advance.cut.get(position.stream) + 1, "a stream is applied in order");
+        assert!(advance.cut.covers(rests_on), "a pack is applied after those that it depends on");
+        advance.cut.add(position);
+        advance.last_packs.add(position);
+        advance.depended_on.join(rests_on);
+        advance.tick += 1;
+        Ok(Applied {
+            height: self.bases.add(position, rests_on, advance.tick)?,
+            position,
+            tick: advance.tick,
+        })
+    }
+
+    pub fn publish(&self, Advance { cut, last_packs, depended_on, tick }: Advance) {
+        let (packs, mut head) = (last_packs.beyond(&depended_on), self.head.write());
+        *head =
+            Head { cut: Arc::new(cut), token: Arc::new(Token { cluster: head.token.cluster, packs }), tick };
+    }
+
+    pub fn is_unsaved(&self) -> bool {
+        self.bases.has_moved()
+    }
+
+    /// For a commit, while no pack is being applied.
+    pub fn save(&self) -> Head {
+        self.bases.save_open();
+        self.head.read().clone()
+    }
+}

@@ -102,6 +102,7 @@ impl Running {
                 disk: Arc::new(disk.clone()),
                 network: Arc::new(running.0.clone()),
                 seed: [id + 16 * start; 32],
+                clock: Arc::new(|| 0),
                 tuning: Tuning {
                     checkpoint_patches: 2,
                     commit_interval,

@@ -6,15 +6,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use ogv_core::{Result, limits};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
+use tokio::time::Instant;
 
-use crate::frames::{FrameReader, FrameWriter};
-use crate::{TlsStream, closed};
-
-/// The messages that one direction of an in-memory connection holds.
-const QUEUE: usize = 256;
-/// The largest message that a client may send before it has proved a granted key.
-const STRANGER_BYTES: usize = 1024;
+use crate::frames::{self, FrameReader, FrameWriter};
+use crate::tuning::{MEMORY_QUEUE, STRANGER_BYTES, TICK, TRANSFER_BYTES};
+use crate::{Budget, Lease, Need, TlsStream, closed};
 
 pub trait Network: Send + Sync {
     fn connect(&self, address: &str) -> BoxFuture<'static, Result<Connection>>;
@@ -33,8 +31,11 @@ pub struct Sender(Outlet);
 pub struct Receiver {
     inlet: Inlet,
     pub(crate) activity: Arc<Activity>,
-    gate: Gate,
+    pub(crate) gate: Gate,
     peeked: Option<Bytes>,
+    budget: Option<Arc<Budget>>,
+    /// For the message that is arriving.
+    lease: Option<Lease>,
 }
 
 /// A socket is driven by whichever task uses it, so a message crosses no queue on its way.
@@ -53,6 +54,9 @@ enum Inlet {
 pub(crate) struct Activity {
     count: AtomicU64,
     pub(crate) noted: Notify,
+    /// When a large message last made progress.
+    transferred: Mutex<Option<Instant>>,
+    pub(crate) transferring: Notify,
 }
 
 impl Activity {
@@ -64,23 +68,46 @@ impl Activity {
     pub(crate) fn count(&self) -> u64 {
         self.count.load(Relaxed)
     }
+
+    pub(crate) fn note_transfer(&self) {
+        *self.transferred.lock() = Some(Instant::now());
+        self.transferring.notify_one();
+    }
+
+    pub(crate) fn transferred(&self) -> Option<Instant> {
+        *self.transferred.lock()
+    }
 }
 
-/// Keeps a client's messages small until it has authenticated.
+/// What the answering end has learned of its caller.
 #[derive(Clone)]
-pub struct Gate(Arc<AtomicBool>);
+pub struct Gate(Arc<Caller>);
+
+struct Caller {
+    is_known: AtomicBool,
+    pings: AtomicBool,
+}
 
 impl Gate {
-    /// Lets in messages of the full size.
+    /// Lets in messages of the full size. Until then, only small ones are.
     pub fn open(&self) {
-        self.0.store(true, Relaxed);
+        self.0.is_known.store(true, Relaxed);
     }
 
     pub fn is_open(&self) -> bool {
-        self.0.load(Relaxed)
+        self.0.is_known.load(Relaxed)
     }
 
-    pub(crate) fn limit(&self) -> usize {
+    /// The caller pings when it wants a sign of life, so it is sent no heartbeats.
+    pub fn expect_pings(&self) {
+        self.0.pings.store(true, Relaxed);
+    }
+
+    pub(crate) fn expects_pings(&self) -> bool {
+        self.0.pings.load(Relaxed)
+    }
+
+    fn limit(&self) -> usize {
         if self.is_open() { limits::FRAME_BYTES } else { STRANGER_BYTES }
     }
 }
@@ -88,7 +115,7 @@ impl Gate {
 impl Connection {
     /// Both ends of a connection in memory.
     pub fn pair(binding: [u8; 32]) -> (Connection, Connection) {
-        let ((to_a, at_a), (to_b, at_b)) = (mpsc::channel(QUEUE), mpsc::channel(QUEUE));
+        let ((to_a, at_a), (to_b, at_b)) = (mpsc::channel(MEMORY_QUEUE), mpsc::channel(MEMORY_QUEUE));
         (Self::from_channels(binding, to_b, at_a), Self::from_channels(binding, to_a, at_b))
     }
 
@@ -98,24 +125,34 @@ impl Connection {
     }
 
     pub(crate) fn from_socket(binding: [u8; 32], stream: TlsStream, authenticated: bool) -> Self {
-        let (read, write) = tokio::io::split(stream);
-        let (outlet, inlet) =
-            (Outlet::Socket(FrameWriter::new(write)), Inlet::Socket(FrameReader::new(read)));
-        Self::new(binding, outlet, inlet, authenticated)
+        let (reader, writer) = frames::split(stream);
+        Self::new(binding, Outlet::Socket(writer), Inlet::Socket(reader), authenticated)
     }
 
     fn new(binding: [u8; 32], outlet: Outlet, inlet: Inlet, authenticated: bool) -> Self {
-        let gate = Gate(Arc::new(authenticated.into()));
+        let gate = Gate(Arc::new(Caller { is_known: authenticated.into(), pings: false.into() }));
         Self {
             binding,
             sender: Sender(outlet),
-            receiver: Receiver { inlet, activity: Arc::default(), gate, peeked: None },
+            receiver: Receiver {
+                inlet,
+                activity: Arc::default(),
+                gate,
+                peeked: None,
+                budget: None,
+                lease: None,
+            },
         }
     }
 
     /// To be opened once the other end has proved a granted key.
     pub fn gate(&self) -> Gate {
         self.receiver.gate.clone()
+    }
+
+    /// Leaves each large message in the socket until `budget` has room for it.
+    pub fn charge_to(&mut self, budget: Arc<Budget>) {
+        self.receiver.budget = Some(budget);
     }
 
     pub fn split(self) -> (Sender, Receiver) {
@@ -168,8 +205,32 @@ impl Receiver {
             return self.peeked.take();
         }
         match &mut self.inlet {
-            Inlet::Socket(reader) => reader.next(&self.gate, &self.activity).await,
+            Inlet::Socket(reader) => {
+                let length =
+                    reader.length(&self.activity).await.filter(|&length| length <= self.gate.limit())?;
+                if let Some(budget) =
+                    self.budget.as_ref().filter(|_| length >= TRANSFER_BYTES && self.lease.is_none())
+                {
+                    self.lease = Some(Box::pin(room_for(length, budget, &self.activity)).await);
+                }
+                let body = reader.body(length, &self.activity).await?;
+                Some(match self.lease.take() {
+                    Some(lease) => lease.attach(body),
+                    None => body,
+                })
+            }
             Inlet::Memory(channel) => channel.recv().await.inspect(|_| self.activity.note()),
+        }
+    }
+}
+
+/// The sender is told meanwhile that its message is arriving, so that it does not send it elsewhere too.
+async fn room_for(length: usize, budget: &Arc<Budget>, activity: &Activity) -> Lease {
+    let mut lease = std::pin::pin!(budget.lease(Need::Bulk, length));
+    loop {
+        match tokio::time::timeout(TICK / 2, &mut lease).await {
+            Ok(lease) => return lease,
+            Err(_) => activity.note_transfer(),
         }
     }
 }

@@ -7,9 +7,6 @@ use std::time::Duration;
 
 use ogv_core::{Code, Error, Result};
 
-/// The silence after which a call is also sent elsewhere.
-pub const HEDGE_DELAY: Duration = Duration::from_millis(200);
-
 /// Tries `candidates` in order: the next one at once after a retryable error, or after `delay` of silence,
 /// while earlier attempts go on. The first success or final error wins. If all fail, the error is the
 /// first that says more than `Unavailable`.
@@ -21,19 +18,30 @@ pub async fn hedged<C, T, F>(
 where
     F: Future<Output = Result<T>>,
 {
+    hedged_by(candidates, |candidate| (attempt(candidate), tokio::time::sleep(delay))).await
+}
+
+/// As [`hedged`], but each attempt comes with a future that ends when it is overdue.
+pub async fn hedged_by<C, T, F, O>(
+    candidates: impl IntoIterator<Item = C>,
+    mut attempt: impl FnMut(C) -> (F, O),
+) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+    O: Future<Output = ()>,
+{
     let mut candidates = candidates.into_iter();
     let mut running = Vec::new();
     let mut failure: Option<Error> = None;
     loop {
-        let outcome = match candidates.next() {
-            Some(candidate) => {
-                running.push(Box::pin(attempt(candidate)));
-                let Ok(outcome) =
-                    tokio::time::timeout(delay, poll_fn(|cx| next_ended(&mut running, cx))).await
-                else {
-                    continue;
-                };
-                outcome
+        let outcome = match candidates.next().map(&mut attempt) {
+            Some((call, overdue)) => {
+                running.push(Box::pin(call));
+                tokio::select! {
+                    biased;
+                    outcome = poll_fn(|cx| next_ended(&mut running, cx)) => outcome,
+                    () = overdue => continue,
+                }
             }
             None => poll_fn(|cx| next_ended(&mut running, cx)).await,
         };

@@ -4,6 +4,7 @@
 //! concurrent calls, a [`Link`] keeps one alive, and [`hedged`] spreads a call over several. All of that
 //! runs unchanged in the simulator. [`Tls`] and [`Acceptor`] are the real network.
 
+mod budget;
 mod certificates;
 mod connection;
 mod frames;
@@ -15,11 +16,13 @@ mod rpc;
 mod serve;
 mod shaped;
 mod tls;
+mod tuning;
 mod url;
 
+pub use budget::{Budget, Lease, Need};
 pub use certificates::{Authority, Identity, Pin};
 pub use connection::{Connection, Gate, Network, Receiver, Sender};
-pub use hedge::{HEDGE_DELAY, hedged};
+pub use hedge::{hedged, hedged_by};
 pub use link::Link;
 pub use pause::pause_until;
 pub use pulse::Pulse;
@@ -27,6 +30,7 @@ pub use rpc::Rpc;
 pub use serve::serve;
 pub use shaped::{Condition, Shaped};
 pub use tls::{Accepted, Acceptor, Tls, TlsStream};
+pub use tuning::HEDGE_DELAY;
 pub use url::Url;
 
 fn unavailable(message: impl Into<String>) -> ogv_core::Error {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::{Error, Result};
 use parking_lot::Mutex;
@@ -12,15 +13,8 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use crate::tuning::{BACK_OFF, CONNECT_WAIT, DIALS, REDIAL};
 use crate::{Network, Rpc, unavailable};
-
-/// How long calls fail at once after a failure to connect.
-const BACK_OFF: Duration = Duration::from_millis(100);
-/// Attempts to connect overlap, because TCP's own retries are too far apart to notice a heal.
-const REDIAL: Duration = Duration::from_millis(500);
-const DIALS: usize = 10;
-/// How long calls wait for a connection before they start to fail at once.
-const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Connects at the first call. When the connection goes silent, new calls fail at once and a second
 /// connection is tried beside it: whichever shows life first is kept. So a slow peer keeps its calls,
@@ -87,6 +81,11 @@ impl Link {
         self.shared.silent_since.lock().map(|since| since.elapsed())
     }
 
+    /// The connection, if it is up. Otherwise it is made in the background.
+    pub fn ready(&self) -> Option<Rpc> {
+        self.rpc().now_or_never()?.ok()
+    }
+
     pub async fn call(&self, request: Bytes) -> Result<Bytes> {
         self.rpc().await?.call(request).await
     }
@@ -135,7 +134,7 @@ impl Shared {
     /// Runs until the other end closes the connection, or cannot be reached.
     async fn stay_up(&self) -> Result<()> {
         let mut dial = std::pin::pin!(self.dial());
-        let mut rpc = match tokio::time::timeout(PATIENCE, &mut dial).await {
+        let mut rpc = match tokio::time::timeout(CONNECT_WAIT, &mut dial).await {
             Ok(dialled) => dialled?,
             Err(_) => {
                 self.set(State::Silent);

@@ -12,16 +12,16 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use crate::connection::Activity;
+use crate::tuning::{CALL_QUEUE, PING_SPACING, TICK};
 use crate::{Connection, Receiver, Sender, closed, pause_until};
 
 /// The most that a call or its answer may hold.
 pub(crate) const BODY_BYTES: usize = limits::FRAME_BYTES - size_of::<u64>();
-/// A server that owes answers and has sent nothing for this long sends a heartbeat.
-pub(crate) const TICK: Duration = Duration::from_millis(250);
-/// No call has this number.
+/// No call has this number. From the caller it is a ping, and from the other end a sign of life.
 pub(crate) const HEARTBEAT: u64 = 0;
-/// Calls that wait to be written. Further callers wait their turn.
-const QUEUE: usize = 1024;
+/// A sign of life says which of these it is.
+pub(crate) const ALIVE: &[u8] = &[0];
+pub(crate) const RECEIVING: &[u8] = &[1];
 
 /// Many calls at once on one connection, which closes when the last clone is dropped.
 #[derive(Clone)]
@@ -45,19 +45,23 @@ struct Calls {
     sent: u64,
     /// Abandoned calls are answered too.
     answered: u64,
+    /// Whether the other end sends signs of life only when it is pinged.
+    must_ping: bool,
+    /// The last ping, unless something has come since.
+    pinged: Option<Instant>,
     closed: bool,
 }
 
 impl Rpc {
     pub fn new(connection: Connection) -> Self {
         let Connection { binding, sender, receiver } = connection;
-        let (outgoing, queue) = mpsc::channel(QUEUE);
+        let (outgoing, queue) = mpsc::channel(CALL_QUEUE);
         let (calls, activity) = (Arc::<Mutex<Calls>>::default(), receiver.activity.clone());
         let ending = FailOnDrop(calls.clone());
         let driver = tokio::spawn(async move {
             tokio::select! {
                 biased;
-                _ = write_calls(sender, queue) => {}
+                _ = write_calls(sender, queue, &ending.0) => {}
                 _ = read_answers(receiver, &ending.0) => {}
             }
         });
@@ -85,7 +89,7 @@ impl Rpc {
             calls.sent += 1;
             let number = calls.sent;
             calls.waiting.insert(number, answer);
-            (number, number == calls.answered + 1)
+            (number, number == calls.answered + 1 && !calls.must_ping)
         };
         let forget = ForgetOnDrop(&self.0.calls, number);
         turn.send((number, request, spacing));
@@ -95,6 +99,31 @@ impl Rpc {
         let answer = answered.await;
         std::mem::forget(forget);
         answer.map_err(|_| closed())
+    }
+
+    /// The other end will send no heartbeats, so only an unanswered [`Rpc::ping`] counts as its silence.
+    pub fn rely_on_pings(&self) {
+        self.0.calls.lock().must_ping = true;
+    }
+
+    /// Asks for a sign of life. The other end gives one as soon as it reads this, however busy its calls are.
+    pub fn ping(&self) {
+        let mut calls = self.0.calls.lock();
+        if calls.pinged.is_none_or(|last| last.elapsed() >= PING_SPACING) {
+            calls.pinged = Some(Instant::now());
+            self.0.outgoing.try_send((HEARTBEAT, Bytes::new(), Duration::ZERO)).ok();
+            self.0.called.notify_one();
+        }
+    }
+
+    /// Grows whenever anything comes, even part of a message.
+    pub fn signs_of_life(&self) -> u64 {
+        self.0.activity.count()
+    }
+
+    /// When a large call or answer last made progress.
+    pub fn transferred(&self) -> Option<Instant> {
+        self.0.activity.transferred()
     }
 
     pub fn is_closed(&self) -> bool {
@@ -122,7 +151,7 @@ impl Rpc {
     pub(crate) async fn gone_silent(&self) {
         let owed = || {
             let calls = self.0.calls.lock();
-            calls.sent > calls.answered
+            if calls.must_ping { calls.pinged.is_some() } else { calls.sent > calls.answered }
         };
         let mut quiet_ticks = 0;
         while quiet_ticks < 3 {
@@ -170,11 +199,19 @@ impl Drop for FailOnDrop {
     }
 }
 
-async fn write_calls(mut sender: Sender, mut queue: mpsc::Receiver<Outgoing>) -> Result<()> {
+async fn write_calls(
+    mut sender: Sender,
+    mut queue: mpsc::Receiver<Outgoing>,
+    calls: &Mutex<Calls>,
+) -> Result<()> {
     let mut wrote = Instant::now();
     while let Some(first) = queue.recv().await {
-        pause_until(wrote + first.2).await;
-        sender.gather().await;
+        if !first.2.is_zero() {
+            pause_until(wrote + first.2).await;
+        }
+        if calls.lock().waiting.len() > 1 {
+            sender.gather().await;
+        }
         wrote = Instant::now();
         for (number, body, _) in std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok())) {
             sender.feed(&number.to_le_bytes(), body).await?;
@@ -188,9 +225,13 @@ async fn read_answers(mut receiver: Receiver, calls: &Mutex<Calls>) -> Option<()
     loop {
         let mut message = receiver.recv().await?;
         let number = message.try_get_u64_le().ok()?;
+        if number == HEARTBEAT && message == RECEIVING {
+            receiver.activity.note_transfer();
+        }
         let caller = {
             let mut calls = calls.lock();
             calls.answered += u64::from(number != HEARTBEAT);
+            calls.pinged = None;
             calls.waiting.remove(&number)
         };
         if let Some(caller) = caller {

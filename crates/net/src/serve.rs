@@ -9,23 +9,13 @@ use std::task::Poll;
 use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use ogv_core::{Result, limits};
+use ogv_core::Result;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::connection::Activity;
-use crate::rpc::{BODY_BYTES, HEARTBEAT, TICK};
-use crate::{Connection, Receiver, Sender};
-
-/// The bytes of one connection's requests that are running, or whose answers are not yet written.
-const BUDGET: usize = 2 * limits::FRAME_BYTES;
-/// A request is charged at least its share of the budget, which bounds their number to this.
-const REQUESTS: usize = 8192;
-/// Requests started in one turn, so that the node's own tasks never stand behind a long queue of them.
-const STARTS: usize = 64;
-/// Requests that one task begins. The rest go to other tasks, or a busy connection could use only one core.
-const BATCH: usize = 8;
-/// A caller that leaves this many bytes of answers unread loses its connection.
-const UNREAD_BYTES: usize = 4 * limits::FRAME_BYTES;
+use crate::rpc::{ALIVE, BODY_BYTES, HEARTBEAT, RECEIVING};
+use crate::tuning::{BATCH, CONNECTION_BYTES, REQUESTS, STARTS, TICK, UNREAD_BYTES};
+use crate::{Connection, Gate, Receiver, Sender};
 
 /// An answer, which holds its request's part of the budget until it is written.
 type Answer = (u64, Bytes, Option<OwnedSemaphorePermit>);
@@ -48,14 +38,20 @@ where
     let Connection { sender, receiver, .. } = connection;
     let (answers, queue) = mpsc::unbounded_channel();
     let (unread, wrote, hang_up) = Default::default();
-    let shared =
-        Arc::new(Shared { budget: Arc::new(Semaphore::new(BUDGET)), answers, unread, wrote, hang_up });
-    let (activity, mut waiting) = (receiver.activity.clone(), Waiting(VecDeque::new()));
+    let shared = Arc::new(Shared {
+        budget: Arc::new(Semaphore::new(CONNECTION_BYTES)),
+        answers,
+        unread,
+        wrote,
+        hang_up,
+    });
+    let (activity, gate, mut waiting) =
+        (receiver.activity.clone(), receiver.gate.clone(), Waiting(VecDeque::new()));
     tokio::select! {
         biased;
         _ = shared.hang_up.notified() => {}
         _ = write_answers(sender, queue, &shared) => {}
-        _ = beat(&activity, &shared) => {}
+        _ = beat(&activity, &gate, &shared) => {}
         _ = run_requests(receiver, handler, &mut waiting, &shared) => {}
     }
     waiting.start(REQUESTS);
@@ -84,7 +80,11 @@ where
             }
         };
         let number = request.try_get_u64_le().ok()?;
-        let charge = request.len().clamp(BUDGET / REQUESTS, BUDGET) as u32;
+        if number == HEARTBEAT {
+            shared.show_life(ALIVE);
+            continue;
+        }
+        let charge = request.len().clamp(CONNECTION_BYTES / REQUESTS, CONNECTION_BYTES) as u32;
         let permit = match shared.budget.clone().try_acquire_many_owned(charge) {
             Ok(permit) => permit,
             Err(_) => {
@@ -147,7 +147,10 @@ async fn write_answers(
     shared: &Shared,
 ) -> Result<()> {
     while let Some(first) = queue.recv().await {
-        sender.gather().await;
+        let own = first.2.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
+        if shared.budget.available_permits() + own < CONNECTION_BYTES {
+            sender.gather().await;
+        }
         let ready = std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok()));
         for (number, body, _permit) in ready {
             let size = body.len();
@@ -160,20 +163,33 @@ async fn write_answers(
     Ok(())
 }
 
-/// Shows life while a request is arriving or running, so that the caller can tell slow from cut off.
-/// An idle connection sends nothing and sets no timer.
-async fn beat(activity: &Activity, shared: &Shared) {
+/// Shows life while a request is arriving or running, so that the caller can tell slow from cut off. A caller that
+/// pings is told only of the first, as its pings wait behind that request. An idle connection sets no timer.
+async fn beat(activity: &Activity, gate: &Gate, shared: &Shared) {
     let mut seen = 0;
     loop {
-        while activity.count() == seen && shared.budget.available_permits() == BUDGET {
+        if gate.expects_pings() {
+            activity.transferring.notified().await;
+        } else if activity.count() == seen && shared.budget.available_permits() == CONNECTION_BYTES {
             activity.noted.notified().await;
+            continue;
         }
         seen = activity.count();
         shared.wrote.store(false, Relaxed);
         tokio::time::sleep(TICK).await;
-        // Its one unread byte keeps heartbeats from piling up behind a write that is stuck.
-        if !shared.wrote.load(Relaxed) && shared.unread.compare_exchange(0, 1, Relaxed, Relaxed).is_ok() {
-            shared.answers.send((HEARTBEAT, Bytes::from_static(&[0]), None)).ok();
+        if activity.transferred().is_some_and(|last| last.elapsed() < TICK) {
+            shared.show_life(RECEIVING);
+        } else if !shared.wrote.load(Relaxed) {
+            shared.show_life(ALIVE);
+        }
+    }
+}
+
+impl Shared {
+    /// Its one unread byte keeps these from piling up behind a write that is stuck.
+    fn show_life(&self, sign: &'static [u8]) {
+        if self.unread.compare_exchange(0, sign.len(), Relaxed, Relaxed).is_ok() {
+            self.answers.send((HEARTBEAT, Bytes::from_static(sign), None)).ok();
         }
     }
 }

@@ -13,21 +13,20 @@ use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig};
-use tokio::io::{BufReader, Interest};
+use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::certificates::{NODE_NAME, unusable};
+use crate::tuning::HANDSHAKE;
 use crate::{Connection, Identity, Network, Pin, unavailable};
 
 const CLIENT: &[u8] = b"ogv/1";
 const PEER: &[u8] = b"ogv-peer/1";
 const BINDING_LABEL: &[u8] = b"EXPORTER-ogv-binding";
-const HANDSHAKE: Duration = Duration::from_secs(10);
 
-/// Buffered, because rustls asks the socket for only 4 KiB at a time.
-pub type TlsStream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
+pub type TlsStream = tokio_rustls::TlsStream<TcpStream>;
 
 /// Connects to the nodes of one cluster.
 #[derive(Clone)]
@@ -125,6 +124,8 @@ impl Acceptor {
             .with_single_cert(identity.chain()?, identity.private_key()?)
             .map_err(unusable)?;
         config.alpn_protocols = [CLIENT, PEER, b"h2", b"http/1.1"].map(Vec::from).into();
+        // Resuming saves little, and a ticket costs every connection a packet.
+        config.send_tls13_tickets = 0;
         Ok(Self(Arc::new(config).into()))
     }
 
@@ -148,12 +149,12 @@ impl Acceptor {
     }
 }
 
-fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+fn prepare(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     // Frees the idle connections of machines that lost power.
     let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(60));
     socket2::SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
-    Ok(BufReader::with_capacity(64 << 10, socket))
+    Ok(socket)
 }
 
 fn connection(stream: TlsStream, authenticated: bool) -> Result<Connection> {

@@ -29,4 +29,5 @@ mod work;
 pub use feed::Tuning as FeedTuning;
 pub use health::Gauges;
 pub use node::{Config, Node};
+pub use rpc::Clock;
 pub use tuning::Tuning;

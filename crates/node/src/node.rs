@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use ogv_core::api::{NodeStatus, Request, Response};
+use ogv_core::api::{News, NodeStatus, Request, Response};
 use ogv_core::{NodeId, PublicKey, ReceiptKey, Result, Signed, SignedLayout};
 use ogv_disk::Disk;
-use ogv_net::{Connection, Network};
+use ogv_net::{Budget, Connection, Network};
 use ogv_store::Store;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -16,7 +16,7 @@ use crate::feed::{Decoded, Feeds};
 use crate::health::{Auditor, Gauges, Status};
 use crate::ingest::{Admission, Keys, Packer, STAGING_BYTES};
 use crate::query::Query;
-use crate::rpc::Service;
+use crate::rpc::{Clock, Service, TicketKey};
 use crate::scheduler::Scheduler;
 use crate::tuning::Tuning;
 use crate::views::{ViewManager, Views};
@@ -34,6 +34,7 @@ pub struct Config {
     pub seed: [u8; 32],
     pub tuning: Tuning,
     pub gauges: Gauges,
+    pub clock: Clock,
 }
 
 pub struct Node(Arc<Service>);
@@ -41,7 +42,7 @@ pub struct Node(Arc<Service>);
 impl Node {
     /// Starts the node's tasks, and returns before it has caught up.
     pub async fn start(config: Config) -> Result<Arc<Node>> {
-        let Config { id, layout, secret, disk, network, seed, tuning, gauges } = config;
+        let Config { id, layout, secret, disk, network, seed, tuning, gauges, clock } = config;
         let mut random = StdRng::from_seed(seed);
         let topology = Topology::load(id, layout, &*disk)?;
         let genesis = Arc::new(Signed::decode(topology.layout().genesis.clone())?);
@@ -49,6 +50,7 @@ impl Node {
         let layout = Arc::new(topology.layout().clone());
         let (vitals, views) = (Arc::<Vitals>::default(), Arc::<Views>::default());
 
+        let scheduler = Scheduler::start(tuning.work_bytes);
         let peers = Arc::new(Peers::new(id, network, topology));
         let store = ogv_store::Config {
             me: id,
@@ -97,7 +99,6 @@ impl Node {
             staging: Semaphore::new(STAGING_BYTES),
         };
 
-        let scheduler = Arc::<Scheduler>::default();
         let auditor =
             Arc::new(Auditor { peers: peers.clone(), views: views.clone(), vitals: vitals.clone() });
         let status = Status {
@@ -121,6 +122,8 @@ impl Node {
             scheduler,
             auditor: auditor.clone(),
             status,
+            tickets: TicketKey(blake3::derive_key("ogv 2 tickets", &secret)),
+            clock,
             vitals: vitals.clone(),
         });
         peers.set_loopback(Arc::<Service>::downgrade(&service));
@@ -139,6 +142,16 @@ impl Node {
 
     pub fn status(&self) -> NodeStatus {
         self.0.status.own()
+    }
+
+    /// The memory for work in hand.
+    pub fn budget(&self) -> Arc<Budget> {
+        self.0.scheduler.budget.clone()
+    }
+
+    /// The clock, the feature level and the layout's version.
+    pub fn news(&self) -> News {
+        self.0.news()
     }
 
     /// Answers for a key that the caller has proved.

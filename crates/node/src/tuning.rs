@@ -7,6 +7,8 @@ use std::time::Duration;
 pub struct Tuning {
     /// Memory for reduced files.
     pub cache_bytes: u64,
+    /// Memory for requests, the work on them, and answers that are not sent yet.
+    pub work_bytes: usize,
     /// The fewest patches between two checkpoints of a file.
     pub checkpoint_patches: u32,
     /// How often the view is committed, which bounds what a restart applies again.
@@ -25,6 +27,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             cache_bytes: 1 << 30,
+            work_bytes: 1 << 30,
             checkpoint_patches: 24,
             commit_interval: Duration::from_secs(20),
             audit_interval: Duration::from_secs(1800),

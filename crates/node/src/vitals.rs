@@ -59,6 +59,9 @@ macro_rules! vitals {
 
 vitals!(
     requests,
+    client_calls,
+    client_bytes_received,
+    client_bytes_sent,
     overloads,
     forwards,
     reads,

@@ -49,15 +49,13 @@ impl Config {
         Ok(Self { data: folder.join(&config.data), folder, ..config })
     }
 
-    /// Unless it is set: 1 GiB a core, up to a quarter of the memory, shared by the nodes of this host.
-    pub(crate) fn cache_bytes(&self, layout: &Layout, id: NodeId) -> u64 {
+    /// The bytes of the cache, and of the work in hand, for a process with this `limit`. The nodes of one host share it.
+    pub(crate) fn memory_shares(&self, limit: u64, layout: &Layout, id: NodeId) -> (u64, u64) {
         let host = |id| layout.node(id).address.rsplit_once(':').map(|(host, _)| host);
         let sharing = layout.ids().filter(|&other| host(other) == host(id)).count() as u64;
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
-        let mut system = sysinfo::System::new();
-        system.refresh_memory();
-        let memory = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
-        self.cache_mib.map_or((cores * (1 << 30)).min(memory / 4) / sharing, |mib| u64::from(mib) << 20)
+        let quarter = (cores << 30).min(limit / 4) / sharing;
+        (self.cache_mib.map_or(quarter, |mib| u64::from(mib) << 20), quarter)
     }
 }
 

@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::memory;
+
 /// Measuring the directory takes a system call for each file, so the answer is kept this long.
 const DISK_AGE: Duration = Duration::from_secs(1);
 
@@ -24,7 +26,7 @@ impl Gauges {
         let free = rustix::fs::statvfs(&self.data).ok().map(|disk| disk.f_bavail * disk.f_frsize);
         let gauges = [
             ("cpu_seconds_total", Some(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9)),
-            ("resident_bytes", resident_bytes().map(|bytes| bytes as f64)),
+            ("resident_bytes", memory::resident().map(|(bytes, _)| bytes as f64)),
             ("disk_bytes", Some(self.disk_bytes() as f64)),
             ("disk_free_bytes", free.map(|bytes| bytes as f64)),
         ];
@@ -41,10 +43,4 @@ impl Gauges {
         };
         last.get_or_insert_with(measure).1
     }
-}
-
-/// Known on Linux only.
-fn resident_bytes() -> Option<usize> {
-    let pages: usize = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
-    Some(pages * rustix::param::page_size())
 }

@@ -6,6 +6,7 @@ mod data;
 mod files;
 mod gauges;
 mod listener;
+mod memory;
 mod monitor;
 mod process;
 mod server;

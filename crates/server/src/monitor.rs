@@ -10,11 +10,16 @@ use hyper::{Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use ogv_core::api::{Health, NodeStatus};
 use ogv_node::Node;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use crate::listener::next_socket;
 
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const CONNECTIONS: usize = 32;
 const CONNECTION_TIME: Duration = Duration::from_secs(5);
 
@@ -49,7 +54,8 @@ fn answer(path: &str, status: &NodeStatus) -> Response<String> {
         "/metrics" => (StatusCode::OK, metrics(status)),
         _ => (StatusCode::NOT_FOUND, "try /livez, /readyz, /healthz or /metrics\n".into()),
     };
-    let response = Response::builder().status(code).header(header::CONTENT_TYPE, "text/plain; version=0.0.4");
+    let kind = if path == "/metrics" { OPEN_METRICS } else { "text/plain" };
+    let response = Response::builder().status(code).header(header::CONTENT_TYPE, kind);
     response.body(body).expect("the header is valid")
 }
 
@@ -62,9 +68,14 @@ fn metrics(status: &NodeStatus) -> String {
         ("layout_version", status.layout_version as f64),
     ];
     let all = own.into_iter().chain(status.metrics.iter().map(|(name, value)| (name.as_str(), *value)));
-    let line = |(name, value): (&str, f64)| {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        format!("# TYPE ogv_{name} {kind}\nogv_{name} {value}\n")
-    };
-    all.map(line).collect()
+    let mut registry = Registry::with_prefix("ogv");
+    for (name, value) in all {
+        match name.strip_suffix("_total") {
+            Some(name) => registry.register(name, name.replace('_', " "), ConstCounter::new(value)),
+            None => registry.register(name, name.replace('_', " "), ConstGauge::new(value)),
+        }
+    }
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("a string takes any text");
+    text
 }

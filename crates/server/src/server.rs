@@ -4,7 +4,7 @@ use std::fs::File;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use ogv_disk::RealDisk;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::config::{LAYOUT, SECRETS, Secrets};
 use crate::gauges::Gauges;
-use crate::{Config, data, files, listener, monitor, node_named};
+use crate::{Config, data, files, listener, memory, monitor, node_named};
 
 /// How long to wait for a killed process to let go of its directory and ports.
 const HANDOVER: Duration = Duration::from_secs(2);
@@ -55,10 +55,12 @@ impl Server {
             crate::cluster::Faults::read(&config.folder)?.apply(&faults, &layout.layout, id);
         }
         let gauges = Gauges::new(config.data.clone());
-        let checkout_jobs = tokio::runtime::Handle::current().metrics().num_workers().div_ceil(2);
+        let (cores, limit) = (tokio::runtime::Handle::current().metrics().num_workers(), memory::limit());
+        let (cache_bytes, work_bytes) = config.memory_shares(limit, &layout.layout, id);
         let tuning = Tuning {
-            checkout_jobs,
-            cache_bytes: config.cache_bytes(&layout.layout, id),
+            checkout_jobs: cores.div_ceil(2),
+            cache_bytes,
+            work_bytes: work_bytes as usize,
             ..Tuning::default()
         };
         let node = Node::start(ogv_node::Config {
@@ -70,6 +72,7 @@ impl Server {
             seed: rand::random(),
             tuning,
             gauges: Arc::new(move || gauges.read()),
+            clock: Arc::new(|| UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)),
         })
         .await?;
 
@@ -77,6 +80,7 @@ impl Server {
         let api = ogv_http::Api::new(node.clone(), id, identity.pin()?)?;
         tasks.spawn(listener::serve(listener, Acceptor::new(&identity)?, node.clone(), api));
         tasks.spawn(keep_layout(node.clone(), config.folder.join(LAYOUT), version));
+        tasks.spawn(memory::keep_within(limit as usize, node.budget()));
         let mut monitor = None;
         if let Some(address) = &config.monitor {
             let listener = listener::bind(address).await?;

@@ -106,6 +106,7 @@ impl World {
             },
             ahead_bytes: [1, 1000, 64 << 10][(seed % 7 % 3) as usize],
             checkout_jobs: 2,
+            work_bytes: 1 << 30,
             store: ogv_store::Tuning {
                 run_bytes: pick([1, 1500, 128 << 10]) as usize,
                 cache_bytes: pick([0, 4000, 1 << 20]) as usize,
@@ -199,6 +200,8 @@ impl World {
         let (site, disk) = (*site, disk.clone());
         disk.set_faults(self.sound_disk);
         let pid = self.new_process(site);
+        let (born, began) =
+            (self.now, self.processes[&pid].runtime.block_on(async { tokio::time::Instant::now() }));
         let layouts: Vec<_> =
             self.layouts.iter().filter(|it| it.layout.nodes.len() > usize::from(id.0)).collect();
         let config = ogv_node::Config {
@@ -210,6 +213,7 @@ impl World {
             seed: self.rng.r#gen(),
             tuning: self.tuning.clone(),
             gauges: Arc::new(Vec::new),
+            clock: Arc::new(move || born + began.elapsed().as_millis() as u64),
         };
         self.network.addresses.insert(self.layout().node(id).address.clone(), pid);
         let machine = self.machine(id);

@@ -9,7 +9,6 @@ use ogv_core::api::{Summary, Target, Welcome};
 use ogv_core::{Cut, Digests, FileView, NodeId, OpId, RepoPath, Result, Shard, Signed};
 use ogv_core::{Receipt, SignedLayout, Token, Wanted, fail};
 
-use crate::retry::Retry;
 use crate::routes::Route;
 use crate::{Client, Stream, reply, start, wrong_reply};
 
@@ -34,13 +33,7 @@ impl Client {
     /// Moves the session's token past all that has been acknowledged. It waits for slow nodes, but goes on
     /// without a replica group that is cut off or has no majority: see [`Client::is_complete`].
     pub async fn latest(&self) -> Result<Token> {
-        self.catch_up(Call::Latest).await
-    }
-
-    async fn catch_up(&self, call: Call) -> Result<Token> {
-        let response = self.call(call).await?;
-        self.session.missed_a_group.store(matches!(response.reply, Reply::Incomplete), Relaxed);
-        Ok(response.token)
+        Ok(self.call(Call::Latest).await?.token)
     }
 
     /// False if the last [`Client::latest`] left a group out. Then tell the user, with [`INCOMPLETE`].
@@ -50,7 +43,7 @@ impl Client {
 
     /// As [`Client::latest`], for a backup or a tag: it fails, retryably, rather than leave a group out.
     pub async fn everything(&self) -> Result<Token> {
-        self.catch_up(Call::Everything).await
+        Ok(self.call(Call::Everything).await?.token)
     }
 
     /// Returns once the cluster has more than this client has seen, or after a few seconds.
@@ -61,7 +54,7 @@ impl Client {
     /// A cut with more than `since`, or after a few seconds, the current one.
     pub async fn wait_past(&self, since: Token) -> Result<Token> {
         let wait = Request { token: since, exact: false, call: Call::Wait };
-        Ok(self.request(&wait, &mut Retry::new(self.timeout)).await?.token)
+        Ok(self.request(wait).await?.token)
     }
 
     pub async fn read(&self, target: Target, wanted: Wanted) -> Result<FileView> {
@@ -205,7 +198,7 @@ impl Client {
         let layout = &routes.layout.layout;
         let writers =
             layout.in_region(&routes.regions[self.turn.region].name).filter(|&id| layout.takes_writes(id));
-        let first = |route| routes.candidates(route, self.turn).first().copied();
+        let first = |route| routes.candidates(route, false, self.turn).0.first().copied();
         Shard::all().map(Route::Shard).chain([Route::Any]).filter_map(first).chain(writers).collect()
     }
 

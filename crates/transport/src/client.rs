@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use crate::Cluster;
 use crate::embedded::Answerer;
+use crate::peer::Bearer;
 use crate::routes::Turn;
 
 /// Reads see at least all that this client has read or written. Clones, and the variants made by
@@ -27,16 +28,16 @@ pub struct Client {
 }
 
 pub(crate) struct Session {
-    key: SecretKey,
+    pub(crate) bearer: Bearer,
     grant: OpId,
     pub(crate) token: Mutex<Token>,
     pub(crate) missed_a_group: AtomicBool,
 }
 
 impl Client {
-    pub(crate) fn new(cluster: Cluster, key: SecretKey, grant: OpId, turn: Turn) -> Self {
+    pub(crate) fn new(cluster: Cluster, bearer: Bearer, grant: OpId, turn: Turn) -> Self {
         let (token, missed_a_group) = Default::default();
-        let session = Arc::new(Session { key, grant, token, missed_a_group });
+        let session = Arc::new(Session { bearer, grant, token, missed_a_group });
         let timeout = cluster.0.options.timeout;
         Self { cluster, session, turn, timeout, retries: true, node: None, exact: None, answerer: None }
     }
@@ -46,12 +47,17 @@ impl Client {
     }
 
     pub fn key(&self) -> &SecretKey {
-        &self.session.key
+        &self.session.bearer.key
     }
 
     /// The operation that granted its key.
     pub fn author(&self) -> OpId {
         self.session.grant
+    }
+
+    /// The repository's feature level, as far as this process has heard.
+    pub fn level(&self) -> u32 {
+        self.cluster.level()
     }
 
     /// The cut that this client reads exactly at, or else all that it has seen.
@@ -98,7 +104,9 @@ impl Client {
     pub fn in_region(&self, region: &str) -> Result<Client> {
         match self.cluster.routes().region_named(region) {
             Some(region) => Ok(Client { turn: Turn { region, ..self.turn }, ..self.clone() }),
-            None => fail!(NotFound, "the cluster has no region {region:?}; see `ogv cluster status`"),
+            None => {
+                fail!(NotFound, "the cluster has no region {region:?}"; "its status lists those that it has")
+            }
         }
     }
 

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
-use ogv_core::api::{Author, Call, Request, Welcome};
-use ogv_core::{Code, NodeId, OpId, RepoPath, Result, SecretKey, Shard, Signed, SignedLayout, Token};
+use ogv_core::api::{Answers, Author, Call, Chain, News, Welcome};
+use ogv_core::{
+    Code, Error, NodeId, OpId, RepoPath, Result, SecretKey, Shard, Signed, SignedLayout, Token, error,
+};
 use ogv_net::{HEDGE_DELAY, Link, Network, hedged};
 use parking_lot::{Mutex, RwLock};
 use rand::rngs::StdRng;
@@ -16,14 +18,14 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::time::Instant;
 
 use crate::crowd::Crowd;
-use crate::liveness::HedgeBudget;
-use crate::peer::Peer;
+use crate::health::HedgeBudget;
+use crate::news::Heard;
+use crate::peer::{Attempt, Bearer, Peer};
+use crate::request::only;
 use crate::retry::Retry;
 use crate::routes::{Routes, Turn};
+use crate::tuning::ROUTED_PATHS;
 use crate::{Client, reply, wrong_reply};
-
-/// Paths whose shard is remembered. When there are more, all are forgotten.
-const ROUTED_PATHS: usize = 2_000_000;
 
 #[derive(Clone)]
 pub struct Options {
@@ -61,6 +63,7 @@ pub(crate) struct Shared {
     pub(crate) random: Mutex<StdRng>,
     pub(crate) hedges: HedgeBudget,
     pub(crate) crowd: Crowd,
+    heard: Heard,
     /// By the hash of a path. Only a hint.
     shards: RwLock<FxHashMap<u64, Shard>>,
     pub(crate) authors: RwLock<BTreeMap<OpId, Arc<Author>>>,
@@ -76,8 +79,10 @@ impl Client {
     ) -> Result<Client> {
         let peers =
             Vec::from_iter(addresses.iter().map(|address| Peer::new(Link::new(network.clone(), address))));
-        let (peer, welcome) = first_welcome(&peers, &key, &options).await?;
-        let Welcome { layout, node: entry, caller } = welcome;
+        let bearer = Bearer::new(key);
+        let (peer, answers, took) = first_welcome(&peers, &bearer, &options).await?;
+        let news = answers.news;
+        let Welcome { layout, node: entry, caller } = *reply!(only(answers)?.reply, Welcome);
         let linked = |node: NodeId| match node == entry {
             true => peer.clone(),
             false => Peer::new(Link::new(network.clone(), &layout.layout.node(node).address)),
@@ -85,36 +90,45 @@ impl Client {
         let peers = layout.layout.ids().map(linked).collect();
         let cluster = Cluster::new(Some(network), layout, peers, entry, options)?;
         cluster.0.authors.write().insert(caller.id, Arc::new(caller.clone()));
-        Ok(cluster.client_for(key, caller.id))
+        cluster.hear(news, took);
+        Ok(cluster.client_of(bearer, caller.id))
     }
 }
 
+/// The node that answers first, what it says, and how long that took.
 async fn first_welcome(
     peers: &[Arc<Peer>],
-    key: &SecretKey,
+    bearer: &Bearer,
     options: &Options,
-) -> Result<(Arc<Peer>, Welcome)> {
-    let request = &Request { token: Token::default(), exact: false, call: Call::Welcome };
+) -> Result<(Arc<Peer>, Answers, Duration)> {
+    let chain = &Chain { token: Token::default(), exact: false, calls: vec![Call::Welcome] };
     let (mut retry, mut random) = (Retry::new(options.timeout), StdRng::seed_from_u64(options.seed));
+    // A node that takes the connection and cannot answer yet is starting, and is worth waiting for.
+    let is_there = &AtomicBool::new(options.wait_for_node);
     loop {
-        // Longer than usual, since a handshake takes three round trips and the first address is preferred.
+        // Longer than usual, since a handshake takes two round trips and the first address is preferred.
         let asking = hedged(0..peers.len(), 3 * HEDGE_DELAY, |index| async move {
-            Ok((
-                peers[index].clone(),
-                *reply!(
-                    peers[index].call(key, Default::default(), request, Duration::ZERO).await?.reply,
-                    Welcome
-                ),
-            ))
+            let (peer, line) = (&peers[index], peers[index].line(bearer.key.public(), chain));
+            let (rpc, sent) = (line.link.rpc().await?, Instant::now());
+            is_there.store(true, Relaxed);
+            let answers = line.call(&rpc, bearer, Attempt::default(), chain, Duration::ZERO).await;
+            let answers =
+                answers.map_err(|error| if error.code == Code::Malformed { too_old() } else { error })?;
+            peer.reads.note_latency(sent.elapsed());
+            Ok((peer.clone(), answers, sent.elapsed()))
         });
-        let is_worth_waiting = || options.wait_for_node || peers.iter().any(|peer| peer.link.is_silent());
-        match retry.bound(asking).await {
+        let is_worth_waiting = || is_there.load(Relaxed) || peers.iter().any(|peer| peer.link().is_silent());
+        match retry.bound(asking, || None).await {
             Err(error) if is_worth_waiting() || error.code != Code::Unavailable => {
                 retry.pause(error, random.r#gen()).await?;
             }
             outcome => return outcome,
         }
     }
+}
+
+fn too_old() -> Error {
+    error!(UnsupportedVersion, "the node runs an older release of ogv than this client"; "upgrade the nodes first")
 }
 
 impl Cluster {
@@ -140,6 +154,7 @@ impl Cluster {
             clients: AtomicUsize::new(0),
             hedges: HedgeBudget::default(),
             crowd: Crowd::default(),
+            heard: Heard::default(),
             shards: RwLock::default(),
             authors: RwLock::default(),
         })))
@@ -153,10 +168,14 @@ impl Cluster {
 
     /// A client for a key whose grant is known. It asks no node.
     pub fn client_for(&self, key: SecretKey, grant: OpId) -> Client {
+        self.client_of(Bearer::new(key), grant)
+    }
+
+    fn client_of(&self, bearer: Bearer, grant: OpId) -> Client {
         let reads = self.0.clients.fetch_add(1, Relaxed);
         let turn =
             Turn { region: self.0.home, reads, writes: self.0.random.lock().r#gen::<u16>().into(), round: 0 };
-        Client::new(self.clone(), key, grant, turn)
+        Client::new(self.clone(), bearer, grant, turn)
     }
 
     /// The genesis operation.
@@ -169,9 +188,20 @@ impl Cluster {
         self.routes().layout.clone()
     }
 
-    /// Milliseconds since 1970, by [`Options::clock`].
+    /// Milliseconds since 1970, by the cluster's clock. [`Options::clock`] keeps the time between answers.
     pub fn now(&self) -> u64 {
-        (self.0.options.clock)()
+        self.0.heard.correct((self.0.options.clock)())
+    }
+
+    /// The repository's feature level, as far as this process has heard.
+    pub fn level(&self) -> u32 {
+        self.0.heard.level()
+    }
+
+    /// Takes in the news from a call that `took` so long, and says whether there is a newer layout.
+    pub(crate) fn hear(&self, news: News, took: Duration) -> bool {
+        self.0.heard.note(news, (self.0.options.clock)(), took);
+        news.layout_version > self.0.routes.read().layout.layout.version
     }
 
     pub(crate) fn routes(&self) -> Arc<Routes> {

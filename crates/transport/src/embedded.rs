@@ -1,14 +1,43 @@
-//! The client's jobs inside a node, for interfaces that prove their callers' keys themselves.
+//! The client's jobs inside a node: for interfaces that prove their callers' keys themselves, and for the node's own.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
-use ogv_core::api::{Request, Response};
+use ogv_core::api::{Answers, Call, Chain, News, Reply, Request, Response};
 use ogv_core::{NodeId, OpId, Result, SecretKey, SignedLayout};
 
+use crate::retry::Retry;
 use crate::{Client, Cluster, Options};
 
-pub(crate) type Answerer = Arc<dyn Fn(Request) -> BoxFuture<'static, Result<Response>> + Send + Sync>;
+#[derive(Clone)]
+pub(crate) struct Answerer(Arc<dyn Fn(Request) -> BoxFuture<'static, Result<Response>> + Send + Sync>);
+
+impl Answerer {
+    /// Answers `chain` as a node would.
+    pub(crate) async fn answer(&self, chain: &Chain, retry: &Retry) -> Result<Answers> {
+        let (mut token, mut replies) = (chain.token.clone(), Vec::new());
+        let is_repeat = retry.copies.begin();
+        for mut call in chain.calls.iter().cloned() {
+            if let Call::Save(saving) = &mut call {
+                saving.note_attempt(is_repeat, retry.began.elapsed().as_millis() as u32);
+            }
+            let reply = match self.0(Request { token: token.clone(), exact: chain.exact, call }).await {
+                Err(error) if replies.is_empty() => return Err(error),
+                answer => answer.map(|response| {
+                    token = response.token;
+                    response.reply
+                }),
+            };
+            let continues = reply.as_ref().is_ok_and(Reply::continues);
+            replies.push(reply);
+            if !continues {
+                break;
+            }
+        }
+        Ok(Answers { token, replies, news: News::default(), ticket: None })
+    }
+}
 
 /// Makes clients that use no network, and share one cache of authors.
 pub struct Embedded {
@@ -18,8 +47,17 @@ pub struct Embedded {
 
 impl Embedded {
     pub fn new(layout: SignedLayout, node: NodeId) -> Result<Self> {
-        let cluster = Cluster::new(None, layout, Vec::new(), node, Options::default())?;
-        Ok(Self { cluster, ungranted: SecretKey::from_seed(rand::random()) })
+        Self::with_options(layout, node, Options::default())
+    }
+
+    pub fn with_options(layout: SignedLayout, node: NodeId, options: Options) -> Result<Self> {
+        let cluster = Cluster::new(None, layout, Vec::new(), node, options)?;
+        Ok(Self { cluster, ungranted: SecretKey::from_seed([0; 32]) })
+    }
+
+    /// Tells its clients the node's clock and feature level. Call it before making one.
+    pub fn hear(&self, news: News) {
+        self.cluster.hear(news, Duration::ZERO);
     }
 
     /// A client whose requests go to `answer`, once each. It has no granted key, so no node would take
@@ -28,8 +66,20 @@ impl Embedded {
     where
         F: Future<Output = Result<Response>> + Send + 'static,
     {
-        let answerer: Answerer = Arc::new(move |request| Box::pin(answer(request)));
-        let client = self.cluster.client_for(self.ungranted.clone(), OpId::default());
-        Client { answerer: Some(answerer), retries: false, ..client }
+        self.client_as(self.ungranted.clone(), OpId::default(), answer).without_retries()
+    }
+
+    /// A client that signs with `key` under `grant`, and retries as any other does.
+    pub fn client_as<F>(
+        &self,
+        key: SecretKey,
+        grant: OpId,
+        answer: impl Fn(Request) -> F + Send + Sync + 'static,
+    ) -> Client
+    where
+        F: Future<Output = Result<Response>> + Send + 'static,
+    {
+        let answerer = Answerer(Arc::new(move |request| Box::pin(answer(request))));
+        Client { answerer: Some(answerer), ..self.cluster.client_for(key, grant) }
     }
 }

@@ -9,13 +9,16 @@ mod cluster;
 mod crowd;
 mod embedded;
 mod files;
-mod liveness;
+mod health;
+mod news;
+mod overdue;
 mod packs;
 mod peer;
 mod request;
 mod retry;
 mod routes;
 mod submit;
+mod tuning;
 
 pub use authors::Authors;
 pub use calls::{INCOMPLETE, PARALLEL, in_order};

@@ -1,111 +1,178 @@
-//! One node, as a client sees it: a connection, the keys proved on it, and whether it has been answering.
+//! One node, as a client sees it: its connections, and whether it has been answering.
 
-use std::sync::Arc;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ogv_core::api::{Approach, Call, Frame, Request, Response, Submission};
-use ogv_core::{PublicKey, Purpose, Result, SecretKey, codec};
+use ogv_core::api::{Answers, Approach, Call, Chain, Envelope, Pace, Proof, Ticket};
+use ogv_core::{NodeId, PublicKey, Purpose, Result, SecretKey, Token, codec};
 use ogv_net::{Link, Rpc};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use tokio::sync::OnceCell;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use crate::liveness::Liveness;
-use crate::reply;
+use crate::health::Health;
+use crate::tuning::{BULK_BYTES, BULK_FILES, CALL_PING, POLL_PING, SMALL_FRAME};
 
-const BULK_FILES: usize = 16;
-const BULK_BYTES: usize = 256 << 10;
-
-pub(crate) struct Peer {
-    pub(crate) link: Link,
-    slots: Mutex<Option<Slots>>,
-    /// Where several keys share the connection, megabytes travel on a second, so that no small call waits behind them.
-    bulk: (Link, Mutex<Option<Slots>>),
-    /// Kept apart from writes, because a node with a stalled disk or group still answers reads.
-    pub(crate) reads: Liveness,
-    pub(crate) writes: Liveness,
-    /// How long it last said that new work must wait, and when.
-    toll: Mutex<Option<(Duration, Instant)>>,
+/// A key, and the ticket that it has been given.
+pub(crate) struct Bearer {
+    pub(crate) key: SecretKey,
+    ticket: OnceLock<Ticket>,
 }
 
-/// The keys that one connection has proved.
-struct Slots {
-    rpc: Rpc,
-    by_key: FxHashMap<PublicKey, Arc<OnceCell<u32>>>,
+/// What a node is told of the attempts at a chain so far.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Attempt {
+    pub(crate) approach: Approach,
+    pub(crate) is_repeat: bool,
+    pub(crate) avoid: Option<NodeId>,
+}
+
+pub(crate) struct Peer {
+    usual: Line,
+    /// Where several keys share the connection, megabytes travel on a second, so that no small call waits behind them.
+    bulk: Line,
+    first_key: OnceLock<PublicKey>,
+    is_shared: AtomicBool,
+    /// Kept apart from writes, because a node with a stalled disk or group still answers reads.
+    pub(crate) reads: Health,
+    pub(crate) writes: Health,
+    /// How long it last said that new work must wait, and when.
+    delay: Mutex<Option<(Duration, Instant)>>,
+}
+
+pub(crate) struct Line {
+    pub(crate) link: Link,
+    /// The last connection on which a key was proved. The node takes large frames only on such a one.
+    proved: Mutex<Option<Rpc>>,
+}
+
+impl Bearer {
+    pub(crate) fn new(key: SecretKey) -> Self {
+        Self { key, ticket: OnceLock::new() }
+    }
+
+    fn envelope(&self, rpc: &Rpc, Attempt { approach, is_repeat, avoid }: Attempt) -> Envelope {
+        let signed = || Proof::Signature(self.key.sign(Purpose::Connection, rpc.binding()));
+        let proof = self.ticket.get().map_or_else(signed, |&ticket| Proof::Ticket(ticket));
+        Envelope { key: self.key.public(), proof, approach, is_repeat, avoid }
+    }
 }
 
 impl Peer {
     pub(crate) fn new(link: Link) -> Arc<Self> {
-        let (slots, reads, writes, toll) = Default::default();
-        Arc::new(Self { bulk: (link.twin(), Mutex::default()), link, slots, reads, writes, toll })
+        let line = |link| Line { link, proved: Mutex::default() };
+        let (first_key, is_shared, reads, writes, delay) = Default::default();
+        Arc::new(Self {
+            bulk: line(link.twin()),
+            usual: line(link),
+            first_key,
+            is_shared,
+            reads,
+            writes,
+            delay,
+        })
     }
 
-    /// Unless it is older than `age`.
-    pub(crate) fn toll(&self, age: Duration) -> Option<Duration> {
-        self.toll.lock().filter(|(_, heard)| heard.elapsed() < age).map(|(toll, _)| toll)
+    pub(crate) fn link(&self) -> &Link {
+        &self.usual.link
     }
 
-    pub(crate) fn note_toll(&self, toll: Duration) {
-        *self.toll.lock() = Some((toll, Instant::now()));
+    /// Its admission delay, unless that is older than `age`.
+    pub(crate) fn delay(&self, age: Duration) -> Option<Duration> {
+        self.delay.lock().filter(|(_, heard)| heard.elapsed() < age).map(|(delay, _)| delay)
     }
 
+    pub(crate) fn note_delay(&self, delay: Duration) {
+        *self.delay.lock() = Some((delay, Instant::now()));
+    }
+
+    /// When a large call or answer last made progress.
+    pub(crate) fn transferred(&self) -> Option<Instant> {
+        [&self.usual, &self.bulk].iter().filter_map(|line| line.proved.lock().as_ref()?.transferred()).max()
+    }
+
+    /// The connection for `key` to send `chain` on.
+    pub(crate) fn line(&self, key: PublicKey, chain: &Chain) -> &Line {
+        if *self.first_key.get_or_init(|| key) != key {
+            self.is_shared.store(true, Relaxed);
+        }
+        if self.is_shared.load(Relaxed) && is_bulky(chain) { &self.bulk } else { &self.usual }
+    }
+}
+
+impl Line {
+    /// Sends `chain` on `rpc`, which is this line's connection.
     pub(crate) async fn call(
         &self,
-        key: &SecretKey,
-        approach: Approach,
-        request: &Request,
+        rpc: &Rpc,
+        bearer: &Bearer,
+        attempt: Attempt,
+        chain: &Chain,
         spacing: Duration,
-    ) -> Result<Response> {
-        let is_shared = || self.slots.lock().as_ref().is_some_and(|slots| slots.by_key.len() > 1);
-        let (link, slots) = match is_bulky(&request.call) && is_shared() {
-            true => (&self.bulk.0, &self.bulk.1),
-            false => (&self.link, &self.slots),
+    ) -> Result<Answers> {
+        let is_poll = chain.calls.iter().any(|call| call.aim().1 == Pace::Poll);
+        let between_pings = if is_poll { POLL_PING } else { CALL_PING };
+        let send = async |frame| -> Result<Answers> {
+            let mut call = pin!(rpc.call_spaced(frame, spacing));
+            // An unanswered ping makes the link try a new connection.
+            let answer = loop {
+                match timeout(between_pings, &mut call).await {
+                    Ok(answer) => break answer?,
+                    Err(_) => rpc.ping(),
+                }
+            };
+            let answers: Answers = codec::decode::<Result<_>>(&answer)??;
+            answers.ticket.inspect(|&ticket| _ = bearer.ticket.set(ticket));
+            Ok(answers)
         };
-        let rpc = link.rpc().await?;
-        let slot = *slot_of(slots, &rpc, key.public()).get_or_try_init(|| prove(&rpc, key)).await?;
-        codec::decode(&rpc.call_spaced(request_frame(slot, approach, request), spacing).await?)?
+        let envelope = bearer.envelope(rpc, attempt);
+        let frame = |chain| chain_frame(envelope, chain);
+        if self.proved.lock().as_ref().is_some_and(|proved| proved.same_connection(rpc)) {
+            return send(frame(chain)).await;
+        }
+        rpc.rely_on_pings();
+        let (first, has_ticket) = (frame(chain), matches!(envelope.proof, Proof::Ticket(_)));
+        let greeting = Chain {
+            token: Token::default(),
+            exact: false,
+            calls: vec![Call::Authors { grants: Vec::new() }],
+        };
+        let greet = async |frame| {
+            let answers = send(frame).await?;
+            if has_ticket || answers.ticket.is_some() {
+                *self.proved.lock() = Some(rpc.clone());
+            }
+            Ok(answers)
+        };
+        Box::pin(async {
+            if first.len() <= SMALL_FRAME {
+                greet(first).await
+            } else if has_ticket {
+                // The node checks a ticket before it reads the next frame.
+                futures::join!(greet(frame(&greeting)), send(first)).1
+            } else {
+                let answers = greet(frame(&greeting)).await?;
+                if answers.ticket.is_some() { send(frame(chain)).await } else { Ok(answers) }
+            }
+        })
+        .await
     }
 }
 
-pub(crate) fn bytes_of(ops: &[Submission]) -> usize {
-    ops.iter().map(|submission| submission.op.len()).sum()
+/// The bytes of the operations that `chain` saves.
+pub(crate) fn bytes_saved(chain: &Chain) -> usize {
+    chain.calls.iter().filter_map(Call::submissions).flatten().map(|submission| submission.op.len()).sum()
 }
 
-fn is_bulky(call: &Call) -> bool {
-    match call {
-        Call::Contents { files } => files.len() >= BULK_FILES,
-        Call::Submit(ops) => bytes_of(ops) >= BULK_BYTES,
-        _ => false,
-    }
+fn is_bulky(chain: &Chain) -> bool {
+    let is_checkout = |call: &Call| matches!(call, Call::Contents { files } if files.len() >= BULK_FILES);
+    chain.calls.iter().any(is_checkout) || bytes_saved(chain) >= BULK_BYTES
 }
 
-fn slot_of(slots: &Mutex<Option<Slots>>, rpc: &Rpc, key: PublicKey) -> Arc<OnceCell<u32>> {
-    let mut slots = slots.lock();
-    slots.take_if(|slots| !slots.rpc.same_connection(rpc));
-    let slots = slots.get_or_insert_with(|| Slots { rpc: rpc.clone(), by_key: FxHashMap::default() });
-    slots.by_key.entry(key).or_default().clone()
-}
-
-async fn prove(rpc: &Rpc, key: &SecretKey) -> Result<u32> {
-    let hello = Frame::Hello { key: key.public(), signature: key.sign(Purpose::Connection, rpc.binding()) };
-    let answer: Result<Response> = codec::decode(&rpc.call(codec::encode(&hello).into()).await?)?;
-    Ok(reply!(answer?.reply, Slot))
-}
-
-/// The encoding of `Frame::Request`, without a copy of the request.
-fn request_frame(slot: u32, approach: Approach, request: &Request) -> Bytes {
-    const VARIANT: u32 = 1;
-    codec::encode(&(VARIANT, slot, approach, request)).into()
-}
-
-#[test]
-fn a_borrowed_request_is_encoded_as_its_frame() {
-    let request = Request { token: Default::default(), exact: true, call: Call::Cut };
-    let approach = Approach { waited_ms: 1000, has_choice: true };
-    assert_eq!(
-        request_frame(300, approach, &request),
-        codec::encode(&Frame::Request { slot: 300, approach, request })
-    );
+/// The encoding of `Frame::Chain`, without a copy of the chain.
+fn chain_frame(envelope: Envelope, chain: &Chain) -> Bytes {
+    const VARIANT: u32 = 2;
+    codec::append(&(VARIANT, envelope, chain), Vec::with_capacity(512 + bytes_saved(chain))).into()
 }

@@ -1,72 +1,85 @@
-//! One call, from start to finish: routing, hedging, retries and the token.
+//! A chain of calls, from start to finish: routing, hedging, retries and the token.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ogv_core::api::{Approach, Call, Reply, Request, Response, Target};
-use ogv_core::{Code, Error, NodeId, OpId, Result, Shard, Token, fail};
-use ogv_net::{HEDGE_DELAY, hedged};
+use ogv_core::api::{Aim, Answers, Approach, Call, Chain, News, Pace, Reply, Request, Response};
+use ogv_core::{Code, Error, NodeId, Result, Token, fail};
+use ogv_net::hedged_by;
 use rand::Rng;
 use tokio::time::{Instant, sleep};
 
-use crate::Client;
-use crate::liveness::{LONG_DELAY, MEMORY, hold};
-use crate::peer::{Peer, bytes_of};
+use crate::overdue::Watch;
+use crate::peer::{Attempt, Peer, bytes_saved};
 use crate::retry::{Retry, overloaded};
 use crate::routes::{Route, Routes, Turn};
+use crate::tuning::{FRESH_DELAY, LAYOUT_AGE, LONG_DELAY, MEMORY, SMALL_WRITE, WORTH_A_DETOUR};
+use crate::{Client, wrong_reply};
 
-/// A node's toll is waited out without asking it again, if it is this fresh.
-const FRESH: Duration = Duration::from_millis(100);
-/// A call goes to a node that has no toll, rather than wait 1 to 3 times this for the first.
-const WORTH_A_DETOUR: Duration = Duration::from_millis(60);
-/// The largest write whose time says how busy its node is.
-const SMALL_WRITE: usize = 16 << 10;
-/// How often the layout is fetched while calls succeed, and while they fail.
-const LAYOUT_AGES: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(1)];
+/// What decides where a chain goes, and how long it is waited for.
+#[derive(Clone, Copy)]
+struct Plan {
+    route: Route,
+    pace: Pace,
+    /// `None` unless it saves something.
+    bytes_saved: Option<usize>,
+}
 
 impl Client {
     /// Makes any call, at this client's token. The typed methods are built on this.
     pub async fn call(&self, call: Call) -> Result<Response> {
-        self.call_within(call, &mut Retry::new(self.timeout)).await
+        only(self.chain_within(vec![call], &mut Retry::new(self.timeout)).await?)
     }
 
-    pub(crate) async fn call_within(&self, call: Call, retry: &mut Retry) -> Result<Response> {
-        let timeless = matches!(
-            call,
-            Call::Welcome
-                | Call::Submit(_)
-                | Call::Latest
-                | Call::Everything
-                | Call::Status
-                | Call::SetLayout(_)
-        );
-        let request = match (&call, self.exact.clone().filter(|_| !timeless)) {
-            // These must work on a node that is behind.
-            (Call::Welcome | Call::Status, _) => Request { token: Token::default(), exact: false, call },
-            (_, Some(token)) => Request { token, exact: true, call },
-            (_, None) => Request { token: self.session.token.lock().clone(), exact: false, call },
+    /// Makes up to [`Chain::CALLS`] calls in one round trip, each at the token that the one before reached.
+    /// The first is retried, and its error is the chain's. The replies end early at any other's error.
+    pub async fn chain(&self, calls: Vec<Call>) -> Result<Vec<Result<Reply>>> {
+        Ok(self.chain_within(calls, &mut Retry::new(self.timeout)).await?.replies)
+    }
+
+    pub(crate) async fn chain_within(&self, calls: Vec<Call>, retry: &mut Retry) -> Result<Answers> {
+        let is_timeless = |call: &Call| {
+            call.submissions().is_some()
+                || matches!(call, Call::Latest | Call::Everything | Call::SetLayout(_))
         };
-        let response = self.request(&request, retry).await?;
-        if !request.exact && !matches!(request.call, Call::Welcome | Call::Status) {
-            self.session.token.lock().advance(&request.token, &response.token);
+        // These must work on a node that is behind.
+        let is_tokenless = matches!(calls[..], [Call::Welcome | Call::Status]);
+        let chain = match self.exact.as_ref().filter(|_| !calls.iter().any(is_timeless)) {
+            _ if is_tokenless => Chain { token: Token::default(), exact: false, calls },
+            Some(token) => Chain { token: token.clone(), exact: true, calls },
+            None => Chain { token: self.session.token.lock().clone(), exact: false, calls },
+        };
+        let answers = self.send(&chain, retry).await?;
+        if !chain.exact && !is_tokenless {
+            self.session.token.lock().advance(&chain.token, &answers.token);
         }
-        Ok(response)
+        for (call, reply) in chain.calls.iter().zip(&answers.replies) {
+            if let (Call::Latest | Call::Everything, Ok(reply)) = (call, reply) {
+                self.session.missed_a_group.store(matches!(reply, Reply::Incomplete), Relaxed);
+            }
+        }
+        Ok(answers)
     }
 
-    /// Leaves the session's token alone.
-    pub(crate) async fn request(&self, request: &Request, retry: &mut Retry) -> Result<Response> {
-        if let Some(answerer) = &self.answerer {
-            return retry.bound(answerer(request.clone())).await;
-        }
+    /// Makes a call at a token of its own, and leaves the session's alone.
+    pub async fn request(&self, request: Request) -> Result<Response> {
+        only(self.send(&request.into(), &mut Retry::new(self.timeout)).await?)
+    }
+
+    async fn send(&self, chain: &Chain, retry: &mut Retry) -> Result<Answers> {
         loop {
-            self.refresh_layout(LAYOUT_AGES[usize::from(retry.rounds > 0)]);
-            match retry.bound(self.round(request, retry)).await {
-                Ok(Response { reply: Reply::Later { waited_ms }, .. }) if self.retries => {
-                    retry.wait_out(Duration::from_millis(waited_ms.into())).await?;
-                }
-                Ok(Response { reply: Reply::Later { .. }, .. }) => return Err(overloaded()),
-                Err(error) if self.retries => retry.pause(error, self.chance()).await?,
-                outcome => return outcome,
+            if retry.rounds > 0 {
+                self.refresh_layout();
+            }
+            let outcome = match &self.answerer {
+                Some(answerer) => retry.bound(Box::pin(answerer.answer(chain, retry)), || None).await,
+                None => self.round(chain, retry).await,
+            };
+            match (outcome.as_ref().ok().and_then(admission_delay), outcome) {
+                (Some(delay), _) if self.retries => retry.wait_out(delay).await?,
+                (Some(_), _) => return Err(overloaded()),
+                (None, Err(error)) if self.retries => retry.pause(error, self.chance()).await?,
+                (None, outcome) => return outcome,
             }
         }
     }
@@ -77,156 +90,163 @@ impl Client {
     }
 
     /// Tries each suitable node once. A node's `Later` ends the round, as to try the next would spread the load.
-    async fn round(&self, request: &Request, retry: &Retry) -> Result<Response> {
-        let (routes, (route, delay)) = (self.cluster.routes(), self.route(&request.call));
-        let mut candidates = match self.node {
+    async fn round(&self, chain: &Chain, retry: &Retry) -> Result<Answers> {
+        let (routes, plan) = (&self.cluster.routes(), self.plan(chain));
+        let (mut nodes, avoid) = match self.node {
             Some(NodeId(node)) if usize::from(node) >= routes.peers.len() => {
-                fail!(NotFound, "the cluster has no node {node}; see `ogv cluster status`")
+                fail!(NotFound, "the cluster has no node {node}"; "its status lists those that it has")
             }
-            Some(node) => vec![node],
-            None => routes.candidates(route, Turn { round: retry.rounds, ..self.turn }),
+            Some(node) => (vec![node], None),
+            None => routes.candidates(
+                plan.route,
+                plan.bytes_saved.is_some(),
+                Turn { round: retry.rounds, ..self.turn },
+            ),
         };
-        if request.call.is_new_work()
-            && let Some(toll) = self.avoid_toll(&routes, &mut candidates, retry)
+        if chain.calls.first().is_some_and(Call::is_new_work)
+            && let Some(delay) = self.avoid_delay(routes, &mut nodes, retry)
         {
-            return Ok(Response {
-                token: Token::default(),
-                reply: Reply::Later { waited_ms: toll.as_millis() as u32 },
-            });
+            let replies = vec![Ok(Reply::Later { waited_ms: delay.as_millis() as u32 })];
+            return Ok(Answers { token: Token::default(), replies, news: News::default(), ticket: None });
         }
-        let (first, began, failed) = (routes.peer(candidates[0]), Instant::now(), &AtomicBool::new(false));
-        self.cluster.0.hedges.earn();
+        let (nodes, hedges) = (&nodes, &self.cluster.0.hedges);
+        hedges.earn();
         let attempt = |rank: usize| {
-            let (routes, node) = (&routes, candidates[rank]);
-            let has_choice = retry.rounds == 0 && rank + 1 < candidates.len();
-            async move {
-                if rank > 0 && delay < LONG_DELAY {
-                    let may_go = || self.may_hedge(first, route, began, rank);
-                    Box::pin(hold(began + delay * rank as u32, failed, may_go)).await;
+            let (node, sent) = (nodes[rank], Instant::now());
+            let peer = routes.peer(node);
+            let link = &peer.line(self.key().public(), chain).link;
+            let watch = Watch {
+                peer,
+                link,
+                hedges,
+                pace: plan.pace,
+                bytes_saved: plan.bytes_saved,
+                sent,
+                is_first: rank == 0,
+            };
+            let waited_ms = (sent - retry.began).as_millis() as u32;
+            let approach = Approach { waited_ms, has_choice: retry.rounds == 0 && rank + 1 < nodes.len() };
+            let avoid = if rank > 0 { Some(nodes[0]) } else { avoid }.filter(|&avoid| avoid != node);
+            let call = async move {
+                let attempt = Attempt { approach, is_repeat: false, avoid };
+                let answers = self.attempt(peer, plan, attempt, chain, retry).await?;
+                if plan.pace == Pace::Quick {
+                    routes.note_round_trip(node, sent.elapsed());
                 }
-                let (sent, waited_ms) = (Instant::now(), retry.began.elapsed().as_millis() as u32);
-                let outcome =
-                    self.attempt(routes.peer(node), route, Approach { waited_ms, has_choice }, request).await;
-                let response = outcome.inspect_err(|_| failed.store(true, Relaxed))?;
-                routes.note_round_trip(node, sent.elapsed());
                 // Both sides of a cut give up on each other at once, and the one whose token is taken keeps the client.
                 if rank > 0
-                    && matches!(response.reply, Reply::Incomplete)
+                    && answers.replies.iter().any(|reply| matches!(reply, Ok(Reply::Incomplete)))
                     && !routes.is_in(node, self.turn.region)
                 {
                     sleep(LONG_DELAY).await;
                 }
-                Ok(response)
-            }
+                Ok(answers)
+            };
+            (call, async move {
+                watch.overdue().await;
+                // The neighbour that is asked next passes calls on, which is only to last until this has connected.
+                nodes[rank..].iter().take(3).for_each(|&next| drop(routes.peer(next).link().ready()));
+            })
         };
-        hedged(0..candidates.len(), delay, attempt).await
+        let transferred = || nodes.iter().filter_map(|&node| routes.peer(node).transferred()).max();
+        retry.bound(hedged_by(0..nodes.len(), attempt), transferred).await
     }
 
-    /// If the first node has a high toll and another has none, puts that one first. Otherwise gives the
-    /// toll, if it is sure to be asked.
-    fn avoid_toll(&self, routes: &Routes, candidates: &mut [NodeId], retry: &Retry) -> Option<Duration> {
-        let toll = routes.peer(candidates[0]).toll(FRESH).filter(|&toll| toll > retry.began.elapsed())?;
+    /// If the first node has a long admission delay and another has none, puts that one first. Otherwise gives the
+    /// delay, if it is sure to be asked.
+    fn avoid_delay(&self, routes: &Routes, nodes: &mut [NodeId], retry: &Retry) -> Option<Duration> {
+        let delay =
+            routes.peer(nodes[0]).delay(FRESH_DELAY).filter(|&delay| delay > retry.began.elapsed())?;
         // By client, so that the reads for one edit choose alike.
         let patience = WORTH_A_DETOUR.mul_f64(1.0 + 2.0 * self.turn.lot());
-        let has_room = |peer: &Peer| peer.toll(3 * MEMORY).is_none() && !peer.reads.is_suspect();
-        match candidates.iter().position(|&node| has_room(routes.peer(node))) {
-            Some(other) if toll > patience && retry.last.is_none() => candidates[..=other].rotate_right(1),
-            _ => return Some(toll).filter(|_| self.retries),
+        let has_room = |peer: &Peer| peer.delay(3 * MEMORY).is_none() && !peer.reads.is_suspect();
+        match nodes.iter().position(|&node| has_room(routes.peer(node))) {
+            Some(other) if delay > patience && retry.last.is_none() => nodes[..=other].rotate_right(1),
+            _ => return Some(delay).filter(|_| self.retries),
         }
         None
-    }
-
-    /// A second copy of a write is stored twice, so it goes only if the first node has stopped. A read may
-    /// also leave one that is slow, unless that is from overload.
-    fn may_hedge(&self, first: &Peer, route: Route, began: Instant, rank: usize) -> bool {
-        let (liveness, enough) = (route.liveness(first), HEDGE_DELAY * rank as u32);
-        let is_write = matches!(route, Route::Write);
-        // A node that still answers reads is most likely waiting for another region, as would the next.
-        let is_waiting = is_write && first.reads.silence(began) < HEDGE_DELAY / 2;
-        if liveness.silence(began) >= enough * (1 + u32::from(is_waiting)) {
-            liveness.suspect();
-            return true;
-        }
-        !is_write && first.toll(MEMORY).is_none() && self.cluster.0.hedges.spend()
     }
 
     async fn attempt(
         &self,
         peer: &Peer,
-        route: Route,
-        approach: Approach,
-        request: &Request,
-    ) -> Result<Response> {
-        let (sent, liveness) = (Instant::now(), route.liveness(peer));
-        let member = self.cluster.0.crowd.join();
-        let outcome = peer.call(self.key(), approach, request, member.spacing()).await;
-        let outcome = outcome.and_then(unless_all_must_retry);
+        plan: Plan,
+        attempt: Attempt,
+        chain: &Chain,
+        retry: &Retry,
+    ) -> Result<Answers> {
+        let (line, member) = (peer.line(self.key().public(), chain), self.cluster.0.crowd.join());
+        let mut sent = Instant::now();
+        let outcome = async {
+            let rpc = line.link.rpc().await?;
+            sent = Instant::now();
+            let attempt = Attempt { is_repeat: retry.copies.begin(), ..attempt };
+            let outcome = line.call(&rpc, &self.session.bearer, attempt, chain, member.spacing()).await;
+            retry.copies.end(outcome)
+        };
+        let outcome = outcome.await.and_then(unless_all_must_retry);
+        let health = if plan.bytes_saved.is_some() { &peer.writes } else { &peer.reads };
         match &outcome {
             Err(error) if error.code == Code::NoMajority => peer.writes.suspect(),
             Err(error) if error.code == Code::Untrusted => {
                 fail!(
                     Unavailable,
                     "a server of another cluster has taken the address {}",
-                    peer.link.address()
+                    line.link.address()
                 )
             }
             Err(error) if error.code == Code::Unavailable => {
-                if approach.has_choice {
-                    liveness.note_absence();
+                if attempt.approach.has_choice {
+                    health.note_absence();
                 }
             }
             // A region that is cut off says so of call after call, each a second late.
             Err(error) if error.code == Code::Behind => {
-                if matches!(route, Route::Write) {
-                    liveness.suspect();
+                if plan.bytes_saved.is_some() {
+                    health.suspect();
                 }
             }
-            _ => liveness.note_answer(),
+            _ => health.note_answer(),
         }
-        match (outcome.as_ref().map(|response| &response.reply), &request.call) {
-            (Ok(Reply::Later { waited_ms }), call) if call.is_new_work() => {
-                peer.note_toll(Duration::from_millis((*waited_ms).into()));
-            }
-            (Ok(Reply::Submit(_)), Call::Submit(ops)) if bytes_of(ops) <= SMALL_WRITE => {
-                liveness.note_latency(sent.elapsed())
-            }
+        let (answers, took) = (outcome?, sent.elapsed());
+        match (admission_delay(&answers), plan.bytes_saved) {
+            (Some(delay), _) if chain.calls[0].is_new_work() => peer.note_delay(delay),
+            (None, Some(..=SMALL_WRITE)) if plan.pace == Pace::Round => health.note_latency(took),
+            (None, None) if plan.pace == Pace::Quick => health.note_latency(took),
             _ => {}
         }
-        outcome
-    }
-
-    /// Where a call is best sent, and how long it may be silent before it is sent elsewhere too.
-    fn route(&self, call: &Call) -> (Route, Duration) {
-        let of_target = |target: &Target| match target {
-            Target::File(file) => Route::Shard(Shard::of_file(*file)),
-            Target::Path(path) => self.cluster.shard_of(path).map_or(Route::Any, Route::Shard),
-        };
-        let of_op = |op: &OpId| Route::Shard(Shard::of_op(*op));
-        match call {
-            Call::Submit(ops) => {
-                (Route::Write, HEDGE_DELAY + Duration::from_micros(2 * bytes_of(ops) as u64))
-            }
-            Call::Read { target, .. } | Call::History { target, .. } => (of_target(target), HEDGE_DELAY),
-            Call::Contents { files } => {
-                (files.first().map_or(Route::Any, |&file| of_target(&Target::File(file))), LONG_DELAY / 2)
-            }
-            Call::Operations { ids } => (ids.first().map_or(Route::Any, of_op), LONG_DELAY / 2),
-            Call::Scan { stream, .. } | Call::Packs { stream, .. } => (Route::Stream(*stream), LONG_DELAY),
-            Call::Digest | Call::OwnDigest => (Route::Home, 5 * LONG_DELAY),
-            Call::Wait | Call::Status | Call::SetLayout(_) => (Route::Any, LONG_DELAY),
-            Call::Changed { .. }
-            | Call::Conflicts { .. }
-            | Call::Contested { .. }
-            | Call::Latest
-            | Call::Everything => (Route::Any, LONG_DELAY / 2),
-            _ => (Route::Any, HEDGE_DELAY),
+        if self.cluster.hear(answers.news, took) {
+            self.refresh_layout();
         }
+        Ok(answers)
     }
 
-    /// Fetches the layout in the background, if it was last asked for longer ago than `age`.
-    fn refresh_layout(&self, age: Duration) {
+    /// A chain goes where its last call that has a place is best answered, so a write goes to its file's node.
+    fn plan(&self, chain: &Chain) -> Plan {
+        let (mut route, mut slowest) = (Route::Any, Pace::Quick);
+        for (aim, pace) in chain.calls.iter().map(Call::aim) {
+            slowest = slowest.max(pace);
+            route = match aim {
+                Aim::Any => route,
+                Aim::Home => Route::Home,
+                Aim::Writer => Route::Write,
+                Aim::Shard(shard) => Route::Shard(shard),
+                Aim::Path(path) => self.cluster.shard_of(path).map_or(route, Route::Shard),
+                Aim::Stream(stream) => Route::Stream(stream),
+            };
+        }
+        let saves = chain.calls.iter().any(|call| call.submissions().is_some());
+        // Each further wait for another region makes it less like the writes that have been timed.
+        let rounds = chain.calls.iter().filter(|call| call.aim().1 == Pace::Round).count();
+        let is_driven = matches!(chain.calls.first(), Some(Call::Save(saving)) if saving.drive);
+        let pace = if rounds > 1 || is_driven { slowest.max(Pace::Sweep) } else { slowest };
+        Plan { route, pace, bytes_saved: saves.then(|| bytes_saved(chain)) }
+    }
+
+    /// Fetches the layout in the background, unless that was done a moment ago.
+    fn refresh_layout(&self) {
         let Some(mut asked) = self.cluster.0.layout_asked.try_lock() else { return };
-        if asked.elapsed() > age {
+        if asked.elapsed() > LAYOUT_AGE && self.answerer.is_none() {
             *asked = Instant::now();
             let client = Client { node: None, ..self.without_retries() };
             tokio::spawn(async move { client.welcome().await });
@@ -234,13 +254,31 @@ impl Client {
     }
 }
 
-/// A node that took none of a batch has failed, so that another is tried.
-fn unless_all_must_retry(response: Response) -> Result<Response> {
-    if let Reply::Submit(results) = &response.reply
-        && let Some(Err(first)) = results.first()
-        && results.iter().all(|result| result.as_ref().is_err_and(Error::retryable))
-    {
-        return Err(first.clone());
+/// The answer to a chain of one call.
+pub(crate) fn only(Answers { token, mut replies, .. }: Answers) -> Result<Response> {
+    Ok(Response { token, reply: replies.pop().ok_or_else(wrong_reply)?? })
+}
+
+pub(crate) fn admission_delay(answers: &Answers) -> Option<Duration> {
+    match answers.replies.first() {
+        Some(Ok(Reply::Later { waited_ms })) => Some(Duration::from_millis((*waited_ms).into())),
+        _ => None,
     }
-    Ok(response)
+}
+
+/// A node that took none of a batch has failed, so that another is tried.
+fn unless_all_must_retry(answers: Answers) -> Result<Answers> {
+    fn failure<T>(outcomes: &[Result<T>]) -> Option<&Error> {
+        let all = outcomes.iter().all(|outcome| outcome.as_ref().is_err_and(Error::retryable));
+        outcomes.first()?.as_ref().err().filter(|_| all)
+    }
+    let failed = match answers.replies.first() {
+        Some(Ok(Reply::Submit(outcomes))) => failure(outcomes),
+        Some(Ok(Reply::Save(outcomes))) => failure(outcomes),
+        _ => None,
+    };
+    match failed {
+        Some(error) => Err(error.clone()),
+        None => Ok(answers),
+    }
 }

@@ -1,18 +1,45 @@
 //! A call's deadline, and the pauses between its rounds.
 
+use std::pin::pin;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use ogv_core::{Code, Error, Result, fail};
+use ogv_core::api::{Answers, Reply, Saved};
+use ogv_core::{Code, Error, Result, error, fail};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-/// A new grant may take this long to reach every node.
-const GRANT_TRAVEL: Duration = Duration::from_secs(1);
+use crate::tuning::{GRANT_TRAVEL, TRANSFER_GAP};
 
 pub(crate) struct Retry {
     pub(crate) began: Instant,
     timeout: Duration,
     pub(crate) rounds: usize,
     pub(crate) last: Option<Error>,
+    pub(crate) copies: Copies,
+}
+
+/// How many copies of a chain a node may have acted on.
+#[derive(Default)]
+pub(crate) struct Copies(AtomicU32);
+
+impl Copies {
+    /// Says whether there is an earlier one.
+    pub(crate) fn begin(&self) -> bool {
+        self.0.fetch_add(1, Relaxed) > 0
+    }
+
+    /// One node's word that it saved nothing is passed on only if no other may have.
+    pub(crate) fn end(&self, outcome: Result<Answers>) -> Result<Answers> {
+        let is_stale = |saved: &Result<Saved>| matches!(saved, Ok(Saved::Stale(_)));
+        match outcome.as_ref().map(|answers| answers.replies.first()) {
+            Ok(Some(Ok(Reply::Later { .. }))) => _ = self.0.fetch_sub(1, Relaxed),
+            Ok(Some(Ok(Reply::Save(all)))) if all.iter().any(is_stale) && self.0.load(Relaxed) > 1 => {
+                fail!(NotConfirmed, "one node found the write stale, and another has not answered")
+            }
+            _ => {}
+        }
+        outcome
+    }
 }
 
 impl Retry {
@@ -22,27 +49,42 @@ impl Retry {
             timeout: timeout.min(Duration::from_secs(1 << 24)),
             rounds: 0,
             last: None,
+            copies: Copies::default(),
         }
     }
 
-    /// At the deadline, the error is the last that a node gave, as it says more than the silence.
-    pub(crate) async fn bound<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        match (timeout_at(self.began + self.timeout, work).await, &self.last) {
-            (Ok(outcome), _) => outcome,
-            (Err(_), Some(last)) => Err(last.clone()),
-            (Err(_), None) => {
-                fail!(Unavailable, "no node answered within {:?}; check `ogv cluster status`", self.timeout)
+    /// Ends `work` at the deadline, unless a large message was `transferred` in part a moment ago: a slow link is
+    /// waited for. The error is then the last that a node gave, as it says more than the silence.
+    pub(crate) async fn bound<T>(
+        &self,
+        work: impl Future<Output = Result<T>>,
+        transferred: impl Fn() -> Option<Instant>,
+    ) -> Result<T> {
+        let (mut work, mut deadline) = (pin!(work), self.began + self.timeout);
+        loop {
+            if let Ok(outcome) = timeout_at(deadline, &mut work).await {
+                return outcome;
             }
+            let later = transferred()
+                .filter(|&last| last > self.began)
+                .map(|last| last + self.timeout.max(TRANSFER_GAP));
+            deadline = match (later.filter(|&later| later > deadline), &self.last) {
+                (Some(later), _) => later,
+                (None, Some(last)) => return Err(last.clone()),
+                (None, None) => {
+                    fail!(Unavailable, "no node answered within {:?}", self.timeout; "check the cluster's status")
+                }
+            };
         }
     }
 
-    /// Waits until the call is as old as `toll`, or fails at once if that is past the deadline.
-    pub(crate) async fn wait_out(&mut self, toll: Duration) -> Result<()> {
-        if toll >= self.timeout {
+    /// Waits until the call is as old as `delay`, or fails at once if that is past the deadline.
+    pub(crate) async fn wait_out(&mut self, delay: Duration) -> Result<()> {
+        if delay >= self.timeout {
             return Err(overloaded());
         }
         self.last = Some(overloaded());
-        sleep_until(self.began + toll).await;
+        sleep_until(self.began + delay).await;
         Ok(())
     }
 
@@ -64,5 +106,5 @@ impl Retry {
 }
 
 pub(crate) fn overloaded() -> Error {
-    Error::new(Code::Overloaded, "the cluster has more work than it can do; try again later, or add nodes")
+    error!(Overloaded, "the cluster has more work than it can do"; "try again later, or add nodes")
 }

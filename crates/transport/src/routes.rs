@@ -6,18 +6,8 @@ use std::time::Duration;
 
 use ogv_core::{NodeId, Shard, SignedLayout, StreamId};
 
-use crate::liveness::Liveness;
 use crate::peer::Peer;
-
-/// Until a call fails, one process reads from this many of the nodes that share a shard, and sends other
-/// calls to this many of a region. That bounds its connections, however large the cluster is.
-const READERS: usize = 4;
-const HELPERS: usize = 32;
-
-/// A region that has not answered yet is tried before one that is known to be further than this.
-const UNTRIED_MICROS: u64 = 20_000;
-/// A client writes to its second choice if that has been quicker by 1 to 16 times this.
-const LEAST_MARGIN: Duration = Duration::from_millis(3);
+use crate::tuning::{HELPERS, LEAST_MARGIN, READERS, UNTRIED_MICROS};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Route {
@@ -123,8 +113,14 @@ impl Routes {
         }
     }
 
-    /// Up to two suitable nodes at home, then one in each other region, nearest first. Silent nodes go last.
-    pub(crate) fn candidates(&self, route: Route, turn: Turn) -> Vec<NodeId> {
+    /// Up to two suitable nodes at home, then one in each other region, nearest first. Silent nodes go last,
+    /// and the first choice is named if it is one of them.
+    pub(crate) fn candidates(
+        &self,
+        route: Route,
+        is_write: bool,
+        turn: Turn,
+    ) -> (Vec<NodeId>, Option<NodeId>) {
         let layout = &self.layout.layout;
         let (mut chosen, mut holders) = (Vec::with_capacity(self.regions.len() + 2), Vec::new());
         let reach = if matches!(route, Route::Home) { 1 } else { self.regions.len() };
@@ -164,11 +160,15 @@ impl Routes {
         if !matches!(route, Route::Home) && !chosen.contains(&self.entry) {
             chosen.push(self.entry);
         }
-        let silent = Vec::from_iter(
-            chosen.extract_if(.., |node| route.liveness(self.peer(*node)).is_avoided(turn.lot())),
-        );
+        let first = chosen.first().copied();
+        let is_avoided = |node: &mut NodeId| {
+            let peer = self.peer(*node);
+            if is_write { &peer.writes } else { &peer.reads }.is_avoided(turn.lot())
+        };
+        let silent = Vec::from_iter(chosen.extract_if(.., is_avoided));
+        let avoided = first.filter(|first| silent.contains(first));
         chosen.extend(silent);
-        chosen
+        (chosen, avoided)
     }
 
     /// Each client has its own margin, so the slower a writer is, the more of its clients leave it.
@@ -176,11 +176,5 @@ impl Routes {
         let margin = LEAST_MARGIN.mul_f64(1.0 + 15.0 * turn.lot());
         let [own, other] = [own, other].map(|node| self.peer(node).writes.latency());
         own.zip(other).is_some_and(|(own, other)| own > other + margin)
-    }
-}
-
-impl Route {
-    pub(crate) fn liveness(self, peer: &Peer) -> &Liveness {
-        if matches!(self, Route::Write) { &peer.writes } else { &peer.reads }
     }
 }

@@ -1,16 +1,14 @@
 //! Sends signed operations until they are acknowledged.
 
+use std::iter::once;
+
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{Ack, Call, Submission};
+use ogv_core::api::{Ack, Call, Reply, Saved, Saving, Submission};
 use ogv_core::{Code, Error, Result};
 
 use crate::retry::Retry;
+use crate::tuning::{BATCH_BYTES, BATCH_OPERATIONS, BATCHES_AT_ONCE};
 use crate::{Client, reply, start, wrong_reply};
-
-/// What goes in one call, unless one operation is larger.
-const BATCH_BYTES: usize = 1 << 20;
-const BATCH_OPERATIONS: usize = 256;
-const BATCHES_AT_ONCE: usize = 8;
 
 impl Client {
     /// Saves operations, parents first, in one batch after another. Sending one again does no harm.
@@ -40,13 +38,35 @@ impl Client {
 
     /// Saves one batch, and answers for each operation: a refused one does not stop the others.
     pub async fn submit_each(&self, batch: Vec<Submission>) -> Vec<Result<Ack>> {
-        let mut results = vec![Err(Error::new(Code::Unavailable, String::new())); batch.len()];
-        let (mut open, mut retry) = (Vec::from_iter(0..batch.len()), Retry::new(self.timeout));
+        let ack = |saved| if let Saved::Acked(ack) = saved { Ok(ack) } else { Err(wrong_reply()) };
+        self.save(batch.into()).await.into_iter().map(|saved| saved.and_then(ack)).collect()
+    }
+
+    /// As [`Client::submit_each`], with a say in how the operations are checked.
+    pub async fn save(&self, saving: Saving) -> Vec<Result<Saved>> {
+        self.save_then(saving, Vec::new()).await.0
+    }
+
+    /// Saves operations and, if all are acknowledged, makes the calls `then`, all in one round trip. Those see
+    /// what was saved. Each is retried, and their replies end early at a lasting error.
+    pub async fn save_then(
+        &self,
+        saving: Saving,
+        then: Vec<Call>,
+    ) -> (Vec<Result<Saved>>, Vec<Result<Reply>>) {
+        let mut results = vec![Err(Error::new(Code::Unavailable, String::new())); saving.ops.len()];
+        let (mut open, mut retry) = (Vec::from_iter(0..saving.ops.len()), Retry::new(self.timeout));
+        let mut replies = Vec::new();
         while !open.is_empty() {
-            let sent = open.iter().map(|&place| batch[place].clone()).collect();
-            let answered = self.offer(sent, &mut retry).await;
-            let whole_failed = answered.is_err();
-            let answers = answered.unwrap_or_else(|error| vec![Err(error); open.len()]);
+            let answered = self.offer(part_of(&saving, &open), &then, &mut retry).await;
+            let (whole_failed, answers) = (
+                answered.is_err(),
+                answered.map(|(saved, rest)| {
+                    replies = rest;
+                    saved
+                }),
+            );
+            let answers = answers.unwrap_or_else(|error| vec![Err(error); open.len()]);
             open.iter().zip(answers).for_each(|(&place, answer)| results[place] = answer);
             open.retain(|&place| results[place].as_ref().is_err_and(Error::retryable));
             let Some(Err(error)) = open.first().map(|&place| results[place].clone()) else { break };
@@ -57,23 +77,51 @@ impl Client {
         for &place in open.iter().filter(|_| self.retries) {
             results[place] = results[place].clone().map_err(not_confirmed);
         }
-        results
+        if !results.iter().all(|result| matches!(result, Ok(Saved::Acked(_)))) {
+            return (results, Vec::new());
+        }
+        replies.pop_if(|reply| reply.as_ref().is_err_and(Error::retryable));
+        while replies.len() < then.len() && replies.last().is_none_or(Result::is_ok) {
+            match Box::pin(self.live().chain(then[replies.len()..].to_vec())).await {
+                Ok(more) => {
+                    replies.extend(more);
+                    replies.pop_if(|reply| reply.as_ref().is_err_and(Error::retryable));
+                }
+                Err(error) => replies.push(Err(error)),
+            }
+        }
+        (results, replies)
     }
 
-    async fn offer(&self, batch: Vec<Submission>, retry: &mut Retry) -> Result<Vec<Result<Ack>>> {
-        let count = batch.len();
-        let answers = reply!(self.call_within(Call::Submit(batch), retry).await?.reply, Submit);
-        if answers.len() == count { Ok(answers) } else { Err(wrong_reply()) }
+    async fn offer(
+        &self,
+        saving: Saving,
+        then: &[Call],
+        retry: &mut Retry,
+    ) -> Result<(Vec<Result<Saved>>, Vec<Result<Reply>>)> {
+        let count = saving.ops.len();
+        let calls = once(Call::Save(saving)).chain(then.iter().cloned()).collect();
+        let mut replies = self.chain_within(calls, retry).await?.replies.into_iter();
+        let saved = reply!(replies.next().ok_or_else(wrong_reply)??, Save);
+        if saved.len() == count { Ok((saved, replies.collect())) } else { Err(wrong_reply()) }
     }
 }
 
+/// `saving`, with only the operations at these ascending `places`.
+fn part_of(saving: &Saving, places: &[usize]) -> Saving {
+    let ops = places.iter().map(|&place| saving.ops[place].clone()).collect();
+    let moved =
+        |&end: &u32| Some(places.partition_point(|&place| place <= end as usize).checked_sub(1)? as u32);
+    Saving { ops, pack_ends: saving.pack_ends.iter().filter_map(moved).collect(), ..*saving }
+}
+
 fn not_confirmed(cause: Error) -> Error {
-    let message = format!(
-        "the write is not confirmed ({}). It may still land: send the same operation again, \
-         as it cannot apply twice",
-        cause.message
-    );
-    Error { code: Code::NotConfirmed, message, ..cause }
+    let error = Error {
+        code: Code::NotConfirmed,
+        message: format!("the write is not confirmed ({})", cause.message),
+        ..cause
+    };
+    error.with_hint("it may still land: send the same operation again, as it cannot apply twice")
 }
 
 fn batches(operations: Vec<Submission>) -> Vec<Vec<Submission>> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use ogv_client::{Client, Options};
-use ogv_core::api::{Ack, Author, Call, Frame, Reply, Response, Target, Welcome};
+use ogv_core::api::*;
 use ogv_core::*;
 use ogv_edit::Draft;
 use ogv_net::{Condition, Connection, Network, Shaped, serve};
@@ -56,19 +56,26 @@ impl Script {
         self.heard.lock().drain(..).map(|(node, _)| node).collect()
     }
 
-    async fn answer(&self, node: usize, frame: Frame) -> Result<Response> {
-        let Frame::Request { request, approach, .. } = frame else {
-            return Ok(Response { token: Token::default(), reply: Reply::Slot(0) });
-        };
+    /// Answers a chain's first call, and refuses a second.
+    async fn answer(&self, node: usize, frame: Frame) -> Result<Answers> {
+        let Frame::Chain(envelope, Chain { token, exact, mut calls }) = frame else { panic!("{frame:?}") };
+        let request = Request { token, exact, call: calls.remove(0) };
+        let Response { token, reply } = self.answer_call(node, envelope.approach, request).await?;
+        let refused = calls.first().map(|_| Err(Error::new(Code::NotFound, "scripted")));
+        let replies = [Ok(reply)].into_iter().chain(refused).collect();
+        Ok(Answers { token, replies, news: News::default(), ticket: Some(Ticket([0; 32])) })
+    }
+
+    async fn answer_call(&self, node: usize, approach: Approach, request: Request) -> Result<Response> {
         let reply = match &request.call {
             Call::Welcome => {
                 let (layout, caller) = (self.layout.clone(), self.admin.clone());
                 let welcome = Box::new(Welcome { layout, node: NodeId(node as u16), caller });
                 return Ok(Response { token: request.token, reply: Reply::Welcome(welcome) });
             }
-            Call::Submit(all) => {
-                let ack = |signed: Signed| Ack { op: signed.id, receipt: Receipt::default() };
-                Reply::Submit(all.iter().map(|each| Signed::decode(each.op.clone()).map(ack)).collect())
+            Call::Save(Saving { ops: all, .. }) => {
+                let ack = |signed: Signed| Saved::Acked(Ack { op: signed.id, receipt: Receipt::default() });
+                Reply::Save(all.iter().map(|each| Signed::decode(each.op.clone()).map(ack)).collect())
             }
             _ => Reply::Done,
         };
@@ -267,8 +274,9 @@ async fn an_unconfirmed_write_is_kept_and_sent_again_before_the_next() {
     let (script, client) = Script::start().await;
     let submitted = || {
         let calls = script.heard.lock().drain(..).map(|(_, call)| call).collect::<Vec<_>>();
-        let ops =
-            calls.into_iter().filter_map(|call| if let Call::Submit(all) = call { Some(all) } else { None });
+        let ops = calls
+            .into_iter()
+            .filter_map(|call| if let Call::Save(all) = call { Some(all.ops) } else { None });
         let mut ops = Vec::from_iter(ops.flatten().map(|each| Signed::decode(each.op).unwrap()));
         ops.dedup();
         ops

@@ -110,9 +110,79 @@ pub enum Call {
     OwnDigest,
     /// As `Latest`, but fails retryably unless every group says what it has acknowledged.
     Everything,
+    /// As `Submit`, with a say in how the operations are checked.
+    Save(Saving),
+}
+
+/// Which node answers a call without passing it on.
+#[derive(Clone, Copy, Debug)]
+pub enum Aim<'a> {
+    Any,
+    /// Any node of the caller's region, and no other.
+    Home,
+    /// One that stores packs.
+    Writer,
+    Shard(Shard),
+    /// The one with this file's shard, which only a view can look up.
+    Path(&'a RepoPath),
+    /// One that stores this stream.
+    Stream(StreamId),
+}
+
+/// How long a call takes on a sound node, from the quickest to the slowest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pace {
+    /// It is answered from memory, or with a read or two of the disk.
+    Quick,
+    /// It waits for a round trip between regions.
+    Round,
+    /// It goes through many files or packs.
+    Sweep,
+    /// It may go through everything.
+    Survey,
+    /// It waits for something to happen.
+    Poll,
+}
+
+impl Target {
+    /// Where a call about this file is best sent.
+    pub fn aim(&self) -> Aim<'_> {
+        match self {
+            Target::Path(path) => Aim::Path(path),
+            Target::File(file) => Aim::Shard(Shard::of_file(*file)),
+        }
+    }
 }
 
 impl Call {
+    /// Where it is best sent, and how long it takes there. Clients and nodes both route by this.
+    pub fn aim(&self) -> (Aim<'_>, Pace) {
+        use Call::*;
+        let first = |shard: Option<Shard>| shard.map_or(Aim::Any, Aim::Shard);
+        match self {
+            Welcome | Cut | Find { .. } | Authors { .. } => (Aim::Any, Pace::Quick),
+            Read { target, .. } => (target.aim(), Pace::Quick),
+            Submit(_) | Save(_) => (Aim::Writer, Pace::Round),
+            Latest | Everything => (Aim::Any, Pace::Round),
+            History { target, .. } => (target.aim(), Pace::Sweep),
+            Contents { files } => (first(files.first().map(|&file| Shard::of_file(file))), Pace::Sweep),
+            Operations { ids } => (first(ids.first().map(|&op| Shard::of_op(op))), Pace::Sweep),
+            Scan { stream, .. } | Packs { stream, .. } => (Aim::Stream(*stream), Pace::Sweep),
+            List { .. } | Changed { .. } | Conflicts { .. } | Contested { .. } => (Aim::Any, Pace::Sweep),
+            Grants { .. } | Tags { .. } | Status | SetLayout(_) => (Aim::Any, Pace::Sweep),
+            Digest | OwnDigest => (Aim::Home, Pace::Survey),
+            Wait => (Aim::Any, Pace::Poll),
+        }
+    }
+
+    /// The operations that it saves.
+    pub fn submissions(&self) -> Option<&[Submission]> {
+        match self {
+            Call::Submit(ops) | Call::Save(Saving { ops, .. }) => Some(ops),
+            _ => None,
+        }
+    }
+
     /// What an overloaded node puts off first. Writes, read-backs and the reads for a decision finish
     /// something, and the later they are, the more edits collide.
     pub fn is_new_work(&self) -> bool {
@@ -159,6 +229,19 @@ pub enum Reply {
     },
     /// To `Latest`: a replica group is cut off or has no majority, so the token may lack its newest work.
     Incomplete,
+    Save(Vec<Result<Saved>>),
+}
+
+impl Reply {
+    /// Whether a chain goes on after it.
+    pub fn continues(&self) -> bool {
+        match self {
+            Reply::Submit(outcomes) => outcomes.iter().all(Result::is_ok),
+            Reply::Save(outcomes) => outcomes.iter().all(|it| matches!(it, Ok(Saved::Acked(_)))),
+            Reply::Later { .. } => false,
+            _ => true,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Call, Reply};
-use crate::{PublicKey, Signature, Token};
+use crate::{NodeId, PublicKey, Result, Signature, Token, codec};
 
-/// What a client sends on a connection. The answer to either is a `Result<Response>`.
+/// What a client sends on a connection. The first two are of the first release, and are answered with a
+/// `Result<Response>`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Frame {
     /// Proves that this connection holds `key`: a `Purpose::Connection` signature of its binding.
@@ -19,6 +20,81 @@ pub enum Frame {
         approach: Approach,
         request: Request,
     },
+    /// Answered with a `Result<Answers>`. The client pings, so the node sends it no heartbeats.
+    Chain(Envelope, Chain),
+}
+
+/// Who sends a [`Chain`], and how it came here.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub key: PublicKey,
+    pub proof: Proof,
+    pub approach: Approach,
+    /// An earlier copy may have reached a node, so this one cannot promise that nothing was saved.
+    pub is_repeat: bool,
+    /// A node that did not answer. This one should not pass the calls on to it.
+    pub avoid: Option<NodeId>,
+}
+
+/// That the sender holds a key.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Proof {
+    /// A `Purpose::Connection` signature of the connection's binding. The answer has a ticket.
+    Signature(Signature),
+    Ticket(Ticket),
+}
+
+/// A node's word that its bearer has proved a key. It holds on every node, and is as secret as the key.
+/// The key's grant is still checked for each call.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Ticket(pub [u8; 32]);
+
+impl std::fmt::Debug for Ticket {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str("Ticket")
+    }
+}
+
+/// Calls that travel together. A node answers them in order, each at the token that the one before reached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chain {
+    pub token: Token,
+    /// Answer exactly at the token, rather than at least at it.
+    pub exact: bool,
+    #[serde(deserialize_with = "codec::cut_short::<{ Chain::CALLS }, _, _, _>")]
+    pub calls: Vec<Call>,
+}
+
+impl Chain {
+    /// The most calls in a chain.
+    pub const CALLS: usize = 4;
+}
+
+impl From<Request> for Chain {
+    fn from(Request { token, exact, call }: Request) -> Self {
+        Self { token, exact, calls: vec![call] }
+    }
+}
+
+/// The answer to a chain whose first call succeeded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answers {
+    /// That of the last [`Response`].
+    pub token: Token,
+    /// They end early at an error, or at a save that left something unsaved.
+    pub replies: Vec<Result<Reply>>,
+    pub news: News,
+    pub ticket: Option<Ticket>,
+}
+
+/// What rides on every answer, so that no client has to ask.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct News {
+    /// The cluster's clock, in milliseconds since 1970. It is 0 if the node does not trust its own.
+    pub clock: u64,
+    /// The repository's feature level.
+    pub level: u32,
+    pub layout_version: u64,
 }
 
 /// How a request came to a node, which decides whether it is taken now. It changes no answer.

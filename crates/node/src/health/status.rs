@@ -49,8 +49,6 @@ impl Status {
         let mut alarms = self.store.alarms();
         alarms.extend(self.vitals.alarms(health != Health::Starting));
         let levels = [
-            ("requests_in_hand", self.scheduler.limiter.in_hand().into()),
-            ("toll_seconds", self.scheduler.toll.level().as_secs_f64()),
             ("store_feeds", self.feeds.groups_gathered() as f64),
             ("peer_connections", self.vitals.peer_connections.get()),
             ("client_connections", self.vitals.client_connections.get()),
@@ -58,6 +56,7 @@ impl Status {
         ];
         let figures = (self.vitals.counters().into_iter().chain(self.store.metrics()))
             .chain(live.into_iter().flat_map(|it| it.view.metrics()))
+            .chain(self.scheduler.metrics())
             .chain(levels);
         let metrics = figures.map(|(name, value)| (name.to_owned(), value)).chain((self.gauges)()).collect();
         NodeStatus {

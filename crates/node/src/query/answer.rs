@@ -26,6 +26,7 @@ impl Query {
         let author = |id: OpId| live.view.catalog().author(id);
         Ok(match request.call.clone() {
             Call::Submit(_)
+            | Call::Save(_)
             | Call::Read { .. }
             | Call::Latest
             | Call::Everything

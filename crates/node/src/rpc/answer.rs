@@ -1,48 +1,65 @@
 //! Answers to clients' calls: here if this node can, and otherwise from another.
 
+use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::api::{Call, Reply, Request, Response, Welcome};
-use ogv_core::{Code, OpId, PublicKey, Result, SignedLayout, Token, fail};
+use ogv_core::api::{Call, Pace, Reply, Request, Response, Welcome};
+use ogv_core::{Code, NodeId, OpId, PublicKey, Result, SignedLayout, Token, fail};
+use ogv_net::Need;
 use tokio::time::timeout;
 
 use crate::feed::Wait;
-use crate::rpc::Service;
-use crate::scheduler::Permit;
+use crate::rpc::{Service, v1};
+use crate::scheduler::{Permit, Start};
 use crate::views::LiveView;
 
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
-/// How often a call may be passed on.
-pub(super) const HOPS: u8 = 2;
+/// Whom a call is answered for.
+#[derive(Clone, Copy)]
+pub(super) struct Caller {
+    pub key: PublicKey,
+    /// How often the call may still be passed on.
+    pub hops: u8,
+    /// A node that it should not be passed to.
+    pub avoid: Option<NodeId>,
+}
+
+impl Caller {
+    pub fn new(key: PublicKey) -> Self {
+        Self { key, hops: 2, avoid: None }
+    }
+}
 
 impl Service {
     /// Answers for a key that the caller has proved.
     pub async fn answer(&self, key: PublicKey, request: Request) -> Result<Response> {
-        let _permit = self.permit(key, &request.call)?;
-        self.answer_after(self.scheduler.toll.for_call(&request.call), key, request, HOPS).await
+        let _permit = self.permit(key, from_ref(&request.call))?;
+        let (Start::After(pause) | Start::Later(pause)) =
+            self.scheduler.schedule(&request.call, Duration::ZERO, Duration::ZERO);
+        self.answer_after(pause, Caller::new(key), request).await
     }
 
-    pub fn permit(&self, key: PublicKey, call: &Call) -> Result<Permit> {
+    pub(super) fn permit(&self, key: PublicKey, calls: &[Call]) -> Result<Permit> {
         self.vitals.requests.add(1);
-        self.scheduler.limiter.admit(key, call).inspect_err(|_| self.vitals.overloads.add(1))
+        self.scheduler.admit(key, calls).inspect_err(|_| self.vitals.overloads.add(1))
     }
 
-    pub async fn answer_for_peer(&self, key: PublicKey, request: Request, hops: u8) -> Result<Response> {
-        let _permit = self.permit(key, &request.call)?;
-        self.answer_or_forward(key, request, hops).await
-    }
-
-    pub(super) async fn answer_or_forward(
+    pub(super) async fn answer_for_peer(
         &self,
         key: PublicKey,
         request: Request,
         hops: u8,
     ) -> Result<Response> {
-        match self.answer_here(key, &request).await {
-            Err(error) if hops > 0 && matches!(error.code, Code::Unavailable | Code::Behind) => {
-                Box::pin(self.forward(key, request, hops, error)).await
+        let _permit = self.permit(key, from_ref(&request.call))?;
+        self.answer_or_forward(Caller { hops, ..Caller::new(key) }, request).await
+    }
+
+    pub(super) async fn answer_or_forward(&self, caller: Caller, request: Request) -> Result<Response> {
+        match self.answer_here(caller.key, &request).await {
+            Err(error) if caller.hops > 0 && matches!(error.code, Code::Unavailable | Code::Behind) => {
+                Box::pin(self.forward(caller, request, error)).await
             }
             answer => answer,
         }
@@ -53,7 +70,10 @@ impl Service {
         let caller = self.keys.authenticate(&live, key).await?;
         self.query.check_token(&request.token)?;
         match &request.call {
-            Call::Submit(submissions) => self.admission.submit(&live, submissions, &request.token).await,
+            Call::Save(saving) => {
+                self.admission.submit(&live, &saving.ops, &request.token).await.map(v1::saved)
+            }
+            Call::Submit(ops) => self.admission.submit(&live, ops, &request.token).await,
             Call::Read { target, wanted } => self.query.read(live, request, target, wanted).await,
             _ => Box::pin(self.answer_rarer(live, caller, request)).await,
         }
@@ -69,6 +89,9 @@ impl Service {
             timeout(LONGEST_WAIT, live.until(|cut| !known.covers(cut))).await.ok();
         }
         let moment = live.moment(&request.token, request.exact && !is_wait).await?;
+        let is_large =
+            request.call.aim().1 == Pace::Sweep && !matches!(request.call, Call::Status | Call::SetLayout(_));
+        let _room = if is_large { Some(self.scheduler.room_for_answer(Need::Bulk).await?) } else { None };
         let reply = match &request.call {
             Call::Wait => Reply::Done,
             Call::Status => Reply::Status(self.status.of_cluster().await),

@@ -1,147 +1,207 @@
-//! A client's connection: which keys it has proved, and its requests.
+//! A client's connection, and the chains of calls that come on it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ogv_core::api::{Approach, Call, Frame, Reply, Request, Response, Target};
+use ogv_core::api::{Aim, Pace, Response, Ticket};
+use ogv_core::api::{Answers, Approach, Call, Chain, Envelope, Frame, News, Proof, Reply, Request};
 use ogv_core::{PublicKey, Purpose, Result, Shard, Signature, Token, codec, fail};
 use ogv_net::{Connection, Gate};
-use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
-use super::answer::HOPS;
 use crate::cluster::reply;
 use crate::rpc::Service;
-use crate::scheduler::Permit;
+use crate::rpc::answer::Caller;
+use crate::rpc::v1::Slots;
+use crate::scheduler::{Permit, Start};
 
-const KEYS_PER_CONNECTION: usize = 65_536;
-/// A request that has no more than this left of its toll waits here, which costs less than coming again.
-const LONGEST_HOLD: Duration = Duration::from_millis(40);
-
-struct Proofs {
+/// One client's connection.
+pub(super) struct Session {
     binding: [u8; 32],
-    gate: Gate,
-    /// By slot.
-    keys: RwLock<Vec<PublicKey>>,
+    pub gate: Gate,
+    pub slots: Slots,
 }
 
-enum Job {
-    Hello(PublicKey, Signature),
-    Answer(PublicKey, Approach, Request),
+impl Session {
+    pub fn check(&self, key: PublicKey, signature: &Signature) -> Result<()> {
+        if !key.verifies(Purpose::Connection, &self.binding, signature) {
+            fail!(BadSignature, "the signature does not prove the key {key} on this connection");
+        }
+        Ok(())
+    }
+}
+
+/// The secret that a cluster's nodes make tickets with.
+pub struct TicketKey(pub [u8; 32]);
+
+impl TicketKey {
+    /// A `Hash` is compared in constant time.
+    fn ticket(&self, key: PublicKey) -> blake3::Hash {
+        blake3::keyed_hash(&self.0, &key.0)
+    }
 }
 
 impl Service {
-    pub async fn serve_client(self: &Arc<Self>, connection: Connection) {
+    pub async fn serve_client(self: &Arc<Self>, mut connection: Connection) {
+        connection.charge_to(self.scheduler.budget.clone());
         let _open = self.vitals.client_connections.open();
-        let proofs = Arc::new(Proofs {
-            binding: connection.binding,
-            gate: connection.gate(),
-            keys: RwLock::default(),
-        });
+        let (binding, gate) = (connection.binding, connection.gate());
+        let session = Arc::new(Session { binding, gate, slots: Slots::default() });
         ogv_net::serve(connection, |frame| {
             // Taken on arrival, so that requests which wait for a thread are counted too.
-            let (job, arrived) = (self.take_job(&proofs, &frame), Instant::now());
-            let (service, proofs) = (self.clone(), proofs.clone());
+            let (taken, arrived) = (self.take(&session, &frame), Instant::now());
+            let (service, session) = (self.clone(), session.clone());
             async move {
-                reply(match job {
-                    Ok((Job::Answer(key, approach, request), _permit)) => {
-                        service.receive(key, approach, request, arrived).await
+                let answer = match taken {
+                    Ok((Frame::Chain(envelope, chain), _permit)) => {
+                        reply(service.answer_chain(&session, envelope, chain, arrived).await)
                     }
-                    Ok((Job::Hello(key, signature), _permit)) => {
-                        Box::pin(service.greet(&proofs, key, signature)).await
+                    Ok((frame, _permit)) => {
+                        reply(Box::pin(service.answer_v1(&session, frame, arrived)).await)
                     }
-                    Err(error) => Err(error),
-                })
+                    Err(error) => reply::<()>(Err(error)),
+                };
+                service.vitals.client_bytes_sent.add(answer.len());
+                service.scheduler.count(answer)
             }
         })
         .await;
     }
 
-    fn take_job(&self, proofs: &Proofs, frame: &Bytes) -> Result<(Job, Permit)> {
-        match codec::decode(frame)? {
-            // No key is proved yet, so all strangers share one allowance.
-            Frame::Hello { key, signature } => {
-                Ok((Job::Hello(key, signature), self.permit(PublicKey::default(), &Call::Welcome)?))
+    fn take(&self, session: &Session, frame: &Bytes) -> Result<(Frame, Permit)> {
+        self.vitals.client_calls.add(1);
+        self.vitals.client_bytes_received.add(frame.len());
+        // Until a key is proved, all strangers share one allowance.
+        let (frame, stranger) = (codec::decode(frame)?, PublicKey::default());
+        let permit = match &frame {
+            Frame::Hello { .. } => self.permit(stranger, &[Call::Welcome]),
+            Frame::Request { slot, request, .. } => {
+                self.permit(session.slots.key(*slot)?, std::slice::from_ref(&request.call))
             }
-            Frame::Request { slot, approach, request } => {
-                let Some(&key) = proofs.keys.read().get(slot as usize) else {
-                    fail!(
-                        Forbidden,
-                        "no key has been proved on this connection for slot {slot}; say hello first"
-                    );
-                };
-                let permit = self.permit(key, &request.call)?;
-                Ok((Job::Answer(key, approach, request), permit))
+            Frame::Chain(Envelope { key, proof, .. }, Chain { calls, .. }) => {
+                session.gate.expect_pings();
+                if !(1..=Chain::CALLS).contains(&calls.len()) {
+                    fail!(Malformed, "a chain has 1 to {} calls", Chain::CALLS);
+                }
+                match proof {
+                    Proof::Signature(_) => self.permit(stranger, calls),
+                    Proof::Ticket(Ticket(ticket)) if self.tickets.ticket(*key) == *ticket => {
+                        session.gate.open();
+                        self.permit(*key, calls)
+                    }
+                    Proof::Ticket(_) => fail!(BadSignature, "the ticket does not prove the key {key}"),
+                }
             }
-        }
+        };
+        Ok((frame, permit?))
     }
 
-    async fn receive(
+    async fn answer_chain(
         &self,
-        key: PublicKey,
+        session: &Session,
+        envelope: Envelope,
+        chain: Chain,
+        arrived: Instant,
+    ) -> Result<Answers> {
+        let Envelope { key, proof, approach, is_repeat, avoid } = envelope;
+        if let Proof::Signature(signature) = &proof {
+            session.check(key, signature)?;
+        }
+        let Chain { mut token, exact, calls } = chain;
+        let (caller, mut replies) = (Caller { avoid, ..Caller::new(key) }, Vec::with_capacity(calls.len()));
+        let mut is_granted = false;
+        for mut call in calls {
+            if let Call::Save(saving) = &mut call {
+                saving.note_attempt(is_repeat, approach.waited_ms);
+            }
+            let request = Request { token: token.clone(), exact, call };
+            let answer = match replies.is_empty() {
+                true => Ok(self.receive(caller, approach, request, arrived).await?),
+                false => Box::pin(self.answer_or_forward(caller, request)).await,
+            };
+            let reply = answer.map(|response| {
+                token = response.token;
+                response.reply
+            });
+            let continues = reply.as_ref().is_ok_and(Reply::continues);
+            is_granted |= !matches!(reply, Ok(Reply::Later { .. }));
+            replies.push(reply);
+            if !continues {
+                break;
+            }
+        }
+        let ticket = (is_granted && matches!(proof, Proof::Signature(_))).then(|| {
+            session.gate.open();
+            Ticket(self.tickets.ticket(key).into())
+        });
+        Ok(Answers { token, replies, news: self.news(), ticket })
+    }
+
+    pub fn news(&self) -> News {
+        News { clock: (self.clock)(), level: 0, layout_version: self.peers.topology().layout().version }
+    }
+
+    /// Answers a call that begins something, unless the client had better wait or go elsewhere.
+    pub(super) async fn receive(
+        &self,
+        mut caller: Caller,
         approach: Approach,
         request: Request,
         arrived: Instant,
     ) -> Result<Response> {
-        let queued = arrived.elapsed();
-        self.scheduler.toll.note(queued);
         // To pass on their calls would take the time and the bandwidth that this node needs to catch up.
         if approach.has_choice {
             let (live, packs) = (self.views.any()?, &request.token.packs);
-            if live.is_far_from(packs) || matches!(request.call, Call::Submit(_)) && live.is_behind(packs) {
-                fail!(Unavailable, "this node has fallen behind; ask another");
+            if live.is_far_from(packs) || request.call.submissions().is_some() && live.is_behind(packs) {
+                fail!(Unavailable, "this node has fallen behind"; "ask another");
             }
         }
-        let toll = self.scheduler.toll.for_call(&request.call);
-        let left = toll.saturating_sub(queued + Duration::from_millis(approach.waited_ms.into()));
-        if left > LONGEST_HOLD {
-            self.vitals.overloads.add(1);
-            let reply = Reply::Later { waited_ms: toll.as_millis() as u32 };
-            return Ok(Response { token: Token::default(), reply });
-        }
+        let pause = match self.scheduler.schedule(
+            &request.call,
+            arrived.elapsed(),
+            Duration::from_millis(approach.waited_ms.into()),
+        ) {
+            Start::After(pause) => pause,
+            Start::Later(delay) => {
+                self.vitals.overloads.add(1);
+                let reply = Reply::Later { waited_ms: delay.as_millis() as u32 };
+                return Ok(Response { token: Token::default(), reply });
+            }
+        };
         // Such a client has aimed at this node, and knows as well as it does who else has the file.
-        let is_aimed = matches!(request.call, Call::Read { target: Target::File(_), .. });
-        let hops = if approach.has_choice && is_aimed { 0 } else { HOPS };
-        self.answer_after(left, key, request, hops).await
+        if approach.has_choice && caller.avoid.is_none() && quick_shard(&request.call).is_some() {
+            caller.hops = 0;
+        }
+        self.answer_after(pause, caller, request).await
     }
 
-    pub async fn answer_after(
+    pub(super) async fn answer_after(
         &self,
-        toll: Duration,
-        key: PublicKey,
+        pause: Duration,
+        caller: Caller,
         request: Request,
-        hops: u8,
     ) -> Result<Response> {
-        if !toll.is_zero() {
-            sleep(toll).await;
+        if !pause.is_zero() {
+            Box::pin(sleep(pause)).await;
         }
         let began = self.is_plain_read(&request).then(Instant::now);
-        let answer = self.answer_or_forward(key, request, hops).await;
-        began.inspect(|began| self.scheduler.toll.note_service(began.elapsed()));
+        let answer = self.answer_or_forward(caller, request).await;
+        began.inspect(|began| self.scheduler.note_service(began.elapsed()));
         answer
     }
 
     /// Such a read waits for nothing but this node's own threads and disk, so its time shows their queues.
     fn is_plain_read(&self, request: &Request) -> bool {
-        let Call::Read { target: Target::File(file), .. } = request.call else { return false };
-        let live = self.views.serving(Shard::of_file(file));
-        request.call.is_new_work() && live.is_ok_and(|live| live.view.cut().covers(&request.token.packs))
+        let live = quick_shard(&request.call).and_then(|shard| self.views.serving(shard).ok());
+        request.call.is_new_work() && live.is_some_and(|live| live.view.cut().covers(&request.token.packs))
     }
+}
 
-    async fn greet(&self, proofs: &Proofs, key: PublicKey, signature: Signature) -> Result<Response> {
-        if !key.verifies(Purpose::Connection, &proofs.binding, &signature) {
-            fail!(BadSignature, "the signature does not prove the key {key} on this connection");
-        }
-        let nothing =
-            Request { token: Token::default(), exact: false, call: Call::Authors { grants: Vec::new() } };
-        self.answer_or_forward(key, nothing, HOPS).await?;
-        let mut keys = proofs.keys.write();
-        if keys.len() == KEYS_PER_CONNECTION {
-            fail!(TooLarge, "a connection carries at most {KEYS_PER_CONNECTION} keys; open another");
-        }
-        keys.push(key);
-        proofs.gate.open();
-        Ok(Response { token: Token::default(), reply: Reply::Slot(keys.len() as u32 - 1) })
+/// The shard of a quick read that names its file by id.
+fn quick_shard(call: &Call) -> Option<Shard> {
+    match call.aim() {
+        (Aim::Shard(shard), Pace::Quick) => Some(shard),
+        _ => None,
     }
 }

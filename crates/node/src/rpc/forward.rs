@@ -2,24 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use ogv_core::api::{Call, Reply, Request, Response, Target};
-use ogv_core::{Code, Error, NodeId, PublicKey, Result, Shard};
+use ogv_core::api::{Aim, Call, Pace, Reply, Request, Response, Target};
+use ogv_core::{Code, Error, NodeId, RepoPath, Result, Shard};
 use ogv_net::HEDGE_DELAY;
 
 use crate::cluster::{PeerCall, SLOW_HEDGE_DELAY};
 use crate::rpc::Service;
+use crate::rpc::answer::Caller;
 
 /// How many other nodes of each region are tried for a call that this one cannot answer.
 const FORWARDS: usize = 3;
 
 impl Service {
-    pub(super) async fn forward(
-        &self,
-        key: PublicKey,
-        request: Request,
-        hops: u8,
-        own: Error,
-    ) -> Result<Response> {
+    pub(super) async fn forward(&self, caller: Caller, mut request: Request, own: Error) -> Result<Response> {
+        let Caller { key, hops, avoid } = caller;
         let ((mut route, is_aimed), topology) = (self.route_for(&request), self.peers.topology());
         let mut tried = BTreeMap::new();
         route.retain(|&id| {
@@ -27,10 +23,12 @@ impl Service {
             *region += usize::from(id != self.peers.me);
             id != self.peers.me && *region <= FORWARDS
         });
-        let is_quick = matches!(
-            request.call,
-            Call::Read { .. } | Call::Submit(_) | Call::Welcome | Call::Authors { .. }
-        );
+        route.retain(|&id| Some(id) != avoid);
+        let is_quick = request.call.aim().1 <= Pace::Quick || request.call.submissions().is_some();
+        if let Call::Save(saving) = &mut request.call {
+            // It may go to several nodes.
+            saving.note_attempt(true, 0);
+        }
         let hops = if is_aimed { 0 } else { hops - 1 };
         let delay = if is_quick { HEDGE_DELAY } else { SLOW_HEDGE_DELAY };
         self.vitals.forwards.add(1);
@@ -48,24 +46,28 @@ impl Service {
     fn route_for(&self, request: &Request) -> (Vec<NodeId>, bool) {
         let topology = self.peers.topology();
         let nearest = topology.nearest.iter().copied();
-        let file = |target: &Target| match target {
-            Target::File(file) => Ok(*file),
-            Target::Path(_) => {
-                let view = &self.views.any()?.view;
-                view.resolve(target, &if request.exact { view.at(&request.token)? } else { view.now()? })
+        let serving = |shard| (topology.serving(shard).to_vec(), true);
+        match request.call.aim().0 {
+            Aim::Shard(shard) if !matches!(request.call, Call::Contents { .. } | Call::Operations { .. }) => {
+                serving(shard)
             }
-        };
-        match &request.call {
-            Call::Read { target, .. } | Call::History { target, .. } => match file(target) {
-                Ok(file) => (topology.serving(Shard::of_file(file)).to_vec(), true),
-                Err(_) => (nearest.collect(), false),
-            },
-            Call::Scan { stream, .. } | Call::Packs { stream, .. } => {
-                (topology.holding_stream(*stream).map_or(Vec::new(), |route| route.to_vec()), true)
+            Aim::Path(path) => {
+                self.shard_of(path, request).map_or_else(|_| (nearest.collect(), false), serving)
             }
-            Call::Submit(_) => (nearest.filter(|&id| topology.layout().takes_writes(id)).collect(), true),
-            Call::OwnDigest => (nearest.filter(|&id| topology.is_near(id)).collect(), true),
-            _ => (nearest.collect(), true),
+            Aim::Stream(stream) => {
+                (topology.holding_stream(stream).map_or(Vec::new(), |route| route.to_vec()), true)
+            }
+            Aim::Writer => (nearest.filter(|&id| topology.layout().takes_writes(id)).collect(), true),
+            Aim::Home if matches!(request.call, Call::OwnDigest) => {
+                (nearest.filter(|&id| topology.is_near(id)).collect(), true)
+            }
+            Aim::Any | Aim::Home | Aim::Shard(_) => (nearest.collect(), true),
         }
+    }
+
+    fn shard_of(&self, path: &RepoPath, request: &Request) -> Result<Shard> {
+        let view = &self.views.any()?.view;
+        let moment = if request.exact { view.at(&request.token)? } else { view.now()? };
+        view.resolve(&Target::Path(path.clone()), &moment).map(Shard::of_file)
     }
 }

@@ -4,9 +4,11 @@ mod answer;
 mod clients;
 mod forward;
 mod peers;
+mod v1;
 
 use std::sync::Arc;
 
+pub use clients::TicketKey;
 use ogv_store::Store;
 
 use crate::cluster::{Membership, Peers};
@@ -17,6 +19,9 @@ use crate::query::Query;
 use crate::scheduler::Scheduler;
 use crate::views::Views;
 use crate::vitals::Vitals;
+
+/// Milliseconds since 1970.
+pub type Clock = Arc<dyn Fn() -> u64 + Send + Sync>;
 
 /// The parts that answer calls.
 pub struct Service {
@@ -31,5 +36,7 @@ pub struct Service {
     pub scheduler: Arc<Scheduler>,
     pub auditor: Arc<Auditor>,
     pub status: Status,
+    pub tickets: TicketKey,
+    pub clock: Clock,
     pub vitals: Arc<Vitals>,
 }

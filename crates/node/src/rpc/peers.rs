@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, FutureExt};
+use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use ogv_core::{Code, Error, NodeId, codec};
-use ogv_net::Connection;
+use ogv_net::{Connection, Need};
 
 use crate::cluster::{Loopback, PeerCall, reply};
 use crate::feed::is_feed_link;
@@ -28,7 +28,15 @@ impl Service {
     fn handle_message(self: Arc<Self>, message: Bytes) -> BoxFuture<'static, Bytes> {
         Box::pin(async move {
             match codec::decode::<(NodeId, NodeId, PeerCall)>(&message) {
-                Ok((from, to, call)) if to == self.peers.me => self.handle(from, call).await,
+                Ok((from, to, call)) if to == self.peers.me => {
+                    let is_large = matches!(call, PeerCall::Fetch(_) | PeerCall::Contents { .. });
+                    let room =
+                        OptionFuture::from(is_large.then(|| self.scheduler.room_for_answer(Need::Part)));
+                    match room.await.transpose() {
+                        Ok(_room) => self.scheduler.count(self.handle(from, call).await),
+                        Err(error) => reply::<()>(Err(error)),
+                    }
+                }
                 Ok(_) => reply::<()>(Err(Error::new(Code::Unavailable, "another node has this address now"))),
                 Err(error) => reply::<()>(Err(error)),
             }

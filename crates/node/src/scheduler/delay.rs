@@ -1,7 +1,7 @@
 //! Keeps an overloaded node's queue short, by having new work wait at its clients.
 //!
-//! The toll is how long new work must have waited before it is let in. While it rises by half a second each
-//! second, half of the arrivals get in, so steering it by the delay in the queue steers the rate. Those who
+//! The admission delay is how long new work must have waited before it is let in. While it rises by half a second each
+//! second, half of the arrivals get in, so steering it by the wait in the queue steers the rate. Those who
 //! came first get in first, and the reads that make one edit get in together.
 
 use std::time::Duration;
@@ -10,46 +10,28 @@ use ogv_core::api::Call;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-const TICK: Duration = Duration::from_millis(50);
-/// The delay that a toll aims for, in seconds. About as much again is spent unseen, in the socket.
-const TARGET: f64 = 0.015;
-/// There is no toll until the delay has mostly been above it for this long, so a hiccup costs none.
-const ONSET: Duration = Duration::from_secs(1);
-/// Fewer requests in hand than this are not a queue, however slow each is, as with a cold disk.
-const SHORT_QUEUE: f64 = 48.0;
-/// Requests come in bursts, so the delay is averaged over about this many seconds.
-const SMOOTHING: f64 = 0.1;
-/// How fast the toll moves for each second of delay off the target. Much more would swing, as the write and
-/// the read-back come a round trip after the reads that were let in.
-const GAIN: f64 = 12.0;
-/// The share of the toll that goes each second while there is no queue.
-const RELIEF: f64 = 0.5;
-/// A few requests that were caught by a paused thread are not a queue either.
-const LONGEST_SAMPLE: Duration = Duration::from_millis(60);
-const HIGHEST: Duration = Duration::from_secs(10);
-/// Work that finishes something pays only what is above this.
-const HEAD_START: Duration = Duration::from_secs(3);
+use crate::scheduler::tuning::*;
 
-pub struct Toll(Mutex<State>);
+pub struct AdmissionDelay(Mutex<State>);
 
 struct State {
     steered: Instant,
     /// The seconds that requests have stood, and their number. Both fade.
     stood: f64,
     requests: f64,
-    /// For how long the delay has been high. A toll that has just ended comes back without another wait.
+    /// For how long the delay has been high. A delay that has just ended comes back without another wait.
     standing: Duration,
     seconds: f64,
 }
 
-impl Default for Toll {
+impl Default for AdmissionDelay {
     fn default() -> Self {
         let (stood, requests, standing, seconds) = Default::default();
         Self(Mutex::new(State { steered: Instant::now(), stood, requests, standing, seconds }))
     }
 }
 
-impl Toll {
+impl AdmissionDelay {
     /// Notes how long a request stood in this node's queues.
     pub fn note(&self, delay: Duration) {
         let mut state = self.0.lock();
@@ -71,6 +53,7 @@ impl Toll {
         Duration::from_secs_f64(state.seconds)
     }
 
+    /// How long `call` must have waited.
     pub fn for_call(&self, call: &Call) -> Duration {
         let level = self.level();
         match call {
@@ -114,10 +97,10 @@ mod tests {
     use super::*;
 
     /// A node that serves four requests a millisecond, with clients that come back a while after each answer.
-    /// Gives what it served, its longest queue and its highest toll, over the last half of 20 seconds.
+    /// Gives what it served, its longest queue and its highest admission delay, over the last half of 20 seconds.
     async fn serve(clients: usize, is_paused: impl Fn(u32) -> bool) -> (u32, u32, Duration) {
         const THINKING: u32 = 250;
-        let (toll, ms) = (Toll::default(), |count: u32| Duration::from_millis(count.into()));
+        let (admission, ms) = (AdmissionDelay::default(), |count: u32| Duration::from_millis(count.into()));
         let mut due = VecDeque::from_iter((0..clients).map(|at| (at * THINKING as usize / clients) as u32));
         let (mut queue, mut served, mut longest, mut highest) = (VecDeque::new(), 0, 0, Duration::ZERO);
         for now in 0..20_000 {
@@ -125,12 +108,12 @@ mod tests {
             if is_paused(now) {
                 continue;
             }
-            let level = toll.level();
+            let level = admission.level();
             while let Some(since) = due.pop_front_if(|since| ms(*since) + level <= ms(now)) {
                 queue.push_back(since + level.as_millis() as u32);
             }
             for arrived in queue.drain(..queue.len().min(4)) {
-                toll.note(ms(now - arrived));
+                admission.note(ms(now - arrived));
                 due.push_back(now + THINKING);
                 if now >= 10_000 {
                     (served, longest, highest) = (served + 1, longest.max(now - arrived), highest.max(level));
@@ -149,7 +132,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn hiccups_below_capacity_cost_no_toll() {
+    async fn hiccups_below_capacity_cost_no_delay() {
         assert_eq!(serve(600, |now| now % 2000 < 300).await.2, Duration::ZERO);
         assert_eq!(serve(600, |now| now % 30 < 10).await.2, Duration::ZERO);
     }

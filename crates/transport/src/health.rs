@@ -1,28 +1,17 @@
-//! What a client has lately seen of a node, and when a call that it has not answered may go elsewhere too.
+//! What a client has lately seen of a node.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use ogv_net::HEDGE_DELAY;
+use ogv_net::Pulse;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
-/// Before hedging a call that is slow by nature, or one that a node is merely slow with.
-pub(crate) const LONG_DELAY: Duration = Duration::from_secs(2);
-/// How long a silent node is tried last. By then its link has noticed if it is frozen or cut off.
-const SUSPICION: Duration = Duration::from_secs(2);
-/// After that, or after a refusal, one call in this long tries the node, until it answers.
-const PROBE: Duration = Duration::from_millis(100);
-/// Clients return over this long to a node that was away, as it has to check their keys and fill its cache.
-const RETURN: Duration = Duration::from_secs(5);
-/// How long it is believed that a node is slow or busy.
-pub(crate) const MEMORY: Duration = Duration::from_secs(1);
-/// Between two looks at a node that holds a call.
-const WATCH: Duration = Duration::from_millis(25);
+use crate::tuning::{LATE, MEMORY, PING_WAIT, PROBE, RETURN, SUSPICION};
 
 /// Of a node's reads, or of its writes.
 #[derive(Default)]
-pub(crate) struct Liveness(Mutex<Seen>);
+pub(crate) struct Health(Mutex<Seen>);
 
 #[derive(Default)]
 struct Seen {
@@ -30,11 +19,12 @@ struct Seen {
     /// Since when, and until the next probe.
     suspected: Option<(Instant, Instant)>,
     returned: Option<Instant>,
+    pulse: Option<Pulse>,
     /// A moving average, and when it last moved.
     latency: Option<(Duration, Instant)>,
 }
 
-impl Liveness {
+impl Health {
     /// Any answer clears a node.
     pub(crate) fn note_answer(&self) {
         let (mut seen, now) = (self.0.lock(), Instant::now());
@@ -45,12 +35,26 @@ impl Liveness {
     }
 
     pub(crate) fn note_latency(&self, time: Duration) {
-        let average = self.latency().map_or(time, |old| (31 * old + time.min(2 * old)) / 32);
-        self.0.lock().latency = Some((average, Instant::now()));
+        // An old average says little, but a client that calls seldom has no other.
+        let share = if self.latency().is_some() { 16 } else { 2 };
+        let average = self.usual().map_or(time, |old| ((share - 1) * old + time.min(2 * old + LATE)) / share);
+        let (mut seen, now) = (self.0.lock(), Instant::now());
+        seen.latency = Some((average, now));
+        seen.pulse.get_or_insert(Pulse::new(PING_WAIT)).note(time.saturating_sub(average), now);
+    }
+
+    /// How late a sign of life may be.
+    pub(crate) fn grace(&self) -> Duration {
+        self.0.lock().pulse.map_or(PING_WAIT, |pulse| pulse.grace(Instant::now()))
     }
 
     pub(crate) fn latency(&self) -> Option<Duration> {
         self.0.lock().latency.filter(|(_, at)| at.elapsed() < MEMORY).map(|(average, _)| average)
+    }
+
+    /// How long its calls take, however long ago that was.
+    pub(crate) fn usual(&self) -> Option<Duration> {
+        self.0.lock().latency.map(|(average, _)| average)
     }
 
     pub(crate) fn suspect(&self) {
@@ -115,19 +119,5 @@ impl HedgeBudget {
 impl Default for HedgeBudget {
     fn default() -> Self {
         Self(Self::FULL.into())
-    }
-}
-
-/// Returns once a hedge that was `due` may go: when an earlier attempt has `failed`, when `may_go`, or after
-/// [`LONG_DELAY`]. A node that froze with many calls in hand looks merely slow at first, so it is watched.
-pub(crate) async fn hold(mut due: Instant, failed: &AtomicBool, may_go: impl Fn() -> bool) {
-    let deadline = Instant::now() + LONG_DELAY;
-    while !failed.load(Relaxed) && Instant::now() < deadline {
-        // After a pause of this process, the answers may be waiting to be read.
-        if due.elapsed() < HEDGE_DELAY / 4 && may_go() {
-            return;
-        }
-        due = Instant::now() + WATCH;
-        sleep(WATCH).await;
     }
 }

@@ -1,0 +1,118 @@
+//! When a call that one node has not answered may go to the next.
+//!
+//! A node that is dead or frozen is found out by a ping, within about a tenth of a second. One that is only slow
+//! keeps most of its calls, since sending everything twice would turn an overload into a collapse.
+
+use std::time::Duration;
+
+use ogv_core::api::Pace;
+use ogv_net::{HEDGE_DELAY, Link, Rpc};
+use tokio::time::{Instant, sleep_until};
+
+use crate::health::HedgeBudget;
+use crate::peer::Peer;
+use crate::tuning::*;
+
+/// A chain that a node has in hand.
+pub(crate) struct Watch<'a> {
+    pub(crate) peer: &'a Peer,
+    pub(crate) link: &'a Link,
+    pub(crate) hedges: &'a HedgeBudget,
+    pub(crate) pace: Pace,
+    /// `None` unless it saves something.
+    pub(crate) bytes_saved: Option<usize>,
+    pub(crate) sent: Instant,
+    /// If two nodes are slow, so most likely is a third.
+    pub(crate) is_first: bool,
+}
+
+impl Watch<'_> {
+    pub(crate) async fn overdue(self) {
+        sleep_until(self.sent + self.expected()).await;
+        Box::pin(async {
+            tokio::select! {
+                biased;
+                () = self.dead() => [&self.peer.reads, &self.peer.writes].iter().for_each(|it| it.suspect()),
+                () = self.slow() => {}
+            }
+        })
+        .await;
+    }
+
+    fn sending(&self) -> Duration {
+        TIME_PER_BYTE * self.bytes_saved.unwrap_or(0) as u32
+    }
+
+    fn expected(&self) -> Duration {
+        let usual = match self.pace {
+            Pace::Quick => self.peer.reads.usual().unwrap_or(FIRST_GUESS[0]),
+            Pace::Poll => return POLL_PING,
+            _ => self.peer.writes.usual().unwrap_or(FIRST_GUESS[1]),
+        };
+        (usual + usual / 4 + LATE).min(HEDGE_DELAY) + self.sending()
+    }
+
+    fn is_transferring(&self) -> bool {
+        self.peer.transferred().is_some_and(|last| last.elapsed() < TRANSFER_GAP)
+    }
+
+    /// Returns once a ping has gone unanswered.
+    async fn dead(&self) {
+        let mut wait = self.peer.reads.grace() + 2 * self.peer.reads.usual().unwrap_or(HEDGE_DELAY / 2);
+        loop {
+            let rpc = self.link.ready();
+            let before = rpc.as_ref().map(Rpc::signs_of_life);
+            rpc.iter().for_each(Rpc::ping);
+            let due = Instant::now() + wait + self.sending().min(LONGEST_PING_WAIT);
+            sleep_until(due).await;
+            let after = rpc.or_else(|| self.link.ready()).map(|rpc| rpc.signs_of_life());
+            if before == after && !was_paused(due) && !self.is_transferring() {
+                return;
+            }
+            wait = if self.pace == Pace::Poll { POLL_PING } else { LONGEST_PING_WAIT.min(2 * wait) };
+        }
+    }
+
+    /// A second copy of a write is stored twice, so it goes only if the node has stopped saving. A read may also
+    /// leave a node that is slow, unless that is from overload.
+    async fn slow(&self) {
+        let is_write = self.bytes_saved.is_some();
+        let patience = match self.pace {
+            Pace::Quick => HEDGE_DELAY,
+            Pace::Round if is_write => HEDGE_DELAY,
+            Pace::Round | Pace::Sweep => LONG_DELAY / 2,
+            Pace::Survey => 5 * LONG_DELAY,
+            Pace::Poll => return std::future::pending().await,
+        };
+        let mut due = self.sent + patience * if self.is_first { 1 } else { 3 } + self.sending();
+        let deadline = due + LONG_DELAY;
+        loop {
+            sleep_until(due).await;
+            if !was_paused(due) && !self.is_transferring() && (due >= deadline || self.may_leave(is_write)) {
+                return;
+            }
+            due = Instant::now() + WATCH;
+        }
+    }
+
+    fn may_leave(&self, is_write: bool) -> bool {
+        let health = if is_write { &self.peer.writes } else { &self.peer.reads };
+        // A node that still answers reads is most likely waiting for another region, as would the next.
+        let is_waiting = is_write && self.peer.reads.silence(self.sent) < HEDGE_DELAY / 2;
+        if self.peer.delay(MEMORY).is_some() {
+            return false;
+        }
+        if health.silence(self.sent) >= HEDGE_DELAY * (1 + u32::from(is_waiting)) {
+            if self.pace <= Pace::Round {
+                health.suspect();
+            }
+            return true;
+        }
+        !is_write && self.hedges.spend()
+    }
+}
+
+/// After a pause of this process, the answers may be waiting to be read.
+fn was_paused(due: Instant) -> bool {
+    due.elapsed() > WATCH
+}

@@ -201,6 +201,7 @@ mod tests {
             fates: vec![(id, Fate::Applied)],
             carried: Vec::new(),
             firm: false,
+            trace: None,
         };
         (Meant { before: None, written: "a\nb\n".into(), path: Some(Some(entry.path)) }, view)
     }

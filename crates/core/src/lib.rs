@@ -24,6 +24,7 @@ mod salt;
 mod seat;
 mod signed;
 mod state;
+mod trace;
 pub mod v1;
 
 pub use claim::*;
@@ -44,3 +45,4 @@ pub use path::*;
 pub use salt::Seed;
 pub use signed::*;
 pub use state::*;
+pub use trace::*;

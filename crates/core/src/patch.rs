@@ -84,6 +84,36 @@ impl Signed {
         patches
     }
 
+    /// Of a claim, its change's age.
+    pub fn age(&self) -> Option<Age> {
+        Some(self.op.claim()?.age(self.op.stamp, self.id))
+    }
+
+    /// Of a claim, the edits that it lists in each file, its own included. `find` gives its parents.
+    pub fn listed<'a>(
+        &self,
+        find: impl Fn(OpId) -> Option<&'a Signed>,
+    ) -> BTreeMap<FileId, Vec<(TrackKind, EditId)>> {
+        let mut listed = BTreeMap::<_, Vec<_>>::new();
+        let Some(claim) = self.op.claim() else { return listed };
+        let mut list = |signed: &Signed, start: u32, count: usize| {
+            for (index, edit) in
+                (start..=u32::MAX).zip(signed.op.edits().iter().skip(start as usize).take(count))
+            {
+                let id = EditId { op: signed.id, index };
+                let tracks = TrackKind::BOTH.into_iter().filter(|&track| edit.is_on(track));
+                listed.entry(edit.file(id)).or_default().extend(tracks.map(|track| (track, id)));
+            }
+        };
+        list(self, 0, claim.edits.len());
+        for listing in &claim.lists {
+            if let Some(part) = find(listing.op).filter(|part| part.op.is_claimed()) {
+                list(part, listing.start, listing.count as usize);
+            }
+        }
+        listed
+    }
+
     fn holds(&self, held: &[crate::Held]) -> BTreeMap<FileId, Patch> {
         let of_file = |held: &[crate::Held]| {
             let edits = held.iter().flat_map(|it| {

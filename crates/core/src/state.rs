@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Age, Blob, ConflictId, EditId, Entry, FileId, OpId, Receipt, Span, TrackKind};
+use crate::{Age, Blob, ConflictId, EditId, Entry, FileId, OpId, Receipt, Span, Trace, TrackKind};
 
 /// An edit, and who made it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,12 +75,13 @@ pub enum WantedConflicts {
         after: Option<EditId>,
         limit: u32,
     },
-    /// One conflict, and of other conflicts the open edits that its contenders are built on or are attempts at: all
-    /// that a decision on it settles. The sides of the operations in `first` are the last to be omitted.
+    /// One conflict with what is [`behind`](Conflict::behind) it. The sides of `first` are the last to be omitted.
     Deciding {
         id: ConflictId,
         first: Vec<OpId>,
     },
+    /// As `Own`, in outline, and with the file's [`trace`](FileView::trace) of these operations.
+    Undoing(Vec<OpId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +118,8 @@ pub struct FileView {
     /// By ascending id. Only the first, if together they have more than 100,000 contenders.
     pub conflicts: Vec<Conflict>,
     pub fates: Vec<(EditId, Fate)>,
+    /// Only for [`WantedConflicts::Undoing`].
+    pub trace: Option<Box<Trace>>,
 }
 
 /// What became of an edit.
@@ -205,6 +208,9 @@ pub struct Conflict {
     pub change: Option<Change>,
     /// Those in the tree first, then by ascending edit. A `Create` that is held is there once for each track.
     pub contenders: Vec<Contender>,
+    /// Only for [`WantedConflicts::Deciding`]: the open edits of other conflicts that its waiting edits are built on or
+    /// are attempts at, directly or not, and all that its waiting drops keep.
+    pub behind: Vec<Contender>,
     /// What stands in the tree now wherever one of its sides is: all that taking a side would replace. Ascending and apart.
     pub standing: Vec<Excerpt>,
 }

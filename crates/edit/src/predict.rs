@@ -37,6 +37,7 @@ pub fn created(id: EditId, edit: &Edit) -> Option<FileView> {
         fates: Vec::new(),
         carried: Vec::new(),
         firm: false,
+        trace: None,
     })
 }
 

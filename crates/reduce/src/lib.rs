@@ -7,23 +7,44 @@
 extern crate alloc;
 
 mod archive;
-mod claim;
 mod file;
+mod paths;
 pub mod plain;
 mod repository;
 mod straight;
 mod track;
+mod verdict;
 
 pub use archive::{Archive, MemoryArchive};
-pub use claim::{Claim, best, rival};
-pub use file::FileState;
+pub use file::{FileState, Obstacle, Trial};
+pub use paths::{PathClaim, PathClaim as Claim, Paths, best};
 pub use repository::Repository;
 pub use straight::straight_on;
-pub use track::{CHECKPOINT_FORMAT, Checkpoint, Recent, Track};
+pub use track::marks::State as ClaimState;
+pub use track::{CHECKPOINT_FORMAT, Checkpoint, ConflictChange, ConflictOutline, Recent, Track, change_id};
+pub use verdict::{Verdict, claims_clash, path_obstacles};
+
+use ogv_core::{EditId, Format, Patch, Receipt, Source, TrackKind};
 
 /// The bytes that one operation may copy into one file, shared equally by its edits that have hunks.
 /// An edit that copies more is malformed.
-pub const COPY_BYTES: u64 = 8 << 20;
+pub const fn copy_bytes(format: Format) -> u64 {
+    match format {
+        Format::One => 8 << 20,
+        Format::Two => 64 << 20,
+    }
+}
+
+/// The depth that a parent with this depth and stamp lends to a patch's edits.
+fn lent_depth(track: TrackKind, patch: &Patch, depth: u32, stamp: u64) -> u32 {
+    let counts_seconds = patch.format == Format::Two && track == TrackKind::Content;
+    depth + u32::from(!counts_seconds || stamp / 1000 != patch.stamp / 1000)
+}
+
+fn source_of(patch: &Patch, index: u32, receipt: Receipt) -> Source {
+    let (edit, vouched) = (EditId { op: patch.op, index }, patch.vouched.clone());
+    Source { edit, author: patch.author, vouched, stamp: patch.stamp, receipt }
+}
 
 /// For look-ups only: nothing may depend on their order.
 type Map<K, V> = hashbrown::HashMap<K, V, rustc_hash::FxBuildHasher>;

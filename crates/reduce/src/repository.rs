@@ -5,11 +5,14 @@ use alloc::{format, vec::Vec};
 
 use ogv_core::api::{Conflicted, Content, Target};
 use ogv_core::{
-    Body, Code, Entry, Error, FileId, FileView, Leaves, OpId, Receipt, RepoPath, Result, Signed, Sums,
-    TrackKind, Wanted, WantedConflicts, fail,
+    Age, Body, Code, EditId, Entry, Error, FileId, FileView, Leaves, OpId, Patch, Receipt, RepoPath, Result,
+    Signed, Step, Sums, TrackKind, Wanted, WantedConflicts, fail,
 };
 
-use crate::{Claim, FileState, MemoryArchive, Track, best, rival};
+use crate::{
+    ClaimState, FileState, MemoryArchive, PathClaim, Paths, Track, Verdict, best, claims_clash,
+    path_obstacles,
+};
 
 #[derive(Clone, Debug, Default)]
 pub struct Repository {
@@ -17,7 +20,56 @@ pub struct Repository {
     /// Those that no `Publish` lists yet.
     staged: BTreeMap<OpId, Signed>,
     files: BTreeMap<FileId, File>,
-    claims: BTreeMap<RepoPath, Vec<Claim>>,
+    paths: PathTable,
+    /// Every part and claim.
+    claimed: BTreeMap<OpId, Signed>,
+    claims: BTreeMap<OpId, Claim>,
+}
+
+#[derive(Clone, Debug)]
+struct Claim {
+    age: Age,
+    listed: BTreeMap<FileId, Vec<(TrackKind, EditId)>>,
+    steps: BTreeSet<Step>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct PathTable(BTreeMap<RepoPath, Vec<PathClaim>>);
+
+impl PathTable {
+    fn replace(&mut self, old: Option<PathClaim>, new: Option<PathClaim>) {
+        if let Some(old) = old {
+            let claims = self.0.get_mut(&old.entry.path).expect("every claim is listed");
+            claims.retain(|claim| claim.file != old.file);
+            if claims.is_empty() {
+                self.0.remove(&old.entry.path);
+            }
+        }
+        new.into_iter().for_each(|new| self.0.entry(new.entry.path.clone()).or_default().push(new));
+    }
+
+    fn beneath(&self, directory: &RepoPath) -> impl Iterator<Item = &Vec<PathClaim>> {
+        let later = self.0.range(RepoPath::new([directory.as_bytes(), b"/"].concat())..);
+        later.take_while(|(path, _)| path.is_within(directory)).map(|(_, claims)| claims)
+    }
+
+    fn holder(&self, path: &RepoPath) -> Option<&PathClaim> {
+        best(self.0.get(path)?).filter(|claim| self.rival(claim) == Ok(None))
+    }
+}
+
+impl Paths for PathTable {
+    fn best_on(&self, path: &RepoPath) -> Result<Option<PathClaim>> {
+        Ok(self.0.get(path).and_then(|claims| best(claims)).cloned())
+    }
+
+    fn first_beneath(&self, directory: &RepoPath, must_be_firm: bool) -> Result<Option<PathClaim>> {
+        Ok(self
+            .beneath(directory)
+            .filter_map(|claims| best(claims))
+            .find(|it| it.firm || !must_be_firm)
+            .cloned())
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -64,10 +116,13 @@ impl Repository {
 
     /// The files of the tree within `scope`, in byte order of path.
     pub fn list(&self, scope: &RepoPath) -> Vec<(FileId, Entry)> {
-        let paths = self.claims.range(scope.clone()..).map(|(path, _)| path);
+        let paths = self.paths.0.range(scope.clone()..).map(|(path, _)| path);
         let paths =
             paths.take_while(|path| path.0.starts_with(&scope.0)).filter(|path| path.is_within(scope));
-        paths.filter_map(|path| self.holder(path)).map(|claim| (claim.file, claim.entry.clone())).collect()
+        paths
+            .filter_map(|path| self.paths.holder(path))
+            .map(|claim| (claim.file, claim.entry.clone()))
+            .collect()
     }
 
     /// Every file that has open conflicts, by ascending id, with its lines and all of them.
@@ -104,25 +159,85 @@ impl Repository {
         Ok(())
     }
 
+    /// `None` if there is no such claim.
+    pub fn claim_state(&self, claim: OpId) -> Option<ClaimState> {
+        self.claims.get(&claim).map(|claim| ClaimState::after(|step| claim.steps.contains(&step)))
+    }
+
+    /// What the driver of a pending claim finds in this repository. It tries every claim and path, as suits a test.
+    pub fn verdict(&self, claim: OpId) -> Result<Verdict> {
+        let Some(own) = self.claims.get(&claim) else { fail!(NotFound, "there is no claim {claim}") };
+        let (mut verdict, mut then, mut changed) = (Verdict::default(), self.paths.clone(), BTreeSet::new());
+        for (&id, file) in own.listed.keys().filter_map(|id| self.files.get_key_value(id)) {
+            let (rivals, trial) =
+                self.with_state(file, |state| Ok((state.rivals(claim)?, state.trial(claim)?)))?;
+            verdict.rivals.extend(rivals);
+            verdict.obstacles.extend(trial.obstacle.map(|obstacle| (id, obstacle)));
+            changed.extend(trial.changes.then_some(id));
+            then.replace(file.names.0.claim(), trial.path_claim);
+        }
+        let paths = self.paths_claimed_by(claim)?;
+        for (&id, other) in self.claims.iter().filter(|(id, _)| **id != claim) {
+            if self.claim_state(id) == Some(ClaimState::Pending)
+                && claims_clash(&paths, &self.paths_claimed_by(id)?)
+            {
+                verdict.rivals.insert((other.age, id));
+            }
+        }
+        let before = |file: FileId| self.files[&file].names.0.claim();
+        let files =
+            then.0.values().flatten().map(|it| (before(it.file), it.clone(), changed.contains(&it.file)));
+        for (file, obstacle) in path_obstacles(&self.paths, &then, files)? {
+            verdict.obstacles.entry(file).and_modify(|it| *it = obstacle.max(*it)).or_insert(obstacle);
+        }
+        Ok(verdict)
+    }
+
+    fn paths_claimed_by(&self, claim: OpId) -> Result<Vec<(RepoPath, FileId)>> {
+        let mut paths = Vec::new();
+        for (&id, File { names: (names, archive), .. }) in
+            self.claims[&claim].listed.keys().filter_map(|id| self.files.get_key_value(id))
+        {
+            paths.extend(names.paths_claimed_by(claim, archive)?.into_iter().map(|path| (path, id)));
+        }
+        Ok(paths)
+    }
+
+    /// What an operation does to each file, given the parts and claims before it.
+    fn patches(&mut self, signed: &Signed) -> Vec<(FileId, Patch)> {
+        let mut patches = Vec::from_iter(signed.patches());
+        if signed.op.is_claimed() {
+            self.claimed.insert(signed.id, signed.clone());
+        }
+        if let Some(age) = signed.age() {
+            let listed = signed.listed(|op| self.claimed.get(&op));
+            for (&file, edits) in &listed {
+                let others = Vec::from_iter(edits.iter().copied().filter(|(_, edit)| edit.op != signed.id));
+                patches.extend((!others.is_empty()).then(|| (file, Patch::listing(signed.id, age, others))));
+            }
+            self.claims.insert(signed.id, Claim { age, listed, steps: BTreeSet::new() });
+        }
+        if let Body::Step { claim, step } = signed.op.body
+            && let Some(Claim { listed, steps, .. }) = self.claims.get_mut(&claim)
+        {
+            steps.insert(step);
+            patches
+                .extend(listed.iter().map(|(&file, edits)| (file, Patch::step(claim, step, edits.clone()))));
+        }
+        patches
+    }
+
     fn count(&mut self, signed: &Signed) -> Result<()> {
-        for (id, patch) in signed.patches() {
+        for (id, patch) in self.patches(signed) {
             let new = |kind| (Track::new(id, kind), MemoryArchive::default());
             let file = self.files.entry(id);
             let file = file
                 .or_insert_with(|| File { names: new(TrackKind::Name), content: new(TrackKind::Content) });
             if patch.touches(TrackKind::Name) {
                 let ((track, archive), patch) = (&mut file.names, patch.names_only());
-                if let Some(old) = track.claim() {
-                    let claims = self.claims.get_mut(&old.entry.path).expect("every claim is listed");
-                    claims.retain(|claim| claim.file != id);
-                    if claims.is_empty() {
-                        self.claims.remove(&old.entry.path);
-                    }
-                }
+                let old = track.claim();
                 track.add(&patch, Receipt::default(), archive.push(patch.clone()), archive)?;
-                if let Some(new) = track.claim() {
-                    self.claims.entry(new.entry.path.clone()).or_default().push(new);
-                }
+                self.paths.replace(old, track.claim());
             }
             if patch.touches(TrackKind::Content) {
                 let (track, archive) = &mut file.content;
@@ -135,7 +250,7 @@ impl Repository {
     fn find(&self, target: &Target) -> Result<&File> {
         let id = match target {
             Target::File(id) => Some(*id),
-            Target::Path(path) => self.holder(path).map(|claim| claim.file),
+            Target::Path(path) => self.paths.holder(path).map(|claim| claim.file),
         };
         id.and_then(|id| self.files.get(&id)).filter(|file| file.content.0.exists()).ok_or_else(|| {
             let message = match target {
@@ -146,20 +261,9 @@ impl Repository {
         })
     }
 
-    fn holder(&self, path: &RepoPath) -> Option<&Claim> {
-        best(self.claims.get(path)?).filter(|_| self.first_beneath(path).is_none())
-    }
-
-    fn first_beneath(&self, path: &RepoPath) -> Option<&Claim> {
-        let (first, claims) = self.claims.range(RepoPath::new([path.as_bytes(), b"/"].concat())..).next()?;
-        best(claims).filter(|_| first.is_within(path))
-    }
-
     fn with_state<T>(&self, file: &File, read: impl FnOnce(FileState) -> Result<T>) -> Result<T> {
         let File { names: (names, names_archive), content: (content, content_archive) } = file;
-        let rival = names
-            .claim()
-            .and_then(|own| rival(&own, &self.claims[&own.entry.path], self.first_beneath(&own.entry.path)));
+        let rival = names.claim().map(|own| self.paths.rival(&own)).transpose()?.flatten();
         read(FileState { names, content, rival: rival.as_ref(), names_archive, content_archive })
     }
 }

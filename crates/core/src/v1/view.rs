@@ -133,6 +133,7 @@ impl<'a> FileView<'a> {
             last_entry: self.last_entry.into_owned(),
             in_tree: self.in_tree,
             firm: false,
+            trace: None,
             named_by: self.named_by,
             deepest_name: self.deepest_name,
             deepest_content: self.deepest_content,
@@ -221,7 +222,15 @@ impl<'a> Conflict<'a> {
             proposal: it.proposal.into_model(),
         }));
         let waiting = contenders.iter().filter(|it| !it.in_tree).count() as u32;
-        crate::Conflict { id: self.id, kind, waiting, change: None, contenders, standing: Vec::new() }
+        crate::Conflict {
+            id: self.id,
+            kind,
+            waiting,
+            change: None,
+            contenders,
+            behind: Vec::new(),
+            standing: Vec::new(),
+        }
     }
 }
 

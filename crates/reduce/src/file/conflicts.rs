@@ -1,63 +1,80 @@
-//! A file's open conflicts, who is in each, and what became of an edit.
+//! Which of a file's conflicts a read wants, and who is in each.
 
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{vec, vec::Vec};
-use core::cmp::Reverse;
-use core::ops::ControlFlow;
+use core::ops::{Bound, ControlFlow, Range};
 
-use ogv_core::{
-    Cause, Conflict, ConflictId, ConflictKind, Contender, EditId, Fate, OpId, Proposal, Result, TrackKind,
-    WantedConflicts,
-};
+use ogv_core::{Age, ConflictId, ConflictKind, EditId, OpId, Result, Span, TrackKind, WantedConflicts};
 
 use super::Reading;
-use super::reader::{Reader, Sources};
-use crate::track::ledger::Status;
-use crate::track::record::{CREATE, Ref, Standing, right_of};
-use crate::track::{Filed, Lookup, conflict_id};
-
-/// One answer lists no further conflict once it has this many contenders.
-const CONTENDERS: usize = 100_000;
+use super::reader::Reader;
+use crate::track::ledger::{Open, Place};
+use crate::track::record::{Ref, Standing, right_of};
+use crate::track::{Lookup, Tag, conflict_id};
 
 /// An edit on either of a file's tracks.
 pub type Member = (TrackKind, Ref);
 
-/// An open conflict. Each list is by ascending id.
+/// An open conflict, or the part of one that is wanted. Each list is by ascending id.
 #[derive(Clone)]
 pub struct Found {
     pub id: ConflictId,
     pub kind: ConflictKind,
+    pub change: Option<Age>,
     /// Empty when a path is taken: the winner is another file's edit.
     pub in_tree: Vec<Member>,
     pub waiting: Vec<Member>,
+    /// How many wait in the whole of it.
+    pub total: u32,
 }
 
-impl Reading<'_> {
+/// Which of a conflict's waiting edits are wanted.
+enum Part {
+    All,
+    Edits(Vec<Member>),
+    Page(Option<EditId>, usize),
+}
+
+impl<'a> Reading<'a> {
     /// The conflict that lies between tracks or files. A file has at most one, as only a deleted file can have
     /// the first kind, and only another the second.
     pub fn find_clash(&mut self) -> Result<Option<Found>> {
         let naming = (TrackKind::Name, self.named_by);
-        let (kind, in_tree, waiting) = match self.naming.shape.name.as_deref() {
+        let (kind, tag, in_tree, waiting) = match self.naming.shape.name.as_deref() {
             Some(name) if name.deletes => {
                 let makers = self.content.track.runs.iter().map(|run| run.maker);
                 let mut unseen = Vec::new();
                 for maker in self.content.sorted(makers)? {
-                    if name.seen.binary_search(&self.content.record(maker)?.id()).is_err() {
+                    if !name.has_seen(self.content.header(maker)?.source.edit) {
                         unseen.push((TrackKind::Content, maker));
                     }
                 }
-                (ConflictKind::DeletedAndEdited, vec![naming], unseen)
+                (ConflictKind::DeletedAndEdited, Tag::DeletedAndEdited, vec![naming], unseen)
             }
-            _ if self.rival.is_some() => (ConflictKind::PathTaken, Vec::new(), vec![naming]),
+            _ if self.rival.is_some() => (ConflictKind::PathTaken, Tag::PathTaken, Vec::new(), vec![naming]),
             _ => return Ok(None),
         };
-        let id = conflict_id(self.file, kind, self.naming.id(), 0);
-        Ok((!waiting.is_empty()).then_some(Found { id, kind, in_tree, waiting }))
+        let (id, total) = (conflict_id(self.file, tag, self.naming.id(), 0), waiting.len() as u32);
+        Ok((total > 0).then_some(Found { id, kind, change: None, in_tree, waiting, total }))
     }
 
     pub fn open_conflicts(&self) -> u32 {
-        let contended = [&self.content, &self.names].map(|reader| reader.track.ledger.conflicts.len() as u32);
-        contended[0] + contended[1] + u32::from(self.clash.is_some())
+        let [content, names] = [&self.content, &self.names].map(|reader| &reader.track.ledger.conflicts);
+        let only_of_names = names.keys().filter(|id| !content.contains_key(id)).count();
+        (content.len() + only_of_names) as u32 + u32::from(self.clash.is_some())
+    }
+
+    /// What each track has of a conflict. Only that of a change can be on both.
+    fn parts(&self, id: ConflictId) -> impl Iterator<Item = (TrackKind, &'a Open)> + use<'a> {
+        let tracks = [self.content.track, self.names.track].into_iter();
+        tracks.filter_map(move |track| Some((track.records.kind, track.ledger.conflicts.get(&id)?)))
+    }
+
+    /// `None` unless it is open on a track.
+    pub fn kind_of(&self, id: ConflictId) -> Option<ConflictKind> {
+        self.parts(id)
+            .map(|(track, open)| open.kind(track))
+            .max_by_key(|&kind| kind == ConflictKind::PendingChange)
     }
 
     /// By ascending id.
@@ -70,36 +87,10 @@ impl Reading<'_> {
         if *wanted == WantedConflicts::None || self.open_conflicts() == 0 {
             return Ok(());
         }
-        let mut tracks = Vec::new();
-        for reader in [&mut self.content, &mut self.names] {
-            let ids = match wanted {
-                WantedConflicts::Only(id) => BTreeSet::from([*id]),
-                WantedConflicts::Naming(ops) => reader.conflicts_naming(ops, true)?,
-                WantedConflicts::Holding(ops) | WantedConflicts::HoldingOutline(ops) => {
-                    reader.conflicts_naming(ops, false)?
-                }
-                _ => reader.track.ledger.conflicts.keys().copied().collect(),
-            };
-            tracks.extend(ids.into_iter().map(|id| (id, Some(reader.kind()))));
-        }
-        if let Some(clash) = self.clash.clone() {
-            let is_wanted = match wanted {
-                WantedConflicts::Only(id) => *id == clash.id,
-                WantedConflicts::Naming(ops)
-                | WantedConflicts::Holding(ops)
-                | WantedConflicts::HoldingOutline(ops) => {
-                    let ops = BTreeSet::from_iter(ops);
-                    self.ids(&clash)?.iter().flatten().any(|id| ops.contains(&id.op))
-                }
-                _ => true,
-            };
-            tracks.extend(is_wanted.then_some((clash.id, None)));
-        }
-        tracks.sort_unstable();
-        for (id, track) in tracks {
-            let found = match track {
-                Some(track) => self.reader(track).contended(id)?,
-                None => self.clash.clone(),
+        for (id, part) in self.select(wanted)? {
+            let found = match self.clash.as_ref().filter(|clash| clash.id == id) {
+                Some(clash) => Some(clash.clone()),
+                None => self.spell_out(id, part)?,
             };
             if let Some(found) = found
                 && visit(self, found)?.is_break()
@@ -110,15 +101,97 @@ impl Reading<'_> {
         Ok(())
     }
 
-    /// As many as one answer holds.
-    fn find_conflicts(&mut self, wanted: &WantedConflicts) -> Result<Vec<Found>> {
-        let (mut all, mut contenders) = (Vec::new(), 0);
-        self.each_conflict(wanted, |_, found| {
-            contenders += found.in_tree.len() + found.waiting.len();
-            all.push(found);
-            Ok(if contenders > CONTENDERS { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-        })?;
-        Ok(all)
+    /// May also give ids of conflicts that are not open.
+    fn select(&mut self, wanted: &WantedConflicts) -> Result<BTreeMap<ConflictId, Part>> {
+        use WantedConflicts::*;
+        let (mut selected, whole) = (BTreeMap::new(), |id| (id, Part::All));
+        let ops = match *wanted {
+            None => return Ok(selected),
+            Only(id) | Deciding { id, .. } => return Ok([whole(id)].into()),
+            Page { id, after, limit } => return Ok([(id, Part::Page(after, limit as usize))].into()),
+            Outline | All => {
+                let ids = [&self.content, &self.names].map(|reader| reader.track.ledger.conflicts.keys());
+                let ids = ids.into_iter().flatten().chain(self.clash.iter().map(|clash| &clash.id));
+                return Ok(ids.copied().map(whole).collect());
+            }
+            Naming(ref ops)
+            | Holding(ref ops)
+            | HoldingOutline(ref ops)
+            | Own(ref ops)
+            | Undoing(ref ops) => BTreeSet::from_iter(ops.iter().copied()),
+        };
+        for reader in
+            [&mut self.content, &mut self.names].into_iter().filter(|it| it.track.has_open_conflicts())
+        {
+            for edit in
+                ops.iter().map(|&op| reader.edits_of(op)).collect::<Result<Vec<_>>>()?.into_iter().flatten()
+            {
+                if !matches!(wanted, Own(_) | Undoing(_)) {
+                    selected.extend(
+                        reader.conflicts_naming(edit, matches!(wanted, Naming(_)))?.into_iter().map(whole),
+                    );
+                } else if let Some(id) = reader.track.ledger.conflict_of(edit)
+                    && let Part::Edits(edits) = selected.entry(id).or_insert(Part::Edits(Vec::new()))
+                {
+                    edits.push((reader.kind(), edit));
+                }
+            }
+        }
+        if let Some(clash) = self.clash.clone()
+            && self.ids(&clash)?.iter().flatten().any(|id| ops.contains(&id.op))
+        {
+            selected.extend([whole(clash.id)]);
+        }
+        Ok(selected)
+    }
+
+    fn spell_out(&mut self, id: ConflictId, part: Part) -> Result<Option<Found>> {
+        let Some(kind) = self.kind_of(id) else { return Ok(None) };
+        let (mut in_tree, mut waiting, mut change, mut total) = (Vec::new(), Vec::new(), None, 0);
+        for (track, open) in self.parts(id) {
+            let (after, limit) = match part {
+                Part::All => (None, usize::MAX),
+                Part::Edits(_) => (None, 0),
+                Part::Page(after, limit) => (after, limit),
+            };
+            let later =
+                open.waiting.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+            waiting.extend(later.take(limit).map(|(_, &edit)| (track, edit)));
+            total += open.waiting.len() as u32;
+            match open.place {
+                Place::Slot(_, holder) => in_tree.extend(holder.map(|edit| (track, edit))),
+                Place::Change(age) => change = Some(age),
+            }
+        }
+        let mut waiting =
+            self.sorted(if let Part::Edits(edits) = &part { edits.clone() } else { waiting })?;
+        if let Part::Page(_, limit) = part {
+            // A `Create` that waits on both tracks is on one page.
+            let is_twice =
+                |at: usize| at > 0 && waiting.get(at).is_some_and(|it| it.1 == 0 && waiting[at - 1].1 == 0);
+            waiting.truncate(limit + usize::from(is_twice(limit)));
+        }
+        for &(track, edit) in &waiting {
+            let (reader, mut rivals) = (self.reader(track), Vec::new());
+            let record = reader.record(edit)?;
+            reader.spenders(record.shape.others_slots(), &mut rivals)?;
+            in_tree.extend(rivals.into_iter().map(|rival| (track, rival)));
+        }
+        Ok(Some(Found { id, kind, change, in_tree: self.sorted(in_tree)?, waiting, total }))
+    }
+
+    /// Puts edits in the order of their ids, without repeats.
+    pub fn sorted(&mut self, mut members: Vec<Member>) -> Result<Vec<Member>> {
+        members.sort_unstable();
+        members.dedup();
+        let keyed = members.into_iter().map(|member| Ok((self.id_of(member)?, member)));
+        let mut keyed = keyed.collect::<Result<Vec<_>>>()?;
+        keyed.sort_unstable();
+        Ok(keyed.into_iter().map(|(_, member)| member).collect())
+    }
+
+    fn id_of(&mut self, (track, edit): Member) -> Result<EditId> {
+        Ok(self.reader(track).header(edit)?.source.edit)
     }
 
     /// The contenders that are in the tree, and those that are not.
@@ -126,233 +199,44 @@ impl Reading<'_> {
         let winner = self.rival.filter(|_| found.kind == ConflictKind::PathTaken);
         let mut ids = [winner.iter().map(|claim| claim.source.edit).collect(), Vec::new()];
         for (ids, members) in ids.iter_mut().zip([&found.in_tree, &found.waiting]) {
-            for &(kind, edit) in members {
-                ids.push(self.reader(kind).record(edit)?.id());
+            for &member in members {
+                ids.push(self.id_of(member)?);
             }
         }
         Ok(ids)
-    }
-
-    pub fn conflicts(&mut self, wanted: &WantedConflicts, sources: &mut Sources) -> Result<Vec<Conflict>> {
-        let (mut conflicts, mut with_hunks) = (Vec::new(), Vec::new());
-        let named = match wanted {
-            WantedConflicts::Naming(ops) | WantedConflicts::Holding(ops) => BTreeSet::from_iter(ops),
-            _ => BTreeSet::new(),
-        };
-        for found in self.find_conflicts(wanted)? {
-            let mut contenders = Vec::new();
-            if let Some(claim) = self.rival.filter(|_| found.kind == ConflictKind::PathTaken) {
-                let (source, proposal) =
-                    (sources.push(claim.source.clone()), Proposal::Name(Some(claim.entry.clone())));
-                let (settles, keeps, builds_on) = Default::default();
-                contenders.push(Contender {
-                    source,
-                    file: claim.file,
-                    track: TrackKind::Name,
-                    in_tree: true,
-                    claimed: false,
-                    cause: Cause::Contended,
-                    settles,
-                    keeps,
-                    builds_on,
-                    proposal,
-                });
-            }
-            for (members, in_tree) in [(&found.in_tree, true), (&found.waiting, false)] {
-                for &(kind, edit) in members {
-                    let contender = self.reader(kind).contender(edit, in_tree, sources)?;
-                    if matches!(contender.proposal, Proposal::Hunks(_))
-                        && !matches!(wanted, WantedConflicts::Outline | WantedConflicts::HoldingOutline(_))
-                    {
-                        let record = self.content.record(edit)?;
-                        let named = named.contains(&record.id().op);
-                        with_hunks.push((
-                            Reverse((named, record.header.rank())),
-                            edit,
-                            conflicts.len(),
-                            contenders.len(),
-                        ));
-                    }
-                    contenders.push(contender);
-                }
-            }
-            conflicts.push(Conflict {
-                id: found.id,
-                kind: found.kind,
-                waiting: found.waiting.len() as u32,
-                change: None,
-                contenders,
-                standing: Vec::new(),
-            });
-        }
-        if let WantedConflicts::Holding(_) = wanted {
-            let named = || with_hunks.iter().filter(|(Reverse((named, _)), ..)| *named);
-            let theirs: BTreeSet<usize> = named().map(|&(_, _, conflict, _)| conflict).collect();
-            let mut needed = self.content.carried(named().map(|&(_, edit, ..)| edit).collect())?;
-            let is_rival =
-                |at: usize, rank: usize| theirs.contains(&at) && conflicts[at].contenders[rank].in_tree;
-            needed.extend(with_hunks.iter().filter(|it| is_rival(it.2, it.3)).map(|it| it.1));
-            for (.., conflict, contender) in with_hunks.extract_if(.., |(_, edit, ..)| !needed.contains(edit))
-            {
-                conflicts[conflict].contenders[contender].proposal = Proposal::Omitted;
-            }
-        }
-        with_hunks.sort_unstable();
-        let edits: Vec<Ref> = with_hunks.iter().map(|&(_, edit, ..)| edit).collect();
-        for ((.., conflict, contender), proposal) in
-            with_hunks.into_iter().zip(self.content.proposals(&edits, sources)?)
-        {
-            conflicts[conflict].contenders[contender].proposal = proposal;
-        }
-        Ok(conflicts)
-    }
-
-    pub fn fates(&mut self, ops: &[OpId]) -> Result<Vec<(EditId, Fate)>> {
-        let (mut fates, mut seen) = (Vec::new(), BTreeSet::new());
-        for &op in ops.iter().filter(|op| ops.len() == 1 || seen.insert(**op)) {
-            let first = fates.len();
-            for kind in [TrackKind::Content, TrackKind::Name] {
-                for edit in self.reader(kind).edits_of(op)? {
-                    if (kind, edit) == (TrackKind::Name, CREATE) {
-                        continue;
-                    }
-                    let is_this =
-                        |&(track, other): &Member| other == edit && (track == kind || edit == CREATE);
-                    let clash = self.clash.as_ref().filter(|clash| clash.waiting.iter().any(is_this));
-                    let in_clash = clash.map(|clash| Fate::Open(clash.id));
-                    let (id, fate) = self.reader(kind).fate(edit)?;
-                    fates.push((id, in_clash.unwrap_or(fate)));
-                }
-            }
-            fates[first..].sort_unstable_by_key(|(id, _)| id.index);
-        }
-        Ok(fates)
     }
 }
 
 impl Reader<'_> {
-    fn edits_of(&mut self, op: OpId) -> Result<core::ops::Range<Ref>> {
+    pub fn edits_of(&mut self, op: OpId) -> Result<Range<Ref>> {
         Ok(match self.track.records.group(op, self.archive)? {
-            Some(group) if self.record(group.edits.start)?.standing != Standing::Withdrawn => group.edits,
+            Some(group) if self.record(group.edits.start)?.standing != Standing::Rewound => group.edits,
             _ => 0..0,
         })
     }
 
-    fn contended(&mut self, id: ConflictId) -> Result<Option<Found>> {
-        let Some((slot, open)) = self.track.ledger.conflicts.get(&id) else { return Ok(None) };
-        let mut in_tree = Vec::new();
-        self.spenders([*slot], &mut in_tree)?;
-        for &edit in open {
-            let record = self.record(edit)?;
-            self.spenders(record.shape.others_slots(), &mut in_tree)?;
-        }
-        let track = self.kind();
-        let [in_tree, waiting] = [self.sorted(in_tree)?, self.sorted(open.iter().copied())?]
-            .map(|edits| edits.into_iter().map(|edit| (track, edit)).collect());
-        Ok(Some(Found { id, kind: ConflictKind::Contended(track), in_tree, waiting }))
-    }
-
+    /// The conflicts that hold this edit or other attempts at it, and with `won`, those that it is in the tree in.
     /// May also give ids of conflicts that are not open.
-    fn conflicts_naming(&mut self, ops: &[OpId], won: bool) -> Result<BTreeSet<ConflictId>> {
-        let (ledger, mut ids) = (&self.track.ledger, BTreeSet::new());
-        for &op in BTreeSet::from_iter(ops.iter().filter(|_| self.track.has_open_conflicts())) {
-            for edit in self.edits_of(op)? {
-                let record = self.record(edit)?;
-                let attempted = record.shape.settles.iter().copied().chain([edit]);
-                for original in attempted {
-                    ids.extend(ledger.conflict_of(original));
-                    ledger.spending(right_of(original), |attempt| ids.extend(ledger.conflict_of(attempt)));
-                }
-                for slots in record.shape.slots(edit).filter(|_| won && record.applied()) {
-                    let among = |slot: ogv_core::Span<Ref>| {
-                        slot.edit == slots.edit && slot.start.wrapping_sub(slots.start) < slots.count
-                    };
-                    let mut note = |held| {
-                        let filing = ledger.entry(held).and_then(|entry| entry.filing);
-                        ids.extend(
-                            ledger.conflict_of(held).or(filing.filter(|it| among(it.slot)).map(|it| it.id)),
-                        );
-                    };
-                    ledger.spending(slots, &mut note);
-                    if slots == right_of(slots.edit) {
-                        note(slots.edit);
-                    }
-                }
+    fn conflicts_naming(&mut self, edit: Ref, won: bool) -> Result<BTreeSet<ConflictId>> {
+        let (ledger, mut ids, record) = (&self.track.ledger, BTreeSet::new(), self.record(edit)?);
+        for original in record.shape.settles.iter().copied().chain([edit]) {
+            ids.extend(ledger.conflict_of(original));
+            ledger.spending(right_of(original), |attempt| ids.extend(ledger.conflict_of(attempt)));
+        }
+        for slots in record.shape.slots(edit).filter(|_| won && record.applied()) {
+            let among = |slot: Span<Ref>| {
+                slot.edit == slots.edit && slot.start.wrapping_sub(slots.start) < slots.count
+            };
+            let mut note = |held| {
+                let filing = ledger.entry(held).and_then(|entry| entry.filing);
+                let filing = filing.filter(|it| matches!(it.place, Place::Slot(slot, _) if among(slot)));
+                ids.extend(ledger.conflict_of(held).into_iter().chain(filing.map(|it| it.id)));
+            };
+            ledger.spending(slots, &mut note);
+            if slots == right_of(slots.edit) {
+                note(slots.edit);
             }
         }
         Ok(ids)
-    }
-
-    /// `edits`, with the open edits that they are built on or are attempts at.
-    fn carried(&mut self, mut edits: Vec<Ref>) -> Result<BTreeSet<Ref>> {
-        let mut found = BTreeSet::new();
-        while let Some(edit) = edits.pop() {
-            if self.track.ledger.conflict_of(edit).is_some() && found.insert(edit) {
-                let record = self.record(edit)?;
-                edits.extend(record.shape.needs().chain(record.shape.settles.iter().copied()));
-            }
-        }
-        Ok(found)
-    }
-
-    /// Hunks are left empty.
-    fn contender(&mut self, edit: Ref, in_tree: bool, sources: &mut Sources) -> Result<Contender> {
-        let record = self.record(edit)?;
-        let (shape, source) = (&record.shape, sources.of(self, edit)?);
-        let (mut settles, mut keeps, mut builds_on) = (Vec::new(), Vec::new(), Vec::new());
-        for settled in self.sorted(shape.settles.iter().copied())? {
-            settles.push((sources.of(self, settled)?, self.track.ledger.conflict_of(settled).is_some()));
-        }
-        for kept in self.sorted(shape.keeps.iter().copied())? {
-            keeps.push(sources.of(self, kept)?);
-        }
-        for maker in self.sorted(shape.spends.iter().map(|span| span.edit))? {
-            if !self.record(maker)?.applied() {
-                builds_on.push(sources.of(self, maker)?);
-            }
-        }
-        let proposal = match &shape.name {
-            _ if record.malformed() => Proposal::Malformed,
-            _ if shape.hunks.is_empty() => Proposal::Drop,
-            Some(name) => Proposal::Name(name.live_entry().cloned()),
-            None => Proposal::Hunks(Vec::new()),
-        };
-        Ok(Contender {
-            source,
-            file: self.track.records.file,
-            track: self.kind(),
-            claimed: false,
-            cause: Cause::Contended,
-            in_tree,
-            settles,
-            keeps,
-            builds_on,
-            proposal,
-        })
-    }
-
-    fn fate(&mut self, edit: Ref) -> Result<(EditId, Fate)> {
-        let (record, ledger) = (self.record(edit)?, &self.track.ledger);
-        let fate = if record.applied() {
-            Fate::Applied
-        } else if let Some(decision) = record.settled_by {
-            Fate::Settled(self.record(decision)?.id())
-        } else if let Some(id) = ledger.conflict_of(edit) {
-            Fate::Open(id)
-        } else if let Some(Status::CopyOf(applied)) = ledger.entry(edit).map(|entry| entry.status) {
-            Fate::Quiet(self.record(applied)?.id())
-        } else {
-            // A quiet drop gave way to whatever has the slot that it is filed under.
-            let (mut filed, mut spenders) = (Filed::With(edit), Vec::new());
-            while let Filed::With(held) = filed {
-                let record = self.record(held)?;
-                filed = self.filed(held, &record)?;
-            }
-            if let Filed::Under(slot) = filed {
-                self.spenders([slot], &mut spenders)?;
-            }
-            Fate::Quiet(self.record(spenders.first().copied().unwrap_or(edit))?.id())
-        };
-        Ok((record.id(), fate))
     }
 }

@@ -21,9 +21,9 @@ fn finish(hasher: &Hasher) -> Hash {
 
 impl Reading<'_> {
     pub fn leaves(&mut self) -> Result<Leaves> {
-        let entry = self.entry().filter(|_| self.rival.is_none());
-        let tree = entry.map(|entry| self.tree_leaf(entry));
-        let attribution = entry.map(|entry| self.attribution_leaf(entry)).transpose()?;
+        let entry = self.entry().filter(|_| self.rival.is_none()).cloned();
+        let tree = entry.as_ref().map(|entry| self.tree_leaf(entry));
+        let attribution = entry.map(|entry| self.attribution_leaf(&entry)).transpose()?;
         Ok(Leaves { tree, attribution, conflicts: self.conflicts_leaf()? })
     }
 
@@ -49,13 +49,16 @@ impl Reading<'_> {
         finish(with_path(b"ogv1 tr:", entry).update(&[mode]).update(&content.0))
     }
 
-    fn attribution_leaf(&self, entry: &Entry) -> Result<Hash> {
+    fn attribution_leaf(&mut self, entry: &Entry) -> Result<Hash> {
         let mut stretches: alloc::vec::Vec<(OpId, u64)> = alloc::vec::Vec::new();
         for run in self.content.track.line_runs() {
-            let op = self.content.track.records.header(run.origin, self.content.archive)?.source.edit.op;
-            match stretches.last_mut() {
-                Some((last, count)) if *last == op => *count += u64::from(run.count),
-                _ => stretches.push((op, run.count.into())),
+            let header = self.content.header(run.origin)?;
+            for (credit, lines) in header.writers(run.line..run.line + run.count) {
+                let op = credit.map_or(header.source.edit, |credit| credit.lines.edit).op;
+                match stretches.last_mut() {
+                    Some((last, count)) if *last == op => *count += lines.len() as u64,
+                    _ => stretches.push((op, lines.len() as u64)),
+                }
             }
         }
         let mut hasher = with_path(b"ogv1 at:", entry);
@@ -70,7 +73,8 @@ impl Reading<'_> {
         put_edit(hasher.update(b"ogv1 cf:"), self.file.0);
         self.each_conflict(&WantedConflicts::Outline, |reading, conflict| {
             hasher.update(&conflict.id.0);
-            for ids in reading.ids(&conflict)? {
+            for mut ids in reading.ids(&conflict)? {
+                ids.dedup();
                 hasher.update(&(ids.len() as u32).to_le_bytes());
                 ids.into_iter().for_each(|id| put_edit(&mut hasher, id));
             }

@@ -1,17 +1,21 @@
 //! A whole file: its two tracks, and whether another has its path.
 
+mod base;
+mod claims;
 mod conflicts;
+mod contenders;
+mod fates;
 mod leaves;
-mod reader;
+pub(crate) mod reader;
 mod sides;
 
 use alloc::{format, sync::Arc, vec::Vec};
 
-use ogv_core::{Entry, FileId, FileView, Leaves, Lines, Result, SourceIx, TrackKind, Wanted, fail, limits};
+use ogv_core::{Entry, Excerpt, FileId, FileView, Leaves, Result, SourceIx, TrackKind, Wanted, fail};
 
 use crate::track::record::{CREATE, Record, Ref};
-use crate::track::runs::Run;
-use crate::{Archive, Claim, Set, Track};
+use crate::{Archive, PathClaim, Set, Track};
+pub use claims::{Obstacle, Trial};
 use conflicts::Found;
 use reader::{Reader, Sources};
 
@@ -19,8 +23,8 @@ use reader::{Reader, Sources};
 pub struct FileState<'a> {
     pub names: &'a Track,
     pub content: &'a Track,
-    /// From [`rival`](crate::rival).
-    pub rival: Option<&'a Claim>,
+    /// From [`Paths::rival`](crate::Paths::rival).
+    pub rival: Option<&'a PathClaim>,
     pub names_archive: &'a dyn Archive,
     pub content_archive: &'a dyn Archive,
 }
@@ -43,7 +47,10 @@ impl<'a> FileState<'a> {
     }
 
     fn reading(&self) -> Result<Option<Reading<'a>>> {
-        let Some(named_by) = self.names.named_by().filter(|_| self.content.exists()) else { return Ok(None) };
+        if !self.names.exists() || !self.content.exists() {
+            return Ok(None);
+        }
+        let named_by = self.names.named_by().unwrap_or(CREATE);
         let mut reading = Reading {
             file: self.content.records.file,
             names: Reader::new(self.names, self.names_archive),
@@ -63,7 +70,8 @@ struct Reading<'a> {
     file: FileId,
     names: Reader<'a>,
     content: Reader<'a>,
-    rival: Option<&'a Claim>,
+    rival: Option<&'a PathClaim>,
+    /// The `Create`, if that is not applied.
     named_by: Ref,
     naming: Arc<Record>,
     clash: Option<Found>,
@@ -78,7 +86,7 @@ impl<'a> Reading<'a> {
     }
 
     fn entry(&self) -> Option<&Entry> {
-        self.naming.shape.name.as_ref()?.live_entry()
+        self.naming.shape.name.as_ref()?.live_entry().filter(|_| self.naming.applied())
     }
 
     fn view(&mut self, wanted: &Wanted) -> Result<FileView> {
@@ -87,27 +95,10 @@ impl<'a> Reading<'a> {
         let range = wanted.lines.clone().unwrap_or(0..total_lines);
         let first_line = range.start.min(total_lines);
         let count = range.end.min(total_lines).saturating_sub(first_line);
-        let (runs, last) = window(track, first_line, count);
-        let size: usize = runs.iter().map(|run| track.pool.bytes(run.at, run.count).len()).sum();
-        if size > limits::FRAME_BYTES {
-            fail!(
-                TooLarge,
-                "the lines asked for have {size} bytes, too many for one answer; read a range of them"
-            );
-        }
-
-        let mut sources = Sources::with_capacity(runs.len() / 2 + 4);
-        sources.of(&self.content, CREATE)?;
-        let (mut text, mut origins) = (Vec::with_capacity(size), Vec::with_capacity(runs.len()));
-        let mut gaps = Vec::with_capacity(runs.len() + 1);
-        for run in &runs {
-            text.extend_from_slice(track.pool.bytes(run.at, run.count));
-            sources.extend(&self.content, &mut gaps, run.gaps())?;
-            sources.extend(&self.content, &mut origins, run.lines())?;
-        }
-        sources.extend(&self.content, &mut gaps, last.gaps())?;
-        let blob = if size == 0 && count > 0 { track.blob() } else { None };
-        let makers = runs.iter().chain([&last]).map(|run| run.maker);
+        let (window, mut sources) = (self.content.window(first_line, count), Sources::default());
+        sources.of(&mut self.content, CREATE)?;
+        let Excerpt { lines, gaps, .. } = self.content.excerpt(first_line, &window, &mut sources)?;
+        let (makers, deepest_name) = (window.iter().map(|run| run.maker), self.names.track.deepest);
         let mut quiet_copies = self.content.quiet_copies(makers, &mut sources)?;
         quiet_copies.extend(self.names.quiet_copies([self.named_by].into_iter(), &mut sources)?);
 
@@ -116,37 +107,23 @@ impl<'a> Reading<'a> {
             entry: self.entry().cloned(),
             last_entry: self.naming.shape.name.as_ref().expect("it made a name slot").entry.clone(),
             in_tree: self.entry().is_some() && self.rival.is_none(),
-            named_by: sources.of(&self.names, self.named_by)?,
-            deepest_name: sources.of(&self.names, self.names.track.deepest)?,
-            deepest_content: sources.of(&self.content, track.deepest)?,
+            named_by: sources.of(&mut self.names, self.named_by)?,
+            deepest_name: sources.of(&mut self.names, deepest_name)?,
+            deepest_content: sources.of(&mut self.content, track.deepest)?,
             total_lines,
             first_line,
-            lines: Lines { text: text.into(), blob, origins },
+            lines,
             gaps,
             quiet_copies,
             open_conflicts: self.open_conflicts(),
             conflicts: self.conflicts(&wanted.conflicts, &mut sources)?,
             fates: self.fates(&wanted.fates)?,
-            firm: false,
-            carried: Vec::new(),
+            firm: self.naming.applied() && (self.naming.is_claimed() || self.naming.firm_keepers > 0),
+            trace: None,
+            carried: sources.carried,
             sources: sources.list,
         })
     }
-}
-
-/// The runs of some lines, and the gap after them.
-fn window(track: &Track, first: u32, mut count: u32) -> (Vec<Run>, Run) {
-    let mut runs = Vec::with_capacity(track.runs.len().min(count as usize));
-    let (from_first, mut skip) = track.runs.iter_from(first);
-    for run in from_first {
-        let taken = count.min(run.count - skip);
-        runs.extend((taken > 0).then(|| run.slice(skip, taken)));
-        if skip + taken < run.count {
-            return (runs, run.slice(skip + taken, 1));
-        }
-        (skip, count) = (0, count - taken);
-    }
-    unreachable!("a file has one more gap than lines")
 }
 
 impl Reader<'_> {

@@ -1,11 +1,12 @@
 //! Reading one track without changing it.
 
-use alloc::{sync::Arc, vec::Vec};
+use alloc::{borrow::Cow, format, sync::Arc, vec::Vec};
 
-use ogv_core::{Lines, Result, Source, SourceIx, Span, TrackKind};
+use ogv_core::{Carried, Excerpt, Lines, Result, Source, SourceIx, Span, TrackKind, fail, limits};
 
 use crate::track::pool::Pool;
-use crate::track::record::{CREATE, Record, Ref, extend_spans};
+use crate::track::record::{CREATE, Header, Record, Ref, extend_spans};
+use crate::track::runs::Run;
 use crate::track::{Lookup, Track};
 use crate::{Archive, Map};
 
@@ -14,6 +15,7 @@ pub struct Reader<'a> {
     pub track: &'a Track,
     pub archive: &'a dyn Archive,
     records: Map<Ref, Arc<Record>>,
+    headers: Map<Ref, Cow<'a, Header>>,
     fetched: Pool,
 }
 
@@ -29,49 +31,82 @@ impl Lookup for Reader<'_> {
 }
 
 /// The edits that a view refers to, in order of first use.
+#[derive(Default)]
 pub struct Sources {
     pub list: Vec<Source>,
-    index: Map<(TrackKind, Ref), SourceIx>,
+    pub carried: Vec<Carried>,
+    /// By edit, and for a writer whom that credits, by the first line of the credit.
+    index: Map<(TrackKind, Ref, Option<u32>), SourceIx>,
 }
 
 impl Sources {
-    pub fn with_capacity(capacity: usize) -> Self {
-        Self {
-            list: Vec::with_capacity(capacity),
-            index: Map::with_capacity_and_hasher(capacity, <_>::default()),
-        }
-    }
-
     pub fn push(&mut self, source: Source) -> SourceIx {
         self.list.push(source);
         self.list.len() as SourceIx - 1
     }
 
-    pub fn of(&mut self, reader: &Reader, edit: Ref) -> Result<SourceIx> {
-        let key = (if edit == CREATE { TrackKind::Content } else { reader.kind() }, edit);
+    pub fn of(&mut self, reader: &mut Reader, edit: Ref) -> Result<SourceIx> {
+        let key = (if edit == CREATE { TrackKind::Content } else { reader.kind() }, edit, None);
         if let Some(&index) = self.index.get(&key) {
             return Ok(index);
         }
-        let index = self.push(reader.track.records.header(edit, reader.archive)?.into_owned().source);
+        let index = self.push(reader.header(edit)?.source.clone());
         self.index.insert(key, index);
         Ok(index)
     }
 
-    /// Appends a span as a view has it.
-    pub fn extend(
+    fn extend_gaps(
         &mut self,
-        reader: &Reader,
+        reader: &mut Reader,
         spans: &mut Vec<Span<SourceIx>>,
-        span: Span<Ref>,
+        gaps: Span<Ref>,
     ) -> Result<()> {
-        extend_spans(spans, Span { edit: self.of(reader, span.edit)?, ..span });
+        extend_spans(spans, Span { edit: self.of(reader, gaps.edit)?, ..gaps });
+        Ok(())
+    }
+
+    /// Appends who first wrote some lines whose bytes one edit has.
+    fn extend_origins(
+        &mut self,
+        reader: &mut Reader,
+        spans: &mut Vec<Span<SourceIx>>,
+        lines: Span<Ref>,
+    ) -> Result<()> {
+        let by = self.of(reader, lines.edit)?;
+        for (credit, stretch) in reader.header(lines.edit)?.writers(lines.start..lines.start + lines.count) {
+            let (mut edit, mut start) = (by, stretch.start);
+            if let Some(credit) = credit {
+                let shift = credit.first.wrapping_sub(credit.lines.start);
+                edit = *self
+                    .index
+                    .entry((TrackKind::Content, lines.edit, Some(credit.first)))
+                    .or_insert_with(|| {
+                        let writer = self.list.len() as SourceIx;
+                        self.list.push(credit.source());
+                        self.carried.push(Carried { writer, by, shift });
+                        writer
+                    });
+                start = start.wrapping_sub(shift);
+            }
+            extend_spans(spans, Span { edit, start, count: stretch.len() as u32 });
+        }
         Ok(())
     }
 }
 
 impl<'a> Reader<'a> {
     pub fn new(track: &'a Track, archive: &'a dyn Archive) -> Self {
-        Self { track, archive, records: Map::default(), fetched: Pool::default() }
+        Self { track, archive, records: Map::default(), headers: Map::default(), fetched: Pool::default() }
+    }
+
+    /// Cheaper than the whole record, if that is packed.
+    pub fn header(&mut self, edit: Ref) -> Result<&Header> {
+        Ok(match self.headers.entry(edit) {
+            hashbrown::hash_map::Entry::Occupied(known) => known.into_mut(),
+            hashbrown::hash_map::Entry::Vacant(new) => {
+                new.insert(self.track.records.header(edit, self.archive)?)
+            }
+        })
     }
 
     pub fn kind(&self) -> TrackKind {
@@ -84,7 +119,7 @@ impl<'a> Reader<'a> {
         edits.sort_unstable();
         edits.dedup();
         if edits.len() > 1 {
-            let keyed = edits.iter().map(|&edit| Ok((self.record(edit)?.id(), edit)));
+            let keyed = edits.iter().map(|&edit| Ok((self.header(edit)?.source.edit, edit)));
             let mut keyed = keyed.collect::<Result<Vec<_>>>()?;
             keyed.sort_unstable();
             edits = keyed.into_iter().map(|(_, edit)| edit).collect();
@@ -114,8 +149,43 @@ impl<'a> Reader<'a> {
                 [] => lines.blob = self.record(span.edit)?.shape.blob.as_deref().cloned(),
                 bytes => text.extend_from_slice(bytes),
             }
-            sources.extend(self, &mut lines.origins, span)?;
+            sources.extend_origins(self, &mut lines.origins, span)?;
         }
         Ok(Lines { text: text.into(), ..lines })
+    }
+
+    /// The runs of some of the file's lines, and then one of the gap after them. None if the `Create` is not applied.
+    pub fn window(&self, first: u32, mut count: u32) -> Vec<Run> {
+        let (mut runs, (from_first, mut skip)) = (Vec::new(), self.track.runs.iter_from(first));
+        for run in from_first {
+            let taken = count.min(run.count - skip);
+            runs.extend((taken > 0).then(|| run.slice(skip, taken)));
+            if skip + taken < run.count {
+                runs.push(run.slice(skip + taken, 1));
+                break;
+            }
+            (skip, count) = (0, count - taken);
+        }
+        runs
+    }
+
+    /// Spells out a [`window`](Self::window).
+    pub fn excerpt(&mut self, first_line: u32, window: &[Run], sources: &mut Sources) -> Result<Excerpt> {
+        let (track, runs) = (self.track, window.split_last().map_or(window, |(_, runs)| runs));
+        let size: usize = runs.iter().map(|run| track.pool.bytes(run.at, run.count).len()).sum();
+        if size > limits::FRAME_BYTES {
+            fail!(TooLarge, "the lines asked for have {size} bytes, too many for one answer"; "read a range of them");
+        }
+        let (mut text, mut origins) = (Vec::with_capacity(size), Vec::with_capacity(runs.len()));
+        let mut gaps = Vec::with_capacity(window.len());
+        for (index, run) in window.iter().enumerate() {
+            sources.extend_gaps(self, &mut gaps, run.gaps())?;
+            if index < runs.len() {
+                text.extend_from_slice(track.pool.bytes(run.at, run.count));
+                sources.extend_origins(self, &mut origins, run.lines())?;
+            }
+        }
+        let blob = if size == 0 && !runs.is_empty() { track.blob() } else { None };
+        Ok(Excerpt { first_line, lines: Lines { text: text.into(), blob, origins }, gaps })
     }
 }

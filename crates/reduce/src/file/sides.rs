@@ -1,49 +1,51 @@
 //! A contender's version of the stretches of the file that it touches.
 //!
-//! On a scratch copy of the runs, the hunks in its way are taken out, which gives the base. Its own are then
-//! put in, after any held ones under them. The lines that stay through all of that divide the stretches.
+//! Its hunks, after any held ones under them, are put into the [base](super::base) of those stretches. The lines
+//! that the result shares with the file as it is divide the sides.
 
 use alloc::{vec, vec::Vec};
 use core::ops::Range;
 
 use ogv_core::{Proposal, Result, Side, Span};
 
+use super::base::{NO_FILE, base_of};
 use super::reader::{Reader, Sources};
 use crate::Set;
 use crate::track::Lookup;
 use crate::track::record::{CREATE, Ref, Shape};
-use crate::track::runs::{NONE, Run, Runs};
+use crate::track::runs::{NONE, Runs};
 
-/// What one read may spend on sides: bytes of text, and hunks taken out or put in.
-const BYTES: usize = 48 << 20;
-const STEPS: usize = 400_000;
-const RUNS_FOR_A_STEP: usize = 64;
+/// What one read may still spend on sides.
+pub struct Budget {
+    bytes: usize,
+    /// Hunks put in, and runs of gaps brought back.
+    steps: usize,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self { bytes: 48 << 20, steps: 4 << 20 }
+    }
+}
+
+impl Budget {
+    /// For the lines that stand in place of the sides, which share the answer with them.
+    pub fn for_what_stands() -> Self {
+        Self { bytes: 12 << 20, ..Self::default() }
+    }
+
+    /// Whether there is any left.
+    pub fn spend(&mut self, steps: usize, bytes: usize) -> bool {
+        (self.steps, self.bytes) = (self.steps.saturating_sub(steps), self.bytes.saturating_sub(bytes));
+        self.steps > 0 && self.bytes > 0
+    }
+}
+
+/// A hunk costs as much as this many runs.
+const STEPS_FOR_A_HUNK: usize = 4;
 
 /// An edit, and the index of one of its hunks.
 type HunkRef = (Ref, u32);
-
-#[derive(Default)]
-struct Plan {
-    /// Applied hunks to take out.
-    undo: Vec<HunkRef>,
-    /// Hunks to put in afterwards.
-    redo: Vec<HunkRef>,
-    /// The makers of the gaps involved.
-    makers: Set<Ref>,
-}
-
-/// The runs of these makers, with fillers of the right length in place of the others.
-fn narrow(runs: impl Iterator<Item = Run>, makers: &Set<Ref>) -> Vec<Run> {
-    let mut kept = Vec::<Run>::new();
-    for run in runs {
-        match kept.last_mut() {
-            _ if makers.contains(&run.maker) => kept.push(run),
-            Some(filler) if filler.maker == NONE => filler.count += run.count,
-            _ => kept.push(Run { maker: NONE, gap: 0, origin: NONE, line: 0, ..run }),
-        }
-    }
-    kept
-}
 
 struct Stretch {
     at: Range<u32>,
@@ -52,103 +54,48 @@ struct Stretch {
     own: Vec<Range<u32>>,
 }
 
-fn charge(budget: &mut usize, cost: usize) -> bool {
-    *budget = budget.saturating_sub(cost);
-    *budget > 0
-}
-
 impl Reader<'_> {
-    /// The hunks of each edit, for as many of the first as there is room for.
-    pub fn proposals(&mut self, edits: &[Ref], sources: &mut Sources) -> Result<Vec<Proposal>> {
-        let (mut steps, mut bytes) = (STEPS, BYTES);
-        let mut proposals = vec![Proposal::Omitted; edits.len()];
-        let total = self.track.runs.line_count();
-        if edits.is_empty() || total >= u64::from(NONE) - 1 {
-            return Ok(proposals);
-        }
-        let mut plans = Vec::new();
-        for &edit in edits {
-            let Some(plan) = self.plan(edit, &mut steps)? else { break };
-            plans.push(plan);
-        }
-        // One pass over the file serves them all. From here on, `at` is a line's number in the file as it is.
-        let makers = plans.iter().flat_map(|plan| &plan.makers).copied().collect();
-        let mut number = 0;
-        let numbered = self.track.runs.iter().map(|&run| {
-            number += run.count;
-            Run { at: number - run.count, ..run }
-        });
-        let runs = narrow(numbered, &makers);
-
-        steps = STEPS;
-        for ((&edit, plan), proposal) in edits.iter().zip(plans).zip(&mut proposals) {
-            let shape = &self.record(edit)?.shape;
-            let stretches = if edit == CREATE {
-                let own = shape.hunks.iter().map(|hunk| 0..hunk.lines).collect();
-                vec![Stretch {
-                    at: 0..total as u32,
-                    base: Vec::new(),
-                    lines: shape.origins(0..NONE).collect(),
-                    own,
-                }]
-            } else if let Some([base, side]) = self.carry_out(plan, &runs)? {
-                divide(&base, &side, edit, shape)
-            } else {
-                *proposal = Proposal::Malformed;
-                continue;
-            };
-            let Some(sides) = self.spell_out(stretches, &mut bytes, sources)? else { break };
-            *proposal = Proposal::Hunks(sides);
-            if !charge(&mut steps, runs.len() / RUNS_FOR_A_STEP) {
-                break;
+    /// The sides of an edit that has hunks, if there is room for them.
+    pub fn proposal(&mut self, edit: Ref, budget: &mut Budget, sources: &mut Sources) -> Result<Proposal> {
+        let (total, shape) = (self.track.runs.line_count(), &self.record(edit)?.shape);
+        let Some(hunks) = self.hunks_under(edit, budget)?.filter(|_| total < u64::from(NONE) - 1) else {
+            return Ok(Proposal::Omitted);
+        };
+        let stretches = if edit == CREATE {
+            let (own, lines) =
+                (shape.hunks.iter().map(|hunk| 0..hunk.lines).collect(), shape.origins(0..NONE).collect());
+            vec![Stretch { at: 0..total as u32, base: Vec::new(), lines, own }]
+        } else {
+            match self.carry_out(hunks, budget)? {
+                Some([base, side]) => divide(&base, &side, edit, shape),
+                None if budget.spend(0, 0) => return Ok(Proposal::Malformed),
+                None => return Ok(Proposal::Omitted),
             }
-        }
-        Ok(proposals)
-    }
-
-    fn spell_out(
-        &mut self,
-        stretches: Vec<Stretch>,
-        bytes: &mut usize,
-        sources: &mut Sources,
-    ) -> Result<Option<Vec<Side>>> {
+        };
         for &span in stretches.iter().flat_map(|stretch| stretch.base.iter().chain(&stretch.lines)) {
-            if !charge(bytes, self.text(span)?.len() + size_of::<Span<Ref>>()) {
-                return Ok(None);
+            if !budget.spend(0, self.text(span)?.len() + size_of::<Span<Ref>>()) {
+                return Ok(Proposal::Omitted);
             }
         }
         let sides = stretches.into_iter().map(|Stretch { at, base, lines, own }| {
             Ok(Side { at, base: self.lines(&base, sources)?, lines: self.lines(&lines, sources)?, own })
         });
-        sides.collect::<Result<_>>().map(Some)
+        sides.collect::<Result<_>>().map(Proposal::Hunks)
     }
 
-    fn plan(&mut self, edit: Ref, steps: &mut usize) -> Result<Option<Plan>> {
-        let record = self.record(edit)?;
-        let mut todo: Vec<HunkRef> = (0..record.shape.hunks.len() as u32).map(|hunk| (edit, hunk)).collect();
-        let mut seen: Set<HunkRef> = todo.iter().copied().collect();
-        let mut plan = Plan::default();
-        todo.retain(|_| edit != CREATE);
-        while let Some((each, index)) = todo.pop() {
-            if !charge(steps, 1) {
+    /// Its own hunks and those of the held edits that it is built on, in an order in which they can be put in.
+    fn hunks_under(&mut self, edit: Ref, budget: &mut Budget) -> Result<Option<Vec<HunkRef>>> {
+        let mut hunks =
+            Vec::from_iter((0..self.record(edit)?.shape.hunks.len() as u32).map(|hunk| (edit, hunk)));
+        let (mut seen, mut next) = (Set::from_iter(hunks.iter().copied()), 0);
+        while let Some(&(each, index)) = hunks.get(next) {
+            if !budget.spend(STEPS_FOR_A_HUNK, 0) {
                 return Ok(None);
             }
             let record = self.record(each)?;
-            let hunk = &record.shape.hunks[index as usize];
-            let mut reach = |hunk: HunkRef| todo.extend(seen.insert(hunk).then_some(hunk));
-            plan.makers.insert(each);
-            if each == edit || !record.applied() {
-                plan.redo.push((each, index));
-            }
-            if record.applied() {
-                plan.undo.push((each, index));
-                record.spent_among(hunk.gaps(each)).for_each(|spent| reach((spent.by, spent.hunk)));
-                continue;
-            }
-            for &span in record.shape.spends_of(hunk) {
+            let mut reach = |hunk: HunkRef| hunks.extend(seen.insert(hunk).then_some(hunk));
+            for &span in record.shape.spends_of(&record.shape.hunks[index as usize]) {
                 let maker = self.record(span.edit)?;
-                plan.makers.insert(span.edit);
-                maker.spent_among(span).for_each(|spent| reach((spent.by, spent.hunk)));
                 if !maker.applied() {
                     reach((span.edit, maker.shape.hunk_of(span.start) as u32));
                 }
@@ -157,35 +104,34 @@ impl Reader<'_> {
             if record.settled_by.is_none() {
                 reach((each, (index + 1) % record.shape.hunks.len() as u32));
             }
+            next += 1;
         }
-        Ok(Some(plan))
+        hunks.sort_unstable();
+        Ok(Some(hunks))
     }
 
-    /// The file at the base, and with the contender's change. `None` if it contradicts what it is built on.
-    fn carry_out(&mut self, mut plan: Plan, runs: &[Run]) -> Result<Option<[Runs; 2]>> {
-        let (mut runs, mut new) = (Runs::new(narrow(runs.iter().copied(), &plan.makers)), Vec::new());
-        plan.undo.sort_unstable();
-        for &(edit, index) in plan.undo.iter().rev() {
-            let record = self.record(edit)?;
-            let hunk = &record.shape.hunks[index as usize];
-            new.clear();
-            for &span in record.shape.spends_of(hunk) {
-                self.record(span.edit)?.shape.lay_out(span, &mut new);
+    /// The file at the base, and with these hunks. `None` if they contradict what they are built on.
+    fn carry_out(&mut self, hunks: Vec<HunkRef>, budget: &mut Budget) -> Result<Option<[Runs; 2]>> {
+        let mut roots = Vec::new();
+        for &(each, index) in &hunks {
+            let shape = &self.record(each)?.shape;
+            for &span in shape.spends_of(&shape.hunks[index as usize]) {
+                roots.extend(self.record(span.edit)?.applied().then_some(span));
             }
-            runs.replace(&[hunk.gaps(edit)], &new).expect("applied edits always fit");
         }
-        let base = runs.clone();
-        plan.redo.sort_unstable();
-        for (edit, index) in plan.redo {
-            let record = self.record(edit)?;
-            let hunk = &record.shape.hunks[index as usize];
+        let Some(base) = base_of(self, &roots, budget)? else { return Ok(None) };
+        let (mut side, mut new) = (base.clone(), Vec::new());
+        for (each, index) in hunks {
+            let shape = &self.record(each)?.shape;
+            let hunk = &shape.hunks[index as usize];
             new.clear();
-            record.shape.lay_out(hunk.gaps(edit), &mut new);
-            if runs.replace(record.shape.spends_of(hunk), &new).is_none() {
+            shape.lay_out(hunk.gaps(each), &mut new);
+            let spends = if each == CREATE { &[NO_FILE] } else { shape.spends_of(hunk) };
+            if !budget.spend(new.len(), 0) || side.replace(spends, &new).is_none() {
                 return Ok(None);
             }
         }
-        Ok(Some([base, runs]))
+        Ok(Some([base, side]))
     }
 }
 

@@ -3,9 +3,10 @@
 use alloc::{vec, vec::Vec};
 use core::ops::Range;
 
-use ogv_core::{Blob, Edit, EditId, Entry, FileId, OpId, Patch, Piece, Span, TrackKind, split_lines};
+use ogv_core::{Blob, Edit, EditId, Entry, FileId, Format, OpId, Patch, Piece, Span, TrackKind, split_lines};
 
-use crate::{COPY_BYTES, Map, Set};
+use super::marks::{Class, Marks};
+use crate::{Map, Set, copy_bytes};
 
 /// An index into [`Edits::all`], where parents come first.
 pub type Ix = u32;
@@ -30,6 +31,7 @@ pub struct Node<'a> {
     pub patch: &'a Patch,
     pub edit: &'a Edit,
     pub depth: u32,
+    pub class: Class,
     pub well_formed: bool,
     /// Empty unless it is well formed.
     pub parts: Parts<'a>,
@@ -53,8 +55,8 @@ pub struct Edits<'a> {
     by_id: Map<EditId, Ix>,
 }
 
-/// Each operation once, with its depth, shallowest first.
-fn by_depth<'a>(patches: impl Iterator<Item = &'a Patch>) -> Vec<(u32, &'a Patch)> {
+/// Each operation once, with its depth, parents first.
+fn with_depths<'a>(track: TrackKind, patches: impl Iterator<Item = &'a Patch>) -> Vec<(u32, &'a Patch)> {
     let (mut depths, mut sorted) = (Map::<OpId, (&Patch, Option<u32>)>::default(), Vec::new());
     let mut todo: Vec<&Patch> =
         patches.filter(|patch| depths.insert(patch.op, (patch, None)).is_none()).collect();
@@ -65,7 +67,11 @@ fn by_depth<'a>(patches: impl Iterator<Item = &'a Patch>) -> Vec<(u32, &'a Patch
         }
         let parents: Vec<_> = patch.parents.iter().filter_map(|parent| depths.get(parent).copied()).collect();
         if parents.iter().all(|(_, depth)| depth.is_some()) {
-            let depth = parents.iter().filter_map(|&(_, depth)| depth).max().map_or(0, |deepest| deepest + 1);
+            let by_seconds = patch.format == Format::Two && track == TrackKind::Content;
+            let lent = |&(parent, depth): &(&Patch, Option<u32>)| {
+                Some(depth? + u32::from(!by_seconds || parent.stamp / 1000 != patch.stamp / 1000))
+            };
+            let depth = parents.iter().filter_map(lent).max().unwrap_or(0);
             depths.insert(patch.op, (patch, Some(depth)));
             sorted.push((depth, patch));
         } else {
@@ -73,7 +79,6 @@ fn by_depth<'a>(patches: impl Iterator<Item = &'a Patch>) -> Vec<(u32, &'a Patch
             todo.extend(parents.iter().filter(|(_, depth)| depth.is_none()).map(|(parent, _)| parent));
         }
     }
-    sorted.sort_by_key(|&(depth, _)| depth);
     sorted
 }
 
@@ -88,17 +93,27 @@ impl<'a> Edits<'a> {
         if !patches.iter().any(creates) {
             return edits;
         }
-        for (depth, patch) in by_depth(patches.iter().filter(|patch| patch.touches(track))) {
+        let marks = Marks::new(track, patches);
+        let has_edits = |patch: &&Patch| patch.edits.iter().any(|(_, edit)| edit.is_on(track));
+        // The `Create` is a parent of all the others, so it comes first.
+        for (depth, patch) in with_depths(track, patches.iter().filter(has_edits)) {
             let with_hunks = patch.edits.iter().filter(|(_, edit)| !edit.hunks().is_empty()).count();
             for (index, edit) in patch.edits.iter().filter(|(_, edit)| edit.is_on(track)) {
                 let id = EditId { op: patch.op, index: *index };
-                let parts = edits.spell_out(edit, track, COPY_BYTES / with_hunks.max(1) as u64);
+                let class = marks.class(id, patch, edit);
+                let may_settle = |&settled: &Ix| {
+                    (settled != 0 || patch.format == Format::Two)
+                        && (class.claimed || !edits.node(settled).class.claimed)
+                };
+                let parts = edits.spell_out(edit, track, copy_bytes(patch.format) / with_hunks.max(1) as u64);
+                let parts = parts.filter(|parts| parts.settles.iter().all(may_settle));
                 edits.by_id.insert(id, edits.all.len() as Ix);
                 edits.all.push(Node {
                     id,
                     patch,
                     edit,
                     depth,
+                    class,
                     well_formed: parts.is_some(),
                     parts: parts.unwrap_or_default(),
                 });
@@ -111,12 +126,19 @@ impl<'a> Edits<'a> {
         &self.all[edit as usize]
     }
 
-    /// The line as it was first written, and the edit that wrote it.
-    pub fn written(&self, (edit, number): Made) -> (Line<'a>, Ix) {
+    /// The line with its bytes, and the edit that has those with its number there.
+    pub fn written(&self, (edit, number): Made) -> (Line<'a>, Made) {
         match self.node(edit).parts.lines[number as usize] {
             Line::Copy(original) => self.written(original),
-            line => (line, edit),
+            line => (line, (edit, number)),
         }
+    }
+
+    /// The operation that gets the credit for a line whose bytes this edit has.
+    pub fn writer(&self, (edit, number): Made) -> OpId {
+        let (node, credits) = (self.node(edit), &self.node(edit).edit.terms().credits);
+        let credit = credits[..credits.partition_point(|credit| credit.first <= number)].last();
+        credit.filter(|it| number - it.first < it.lines.count).map_or(node.id.op, |it| it.lines.edit.op)
     }
 
     /// The entry that a name edit sets. `None` for a delete.
@@ -157,7 +179,6 @@ impl<'a> Edits<'a> {
         parts.settles.sort_unstable();
         let sound = spent().collect::<Set<_>>().len() == spent().count()
             && parts.settles.is_sorted_by(|a, b| a < b)
-            && !parts.settles.contains(&0)
             && parts.needs.iter().all(|&need| self.node(need).well_formed);
         sound.then_some(parts)
     }

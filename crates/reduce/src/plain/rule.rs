@@ -4,7 +4,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{vec, vec::Vec};
 use core::cmp::Reverse;
 
-use ogv_core::EditId;
+use ogv_core::{Age, EditId, Format, TrackKind};
 
 use super::edits::{Edits, Ix, Line, Made};
 use crate::{Map, Set};
@@ -19,8 +19,16 @@ pub struct Outcome<'a> {
     spender: Map<Made, Ix>,
 }
 
+/// Where a held edit is filed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place<E> {
+    /// The maker of a slot, and its number.
+    Slot(E, u32),
+    Change(Age),
+}
+
 /// The edits that an open conflict names.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Contenders {
     pub in_tree: BTreeSet<EditId>,
     pub waiting: BTreeSet<EditId>,
@@ -28,12 +36,14 @@ pub struct Contenders {
 
 impl<'a> Outcome<'a> {
     /// Goes down the ranking, and applies each edit with all that it needs unless a slot would be spent twice.
-    pub fn new(edits: Edits<'a>) -> Self {
+    pub fn new(track: TrackKind, edits: Edits<'a>) -> Self {
         let mut ranking: Vec<Ix> =
             (0..edits.all.len() as Ix).filter(|&edit| edits.node(edit).well_formed).collect();
         ranking.sort_by_cached_key(|&edit| {
             let node = edits.node(edit);
-            (Reverse(node.depth), node.parts.settles.is_empty(), node.patch.stamp, node.id)
+            let decides = !node.parts.settles.is_empty();
+            let goes_first = decides && (node.patch.format == Format::One || track == TrackKind::Name);
+            (Reverse((edit == 0, node.class.claimed, node.depth, goes_first)), node.patch.stamp, node.id)
         });
         let mut outcome = Self { applied: vec![false; edits.all.len()], spender: Map::default(), edits };
         let mut shut_out = Set::default();
@@ -49,7 +59,7 @@ impl<'a> Outcome<'a> {
         outcome
     }
 
-    /// `edit` and all that it needs, less what is applied. `None` if any of them spends a slot that is spent.
+    /// `edit` and all that it needs, less what is applied. `None` if any of them is barred, or spends a spent slot.
     /// A spent slot stays spent, so `shut_out` remembers the edits for which that was found.
     fn missing(&self, edit: Ix, shut_out: &mut Set<Ix>) -> Option<Vec<Ix>> {
         // Each with the place here of an edit that needs it.
@@ -57,7 +67,10 @@ impl<'a> Outcome<'a> {
         found.retain(|&(edit, _)| !self.is_applied(edit));
         let mut next = 0;
         while let Some(&(each, _)) = found.get(next) {
-            if shut_out.contains(&each) || self.slots(each).any(|slot| self.spender.contains_key(&slot)) {
+            if shut_out.contains(&each)
+                || self.edits.node(each).class.barred
+                || self.slots(each).any(|slot| self.spender.contains_key(&slot))
+            {
                 shut_out.extend(core::iter::successors(Some(next), |&at| found[at].1).map(|at| found[at].0));
                 return None;
             }
@@ -93,7 +106,7 @@ impl<'a> Outcome<'a> {
     }
 
     /// The file: each live gap leads from the line before it to the line after it.
-    pub fn lines(&self) -> Vec<(Line<'a>, Ix)> {
+    pub fn lines(&self) -> Vec<(Line<'a>, Made)> {
         let gaps = self.live_gaps().map(|(maker, number)| self.edits.node(maker).parts.gaps[number as usize]);
         let next: Map<Option<Made>, Option<Made>> = gaps.map(|gap| (gap.before, gap.after)).collect();
         let first = next.get(&None).copied().flatten();
@@ -102,20 +115,34 @@ impl<'a> Outcome<'a> {
             .collect()
     }
 
-    /// The open conflicts, by the maker and number of the slot that each is filed under.
-    pub fn conflicts(&self) -> BTreeMap<(EditId, u32), Contenders> {
+    /// Whether this applied edit is firm, or a firm one that is applied keeps it.
+    pub fn is_kept_firm(&self, edit: Ix) -> bool {
+        let mut firm =
+            (0..).zip(&self.edits.all).filter(|(ix, node)| node.class.claimed && self.is_applied(*ix));
+        firm.any(|(ix, node)| ix == edit || node.edit.keeps().contains(&self.edits.node(edit).id))
+    }
+
+    /// The open conflicts, by the place under which each is filed.
+    pub fn conflicts(&self) -> BTreeMap<Place<EditId>, Contenders> {
         let id = |edit| self.edits.node(edit).id;
-        let (mut filed, mut conflicts) = (Map::<Ix, Made>::default(), BTreeMap::<_, Contenders>::new());
+        let (mut filed, mut conflicts) = (Map::<Ix, Place<Ix>>::default(), BTreeMap::<_, Contenders>::new());
         for edit in (0..self.applied.len() as Ix).filter(|&edit| !self.is_applied(edit)) {
+            let node = self.edits.node(edit);
             let spent = self.slots(edit).filter(|slot| self.spender.contains_key(slot));
-            let held_needs = self.edits.node(edit).parts.needs.iter().filter(|&&need| !self.is_applied(need));
-            let slot = (spent.min_by_key(|&(maker, number)| (number == RIGHT, id(maker), number)))
+            let lowest = spent.min_by_key(|&(maker, number)| (number == RIGHT, id(maker), number));
+            let held_needs = node.parts.needs.iter().filter(|&&need| !self.is_applied(need));
+            let place = (node.class.change.map(Place::Change))
+                .or(lowest.map(|(maker, number)| Place::Slot(maker, number)))
                 .or(held_needs.min_by_key(|&&need| id(need)).map(|need| filed[need]))
-                .unwrap_or((edit, RIGHT));
-            filed.insert(edit, slot);
-            if !self.spender.contains_key(&(edit, RIGHT)) && !self.is_quiet(edit) {
-                let conflict = conflicts.entry((id(slot.0), slot.1)).or_default();
-                let rivals = self.slots(edit).chain([slot]).filter_map(|slot| self.spender.get(&slot));
+                .unwrap_or(Place::Slot(edit, RIGHT));
+            filed.insert(edit, place);
+            if !self.spender.contains_key(&(edit, RIGHT)) && !node.class.withdrawn && !self.is_quiet(edit) {
+                let (key, slot) = match place {
+                    Place::Slot(maker, number) => (Place::Slot(id(maker), number), Some((maker, number))),
+                    Place::Change(age) => (Place::Change(age), None),
+                };
+                let conflict = conflicts.entry(key).or_default();
+                let rivals = self.slots(edit).chain(slot).filter_map(|slot| self.spender.get(&slot));
                 conflict.in_tree.extend(rivals.map(|&rival| id(rival)));
                 conflict.waiting.insert(id(edit));
             }
@@ -125,13 +152,29 @@ impl<'a> Outcome<'a> {
 
     fn is_quiet(&self, held: Ix) -> bool {
         let node = self.edits.node(held);
-        match node.parts.hunks.first() {
-            None => node.well_formed && !node.parts.settles.iter().any(|&dropped| self.is_applied(dropped)),
-            // An applied edit with the same hunks can only be the one that has the first gap.
-            Some((gaps, _)) => self.spender.get(&gaps[0]).is_some_and(|&twin| {
-                self.same_change(held, twin) && self.gaps(twin).all(|gap| !self.spender.contains_key(&gap))
-            }),
-        }
+        let (is_new, settles) = (node.patch.format == Format::Two, &node.parts.settles);
+        let Some((gaps, _)) = node.parts.hunks.first() else {
+            let is_taken = |&edit: &Ix| {
+                self.spender
+                    .get(&(edit, RIGHT))
+                    .is_some_and(|&by| !self.edits.node(by).parts.hunks.is_empty())
+            };
+            let could_stand = node.parts.needs.iter().all(|&kept| self.is_applied(kept));
+            let is_overruled = settles.iter().any(|&dropped| self.is_applied(dropped))
+                || is_new && could_stand && settles.iter().any(is_taken);
+            return node.well_formed && !is_overruled;
+        };
+        // An applied edit with the same hunks can only be the one that has the first gap.
+        let twin =
+            gaps.first().and_then(|gap| self.spender.get(gap)).filter(|&&twin| self.same_change(held, twin));
+        twin.is_some_and(|&twin| {
+            let is_untouched = self.gaps(twin).all(|gap| !self.spender.contains_key(&gap));
+            match (is_new, settles.is_empty()) {
+                (true, is_ordinary) => !is_ordinary,
+                (false, true) => is_untouched && self.edits.node(twin).patch.format == Format::One,
+                (false, false) => is_untouched,
+            }
+        })
     }
 
     fn same_change(&self, a: Ix, b: Ix) -> bool {

@@ -2,24 +2,25 @@
 
 use alloc::vec::Vec;
 
-use ogv_core::{ConflictId, ConflictKind, EditId, FileId, Result, TrackKind};
+use ogv_core::{Age, Cause, ConflictId, EditId, FileId, Result, TrackKind};
 
-use super::ledger::{Entry, Filing, Status};
-use super::record::{RIGHT, Record, Ref, Shape, Standing};
+use super::ledger::{Entry, Filing, Place, Status};
+use super::record::{Class, RIGHT, Record, Ref, Shape, Standing};
 use super::work::Work;
 use super::{Filed, Lookup};
 
-pub fn conflict_id(file: FileId, kind: ConflictKind, edit: EditId, slot: u32) -> ConflictId {
-    let kind = match kind {
-        ConflictKind::Contended(track) | ConflictKind::Equal(track) | ConflictKind::Overruled(track) => {
-            u8::from(track == TrackKind::Name)
-        }
-        ConflictKind::PendingChange | ConflictKind::HeldChange => 4,
-        ConflictKind::DeletedAndEdited => 2,
-        ConflictKind::PathTaken => 3,
-    };
+/// What the id of a conflict within one file says of its kind.
+#[derive(Clone, Copy)]
+pub enum Tag {
+    Content = 0,
+    Name = 1,
+    DeletedAndEdited = 2,
+    PathTaken = 3,
+}
+
+pub fn conflict_id(file: FileId, tag: Tag, edit: EditId, slot: u32) -> ConflictId {
     let mut hasher = blake3::Hasher::new();
-    hasher.update(b"ogv1 id:").update(&[kind]);
+    hasher.update(b"ogv1 id:").update(&[tag as u8]);
     for id in [file.0, edit] {
         hasher.update(&id.op.0).update(&id.index.to_le_bytes());
     }
@@ -27,28 +28,28 @@ pub fn conflict_id(file: FileId, kind: ConflictKind, edit: EditId, slot: u32) ->
     ConflictId(hasher.update(&slot.to_le_bytes()).finalize().into())
 }
 
+/// The id of the conflict in which a pending or held change waits, in every file that it has.
+pub fn change_id(age: Age) -> ConflictId {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(b"ogv1 id:").update(&[4]).update(&age.stamp.to_le_bytes()).update(&age.first.0);
+    ConflictId(hasher.finalize().into())
+}
+
 impl Work<'_> {
     /// Brings one edit's entry up to date, and touches those that hang on it.
     pub fn refile(&mut self, edit: Ref) -> Result<()> {
         let record = self.load(edit)?;
-        let status = self.status(&record)?;
+        let (status, twin) = self.status(&record)?;
         let followed = !record.applied() && self.track.ledger.followers(edit).next().is_some();
         let new = match status != Status::Closed || followed {
             false => None,
-            true => Some(match self.filed(edit, &record)? {
-                Filed::With(need) => {
-                    let filing = self.track.ledger.entry(need).and_then(|entry| entry.filing);
-                    Entry { status, with: Some(need), filing }
-                }
-                Filed::Under(slot) => {
-                    let kind = ConflictKind::Contended(self.track.records.kind);
-                    let id =
-                        conflict_id(self.track.records.file, kind, self.load(slot.edit)?.id(), slot.start);
-                    Entry { status, with: None, filing: Some(Filing { id, slot }) }
-                }
-            }),
+            true => {
+                let (with, filing) = self.filing(edit, &record)?;
+                Some(Entry { status, twin, with, filing })
+            }
         };
-        let old = self.track.ledger.set(edit, &record.shape, new);
+        let old = self.track.ledger.set(edit, &record, new);
+        self.notes.iter_mut().for_each(|notes| _ = notes.entries.entry(edit).or_insert(old));
         let withs = [old, new].map(|entry| entry.and_then(|entry| entry.with));
         if withs[0] != withs[1] {
             self.touched.extend(withs.into_iter().flatten());
@@ -59,21 +60,70 @@ impl Work<'_> {
         Ok(())
     }
 
-    fn status(&mut self, record: &Record) -> Result<Status> {
-        if record.applied() || record.settled_by.is_some() || record.standing == Standing::Withdrawn {
-            return Ok(Status::Closed);
-        }
-        let Some(&first) = record.shape.spends.first() else {
-            let mut open = record.malformed();
-            for &dropped in &record.shape.settles {
-                open |= self.load(dropped)?.applied();
+    /// The edit that it is filed with, if any, and where that puts it.
+    fn filing(&mut self, edit: Ref, record: &Record) -> Result<(Option<Ref>, Option<Filing>)> {
+        Ok(match self.filed(edit, record)? {
+            Filed::With(need) => (Some(need), self.track.ledger.entry(need).and_then(|entry| entry.filing)),
+            Filed::InChange(age) => (None, Some(Filing { id: change_id(age), place: Place::Change(age) })),
+            Filed::Under(slot) => {
+                let (maker, records) = (self.load(slot.edit)?, &self.track.records);
+                let tag = if records.kind == TrackKind::Content { Tag::Content } else { Tag::Name };
+                let id = conflict_id(records.file, tag, maker.id(), slot.start);
+                let place = Place::Slot(slot, maker.spenders(slot).next().map(|(_, by)| by));
+                (None, Some(Filing { id, place }))
             }
-            return Ok(if open { Status::Open } else { Status::Closed });
+        })
+    }
+
+    /// With its twin.
+    fn status(&mut self, record: &Record) -> Result<(Status, Option<Ref>)> {
+        const CLOSED: (Status, Option<Ref>) = (Status::Closed, None);
+        let is_gone = record.standing == Standing::Rewound || record.is_withdrawn();
+        if record.applied() || record.settled_by.is_some() || is_gone {
+            return Ok(CLOSED);
+        }
+        let (shape, is_old) = (&record.shape, record.header.class == Class::Old);
+        let open = |cause| Status::Open(cause, record.is_pending());
+        let overruled = if is_old { Cause::Contended } else { Cause::Overruled };
+        if shape.hunks.is_empty() && !record.malformed() {
+            return Ok(if self.is_drop_overruled(record)? { (open(overruled), None) } else { CLOSED });
+        }
+        let rival = match shape.spends.first() {
+            Some(&first) => self.load(first.edit)?.spenders(first).next(),
+            None => None,
         };
-        let Some((_, rival)) = self.load(first.edit)?.spenders(first).next() else { return Ok(Status::Open) };
-        let applied = self.load(rival)?;
-        let quiet = applied.spent.is_empty() && self.same_change(&record.shape, &applied.shape)?;
-        Ok(if quiet { Status::CopyOf(rival) } else { Status::Open })
+        if let Some((_, rival)) = rival {
+            let (applied, decides) = (self.load(rival)?, !shape.settles.is_empty());
+            let agrees = decides && !is_old;
+            if (agrees || applied.spent.is_empty()) && self.same_change(shape, &applied.shape)? {
+                let is_copy = is_old && (decides || applied.header.class == Class::Old);
+                let status = if is_copy { Status::Copy } else { open(Cause::Equal) };
+                return Ok(if agrees { CLOSED } else { (status, Some(rival)) });
+            }
+        }
+        for &settled in &shape.settles {
+            if self.load(settled)?.settled_by.is_some() {
+                return Ok((open(overruled), None));
+            }
+        }
+        Ok((open(Cause::Contended), None))
+    }
+
+    fn is_drop_overruled(&mut self, drop: &Record) -> Result<bool> {
+        let mut is_taken = false;
+        for &dropped in &drop.shape.settles {
+            let dropped = self.load(dropped)?;
+            if dropped.applied() {
+                return Ok(true);
+            }
+            if let Some(by) = dropped.settled_by.filter(|_| drop.header.class != Class::Old) {
+                is_taken |= !self.load(by)?.shape.hunks.is_empty();
+            }
+        }
+        for &kept in &drop.shape.keeps {
+            is_taken = is_taken && self.load(kept)?.applied();
+        }
+        Ok(is_taken)
     }
 
     fn same_change(&mut self, a: &Shape, b: &Shape) -> Result<bool> {

@@ -2,11 +2,11 @@
 
 use alloc::{boxed::Box, vec::Vec};
 
-use ogv_core::{Edit, EditId, Error, Patch, Piece, Rename, Result, Span, TrackKind, count_lines};
+use ogv_core::{Edit, EditId, Error, Format, Patch, Piece, Rename, Result, Span, TrackKind, count_lines};
 
-use super::record::{CREATE, Ending, Hunk, Line, Name, Ref, Shape, overlap};
+use super::record::{CREATE, Class, Ending, Hunk, Line, Name, Ref, Shape, overlap};
 use super::work::Work;
-use crate::COPY_BYTES;
+use crate::copy_bytes;
 
 enum Stop {
     Malformed,
@@ -35,7 +35,7 @@ struct Forming<'a, 'w> {
 /// The shape of the track's next edit, or `None` if it is malformed. `sharers` is how many of the patch's
 /// edits have hunks.
 pub fn shape_of(work: &mut Work, patch: &Patch, edit: &Edit, sharers: usize) -> Result<Option<Shape>> {
-    let (own, allowance) = (work.track.records.count(), COPY_BYTES / sharers.max(1) as u64);
+    let (own, allowance) = (work.track.records.count(), copy_bytes(patch.format) / sharers.max(1) as u64);
     let mut forming = Forming { work, patch, own, shape: Shape::default(), allowance };
     match forming.edit(edit) {
         Ok(()) => Ok(Some(forming.shape)),
@@ -48,8 +48,12 @@ impl Forming<'_, '_> {
     fn edit(&mut self, edit: &Edit) -> Result<(), Stop> {
         let (settles, keeps) = match edit {
             Edit::Create { entry, .. } if self.work.track.records.kind == TrackKind::Name => {
-                self.shape.name =
-                    Some(Box::new(Name { entry: entry.clone(), deletes: false, seen: Vec::new() }));
+                self.shape.name = Some(Box::new(Name {
+                    entry: entry.clone(),
+                    deletes: false,
+                    seen: Vec::new(),
+                    seen_short: Vec::new(),
+                }));
                 return self.lines(&[], None, None);
             }
             Edit::Create { content, .. } => return self.lines(content.as_slice(), None, None),
@@ -71,7 +75,10 @@ impl Forming<'_, '_> {
         for &kept in &self.shape.keeps {
             require(!self.work.load(kept)?.malformed())?;
         }
-        require(self.shape.settles.first() != Some(&CREATE))?;
+        require(self.patch.format == Format::Two || self.shape.settles.first() != Some(&CREATE))?;
+        for &settled in self.shape.settles.iter().filter(|_| Class::of(self.patch, edit) != Class::Claimed) {
+            require(!self.work.load(settled)?.is_claimed())?;
+        }
         require(!overlap(self.shape.others_slots().collect()))
     }
 
@@ -82,7 +89,12 @@ impl Forming<'_, '_> {
         let entry = change.entry.as_ref().unwrap_or(&earlier.entry).clone();
         let mut seen = change.seen.clone();
         seen.sort_unstable();
-        self.shape.name = Some(Box::new(Name { entry, deletes: change.entry.is_none(), seen }));
+        self.shape.name = Some(Box::new(Name {
+            entry,
+            deletes: change.entry.is_none(),
+            seen,
+            seen_short: change.seen_short.clone(),
+        }));
         self.lines(&[], None, None)
     }
 

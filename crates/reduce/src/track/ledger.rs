@@ -2,26 +2,34 @@
 
 use alloc::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{ConflictId, Span};
+use ogv_core::{Age, Cause, ConflictId, ConflictKind, EditId, Span, TrackKind};
 use serde::{Deserialize, Serialize};
 
-use super::record::{RIGHT, Ref, Shape};
+use super::record::{RIGHT, Record, Ref};
 
 /// Stands in the index for keeping an edit, as if that were one more of its slots.
 const KEPT: u32 = RIGHT - 1;
 
-/// One slot, and the id of the conflict under it.
+/// What a conflict is filed under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    /// With the applied edit that spends it.
+    Slot(Span<Ref>, Option<Ref>),
+    Change(Age),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Filing {
     pub id: ConflictId,
-    pub slot: Span<Ref>,
+    pub place: Place,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Status {
-    Open,
-    /// Quiet, as a copy of this applied edit.
-    CopyOf(Ref),
+    /// With whether a pending claim lists it.
+    Open(Cause, bool),
+    /// Quiet, for as long as no gap of its twin is spent.
+    Copy,
     /// Settled or quiet. It has an entry only while another edit is filed with it.
     Closed,
 }
@@ -29,10 +37,36 @@ pub enum Status {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub status: Status,
-    /// The held edit that it is filed with, if it has no slot of its own to be filed under.
+    /// The applied edit that makes the same change, if none of its gaps is spent.
+    pub twin: Option<Ref>,
+    /// The held edit that it is filed with, if it has no place of its own.
     pub with: Option<Ref>,
     /// Unknown only until `with` has been filed.
     pub filing: Option<Filing>,
+}
+
+/// An open conflict, as far as it is on this track.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Open {
+    pub place: Place,
+    pub waiting: BTreeMap<EditId, Ref>,
+    equal: u32,
+    overruled: u32,
+    pending: u32,
+}
+
+impl Open {
+    pub fn kind(&self, track: TrackKind) -> ConflictKind {
+        match self.place {
+            Place::Change(_) if self.pending > 0 => ConflictKind::PendingChange,
+            Place::Change(_) => ConflictKind::HeldChange,
+            Place::Slot(..) if self.equal as usize == self.waiting.len() => ConflictKind::Equal(track),
+            Place::Slot(..) if self.overruled as usize == self.waiting.len() => {
+                ConflictKind::Overruled(track)
+            }
+            Place::Slot(..) => ConflictKind::Contended(track),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -43,10 +77,9 @@ pub struct Ledger {
     slots: BTreeSet<(Ref, u32, u32, u32, Ref)>,
     /// (`with`, edit).
     followers: BTreeSet<(Ref, Ref)>,
-    /// (applied edit, quiet copy).
-    copies: BTreeSet<(Ref, Ref)>,
-    /// Each open conflict's slot and open edits.
-    pub conflicts: BTreeMap<ConflictId, (Span<Ref>, BTreeSet<Ref>)>,
+    /// (`twin`, edit), for the quiet copies and for the open edits.
+    twins: [BTreeSet<(Ref, Ref)>; 2],
+    pub conflicts: BTreeMap<ConflictId, Open>,
 }
 
 fn paired_with(pairs: &BTreeSet<(Ref, Ref)>, first: Ref) -> impl Iterator<Item = Ref> {
@@ -55,6 +88,13 @@ fn paired_with(pairs: &BTreeSet<(Ref, Ref)>, first: Ref) -> impl Iterator<Item =
 
 fn toggle<T: Ord>(set: &mut BTreeSet<T>, item: T, present: bool) {
     _ = if present { set.insert(item) } else { set.remove(&item) };
+}
+
+impl Entry {
+    /// Where it is open, and why.
+    pub fn open_in(&self) -> Option<(Filing, Cause)> {
+        if let Status::Open(cause, _) = self.status { Some((self.filing?, cause)) } else { None }
+    }
 }
 
 impl Ledger {
@@ -66,21 +106,31 @@ impl Ledger {
         self.entries.get(&edit)
     }
 
+    pub fn edits(&self) -> impl Iterator<Item = Ref> {
+        self.entries.keys().copied()
+    }
+
     /// The conflict in which this edit is open.
     pub fn conflict_of(&self, edit: Ref) -> Option<ConflictId> {
-        Some(self.entry(edit).filter(|entry| entry.status == Status::Open)?.filing?.id)
+        Some(self.entry(edit)?.open_in()?.0.id)
     }
 
     pub fn followers(&self, edit: Ref) -> impl Iterator<Item = Ref> {
         paired_with(&self.followers, edit)
     }
 
+    /// The quiet copies of this edit.
     pub fn copies(&self, edit: Ref) -> impl Iterator<Item = Ref> {
-        paired_with(&self.copies, edit)
+        paired_with(&self.twins[0], edit)
+    }
+
+    /// Those whose twin it is.
+    pub fn twins(&self, edit: Ref) -> impl Iterator<Item = Ref> {
+        self.twins.iter().flat_map(move |pairs| paired_with(pairs, edit))
     }
 
     pub fn has_copies(&self) -> bool {
-        !self.copies.is_empty()
+        !self.twins[0].is_empty()
     }
 
     /// Those that need or settle this edit.
@@ -104,43 +154,56 @@ impl Ledger {
     }
 
     /// Replaces an edit's entry, and returns the old one.
-    pub fn set(&mut self, edit: Ref, shape: &Shape, new: Option<Entry>) -> Option<Entry> {
+    pub fn set(&mut self, edit: Ref, record: &Record, new: Option<Entry>) -> Option<Entry> {
         let old = match new {
             Some(entry) => self.entries.insert(edit, entry),
             None => self.entries.remove(&edit),
         };
         if old.is_some() != new.is_some() {
-            let kept = shape.keeps.iter().map(|&edit| Span { edit, start: KEPT, count: 1 });
-            for span in shape.others_slots().chain(kept) {
+            let kept = record.shape.keeps.iter().map(|&edit| Span { edit, start: KEPT, count: 1 });
+            for span in record.shape.others_slots().chain(kept) {
                 let key = (span.edit, span.count.ilog2(), span.start, span.start + span.count, edit);
                 toggle(&mut self.slots, key, new.is_some());
             }
         }
         if old != new {
-            old.inspect(|entry| self.list(edit, entry, false));
-            new.inspect(|entry| self.list(edit, entry, true));
+            old.inspect(|entry| self.list((record.id(), edit), entry, false));
+            new.inspect(|entry| self.list((record.id(), edit), entry, true));
         }
         old
     }
 
-    fn list(&mut self, edit: Ref, entry: &Entry, present: bool) {
+    fn list(&mut self, (id, edit): (EditId, Ref), entry: &Entry, present: bool) {
         if let Some(with) = entry.with {
             toggle(&mut self.followers, (with, edit), present);
         }
-        match (entry.status, entry.filing) {
-            (Status::CopyOf(applied), _) => toggle(&mut self.copies, (applied, edit), present),
-            (Status::Open, Some(Filing { id, slot })) => {
-                let (_, open) = self.conflicts.entry(id).or_insert((slot, BTreeSet::new()));
-                toggle(open, edit, present);
-                if open.is_empty() {
-                    self.conflicts.remove(&id);
-                }
-            }
-            _ => {}
+        if let Some(twin) = entry.twin {
+            toggle(&mut self.twins[usize::from(entry.status != Status::Copy)], (twin, edit), present);
+        }
+        let (Status::Open(cause, pending), Some(Filing { id: conflict, place })) =
+            (entry.status, entry.filing)
+        else {
+            return;
+        };
+        let new = Open { place, waiting: BTreeMap::new(), equal: 0, overruled: 0, pending: 0 };
+        let open = self.conflicts.entry(conflict).or_insert(new);
+        let counts = [
+            (&mut open.equal, cause == Cause::Equal),
+            (&mut open.overruled, cause == Cause::Overruled),
+            (&mut open.pending, pending),
+        ];
+        for (count, _) in counts.into_iter().filter(|(_, counts)| *counts) {
+            *count = if present { *count + 1 } else { *count - 1 };
+        }
+        if present {
+            open.place = place;
+            open.waiting.insert(id, edit);
+        } else if open.waiting.remove(&id).is_some() && open.waiting.is_empty() {
+            self.conflicts.remove(&conflict);
         }
     }
 
     pub fn weight(&self) -> usize {
-        self.entries.len() * 128 + self.slots.len() * 32 + self.conflicts.len() * 192
+        self.entries.len() * 224 + self.slots.len() * 32 + self.conflicts.len() * 640
     }
 }

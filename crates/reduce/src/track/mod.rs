@@ -1,9 +1,10 @@
 //! One track of one file, kept reduced as edits arrive.
 
+mod changes;
 mod filing;
 mod form;
 pub(crate) mod ledger;
-mod linked;
+pub(crate) mod marks;
 mod place;
 pub(crate) mod pool;
 pub(crate) mod record;
@@ -12,15 +13,17 @@ mod rewind;
 pub(crate) mod runs;
 mod spending;
 mod warm;
-mod work;
+pub(crate) mod work;
 
-use alloc::{format, sync::Arc, vec::Vec};
+use alloc::{collections::BTreeMap, format, sync::Arc, vec::Vec};
 
 use ogv_core::api::Content;
-use ogv_core::{Blob, FileId, OpId, Patch, Receipt, RepoPath, Result, Span, TrackKind, codec, fail};
+use ogv_core::{Age, Blob, FileId, OpId, Patch, Receipt, RepoPath, Result, Span, TrackKind, codec, fail};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use filing::conflict_id;
+pub use changes::{ConflictChange, ConflictOutline};
+pub use filing::change_id;
+pub(crate) use filing::{Tag, conflict_id};
 use ledger::Ledger;
 use pool::Pool;
 use record::{CREATE, RIGHT, Record, Ref, right_of};
@@ -29,10 +32,10 @@ pub use rewind::Recent;
 use runs::{Run, Runs};
 use work::Work;
 
-use crate::{Archive, Claim, Set};
+use crate::{Archive, PathClaim, Set};
 
 /// The version of heads and spilled records. They are caches: discard those of any other version.
-pub const CHECKPOINT_FORMAT: u32 = 3;
+pub const CHECKPOINT_FORMAT: u32 = 4;
 
 /// A track as bytes. Store `spilled` in its archive before using the track again.
 #[derive(Clone, Debug)]
@@ -49,14 +52,16 @@ pub struct Track {
     pub(crate) runs: Runs,
     pub(crate) pool: Pool,
     pub(crate) ledger: Ledger,
-    /// The strongest edit.
+    /// The edits that pending claims list, by claim, with its age.
+    pub(crate) pending: BTreeMap<(OpId, Ref), Age>,
+    /// Not always the strongest edit: a firm one can be shallow.
     pub(crate) deepest: Ref,
 }
 
 impl Track {
     pub fn new(file: FileId, kind: TrackKind) -> Self {
-        let (runs, pool, ledger) = Default::default();
-        Self { records: Records::new(file, kind), runs, pool, ledger, deepest: CREATE }
+        let (runs, pool, ledger, pending) = Default::default();
+        Self { records: Records::new(file, kind), runs, pool, ledger, pending, deepest: CREATE }
     }
 
     /// Patches come parents first, and a repeated one is ignored. So is one on a file that was never created.
@@ -90,7 +95,7 @@ impl Track {
         self.pool.warm();
     }
 
-    /// Whether the edit that creates the file has arrived.
+    /// Whether the edit that creates the file has arrived. It may not be applied.
     pub fn exists(&self) -> bool {
         self.records.count() > 0
     }
@@ -126,22 +131,43 @@ impl Track {
             self.records.evict(|edit| live.contains(&edit) || active(edit), !self.ledger.is_empty());
 
         self.drop_dead_text(first_recent);
-        self.runs.shrink();
         let head = codec::append(&(CHECKPOINT_FORMAT, &*self), Vec::with_capacity(self.weight()));
         Checkpoint { head, spilled }
     }
 
-    /// Keeps the live lines, and the short stretches that contested edits or those from `first_recent` on wrote.
+    /// Keeps the live lines, and the short stretches that contested edits or those from `first_recent` on wrote
+    /// or would replace, which are what the sides of conflicts show.
     fn drop_dead_text(&mut self, first_recent: Ref) {
         const DEAD_SEGMENT_BYTES: usize = 8 << 10;
         let active = |edit: Ref| edit >= first_recent || self.ledger.entry(edit).is_some();
-        let small = |lines: Span<Ref>, at| self.pool.bytes(at, lines.count).len() <= DEAD_SEGMENT_BYTES;
-        let wanted = self.pool.segments().filter(|&(lines, at)| active(lines.edit) && small(lines, at));
+        let written = self.pool.segments().filter(|(lines, _)| active(lines.edit));
+        let replaced =
+            self.contested_lines().into_iter().filter_map(|lines| Some((lines, self.pool.find(lines)?)));
+        let small =
+            |&(lines, at): &(Span<Ref>, u32)| self.pool.bytes(at, lines.count).len() <= DEAD_SEGMENT_BYTES;
+        let dead = written.chain(replaced).filter(small);
         self.pool =
-            self.pool.keeping(wanted.chain(self.line_runs().map(|run| (run.lines(), run.at))).collect());
+            self.pool.keeping(dead.chain(self.line_runs().map(|run| (run.lines(), run.at))).collect());
         for run in self.runs.iter_mut().filter(|run| run.has_lines()) {
             run.at = self.pool.find(run.lines()).expect("live lines are kept");
         }
+    }
+
+    /// The lines of the `Create` at and beside the gaps that held edits spend. Fetching one would take the whole file.
+    fn contested_lines(&self) -> Vec<Span<Ref>> {
+        let mut lines = Vec::new();
+        if self.ledger.is_empty() {
+            return lines;
+        }
+        let total = self.records.kept(CREATE).shape.gap_count() - 1;
+        for edit in self.ledger.edits().filter(|&edit| self.records.is_resident(edit)) {
+            for gaps in self.records.kept(edit).shape.spends.iter().filter(|gaps| gaps.edit == CREATE) {
+                let numbers = gaps.start.saturating_sub(1)..total.min(gaps.start + gaps.count);
+                let singly = numbers.take(64).map(|start| Span { edit: CREATE, start, count: 1 });
+                lines.extend(singly);
+            }
+        }
+        lines
     }
 
     /// Makes the track small while it waits for its next patch: a few flat buffers, which are also quicker to
@@ -175,16 +201,18 @@ impl Track {
         }
     }
 
-    /// Of a name track. `None` if the file is deleted or does not exist.
-    pub fn claim(&self) -> Option<Claim> {
+    /// Of a name track. `None` if the file is deleted, or its `Create` is missing or not applied.
+    pub fn claim(&self) -> Option<PathClaim> {
         let record = self.records.kept(self.named_by()?);
         let entry = record.shape.name.as_ref()?.live_entry()?.clone();
-        Some(Claim { file: self.records.file, entry, source: record.header.source.clone() })
+        let firm = record.is_claimed() || record.firm_keepers > 0;
+        Some(PathClaim { file: self.records.file, entry, source: record.header.source.clone(), firm })
     }
 
-    /// Of a name track: the file's path, or the last that it had.
+    /// Of a name track: the file's path, or the last that it had or the first that it would have.
     pub fn last_path(&self) -> Option<RepoPath> {
-        Some(self.records.kept(self.named_by()?).shape.name.as_ref()?.entry.path.clone())
+        let naming = self.exists().then(|| self.records.kept(self.named_by().unwrap_or(CREATE)))?;
+        Some(naming.shape.name.as_ref()?.entry.path.clone())
     }
 
     /// The bytes of text that [`content`](Self::content) would return. Copies can make this far larger than
@@ -220,6 +248,7 @@ impl Track {
 pub(crate) enum Filed {
     Under(Span<Ref>),
     With(Ref),
+    InChange(Age),
 }
 
 /// The questions that both changing and reading a track ask of its records.
@@ -235,6 +264,9 @@ pub(crate) trait Lookup {
     }
 
     fn filed(&mut self, edit: Ref, record: &Record) -> Result<Filed> {
+        if let Some(age) = record.change(edit) {
+            return Ok(Filed::InChange(age));
+        }
         let mut lowest = None;
         for slots in record.shape.slots(edit) {
             let maker = self.record(slots.edit)?;

@@ -1,7 +1,7 @@
 //! Deciding whether a contested edit applies.
 //!
 //! The applied set is the definition's exactly when every held edit that could apply at all has a witness:
-//! a stronger applied edit that cannot stand with it. An edit either finds one, or displaces its rivals.
+//! a stronger applied edit that cannot stand with it, or a barred edit that it needs. An edit either finds one, or displaces its rivals.
 
 use alloc::collections::BinaryHeap;
 use alloc::{vec, vec::Vec};
@@ -35,11 +35,19 @@ impl Work<'_> {
         while let Some(&each) = attempt.coming.get(next) {
             next += 1;
             let record = self.load(each)?;
-            let mut rivals = match record.standing {
+            let witness = match record.standing {
                 Standing::Contradictory => return self.give_up(edit),
-                Standing::Behind(witness) => vec![witness],
-                _ => Vec::new(),
+                Standing::Barred => Some(each),
+                Standing::Behind(witness) => Some(witness),
+                _ => None,
             };
+            if let Some(witness) = witness
+                && self.load(witness)?.standing == Standing::Barred
+            {
+                drop(record);
+                return self.hold_from(each, attempt.coming, witness);
+            }
+            let mut rivals = Vec::from_iter(witness);
             self.spenders(record.shape.slots(each), &mut rivals)?;
             for rival in rivals {
                 if let Some(witness) = self.climb(rival, &mut attempt)? {
@@ -110,7 +118,7 @@ impl Work<'_> {
         Ok(())
     }
 
-    /// Those that `witness` held need another look, now that it has left the tree.
+    /// Those that `witness` held need another look, now that it has left the tree or is no longer barred.
     pub fn release(&mut self, witness: Ref) -> Result<()> {
         for held in core::mem::take(&mut self.change(witness)?.holds) {
             if self.load(held)?.standing == Standing::Behind(witness) {
@@ -143,14 +151,37 @@ impl Work<'_> {
     }
 
     /// `edit` is stronger than all that goes, so it is their witness. Only what they held needs another look.
-    fn displace(&mut self, edit: Ref, Attempt { mut coming, mut going, .. }: Attempt) -> Result<()> {
+    fn displace(&mut self, edit: Ref, Attempt { mut coming, going, .. }: Attempt) -> Result<()> {
+        self.push_out(going, edit)?;
+        coming.sort_unstable();
+        coming.into_iter().try_for_each(|each| self.apply(each))
+    }
+
+    fn push_out(&mut self, mut going: Vec<Ref>, witness: Ref) -> Result<()> {
         going.sort_unstable();
         for each in going.into_iter().rev() {
             self.unapply(each)?;
-            self.hold(each, edit)?;
+            self.hold(each, witness)?;
             self.release(each)?;
         }
-        coming.sort_unstable();
-        coming.into_iter().try_for_each(|each| self.apply(each))
+        Ok(())
+    }
+
+    /// Keeps an edit out of the tree, and with it all that is built on it.
+    pub fn bar(&mut self, edit: Ref) -> Result<()> {
+        if self.load(edit)?.applied() {
+            // Those that it holds as their rival go first, since those that it holds from now on need it.
+            self.release(edit)?;
+            let (mut going, mut seen, mut next) = (vec![edit], Set::default(), 0);
+            while let Some(&each) = going.get(next) {
+                going.extend(self.load(each)?.dependents().filter(|&dependent| seen.insert(dependent)));
+                next += 1;
+            }
+            self.push_out(going.split_off(1), edit)?;
+            self.unapply(edit)?;
+        }
+        self.change(edit)?.standing = Standing::Barred;
+        self.touched.insert(edit);
+        Ok(())
     }
 }

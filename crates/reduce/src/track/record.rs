@@ -2,13 +2,14 @@
 //!
 //! A name edit has the shape of a content edit with one hunk and no lines, so one rule serves both tracks.
 
-use alloc::{boxed::Box, vec::Vec};
+use alloc::{boxed::Box, collections::BTreeMap, vec::Vec};
 use core::cmp::Reverse;
 use core::ops::Range;
 
-use ogv_core::{Blob, EditId, Entry, Source, Span};
+use ogv_core::{Blob, Credit, Edit, EditId, Entry, Format, Manner, Patch, ShortId, Source, Span};
 use serde::{Deserialize, Serialize};
 
+use super::marks::Marks;
 use super::runs::{NONE, Run};
 use super::spending::{Spending, Spent};
 
@@ -22,24 +23,85 @@ pub fn right_of(edit: Ref) -> Span<Ref> {
     Span { edit, start: RIGHT, count: 1 }
 }
 
-/// The greater is the stronger.
+/// The greater is the stronger. The `Create` comes first, and then the claimed edits, which take part only while firm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Rank(u32, bool, Reverse<(u64, EditId)>);
+pub struct Rank(bool, bool, Depth);
+
+/// The greater is the deeper: the order of edits that are ranked in one class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Depth(u32, bool, Reverse<(u64, EditId)>);
+
+/// What an edit's own operation says of how it takes part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    /// Of format 1.
+    Old,
+    Plain,
+    Waiting,
+    Claimed,
+    Loose,
+}
+
+impl Class {
+    pub fn of(patch: &Patch, edit: &Edit) -> Self {
+        match (patch.format, patch.is_claimed(), edit.terms().manner) {
+            (Format::One, ..) => Self::Old,
+            (_, true, Manner::Loose) => Self::Loose,
+            (_, true, _) => Self::Claimed,
+            (_, false, Manner::Waits) => Self::Waiting,
+            (_, false, _) => Self::Plain,
+        }
+    }
+
+    pub fn is_in_claim(self) -> bool {
+        matches!(self, Self::Claimed | Self::Loose)
+    }
+
+    pub fn waits(self) -> bool {
+        self == Self::Waiting
+    }
+}
 
 /// The start of a record, which can be decoded alone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Header {
     pub source: Source,
     pub depth: u32,
-    pub decides: bool,
+    pub class: Class,
+    /// It is a decision that goes before other edits of its depth.
+    pub goes_first: bool,
     /// The edits that its operation has on this track.
     pub siblings: Range<Ref>,
     pub locator: u64,
+    /// Which of its lines others first wrote. Ascending.
+    pub credits: Vec<Credit>,
 }
 
 impl Header {
     pub fn rank(&self) -> Rank {
-        Rank(self.depth, self.decides, Reverse((self.source.stamp, self.source.edit)))
+        Rank(self.siblings.start == CREATE, self.class == Class::Claimed, self.deepness())
+    }
+
+    pub fn deepness(&self) -> Depth {
+        Depth(self.depth, self.goes_first, Reverse((self.source.stamp, self.source.edit)))
+    }
+
+    /// Cuts some of its lines where their writer changes. Those that it does not credit to another have `None`.
+    pub fn writers(&self, mut lines: Range<u32>) -> impl Iterator<Item = (Option<&Credit>, Range<u32>)> {
+        let mut next =
+            self.credits.partition_point(|credit| credit.first + credit.lines.count <= lines.start);
+        core::iter::from_fn(move || {
+            let (credit, end) = match self.credits.get(next) {
+                Some(credit) if credit.first <= lines.start => {
+                    (Some(credit), credit.first + credit.lines.count)
+                }
+                later => (None, later.map_or(u32::MAX, |credit| credit.first)),
+            };
+            next += usize::from(credit.is_some());
+            let stretch = lines.start..end.min(lines.end);
+            lines.start = stretch.end;
+            (!stretch.is_empty()).then_some((credit, stretch))
+        })
     }
 }
 
@@ -53,26 +115,34 @@ pub struct Record {
     pub settled_by: Option<Ref>,
     /// The applied edits that keep it.
     pub kept_by: Vec<Ref>,
+    /// How many of those are firm.
+    pub firm_keepers: u32,
+    /// For some of its lines, the gap before it that an applied edit made last. The others have its own.
+    pub fronts: BTreeMap<u32, (Ref, u32)>,
+    pub marks: Option<Box<Marks>>,
     /// The edits that have it as their witness, and some that once did.
     pub holds: Vec<Ref>,
-    /// Every drop that settles it, applied or not. They are open while it is applied.
-    pub dropped_by: Vec<Ref>,
-    /// How many edits earlier the one came that was strongest until this arrived.
+    /// The decisions that may be quiet or not by what becomes of it, although the ledger lacks them.
+    pub watched_by: Vec<Ref>,
+    /// How many edits earlier the one came that was deepest until this arrived.
     pub past_deepest: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     Applied,
-    /// Held, for as long as this stronger edit, which cannot stand with it, is applied.
+    /// Held, for as long as this stronger edit, which cannot stand with it, is applied. Or for as long as this edit,
+    /// which it needs, is barred.
     Behind(Ref),
+    /// It waits, or it is claimed and not published.
+    Barred,
     /// Only while a patch is being added.
     Unplaced,
     /// With all that it needs, it spends a slot twice. Not every such edit is found out.
     Contradictory,
     Malformed,
     /// As if it had never come. Only in a track that has been rewound.
-    Withdrawn,
+    Rewound,
 }
 
 /// Empty for a malformed edit.
@@ -98,9 +168,15 @@ pub struct Name {
     pub deletes: bool,
     /// Ascending.
     pub seen: Vec<EditId>,
+    /// Ascending.
+    pub seen_short: Vec<ShortId>,
 }
 
 impl Name {
+    pub fn has_seen(&self, edit: EditId) -> bool {
+        self.seen.binary_search(&edit).is_ok() || self.seen_short.binary_search(&edit.short_id()).is_ok()
+    }
+
     pub fn live_entry(&self) -> Option<&Entry> {
         (!self.deletes).then_some(&self.entry)
     }
@@ -150,9 +226,26 @@ impl Hunk {
 impl Record {
     pub fn new(header: Header, shape: Option<Shape>, past_deepest: u32) -> Self {
         let standing = if shape.is_some() { Standing::Unplaced } else { Standing::Malformed };
-        let (spent, kept_by, holds, dropped_by) = Default::default();
+        let (spent, kept_by, firm_keepers, fronts, marks, holds, watched_by, settled_by) = Default::default();
         let shape = shape.unwrap_or_default();
-        Self { header, shape, standing, spent, settled_by: None, kept_by, holds, dropped_by, past_deepest }
+        Self {
+            header,
+            shape,
+            standing,
+            spent,
+            settled_by,
+            kept_by,
+            firm_keepers,
+            fronts,
+            marks,
+            holds,
+            watched_by,
+            past_deepest,
+        }
+    }
+
+    pub fn is_claimed(&self) -> bool {
+        self.header.class == Class::Claimed
     }
 
     pub fn id(&self) -> EditId {
@@ -165,9 +258,13 @@ impl Record {
 
     /// Whether decoding it would cost more than adding an edit does.
     pub fn is_large(&self) -> bool {
-        let lists = [&self.kept_by, &self.holds, &self.dropped_by, &self.shape.settles, &self.shape.keeps];
-        let seen = self.shape.name.as_ref().map_or(0, |name| name.seen.len());
-        let items = self.spent.len() + self.shape.spends.len() + self.shape.pieces.len() + seen;
+        let lists = [&self.kept_by, &self.holds, &self.watched_by, &self.shape.settles, &self.shape.keeps];
+        let seen = self.shape.name.as_ref().map_or(0, |name| name.seen.len() + name.seen_short.len());
+        let items = self.spent.len()
+            + self.header.credits.len()
+            + self.shape.spends.len()
+            + self.shape.pieces.len()
+            + seen;
         items + lists.map(Vec::len).iter().sum::<usize>() > 256
     }
 
@@ -185,6 +282,11 @@ impl Record {
         let of_right = if self.applied() { Some(slots.edit) } else { self.settled_by };
         let of_right = of_right.filter(|_| slots.start == RIGHT).map(|by| (RIGHT, by));
         self.spent_among(slots).map(move |spent| (spent.start.max(slots.start), spent.by)).chain(of_right)
+    }
+
+    /// The last gap before one of its lines that an applied edit made. It is live unless the line is gone.
+    pub fn front_of(&self, own: Ref, line: u32) -> (Ref, u32) {
+        self.fronts.get(&line).copied().unwrap_or_else(|| (own, self.shape.gap_before(line)))
     }
 
     /// The applied edits that need it, with repeats.
@@ -219,6 +321,17 @@ impl Shape {
     /// The index of the hunk that made this gap, or the next one if there is none.
     pub fn hunk_of(&self, gap: u32) -> usize {
         self.hunks.partition_point(|hunk| hunk.last_gap() < gap)
+    }
+
+    /// The gap that it made before one of its lines.
+    pub fn gap_before(&self, line: u32) -> u32 {
+        let (mut low, mut high) = (0, self.hunks.len() as u32);
+        while low < high {
+            let middle = low.midpoint(high);
+            let lines_so_far = self.hunks[middle as usize].last_gap() - middle;
+            if lines_so_far <= line { low = middle + 1 } else { high = middle }
+        }
+        line + low
     }
 
     /// Who first wrote these of its lines, as far as it has them.

@@ -63,6 +63,13 @@ struct Decoded {
 pub struct Group {
     pub edits: Range<Ref>,
     pub depth: u32,
+    pub stamp: u64,
+}
+
+impl Group {
+    fn of(header: &Header) -> Self {
+        Self { edits: header.siblings.clone(), depth: header.depth, stamp: header.source.stamp }
+    }
 }
 
 fn prefix(op: OpId) -> u32 {
@@ -166,7 +173,7 @@ impl Records {
         for &(_, edit) in self.added.range(range.clone()).chain(packed) {
             let header = self.header(edit, archive)?;
             if header.source.edit.op == op {
-                return Ok(Some(Group { edits: header.siblings.clone(), depth: header.depth }));
+                return Ok(Some(Group::of(&header)));
             }
         }
         Ok(None)
@@ -272,7 +279,7 @@ impl Records {
             if !archived {
                 spilled.push((self.key(edit), bytes));
                 if last_pointed.replace(op) != Some(op) {
-                    spilled.push((op, codec::encode(&Group { edits: header.siblings, depth: header.depth })));
+                    spilled.push((op, codec::encode(&Group::of(&header))));
                 }
             }
         }

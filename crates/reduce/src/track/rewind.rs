@@ -29,9 +29,14 @@ impl Track {
             recorded.insert(locator);
             if recent[at].stays { staying.push(edit) } else { going.push(edit) }
         }
-        for repeat in recent.iter().filter(|patch| patch.stays && !recorded.contains(&patch.locator)) {
-            let first = self.records.group(archive.patch(repeat.locator)?.op, archive)?;
-            if first.is_some_and(|first| going.binary_search_by(|edit| first.edits.start.cmp(edit)).is_ok()) {
+        let mut unmarking = Vec::new();
+        for other in recent.iter().filter(|patch| !recorded.contains(&patch.locator)) {
+            let patch = archive.patch(other.locator)?;
+            if patch.edits.is_empty() {
+                unmarking.extend((!other.stays).then_some(patch));
+            } else if let Some(first) = self.records.group(patch.op, archive)?.filter(|_| other.stays)
+                && going.binary_search_by(|edit| first.edits.start.cmp(edit)).is_ok()
+            {
                 return Ok(None);
             }
         }
@@ -41,12 +46,14 @@ impl Track {
         };
         let mut work = Work::new(&mut track, archive);
         going.iter().try_for_each(|&edit| work.withdraw(edit))?;
+        unmarking.iter().rev().try_for_each(|patch| work.mark_all(patch, -1))?;
         if let Some(&first) = going.last() {
             work.track.deepest = first - work.load(first)?.past_deepest;
             staying.into_iter().try_for_each(|edit| work.consider_deepest(edit))?;
             work.load(work.track.deepest)?;
         }
         work.finish()?;
+        track.pending.retain(|(_, edit), _| going.binary_search_by(|other| edit.cmp(other)).is_err());
         Ok(Some(track))
     }
 }
@@ -59,7 +66,7 @@ impl Work<'_> {
             self.unapply(edit)?;
             self.release(edit)?;
         }
-        self.change(edit)?.standing = Standing::Withdrawn;
+        self.change(edit)?.standing = Standing::Rewound;
         self.touched.insert(edit);
         Ok(())
     }

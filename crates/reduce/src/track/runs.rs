@@ -1,19 +1,16 @@
-//! A file's gaps and lines in order, as runs around a cursor, so that edits near the last one are cheap.
+//! A file's gaps and lines in order, as runs in blocks, so that finding or replacing a gap costs the same in any file.
 
-use alloc::{boxed::Box, vec::Vec};
+use alloc::{collections::BTreeMap, vec::Vec};
 
 use ogv_core::Span;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::linked::Linked;
 use super::record::Ref;
 use super::warm::warm_end;
 
 pub const NONE: u32 = u32::MAX;
-/// A move of the cursor over this many runs costs about as much as the rest of an edit.
-const NEAR: usize = 4096;
-/// Linking the runs costs about as much as moving the cursor over them all this often.
-const CROSSINGS: usize = 64;
+/// A block with more runs is cut into blocks of half as many.
+const BLOCK_RUNS: usize = 192;
 
 /// Consecutive gaps of one maker, each with the line after it. The file's last gap has origin `NONE`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -56,62 +53,62 @@ impl Run {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Runs {
-    before: Vec<Run>,
-    /// Those after the cursor, last first.
-    after: Vec<Run>,
+    /// In the order of the file. None is empty.
+    blocks: Vec<Block>,
+    /// Each block's place in `blocks`, by its id.
+    places: Vec<u32>,
+    /// The id of each run's block, by its maker and first gap. It is empty until there has been a second block.
+    index: BTreeMap<(Ref, u32), u32>,
     gaps: u64,
-    /// The runs that the cursor has passed in moves that were not near.
-    #[serde(skip)]
-    travelled: usize,
-    /// Takes the place of both lists once the cursor has travelled too far, until [`Runs::shrink`].
-    #[serde(skip)]
-    linked: Option<Box<Linked>>,
+}
+
+#[derive(Clone, Debug)]
+struct Block {
+    id: u32,
+    gaps: u64,
+    runs: Vec<Run>,
+}
+
+fn gaps_in(runs: &[Run]) -> u64 {
+    runs.iter().map(|run| u64::from(run.count)).sum()
+}
+
+fn push(runs: &mut Vec<Run>, run: Run) {
+    match runs.last_mut() {
+        _ if run.count == 0 => {}
+        Some(last) if last.goes_on_as(&run) => last.count += run.count,
+        _ => runs.push(run),
+    }
 }
 
 impl Runs {
     pub fn new(runs: Vec<Run>) -> Self {
-        Self { gaps: runs.iter().map(|run| u64::from(run.count)).sum(), before: runs, ..Self::default() }
+        let gaps = gaps_in(&runs);
+        let blocks = Vec::from_iter((gaps > 0).then_some(Block { id: 0, gaps, runs }));
+        let mut runs = Self { blocks, gaps, ..Self::default() };
+        runs.split(0);
+        runs
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Run> {
-        self.around_cursor().chain(self.linked.iter().flat_map(|linked| linked.iter()))
-    }
-
-    fn around_cursor(&self) -> impl DoubleEndedIterator<Item = &Run> {
-        self.before.iter().chain(self.after.iter().rev())
+        self.blocks.iter().flat_map(|block| &block.runs)
     }
 
     /// The runs from the one that holds this gap of the file, and how far into it that gap is.
     pub fn iter_from(&self, gap: u32) -> (impl Iterator<Item = &Run>, u32) {
-        let (gap, forwards) = (u64::from(gap), u64::from(gap) < self.gaps / 2 || self.linked.is_some());
-        let (mut index, mut start) = if forwards { (0, 0) } else { (self.len(), self.gaps) };
-        if forwards {
-            for run in self.iter() {
-                if start + u64::from(run.count) > gap {
-                    break;
-                }
-                (index, start) = (index + 1, start + u64::from(run.count));
-            }
-        }
-        let mut backwards = self.around_cursor().rev();
-        while start > gap {
-            (index, start) = (index - 1, start - backwards.next().map_or(start, |run| run.count.into()));
-        }
-        (self.iter().skip(index), (gap - start) as u32)
+        let mut rest = u64::from(gap);
+        let mut passes = |gaps: u64| rest.checked_sub(gaps).inspect(|&less| rest = less).is_some();
+        let blocks = &self.blocks[self.blocks.iter().take_while(|block| passes(block.gaps)).count()..];
+        let first = blocks.first().map_or(&[][..], |block| &block.runs);
+        let first = &first[first.iter().take_while(|run| passes(run.count.into())).count()..];
+        (first.iter().chain(blocks.iter().skip(1).flat_map(|block| &block.runs)), rest as u32)
     }
 
-    /// In no particular order.
+    /// For changing only their `at`.
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Run> {
-        self.before
-            .iter_mut()
-            .chain(&mut self.after)
-            .chain(self.linked.iter_mut().flat_map(|linked| linked.iter_mut()))
-    }
-
-    pub fn len(&self) -> usize {
-        self.before.len() + self.after.len() + self.linked.as_ref().map_or(0, |linked| linked.len())
+        self.blocks.iter_mut().flat_map(|block| &mut block.runs)
     }
 
     pub fn line_count(&self) -> u64 {
@@ -119,110 +116,132 @@ impl Runs {
     }
 
     pub fn warm(&self) {
-        [&self.before, &self.after].into_iter().for_each(|side| warm_end(side, 512, |run| run.gap));
+        self.blocks.iter().take(1).for_each(|block| warm_end(&block.runs, 1024, |run| run.gap));
     }
 
     pub fn weight(&self) -> usize {
-        (self.before.capacity() + self.after.capacity()) * size_of::<Run>()
-            + self.linked.as_ref().map_or(0, |linked| linked.weight())
+        self.blocks.iter().map(|block| block.runs.capacity() * size_of::<Run>()).sum::<usize>()
+            + self.index.len() * 20
     }
 
-    /// Call this before encoding them.
-    pub fn shrink(&mut self) {
-        if let Some(linked) = self.linked.take() {
-            linked.iter().for_each(|&run| self.push(run));
-        }
-        self.before.shrink_to_fit();
-        self.after.shrink_to_fit();
+    /// The block that has this gap, and the run there.
+    fn find(&self, maker: Ref, gap: u32) -> Option<(usize, usize)> {
+        let block = match self.index.is_empty() {
+            true => 0,
+            false => {
+                self.places[*self.index.range((maker, 0)..=(maker, gap)).next_back()?.1 as usize] as usize
+            }
+        };
+        Some((block, self.blocks.get(block)?.runs.iter().position(|run| run.holds(maker, gap))?))
+    }
+
+    /// How many lines stand before this gap, if it is here.
+    pub fn position(&self, maker: Ref, gap: u32) -> Option<u64> {
+        let (block, run) = self.find(maker, gap)?;
+        let (earlier, runs) = (self.blocks[..block].iter().map(|block| block.gaps), &self.blocks[block].runs);
+        Some(earlier.sum::<u64>() + gaps_in(&runs[..run]) + u64::from(gap - runs[run].gap))
     }
 
     /// Puts `new` in place of the gaps `old` and the lines between them. The line after the last gap stays.
-    /// `None` if those gaps do not stand in a row, and then the runs are of no further use.
+    /// `None` if those gaps do not stand in a row, and then the runs are as they were.
     pub fn replace(&mut self, old: &[Span<Ref>], new: &[Run]) -> Option<()> {
-        if self.travelled > CROSSINGS * self.len() {
-            let linked = Some(Box::new(Linked::new(self.iter().copied())));
-            *self = Self { gaps: self.gaps, linked, ..Self::default() };
-        }
-        let Some(linked) = &mut self.linked else { return self.replace_at_cursor(old, new) };
-        let spent = old.iter().map(|span| u64::from(span.count)).sum();
-        let (runs, hole) = linked.take(old.first()?.edit, old[0].start, spent)?;
-        let mut stretch = Runs::new(runs);
-        self.gaps -= stretch.gaps;
-        stretch.replace_at_cursor(old, new)?;
-        self.gaps += stretch.gaps;
-        linked.put(hole, stretch.around_cursor());
-        Some(())
-    }
+        let (block, first) = self.find(old.first()?.edit, old[0].start)?;
+        // A neighbour on either side is laid again too, so that taking a hunk out leaves no seam.
+        let (from, runs) = (first.saturating_sub(1), &self.blocks[block].runs);
+        let mut laid = Vec::with_capacity(new.len() + 4);
+        laid.extend(&runs[from..first]);
+        let skip = old[0].start - runs[first].gap;
+        push(&mut laid, runs[first].slice(0, skip));
 
-    fn replace_at_cursor(&mut self, old: &[Span<Ref>], new: &[Run]) -> Option<()> {
-        self.seek(old.first()?.edit, old[0].start)?;
+        let mut later =
+            runs[first + 1..].iter().chain(self.blocks[block + 1..].iter().flat_map(|it| &it.runs));
+        let (mut rest, mut taken) = (runs[first].slice(skip, runs[first].count - skip), first + 1 - from);
         let mut staying = None;
         for &(mut span) in old {
-            self.gaps = self.gaps.checked_sub(span.count.into())?;
             while span.count > 0 {
-                let run =
-                    self.take(span.count).filter(|run| (run.maker, run.gap) == (span.edit, span.start))?;
-                (span.start, span.count) = (span.start + run.count, span.count - run.count);
-                staying = Some(run.slice(run.count - 1, 1));
+                if rest.count == 0 {
+                    (rest, taken) = (*later.next()?, taken + 1);
+                }
+                let count = span.count.min(rest.count);
+                staying = Some(rest.slice(count - 1, 1))
+                    .filter(|_| (rest.maker, rest.gap) == (span.edit, span.start));
+                staying?;
+                (span.start, span.count, rest) =
+                    (span.start + count, span.count - count, rest.slice(count, rest.count - count));
             }
         }
-        let (last, rest) = new.split_last()?;
-        rest.iter().for_each(|&run| self.push(run));
-        if last.count > 1 {
-            self.push(last.slice(0, last.count - 1));
+        let (last, others) = new.split_last()?;
+        others.iter().for_each(|&run| push(&mut laid, run));
+        push(&mut laid, last.slice(0, last.count - 1));
+        push(&mut laid, Run { maker: last.maker, gap: last.gap + last.count - 1, ..staying? });
+        push(&mut laid, rest);
+        if let Some(&next) = later.next() {
+            push(&mut laid, next);
+            taken += 1;
         }
-        self.push(Run { maker: last.maker, gap: last.gap + last.count - 1, ..staying? });
-        self.gaps += new.iter().map(|run| u64::from(run.count)).sum::<u64>();
-        // Taking a hunk out again leaves no seam.
-        if let Some(next) = self.after.pop() {
-            self.push(next);
-        }
+        self.splice(block, from, taken, laid);
         Some(())
     }
 
-    /// Moves the cursor to just before a gap, looking both ways ever further.
-    fn seek(&mut self, maker: Ref, gap: u32) -> Option<()> {
-        let mut near = 0;
-        loop {
-            let far = 2 * near + 8;
-            let find = |side: &[Run]| {
-                let from = side.len().saturating_sub(far);
-                let stretch = &side[from..side.len().saturating_sub(near)];
-                stretch.iter().rposition(|run| run.holds(maker, gap)).map(|at| from + at)
-            };
-            if let Some(at) = find(&self.after) {
-                self.before.extend(self.after.drain(at + 1..).rev());
-                break;
-            } else if let Some(at) = find(&self.before) {
-                self.after.extend(self.before.drain(at..).rev());
-                break;
-            } else if far >= self.len() {
-                return None;
+    /// Puts `laid` in place of `count` runs, which start at `from` in this block and may go on into the next ones.
+    fn splice(&mut self, block: usize, mut from: usize, mut count: usize, laid: Vec<Run>) {
+        let (is_indexed, start, mut past) = (!self.index.is_empty(), from, block);
+        while count > 0 {
+            let Block { gaps, runs, .. } = &mut self.blocks[past];
+            let here = count.min(runs.len() - from);
+            for run in runs.drain(from..from + here) {
+                (*gaps, self.gaps) = (*gaps - u64::from(run.count), self.gaps - u64::from(run.count));
+                self.index.remove(&(run.maker, run.gap));
             }
-            near = far;
+            (from, count, past) = (0, count - here, past + 1);
         }
-        self.travelled += near.saturating_sub(NEAR);
-        let skip = gap - self.after.last()?.gap;
-        if skip > 0 {
-            let skipped = self.take(skip)?;
-            self.push(skipped);
+        let Block { id, gaps, runs } = &mut self.blocks[block];
+        self.index.extend(laid.iter().filter(|_| is_indexed).map(|run| ((run.maker, run.gap), *id)));
+        (*gaps, self.gaps) = (*gaps + gaps_in(&laid), self.gaps + gaps_in(&laid));
+        runs.splice(start..start, laid);
+        if self.blocks[block..past].iter().any(|block| block.runs.is_empty()) {
+            self.blocks.retain(|block| !block.runs.is_empty());
+            self.renumber();
         }
-        Some(())
+        self.split(block);
     }
 
-    /// Removes at most this many gaps of the run after the cursor.
-    fn take(&mut self, most: u32) -> Option<Run> {
-        let run = self.after.pop()?;
-        if run.count > most {
-            self.after.push(run.slice(most, run.count - most));
+    /// Cuts a block up if it is too long.
+    fn split(&mut self, block: usize) {
+        let Some(long) = self.blocks.get_mut(block).filter(|block| block.runs.len() > BLOCK_RUNS) else {
+            return;
+        };
+        let (runs, first_id, next_id) =
+            (core::mem::take(&mut long.runs), long.id, self.places.len().max(1) as u32);
+        let ids = [first_id].into_iter().chain(next_id..);
+        let pieces = runs.chunks(BLOCK_RUNS / 2).zip(ids);
+        let pieces =
+            Vec::from_iter(pieces.map(|(runs, id)| Block { id, gaps: gaps_in(runs), runs: runs.to_vec() }));
+        let entries = pieces.iter().flat_map(|it| it.runs.iter().map(|run| ((run.maker, run.gap), it.id)));
+        match self.index.is_empty() {
+            true => self.index = entries.collect(),
+            false => self.index.extend(entries.skip(BLOCK_RUNS / 2)),
         }
-        Some(run.slice(0, most.min(run.count)))
+        self.places.resize(next_id as usize + pieces.len() - 1, NONE);
+        self.blocks.splice(block..=block, pieces);
+        self.renumber();
     }
 
-    fn push(&mut self, run: Run) {
-        match self.before.last_mut() {
-            Some(last) if last.goes_on_as(&run) => last.count += run.count,
-            _ => self.before.push(run),
-        }
+    fn renumber(&mut self) {
+        (0..).zip(&self.blocks).for_each(|(place, block)| self.places[block.id as usize] = place);
+    }
+}
+
+impl Serialize for Runs {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let mut runs = Vec::new();
+        self.iter().for_each(|&run| push(&mut runs, run));
+        runs.serialize(out)
+    }
+}
+
+impl<'de> Deserialize<'de> for Runs {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        Vec::deserialize(input).map(Self::new)
     }
 }

@@ -1,15 +1,17 @@
 //! Adding patches to a track: entering their edits, and moving edits into and out of the tree.
 
-use alloc::collections::{BTreeSet, BinaryHeap};
+use alloc::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use alloc::{sync::Arc, vec::Vec};
 
-use ogv_core::{Edit, EditId, Patch, Receipt, Result, Span};
+use ogv_core::{Edit, EditId, Patch, Receipt, Result, Role, Span, TrackKind};
 
-use super::record::{CREATE, Header, Rank, Record, Ref, Standing};
+use super::ledger::Entry;
+use super::record::{CREATE, Class, Header, Hunk, Rank, Record, Ref, Shape, Standing};
+use super::records::Group;
 use super::runs::{NONE, Run, Runs};
 use super::spending::Spent;
 use super::{Lookup, Track, form};
-use crate::{Archive, claim::source_of};
+use crate::{Archive, lent_depth, source_of};
 
 pub struct Work<'a> {
     pub track: &'a mut Track,
@@ -18,9 +20,19 @@ pub struct Work<'a> {
     pub unplaced: BinaryHeap<(Rank, Ref)>,
     /// The edits that may have opened, closed, or moved to another conflict.
     pub touched: BTreeSet<Ref>,
+    /// What has changed, if anyone has asked.
+    pub notes: Option<Notes>,
     /// Some live lines are not in the pool.
     lacks_text: bool,
     scratch: Vec<Run>,
+}
+
+#[derive(Default)]
+pub struct Notes {
+    /// The entries that edits had before they were first filed again.
+    pub entries: BTreeMap<Ref, Option<Entry>>,
+    /// The edits that were in the tree at some time, and left it.
+    pub unapplied: BTreeSet<Ref>,
 }
 
 impl Lookup for Work<'_> {
@@ -32,7 +44,7 @@ impl Lookup for Work<'_> {
 impl<'a> Work<'a> {
     pub fn new(track: &'a mut Track, archive: &'a dyn Archive) -> Self {
         let (unplaced, touched, scratch) = Default::default();
-        Self { track, archive, unplaced, touched, lacks_text: false, scratch }
+        Self { track, archive, unplaced, touched, notes: None, lacks_text: false, scratch }
     }
 
     pub fn load(&mut self, edit: Ref) -> Result<Arc<Record>> {
@@ -64,7 +76,7 @@ impl<'a> Work<'a> {
         });
         let siblings = first..first + edits.clone().count() as Ref;
         if siblings.is_empty() {
-            return Ok(());
+            return self.mark_all(patch, 1);
         }
         let (depth, records) = (self.depth_of(patch)?, &self.track.records);
         let known = match records.has_all_from(depth) {
@@ -77,42 +89,65 @@ impl<'a> Work<'a> {
         let sharers = edits.clone().filter(|(_, edit)| !edit.hunks().is_empty()).count();
         for (own, (index, edit)) in siblings.clone().zip(edits) {
             let shape = form::shape_of(self, patch, edit, sharers)?;
+            let class = Class::of(patch, edit);
             if let Some(shape) = &shape {
                 if !shape.pieces.is_empty() {
                     self.track.pool.store(own, edit);
                 }
-                for &dropped in shape.settles.iter().filter(|_| shape.hunks.is_empty()) {
-                    self.change(dropped)?.dropped_by.push(own);
+                for &watched in watched_by(shape, class).into_iter().flatten() {
+                    self.change(watched)?.watched_by.push(own);
                 }
             }
             let decides = shape.as_ref().is_some_and(|shape| !shape.settles.is_empty());
-            let source = source_of(patch, *index, receipt);
-            let header = Header { source, depth, decides, siblings: siblings.clone(), locator };
-            let (rank, malformed) = (header.rank(), shape.is_none());
+            let header = Header {
+                source: source_of(patch, *index, receipt),
+                depth,
+                class,
+                goes_first: decides && (class == Class::Old || kind == TrackKind::Name),
+                siblings: siblings.clone(),
+                locator,
+                credits: if kind == TrackKind::Content { edit.terms().credits.clone() } else { Vec::new() },
+            };
+            let malformed = shape.is_none();
             self.track.records.push(Record::new(header, shape, own - self.track.deepest));
             self.consider_deepest(own)?;
+            if let Role::Claim(_) = patch.role {
+                self.mark(own, patch, 1)?;
+            }
             if malformed {
                 self.touched.insert(own);
-            } else if self.is_uncontested(own)? {
-                self.apply(own)?;
+            } else if class.is_in_claim() || class.waits() {
+                self.bar(own)?;
             } else {
-                self.touched.insert(own);
-                self.unplaced.push((rank, own));
+                self.admit(own)?;
             }
         }
         Ok(())
     }
 
+    /// Lets a well-formed edit take part, which is not in the tree and not barred.
+    pub fn admit(&mut self, edit: Ref) -> Result<()> {
+        if self.is_uncontested(edit)? {
+            return self.apply(edit);
+        }
+        let record = self.change(edit)?;
+        record.standing = Standing::Unplaced;
+        let rank = record.header.rank();
+        self.unplaced.push((rank, edit));
+        self.touched.insert(edit);
+        Ok(())
+    }
+
     pub fn consider_deepest(&mut self, edit: Ref) -> Result<()> {
-        let rank = |edit| self.track.records.header(edit, self.archive).map(|header| header.rank());
-        if rank(edit)? > rank(self.track.deepest)? {
+        let depth = |edit| self.track.records.header(edit, self.archive).map(|header| header.deepness());
+        if depth(edit)? > depth(self.track.deepest)? {
             self.track.deepest = edit;
         }
         Ok(())
     }
 
     /// Makes the track true again for all that was entered.
-    pub fn finish(mut self) -> Result<()> {
+    pub fn finish(&mut self) -> Result<()> {
         while let Some((rank, edit)) = self.unplaced.pop() {
             self.place(edit, rank)?;
         }
@@ -132,13 +167,13 @@ impl<'a> Work<'a> {
     /// Most parents are on other files, so they are looked up only if one could be deeper than those in memory.
     fn depth_of(&self, patch: &Patch) -> Result<u32> {
         let (records, mut depth) = (&self.track.records, 0);
+        let lent = |parent: Group| lent_depth(records.kind, patch, parent.depth, parent.stamp);
         for &parent in &patch.parents {
-            depth =
-                depth.max(records.resident_group(parent, self.archive)?.map_or(0, |group| group.depth + 1));
+            depth = depth.max(records.resident_group(parent, self.archive)?.map_or(0, lent));
         }
         if !records.has_all_from(depth) {
             for &parent in &patch.parents {
-                depth = depth.max(records.group(parent, self.archive)?.map_or(0, |group| group.depth + 1));
+                depth = depth.max(records.group(parent, self.archive)?.map_or(0, lent));
             }
         }
         Ok(depth)
@@ -151,7 +186,7 @@ impl<'a> Work<'a> {
                 return Ok(false);
             }
         }
-        for slots in record.shape.others_slots() {
+        for slots in record.shape.slots(edit) {
             if self.load(slots.edit)?.spenders(slots).next().is_some() {
                 return Ok(false);
             }
@@ -168,19 +203,21 @@ impl<'a> Work<'a> {
             shape.lay_out(hunk.gaps(edit), &mut self.scratch);
             self.splice(shape.spends_of(hunk))?;
             for &span in shape.spends_of(hunk) {
-                self.touch_copies_of(span.edit)?;
+                self.touched.extend(self.track.ledger.twins(span.edit));
                 let spent = Spent { start: span.start, count: span.count, by: edit, hunk: index };
                 self.change(span.edit)?.spent.insert(spent);
             }
+            self.set_front(hunk, (edit, hunk.last_gap()))?;
         }
         for &settled in &shape.settles {
             self.change(settled)?.settled_by = Some(edit);
         }
         for &kept in &shape.keeps {
-            self.change(kept)?.kept_by.push(edit);
+            let kept = self.change(kept)?;
+            kept.kept_by.push(edit);
+            kept.firm_keepers += u32::from(record.is_claimed());
         }
-        self.touch_around(edit, &record);
-        Ok(())
+        self.touch_around(edit, &record)
     }
 
     /// Takes an edit out of the tree. No applied edit needs it.
@@ -193,17 +230,37 @@ impl<'a> Work<'a> {
                 self.change(span.edit)?.spent.remove(span.start, span.count);
                 self.touch_copies_of(span.edit)?;
             }
-            self.splice(&[hunk.gaps(edit)])?;
+            match shape.spends_of(hunk).last() {
+                Some(last) => {
+                    self.splice(&[hunk.gaps(edit)])?;
+                    self.set_front(hunk, (last.edit, last.start + last.count - 1))?;
+                }
+                None => self.track.runs = Runs::default(),
+            }
         }
         for &settled in &shape.settles {
             self.change(settled)?.settled_by = None;
         }
         for &kept in &shape.keeps {
-            let kept_by = &mut self.change(kept)?.kept_by;
+            let Record { kept_by, firm_keepers, .. } = self.change(kept)?;
             kept_by.swap_remove(kept_by.iter().rposition(|&by| by == edit).expect("it was applied"));
+            *firm_keepers -= u32::from(record.is_claimed());
         }
-        self.touch_around(edit, &record);
         self.touched.insert(edit);
+        self.notes.iter_mut().for_each(|notes| _ = notes.unapplied.insert(edit));
+        self.touch_around(edit, &record)
+    }
+
+    /// Notes which gap now stands before the line after this hunk.
+    fn set_front(&mut self, hunk: &Hunk, gap: (Ref, u32)) -> Result<()> {
+        if let Some(line) = hunk.after {
+            let fronts = &mut self.change(line.maker)?.fronts;
+            _ = if gap.0 == line.maker {
+                fronts.remove(&line.number)
+            } else {
+                fronts.insert(line.number, gap)
+            };
+        }
         Ok(())
     }
 
@@ -231,17 +288,22 @@ impl<'a> Work<'a> {
     }
 
     /// Notes whose standing in a conflict may change when this edit comes or goes.
-    fn touch_around(&mut self, edit: Ref, record: &Record) {
+    fn touch_around(&mut self, edit: Ref, record: &Record) -> Result<()> {
+        for &settled in &record.shape.settles {
+            let settled = self.load(settled)?;
+            self.touched.extend(settled.watched_by.iter().filter(|&&other| other != edit));
+        }
         let ledger = &self.track.ledger;
-        self.touched.extend(record.shape.settles.iter().chain(&record.dropped_by));
+        self.touched.extend(record.shape.settles.iter().chain(&record.watched_by));
         self.touched.extend(ledger.entry(edit).map(|_| edit));
         self.touched.extend(ledger.referring_to(edit));
         for slots in record.shape.others_slots() {
             ledger.spending(slots, |held| _ = self.touched.insert(held));
         }
+        Ok(())
     }
 
-    /// Copies of an edit are quiet only while none of its gaps is spent. Call this when none is.
+    /// An edit is the twin of others only while none of its gaps is spent. Call this when one has ceased to be.
     fn touch_copies_of(&mut self, edit: Ref) -> Result<()> {
         if edit != CREATE && !self.track.ledger.is_empty() {
             let record = self.load(edit)?;
@@ -250,5 +312,16 @@ impl<'a> Work<'a> {
             }
         }
         Ok(())
+    }
+}
+
+/// The edits whose fate can open a decision again after it has left the ledger as quiet.
+fn watched_by(shape: &Shape, class: Class) -> [&[Ref]; 2] {
+    match (class, shape.hunks.is_empty(), &shape.settles[..]) {
+        (_, _, []) | (Class::Old, false, _) => [&[], &[]],
+        (Class::Old, true, settles) => [settles, &[]],
+        (_, true, settles) => [settles, &shape.keeps],
+        // Its twin settles the same edits, so one of them is enough.
+        (_, false, settles) => [&settles[..1], &[]],
     }
 }

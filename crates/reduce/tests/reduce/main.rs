@@ -1,5 +1,6 @@
 //! Holds the two reductions equal, and both to the rule.
 
+mod claims;
 mod cost;
 #[path = "../../../../checks/second/export.rs"]
 mod export;

@@ -8,18 +8,18 @@ use ogv_reduce::plain::Replay;
 use ogv_reduce::{FileState, MemoryArchive, Recent, Repository, Track};
 use rand::prelude::*;
 
-use crate::world::{World, everything, shuffled, singly};
+use crate::world::{World, everything, patches_of, shuffled, singly};
 
-fn seeds(usual: u64) -> std::ops::Range<u64> {
+pub fn seeds(usual: u64) -> std::ops::Range<u64> {
     0..std::env::var("OGV_SEEDS").map_or(usual, |count| count.parse().unwrap())
 }
 
-fn views(repository: &Repository, world: &World) -> Vec<FileView> {
+pub fn views(repository: &Repository, world: &World) -> Vec<FileView> {
     let wanted = everything(&world.log);
     world.files().iter().map(|&file| repository.read(&Target::File(file), &wanted).unwrap()).collect()
 }
 
-fn in_order(world: &World) -> Repository {
+pub fn in_order(world: &World) -> Repository {
     let mut repository = Repository::default();
     world.log.iter().for_each(|signed| repository.add(signed).unwrap());
     repository
@@ -45,7 +45,10 @@ fn every_order_repeat_and_restart_equals_the_definition() {
             }
             assert_eq!(views(&repository, &world), expected, "seed {seed}");
         }
-        crate::export::export(&world.log, in_order(&world).sums().unwrap());
+        // The second implementation says which levels it has.
+        if world.level.0 <= std::env::var("OGV_BUNDLES_LEVEL").map_or(0, |level| level.parse().unwrap()) {
+            crate::export::export(&world.log, in_order(&world).sums().unwrap());
+        }
     }
 }
 
@@ -55,7 +58,8 @@ fn batches_with_repeats_and_checkpoints_equal_the_definition() {
         let (world, mut rng) = (World::new(seed), StdRng::seed_from_u64(seed));
         let file = world.files()[0];
         let order = shuffled(&world.log, &mut rng);
-        let patches: Vec<Patch> = order.iter().filter_map(|signed| signed.patches().remove(&file)).collect();
+        let patches: Vec<Patch> =
+            order.iter().flat_map(|signed| patches_of(&world.log, signed, file)).collect();
         let mut tracks = [TrackKind::Name, TrackKind::Content].map(|kind| {
             let mut archive = MemoryArchive::default();
             patches.iter().for_each(|patch| _ = archive.push(patch.clone()));
@@ -98,7 +102,8 @@ fn a_rewound_track_equals_one_that_never_had_the_patches() {
         let log =
             order.iter().zip(&repeats).flat_map(|(&new, &old)| [Some(new), rng.gen_bool(0.1).then_some(old)]);
         let log = Vec::from_iter(log.flatten());
-        let whole = tracks_of(file, log.iter().map(|&signed| (signed, true)), &mut rng);
+        let patches = Vec::from_iter(log.iter().map(|signed| patches_of(&world.log, signed, file)));
+        let whole = tracks_of(file, patches.iter().flatten().map(|patch| (patch, true)), &mut rng);
         for _ in 0..6 {
             let (from, chance, mut kept) = (rng.gen_range(0..log.len()), rng.r#gen::<f64>(), BTreeSet::new());
             let known = BTreeSet::from_iter(log.iter().map(|signed| signed.id));
@@ -108,8 +113,9 @@ fn a_rewound_track_equals_one_that_never_had_the_patches() {
                 kept.extend(stays.then_some(signed.id));
                 stays
             }));
-            let recent = (0..).zip(&stays).map(|(locator, &stays)| Recent { locator, stays });
-            let recent = recent.filter(|it| log[it.locator as usize].patches().contains_key(&file));
+            let patches =
+                patches.iter().zip(stays).flat_map(|(own, stays)| own.iter().map(move |it| (it, stays)));
+            let recent = (0..).zip(patches.clone()).map(|(locator, (_, stays))| Recent { locator, stays });
             let recent = Vec::from_iter(recent.skip_while(|it| it.stays));
             let [Some(names), Some(content)] =
                 whole.each_ref().map(|(track, archive)| track.rewound(&recent, archive).unwrap())
@@ -117,13 +123,15 @@ fn a_rewound_track_equals_one_that_never_had_the_patches() {
                 refused += 1;
                 continue;
             };
-            let never = tracks_of(file, log.iter().copied().zip(stays), &mut rng);
+            let never = tracks_of(file, patches, &mut rng);
             let all_of =
                 |names: &Track,
                  content: &Track,
                  [(_, names_archive), (_, content_archive)]: &[(Track, MemoryArchive); 2]| {
                     let state = FileState { names, content, rival: None, names_archive, content_archive };
-                    let kept = (names.claim(), names.deepest(), content.deepest(), content.content());
+                    let pending = Vec::from_iter(names.pending_claims().chain(content.pending_claims()));
+                    let kept =
+                        (names.claim(), names.deepest(), content.deepest(), content.content(), pending);
                     (state.view(&everything(&world.log)).ok(), state.leaves().unwrap(), kept)
                 };
             assert_eq!(
@@ -137,20 +145,18 @@ fn a_rewound_track_equals_one_that_never_had_the_patches() {
     assert!(refused > 0 && rewound > 4 * refused, "{rewound} were rewound, and {refused} refused");
 }
 
-/// Both tracks of the wanted operations, with rests and checkpoints on the way. A locator is a place in `log`.
+/// Both tracks of the wanted patches, with rests and checkpoints on the way. A locator is a place in `log`.
 fn tracks_of<'a>(
     file: FileId,
-    log: impl Iterator<Item = (&'a Signed, bool)>,
+    log: impl Iterator<Item = (&'a Patch, bool)>,
     rng: &mut StdRng,
 ) -> [(Track, MemoryArchive); 2] {
     let mut tracks =
         [TrackKind::Name, TrackKind::Content].map(|kind| (Track::new(file, kind), MemoryArchive::default()));
-    let log = Vec::from_iter(log.map(|(signed, is_wanted)| (signed.patches().remove(&file), is_wanted)));
-    let filler = log.iter().find_map(|(patch, _)| patch.clone()).unwrap();
     for (patch, is_wanted) in log {
         for (track, archive) in &mut tracks {
-            let locator = archive.push(patch.clone().unwrap_or(filler.clone()));
-            if let Some(patch) = patch.as_ref().filter(|_| is_wanted) {
+            let locator = archive.push(patch.clone());
+            if is_wanted {
                 track.add(patch, Receipt::default(), locator, archive).unwrap();
                 match rng.gen_range(0..6) {
                     0 => archive.spill(track.checkpoint_keeping(rng.gen_range(0..3)).spilled),
@@ -174,22 +180,24 @@ fn the_parts_of_a_view_agree() {
             assert_eq!(view.open_conflicts as usize, view.conflicts.len());
             check_ranges(&view, read);
             check_naming(&view, read);
+            view.conflicts.iter().for_each(|conflict| check_parts(&view, conflict, read));
             for contender in view.conflicts.iter().flat_map(|conflict| &conflict.contenders) {
                 check_sides(&view, contender, &world);
                 kinds.insert(format!("{:?}", contender.proposal)[..4].to_owned());
             }
             kinds.extend(view.conflicts.iter().map(|conflict| format!("{:?}", conflict.kind)));
             kinds.extend(view.fates.iter().map(|(_, fate)| format!("{fate:?}")[..4].to_owned()));
+            kinds.extend(view.carried.iter().map(|_| "credit".to_owned()));
             kinds.extend(view.quiet_copies.iter().map(|_| "copy".to_owned()));
         }
     }
-    assert_eq!(kinds.len(), 13, "the histories reach every kind of proposal, conflict and fate: {kinds:?}");
+    assert_eq!(kinds.len(), 22, "the histories reach every kind of proposal, conflict and fate: {kinds:?}");
 }
 
 fn check_ranges(view: &FileView, read: impl Fn(Wanted) -> FileView) {
     let (gaps, lines) = (singly(view, &view.gaps), Vec::from_iter(split_lines(&view.lines.text)));
-    assert_eq!(gaps.len(), view.total_lines as usize + 1);
-    for start in (0..view.total_lines + 2).filter(|_| view.lines.blob.is_none()) {
+    assert_eq!(gaps.len(), view.total_lines as usize + usize::from(!gaps.is_empty()));
+    for start in (0..view.total_lines + 2).filter(|_| view.lines.blob.is_none() && !gaps.is_empty()) {
         let part = read(Wanted { lines: Some(start..start + start % 3), ..Wanted::default() });
         let [from, to] = [start, start + start % 3].map(|line| lines.len().min(line as usize));
         assert_eq!(part.lines.text, lines[from..to].concat());
@@ -201,14 +209,56 @@ fn check_ranges(view: &FileView, read: impl Fn(Wanted) -> FileView) {
 fn check_naming(view: &FileView, read: impl Fn(Wanted) -> FileView) {
     for &(edit, fate) in &view.fates {
         let naming = read(Wanted { conflicts: WantedConflicts::Naming(vec![edit.op]), ..Wanted::default() });
-        let mut waits_in = None;
+        let mut waits_in = BTreeSet::new();
         for conflict in &view.conflicts {
             for contender in conflict.contenders.iter().filter(|it| view.source(it.source).edit == edit) {
                 assert!(naming.conflicts.iter().any(|other| other.id == conflict.id));
-                waits_in = waits_in.or((!contender.in_tree).then_some(conflict.id));
+                waits_in.extend((!contender.in_tree).then_some(conflict.id));
             }
         }
-        assert_eq!(waits_in, if let Fate::Open(id) = fate { Some(id) } else { None });
+        let own = read(Wanted { conflicts: WantedConflicts::Own(vec![edit.op]), ..Wanted::default() });
+        match fate {
+            Fate::Open(id) | Fate::Pending(id) => {
+                assert!(waits_in.contains(&id) && own.conflict(id).is_some())
+            }
+            _ => assert!(waits_in.is_empty()),
+        }
+    }
+}
+
+/// Its pages add up to the conflict, and what it says stands in place of its sides is what the file has there.
+fn check_parts(view: &FileView, conflict: &Conflict, read: impl Fn(Wanted) -> FileView) {
+    let named = |view: &FileView, conflict: &Conflict| {
+        BTreeSet::from_iter(
+            conflict.contenders.iter().map(|it| (it.in_tree, view.source(it.source).edit, it.track)),
+        )
+    };
+    let (mut paged, mut after) = (BTreeSet::new(), None);
+    while paged.iter().filter(|(in_tree, ..): &&(bool, _, _)| !in_tree).count() < conflict.waiting as usize {
+        let conflicts = WantedConflicts::Page { id: conflict.id, after, limit: 2 };
+        let page = read(Wanted { lines: Some(0..0), conflicts, ..Wanted::default() });
+        let (last, before) = (page.conflicts[0].contenders.last().unwrap(), paged.len());
+        after = Some(page.source(last.source).edit);
+        paged.extend(named(&page, &page.conflicts[0]));
+        assert!(paged.len() > before);
+    }
+    assert_eq!(paged, named(view, conflict));
+
+    let (gaps, origins) = (singly(view, &view.gaps), singly(view, &view.lines.origins));
+    let mut stretches = Vec::new();
+    for excerpt in conflict.standing.iter().filter(|_| !gaps.is_empty()) {
+        let (first, lines) = (excerpt.first_line as usize, singly(view, &excerpt.lines.origins));
+        assert_eq!(lines, origins[first..][..lines.len()]);
+        assert_eq!(singly(view, &excerpt.gaps), gaps[first..][..=lines.len()]);
+        stretches.push(first as u32..=(first + lines.len()) as u32);
+    }
+    for contender in conflict.contenders.iter().filter(|_| !gaps.is_empty()) {
+        let Proposal::Hunks(sides) = &contender.proposal else { continue };
+        assert!(
+            sides.iter().all(|side| stretches
+                .iter()
+                .any(|it| it.contains(&side.at.start) && it.contains(&side.at.end)))
+        );
     }
 }
 

@@ -14,6 +14,10 @@ pub struct World {
     files: Vec<FileId>,
     liars: f64,
     renames: f64,
+    pub level: Level,
+    /// The share of operations that are in format 2, and of those the share that are claims.
+    new: f64,
+    claims: f64,
 }
 
 pub fn everything(log: &[Signed]) -> Wanted {
@@ -25,13 +29,35 @@ pub fn everything(log: &[Signed]) -> Wanted {
 }
 
 pub fn sign(stamp: u64, body: Body, others: &[OpId]) -> Signed {
-    static KEY: std::sync::LazyLock<SecretKey> = std::sync::LazyLock::new(|| SecretKey::from_seed([7; 32]));
-    Operation::new(OpId([1; 32]), OpId([2; 32]), stamp, body, others).sign(&KEY).unwrap()
+    sign_at(Level::FORMAT_1, stamp, body, others)
 }
 
-/// Each gap or line of some runs, alone.
+pub fn sign_at(level: Level, stamp: u64, body: Body, others: &[OpId]) -> Signed {
+    static KEY: std::sync::LazyLock<SecretKey> = std::sync::LazyLock::new(|| SecretKey::from_seed([7; 32]));
+    Operation::new(OpId([1; 32]), OpId([2; 32]), stamp, body, others).at_level(level).sign(&KEY).unwrap()
+}
+
+/// What an operation of `log` does to one file.
+pub fn patches_of(log: &[Signed], signed: &Signed, file: FileId) -> Vec<Patch> {
+    let find = |op| log.iter().find(|signed| signed.id == op);
+    let mut patches = Vec::from_iter(signed.patches().remove(&file));
+    if let Some(mut others) = signed.listed(find).remove(&file) {
+        others.retain(|(_, edit)| edit.op != signed.id);
+        patches
+            .extend((!others.is_empty()).then(|| Patch::listing(signed.id, signed.age().unwrap(), others)));
+    }
+    if let Body::Step { claim, step } = signed.op.body {
+        patches.extend(
+            find(claim).unwrap().listed(find).remove(&file).map(|edits| Patch::step(claim, step, edits)),
+        );
+    }
+    patches
+}
+
+/// Each gap or line of some runs, alone, by the edit of this file that has it.
 pub fn singly(view: &FileView, runs: &[Span<SourceIx>]) -> Vec<Span> {
     let each = |run: &Span<SourceIx>| {
+        let run = view.copyable(*run);
         let edit = view.source(run.edit).edit;
         (run.start..run.start + run.count).map(move |start| Span { edit, start, count: 1 })
     };
@@ -46,7 +72,11 @@ impl World {
             (*[0.0, 0.0, 0.1, 0.4].choose(&mut rng).unwrap(), *[0.0, 0.1, 0.6].choose(&mut rng).unwrap());
         let longest = if rng.gen_bool(0.03) { 250 } else { 70 };
         let (steps, meeting) = (rng.gen_range(5..longest), *[0.05, 0.3, 0.7].choose(&mut rng).unwrap());
-        let mut world = Self { rng, log: Vec::new(), replicas, files: Vec::new(), liars, renames };
+        let level = Level([0, 1, 2, 2][seed as usize % 4]);
+        let new = if level == Level::FORMAT_1 { 0.0 } else { *[0.5, 1.0].choose(&mut rng).unwrap() };
+        let claims = if level == Level::CLAIMS { *[0.2, 0.6].choose(&mut rng).unwrap() } else { 0.0 };
+        let mut world =
+            Self { rng, log: Vec::new(), replicas, files: Vec::new(), liars, renames, level, new, claims };
         let create = world.create();
         world.land(0, vec![create], Vec::new());
         (1..world.replicas.len()).for_each(|replica| world.learn(replica, 0));
@@ -56,6 +86,12 @@ impl World {
                 world.learn(here, there);
             }
             world.act(here);
+            if world.rng.gen_bool(new / 20.0) {
+                world.hold(here);
+            }
+            while world.rng.gen_bool(claims) {
+                world.follow_up(here);
+            }
         }
         world
     }
@@ -72,26 +108,154 @@ impl World {
         }
     }
 
-    fn land(&mut self, here: usize, edits: Vec<Edit>, others: Vec<OpId>) {
-        let created = (0..).zip(&edits).filter(|(_, edit)| matches!(edit, Edit::Create { .. }));
-        let created: Vec<u32> = created.map(|(index, _)| index).collect();
+    /// Eight moments in three seconds.
+    fn stamp(&mut self) -> u64 {
+        self.rng.gen_range(0..8) * 300
+    }
+
+    fn add(&mut self, here: usize, signed: Signed) -> OpId {
+        let (id, edits) = (signed.id, (0..).zip(signed.op.edits()));
+        let created = edits.filter(|(_, edit)| matches!(edit, Edit::Create { .. }));
+        self.replicas[here].add(&signed).unwrap();
+        if self.log.iter().all(|other| other.id != id) {
+            self.files.extend(created.map(|(index, _)| FileId(EditId { op: id, index })));
+            self.log.push(signed);
+        }
+        id
+    }
+
+    fn add_new(&mut self, here: usize, body: Body) -> OpId {
+        let signed = sign_at(self.level, self.stamp(), body, &[]);
+        self.add(here, signed)
+    }
+
+    fn land(&mut self, here: usize, mut edits: Vec<Edit>, others: Vec<OpId>) {
+        let level = if self.rng.gen_bool(self.new) { self.level } else { Level::FORMAT_1 };
+        let is_claimed = level == Level::CLAIMS && self.rng.gen_bool(self.claims);
+        edits.iter_mut().for_each(|edit| self.set_terms(edit, level, is_claimed));
+        if is_claimed {
+            return self.claim(here, edits);
+        }
         let staged = self.rng.gen_bool(0.05);
         let body = if staged { Body::Staged(edits) } else { Body::Edits(edits) };
-        let mut ops = vec![sign(self.rng.gen_range(0..4), body, &others)];
-        let op = ops[0].id;
-        ops.extend(staged.then(|| sign(0, Body::Publish(vec![op]), &[])));
-        self.files.extend(created.into_iter().map(|index| FileId(EditId { op, index })));
-        for signed in ops {
-            self.replicas[here].add(&signed).unwrap();
-            if self.log.iter().all(|other| other.id != signed.id) {
-                self.log.push(signed);
+        let signed = sign_at(level, self.stamp(), body, &others);
+        let op = self.add(here, signed);
+        if staged {
+            self.add(here, sign(0, Body::Publish(vec![op]), &[]));
+        }
+    }
+
+    fn set_terms(&mut self, edit: &mut Edit, level: Level, is_claimed: bool) {
+        let inserts = |hunk: &Hunk| matches!(hunk.spends[..], [Span { count: 1, .. }]);
+        edit.terms_mut().manner = match is_claimed {
+            true if !edit.hunks().is_empty()
+                && edit.hunks().iter().all(inserts)
+                && self.rng.gen_bool(0.4) =>
+            {
+                Manner::Loose
+            }
+            false if self.rng.gen_bool(0.1) => Manner::Waits,
+            _ => Manner::Plain,
+        };
+        // Reduction believes a credit, so these need not be true.
+        let written =
+            edit.pieces().next().filter(|it| !matches!(it, Piece::Copy(_))).map_or(0, Piece::line_count);
+        edit.terms_mut().credits.clear();
+        let mut first = self.rng.gen_range(0..6);
+        while first < written
+            && let Some(&writer) = edit.terms().after.first()
+        {
+            let count = self.rng.gen_range(1..=written - first);
+            let lines = Span { edit: writer, start: self.rng.gen_range(0..3), count };
+            edit.terms_mut().credits.push(Credit {
+                first,
+                lines,
+                author: OpId([3; 32]),
+                vouched: None,
+                stamp: 5,
+            });
+            first += count + self.rng.gen_range(0..2);
+        }
+        if let Edit::Name { change: Some(change), .. } = edit {
+            let is_short = level != Level::FORMAT_1 && self.rng.gen_bool(0.5);
+            let seen = change.seen.extract_if(.., |_| is_short).map(|edit| edit.short_id());
+            change.seen_short = Vec::from_iter(std::collections::BTreeSet::from_iter(seen));
+        }
+    }
+
+    fn claim(&mut self, here: usize, mut edits: Vec<Edit>) {
+        let changed = Vec::from_iter(
+            edits.iter().filter(|edit| !edit.hunks().is_empty()).map(|edit| edit.file(EditId::default())),
+        );
+        for file in changed {
+            let view = self.replicas[here].read(&Target::File(file), &Wanted::default()).ok();
+            if let Some(view) = view.filter(|view| !view.firm && self.rng.gen_bool(0.8)) {
+                let (keeps, settles, terms) =
+                    (vec![view.source(view.named_by).edit], Vec::new(), Terms::default());
+                edits.push(Edit::Name { file: file.0, change: None, settles, keeps, terms });
+            }
+        }
+        let mut claim = Claim::new(edits);
+        if self.rng.gen_bool(0.2) {
+            let part = claim.edits.split_off(self.rng.gen_range(0..claim.edits.len()));
+            let (count, op) = (part.len() as u32, self.add_new(here, Body::Part(part)));
+            claim.lists.push(Listing { op, start: 0, count });
+        }
+        if self.files.is_empty() || self.rng.gen_bool(0.95) {
+            let claim = self.add_new(here, Body::Claim(Box::new(claim)));
+            if self.rng.gen_bool(0.5) {
+                self.add_new(here, Body::Step { claim, step: Step::Publish });
             }
         }
     }
 
+    fn known(&self, here: usize) -> impl Iterator<Item = &Signed> {
+        self.log.iter().filter(move |signed| self.replicas[here].contains(signed.id))
+    }
+
+    /// One of the last few.
+    fn recent(&mut self, here: usize, wanted: impl Fn(&Signed) -> bool) -> Option<Signed> {
+        let known = Vec::from_iter(self.known(here).filter(|signed| wanted(signed)).cloned());
+        known[known.len().saturating_sub(4)..].choose(&mut self.rng).cloned()
+    }
+
+    /// Takes any step of a claim, or lists some claimed edits again, whether or not the protocol allows it.
+    fn follow_up(&mut self, here: usize) {
+        let Some(earlier) = self.recent(here, |signed| signed.op.is_claimed()) else { return };
+        let first = earlier.age().filter(|_| self.rng.gen_bool(0.9));
+        let steps = [Step::Publish, Step::Publish, Step::Void, Step::Void, Step::Withdraw, Step::Renew];
+        let body = match first {
+            Some(_) if self.rng.gen_bool(0.7) => {
+                Body::Step { claim: earlier.id, step: *steps.choose(&mut self.rng).unwrap() }
+            }
+            _ => {
+                let lists = vec![Listing {
+                    op: earlier.id,
+                    start: self.rng.gen_range(0..2),
+                    count: self.rng.gen_range(1..5),
+                }];
+                Body::Claim(Box::new(Claim { first, lists, ..Claim::new(Vec::new()) }))
+            }
+        };
+        self.add_new(here, body);
+    }
+
+    fn hold(&mut self, here: usize) {
+        let Some(signed) = self.recent(here, |signed| !signed.op.edits().is_empty()) else { return };
+        let (id, edit) = (EditId { op: signed.id, index: 0 }, &signed.op.edits()[0]);
+        let track = if edit.is_on(TrackKind::Name) { TrackKind::Name } else { TrackKind::Content };
+        self.add_new(here, Body::Hold(vec![Held { file: edit.file(id), track, edit: id }]));
+    }
+
+    /// An edit that another author has made, of which this one knows all the parents.
+    fn same_as_another(&mut self, here: usize) -> Option<Edit> {
+        let is_known = |op: &OpId| self.replicas[here].contains(*op);
+        let latest = self.log.iter().rev().take(6).filter(|signed| signed.op.parents.iter().all(is_known));
+        latest.flat_map(|signed| signed.op.edits()).choose(&mut self.rng).cloned()
+    }
+
     fn act(&mut self, here: usize) {
-        let known = self.log.iter().filter(|signed| self.replicas[here].contains(signed.id));
-        let known: Vec<EditId> = known
+        let known: Vec<EditId> = (self.known(here))
             .flat_map(|signed| {
                 (0..signed.op.edits().len() as u32).map(|index| EditId { op: signed.id, index })
             })
@@ -110,11 +274,16 @@ impl World {
                 _ if self.rng.gen_bool(self.renames) => self.rename(&view, Vec::new()),
                 _ => self.write(&view, Vec::new()),
             };
+            if self.rng.gen_bool(0.1) {
+                edit = self.same_as_another(here).unwrap_or(edit);
+            }
             if self.rng.gen_bool(self.liars) {
                 self.spoil(&mut edit, &known);
             }
             if self.rng.gen_bool(0.8) {
-                others.extend([view.deepest_content, view.deepest_name].map(|it| view.source(it).edit.op));
+                let deepest =
+                    if edit.is_on(TrackKind::Name) { view.deepest_name } else { view.deepest_content };
+                edit.terms_mut().after = vec![view.source(deepest).edit];
             }
             edits.push(edit);
         }
@@ -200,8 +369,12 @@ impl World {
     }
 
     fn decide(&mut self, view: &FileView, conflict: &Conflict) -> Edit {
-        let ConflictKind::Contended(track) = conflict.kind else { return self.rename(view, Vec::new()) };
-        let side = |in_tree| conflict.contenders.iter().filter(move |it| it.in_tree == in_tree);
+        if matches!(conflict.kind, ConflictKind::DeletedAndEdited | ConflictKind::PathTaken) {
+            return self.rename(view, Vec::new());
+        }
+        let track = conflict.contenders.choose(&mut self.rng).unwrap().track;
+        let side =
+            |in_tree| conflict.contenders.iter().filter(move |it| (it.in_tree, it.track) == (in_tree, track));
         let [mut keeps, mut settles] =
             [true, false].map(|it| side(it).map(|it| view.source(it.source).edit).collect::<Vec<_>>());
         if self.rng.gen_bool(0.2) {
@@ -222,7 +395,9 @@ impl World {
             }
             (TrackKind::Content, false) => {
                 let taken = side(false).choose(&mut self.rng).map(|it| &it.proposal);
-                let Some(Proposal::Hunks(sides)) = taken else { return self.write(view, settles) };
+                let Some(Proposal::Hunks(sides)) = taken.filter(|_| !view.gaps.is_empty()) else {
+                    return self.write(view, settles);
+                };
                 let gaps = singly(view, &view.gaps);
                 let hunks = sides.iter().map(|side| Hunk {
                     spends: gaps[side.at.start as usize..=side.at.end as usize].to_vec(),

@@ -1,0 +1,70 @@
+//! What some operations did to a file, and what has become of that: all that an undo needs besides the file.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, SourceIx, Span, TrackKind};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trace {
+    /// Their applied edits; and those that a decision took, each before that decision. Each is after those that it
+    /// builds on.
+    pub edits: Vec<Traced>,
+    /// The lines that those edits removed or added and that no longer stand, in the order of the file.
+    pub gone: Vec<Gone>,
+    /// The names that the file has had, from the one before the first of those edits to the one that it has.
+    pub names: Vec<Named>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Named {
+    pub source: SourceIx,
+    /// For a delete, the last that the file had.
+    pub entry: Entry,
+    pub deletes: bool,
+    /// For a delete, the makers of the live gaps that it had not seen.
+    pub unseen: Vec<SourceIx>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traced {
+    pub source: SourceIx,
+    pub track: TrackKind,
+    /// The decision that settled it, unless it is applied.
+    pub taken_by: Option<SourceIx>,
+    pub hunks: Vec<TracedHunk>,
+    pub settles: Vec<Dropped>,
+    /// The edits that made the same change, and were dropped in its favour.
+    pub twins: Vec<Dropped>,
+}
+
+/// Runs of origins, as in [`Lines`](crate::Lines).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TracedHunk {
+    pub removed: Vec<Span<SourceIx>>,
+    pub added: Vec<Span<SourceIx>>,
+}
+
+/// A settled edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dropped {
+    pub source: SourceIx,
+    /// The decision that settled it.
+    pub by: SourceIx,
+    /// An applied edit that spends one of its gaps.
+    pub rival: Option<SourceIx>,
+}
+
+/// Lines of one origin that are no longer in the file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gone {
+    pub lines: Span<SourceIx>,
+    /// The gap where they would stand now, counted from 0. Every edit that brings them back spends it, so only one can.
+    pub at: u32,
+    /// The edit that last took them out.
+    pub by: SourceIx,
+    /// Whether that edit put other lines in their place.
+    pub is_replaced: bool,
+    /// The last of them, if it lacks its newline. Empty for a blob.
+    pub unfinished: Option<Bytes>,
+}

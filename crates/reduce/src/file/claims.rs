@@ -1,0 +1,244 @@
+//! What the driver of a pending claim asks of one file: who its rivals are, and what publishing it would do.
+
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+
+use ogv_core::{Age, OpId, Patch, RepoPath, Result, Span, Step};
+
+use super::FileState;
+use super::reader::Reader;
+use crate::track::Lookup;
+use crate::track::record::{Ref, overlap};
+use crate::track::work::{Notes, Work};
+use crate::{PathClaim, Set, Track};
+
+/// Why a claim cannot be published as it is. The greater is the graver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Obstacle {
+    /// It would push an ordinary edit out of the tree, which only a claim with a fresh check may do.
+    Displaces,
+    /// The file would lose its path, or another file would lose its own.
+    PathTaken,
+    /// It deletes lines that its author has not seen.
+    Unseen,
+    /// It changes a file that is deleted.
+    Deleted,
+    /// One of its edits would not apply, or would push out a firm edit.
+    Stale,
+}
+
+/// One file, as if a claim were published.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Trial {
+    /// The gravest that this file alone can show, so never `PathTaken`.
+    pub obstacle: Option<Obstacle>,
+    /// The claim gives the file lines or a name, so the file must then have its path, unless the claim deletes it.
+    pub changes: bool,
+    /// The path that the file would claim.
+    pub path_claim: Option<PathClaim>,
+}
+
+/// What a claim's edits would add to a track, with all that they need.
+#[derive(Default)]
+struct Reach {
+    /// Those that are not applied.
+    coming: BTreeSet<Ref>,
+    /// The applied edits that they need directly, or that are among them.
+    rests_on: BTreeSet<Ref>,
+    /// The applied edits that spend their slots.
+    rivals: Vec<Ref>,
+}
+
+impl FileState<'_> {
+    /// The other pending claims that are rivals of `claim` within this file, oldest first. Claims on other files are
+    /// rivals too if their [paths](Track::paths_claimed_by) clash.
+    pub fn rivals(&self, claim: OpId) -> Result<BTreeSet<(Age, OpId)>> {
+        let (mut content, mut names) =
+            (Reader::new(self.content, self.content_archive), Reader::new(self.names, self.names_archive));
+        let mut rivals = content.rivals_by_slots(claim)?;
+        rivals.extend(names.rivals_by_slots(claim)?);
+        let (deletes, writes) = (names.deletes(claim)?, content.has_hunks(claim)?);
+        for (age, other) in
+            self.names.pending_claims().chain(self.content.pending_claims()).filter(|it| it.1 != claim)
+        {
+            if deletes && content.has_hunks(other)? || writes && names.deletes(other)? {
+                rivals.insert((age, other));
+            }
+        }
+        Ok(rivals)
+    }
+
+    /// Reduces the file as if this pending claim had been published.
+    pub fn trial(&self, claim: OpId) -> Result<Trial> {
+        let (mut content, mut names) =
+            (Reader::new(self.content, self.content_archive), Reader::new(self.names, self.names_archive));
+        let (renames, writes) = (names.has_hunks(claim)?, content.has_hunks(claim)?);
+        let (names_then, mut obstacle) = names.as_published(claim)?;
+        let path_claim = names_then.claim();
+        if path_claim.is_none() || !content.is_unopposed(claim)? {
+            let (content_then, more) = content.as_published(claim)?;
+            let then = FileState { names: &names_then, content: &content_then, rival: None, ..*self };
+            let is_edited = then.reading()?.is_some_and(|reading| reading.clash.is_some());
+            let gone = match path_claim {
+                None if renames && is_edited => Some(Obstacle::Unseen),
+                None if writes && !renames => Some(Obstacle::Deleted),
+                _ => None,
+            };
+            obstacle = obstacle.max(more).max(gone);
+        }
+        Ok(Trial { obstacle, changes: renames || writes, path_claim })
+    }
+}
+
+impl Track {
+    /// The claims that list edits of this track and have had no step that ends them, by ascending id.
+    pub fn pending_claims(&self) -> impl Iterator<Item = (Age, OpId)> {
+        let mut last = None;
+        self.pending
+            .iter()
+            .map(|(&(claim, _), &age)| (age, claim))
+            .filter(move |it| last.replace(it.1) != Some(it.1))
+    }
+
+    /// Of a name track: the paths that a pending claim gives the file or keeps for it.
+    pub fn paths_claimed_by(&self, claim: OpId, archive: &dyn crate::Archive) -> Result<Vec<RepoPath>> {
+        let names = Reader::new(self, archive).names_claimed(claim)?;
+        Ok(names.into_iter().flatten().collect())
+    }
+
+    fn listed_by(&self, claim: OpId) -> impl Iterator<Item = Ref> {
+        self.pending.range((claim, 0)..=(claim, Ref::MAX)).map(|(&(_, edit), _)| edit)
+    }
+}
+
+impl Reader<'_> {
+    /// The edits that a pending claim lists, but for the loose ones.
+    fn claimed_by(&mut self, claim: OpId) -> Result<Vec<Ref>> {
+        let mut edits = Vec::new();
+        for edit in self.track.listed_by(claim) {
+            edits.extend(self.record(edit)?.is_claimed().then_some(edit));
+        }
+        Ok(edits)
+    }
+
+    fn has_hunks(&mut self, claim: OpId) -> Result<bool> {
+        let mut has_hunks = false;
+        for edit in self.claimed_by(claim)? {
+            has_hunks |= !self.record(edit)?.shape.hunks.is_empty();
+        }
+        Ok(has_hunks)
+    }
+
+    /// The paths that its name edits give or keep, with `None` for a delete.
+    fn names_claimed(&mut self, claim: OpId) -> Result<Vec<Option<RepoPath>>> {
+        let mut paths = Vec::new();
+        for edit in self.claimed_by(claim)? {
+            for each in self.record(edit)?.shape.keeps.iter().copied().chain([edit]) {
+                let name = &self.record(each)?.shape.name;
+                paths.extend(name.as_ref().map(|name| name.live_entry().map(|entry| entry.path.clone())));
+            }
+        }
+        Ok(paths)
+    }
+
+    fn deletes(&mut self, claim: OpId) -> Result<bool> {
+        Ok(self.names_claimed(claim)?.contains(&None))
+    }
+
+    fn reach(&mut self, claim: OpId) -> Result<Reach> {
+        let (mut reach, mut todo) = (Reach::default(), self.claimed_by(claim)?);
+        while let Some(edit) = todo.pop() {
+            let record = self.record(edit)?;
+            if record.applied() {
+                reach.rests_on.insert(edit);
+            } else if reach.coming.insert(edit) {
+                todo.extend(record.shape.needs());
+                self.spenders(record.shape.slots(edit), &mut reach.rivals)?;
+            }
+        }
+        Ok(reach)
+    }
+
+    fn rivals_by_slots(&mut self, claim: OpId) -> Result<BTreeSet<(Age, OpId)>> {
+        let (own, mut rivals) = (self.reach(claim)?, BTreeSet::new());
+        let is_here = !own.coming.is_empty() || !own.rests_on.is_empty();
+        for (age, other) in self.track.pending_claims().filter(|(_, other)| is_here && *other != claim) {
+            let theirs = self.reach(other)?;
+            if self.overlap(own.coming.union(&theirs.coming).copied())?
+                || self.needs_a_rival([&own, &theirs])?
+            {
+                rivals.insert((age, other));
+            }
+        }
+        Ok(rivals)
+    }
+
+    fn overlap(&mut self, edits: impl Iterator<Item = Ref>) -> Result<bool> {
+        let mut slots = Vec::<Span<Ref>>::new();
+        for edit in edits {
+            slots.extend(self.record(edit)?.shape.slots(edit));
+        }
+        Ok(overlap(slots))
+    }
+
+    /// Whether either needs, directly or not, an applied edit that is in the way of either.
+    fn needs_a_rival(&mut self, both: [&Reach; 2]) -> Result<bool> {
+        let latest = both.iter().filter_map(|reach| reach.rests_on.last()).max();
+        let (mut todo, mut seen) = (both.map(|reach| &reach.rivals[..]).concat(), Set::default());
+        while let Some(edit) = todo.pop() {
+            if both.iter().any(|reach| reach.rests_on.contains(&edit)) {
+                return Ok(true);
+            }
+            // What needs an edit came later than it.
+            if Some(&edit) < latest && seen.insert(edit) {
+                todo.extend(self.record(edit)?.dependents());
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether its edits would simply apply, and nothing else change.
+    fn is_unopposed(&mut self, claim: OpId) -> Result<bool> {
+        let mut rivals = Vec::new();
+        for edit in self.track.listed_by(claim) {
+            let record = self.record(edit)?;
+            self.spenders(record.shape.slots(edit), &mut rivals)?;
+            if record.malformed() || !record.holds.is_empty() || !rivals.is_empty() {
+                return Ok(false);
+            }
+            for need in record.shape.needs() {
+                if !self.record(need)?.applied() {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(!self.overlap(self.track.listed_by(claim))?)
+    }
+
+    /// A copy of the track in which the claim is published, and what would go wrong there.
+    fn as_published(&mut self, claim: OpId) -> Result<(Track, Option<Obstacle>)> {
+        let mut listed = Vec::new();
+        for edit in self.track.listed_by(claim) {
+            listed.push((self.kind(), self.header(edit)?.source.edit));
+        }
+        let (mut track, mut obstacle) = (self.track.clone(), None);
+        let mut work = Work::new(&mut track, self.archive);
+        work.notes = Some(Notes::default());
+        work.mark_all(&Patch::step(claim, Step::Publish, listed), 1)?;
+        work.finish()?;
+        let unapplied = work.notes.take().unwrap_or_default().unapplied;
+        for edit in self.claimed_by(claim)?.into_iter().chain(unapplied) {
+            let (before, after) = (self.record(edit)?, work.load(edit)?);
+            let must_apply =
+                before.applied() || self.track.pending.contains_key(&(claim, edit)) && before.is_claimed();
+            if must_apply && !after.applied() {
+                obstacle = obstacle.max(Some(if before.is_claimed() {
+                    Obstacle::Stale
+                } else {
+                    Obstacle::Displaces
+                }));
+            }
+        }
+        Ok((track, obstacle))
+    }
+}

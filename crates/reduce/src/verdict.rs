@@ -1,0 +1,52 @@
+//! What the driver of a claim must know beyond any one file: which paths clash.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+
+use ogv_core::{Age, FileId, OpId, RepoPath, Result};
+
+use crate::{Obstacle, PathClaim, Paths};
+
+/// What stands between a pending claim and its `Publish`, at one cut.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Verdict {
+    /// The pending claims that are its rivals, oldest first.
+    pub rivals: BTreeSet<(Age, OpId)>,
+    pub obstacles: BTreeMap<FileId, Obstacle>,
+}
+
+/// Whether two claims give or keep clashing paths for different files.
+pub fn claims_clash(a: &[(RepoPath, FileId)], b: &[(RepoPath, FileId)]) -> bool {
+    let has_above = |lower: &[(RepoPath, FileId)], upper: &[(RepoPath, FileId)]| {
+        let upper = BTreeSet::from_iter(upper.iter().map(|(path, file)| (path.clone(), *file)));
+        lower.iter().any(|(path, file)| {
+            path.directories().chain([path.clone()]).any(|above| {
+                let same_path =
+                    upper.range((above.clone(), FileId::default())..).take_while(|it| it.0 == above);
+                same_path.take(2).any(|(_, other)| other != file)
+            })
+        })
+    };
+    has_above(a, b) || has_above(b, a)
+}
+
+/// The files that would be without their paths if a claim were published, and must not be.
+///
+/// `now` has every file's claim on its path, and `then` the same with the claim published. Give at least the files
+/// that the claim lists and those whose paths clash with theirs: each with its claim now, its claim then, and
+/// whether the claim [changes](crate::Trial::changes) it.
+pub fn path_obstacles(
+    now: &impl Paths,
+    then: &impl Paths,
+    files: impl IntoIterator<Item = (Option<PathClaim>, PathClaim, bool)>,
+) -> Result<Vec<(FileId, Obstacle)>> {
+    let mut obstacles = Vec::new();
+    for (before, after, is_changed) in files {
+        if then.rival(&after)?.is_some()
+            && (is_changed || before.map(|it| now.rival(&it)).transpose()?.flatten().is_none())
+        {
+            obstacles.push((after.file, Obstacle::PathTaken));
+        }
+    }
+    Ok(obstacles)
+}

@@ -165,15 +165,16 @@ class Agent:
             await self.attempt(self.append(end))
 
     async def revisit(self, share: float) -> None:
-        """Sending a change again saves nothing, and gives its outcome now."""
+        """Looks at what has become of some of its edits that were read back as applied."""
         await self.repo.latest()
-        for landed in self.applied:
-            if self.rng.random() < share:
-                again = await self.repo.send(landed.change)
-                self.tally.require(again.op == landed.op, "a change that was sent again is another operation")
-                if again.read_back:
-                    self.tally.counts["revisited"] += 1
-                    self.tally.counts["displaced"] += again.files[0].fate != "applied"
+        chosen = [landed for landed in self.applied if self.rng.random() < share]
+        conflicts = await self.repo.conflicts(HOT, mine=True) if chosen else []
+        in_tree = {each.op: each.in_tree for conflict in conflicts for each in conflict.contenders}
+        for landed in chosen:
+            if landed.op not in in_tree:
+                in_tree[landed.op] = (await self.repo.wait(landed)).files[0].fate == "applied"
+            self.tally.counts["revisited"] += 1
+            self.tally.counts["displaced"] += not in_tree[landed.op]
 
 
 async def work(members: list[Member], options: argparse.Namespace, gate: Barrier) -> list[Tally]:

@@ -23,6 +23,7 @@ def parser() -> argparse.ArgumentParser:
     add("--seconds", type=float, default=Plan.seconds, help="how long the clients work")
     add("--agents", type=int, default=Plan.agents, help="clients of the HTTP API")
     add("--people", type=int, default=Plan.people, help="clients with working copies")
+    add("--authors", type=int, default=Plan.authors, help="clients of the Python package")
     add("--patience", type=float, default=Plan.patience, help="seconds to wait for a recovery")
     add("--record", type=Path, help="where to keep the record; by default only a failing one is kept")
     add(
@@ -79,6 +80,7 @@ def main() -> int:
         args.agents,
         args.people,
         args.patience,
+        args.authors,
     )
     if args.mode in ("run", "upgrade"):
         nodes = args.nodes or (9 if args.placement == "regional" else 3)

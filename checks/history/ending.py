@@ -11,6 +11,7 @@ from .access import Api, GaveUp, Shell
 from .formats import SIGNATURE_BYTES, bundle_packs, parents_of
 from .load import Load
 from .record import Json, load
+from .workshop import connect
 
 FATES_AT_ONCE = 50
 PAGE = 100
@@ -25,12 +26,25 @@ class Ending:
 
     def record(self) -> None:
         """Goes on after a stage fails, since the later ones may show why."""
-        for stage in (self._await_health, self.run.finish, self._audit, self._await_health, self._export):
+        for stage in (
+            self._await_health,
+            self.run.finish,
+            self._close_workshop,
+            self._audit,
+            self._await_health,
+            self._export,
+        ):
             try:
                 stage()
             except GaveUp as trouble:
                 self.target.recorder.add("trouble", what=str(trouble))
         self.api.close()
+
+    def _close_workshop(self) -> None:
+        if shop := self.run.workshop:
+            repo = connect(self.target, self.target.key, 0, self.run.patience)
+            for era in shop.eras:
+                shop.record_scene(repo, "auditor", era, is_final=True)
 
     def _audit(self) -> None:
         token = self._ask("latest", {})["token"]

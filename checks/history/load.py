@@ -6,25 +6,29 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 from .access import Api, Shell, Target
 from .agent import Agent, NoAnswer
+from .author import Author
 from .outsider import Outsider
 from .person import Person
 from .probe import Probe
 from .project import ERA_S, NARROW, WIDE, Project
+from .workshop import Workshop
 
 THINKING_S = 0.04
-Client = Agent | Person | Outsider
+Client = Agent | Author | Person | Outsider
 
 
 class Load:
     """Needs a cluster that takes writes while it is being made."""
 
     def __init__(self, target: Target, seed: int, seconds: float, agents: int, people: int, patience: float):
-        self.target, self.patience = target, patience
+        self.target, self.seed, self.patience = target, seed, patience
+        self.workshop: Workshop | None = None
+        self.authors: list[Author] = []
         root = f"history-{secrets.token_hex(4)}"
         names = [f"agent{number}" for number in range(agents)]
         ledgers = {
@@ -46,17 +50,37 @@ class Load:
             Person(Shell(target, name, keys[name]), project, f"{seed} {name}", patience) for name in persons
         ]
 
+    def open_workshop(self, authors: int, seconds: float) -> None:
+        """Needs a repository at the highest level."""
+        self.workshop = shop = Workshop(self.target, seconds)
+        shells = (Shell(self.target, name := f"author{n}", self._grant(name)) for n in range(authors))
+        self.authors = [
+            Author(shell, shop, number, f"{self.seed} {shell.name}", self.patience)
+            for number, shell in enumerate(shells)
+        ]
+        self.authors[0].found()
+
+    def running(self) -> AbstractContextManager[None]:
+        self.project.began = time.monotonic()
+        return self._working([*self.agents, *self.people, self.outsider])
+
     @contextmanager
-    def running(self) -> Iterator[None]:
+    def running_workshop(self, authors: int, seconds: float) -> Iterator[None]:
+        if authors:
+            self.open_workshop(authors, seconds)
+        with self._working([*self.authors]):
+            yield
+
+    @contextmanager
+    def _working(self, clients: list[Client]) -> Iterator[None]:
         stop = threading.Event()
 
         def work(client: Client) -> None:
             while not stop.wait(client.rng.random() * THINKING_S):
                 client.step()
 
-        self.project.began = time.monotonic()
-        with ThreadPoolExecutor(len(self._clients())) as pool:
-            working = pool.map(work, self._clients())
+        with ThreadPoolExecutor(len(clients) or 1) as pool:
+            working = pool.map(work, clients)
             try:
                 yield
             finally:
@@ -65,11 +89,9 @@ class Load:
 
     def finish(self) -> None:
         """Sends again all that was not confirmed, until it is."""
-        with ThreadPoolExecutor(len(self._clients())) as pool:
-            list(pool.map(lambda client: client.finish(self.patience), self._clients()))
-
-    def _clients(self) -> list[Client]:
-        return [*self.agents, *self.people, self.outsider]
+        clients: list[Agent | Person] = [*self.agents, *self.people]
+        with ThreadPoolExecutor(len(clients)) as pool:
+            list(pool.map(lambda client: client.finish(self.patience), clients))
 
     def _grant(self, name: str) -> Path:
         key = self.target.scratch / f"{name}.json"

@@ -42,6 +42,3 @@ class Outsider:
             api.call(url, "list", {"path": self.project.root}, timeout=0.5)
         api.close()
         time.sleep(0.05)
-
-    def finish(self, patience: float) -> None:
-        pass

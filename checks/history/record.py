@@ -10,6 +10,10 @@
 | `probe`    | Whether a node served a client while a fault held |
 | `change`   | What a client meant by an operation, written before it is sent |
 | `checkout` | A file as a working copy had it after a sync |
+| `act`      | What an author in the workshop meant by a change, was shown, and was told |
+| `scene`    | The files and conflicts of one of the workshop's eras, at one cut |
+| `undoing`  | A file before a change, after it, after its undo, and after the undo of that |
+| `refusal`  | An author's call that was refused for good |
 | `fault`    | A fault, from when it had taken hold until just before it was undone |
 | `recovery` | From just before a fault until every node was ready again |
 | `calm`     | A time with every node ready and no fault |

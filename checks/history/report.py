@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 
 from . import promises_of_files as files
+from . import promises_of_lines as lines
 from . import promises_of_sets as sets
 from .model import History, Violation
 from .record import Json
@@ -38,12 +39,24 @@ CHECKS: list[Callable[[History], Iterator[Violation]]] = [
     files.own_edit_has_a_fate,
     files.nothing_dropped,
     files.listings_are_whole,
+    lines.lines_are_there_once,
+    lines.lines_keep_their_writers,
+    lines.no_line_is_lost,
+    lines.undoing_a_decision_returns_its_lines,
+    lines.undoing_an_undo_restores,
+    lines.equal_edits_are_counted,
+    lines.changes_land_whole,
+    lines.landed_edits_stay,
 ]
 CASES: dict[str, Callable[[History], Iterable[object]]] = {
     "needs_majority": sets.sent_without_majority,
     "fresh_unless_cut": sets.owed_freshness,
     "fresh_or_warned": sets.called_complete,
     "whole_or_refused": sets.owed_everything,
+    "no_line_is_lost": lambda history: history.events("scene"),
+    "undoing_a_decision_returns_its_lines": lines.undone_decisions,
+    "undoing_an_undo_restores": lambda history: history.events("undoing"),
+    "landed_edits_stay": lines.had_to_stay,
     "serves_through_faults": lambda history: history.events("probe"),
     "outsiders_stay_out": lambda history: [event for event in history.events("trespass") if event["status"]],
 }
@@ -79,6 +92,9 @@ def coverage(history: History) -> Json:
         "landed by the benchmark": sum(
             it["counts"].get("landed", 0) for it in history.events("bench") if it["counts"]
         ),
+        "acts": dict(Counter(act.get("how", act["kind"]) for act in history.events("act") if act["saved"])),
+        "refusals": dict(Counter(refusal["code"] for refusal in history.events("refusal"))),
+        "changes seen in part": sum(1 for _ in lines.halves(history)),
         "highest toll": max((node["toll_seconds"] for node in nodes), default=0),
         "audits": max((node["audits_total"] for node in nodes), default=0),
         "followers fed": len({node["name"] for node in nodes if node["relayed_slices_total"]}),

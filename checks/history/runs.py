@@ -27,6 +27,7 @@ class Plan:
     agents: int = 18
     people: int = 3
     patience: float = 120
+    authors: int = 0
 
     def load(self, target: Target) -> Load:
         return Load(target, self.seed, self.seconds, self.agents, self.people, self.patience)
@@ -84,7 +85,8 @@ def extra_load(target: Target, rate: int, seconds: float) -> Iterator[None]:
 def with_faults(plan: Plan, shape: Shape, kinds: list[str], bench: int) -> None:
     with local_cluster(plan, shape) as (cluster, target):
         load = plan.load(target)
-        with extra_load(target, bench, plan.seconds), surveying(target), load.running():
+        workshop = load.running_workshop(plan.authors, plan.seconds)
+        with extra_load(target, bench, plan.seconds), surveying(target), workshop, load.running():
             Faults(cluster, load.probe, plan.seed).run(plan.seconds, kinds)
         Ending(load).record()
 
@@ -92,8 +94,11 @@ def with_faults(plan: Plan, shape: Shape, kinds: list[str], bench: int) -> None:
 def clients_only(plan: Plan, urls: list[str], ca: Path, key: Path) -> None:
     with contextlib.closing(Recorder(plan.record)) as recorder:
         load = plan.load(Target(urls, ca, key, plan.ogv, plan.scratch, recorder))
-        print(f"Working in {load.project.root}/ for {plan.seconds:.0f} s. Faults may begin.", file=sys.stderr)
-        with surveying(load.target), load.running():
+        with surveying(load.target), load.running_workshop(plan.authors, plan.seconds), load.running():
+            print(
+                f"Working in {load.project.root}/ for {plan.seconds:.0f} s. Faults may begin.",
+                file=sys.stderr,
+            )
             time.sleep(plan.seconds)
         print(f"Waiting up to {plan.patience:.0f} s for every node to be ready.", file=sys.stderr)
         Ending(load).record()

@@ -28,5 +28,6 @@ def with_upgrade(plan: Plan, old: str, shape: Shape, kinds: list[str], bench: in
             for person in load.people[1::2]:
                 person.shell.program = plan.ogv
             time.sleep(REST_S)
-            faults.run(plan.seconds / 2, kinds)
+            with load.running_workshop(plan.authors, plan.seconds / 2):
+                faults.run(plan.seconds / 2, kinds)
         Ending(load).record()

@@ -11,6 +11,7 @@ from ..record import load
 from ..report import CHECKS, violations
 from ..runs import Shape, local_cluster
 from ..survey import survey
+from ..workshop import connect
 
 LIES = []
 
@@ -45,6 +46,13 @@ def sound(plan):
         person.blame()
         person.tag()
         person.tag(newest=True)
+        clients.open_workshop(2, 1)
+        author = clients.authors[1]
+        author.repo = connect(target, author.shell.key, 0, plan.patience)
+        author.rng.seed(3)
+        for act in (lambda: author.edit(3), author.append, author.increment, author.undo_and_redo):
+            act()
+        author.shop.record_scene(author.repo, author.name, author.shop.eras[0])
         clients.probe.require(target.urls, reads=True, writes=True)
         clients.outsider.step()
         survey(target)
@@ -307,6 +315,93 @@ def a_file_is_not_listed(history, events):
 def a_watcher_misses_a_change(history, events):
     changes = history.calls("changes")[0]
     changes["query"]["since"], changes["answer"]["items"] = first_token(history), []
+
+
+def last_scene(history, ending=""):
+    """That scene's lines in the file whose name ends so."""
+    return next(
+        lines for path, lines in history.events("scene")[-1]["files"].items() if path.endswith(ending)
+    )
+
+
+def act(history, kind):
+    return next(act for act in history.events("act") if act["kind"] == kind)
+
+
+def take_out(history, lines):
+    for file in history.events("scene")[-1]["files"].values():
+        file[:] = [line for line in file if line[0].rstrip() not in lines]
+
+
+def hold(history, change):
+    """Makes the last scene say that a change waits in a conflict."""
+    contender = {"mark": change["mark"], "in_tree": False, "lines": [], "around": []}
+    history.events("scene")[-1]["conflicts"].append(
+        {"kind": "content", "text": [], "contenders": [contender]}
+    )
+
+
+@lie("lines_are_there_once")
+def a_line_comes_back_twice(history, events):
+    last_scene(history, ".txt").append(last_scene(history, ".txt")[0])
+
+
+@lie("lines_keep_their_writers")
+def a_line_goes_to_whoever_gave_it_a_newline(history, events):
+    last_scene(history, ".bare")[0][1] = "author1"
+
+
+@lie("lines_keep_their_writers")
+def two_lines_are_joined(history, events):
+    lines = last_scene(history, ".bare")
+    lines[0][0] = lines[0][0].rstrip() + lines.pop(1)[0]
+
+
+@lie("lines_keep_their_writers")
+def a_line_loses_its_carriage_return(history, events):
+    last_scene(history, ".crlf")[0][0] = last_scene(history, ".crlf")[0][0].replace("\r", "")
+
+
+@lie("no_line_is_lost")
+def a_line_goes_that_nobody_was_shown(history, events):
+    take_out(history, act(history, "append")["adds"][0])
+
+
+@lie("undoing_a_decision_returns_its_lines")
+def dropped_work_stays_dropped(history, events):
+    append = act(history, "append")
+    contenders = [
+        {"mark": "", "in_tree": True, "lines": [], "around": []},
+        {"mark": append["mark"], "in_tree": False, "lines": append["adds"][0], "around": []},
+    ]
+    shown = {"kind": "content", "text": [], "contenders": contenders}
+    events.append(
+        append | {"mark": "drop", "kind": "decide", "adds": [], "how": "keep", "kept": 0, "shown": shown}
+    )
+    events.append(append | {"mark": "undo", "kind": "undo", "adds": [], "undoes": "drop"})
+    take_out(history, append["adds"][0])
+
+
+@lie("undoing_an_undo_restores")
+def the_undoer_takes_the_credit(history, events):
+    history.events("undoing")[0]["states"][2][0][1] = "another operation"
+
+
+@lie("equal_edits_are_counted")
+def an_increment_vanishes(history, events):
+    last_scene(history, "counter")[0][0] = "0\n"
+
+
+@lie("changes_land_whole")
+def one_file_of_a_change_is_held(history, events):
+    take_out(history, act(history, "edit")["adds"][0])
+    hold(history, act(history, "edit"))
+
+
+@lie("landed_edits_stay")
+def a_stale_author_pushes_out_an_old_edit(history, events):
+    take_out(history, act(history, "append")["adds"][0])
+    hold(history, act(history, "append"))
 
 
 def test_the_sound_record_passes(sound):

@@ -1,12 +1,10 @@
 //! Any bytes, in the files that `ogv` reads. Checksums are made right first, where the decoder lies behind one.
 
 use std::fs;
-use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use arbitrary::Unstructured;
-use heed::types::Bytes as Raw;
 use ogv_bundle::{Part, Reader, Writer};
 use ogv_client::{Client, Options};
 use ogv_core::api::{Call, Reply, Submission};
@@ -82,39 +80,24 @@ fn clone_sample() -> (TempDir, Home) {
         let (token, door) = (cluster.save_all(&OPS).await, Arc::new(Door(cluster.node(0))));
         let client = Client::connect(door, &["0".into()], ADMIN.clone(), Options::default()).await.unwrap();
         client.observe(&token).unwrap();
-        ogv_workdir::clone(&client, &home, Vec::new(), &|_, _| ()).await.unwrap();
+        ogv_workdir::clone(&client, &home, Default::default(), &|_, _| ()).await.unwrap();
     });
     (directory, home)
 }
 
-/// Replaces the index's record of the root directory, if given another, and returns the old one.
-fn swap_root_record(root: &Path, new: Option<&[u8]>) -> Vec<u8> {
-    let mut options = heed::EnvOpenOptions::new();
-    // SAFETY: nothing else has the file open, as it is in this call's temporary directory.
-    #[allow(unsafe_code)]
-    let env = unsafe { options.flags(heed::EnvFlags::NO_SUB_DIR).open(root.join(".ogv/index")) }.unwrap();
-    let mut writing = env.write_txn().unwrap();
-    let records: heed::Database<Raw, Raw> = env.open_database(&writing, None).unwrap().unwrap();
-    let old = records.get(&writing, b"/").unwrap().unwrap().to_vec();
-    new.inspect(|new| records.put(&mut writing, b"/", new).unwrap());
-    writing.commit().unwrap();
-    old
-}
-
-/// As a record of the index, and as the journal of a land.
+/// As the index, and as the journal of a land.
 pub fn working_copy(input: &[u8]) {
-    let ((_directory, home), sealed) =
-        (clone_sample(), [input, &crc32fast::hash(input).to_le_bytes()].concat());
-    swap_root_record(&home.root, Some(&sealed));
-    fs::write(home.root.join(".ogv/pending"), sealed).unwrap();
-    let mut copy = simulate(WorkingCopy::open(home, Duration::ZERO, || Ok(None))).unwrap();
-    copy.unconfirmed().ok();
-    copy.changes(&[]).ok();
+    let (_directory, home) = clone_sample();
+    let open = || WorkingCopy::open(home.clone(), Duration::ZERO, |_| Ok(Vec::new()));
+    fs::write(home.root.join(".ogv/pending"), [input, &crc32fast::hash(input).to_le_bytes()].concat())
+        .unwrap();
+    open().unwrap().unconfirmed().ok();
+    fs::write(home.root.join(".ogv/index"), input).unwrap();
+    open().and_then(|mut copy| copy.survey(&[], false)).ok();
 }
 
 pub fn working_copy_records() -> Vec<Vec<u8>> {
-    let mut record = swap_root_record(&clone_sample().1.root, None);
-    record.truncate(record.len() - 4);
+    let record = fs::read(clone_sample().1.root.join(".ogv/index")).unwrap();
     let (file, stage) = (sample::file(), vec![Submission { op: OPS[2].bytes.clone(), receipts: Vec::new() }]);
     let outcome = (Some((RepoPath::from("d/a"), file)), None::<()>, vec![file], vec![file], true);
     vec![record, codec::encode(&(OPS[2].id, vec![stage], vec![outcome], Token::default()))]

@@ -25,7 +25,7 @@ pub fn of(command: &str) -> Tool {
 }
 
 /// What `command` wrote to `$MERGED`, or `None` if it gave up. Paths reach it only as variables.
-fn run(command: &str, path: &RepoPath, versions: &Versions) -> Result<Option<Bytes>> {
+pub fn run(command: &str, path: &RepoPath, versions: &Versions) -> Result<Option<Bytes>> {
     let dir = tempfile::tempdir()?;
     let name = OsStr::from_bytes(path.as_bytes().rsplit(|&byte| byte == b'/').next().unwrap_or_default());
     let mut tool = shell(command);

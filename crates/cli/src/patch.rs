@@ -6,10 +6,14 @@ use bytes::Bytes;
 use ogv_core::{Entry, Mode, split_lines};
 use ogv_edit::{Change, diff_lines, is_binary};
 
-use crate::describe::Names;
-use crate::output::{Out, style};
+use crate::describe::{Names, count};
+use crate::output::{Out, Safe, style};
 
 const CONTEXT: usize = 3;
+/// In place of a blob's id, which only Git knows.
+const UNKNOWN: &str = "0000000";
+/// The longest bar of `--stat`.
+const BAR: usize = 40;
 
 /// One file, before and after.
 pub struct FileDiff {
@@ -59,9 +63,20 @@ impl FileDiff {
             Some([Some(before), Some(after)]) if !is_binary(before) && !is_binary(after) => {
                 hunks(format!("{patch}--- {from}\n+++ {to}\n").into_bytes(), before, after)
             }
-            Some(_) => format!("{patch}Binary files {from} and {to} differ\n").into_bytes(),
+            // Without an `index` line, Git would take all this for a comment, and skip the file.
+            Some(_) => format!("{patch}index {UNKNOWN}..{UNKNOWN}\nBinary files {from} and {to} differ\n")
+                .into_bytes(),
             None => patch.into_bytes(),
         }
+    }
+
+    /// The lines added and removed, unless it is not compared by lines.
+    pub fn counts(&self) -> Option<[usize; 2]> {
+        let Some([before, after]) = &self.texts else { return Some([0, 0]) };
+        let [before, after] = [before, after].map(|text| text.as_ref().filter(|text| !is_binary(text)));
+        let add =
+            |[added, removed]: [usize; 2], it: Change| [added + it.after.len(), removed + it.before.len()];
+        Some(diff_lines(before?, after?).into_iter().fold([0, 0], add))
     }
 }
 
@@ -117,6 +132,35 @@ pub fn write(out: &mut Out, patch: &[u8]) -> io::Result<()> {
         writeln!(out, "{colour:#}")?;
     }
     Ok(())
+}
+
+/// As `git diff --stat` does.
+pub fn write_counts(out: &mut Out, files: &[FileDiff]) -> io::Result<()> {
+    let name = |file: &FileDiff| match (&file.before, Safe::new(&file.names().entry().path.0)) {
+        (Some(old), new) if old.path != file.names().entry().path => {
+            format!("{} => {new}", Safe::new(&old.path.0))
+        }
+        (_, name) => name.to_string(),
+    };
+    let rows = Vec::from_iter(files.iter().map(|file| (name(file), file.counts())));
+    let Some(width) = rows.iter().map(|row| row.0.chars().count()).max() else { return Ok(()) };
+    let counts = || rows.iter().filter_map(|row| row.1);
+    let most = counts().map(|[added, removed]| added + removed).max().unwrap_or(0);
+    let (palette, digits) = (out.palette, most.to_string().len());
+    for (name, counts) in &rows {
+        let Some([added, removed]) = *counts else {
+            writeln!(out, " {name:width$} | Bin")?;
+            continue;
+        };
+        let bar = |sign: &str, lines: usize| sign.repeat((lines * BAR).div_ceil(most.max(BAR)));
+        let (plus, minus) =
+            (palette.paint(style::GOOD, bar("+", added)), palette.paint(style::BAD, bar("-", removed)));
+        writeln!(out, " {name:width$} | {:digits$} {plus}{minus}", added + removed)?;
+    }
+    let [added, removed] = [0, 1].map(|side| counts().map(|it| it[side]).sum());
+    let (files, added, removed) =
+        (count(rows.len(), "file"), count(added, "insertion"), count(removed, "deletion"));
+    writeln!(out, " {files} changed, {added}(+), {removed}(-)")
 }
 
 fn octal(mode: Mode) -> &'static str {

@@ -199,7 +199,7 @@ impl Context {
         };
         // Only the first call in a process sizes the pool.
         rayon::ThreadPoolBuilder::new().num_threads(home.useful_threads()).build_global().ok();
-        Ok(WorkingCopy::open(home.clone(), self.client_options().timeout, ogv_git::users_ignore_file).await?)
+        Ok(WorkingCopy::open(home.clone(), self.client_options().timeout, ogv_git::rule_files)?)
     }
 
     /// Lets the next command in this working copy see all that this one did.

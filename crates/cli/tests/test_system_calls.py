@@ -12,6 +12,7 @@ import pytest
 START = "one\ntwo\nthree\nfour\nfive\n"
 THEIRS = START.replace("one", "theirs")
 SAVED = START.replace("five", "saved")
+NO_RENAME_FLAGS = ["-e", "inject=renameat2:error=EINVAL"]
 
 
 class Copies:
@@ -45,14 +46,15 @@ class Copies:
         ]
 
     @contextmanager
-    def syncing(self, call, then=""):
+    def syncing(self, call, then="", as_on_nfs=False):
         """A sync that has made its last check, and whose first `call` is put off until the block ends."""
         self.log.write_text("")
         inject = f"inject={call}:delay_enter=2s{then}:when=1"
-        self.running = self.strace(["-e", f"trace={call}", "-e", inject], "sync")
+        options = ["-e", f"trace={call},renameat2", *NO_RENAME_FLAGS] if as_on_nfs else ["-e", f"trace={call}"]
+        self.running = self.strace([*options, "-e", inject], "sync")
         self.wait_for(rf"{call}\(")
         yield
-        assert " = " not in self.log.read_text(), "the test was too slow"
+        assert not re.search(rf"{call}[( ].* = ", self.log.read_text()), "the test was too slow"
 
     def wait_for(self, pattern):
         while not (found := re.search(rf"(\d+) +{pattern}", self.log.read_text())):
@@ -69,7 +71,7 @@ def last(calls, pattern):
 
 
 def flush_of(path):
-    return rf"syncfs\(|sync\(\d+<{path}>"
+    return rf"sync\(\d+<{path}>"
 
 
 INDEX = r"sync\(\d+<.*/\.ogv/index>"
@@ -78,9 +80,13 @@ INDEX = r"sync\(\d+<.*/\.ogv/index>"
 @pytest.mark.parametrize("others", [0, 1500])
 def test_files_are_on_the_disk_before_the_index_says_so(cluster, tmp_path, others):
     copies = Copies(cluster, tmp_path, others)
-    calls, made = copies.cloning, f"{copies.ours}>, .*O_CREAT"
-    for path in (copies.ours / "f", copies.ours, copies.ours.parent):
-        assert last(calls, made) < last(calls, flush_of(path)) < last(calls, INDEX)
+    incoming = copies.ours.parent / ".ogv/incoming" / copies.name
+    calls, made, indexed = copies.cloning, f"{incoming}>, .*O_CREAT", r"rename.*\.ogv/index\.new"
+    for path in (incoming / "f", incoming, incoming.parent):
+        assert last(calls, made) < last(calls, flush_of(path)) < last(calls, indexed)
+    assert last(calls, indexed) < last(calls, "rename.*incoming") < last(calls, flush_of(copies.ours.parent))
+    assert sum("sync(" in call and f"{incoming}/" in call for call in calls) == others + 1
+    assert not any("syncfs" in call for call in calls)
 
     for file in copies.theirs.iterdir():
         file.write_text(THEIRS)
@@ -147,6 +153,21 @@ def test_a_file_saved_just_before_a_sync_renames_it_is_kept(cluster, tmp_path, c
         "create": {"f": START, "g": SAVED},
     }
     assert copies.files() == {"0": START} | merged.get(change, {"f": SAVED})
+
+
+@pytest.mark.parametrize("how", ["in place", "by renaming"])
+@pytest.mark.parametrize("call", ["renameat", "linkat"])
+def test_a_save_is_kept_on_a_disk_that_cannot_exchange_files(cluster, tmp_path, call, how):
+    copies = Copies(cluster, tmp_path)
+    (copies.theirs / "f").write_text(THEIRS)
+    copies.land_theirs()
+    with copies.syncing(call, as_on_nfs=True):
+        save(copies.ours / "f", how)
+    copies.running.communicate()
+    assert copies.files() == {"f": SAVED}
+
+    copies.strace(["-e", "trace=renameat2", *NO_RENAME_FLAGS], "sync").communicate()
+    assert copies.files() == {"f": THEIRS.replace("five", "saved")}
 
 
 @pytest.mark.parametrize(("before", "after"), [(False, False), (True, False), (False, True), (True, True)])

@@ -18,17 +18,14 @@ impl Checkout {
     /// `None` if `directory` lies in no working tree.
     pub fn of(directory: &Path) -> Result<Option<Self>> {
         let directory = directory.canonicalize()?;
-        let is_top = |above: &&Path| gix::discover::is_git(&above.join(".git")).is_ok();
-        let Some(top) = directory.ancestors().find(is_top) else { return Ok(None) };
+        let Some(top) = directory.ancestors().find(|above| is_working_tree(above)) else { return Ok(None) };
         let from = |above: &Path| directory.strip_prefix(above).expect("it is an ancestor").to_owned();
         let git = Git::open(top)?;
 
         let above = directory.ancestors().skip(1).take_while(|above| above.starts_with(top));
         let nearer = above.map(|above| (above.join(".gitignore"), from(above)));
-        let general = [git.repo.common_dir().join("info/exclude")]
-            .into_iter()
-            .chain(ignore_file_in(&git.repo.config_snapshot())?);
-        let rule_files = nearer.chain(general.map(|file| (top.join(file), from(top)))).collect();
+        let general = rule_files(top)?.into_iter().rev();
+        let rule_files = nearer.chain(general.map(|file| (file, from(top)))).collect();
 
         let is_unborn = git.repo.head().explain(|| "cannot read Git's HEAD".into())?.is_unborn();
         let head = (!is_unborn).then(|| git.resolve("HEAD")).transpose()?;
@@ -42,10 +39,25 @@ impl Checkout {
     }
 }
 
-/// The file of ignore rules that the user has given Git for every repository. It need not exist.
-pub fn users_ignore_file() -> Result<Option<PathBuf>> {
-    let config = gix::config(None, &Default::default());
-    ignore_file_in(&config.explain(|| "cannot read your Git settings, to find what they ignore".into())?)
+/// Whether `directory` is the top of a working tree of Git's.
+pub fn is_working_tree(directory: &Path) -> bool {
+    gix::discover::is_git(&directory.join(".git")).is_ok()
+}
+
+/// The ignore files besides `.gitignore` that Git obeys in the working tree `top`, or would if it were one, weakest
+/// first. They need not exist.
+pub fn rule_files(top: &Path) -> Result<Vec<PathBuf>> {
+    let (users, git_directory) = match is_working_tree(top).then(|| gix::open(top).ok()).flatten() {
+        Some(repo) => (ignore_file_in(&repo.config_snapshot())?, repo.common_dir().to_owned()),
+        None => {
+            let config = gix::config(Some(&top.join(".git")), &Default::default());
+            let config =
+                config.explain(|| "cannot read your Git settings, to find what they ignore".into())?;
+            (ignore_file_in(&config)?, top.join(".git"))
+        }
+    };
+    // Git runs in the top directory, so a relative path counts from there.
+    Ok(users.into_iter().chain([git_directory.join("info/exclude")]).map(|file| top.join(file)).collect())
 }
 
 fn ignore_file_in(config: &gix::config::File) -> Result<Option<PathBuf>> {

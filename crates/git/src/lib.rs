@@ -9,7 +9,7 @@ mod record;
 mod remote;
 mod source;
 
-pub use checkout::{Checkout, users_ignore_file};
+pub use checkout::{Checkout, is_working_tree, rule_files};
 pub use export::{Export, Exported, export};
 pub use gix::ObjectId;
 pub use import::{Imported, import};

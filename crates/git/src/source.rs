@@ -220,7 +220,7 @@ impl Git {
                 let sketch = |file: &Version| Ok(Sketch::new(&file.entry.path, &self.blob(file.blob)?));
                 files.iter().flatten().map(sketch).collect::<Result<Vec<_>>>()
             };
-            for (from, to) in pair_moves(&sketches(&removed)?, &sketches(&added)?) {
+            for (from, to) in pair_moves(&sketches(&removed)?, &sketches(&added)?, &[]) {
                 joined.push(Change { before: removed[from].take(), after: added[to].take() });
             }
         }

@@ -5,17 +5,20 @@
 //! command carries on where a killed one stopped.
 //!
 //! No check can keep an editor from saving just before a rename. So the old file is never overwritten: it moves to
-//! the staging directory, is checked again there, and goes back if it has changed.
+//! the staging directory, is checked again there, and goes back if it has changed or a program has it open
+//! for writing. Nothing is ever renamed over a file of the user's.
 
 use std::os::fd::OwnedFd;
 
+use ogv_client::Notice;
 use ogv_core::{FileId, Hash, Mode, RepoPath, Result};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::index::{Tracked, Updates};
+use crate::state::State;
 use crate::tree::{self, Local, Tree, failed, join, split};
-use crate::{Skipped, WorkingCopy};
+use crate::{STAGING, Skipped, WorkingCopy, ignores};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Step {
@@ -48,6 +51,12 @@ pub struct Synced {
     pub merged: Vec<RepoPath>,
     /// Files that were not brought up to date. The next sync tries again.
     pub left: Vec<Skipped>,
+    /// Those of them that were given up at the last moment, when others had been replaced.
+    pub torn: Vec<FileId>,
+    /// Files whose local changes clashed, and that the user has to look at, with what was done about it.
+    pub to_merge: Vec<Skipped>,
+    /// The user's edits of which a decision has taken lines out, since the last sync.
+    pub removed: Vec<Notice>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -73,8 +82,16 @@ impl Step {
         self.new.iter().map(|new| &new.0).chain(self.old.iter().map(|old| &old.path))
     }
 
+    /// The path that it fills, unless the file is there already.
+    pub fn arriving(&self) -> Option<&RepoPath> {
+        self.new
+            .as_ref()
+            .map(|new| &new.0)
+            .filter(|path| self.old.as_ref().is_none_or(|old| old.path != **path))
+    }
+
     /// The old file, if it has to leave its path.
-    fn leaving(&self) -> Option<&Old> {
+    pub fn leaving(&self) -> Option<&Old> {
         self.old.as_ref().filter(|old| self.new.as_ref().is_none_or(|new| new.0 != old.path))
     }
 }
@@ -96,8 +113,10 @@ impl Stage<'_> {
     }
 
     fn is_old(&self, name: &[u8], old: &Old) -> bool {
-        self.version(name)
-            .is_some_and(|(mode, hash)| (self.tree.mode(mode, old.mode), hash) == (old.mode, old.hash))
+        !tree::has_writer(&self.handle, name)
+            && self
+                .version(name)
+                .is_some_and(|(mode, hash)| (self.tree.mode(mode, old.mode), hash) == (old.mode, old.hash))
     }
 
     fn still(&self, path: &RepoPath, mode: Mode, hash: Hash) -> Result<Option<Local>> {
@@ -122,6 +141,7 @@ impl Stage<'_> {
             if !self.tree.take(&old.path, local, &self.handle, &parked)? {
                 return Ok(Progress::Changed);
             }
+            self.tree.prune(&old.path)?;
         }
         if step.leaving().is_some_and(|old| !self.is_old(&parked, old)) {
             return Ok(Progress::Changed);
@@ -129,22 +149,32 @@ impl Stage<'_> {
         Ok(if step.new.is_some() { Progress::Cleared } else { Progress::Done })
     }
 
-    fn place(&self, step: &Step, path: &RepoPath, new: &Tracked) -> Result<Progress> {
-        let staged = staged_name(step.file);
+    fn place(&self, step: &Step, path: &RepoPath) -> Result<Progress> {
         if let Some(old) = step.old.as_ref().filter(|old| old.path == *path) {
             return self.replace(step, old);
         }
-        let edited = step.old.as_ref().is_some_and(|old| old.edited);
-        let placed = self.tree.add(&self.handle, &staged, path)?
-            || !edited && self.still(path, new.mode, new.hash)?.is_some();
-        Ok(if placed { Progress::Done } else { Progress::Blocked })
+        Ok(if self.add(step, path)? { Progress::Done } else { Progress::Blocked })
     }
 
-    /// Exchanges the old file with the staged one, unless a killed command has.
+    /// Whether the staged bytes are at `path` afterwards.
+    fn add(&self, step: &Step, path: &RepoPath) -> Result<bool> {
+        Ok(self.tree.add(&self.handle, &staged_name(step.file), path)?
+            || self.tree.hash(path)?.is_some_and(|now| Some(now.1) == step.staged))
+    }
+
+    /// Exchanges the old file with the staged one, unless a killed command has. On a disk that cannot, the old
+    /// file is parked first.
     fn replace(&self, step: &Step, old: &Old) -> Result<Progress> {
-        let staged = staged_name(step.file);
-        if let Some(local) = self.still(&old.path, old.mode, old.hash)? {
-            self.tree.exchange(&self.handle, &staged, &old.path, local)?;
+        let (staged, parked) = (staged_name(step.file), parked_name(step.file));
+        if !self.holds(&parked)?
+            && let Some(local) = self.still(&old.path, old.mode, old.hash)?
+            && !self.tree.exchange(&self.handle, &staged, &old.path, local)?
+        {
+            self.tree.take(&old.path, local, &self.handle, &parked)?;
+        }
+        if self.holds(&parked)? {
+            let is_done = self.is_old(&parked, old) && self.add(step, &old.path)?;
+            return Ok(if is_done { Progress::Done } else { Progress::Changed });
         }
         if self.is_old(&staged, old) || !self.holds(&staged)? {
             return Ok(Progress::Done);
@@ -180,6 +210,24 @@ impl Stage<'_> {
 }
 
 impl WorkingCopy {
+    /// Records `state`, whose steps are staged, and takes those steps.
+    pub(crate) fn carry_out(&mut self, updates: &Updates, mut state: State) -> Result<Synced> {
+        let rules_change = state.outer_ignores != self.state.outer_ignores
+            || state.steps.iter().flat_map(Step::paths).any(|path| split(path).1 == ignores::FILE);
+        if rules_change {
+            self.withhold_ignored(RepoPath::clone)?;
+        }
+        state.withheld = self.state.withheld.clone();
+        // After a crash, a staged file that is missing counts as put in place. And one may replace the only other
+        // copy of a local edit.
+        let staged = state.steps.iter().map(|step| join(&STAGING.into(), &staged_name(step.file)));
+        self.tree.flush(Vec::from_iter(staged).iter(), true)?;
+        self.commit(updates, state)?;
+        let synced = self.take_steps()?;
+        self.trim_withheld()?;
+        Ok(synced)
+    }
+
     /// Takes the saved steps, or what is left of them.
     pub(crate) fn take_steps(&mut self) -> Result<Synced> {
         let stage = Stage { tree: &self.tree, handle: self.staging()? };
@@ -194,19 +242,30 @@ impl WorkingCopy {
         }
         let tracked = self.index.get(steps.iter().filter_map(|step| Some(step.new.as_ref()?.0.clone())))?;
         steps.par_iter().zip(&mut progress).for_each(|(step, progress)| {
-            if let (Some((path, new)), Ok(Progress::Cleared)) = (&step.new, &progress) {
+            if let (Some((path, _)), Ok(Progress::Cleared)) = (&step.new, &progress) {
                 let stays = |other: &Tracked| other.file != step.file && !updates.contains_key(path);
                 let taken = tracked.get(path).is_some_and(stays);
-                *progress = if taken { Ok(Progress::Blocked) } else { stage.place(step, path, new) };
+                *progress = if taken { Ok(Progress::Blocked) } else { stage.place(step, path) };
             }
         });
         let (mut state, mut synced) = (self.state.clone(), Synced::default());
         let mut returned = Vec::new();
-        state.steps.clear();
+        (state.steps, state.steps_discard) = Default::default();
         for (step, progress) in steps.iter().zip(progress) {
             let path = step.paths().next().cloned().unwrap_or_default();
             let is_changed = progress == Ok(Progress::Changed);
             let mut reason = match progress {
+                Ok(Progress::Done) if self.state.steps_discard => {
+                    if let Some(apart) = state.apart.get_mut(&step.file) {
+                        let place = apart.place.replace(path);
+                        place.into_iter().for_each(|place| _ = updates.entry(place).or_default());
+                        apart.moved_from = None;
+                    }
+                    updates.extend(step.new.clone().map(|(path, new)| (path, Some(new))));
+                    state.marked.remove(&step.file);
+                    synced.updated += 1;
+                    continue;
+                }
                 Ok(Progress::Done) => {
                     updates.extend(step.new.clone().map(|(path, new)| (path, Some(new))));
                     state.apart.remove(&step.file);
@@ -222,15 +281,16 @@ impl WorkingCopy {
                 }
                 Ok(Progress::Changed) => "it changed during the sync; sync again".into(),
                 Ok(Progress::Cleared | Progress::Blocked) => IN_THE_WAY.into(),
-                Err(error) => error.message,
+                Err(error) => error.to_string(),
             };
             let (parked, mut kept) = (parked_name(step.file), None);
-            if let Some(old) = step.leaving().filter(|_| stage.holds(&parked) != Ok(false)) {
-                let is_edited = old.edited || !stage.is_old(&parked, old);
-                kept = is_edited.then(|| stage.put_back(&parked, old)).transpose()?;
+            if let Some(old) = step.old.as_ref().filter(|_| stage.holds(&parked) != Ok(false)) {
+                let leaves_a_hole = step.leaving().is_none() && self.tree.look(&old.path)?.is_none();
+                let is_wanted = leaves_a_hole || old.edited || !stage.is_old(&parked, old);
+                kept = is_wanted.then(|| stage.put_back(&parked, old)).transpose()?;
                 if kept.as_ref() == Some(&old.path) && !matches!(updates.get(&old.path), Some(Some(_))) {
                     updates.remove(&old.path);
-                } else if !is_changed {
+                } else if !is_changed && step.leaving().is_some() {
                     state.set_apart(step.file, None).moved_from = None;
                 }
             } else if let (Some(old), true) = (&step.old, stage.has_displaced(step)?) {
@@ -238,10 +298,14 @@ impl WorkingCopy {
             }
             reason.extend(kept.as_ref().map(|kept| format!("; your version is in {kept:?}")));
             returned.extend(kept.into_iter().chain(step.paths().filter(|_| is_changed).cloned()));
+            synced.torn.extend((!self.tree.folds_case() || reason != IN_THE_WAY).then_some(step.file));
             synced.left.push(Skipped { path, reason });
         }
-        self.tree.flush(updates.keys().chain(&returned), false)?;
-        self.commit(&updates, state)?;
+        synced.torn.retain(|_| synced.updated > 0);
+        if !self.state.steps.is_empty() {
+            self.tree.flush(updates.keys().chain(&returned), false)?;
+            self.commit(&updates, state)?;
+        }
         self.clear_staging()?;
         Ok(synced)
     }

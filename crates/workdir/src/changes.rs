@@ -6,8 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::Client;
 use ogv_core::api::Content;
-use ogv_core::{Entry, FileId, Hash, Mode, RepoPath, Result, limits};
-use ogv_edit::{Sketch, pair_moves};
+use ogv_core::{Entry, FileId, Hash, RepoPath, Result, error, fail};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -15,12 +14,13 @@ use crate::ignores::Ignores;
 use crate::index::Tracked;
 use crate::scan::{Found, Scan, Wanted};
 use crate::stamp::DiskTime;
-use crate::tree::{Local, Tree, split};
-use crate::withheld::Withheld;
-use crate::{IN_FLIGHT, Skipped, WorkingCopy, renames};
+use crate::tree::{Local, split};
+use crate::upload::is_large;
+use crate::withheld::Why;
+use crate::{IN_FLIGHT, Skipped, WorkingCopy};
 
-/// Past this many missing or new files, only those that kept their name are compared for likeness.
-const MOST_COMPARED: usize = 1000;
+const SECRET: &str =
+    "it looks like a secret, which history would keep for good; ignore it, or name it in `ogv land`";
 
 /// One file, before and after. At least one of the two is there.
 #[derive(Clone, Debug)]
@@ -45,13 +45,25 @@ pub struct Now {
     pub(crate) hash: Option<Hash>,
 }
 
-#[derive(Default)]
+/// What a scan found. It may hold more than was asked for, since the far end of a move can be anywhere.
+pub struct Survey {
+    /// By path.
+    pub(crate) files: Vec<Change>,
+    /// Whether [`WorkingCopy::find_moves`] could tell more, given a client.
+    pub may_hide_moves: bool,
+    skipped: Vec<Skipped>,
+    /// New files that count only as the far end of a move.
+    secrets: BTreeSet<RepoPath>,
+    /// What was asked for. Empty for everything.
+    scopes: Vec<RepoPath>,
+    even_ignored: bool,
+}
+
+/// What a land would take.
 pub struct Changes {
     /// By path.
     pub files: Vec<Change>,
     pub skipped: Vec<Skipped>,
-    /// What was asked for. Empty for everything.
-    scopes: Vec<RepoPath>,
 }
 
 impl Change {
@@ -60,8 +72,12 @@ impl Change {
         &self.entries().next().expect("a change has a file").path
     }
 
-    fn entries(&self) -> impl Iterator<Item = &Entry> {
+    pub(crate) fn entries(&self) -> impl Iterator<Item = &Entry> {
         self.now.iter().map(|now| &now.entry).chain(self.was.iter().map(|was| &was.entry))
+    }
+
+    pub(crate) fn has_left(&self, path: &RepoPath) -> bool {
+        self.now.as_ref().is_none_or(|now| now.entry.path != *path)
     }
 
     pub fn changes_bytes(&self) -> bool {
@@ -83,49 +99,11 @@ impl Now {
     }
 }
 
-impl Changes {
-    /// The indexes of the deleted files, and of the new ones.
-    fn unpaired(&self) -> (Vec<usize>, Vec<usize>) {
-        let unpaired = (0..self.files.len()).filter(|&at| self.files[at].entries().count() == 1);
-        unpaired.partition(|&at| self.files[at].was.is_some())
-    }
-
-    /// Whether a plain `mv` could be among them. If so, call [`WorkingCopy::find_moves`].
-    pub fn may_hide_moves(&self) -> bool {
-        let (deleted, new) = self.unpaired();
-        !deleted.is_empty() && !new.is_empty()
-    }
-
-    fn pair(&mut self, tree: &Tree, pairs: impl IntoIterator<Item = (usize, usize)>) {
-        for (deleted, new) in pairs {
-            let was = self.files[deleted].was.take();
-            if let (Some(was), Some(now)) = (&was, &mut self.files[new].now) {
-                now.entry.mode = tree.mode(now.entry.mode, was.entry.mode);
-            }
-            self.files[new].was = was;
-        }
-        self.files.retain(|change| change.entries().count() > 0);
-    }
-
-    /// Those that were asked for. A move counts if either of its ends does.
-    pub fn chosen(mut self) -> Self {
-        self.files.retain(|change| change.is_within(&self.scopes));
-        let wanted = |path: &RepoPath| self.scopes.iter().any(|scope| path.is_within(scope));
-        self.skipped.retain(|skipped| self.scopes.is_empty() || wanted(&skipped.path));
-        self
-    }
-}
-
 impl WorkingCopy {
-    /// Every change within `scopes`, or with none, everywhere. It needs no server. It may hold others
-    /// that could be the far end of a move, until [`Changes::chosen`] is called.
-    pub fn changes(&mut self, scopes: &[RepoPath]) -> Result<Changes> {
-        self.changes_taking(scopes, false)
-    }
-
-    /// With `even_ignored`, ignore rules hide nothing within `scopes`.
-    pub(crate) fn changes_taking(&mut self, scopes: &[RepoPath], even_ignored: bool) -> Result<Changes> {
-        let wanted = Wanted { scopes, named: scopes, even_ignored, withheld: Withheld::read(&self.home)? };
+    /// Looks for changes within `scopes`, or with none everywhere. It needs no server. With `even_ignored`, nothing
+    /// within `scopes` is left out.
+    pub fn survey(&mut self, scopes: &[RepoPath], even_ignored: bool) -> Result<Survey> {
+        let wanted = Wanted { scopes, named: scopes, even_ignored, withholds: true };
         let mut found = self.scan(&wanted)?;
         let moved =
             self.state.apart.values().filter_map(|apart| apart.place.clone().zip(apart.moved_from.clone()));
@@ -133,6 +111,10 @@ impl WorkingCopy {
         if !(scopes.is_empty() || found.missing.is_empty() && found.new.is_empty() && moved.is_empty()) {
             found = self.scan(&Wanted { scopes: &[], ..wanted })?;
         }
+        let missing_names = FxHashSet::from_iter(found.missing.iter().map(|(path, _)| split(path).1));
+        let secrets = BTreeSet::from_iter(found.secrets.iter().map(|(path, _)| path.clone()));
+        found.new.extend(found.secrets.into_iter().filter(|(path, _)| missing_names.contains(split(path).1)));
+
         let was = |place: &RepoPath, tracked: Tracked| {
             let entry = Entry { path: moved.get(place).unwrap_or(place).clone(), mode: tracked.mode };
             Some(Was { entry, place: place.clone(), tracked })
@@ -155,22 +137,63 @@ impl WorkingCopy {
         let new = found.new.into_iter().map(|(path, local)| Now::new(path, local, None));
         files.extend(new.map(|now| Change { was: None, now: Some(now) }));
         files.par_sort_by(|a, b| a.path().cmp(b.path()));
-        let mut changes = Changes { files, skipped: found.skipped, scopes: scopes.to_vec() };
-        if changes.may_hide_moves() {
-            self.pair_identical(&mut changes)?;
-        }
-        // A file that was moved away and then back.
-        let entries =
-            |change: &Change| change.was.as_ref().zip(change.now.as_ref()).map(|(a, b)| a.entry == b.entry);
-        changes.files.retain(|change| change.changes_bytes() || entries(change) != Some(true));
-        Ok(changes)
+        let may_hide_moves = !self.pair_moves(&mut files)?;
+        Ok(Survey {
+            files,
+            may_hide_moves,
+            skipped: found.skipped,
+            secrets,
+            scopes: scopes.to_vec(),
+            even_ignored,
+        })
+    }
+
+    /// The changes that were asked for. A move counts if either of its ends does.
+    pub fn choose(&mut self, survey: Survey) -> Result<Changes> {
+        let Survey { mut files, mut skipped, secrets, scopes, even_ignored, .. } = survey;
+        self.withhold(self.moved_from_hiding(&files)?, Why::WasIgnored)?;
+        let wanted = Wanted { named: &scopes, even_ignored, withholds: true, ..Wanted::default() };
+        let mut left_out = BTreeMap::from_iter(secrets.into_iter().map(|path| (path, SECRET)));
+        files.retain(|change| match (&change.was, &change.now) {
+            (None, _) => match wanted.withholding(&self.state.withheld, change.path()) {
+                Some((entry, why)) => {
+                    left_out.insert(entry, why.reason());
+                    false
+                }
+                None => !left_out.contains_key(change.path()),
+            },
+            (Some(was), Some(now)) => {
+                left_out.remove(&now.entry.path);
+                // It may have been moved away and then back.
+                change.changes_bytes() || was.entry != now.entry
+            }
+            (Some(_), None) => true,
+        });
+        files.retain(|change| change.is_within(&scopes));
+        skipped.extend(left_out.into_iter().map(|(path, reason)| Skipped { path, reason: reason.into() }));
+        skipped.retain(|it| scopes.is_empty() || scopes.iter().any(|scope| it.path.is_within(scope)));
+        skipped.sort_by(|a, b| a.path.cmp(&b.path));
+        Ok(Changes { files, skipped })
     }
 
     pub(crate) fn scan(&mut self, wanted: &Wanted) -> Result<Found> {
-        let index = (&self.index, DiskTime::now(&self.lock)?);
-        let root = self.tree.directory(&RepoPath::default(), false)?;
-        let ignores = Ignores::root(&self.tree, &self.state.outer_ignores, self.users_ignore_file);
-        let found = Scan::run(root, &ignores, index, wanted)?;
+        let began = DiskTime::now(&self.lock)?;
+        let run = |copy: &Self| {
+            let ignores = Ignores::root(&copy.tree, &copy.state.outer_ignores, copy.git_rules);
+            Scan::run(&ignores, (&copy.index, began), &copy.state.withheld, wanted)
+        };
+        let mut found = run(self)?;
+        if !found.vanished.is_empty() {
+            if !wanted.scopes.is_empty() {
+                // The records stay as they are, until a whole scan has seen where those files went.
+                return Ok(found);
+            }
+            let renamed = self.renamed_from_hiding(&found);
+            if !renamed.is_empty() {
+                self.withhold(renamed, Why::WasIgnored)?;
+                found = run(self)?;
+            }
+        }
         if !found.refreshed.is_empty() {
             // It only saves time, so a full disk need not stop the command.
             self.index.refresh(&found.refreshed).ok();
@@ -178,65 +201,30 @@ impl WorkingCopy {
         Ok(found)
     }
 
-    fn pair_identical(&self, changes: &mut Changes) -> Result<()> {
-        changes.files.par_iter_mut().filter(|change| change.was.is_none()).try_for_each(|change| {
-            let hashed = self.tree.hash(change.path())?;
-            change.now.iter_mut().for_each(|now| now.hash = hashed.map(|(_, hash)| hash));
-            Result::<()>::Ok(())
-        })?;
-        let (deleted, new) = changes.unpaired();
-        let hashed = |at: &usize| {
-            let change = &changes.files[*at];
-            let hash = change.was.as_ref().map(|was| was.tracked.hash).or_else(|| change.now.as_ref()?.hash);
-            (change.path(), hash.unwrap_or_default())
-        };
-        let [old, now] = [&deleted, &new].map(|side| Vec::from_iter(side.iter().map(hashed)));
-        let pairs = renames::identical(&old, &now);
-        changes.pair(&self.tree, pairs.into_iter().map(|(from, to)| (deleted[from], new[to])));
-        Ok(())
+    /// Each file as it was last seen or landed. With no client, it fails retryably unless all are kept here.
+    pub async fn bases(&self, client: Option<&Client>, files: &[&Was]) -> Result<Vec<Content>> {
+        let mut bases = self.bases.find(files.iter().map(|was| was.tracked.hash));
+        let missing = Vec::from_iter(files.iter().filter(|was| !bases.contains_key(&was.tracked.hash)));
+        if let Some(first) = missing.first() {
+            let client = online(client, &first.entry.path)?;
+            let mut fetched = self.fetch_bases(client, missing.iter().map(|was| was.tracked.file)).await?;
+            for Tracked { file, hash, .. } in missing.iter().map(|was| was.tracked) {
+                let content = fetched.remove(&file).expect("each file was fetched");
+                self.bases.keep(&hash, content.clone());
+                bases.insert(hash, content);
+            }
+            self.bases.finish();
+        }
+        Ok(files.iter().map(|was| bases[&was.tracked.hash].clone()).collect())
     }
 
-    /// Pairs deleted files with new ones that are much alike, for which it fetches the deleted ones.
-    pub async fn find_moves(&self, client: &Client, changes: &mut Changes) -> Result<()> {
-        if !changes.may_hide_moves() {
-            return Ok(());
-        }
-        let (mut deleted, mut new) = changes.unpaired();
-        let files = &changes.files;
-        let is_text = |at: &usize| {
-            let small = files[*at].now.as_ref().is_none_or(|now| now.size <= limits::TEXT_FILE_BYTES as u64);
-            small && files[*at].entries().all(|entry| entry.mode != Mode::Symlink)
-        };
-        let name = |at: &usize| split(files[*at].path()).1;
-        let [old_names, new_names] = [&deleted, &new].map(|side| FxHashSet::from_iter(side.iter().map(name)));
-        for (side, others) in [(&mut deleted, new_names), (&mut new, old_names)] {
-            let few = side.len() <= MOST_COMPARED;
-            side.retain(|at| is_text(at) && (few || others.contains(name(at))));
-        }
-        let bases = self.bases(client, deleted.iter().filter_map(|&at| files[at].was.as_ref())).await?;
-        let removed = deleted.par_iter().zip(bases).filter_map(|(&at, base)| match base {
-            Content::Text(text) if !text.is_empty() => Some((at, Sketch::new(files[at].path(), &text))),
-            _ => None,
-        });
-        let (deleted, removed): (Vec<usize>, Vec<Sketch>) = removed.unzip();
-        let sketch = |path| Ok(Sketch::new(path, &self.tree.read(path)?.unwrap_or_default()));
-        let added: Vec<Sketch> = new.par_iter().map(|&at| sketch(files[at].path())).collect::<Result<_>>()?;
-        changes.pair(
-            &self.tree,
-            pair_moves(&removed, &added).into_iter().map(|(from, to)| (deleted[from], new[to])),
-        );
-        Ok(())
-    }
-
-    /// Each file as it was last seen or landed.
-    pub async fn bases(
+    async fn fetch_bases(
         &self,
         client: &Client,
-        files: impl IntoIterator<Item = &Was>,
-    ) -> Result<Vec<Content>> {
-        let files = Vec::from_iter(files.into_iter().map(|was| was.tracked.file));
+        files: impl Iterator<Item = FileId>,
+    ) -> Result<FxHashMap<FileId, Content>> {
         let mut by_token = FxHashMap::<_, Vec<FileId>>::default();
-        for &file in &files {
+        for file in files {
             let token = self.state.seen(file).filter(|_| self.state.ahead(file).is_empty());
             by_token.entry(token).or_default().push(file);
         }
@@ -249,12 +237,12 @@ impl WorkingCopy {
             let contents = client.at(token.clone()).contents(&ids).await?;
             bases.extend(ids.into_iter().zip(contents));
         }
-        Ok(files.iter().map(|file| bases[file].clone()).collect())
+        Ok(bases)
     }
 
     /// The bytes of a changed file, or `None` if it is too large to compare by lines.
     pub fn text(&self, now: &Now) -> Result<Option<Bytes>> {
-        if now.size > limits::TEXT_FILE_BYTES as u64 {
+        if is_large(now.size) {
             return Ok(None);
         }
         Ok(self.tree.read(&now.entry.path)?.map(Bytes::from))
@@ -270,11 +258,16 @@ impl WorkingCopy {
                 && self.index.within(path)?.is_empty()
                 && !moved.iter().any(|from| from.is_within(path))
             {
-                ogv_core::fail!(NotFound, "there is no {path:?} in this working copy; check its spelling");
+                fail!(NotFound, "there is no {path:?} in this working copy"; "check its spelling");
             }
         }
         Ok(())
     }
+}
+
+/// The client, for a file of which the working copy has no earlier version.
+pub fn online<'a>(client: Option<&'a Client>, path: &RepoPath) -> Result<&'a Client> {
+    client.ok_or_else(|| error!(Unavailable, "only the cluster has the earlier version of {path:?}"))
 }
 
 pub fn hash_of(content: &Content) -> Hash {

@@ -1,4 +1,7 @@
 //! Makes a working copy.
+//!
+//! The tree is built in `.ogv/incoming`, and moved out of there once it is on the disk and in the index. So a file is
+//! whole or absent whenever the clone stops, and that costs one rename for each name at the top.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -11,20 +14,31 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use ogv_client::{CheckedOut, Client};
 use ogv_core::api::Content;
-use ogv_core::{Blob, Code, Entry, Error, FileId, Hash, Mode, RepoPath, Result, fail};
+use ogv_core::{Blob, Code, Entry, FileId, Hash, Mode, RepoPath, Result, error, fail};
 use rustix::io::Errno;
 
 use crate::apply::IN_THE_WAY;
+use crate::bases::Bases;
 use crate::changes::hash_of;
-use crate::flush::{WriteBehind, joined};
+use crate::flush::joined;
 use crate::index::{Index, Tracked, Updates};
-use crate::resume::{Earlier, Goal, JOURNAL, Journal, clear_remains};
+use crate::resume::{Earlier, Goal, JOURNAL, Journal};
 use crate::stamp::{DiskTime, Stamp};
 use crate::state::State;
 use crate::tree::{self, Tree, failed, join, split};
-use crate::{Home, Progress, Skipped, WorkingCopy, blocking, ignores, lock};
+use crate::{Home, LOCK, Progress, Skipped, SyncTo, WorkingCopy, blocking, ignores};
 
+const INCOMING: &str = ".ogv/incoming";
 const BLOBS_AT_ONCE: usize = 4;
+
+/// What to check out.
+#[derive(Default)]
+pub struct Checkout {
+    /// Empty for everything.
+    pub scopes: Vec<RepoPath>,
+    /// Whether the user chose the client's cut. Nothing then lands until the copy has been synced.
+    pub is_pinned: bool,
+}
 
 pub struct Cloned {
     pub files: usize,
@@ -35,72 +49,75 @@ pub struct Cloned {
 /// A file, and its record or why it is not there.
 type Written = (FileId, RepoPath, Result<Tracked, String>);
 
-/// Checks out `scopes`, or with none everything, into `home.root`. That must be empty or missing, or hold a clone
-/// that was cut short, which this finishes. A new clone that fails for good leaves the directory as it was.
-pub async fn clone(
-    client: &Client,
-    home: &Home,
-    scopes: Vec<RepoPath>,
-    progress: Progress<'_>,
-) -> Result<Cloned> {
+/// Checks out into `home.root`. That must be empty or missing, or hold a clone that was cut short, which this
+/// finishes. A new clone that fails for good leaves the directory as it was.
+pub async fn clone(client: &Client, home: &Home, what: Checkout, progress: Progress<'_>) -> Result<Cloned> {
     let root = &home.root;
     let existed = root.exists();
     fs::create_dir_all(root).map_err(failed("create", root.display()))?;
-    let entries = || fs::read_dir(root).map(Iterator::flatten).map_err(failed("list", root.display()));
-    // Until its journal is there, a clone has written nothing but `.ogv`.
+    // Until its journal is there, a clone has written nothing that is worth keeping.
     let is_fresh = || -> Result<bool> {
-        Ok(entries()?.all(|entry| entry.file_name() == ".ogv") && !home.file("index").exists())
+        let mut entries = fs::read_dir(root).map_err(failed("list", root.display()))?.flatten();
+        let has_begun = ["index", JOURNAL].iter().any(|name| home.file(name).exists());
+        Ok(entries.all(|entry| entry.file_name() == ".ogv") && !has_begun)
     };
-    let refusal = || Error::new(Code::Invalid, format!("{root:?} is not empty; clone into a new directory"));
-    if !home.file(JOURNAL).exists() && !is_fresh()? {
+    let is_unfinished =
+        || home.file(JOURNAL).exists() && (root.join(INCOMING).exists() || home.file("index").exists());
+    let refusal = || error!(Invalid, "{root:?} is not empty"; "clone into a new directory");
+    if !is_unfinished() && !is_fresh()? {
         return Err(refusal());
     }
     fs::create_dir_all(home.file("")).map_err(failed("create", home.file("").display()))?;
-    let lock = lock(home, Duration::ZERO).await?;
-    let is_finished = home.file("index").exists() && Index::open(&home.file("index"))?.state()?.is_some();
-    let earlier = if is_fresh()? {
-        None
-    } else {
-        Some(Journal::read(home)?.filter(|_| !is_finished).ok_or_else(refusal)?)
-    };
-    let Some(earlier) = earlier else {
-        let cloned =
-            async { fill(&client.snapshot().await?, home, &lock, scopes, None, progress).await }.await;
-        if cloned.as_ref().is_err_and(|error| !error.retryable() || is_fresh().unwrap_or(false)) {
-            for entry in entries()? {
-                fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path())).ok();
-            }
+    let lock = home.lock(LOCK, Duration::ZERO)?;
+    let state = |token| State { is_pinned: what.is_pinned, ..State::new(token, what.scopes.clone()) };
+    if is_fresh()? {
+        let filling = async {
+            let exact = client.snapshot().await?;
+            fill(&exact, home, lock, state(exact.token()), None, progress).await
+        };
+        let cloned = filling.await.map(|(_, cloned)| cloned);
+        if cloned.as_ref().is_err_and(|error| !error.retryable() || !is_unfinished())
+            && !home.file("index").exists()
+        {
+            fs::remove_dir_all(home.file("")).ok();
             (!existed).then(|| fs::remove_dir(root));
         }
         return cloned;
+    }
+    let (earlier, wanted) = (Journal::read(home)?.ok_or_else(refusal)?, client.snapshot().await?);
+    let Goal { token, scopes } = &earlier.goal;
+    if token.cluster != wanted.token().cluster || *scopes != state(wanted.token()).scopes {
+        fail!(Invalid, "{root:?} holds part of a clone of something else"; "finish that one, or remove it");
+    }
+    let mut copy = if home.file("index").exists() {
+        drop(lock);
+        WorkingCopy::open(home.clone(), Duration::ZERO, no_rules)?
+    } else {
+        fill(&client.at(token.clone()), home, lock, state(token.clone()), Some(&earlier), progress).await?.0
     };
-    let (wanted, goal) = (client.snapshot().await?, &earlier.goal);
-    if goal.token.cluster != wanted.token().cluster
-        || goal.scopes != State::new(wanted.token(), scopes.clone()).scopes
-    {
-        fail!(Invalid, "{root:?} holds part of a clone of something else; finish that one, or remove it");
-    }
-    let cloned = fill(&client.at(goal.token.clone()), home, &lock, scopes, Some(&earlier), progress).await?;
-    if goal.token == wanted.token() {
-        return Ok(cloned);
-    }
-    drop(lock);
-    let mut copy = WorkingCopy::open(home.clone(), Duration::ZERO, || Ok(None)).await?;
-    let (_, synced) = copy.sync(&wanted, &[], progress).await?;
-    home.remember(&goal.token, &wanted.token())?;
-    Ok(Cloned { files: copy.index.count_files(&RepoPath::default())?, skipped: synced.left })
+    let to = SyncTo { cut: what.is_pinned.then(|| wanted.token()), ..SyncTo::default() };
+    let (_, synced) = copy.sync(&wanted.live(), &to, progress).await?;
+    home.remember(token, &copy.state.frontier)?;
+    let mut files = 0;
+    copy.index.for_each(&RepoPath::default(), |_, _, _| files += 1)?;
+    Ok(Cloned { files, skipped: synced.left })
+}
+
+fn no_rules(_: &std::path::Path) -> Result<Vec<std::path::PathBuf>> {
+    Ok(Vec::new())
 }
 
 async fn fill(
     exact: &Client,
     home: &Home,
-    lock: &fs::File,
-    scopes: Vec<RepoPath>,
+    lock: fs::File,
+    mut state: State,
     earlier: Option<&Earlier>,
     progress: Progress<'_>,
-) -> Result<Cloned> {
+) -> Result<(WorkingCopy, Cloned)> {
     home.save()?;
-    let (tree, mut state) = (Arc::new(Tree::open(&home.root)?), State::new(exact.token(), scopes));
+    let (tree, bases) =
+        (Arc::new(Tree::open(&home.root)?.beneath(&INCOMING.into())?), Arc::new(Bases::of(home)));
     state.outer_ignores = outer_ignores(exact, &state.scopes).await?;
     let mut written: Vec<Written> = Vec::new();
     let batches = match earlier {
@@ -118,27 +135,21 @@ async fn fill(
     };
     let goal = Goal { token: exact.token(), scopes: state.scopes.clone() };
     let mut journal = Journal::begin(home, &goal, &hashes(&written))?;
-    let writing = batches.map_ok(|batch| async {
-        for each in batch.iter().filter(|_| earlier.is_some()) {
-            clear_remains(exact, &tree, each).await?;
-        }
-        write_batch(exact, &tree, batch).await
-    });
+    let writing = batches.map_ok(|batch| write_batch(exact, &tree, &bases, batch));
     let mut writing = writing.try_buffer_unordered(rayon::current_num_threads().max(2));
-    let mut behind = WriteBehind::default();
     while let Some(batch) = writing.try_next().await? {
         journal.note(&hashes(&batch))?;
         written.extend(batch);
-        behind.keep_up(&tree, written.len())?;
         progress(written.len(), 0);
     }
     drop(writing);
+    bases.finish();
     for scope in state.scopes.iter().filter(|scope| !scope.0.is_empty()) {
         if !written.iter().any(|(_, path, _)| path.is_within(scope)) {
             fail!(NotFound, "the repository has nothing at {scope:?}; see what there is with `ogv ls`");
         }
     }
-    let (now, mut files, mut skipped) = (DiskTime::now(lock)?, Vec::new(), Vec::new());
+    let (now, mut files, mut skipped) = (DiskTime::now(&lock)?, Vec::new(), Vec::new());
     for (file, path, outcome) in written {
         match outcome {
             Ok(tracked) => {
@@ -152,36 +163,77 @@ async fn fill(
         }
     }
     let files = Updates::from_iter(files);
-    std::thread::scope(|scope| {
+    let index = std::thread::scope(|scope| {
         let flushing = scope.spawn(|| tree.flush(files.keys(), true));
-        let flushed = || behind.finish().and(joined(flushing.join()));
-        Index::open(&home.file("index"))?.commit_after(&files, &state, flushed)
+        Index::create(&home.file("index"), &files, &state, || joined(flushing.join()))
     })?;
     home.remember(&Default::default(), &state.token)?;
-    Journal::end(home)?;
-    Ok(Cloned { files: files.len(), skipped })
+    home.mark_for_tools(files.keys());
+    let mut copy = WorkingCopy::of(home.clone(), index, lock, no_rules)?;
+    let blocked = copy.move_in()?;
+    let files = files.len() - blocked.len();
+    skipped.extend(blocked.into_iter().map(|path| Skipped { path, reason: IN_THE_WAY.into() }));
+    Ok((copy, Cloned { files, skipped }))
+}
+
+impl WorkingCopy {
+    /// Ends a clone. Returns the files whose paths the user has taken meanwhile, which it stops tracking.
+    pub(crate) fn move_in(&mut self) -> Result<Vec<RepoPath>> {
+        let (incoming, mut moved) = (self.tree.beneath(&INCOMING.into())?, Vec::new());
+        let mut open = vec![RepoPath::default()];
+        while let Some(path) = open.pop() {
+            let (from, to) = (incoming.directory(&path, false)?, self.tree.directory(&path, false)?);
+            let Some((from, to)) = from.zip(to) else { continue };
+            for tree::Listed { name, .. } in tree::list(&from).map_err(failed("list", &path))? {
+                let (path, is_free) =
+                    (join(&path, &name), tree::stat(&to, &name).is_ok_and(|it| it.is_none()));
+                let is_moved = is_free
+                    && tree::rename_to_free(&from, &name, &to, &name).map_err(failed("write", &path))?;
+                if is_moved { &mut moved } else { &mut open }.push(path);
+            }
+        }
+        self.tree.flush(moved.iter(), false)?;
+        let blocked = self.index.get(incoming.files_beneath(&RepoPath::default())?)?;
+        if !blocked.is_empty() {
+            let mut state = self.state.clone();
+            blocked.values().for_each(|tracked| _ = state.set_apart(tracked.file, None));
+            self.commit(&blocked.keys().map(|path| (path.clone(), None)).collect(), state)?;
+        }
+        fs::remove_dir_all(self.home.root.join(INCOMING)).map_err(failed("remove", INCOMING))?;
+        Journal::end(&self.home)?;
+        Ok(blocked.into_keys().collect())
+    }
 }
 
 fn hashes(written: &[Written]) -> Vec<(FileId, Hash)> {
     written.iter().filter_map(|(file, _, outcome)| Some((*file, outcome.as_ref().ok()?.hash))).collect()
 }
 
-async fn write_batch(client: &Client, tree: &Arc<Tree>, batch: Vec<CheckedOut>) -> Result<Vec<Written>> {
+async fn write_batch(
+    client: &Client,
+    tree: &Arc<Tree>,
+    bases: &Arc<Bases>,
+    batch: Vec<CheckedOut>,
+) -> Result<Vec<Written>> {
     let (texts, blobs): (Vec<_>, Vec<_>) =
         batch.into_iter().partition(|each| matches!(each.content, Content::Text(_)));
-    let shared = tree.clone();
-    let mut written = blocking(move || write_texts(&shared, &texts)).await?;
+    let shared = (tree.clone(), bases.clone());
+    let mut written = blocking(move || write_texts(&shared.0, &shared.1, &texts)).await?;
     let blobs = stream::iter(blobs).map(|each| async move {
         let (Some(parent), Content::Blob(blob)) = (parent_of(tree, &each.entry)?, &each.content) else {
-            return outcome(&each, Err(ErrorKind::AlreadyExists.into()));
+            return outcome(bases, &each, Err(ErrorKind::AlreadyExists.into()));
         };
-        outcome(&each, write_blob(client, &parent, split(&each.entry.path).1, each.entry.mode, blob).await?)
+        outcome(
+            bases,
+            &each,
+            write_blob(client, &parent, split(&each.entry.path).1, each.entry.mode, blob).await?,
+        )
     });
     written.extend(blobs.buffer_unordered(BLOBS_AT_ONCE).try_collect::<Vec<_>>().await?);
     Ok(written)
 }
 
-fn write_texts(tree: &Tree, files: &[CheckedOut]) -> Result<Vec<Written>> {
+fn write_texts(tree: &Tree, bases: &Bases, files: &[CheckedOut]) -> Result<Vec<Written>> {
     let mut written = Vec::with_capacity(files.len());
     for group in files.chunk_by(|a, b| split(&a.entry.path).0 == split(&b.entry.path).0) {
         let parent = parent_of(tree, &group[0].entry)?;
@@ -193,7 +245,7 @@ fn write_texts(tree: &Tree, files: &[CheckedOut]) -> Result<Vec<Written>> {
                 }
                 _ => Err(ErrorKind::AlreadyExists.into()),
             };
-            written.push(outcome(each, stamp)?);
+            written.push(outcome(bases, each, stamp)?);
         }
     }
     Ok(written)
@@ -205,10 +257,11 @@ fn parent_of(tree: &Tree, entry: &Entry) -> Result<Option<OwnedFd>> {
     tree.directory(&split(&entry.path).0, true)
 }
 
-fn outcome(each: &CheckedOut, stamp: io::Result<Stamp>) -> Result<Written> {
-    let (file, Entry { path, mode }) = (each.file, each.entry.clone());
+fn outcome(bases: &Bases, each: &CheckedOut, stamp: io::Result<Stamp>) -> Result<Written> {
+    let (file, Entry { path, mode }, hash) = (each.file, each.entry.clone(), hash_of(&each.content));
+    bases.keep(&hash, each.content.clone());
     let record = match stamp {
-        Ok(stamp) => Ok(Tracked { file, mode, hash: hash_of(&each.content), stamp: Some(stamp) }),
+        Ok(stamp) => Ok(Tracked { file, mode, hash, stamp: Some(stamp) }),
         Err(cause) => Err(excuse(cause, &path)?),
     };
     Ok((file, path, record))
@@ -242,6 +295,7 @@ pub async fn write_blob(
     let mut chunks = client.blob(blob);
     while let Some(chunk) = chunks.try_next().await? {
         file.write_all(&chunk)?;
+        crate::linux::start_writing(&file);
     }
     Ok(rustix::fs::fstat(file).map(|stat| Stamp::of(&stat)).map_err(Into::into))
 }

@@ -1,57 +1,56 @@
 //! Gets files onto the disk before the index has them. Otherwise, after a loss of power, an empty or older file
 //! would pass for the user's edit, and be landed.
+//!
+//! Each file is flushed by itself. Flushing the whole disk would also wait for all that other programs have written.
 
-use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
 
 use ogv_core::{RepoPath, Result};
-use rayon::prelude::*;
-use rustc_hash::FxHashSet;
 
-use crate::tree::{Tree, failed};
+use crate::tree::{self, Tree, failed, join, split};
 
-/// For more files it is quicker to flush the whole disk, with what other programs have written. Only Linux can.
-const FLUSHED_SINGLY: usize = if cfg!(target_os = "linux") { 1000 } else { usize::MAX };
+/// A flush mostly waits, and the disk serves all that wait with one write.
+const AT_ONCE: usize = 64;
+/// The flushes that repay starting a thread, and that it takes at a time.
+const SHARE: usize = 8;
 
 impl Tree {
     /// Makes it durable that `paths` are there or not, and with `bytes` what they hold.
     pub fn flush<'p>(&self, paths: impl Iterator<Item = &'p RepoPath>, bytes: bool) -> Result<()> {
-        let paths = Vec::from_iter(paths);
-        if paths.len() > FLUSHED_SINGLY {
-            return self.flush_disk();
+        let mut directories = BTreeMap::<RepoPath, Vec<&[u8]>>::new();
+        for (directory, name) in paths.map(split) {
+            if !directories.contains_key(&directory) {
+                let above = directory.directories().chain([RepoPath::default()]);
+                above.for_each(|above| _ = directories.entry(above).or_default());
+            }
+            directories.entry(directory).or_default().extend(bytes.then_some(name));
         }
-        paths.par_iter().filter(|_| bytes).try_for_each(|path| self.flush_file(path))?;
-        let above = paths.iter().flat_map(|path| path.directories()).chain([RepoPath::default()]);
-        FxHashSet::from_iter(above).par_iter().try_for_each(|path| {
-            self.directory(path, false)?.map_or(Ok(()), rustix::fs::fsync).map_err(failed("write", path))
+        // No names stand for the directory itself.
+        let files =
+            directories.iter().flat_map(|(path, names)| names.chunks(SHARE).map(move |names| (path, names)));
+        let shares = Vec::from_iter(files.chain(directories.keys().map(|path| (path, &[][..]))));
+        let next = AtomicUsize::new(0);
+        let work = || {
+            let mut taken = std::iter::from_fn(|| shares.get(next.fetch_add(1, Ordering::Relaxed)));
+            taken.try_for_each(|(directory, names)| self.flush_in(directory, names))
+        };
+        thread::scope(|scope| {
+            let others = Vec::from_iter((1..(shares.len() / 2).min(AT_ONCE)).map(|_| scope.spawn(work)));
+            others.into_iter().fold(work(), |all, other| all.and(joined(other.join())))
         })
     }
 
-    fn flush_disk(&self) -> Result<()> {
-        #[cfg(target_os = "linux")]
-        rustix::fs::syncfs(&self.root).map_err(failed("write", "."))?;
-        Ok(())
-    }
-}
-
-/// Keeps the disk busy while a clone is writing, so that its last flush has little left to do.
-#[derive(Default)]
-pub struct WriteBehind(Option<JoinHandle<Result<()>>>);
-
-impl WriteBehind {
-    /// Starts another flush if the last has ended. It never waits for the disk.
-    pub fn keep_up(&mut self, tree: &Arc<Tree>, files: usize) -> Result<()> {
-        if files > FLUSHED_SINGLY && self.0.as_ref().is_none_or(JoinHandle::is_finished) {
-            self.finish()?;
-            let tree = tree.clone();
-            self.0 = Some(thread::spawn(move || tree.flush_disk()));
+    fn flush_in(&self, directory: &RepoPath, names: &[&[u8]]) -> Result<()> {
+        let Some(handle) = self.directory(directory, false)? else { return Ok(()) };
+        if names.is_empty() {
+            return rustix::fs::fsync(handle).map_err(failed("write", directory));
         }
-        Ok(())
-    }
-
-    /// Linux reports a failed write only once, so it may be this flush that heard of it.
-    pub fn finish(&mut self) -> Result<()> {
-        self.0.take().map_or(Ok(()), |running| joined(running.join()))
+        let flush = |name| tree::open_file(&handle, name)?.map_or(Ok(()), |file| file.sync_all());
+        names
+            .iter()
+            .try_for_each(|name| flush(name).map_err(|cause| failed("write", join(directory, name))(cause)))
     }
 }
 

@@ -1,16 +1,18 @@
 //! The `.ogv` directory: finding it, and the little that every command reads from it without the lock.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use ogv_core::{RepoPath, Result, Token, fail};
 use serde::{Deserialize, Serialize};
 
-use crate::tree::failed;
+use crate::ignores;
+use crate::tree::{failed, split};
 
 /// The version of everything in `.ogv`.
-const FORMAT: u64 = 1;
+const FORMAT: u64 = 2;
 const SETTINGS: &str = "settings.json";
 pub(crate) const TOKEN: &str = "token";
 
@@ -25,7 +27,7 @@ pub struct Home {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Settings {
     pub url: String,
-    /// `None` is the user's own.
+    /// `None` is the user's own. In the file, a relative path counts from the working copy's top.
     pub key: Option<PathBuf>,
 }
 
@@ -44,22 +46,56 @@ impl Home {
         };
         let text = encoding_rs::UTF_8.decode(&bytes).0;
         let value: serde_json::Value = serde_json::from_str(&text).map_err(unreadable)?;
-        if value["format"] != FORMAT {
+        if !value["format"].as_u64().is_some_and(|found| (1..=FORMAT).contains(&found)) {
             let found = &value["format"];
             fail!(
                 UnsupportedVersion,
                 "working copy format {found} is not supported: this release has {FORMAT}; upgrade ogv"
             );
         }
-        Ok(Some(Self { root: root.into(), settings: serde_json::from_value(value).map_err(unreadable)? }))
+        let Settings { url, key } = serde_json::from_value(value).map_err(unreadable)?;
+        Ok(Some(Self { root: root.into(), settings: Settings { url, key: key.map(|key| root.join(key)) } }))
     }
 
     pub(crate) fn save(&self) -> Result<()> {
-        let Ok(mut value) = serde_json::to_value(&self.settings) else {
+        // A key within the working copy moves with it.
+        let key = self.settings.key.as_deref().map(|key| key.strip_prefix(&self.root).unwrap_or(key).into());
+        let Ok(mut value) = serde_json::to_value(Settings { key, ..self.settings.clone() }) else {
             fail!(Invalid, "the key file's path is not UTF-8; move the key to one that is");
         };
         value["format"] = FORMAT.into();
+        // For a Git repository around this directory.
+        fs::write(self.file(".gitignore"), "*\n").map_err(failed("write", ".ogv/.gitignore"))?;
         self.write(SETTINGS, format!("{value:#}\n").as_bytes())
+    }
+
+    /// Tools such as `rg` and `ruff` obey `.gitignore` only beneath a `.git`. An empty one will do, and Git itself
+    /// looks past that. `written` are files that have just become tracked.
+    pub(crate) fn mark_for_tools<'p>(&self, mut written: impl Iterator<Item = &'p RepoPath>) {
+        if written.any(|path| split(path).1 == ignores::FILE) {
+            fs::create_dir(self.root.join(".git")).ok();
+        }
+    }
+
+    /// Waits up to `patience` until no other command holds the lock of this name. Network disks lock only
+    /// files, and only those that are open for writing.
+    pub(crate) fn lock(&self, name: &str, patience: Duration) -> Result<File> {
+        let (path, began) = (self.file(name), Instant::now());
+        let file =
+            File::options().create(true).append(true).open(&path).map_err(failed("open", path.display()))?;
+        loop {
+            match file.try_lock() {
+                Ok(()) => return Ok(file),
+                Err(TryLockError::Error(cause)) => {
+                    let hint = "a working copy needs a disk with file locks; on NFS, mount it with `local_lock=flock`";
+                    return Err(failed("lock", path.display())(cause).with_hint(hint));
+                }
+                Err(TryLockError::WouldBlock) if began.elapsed() >= patience => {
+                    fail!(Unavailable, "another command is using this working copy"; "try again when it ends")
+                }
+                Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(2)),
+            }
+        }
     }
 
     /// As many as a scan of this tree repays, since starting one costs as much as looking at many files.
@@ -99,9 +135,8 @@ impl Home {
         if began == now {
             return Ok(());
         }
+        let _turn = self.lock("token.lock", Duration::MAX)?;
         let write = || {
-            let turn = File::open(self.file(""))?;
-            turn.lock()?;
             let mut token = self.token();
             token.advance(began, now);
             fs::write(self.file("token.new"), format!("{token}\n"))?;

@@ -1,25 +1,25 @@
 //! Which ignore rules hold where. They are read only for the directories that hold something untracked.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ogv_core::{Mode, RepoPath, Result};
 use rustc_hash::FxHashSet;
 
-use crate::Home;
-use crate::index::Index;
 use crate::rules::Rules;
-use crate::tree::{Tree, failed, join};
+use crate::tree::{Tree, join};
 use crate::withheld::Withheld;
+use crate::{Home, WorkingCopy};
 
 pub const FILE: &[u8] = b".gitignore";
 
-/// Finds the file of rules that the user has given Git for every repository. It is asked only when needed.
-pub type UsersIgnoreFile = fn() -> Result<Option<PathBuf>>;
+/// Finds the files of rules, besides `.gitignore`, that Git would obey in a working tree with this top directory:
+/// the user's own and the repository's, weakest first. It is asked only when needed.
+pub type GitRules = fn(&Path) -> Result<Vec<PathBuf>>;
 
 /// For an import, what Git says of a directory in one of its working trees.
 pub struct InGit {
@@ -46,20 +46,26 @@ impl InGit {
     }
 
     /// The same for a directory in a working copy of ogv's, where the tracked files stand for the committed ones.
-    pub fn of_working_copy(directory: &Path, users_file: UsersIgnoreFile) -> Result<Option<Self>> {
+    pub fn of_working_copy(
+        directory: &Path,
+        git_rules: GitRules,
+        patience: Duration,
+    ) -> Result<Option<Self>> {
         let directory = directory.canonicalize()?;
         let Some(home) = Home::find(&directory)? else { return Ok(None) };
-        let lock = File::open(home.file("lock")).and_then(|file| file.lock().map(|()| file));
-        let _lock = lock.map_err(failed("lock", ".ogv/lock"))?;
-        let (index, scope) = (Index::open(&home.file("index"))?, home.locate(&directory, Path::new(""))?);
+        let scope = home.locate(&directory, Path::new(""))?;
+        let WorkingCopy { home, index, state, .. } = WorkingCopy::open(home, patience, git_rules)?;
         let skip = scope.0.len() + usize::from(!scope.0.is_empty());
         let tracked = index.within(&scope)?;
         let tracked = Vec::from_iter(tracked.keys().filter_map(|path| path.0.get(skip..).map(RepoPath::new)));
         let above = directory.ancestors().skip(1).take_while(|above| above.starts_with(&home.root));
         let from = |above: &Path| directory.strip_prefix(above).expect("it is an ancestor").to_owned();
         let nearer = above.map(|above| (above.join(".gitignore"), from(above)));
-        let rule_files = nearer.chain(users_file()?.map(|file| (file, from(&home.root)))).collect();
-        Ok(Some(Self { withheld: (Withheld::read(&home)?, scope), ..Self::new(&tracked, rule_files)? }))
+        let general = git_rules(&home.root)?.into_iter().rev().map(|file| (file, from(&home.root)));
+        Ok(Some(Self {
+            withheld: (state.withheld, scope),
+            ..Self::new(&tracked, nearer.chain(general).collect())?
+        }))
     }
 
     fn ignores(&self, path: &[u8], is_directory: bool, folds_case: bool) -> bool {
@@ -78,7 +84,7 @@ pub struct Ignores<'a> {
     pub tree: &'a Tree,
     /// The rule files that a partial clone does not have on the disk, by path.
     outer: &'a BTreeMap<RepoPath, Bytes>,
-    users_file: UsersIgnoreFile,
+    git_rules: GitRules,
     parent: Option<&'a Ignores<'a>>,
     pub directory: RepoPath,
     /// If set, the rules of the directories above have no say.
@@ -88,14 +94,14 @@ pub struct Ignores<'a> {
 }
 
 impl<'a> Ignores<'a> {
-    pub fn root(tree: &'a Tree, outer: &'a BTreeMap<RepoPath, Bytes>, users_file: UsersIgnoreFile) -> Self {
+    pub fn root(tree: &'a Tree, outer: &'a BTreeMap<RepoPath, Bytes>, git_rules: GitRules) -> Self {
         let (directory, rules, wholly_ignored) = Default::default();
-        Self { tree, outer, users_file, parent: None, in_git: None, directory, rules, wholly_ignored }
+        Self { tree, outer, git_rules, parent: None, in_git: None, directory, rules, wholly_ignored }
     }
 
     pub fn enter(&self, name: &[u8]) -> Ignores<'_> {
         let directory = join(&self.directory, name);
-        Ignores { parent: Some(self), directory, ..Ignores::root(self.tree, self.outer, self.users_file) }
+        Ignores { parent: Some(self), directory, ..Ignores::root(self.tree, self.outer, self.git_rules) }
     }
 
     /// Whether `path`, which is directly in this directory, is ignored. The nearest rule decides, but none
@@ -121,15 +127,35 @@ impl<'a> Ignores<'a> {
         Ok(false)
     }
 
-    /// Whether `path` is ignored and not committed. Where no Git can say, as in an unpacked release, all is taken
-    /// to be committed but the files that by custom hold secrets.
-    pub fn git_hides(&self, path: &RepoPath, is_directory: bool) -> Result<bool> {
-        let is_committed = |level: &Self| {
+    /// Adds those of `files` that are ignored to `hidden`, each with how many parts it lies below the file or
+    /// directory that a rule matches. They are sorted, and lie beneath this directory.
+    pub fn hidden_among<'f, T>(
+        &self,
+        files: &'f [(RepoPath, T)],
+        hidden: &mut Vec<(&'f T, usize)>,
+    ) -> Result<()> {
+        let parts = |file: &'f (RepoPath, T)| self.relative(&file.0).split(|&byte| byte == b'/');
+        let first = |file| (parts(file).next().unwrap_or_default(), parts(file).nth(1).is_some());
+        let mut rest = files;
+        while let [next, ..] = rest {
+            let (name, is_directory) = first(next);
+            let (group, after) = rest.split_at(rest.iter().take_while(|it| first(it) == first(next)).count());
+            if self.ignores(&join(&self.directory, name), is_directory)? {
+                hidden.extend(group.iter().map(|file| (&file.1, parts(file).count() - 1)));
+            } else if is_directory {
+                self.enter(name).hidden_among(group, hidden)?;
+            }
+            rest = after;
+        }
+        Ok(())
+    }
+
+    /// Whether Git, or a working copy, has `path`, or a file beneath it.
+    pub fn is_committed(&self, path: &RepoPath) -> bool {
+        let has_it = |level: &Self| {
             Some(level.in_git.as_ref()?.committed.contains(&RepoPath::new(level.relative(path))))
         };
-        let name = self.relative(path);
-        let is_secret = !is_directory && (name == b".env" || name.starts_with(b".env."));
-        Ok(!self.levels().find_map(is_committed).unwrap_or(!is_secret) && self.ignores(path, is_directory)?)
+        self.levels().find_map(has_it).unwrap_or(false)
     }
 
     fn levels(&self) -> impl Iterator<Item = &Self> {
@@ -141,19 +167,17 @@ impl<'a> Ignores<'a> {
     }
 
     fn read(&self) -> Result<Rules> {
-        let read = |name| {
-            let path = join(&self.directory, name);
-            let bytes = match self.tree.look(&path)? {
-                Some(local) if local.mode != Mode::Symlink => self.tree.read(&path)?.map(Bytes::from),
-                _ => self.outer.get(&path).cloned(),
-            };
-            Result::<_>::Ok(Rules::parse(&bytes.unwrap_or_default()))
+        let path = join(&self.directory, FILE);
+        let own = match self.tree.look(&path)? {
+            Some(local) if local.mode != Mode::Symlink => self.tree.read(&path)?.map(Bytes::from),
+            _ => self.outer.get(&path).cloned(),
         };
-        let weaker = match (self.parent, &self.in_git) {
-            (_, Some(_)) => return read(FILE),
-            (Some(_), None) => Rules::default(),
-            (None, None) => (self.users_file)()?.map_or(Ok(Rules::default()), |file| Rules::read(&file))?,
-        };
-        Ok(weaker.overruled_by(read(b".git/info/exclude")?).overruled_by(read(FILE)?))
+        let top = self.tree.locate(&self.directory);
+        let is_top = self.in_git.is_none() && self.parent.is_none() || top.join(".git").exists();
+        let mut rules = Rules::default();
+        for file in if is_top { (self.git_rules)(&top)? } else { Vec::new() } {
+            rules = rules.overruled_by(Rules::read(&file)?);
+        }
+        Ok(rules.overruled_by(Rules::parse(&own.unwrap_or_default())))
     }
 }

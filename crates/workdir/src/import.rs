@@ -12,7 +12,7 @@ use ogv_core::{Entry, OpId, RepoPath, Result, fail};
 use ogv_edit::{About, Draft, Sealed};
 use rustc_hash::FxHashSet;
 
-use crate::ignores::{Ignores, InGit, UsersIgnoreFile};
+use crate::ignores::{GitRules, Ignores, InGit};
 use crate::scan::{AskGit, Scan};
 use crate::tree::{Local, Tree};
 use crate::upload::{Upload, unsent};
@@ -29,22 +29,22 @@ pub struct Imported {
 }
 
 /// Nothing is visible until all of it is. An ignored file that is not committed, such as `.env`, was never meant to be
-/// shared. `ask_git` is given `directory`, and each nested repository. Without it, ignore rules have no say.
+/// shared. `ask_git` is given `directory`, and each nested repository. Without it, everything is taken.
 pub async fn import(
     client: &Client,
     directory: &Path,
     ask_git: Option<impl Fn(&Path) -> Result<Option<InGit>> + Sync>,
-    users_ignore_file: UsersIgnoreFile,
+    git_rules: GitRules,
     message: &str,
     progress: Progress<'_>,
 ) -> Result<Imported> {
-    let (tree, root) = (Arc::new(Tree::open(directory)?), RepoPath::default());
+    let tree = Arc::new(Tree::open(&std::path::absolute(directory)?)?);
     let ask_git =
         ask_git.map(|ask| move |inner: &RepoPath| ask(&directory.join(OsStr::from_bytes(&inner.0))));
     let ask_git = ask_git.as_ref().map(|ask| ask as AskGit);
     let no_outer = BTreeMap::new();
-    let ignores = Ignores::root(&tree, &no_outer, users_ignore_file);
-    let found = Scan::for_import(tree.directory(&root, false)?, ignores, ask_git)?;
+    let ignores = Ignores::root(&tree, &no_outer, git_rules);
+    let found = Scan::for_import(ignores, ask_git)?;
     let Some(stamp) = found.new.iter().map(|(_, local)| local.stamp.changed_at()).max() else {
         let skipped = found.skipped.iter().map(|it| format!("\n{:?}: {}", it.path, it.reason));
         let skipped = String::from_iter(skipped.take(5));

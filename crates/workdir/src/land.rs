@@ -58,12 +58,18 @@ impl WorkingCopy {
         progress: Progress<'_>,
     ) -> Result<Landing> {
         let resent = self.resend(client).await?;
-        let mut changes = self.changes_taking(scopes, even_ignored)?;
+        if self.state.is_pinned {
+            fail!(
+                Invalid, "nothing has landed, as this copy is at an older cut, and a land would change the newest tree";
+                "run `ogv sync`, which keeps your changes, then test and land again"
+            );
+        }
+        let mut survey = self.survey(scopes, even_ignored)?;
+        self.find_moves(client, &mut survey).await?;
+        let changes = self.choose(survey)?;
         if let Some(Skipped { path, reason }) = changes.skipped.iter().find(|it| scopes.contains(&it.path)) {
             fail!(Invalid, "nothing has landed, as {path:?} cannot: {reason}");
         }
-        self.find_moves(client, &mut changes).await?;
-        let changes = changes.chosen();
         let mut existing = changes.files.iter().flat_map(|change| &change.was);
         let any_ahead = existing.any(|was| !self.state.ahead(was.tracked.file).is_empty());
         if any_ahead {
@@ -79,6 +85,7 @@ impl WorkingCopy {
             progress(outcomes.len(), changes.files.len());
         }
         drop(preparing);
+        self.bases.finish();
         let mut about = client.about(message);
         // A parent lends its depth, which an edit of an older view must not borrow.
         about.after.extend(self.state.previous.filter(|_| !any_ahead));
@@ -101,6 +108,7 @@ impl WorkingCopy {
             // The land is saved, and an entry too many only holds a file back.
             self.trim_withheld().ok();
         }
+        self.tidy_bases();
         let added = changes.files.iter().filter(|it| it.was.is_none()).map(|it| it.path().clone()).collect();
         Ok(Landing { resent, landed, added, skipped: changes.skipped })
     }
@@ -124,6 +132,10 @@ impl WorkingCopy {
                     hash: upload.hash(),
                     stamp: local.stamp.settled(began),
                 };
+                if let Upload::Bytes(bytes) = &upload {
+                    self.refuse_markers(change, bytes)?;
+                }
+                self.bases.keep(&tracked.hash, upload.content());
                 prepared.upload = Some(upload);
             }
             prepared.outcome.now = Some((path.clone(), tracked));

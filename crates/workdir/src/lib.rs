@@ -1,48 +1,60 @@
 //! Working copies: files on a disk, and what they were when last seen.
 //!
-//! A working copy holds no history. It knows each file's hash and the cut at which it last saw it, and
+//! A working copy holds no history. It knows each file's bytes and the cut at which it last saw them, and
 //! reads the file's gaps there when it lands a change. Only `sync` and `mv` touch the files.
 
 mod apply;
+mod bases;
 mod changes;
 mod checkout;
+mod discard;
 mod flush;
 mod home;
 mod ignores;
 mod import;
 mod index;
 mod land;
+mod linux;
+mod merging;
 mod moves;
+mod obstacles;
 mod own;
 mod pending;
-mod renames;
+mod rename;
 mod restored;
 mod resume;
 mod rules;
 mod scan;
+mod sealed;
+mod secrets;
 mod stage;
 mod stamp;
 mod state;
 mod sync;
+mod together;
 mod tree;
 mod upload;
+mod v1;
 mod withheld;
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
-use ogv_core::{RepoPath, Result, fail};
+use ogv_core::{RepoPath, Result, Token, fail};
 
 pub use crate::apply::Synced;
-pub use crate::changes::{Change, Changes, Now, Was};
-pub use crate::checkout::{Cloned, clone};
+use crate::bases::Bases;
+pub use crate::changes::{Change, Changes, Now, Survey, Was};
+pub use crate::checkout::{Checkout, Cloned, clone};
 pub use crate::home::{Home, Settings, from_root};
-pub use crate::ignores::{InGit, UsersIgnoreFile};
+pub use crate::ignores::{GitRules, InGit};
 pub use crate::import::{Imported, import};
 use crate::index::{Index, Updates};
 pub use crate::land::Landing;
+pub use crate::merging::{MergeTool, Merging};
 use crate::state::State;
+pub use crate::sync::{SyncTo, removals_since};
 use crate::tree::{Tree, failed};
 
 /// A file that a command did not handle, and why.
@@ -61,34 +73,43 @@ const IN_FLIGHT: usize = 64;
 /// Where a sync writes files before it moves them into the tree.
 const STAGING: &str = ".ogv/staged";
 
+const LOCK: &str = "lock";
+
 /// An open working copy. No other can be opened on the same files until it is dropped.
 pub struct WorkingCopy {
     home: Home,
     tree: Tree,
     index: Index,
     state: State,
-    users_ignore_file: UsersIgnoreFile,
-    /// Last, so that it outlives the index.
+    bases: Bases,
+    git_rules: GitRules,
     lock: File,
 }
 
 impl WorkingCopy {
-    /// Waits up to `patience` for any other command here, and finishes a sync that was killed.
-    pub async fn open(home: Home, patience: Duration, users_ignore_file: UsersIgnoreFile) -> Result<Self> {
-        let lock = lock(&home, patience).await?;
+    /// Waits up to `patience` for any other command here, and finishes the work of one that was killed.
+    pub fn open(home: Home, patience: Duration, git_rules: GitRules) -> Result<Self> {
+        let lock = home.lock(LOCK, patience)?;
+        if !home.file("index").exists() && home.file(resume::JOURNAL).exists() {
+            fail!(Invalid, "the clone into {:?} did not finish", home.root; "run the same `ogv clone` again to finish it");
+        }
+        if v1::is_old(&home) {
+            v1::migrate(&home)?;
+        }
         let index = Index::open(&home.file("index"))?;
-        let Some(state) = index.state()? else {
-            fail!(
-                Invalid,
-                "the clone into {:?} did not finish; run the same `ogv clone` again to finish it",
-                home.root
-            );
-        };
-        let mut copy = Self { tree: Tree::open(&home.root)?, home, index, state, users_ignore_file, lock };
+        let mut copy = Self::of(home, index, lock, git_rules)?;
+        if copy.home.file(resume::JOURNAL).exists() {
+            copy.move_in()?;
+        }
         if !copy.state.steps.is_empty() {
             copy.take_steps()?;
         }
         Ok(copy)
+    }
+
+    fn of(home: Home, index: Index, lock: File, git_rules: GitRules) -> Result<Self> {
+        let (tree, state, bases) = (Tree::open(&home.root)?, index.state()?, Bases::of(&home));
+        Ok(Self { home, tree, index, state, bases, git_rules, lock })
     }
 
     /// Whether anything was ever landed from here.
@@ -96,11 +117,33 @@ impl WorkingCopy {
         self.state.previous.is_some()
     }
 
+    /// The cut of the last sync, or of the clone.
+    pub fn synced_to(&self) -> &Token {
+        &self.state.token
+    }
+
+    /// Whether the user chose that cut, so that nothing lands from here.
+    pub fn is_pinned(&self) -> bool {
+        self.state.is_pinned
+    }
+
     fn commit(&mut self, updates: &Updates, mut state: State) -> Result<()> {
         state.drop_unused_tokens();
         self.index.commit(updates, &state)?;
         self.state = state;
+        self.home.mark_for_tools(updates.iter().filter_map(|(path, tracked)| tracked.and(Some(path))));
         Ok(())
+    }
+
+    /// Call it once the index has the files whose contents were kept.
+    fn tidy_bases(&self) {
+        let tracked = || {
+            let mut hashes = Vec::new();
+            self.index
+                .for_each(&RepoPath::default(), |_, _, tracked| hashes.push(tracked.hash))
+                .map(|()| hashes)
+        };
+        self.bases.tidy(tracked).ok();
     }
 
     fn staging(&self) -> Result<OwnedFd> {
@@ -110,29 +153,13 @@ impl WorkingCopy {
                 rustix::fs::fchmod(&handle, rustix::fs::Mode::RWXU | rustix::fs::Mode::SGID).ok();
                 Ok(handle)
             }
-            None => Err(index::damaged("`staged` is not a directory")),
+            None => Err(sealed::damaged("`staged` is not a directory")),
         }
     }
 
     fn clear_staging(&self) -> Result<()> {
         self.staging()?;
         fs::remove_dir_all(self.home.file("staged")).map_err(failed("remove", STAGING))
-    }
-}
-
-async fn lock(home: &Home, patience: Duration) -> Result<File> {
-    let file = File::options().create(true).append(true).open(home.file("lock"));
-    let file = file.map_err(failed("open", ".ogv/lock"))?;
-    let began = tokio::time::Instant::now();
-    loop {
-        match file.try_lock() {
-            Ok(()) => return Ok(file),
-            Err(TryLockError::Error(cause)) => return Err(failed("lock", ".ogv/lock")(cause)),
-            Err(TryLockError::WouldBlock) if began.elapsed() >= patience => {
-                fail!(Unavailable, "another command is using this working copy; try again when it ends")
-            }
-            Err(TryLockError::WouldBlock) => tokio::time::sleep(Duration::from_millis(5)).await,
-        }
     }
 }
 

@@ -1,69 +1,125 @@
-//! `ogv mv`: a move that is remembered, however much the file changes before it lands.
+//! Sees a plain `mv` in a missing file and a new one.
 
-use ogv_core::{Code, Error, RepoPath, Result, fail};
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::index::Updates;
-use crate::tree::{self, failed, join, split};
-use crate::{WorkingCopy, ignores};
+use ogv_client::Client;
+use ogv_core::api::Content;
+use ogv_core::{Mode, RepoPath, Result};
+use ogv_edit::{Sketch, pair_moves};
+use rayon::prelude::*;
+use rustc_hash::FxHashSet;
+
+use crate::WorkingCopy;
+use crate::changes::{Change, Survey};
+use crate::tree::split;
+use crate::upload::is_large;
+
+/// Past this many missing or new files, only those that kept their name are compared for likeness.
+const MOST_COMPARED: usize = 1000;
+
+/// The indexes of the missing files, and of the new ones, unless there are none of either.
+fn unpaired(files: &[Change]) -> Option<[Vec<usize>; 2]> {
+    let alone = (0..files.len()).filter(|&at| files[at].entries().count() == 1);
+    let (missing, new): (Vec<_>, Vec<_>) = alone.partition(|&at| files[at].was.is_some());
+    (!missing.is_empty() && !new.is_empty()).then_some([missing, new])
+}
+
+/// Those of [`unpaired`] that are worth reading.
+fn comparable(files: &[Change]) -> Option<[Vec<usize>; 2]> {
+    let mut sides = unpaired(files)?;
+    let is_text = |at: &usize| {
+        let small = files[*at].now.as_ref().is_none_or(|now| !is_large(now.size));
+        small && files[*at].entries().all(|entry| entry.mode != Mode::Symlink)
+    };
+    let name = |at: &usize| split(files[*at].path()).1;
+    let names = sides.each_ref().map(|side| FxHashSet::from_iter(side.iter().map(name)));
+    for (side, others) in sides.iter_mut().zip(names.iter().rev()) {
+        let few = side.len() <= MOST_COMPARED;
+        side.retain(|at| is_text(at) && (few || others.contains(name(at))));
+    }
+    sides.iter().all(|side| !side.is_empty()).then_some(sides)
+}
+
+/// For each directory that these moves, of (from, to), bring files to: the directories that they bring them from.
+pub fn directories(moves: &[[&RepoPath; 2]]) -> BTreeMap<RepoPath, BTreeSet<RepoPath>> {
+    let mut origins = BTreeMap::<_, BTreeSet<_>>::new();
+    for [from, to] in moves {
+        let (mut from, mut to) = ((*from).clone(), (*to).clone());
+        while !from.0.is_empty() && split(&from).1 == split(&to).1 {
+            (from, to) = (split(&from).0, split(&to).0);
+            if !origins.entry(to.clone()).or_default().insert(from.clone()) {
+                break;
+            }
+        }
+    }
+    origins
+}
 
 impl WorkingCopy {
-    /// Moves a file or a directory to `to`, or into it if it is a directory. Returns the new path.
-    pub fn rename(&mut self, from: &RepoPath, to: &RepoPath) -> Result<RepoPath> {
-        if let Some(op) = self.unconfirmed()? {
-            fail!(
-                NotConfirmed,
-                "land {} is not confirmed; run `ogv land` first, or use plain `mv`",
-                op.short()
-            );
+    /// Returns false if it lacked the earlier version of a missing file.
+    pub(crate) fn pair_moves(&self, files: &mut Vec<Change>) -> Result<bool> {
+        if unpaired(files).is_none() {
+            return Ok(true);
         }
-        let (parent, name) = split(from);
-        let to = if self.tree.directory(to, false)?.is_some() { join(to, name) } else { to.clone() };
-        from.check()?;
-        to.check()?;
-        let source = self.tree.directory(&parent, false)?;
-        let Some(source) = source.filter(|source| matches!(tree::stat(source, name), Ok(Some(_)))) else {
-            fail!(NotFound, "there is no {from:?} to move; check its spelling");
+        files.par_iter_mut().filter_map(|it| it.now.as_mut().filter(|it| it.hash.is_none())).try_for_each(
+            |now| self.tree.hash(&now.entry.path).map(|hashed| now.hash = hashed.map(|(_, hash)| hash)),
+        )?;
+        let sides = unpaired(files).expect("hashing paired nothing");
+        let sketch = |change: &Change| {
+            let hash = change.was.as_ref().map(|was| was.tracked.hash).or_else(|| change.now.as_ref()?.hash);
+            Sketch::of_hash(change.path(), hash.unwrap_or_default())
         };
-        if to.is_within(from) {
-            fail!(Invalid, "cannot move {from:?} into itself; choose another place");
+        let sketches = sides.each_ref().map(|side| Vec::from_iter(side.iter().map(|&at| sketch(&files[at]))));
+        self.pair(files, &sides, &sketches);
+
+        let Some(sides) = comparable(files) else { return Ok(true) };
+        let hashes =
+            Vec::from_iter(sides[0].iter().flat_map(|&at| &files[at].was).map(|was| was.tracked.hash));
+        let kept = self.bases.find(hashes.iter().copied());
+        let bases: Option<Vec<Content>> = hashes.iter().map(|hash| kept.get(hash).cloned()).collect();
+        bases.map_or(Ok(false), |bases| self.pair_alike(files, &sides, bases).map(|()| true))
+    }
+
+    /// Pairs missing files with new ones that are much alike, for which it fetches the missing ones.
+    pub async fn find_moves(&self, client: &Client, survey: &mut Survey) -> Result<()> {
+        let files = &mut survey.files;
+        if let Some(sides) = survey.may_hide_moves.then(|| comparable(files)).flatten() {
+            let missing = Vec::from_iter(sides[0].iter().flat_map(|&at| &files[at].was));
+            let bases = self.bases(Some(client), &missing).await?;
+            self.pair_alike(files, &sides, bases)?;
         }
-        if !self.index.within(&to)?.is_empty() {
-            fail!(Invalid, "{to:?} is taken; move it first, or delete it and land that");
+        survey.may_hide_moves = false;
+        Ok(())
+    }
+
+    fn pair_alike(
+        &self,
+        files: &mut Vec<Change>,
+        sides: &[Vec<usize>; 2],
+        bases: Vec<Content>,
+    ) -> Result<()> {
+        let removed = sides[0].par_iter().zip(bases).map(|(&at, base)| match base {
+            Content::Text(text) => Sketch::new(files[at].path(), &text),
+            Content::Blob(blob) => Sketch::of_hash(files[at].path(), blob.hash),
+        });
+        let sketch = |path| Ok(Sketch::new(path, &self.tree.read(path)?.unwrap_or_default()));
+        let added = sides[1].par_iter().map(|&at| sketch(files[at].path())).collect::<Result<_>>()?;
+        let sketches = [removed.collect(), added];
+        self.pair(files, sides, &sketches);
+        Ok(())
+    }
+
+    fn pair(&self, files: &mut Vec<Change>, [missing, new]: &[Vec<usize>; 2], sketches: &[Vec<Sketch>; 2]) {
+        let ends =
+            files.iter().filter_map(|it| Some([&it.was.as_ref()?.entry.path, &it.now.as_ref()?.entry.path]));
+        let known = Vec::from_iter(ends.filter(|[from, to]| from != to));
+        for (from, to) in pair_moves(&sketches[0], &sketches[1], &known) {
+            let was = files[missing[from]].was.take();
+            if let (Some(was), Some(now)) = (&was, &mut files[new[to]].now) {
+                now.entry.mode = self.tree.mode(now.entry.mode, was.entry.mode);
+            }
+            files[new[to]].was = was;
         }
-        let (mut state, mut updates) = (self.state.clone(), Updates::new());
-        let moved = |old: &RepoPath| RepoPath([&to.0, &old.0[from.0.len()..]].concat().into());
-        for (old, tracked) in self.index.within(from)? {
-            let new = moved(&old);
-            new.check()?;
-            let apart = state.set_apart(tracked.file, Some(new.clone()));
-            apart.moved_from =
-                Some(apart.moved_from.take().unwrap_or(old.clone())).filter(|first| *first != new);
-            updates.extend([(old, None), (new, Some(tracked))]);
-        }
-        let (target_parent, target_name) = split(&to);
-        let Some(target) = self.tree.directory(&target_parent, true)? else {
-            fail!(Invalid, "a file or a link is in the way of {to:?}; move that first");
-        };
-        // Asking the listing lets a name change only its case, on a disk that folds it.
-        let names = tree::list(&target).map_err(failed("list", &target_parent))?;
-        let respelled =
-            from.0.eq_ignore_ascii_case(&to.0) && names.iter().all(|entry| entry.0 != target_name);
-        let exists = || Error::new(Code::Invalid, format!("{to:?} exists; move or remove it first"));
-        if !respelled && tree::stat(&target, target_name).map_err(failed("read", &to))?.is_some() {
-            return Err(exists());
-        }
-        // Only these can part an untracked file from its rule.
-        if self.tree.directory(from, false)?.is_some() || name == ignores::FILE {
-            self.withhold_ignored(|path| if path.is_within(from) { moved(path) } else { path.clone() })?;
-        }
-        if respelled {
-            rustix::fs::renameat(source, name, target, target_name).map_err(failed("move", from))?;
-        } else if !tree::rename_to_free(&source, name, &target, target_name).map_err(failed("move", from))? {
-            return Err(exists());
-        }
-        self.tree.flush([from, &to].into_iter(), false)?;
-        self.commit(&updates, state)?;
-        self.trim_withheld()?;
-        Ok(to)
+        files.retain(|change| change.entries().count() > 0);
     }
 }

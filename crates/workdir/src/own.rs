@@ -12,7 +12,7 @@ use ogv_core::{Edit, EditId, Entry, FileId, FileView, Hash, Hunk, Piece, Result,
 use ogv_edit::predict;
 
 use crate::WorkingCopy;
-use crate::index::damaged;
+use crate::sealed::damaged;
 
 pub struct Lineage {
     /// `None` if the first of the edits creates the file.

@@ -10,8 +10,9 @@ use ogv_core::{Code, Edit, EditId, Entry, Error, FileId, FileView, OpId, RepoPat
 use ogv_edit::Sealed;
 use serde::{Deserialize, Serialize};
 
-use crate::index::{Tracked, Updates, seal, unseal};
+use crate::index::{Tracked, Updates};
 use crate::own::is_version;
+use crate::sealed::{seal, unseal};
 use crate::state::Apart;
 use crate::tree::failed;
 use crate::{IN_FLIGHT, WorkingCopy};
@@ -156,6 +157,7 @@ impl WorkingCopy {
             let place = outcome.now.as_ref().map(|now| now.0.clone());
             place.iter().for_each(|path| state.cover(path));
             updates.extend(outcome.now.clone().map(|(path, tracked)| (path, Some(tracked))));
+            state.marked.remove(&outcome.file());
             let apart = state.set_apart(outcome.file(), None);
             let (seen, mut ahead) = match outcome {
                 _ if in_tree => (Some(here), Vec::new()),

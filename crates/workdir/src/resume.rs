@@ -4,18 +4,19 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::Write;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::{CheckedOut, Client};
-use ogv_core::api::{Content, Listed};
+use ogv_client::Client;
+use ogv_core::api::Listed;
 use ogv_core::{Entry, FileId, Hash, RepoPath, Result, Token};
 use rayon::prelude::*;
 use rustix::fs::AtFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::Home;
-use crate::index::{Tracked, seal, unseal};
+use crate::index::Tracked;
+use crate::sealed::{seal, unseal};
 use crate::tree::{Tree, failed, split};
 
 pub const JOURNAL: &str = "cloning";
@@ -80,41 +81,27 @@ fn record(value: &impl Serialize) -> Vec<u8> {
 pub type Surveyed = (FileId, Entry, Option<Tracked>);
 
 impl Earlier {
-    pub async fn survey(&self, exact: &Client, tree: &Tree) -> Result<Vec<Surveyed>> {
+    /// Checks the files that the earlier run left in `incoming`, and removes those that are not whole.
+    pub async fn survey(&self, exact: &Client, incoming: &Tree) -> Result<Vec<Surveyed>> {
         let listed = stream::iter(self.goal.scopes.clone()).flat_map(|scope| exact.list(scope, true));
         let listed: Vec<Listed> = listed.try_collect().await?;
         let files = listed.into_par_iter().filter_map(|Listed { path, file }| Some((path, file?)));
         let check = |(path, (file, mode)): (RepoPath, (FileId, _))| {
             path.check()?;
-            let found = if self.hashes.contains_key(&file) { tree.hash(&path)? } else { None };
-            let whole = found
-                .filter(|(local, hash)| (tree.mode(local.mode, mode), hash) == (mode, &self.hashes[&file]));
-            // No stamp, as the file may have been written again within the same tick.
-            Ok((file, Entry { path, mode }, whole.map(|(_, hash)| Tracked { file, mode, hash, stamp: None })))
+            let found = incoming.hash(&path)?;
+            let whole = found.filter(|(local, hash)| {
+                incoming.mode(local.mode, mode) == mode && self.hashes.get(&file) == Some(hash)
+            });
+            if found.is_some()
+                && whole.is_none()
+                && let Some(parent) = incoming.directory(&split(&path).0, false)?
+            {
+                rustix::fs::unlinkat(parent, split(&path).1, AtFlags::empty())
+                    .map_err(failed("remove", &path))?;
+            }
+            let tracked = whole.map(|(local, hash)| Tracked { file, mode, hash, stamp: Some(local.stamp) });
+            Ok((file, Entry { path, mode }, tracked))
         };
         files.map(check).collect()
     }
-}
-
-/// Removes the file at this one's path if it holds only the start of its content. Anything else is someone's work.
-pub async fn clear_remains(client: &Client, tree: &Tree, each: &CheckedOut) -> Result<()> {
-    let path = &each.entry.path;
-    let Some((local, mut remains)) = tree.reader(path)? else { return Ok(()) };
-    let mut pieces = match &each.content {
-        Content::Text(text) => stream::iter([Ok(text.clone())]).boxed(),
-        Content::Blob(blob) => client.blob(blob),
-    };
-    let mut left = local.stamp.size;
-    while left > 0 {
-        let Some(piece) = pieces.try_next().await? else { return Ok(()) };
-        let mut found = vec![0; left.min(piece.len() as u64) as usize];
-        remains.read_exact(&mut found).map_err(failed("read", path))?;
-        if !piece.starts_with(&found) {
-            return Ok(());
-        }
-        left -= found.len() as u64;
-    }
-    let (parent, name) = split(path);
-    let Some(parent) = tree.directory(&parent, false)? else { return Ok(()) };
-    rustix::fs::unlinkat(parent, name, AtFlags::empty()).map_err(failed("remove", path))
 }

@@ -4,26 +4,32 @@
 
 use std::os::fd::OwnedFd;
 
-use ogv_core::{Hash, Mode, RepoPath, Result};
+use ogv_core::{Hash, Mode, RepoPath, Result, codec};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use crate::Skipped;
 use crate::ignores::{Ignores, InGit};
-use crate::index::{Directory, Index, Tracked, seal};
+use crate::index::{Directory, Index, Pointer, Tracked, Untracked};
 use crate::stamp::{DiskTime, Stamp};
-use crate::tree::{self, Local, failed, join};
-use crate::withheld::{self, Withheld};
+use crate::tree::{self, Listed, Local, failed, join};
+use crate::withheld::{Why, Withheld};
+use crate::{Skipped, secrets};
 
-/// Every list is sorted by path.
+/// The first four lists are sorted by path.
 #[derive(Default)]
 pub struct Found {
     pub modified: Vec<(RepoPath, Tracked, Local, Hash)>,
     pub missing: Vec<(RepoPath, Tracked)>,
     pub new: Vec<(RepoPath, Local)>,
     pub skipped: Vec<Skipped>,
-    /// Untracked files and directories that a rule hides, in no order.
+    /// New files that are plainly secrets, and were not named.
+    pub secrets: Vec<(RepoPath, Local)>,
+    /// Untracked files and directories that a rule hides.
     pub ignored: Vec<RepoPath>,
+    /// The inodes of those that are no longer where they were hidden, and when they were seen there.
+    pub vanished: Vec<(u64, DiskTime)>,
+    /// Untracked directories that no rule hides, with their inodes.
+    pub new_directories: Vec<(RepoPath, u64)>,
     /// Records with newer stamps, which would spare the next scan some reading.
     pub refreshed: Vec<(RepoPath, Vec<u8>)>,
 }
@@ -39,7 +45,8 @@ pub struct Wanted<'a> {
     pub named: &'a [RepoPath],
     /// Whether ignore rules have no say over those.
     pub even_ignored: bool,
-    pub withheld: Withheld,
+    /// Whether what is withheld is skipped.
+    pub withholds: bool,
 }
 
 impl Wanted<'_> {
@@ -48,10 +55,14 @@ impl Wanted<'_> {
         self.named.iter().filter(|named| named.is_within(path) || path.is_within(named))
     }
 
-    fn withholds(&self, path: &RepoPath) -> bool {
-        self.withheld
-            .covering(path)
-            .is_some_and(|entry| !self.naming(path).any(|named| named.is_within(&entry)))
+    fn takes_even_ignored(&self, path: &RepoPath) -> bool {
+        self.even_ignored && self.naming(path).next().is_some()
+    }
+
+    /// The entry that keeps `path` from being landed.
+    pub fn withholding(&self, withheld: &Withheld, path: &RepoPath) -> Option<(RepoPath, Why)> {
+        let entry = withheld.covering(path).filter(|_| self.withholds && !self.takes_even_ignored(path));
+        entry.filter(|(entry, _)| !self.naming(path).any(|named| named.is_within(entry)))
     }
 }
 
@@ -60,38 +71,38 @@ pub struct Scan<'a> {
     index: Option<(&'a Index, DiskTime)>,
     /// For an import, asks about a directory that has a `.git` or an `.ogv`.
     ask_git: Option<AskGit<'a>>,
+    withheld: &'a Withheld,
     wanted: &'a Wanted<'a>,
     found: Mutex<Found>,
 }
 
 const IGNORED: &str = "an ignore rule hides it; give --ignored to take it too";
+const SECRET: &str =
+    "it looks like a secret, which history would keep for good; give --ignored to take it too";
 
 /// A big directory is shared between threads in pieces of at least this many files.
 const PIECE: usize = 256;
 
 impl<'a> Scan<'a> {
     pub fn run(
-        root: Option<OwnedFd>,
         ignores: &Ignores,
         index: (&'a Index, DiskTime),
+        withheld: &'a Withheld,
         wanted: &'a Wanted<'a>,
     ) -> Result<Found> {
-        Self { index: Some(index), ask_git: None, wanted, found: Mutex::default() }.finish(root, ignores)
+        Self { index: Some(index), ask_git: None, withheld, wanted, found: Mutex::default() }.finish(ignores)
     }
 
     /// Finds every file as new.
-    pub fn for_import(
-        root: Option<OwnedFd>,
-        mut ignores: Ignores,
-        ask_git: Option<AskGit<'a>>,
-    ) -> Result<Found> {
+    pub fn for_import(mut ignores: Ignores, ask_git: Option<AskGit<'a>>) -> Result<Found> {
         ignores.in_git = ask_git.map_or(Ok(None), |ask| ask(&ignores.directory))?;
-        Scan { index: None, ask_git, wanted: &Wanted::default(), found: Mutex::default() }
-            .finish(root, &ignores)
+        let (withheld, wanted, found) = Default::default();
+        Scan { index: None, ask_git, withheld: &withheld, wanted: &wanted, found }.finish(&ignores)
     }
 
-    fn finish(self, root: Option<OwnedFd>, ignores: &Ignores) -> Result<Found> {
-        self.visit(root, ignores)?;
+    fn finish(self, ignores: &Ignores) -> Result<Found> {
+        let root = ignores.tree.directory(&RepoPath::default(), false)?;
+        self.visit(root, ignores, self.index.and_then(|(index, _)| index.top()))?;
         let mut found = self.found.into_inner();
         found.modified.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
         found.missing.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
@@ -108,13 +119,13 @@ impl<'a> Scan<'a> {
         }
     }
 
-    fn visit(&self, handle: Option<OwnedFd>, here: &Ignores) -> Result<()> {
+    fn visit(&self, handle: Option<OwnedFd>, here: &Ignores, record: Option<Pointer>) -> Result<()> {
         let compare = |record: Directory| match &handle {
             Some(handle) => self.compare(handle, here, record),
             None => self.miss(here, record),
         };
         match self.index {
-            Some((index, _)) => index.with_directory(&here.directory, compare),
+            Some((index, _)) => index.with_directory(record, compare),
             None => compare(Directory::default()),
         }
     }
@@ -123,8 +134,8 @@ impl<'a> Scan<'a> {
         let path = &here.directory;
         let files = record.files.iter().filter(|(name, _)| self.wants(path, name));
         self.found.lock().missing.extend(files.map(|(name, tracked)| (join(path, name), *tracked)));
-        let mut directories = record.directories.iter().filter(|name| self.wants(path, name));
-        directories.try_for_each(|name| self.visit(None, &here.enter(name)))
+        let mut directories = record.directories.iter().filter(|(name, _)| self.wants(path, name));
+        directories.try_for_each(|&(name, at)| self.visit(None, &here.enter(name), Some(at)))
     }
 
     fn compare(&self, handle: &OwnedFd, here: &Ignores, stored: Directory) -> Result<()> {
@@ -134,40 +145,61 @@ impl<'a> Scan<'a> {
         let listing = listing.map_err(failed("list", path))?;
         // Asking the listing, and not the disk, tells spellings apart where the disk folds them.
         let listed = |name: &[u8], is_directory: bool| {
-            listing.as_ref().is_none_or(|names| {
-                names.binary_search_by(|entry| (&entry.0[..], entry.1).cmp(&(name, is_directory))).is_ok()
-            })
+            listing
+                .as_ref()
+                .is_none_or(|names| find(names, name).is_some_and(|it| it.is_directory == is_directory))
         };
         let mut record = stored;
         let mut renewed = false;
         if let Some(listing) = &listing {
-            let tracked = |name: &[u8], is_directory| match is_directory {
-                true => record.directories.binary_search(&name).is_ok(),
-                false => record.files.binary_search_by_key(&name, |file| file.0).is_ok(),
+            renewed = self.note_vanished(here, &record, listing)?;
+            let is_tracked = |it: &&Listed| match it.is_directory {
+                true => record.directories.binary_search_by_key(&&it.name[..], |each| each.0).is_ok(),
+                false => record.files.binary_search_by_key(&&it.name[..], |each| each.0).is_ok(),
             };
-            let names = listing.iter().map(|(name, is_directory)| (&name[..], *is_directory));
-            let others: Vec<_> = names.filter(|&(name, is_directory)| !tracked(name, is_directory)).collect();
+            let others = listing.iter().filter(|it| !is_tracked(it));
+            let others = Vec::from_iter(others.map(|it| Untracked {
+                name: &it.name,
+                is_directory: it.is_directory,
+                inode: it.inode,
+            }));
             let known = record.files.len() + record.directories.len();
             let whole = known > 0 && known + others.len() == listing.len();
-            record.stamp = self.index.and_then(|(_, began)| stamp.settled(began)).filter(|_| whole);
+            record.listed_at = self.index.map(|(_, began)| began).unwrap_or_default();
+            record.stamp = stamp.settled(record.listed_at).filter(|_| whole);
             record.others = others;
-            renewed = record.stamp.is_some();
+            renewed |= record.stamp.is_some();
         }
         let files = record.files.par_iter_mut().with_min_len(PIECE).filter(|file| self.wants(path, file.0));
         let files = files
             .map(|(name, tracked)| self.check(listed(name, false).then_some(handle), here, name, tracked));
         renewed |= files.try_reduce(|| false, |a, b| Ok(a | b))?;
         if renewed {
-            let sealed = seal(&record);
-            self.found.lock().refreshed.push((path.clone(), sealed));
+            let encoded = codec::encode(&record);
+            self.found.lock().refreshed.push((path.clone(), encoded));
         }
-        record.directories.par_iter().filter(|name| self.wants(path, name)).try_for_each(|name| {
+        record.directories.par_iter().filter(|it| self.wants(path, it.0)).try_for_each(|&(name, at)| {
             let inner = here.enter(name);
             let handle = tree::open_directory(handle, name).map_err(failed("open", &inner.directory))?;
-            self.visit(handle.filter(|_| listed(name, true)), &inner)
+            self.visit(handle.filter(|_| listed(name, true)), &inner, Some(at))
         })?;
-        let others = record.others.par_iter().filter(|other| self.wants(path, other.0));
-        others.try_for_each(|&(name, is_directory)| self.discover(handle, here, name, is_directory))
+        let others = record.others.par_iter().filter(|other| self.wants(path, other.name));
+        others.try_for_each(|other| self.discover(handle, here, other))
+    }
+
+    /// Returns whether something that was hidden here has left.
+    fn note_vanished(&self, here: &Ignores, record: &Directory, listing: &[Listed]) -> Result<bool> {
+        let mut any = false;
+        for other in
+            record.others.iter().filter(|it| find(listing, it.name).is_none_or(|now| now.inode != it.inode))
+        {
+            let path = join(&here.directory, other.name);
+            if self.withheld.covering(&path).is_some() || here.ignores(&path, other.is_directory)? {
+                self.found.lock().vanished.push((other.inode, record.listed_at));
+                any = true;
+            }
+        }
+        Ok(any)
     }
 
     /// Compares one tracked file, and returns whether it renewed the stamp.
@@ -199,7 +231,8 @@ impl<'a> Scan<'a> {
         Ok(tracked.stamp.is_some())
     }
 
-    fn discover(&self, handle: &OwnedFd, here: &Ignores, name: &[u8], is_directory: bool) -> Result<()> {
+    fn discover(&self, handle: &OwnedFd, here: &Ignores, other: &Untracked) -> Result<()> {
+        let &Untracked { name, is_directory, inode } = other;
         let path = join(&here.directory, name);
         if self.index.is_some() && matches!(name, b".ogv" | b".git") {
             return Ok(());
@@ -208,21 +241,23 @@ impl<'a> Scan<'a> {
             self.found.lock().skipped.push(Skipped { path, reason: reason.into() });
             Ok(())
         };
-        if self.index.is_some() && !(self.wanted.even_ignored && self.wanted.naming(&path).next().is_some()) {
+        let is_guarded = self.index.is_some() && !self.wanted.takes_even_ignored(&path);
+        if is_guarded {
             if here.ignores(&path, is_directory)? {
                 self.found.lock().ignored.push(path.clone());
                 let mut named = self.wanted.named.iter().filter(|named| named.is_within(&path));
                 return named.try_for_each(|named| skip(named.clone(), IGNORED));
             }
-            if self.wanted.withholds(&path) {
-                return skip(path, withheld::REASON);
+            if let Some((_, why)) = self.wanted.withholding(self.withheld, &path) {
+                return skip(path, why.reason());
             }
         }
         if let Err(refusal) = path.check() {
             let metadata = matches!(name, b".ogv" | b".git");
             return skip(path, if metadata { "it is version control's own data" } else { &refusal.message });
         }
-        if self.ask_git.is_some() && here.git_hides(&path, is_directory)? {
+        let is_uncommitted = self.ask_git.is_some() && !here.is_committed(&path);
+        if is_uncommitted && here.ignores(&path, is_directory)? {
             return skip(path, IGNORED);
         }
         if is_directory {
@@ -231,7 +266,8 @@ impl<'a> Scan<'a> {
             if inner.as_ref().is_some_and(nested) {
                 return skip(path, "it is another working copy");
             }
-            if self.index.is_none() && inner.as_ref().is_some_and(|inner| tree::list(inner) == Ok(Vec::new()))
+            if self.index.is_none()
+                && inner.as_ref().is_some_and(|inner| tree::list(inner).is_ok_and(|it| it.is_empty()))
             {
                 return skip(path, "it is an empty directory");
             }
@@ -241,16 +277,24 @@ impl<'a> Scan<'a> {
             {
                 rules.in_git = ask_git(&path)?;
             }
-            return self.visit(inner, &rules);
+            self.found.lock().new_directories.push((path, inode));
+            return self.visit(inner, &rules, None);
         }
-        match tree::stat(handle, name).map_err(failed("read", &path))?.as_ref().map(Local::of) {
-            Some(Some(local)) => {
-                let mode = here.tree.mode(local.mode, Mode::File);
-                self.found.lock().new.push((path, Local { mode, ..local }))
-            }
-            Some(None) => return skip(path, "it is a socket, pipe or device"),
-            None => {}
+        let Some(stat) = tree::stat(handle, name).map_err(failed("read", &path))? else { return Ok(()) };
+        let Some(local) = Local::of(&stat) else { return skip(path, "it is a socket, pipe or device") };
+        let local = Local { mode: here.tree.mode(local.mode, Mode::File), ..local };
+        let is_secret = (is_uncommitted || is_guarded && !self.wanted.named.contains(&path))
+            && local.mode != Mode::Symlink
+            && secrets::is_plain(&path, local.stamp.size, || tree::open_file(handle, name).ok()?);
+        match is_secret {
+            true if is_uncommitted => return skip(path, SECRET),
+            true => self.found.lock().secrets.push((path, local)),
+            false => self.found.lock().new.push((path, local)),
         }
         Ok(())
     }
+}
+
+fn find<'a>(listing: &'a [Listed], name: &[u8]) -> Option<&'a Listed> {
+    listing.binary_search_by_key(&name, |it| &it.name).ok().map(|at| &listing[at])
 }

@@ -8,30 +8,47 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::Client;
 use ogv_core::api::Content;
 use ogv_core::{Entry, FileId, Hash, Mode, RepoPath, Result};
-use ogv_edit::{Grain, merge};
+use ogv_edit::{Grain, Versions, merge, merge_with_markers};
 use rayon::prelude::*;
 use rustix::fs::{self, AtFlags};
 
 use crate::WorkingCopy;
 use crate::apply::{Old, Step, staged_name};
-use crate::changes::{Was, hash_of};
+use crate::changes::{Was, hash_of, online};
 use crate::checkout::{excuse, write_blob};
 use crate::index::Tracked;
+use crate::merging::Merging;
 use crate::tree;
 use crate::upload::is_large;
 
-const CLASH: &str = "your changes clash with newer ones; land it to record the conflict";
+const CLASH: &str = "your changes clash with newer ones; `ogv sync --merge` merges them here, and a land records the conflict";
 const GONE_THERE: &str = "you changed it, and it is gone from the tree; land it to record the conflict";
-const GONE_HERE: &str = "you deleted or moved it, and others changed it; land that, or sync with --discard";
+const GONE_HERE: &str =
+    "you deleted or moved it, and others changed it; land that, or sync with --discard or --merge";
 
 /// A file that may differ between the index and the new cut.
+#[derive(Default)]
 pub struct Candidate {
     pub file: FileId,
     /// At the new cut, if it belongs in this working copy.
     pub entry: Option<Entry>,
+    /// Its path at the new cut, if that is outside this working copy.
+    pub elsewhere: Option<RepoPath>,
     pub here: Option<(Tracked, RepoPath)>,
     pub moved_from: Option<RepoPath>,
     pub discard: bool,
+    pub trouble: Option<Trouble>,
+}
+
+/// How a clash was overcome.
+#[derive(Clone, Copy)]
+pub enum Trouble {
+    /// With markers of this width.
+    Marked(usize),
+    /// Both moved it, and the tree's path holds.
+    Renamed,
+    /// The tree's version takes the place of the user's.
+    GivesWay,
 }
 
 pub enum Verdict {
@@ -42,6 +59,26 @@ pub enum Verdict {
     },
     Step(Box<Step>),
     Leave(String),
+    /// This disk can never hold it, so no other file waits for it.
+    Unfit(String),
+}
+
+impl Candidate {
+    /// Where the user has it, or else where it would go.
+    pub fn path(&self) -> RepoPath {
+        self.here
+            .as_ref()
+            .map(|here| &here.1)
+            .or(self.entry.as_ref().map(|it| &it.path))
+            .cloned()
+            .unwrap_or_default()
+    }
+}
+
+impl Verdict {
+    pub fn step(&self) -> Option<&Step> {
+        if let Self::Step(step) = self { Some(step) } else { None }
+    }
 }
 
 /// Where a step's bytes come from.
@@ -60,19 +97,24 @@ struct Judged {
 }
 
 impl WorkingCopy {
-    pub(crate) fn judge_removal(&self, candidate: &Candidate) -> Result<Verdict> {
-        let forget = Verdict::Record { tracked: None, moved_from: None };
-        let Some(old) = self.old(candidate)? else { return Ok(forget) };
-        Ok(match old.edited || candidate.moved_from.is_some() {
-            true => Verdict::Leave(GONE_THERE.into()),
-            false => Verdict::Step(Box::new(Step {
-                file: candidate.file,
-                old: Some(old),
-                new: None,
-                staged: None,
-                moved_from: None,
-            })),
-        })
+    pub(crate) fn judge_removal(&self, candidate: &mut Candidate, merging: &Merging) -> Result<Verdict> {
+        let Some(old) = self.old(candidate)? else {
+            return Ok(Verdict::Record { tracked: None, moved_from: None });
+        };
+        if old.edited || candidate.moved_from.is_some() {
+            match (&candidate.elsewhere, merging) {
+                (Some(path), _) => {
+                    let reason = format!(
+                        "you changed it, and it has moved out of this clone, to {path:?}; land it first"
+                    );
+                    return Ok(Verdict::Leave(reason));
+                }
+                (None, Merging::Never) => return Ok(Verdict::Leave(GONE_THERE.into())),
+                (None, _) => candidate.trouble = Some(Trouble::GivesWay),
+            }
+        }
+        let step = Step { file: candidate.file, old: Some(old), new: None, staged: None, moved_from: None };
+        Ok(Verdict::Step(Box::new(step)))
     }
 
     fn old(&self, candidate: &Candidate) -> Result<Option<Old>> {
@@ -87,23 +129,29 @@ impl WorkingCopy {
     /// Judges files that are in the tree at the new cut, and stages those that get a step.
     pub(crate) async fn stage(
         &self,
-        exact: &Client,
+        exact: Option<&Client>,
         staging: &OwnedFd,
         batch: Vec<(Candidate, Content)>,
+        merging: &Merging,
     ) -> Result<Vec<(Candidate, Verdict)>> {
-        let judge = |(candidate, content): (Candidate, Content)| {
-            let (verdict, source) = self.judge(&candidate, hash_of(&content))?;
+        let judge = |(mut candidate, content): (Candidate, Content)| {
+            let hash = hash_of(&content);
+            if candidate.here.as_ref().is_none_or(|here| here.0.hash != hash) {
+                self.bases.keep(&hash, content.clone());
+            }
+            let (verdict, source) = self.judge(&mut candidate, hash, merging)?;
             Ok(Judged { candidate, content, verdict, source })
         };
         let mut judged: Vec<Judged> = batch.into_par_iter().map(judge).collect::<Result<_>>()?;
         let to_merge = judged.iter_mut().filter(|each| matches!(each.source, Some((Source::Both, _))));
-        self.merge_all(exact, to_merge.collect()).await?;
+        self.merge_all(exact, to_merge.collect(), merging).await?;
         stream::iter(&mut judged)
             .map(Ok)
             .try_for_each_concurrent(4, |each| async move {
                 if let (Some((Source::Theirs, mode)), Content::Blob(blob)) = (&each.source, &each.content) {
-                    let written =
-                        write_blob(exact, staging, &staged_name(each.candidate.file), *mode, blob).await?;
+                    let (client, name) =
+                        (online(exact, &each.candidate.path())?, staged_name(each.candidate.file));
+                    let written = write_blob(client, staging, &name, *mode, blob).await?;
                     each.excuse(written.map(drop))?;
                 }
                 Result::<()>::Ok(())
@@ -113,8 +161,14 @@ impl WorkingCopy {
         Ok(judged.into_iter().map(|each| (each.candidate, each.verdict)).collect())
     }
 
-    fn judge(&self, candidate: &Candidate, hash: Hash) -> Result<(Verdict, Option<(Source, Mode)>)> {
-        let Candidate { file, entry, here, moved_from, discard } = candidate;
+    fn judge(
+        &self,
+        candidate: &mut Candidate,
+        hash: Hash,
+        merging: &Merging,
+    ) -> Result<(Verdict, Option<(Source, Mode)>)> {
+        let old = || self.old(candidate);
+        let Candidate { file, entry, here, moved_from, discard, .. } = &*candidate;
         let Entry { path, mode } = entry.clone().expect("only files in the tree are fetched");
         let new = Tracked { file: *file, mode, hash, stamp: None };
         let step = |old, path, moved_from| {
@@ -128,64 +182,76 @@ impl WorkingCopy {
         };
         let leave = |reason: &str| Ok((Verdict::Leave(reason.into()), None));
         let Some((tracked, place)) = here.as_ref().filter(|_| !discard) else {
-            return Ok((step(self.old(candidate)?, path, None), Some((Source::Theirs, mode))));
+            return Ok((step(old()?, path, None), Some((Source::Theirs, mode))));
         };
+        let (leaves_clashes, mut trouble) = (matches!(merging, Merging::Never), None);
         let (path, moved_from) = match moved_from {
             Some(from) if *from == path => (place.clone(), Some(path)),
-            Some(_) if *place != path => return leave(CLASH),
+            Some(_) if *place != path && leaves_clashes => return leave(CLASH),
+            Some(_) if *place != path => {
+                trouble = Some(Trouble::Renamed);
+                (path, None)
+            }
             _ => (path, None),
         };
         if (place, tracked.mode, tracked.hash) == (&path, mode, hash) {
             return Ok((Verdict::Record { tracked: Some(*tracked), moved_from }, None));
         }
-        let Some(old) = self.old(candidate)? else { return leave(GONE_HERE) };
-        let on_disk = if old.mode == tracked.mode { mode } else { old.mode };
-        let links = [tracked.mode, old.mode, mode].iter().filter(|mode| **mode == Mode::Symlink).count();
-        let source = match () {
-            () if !old.edited || (old.mode, old.hash) == (mode, hash) => Source::Theirs,
-            () if links == 1 && (tracked.mode, tracked.hash) != (mode, hash) || links == 2 => {
-                return leave(CLASH);
+        let old = old()?;
+        let Some((old, source)) =
+            old.as_ref().and_then(|old| Some((old.clone(), source(tracked, old, &new)?)))
+        else {
+            if leaves_clashes {
+                return leave(if old.is_some() { CLASH } else { GONE_HERE });
             }
-            () if old.hash == tracked.hash || old.hash == hash => Source::Theirs,
-            () if hash == tracked.hash => Source::Ours,
-            () if links > 0 => return leave(CLASH),
-            () => Source::Both,
+            let verdict = step(old, path, moved_from);
+            candidate.trouble = Some(Trouble::GivesWay);
+            return Ok((verdict, Some((Source::Theirs, mode))));
         };
+        let on_disk = if old.mode == tracked.mode { mode } else { old.mode };
         let same_bytes = matches!(source, Source::Ours) || old.hash == hash;
         if same_bytes && (&old.path, old.mode) == (&path, on_disk) {
             return Ok((Verdict::Record { tracked: Some(new), moved_from }, None));
         }
-        Ok((step(Some(old), path, moved_from), Some((source, on_disk))))
+        let verdict = step(Some(old), path, moved_from);
+        candidate.trouble = trouble;
+        Ok((verdict, Some((source, on_disk))))
     }
 
-    /// Puts the merged bytes in place of each one's content, or leaves the file if there are none.
-    async fn merge_all(&self, client: &Client, mut files: Vec<&mut Judged>) -> Result<()> {
+    /// Puts the merged bytes in place of each one's content, if there are any.
+    async fn merge_all(
+        &self,
+        client: Option<&Client>,
+        files: Vec<&mut Judged>,
+        merging: &Merging,
+    ) -> Result<()> {
         let was = |(tracked, place): (Tracked, RepoPath)| Was {
             entry: Entry { path: place.clone(), mode: tracked.mode },
             place,
             tracked,
         };
         let olds = Vec::from_iter(files.iter().filter_map(|each| each.candidate.here.clone().map(was)));
-        let bases = self.bases(client, &olds).await?;
-        files.par_iter_mut().zip(olds).zip(bases).try_for_each(|((each, was), base)| {
+        let bases = self.bases(client, &Vec::from_iter(&olds)).await?;
+        let clashes = files.into_par_iter().zip(&olds).zip(bases).map(|((each, was), base)| {
             let small = self.tree.look(&was.place)?.is_some_and(|local| !is_large(local.stamp.size));
             let ours = if small { self.tree.read(&was.place)? } else { None };
-            let merged = match (base, ours, &each.content, &mut each.verdict) {
-                (Content::Text(base), Some(ours), Content::Text(theirs), Verdict::Step(step)) => {
-                    // The step must check for the very bytes that went into the merge.
-                    step.old.iter_mut().for_each(|old| old.hash = Hash::of(&ours));
-                    let merged = merge(&base, &ours, theirs, Grain::Apart);
-                    step.staged = merged.as_deref().map(Hash::of);
-                    merged
+            let versions = match (base, ours, &each.content) {
+                (Content::Text(base), Some(ours), Content::Text(theirs)) => {
+                    Versions { base, ours: ours.into(), theirs: theirs.clone() }
                 }
-                _ => None,
+                _ => return Ok(Some((each, None))),
             };
-            match merged {
-                Some(merged) => each.content = Content::Text(Bytes::from(merged)),
-                None => each.leave(CLASH.into()),
-            }
-            Ok(())
-        })
+            Ok(match merge(&versions.base, &versions.ours, &versions.theirs, Grain::Apart) {
+                Some(merged) => {
+                    each.merged(&versions, merged.into());
+                    None
+                }
+                None => Some((each, Some(versions))),
+            })
+        });
+        // One at a time, as a tool may ask the user.
+        let clashes: Vec<_> = clashes.filter_map(Result::transpose).collect::<Result<_>>()?;
+        clashes.into_iter().try_for_each(|(each, versions)| each.overcome(versions, merging))
     }
 
     fn write_staged(&self, staging: &OwnedFd, each: &mut Judged) -> Result<()> {
@@ -212,21 +278,57 @@ impl WorkingCopy {
     }
 }
 
+/// Where the bytes come from, given a file as it was, is on the disk, and is in the tree. `None` if those clash.
+fn source(was: &Tracked, ours: &Old, theirs: &Tracked) -> Option<Source> {
+    let links = [was.mode, ours.mode, theirs.mode].iter().filter(|mode| **mode == Mode::Symlink).count();
+    match () {
+        () if !ours.edited || (ours.mode, ours.hash) == (theirs.mode, theirs.hash) => Some(Source::Theirs),
+        () if links == 1 && (was.mode, was.hash) != (theirs.mode, theirs.hash) || links == 2 => None,
+        () if ours.hash == was.hash || ours.hash == theirs.hash => Some(Source::Theirs),
+        () if theirs.hash == was.hash => Some(Source::Ours),
+        () => (links == 0).then_some(Source::Both),
+    }
+}
+
 impl Judged {
-    fn leave(&mut self, reason: String) {
-        (self.verdict, self.source) = (Verdict::Leave(reason), None);
+    fn merged(&mut self, versions: &Versions, merged: Bytes) {
+        if let Verdict::Step(step) = &mut self.verdict {
+            // The step must check for the very bytes that went into the merge.
+            step.old.iter_mut().for_each(|old| old.hash = Hash::of(&versions.ours));
+            (step.staged, self.content) = (Some(Hash::of(&merged)), Content::Text(merged));
+        }
+    }
+
+    /// For a file whose versions clash, or are too large to merge.
+    fn overcome(&mut self, versions: Option<Versions>, merging: &Merging) -> Result<()> {
+        if let (Some(versions), Merging::Tool(tool)) = (&versions, merging)
+            && let Some(merged) = tool(&self.candidate.path(), versions)?
+        {
+            self.merged(versions, merged);
+        } else if matches!(merging, Merging::Never) {
+            (self.verdict, self.source) = (Verdict::Leave(CLASH.into()), None);
+        } else if let Some(((marked, width), versions)) =
+            versions.and_then(|it| Some((merge_with_markers(&it)?, it)))
+        {
+            self.merged(&versions, marked.into());
+            self.candidate.trouble = Some(Trouble::Marked(width));
+        } else {
+            self.source = self.source.take().map(|(_, mode)| (Source::Theirs, mode));
+            self.candidate.trouble = Some(Trouble::GivesWay);
+        }
+        Ok(())
     }
 
     fn excuse(&mut self, written: io::Result<()>) -> Result<()> {
         if let (Err(cause), Some(entry)) = (written, &self.candidate.entry) {
-            self.leave(excuse(cause, &entry.path)?);
+            (self.verdict, self.source) = (Verdict::Unfit(excuse(cause, &entry.path)?), None);
         }
         Ok(())
     }
 }
 
 /// Returns the hash of the copy.
-fn copy(mut from: tree::Reader, parent: &OwnedFd, name: &[u8], mode: Mode) -> io::Result<Hash> {
+pub fn copy(mut from: tree::Reader, parent: &OwnedFd, name: &[u8], mode: Mode) -> io::Result<Hash> {
     if mode == Mode::Symlink {
         let mut target = Vec::new();
         from.read_to_end(&mut target)?;

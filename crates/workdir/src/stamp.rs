@@ -2,6 +2,8 @@
 
 use std::fs::File;
 use std::io;
+use std::path::Path;
+use std::time::SystemTime;
 
 use ogv_core::Result;
 use rustix::fs::{self, Stat};
@@ -15,11 +17,11 @@ pub struct Stamp {
     modified: i64,
     #[serde(with = "postcard::fixint::le")]
     changed: i64,
-    inode: u64,
+    pub inode: u64,
 }
 
 /// A reading of the disk's own clock, which may be coarser than the system's, or another machine's.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub struct DiskTime(i64);
 
 impl DiskTime {
@@ -28,6 +30,12 @@ impl DiskTime {
         let touched = fs::futimens(scratch, &fs::Timestamps { last_access: now, last_modification: now });
         let stat = touched.and_then(|()| fs::fstat(scratch)).map_err(io::Error::from)?;
         Ok(Self(Stamp::of(&stat).changed))
+    }
+
+    /// When a file was made, on a disk that records that. Moving or changing it does not alter this.
+    pub fn of_birth(file: &Path) -> Option<Self> {
+        let born = file.symlink_metadata().ok()?.created().ok()?;
+        Some(Self(born.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_nanos() as i64))
     }
 }
 

@@ -8,6 +8,7 @@ use ogv_core::{EditId, FileId, Hash, RepoPath, Token, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::apply::Step;
+use crate::withheld::Withheld;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct State {
@@ -22,11 +23,20 @@ pub struct State {
     /// Files that were landed or moved since the last sync, or that it left alone.
     pub apart: BTreeMap<FileId, Apart>,
     /// Those that `apart` refers to. One land gives the same token to any number of files.
-    tokens: BTreeMap<Hash, Token>,
+    pub tokens: BTreeMap<Hash, Token>,
     /// The last land.
     pub previous: Option<Ack>,
     /// What a sync has still to do on the disk.
     pub steps: Vec<Step>,
+    /// Whether those steps only throw local changes away, and so bring no file to `token`.
+    pub steps_discard: bool,
+    /// Whether `token` is a cut that the user chose. Nothing lands from there.
+    pub is_pinned: bool,
+    pub withheld: Withheld,
+    /// Files that a sync wrote conflict markers into, each with the markers' width.
+    pub marked: BTreeMap<FileId, usize>,
+    /// Some of the paths that others changed between `token` and the last land.
+    pub missed: BTreeSet<RepoPath>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -1,42 +1,120 @@
-//! Brings the working copy to the newest cut, file by file.
+//! Brings the working copy to another cut.
 //!
-//! A file whose local edits clash with what has arrived stays as it is, at the cut where it was last
-//! seen. Landing it then records an ordinary conflict, so no marker is ever written into a file.
+//! A file whose local edits clash with what has arrived stays as it is, at the cut where it was last seen, and so do
+//! the files that were changed together with it. Landing it then records an ordinary conflict.
 
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::{Client, Landed};
+use ogv_client::{Client, Happened, Landed, Notice, Watching};
 use ogv_core::api::Target;
-use ogv_core::{Entry, FileId, RepoPath, Result, Wanted};
+use ogv_core::{Entry, FileId, RepoPath, Result, Token, Wanted};
 use rayon::prelude::*;
 
-use crate::apply::{Step, staged_name};
+use crate::apply::IN_THE_WAY;
 use crate::checkout::outer_ignores;
 use crate::index::Updates;
-use crate::stage::{Candidate, Verdict};
+use crate::merging::Merging;
+use crate::stage::{Candidate, Trouble, Verdict};
 use crate::state::State;
-use crate::tree::{join, split};
-use crate::{IN_FLIGHT, Progress, STAGING, Skipped, Synced, WorkingCopy, ignores};
+use crate::together::Together;
+use crate::{IN_FLIGHT, Progress, Skipped, Synced, WorkingCopy};
+
+const RETRIES: usize = 3;
+
+#[derive(Default)]
+pub struct SyncTo {
+    /// `None` is the newest. From any other, nothing lands until the next sync.
+    pub cut: Option<Token>,
+    pub merging: Merging,
+}
+
+/// The client's own edits of which a decision has taken lines out of the tree, after `since`.
+pub async fn removals_since(client: &Client, since: Token) -> Result<Vec<Notice>> {
+    let own = Watching { author: Some(client.signer().author), ..Watching::default() };
+    let notices = client.update_since(since, &own).await?.notices;
+    Ok(notices.into_iter().filter(|notice| notice.happened == Happened::Removed).collect())
+}
 
 impl WorkingCopy {
-    /// Also returns an earlier land, if it had to be sent again. Local changes to the tracked files within
-    /// `discard` are thrown away.
+    /// Also returns an earlier land, if it had to be sent again.
     pub async fn sync(
         &mut self,
         client: &Client,
-        discard: &[RepoPath],
+        to: &SyncTo,
         progress: Progress<'_>,
     ) -> Result<(Option<Landed>, Synced)> {
         let resent = self.resend(client).await?;
-        client.latest().await?;
-        let exact = client.at(client.token());
-        let mut state = self.state.clone();
-        let (mut candidates, ignores) =
-            futures::try_join!(self.candidates(&exact, discard), outer_ignores(&exact, &state.scopes))?;
-        if candidates.is_empty() && exact.token() == state.token {
-            return Ok((resent, Synced::default()));
+        match &to.cut {
+            Some(cut) => client.observe(cut)?,
+            None => drop(client.latest().await?),
         }
+        let exact = client.at(to.cut.clone().unwrap_or_else(|| client.token()));
+        let mut synced = self.sync_once(&exact, to, progress).await?;
+        // A file that was saved just as it was to be replaced must not stay behind the rest of its change.
+        for _ in 0..RETRIES {
+            if synced.torn.is_empty() {
+                break;
+            }
+            let again = self.sync_once(&exact, to, progress).await?;
+            synced.torn.retain(|file| self.state.seen(*file) != Some(&self.state.token));
+            synced.torn.extend(again.torn);
+            synced.merged.extend(again.merged);
+            synced.to_merge.extend(again.to_merge);
+            (synced.updated, synced.left) = (synced.updated + again.updated, again.left);
+        }
+        Ok((resent, synced))
+    }
+
+    async fn sync_once(&mut self, exact: &Client, to: &SyncTo, progress: Progress<'_>) -> Result<Synced> {
+        let leaves_clashes = matches!(to.merging, Merging::Never);
+        if !leaves_clashes {
+            self.adopt_moves()?;
+        }
+        let asks = self.has_landed() && to.cut.is_none() && exact.token() != self.state.token;
+        let removed = async {
+            if asks { removals_since(exact, self.state.token.clone()).await } else { Ok(Vec::new()) }
+        };
+        let (candidates, outer_ignores, removed) =
+            futures::try_join!(self.candidates(exact), outer_ignores(exact, &self.state.scopes), removed)?;
+        if candidates.is_empty()
+            && exact.token() == self.state.token
+            && self.state.is_pinned == to.cut.is_some()
+        {
+            return Ok(Synced::default());
+        }
+        let mut verdicts = self.judge_all(exact, candidates, &to.merging, progress).await?;
+        let (mut obstacles, mut to_merge) = (self.obstacles(&mut verdicts)?, Vec::new());
+        if !leaves_clashes {
+            to_merge = self.clear_the_way(&obstacles, &verdicts)?;
+            obstacles = self.obstacles(&mut verdicts)?;
+        }
+        let mut together = Together::default();
+        while obstacles.leave_blocked(&mut verdicts)
+            | together.leave_companions(self, exact, &mut verdicts).await?
+        {}
+        to_merge.extend(self.prepare_clashes(&verdicts)?);
+
+        let mut state = State { outer_ignores, is_pinned: to.cut.is_some(), ..self.state.clone() };
+        let (updates, left) = plan(&mut state, verdicts, exact.token());
+        state.frontier = if state.is_pinned { exact.live().token() } else { exact.token() };
+        let mut synced = self.carry_out(&updates, state)?;
+        self.tidy_bases();
+        synced.left.extend(left);
+        synced.left.sort_by(|a, b| a.path.cmp(&b.path));
+        to_merge.sort_by(|a, b| a.path.cmp(&b.path));
+        synced.merged.retain(|path| to_merge.binary_search_by_key(&path, |it| &it.path).is_err());
+        synced.merged.sort();
+        Ok(Synced { to_merge, removed, ..synced })
+    }
+
+    async fn judge_all(
+        &self,
+        exact: &Client,
+        mut candidates: BTreeMap<FileId, Candidate>,
+        merging: &Merging,
+        progress: Progress<'_>,
+    ) -> Result<Vec<(Candidate, Verdict)>> {
         self.clear_staging()?;
         let (staging, total) = (self.staging()?, candidates.len());
         let mut arriving = exact
@@ -45,42 +123,18 @@ impl WorkingCopy {
         while let Some(batch) = arriving.try_next().await? {
             let batch =
                 batch.into_iter().filter_map(|each| Some((candidates.remove(&each.file)?, each.content)));
-            verdicts.extend(self.stage(&exact, &staging, batch.collect()).await?);
+            verdicts.extend(self.stage(Some(exact), &staging, batch.collect(), merging).await?);
             progress(verdicts.len(), total);
         }
-        let gone = Vec::from_iter(candidates.into_values());
-        let gone = gone
-            .into_par_iter()
-            .map(|candidate| self.judge_removal(&candidate).map(|verdict| (candidate, verdict)));
+        self.bases.finish();
+        let gone = Vec::from_iter(candidates.into_values()).into_par_iter();
+        let gone = gone.map(|mut each| self.judge_removal(&mut each, merging).map(|verdict| (each, verdict)));
         verdicts.extend(gone.collect::<Result<Vec<_>>>()?);
-        let (updates, left) = plan(&mut state, verdicts, &exact);
-        let rules_change = state.outer_ignores != ignores
-            || state.steps.iter().flat_map(Step::paths).any(|path| split(path).1 == ignores::FILE);
-        if rules_change {
-            self.withhold_ignored(RepoPath::clone)?;
-        }
-        state.outer_ignores = ignores;
-        if !state.steps.is_empty() {
-            // After a crash, a staged file that is missing counts as put in place. And one may replace the only other
-            // copy of a local edit.
-            let staged = state.steps.iter().map(|step| join(&STAGING.into(), &staged_name(step.file)));
-            self.tree.flush(Vec::from_iter(staged).iter(), true)?;
-        }
-        self.commit(&updates, state)?;
-        let mut synced = if self.state.steps.is_empty() { Synced::default() } else { self.take_steps()? };
-        self.trim_withheld()?;
-        synced.left.extend(left);
-        synced.left.sort_by(|a, b| a.path.cmp(&b.path));
-        synced.merged.sort();
-        Ok((resent, synced))
+        Ok(verdicts)
     }
 
     /// The files that may differ between the index and the cut.
-    async fn candidates(
-        &mut self,
-        exact: &Client,
-        discard: &[RepoPath],
-    ) -> Result<BTreeMap<FileId, Candidate>> {
+    async fn candidates(&self, exact: &Client) -> Result<BTreeMap<FileId, Candidate>> {
         let mut places: BTreeMap<FileId, Option<RepoPath>> = BTreeMap::new();
         let mut entries: BTreeMap<FileId, Option<Entry>> = BTreeMap::new();
         let scopes = stream::iter(self.state.scopes.clone());
@@ -91,42 +145,45 @@ impl WorkingCopy {
             entries.insert(each.file, each.after);
         }
         drop(changed);
-        let discarded = if discard.is_empty() { Vec::new() } else { self.changes(discard)?.chosen().files };
-        let discarded = discarded.into_iter().filter_map(|change| change.was);
-        let discarded = BTreeMap::from_iter(discarded.map(|was| (was.tracked.file, Some(was.place))));
-        places.extend(discarded.clone());
         places.extend(self.state.apart.iter().map(|(file, apart)| (*file, apart.place.clone())));
-        let unknown = Vec::from_iter(places.keys().copied().filter(|file| !entries.contains_key(file)));
-        let reads = stream::iter(unknown).map(|file| async move {
-            let view =
-                exact.read(Target::File(file), Wanted { lines: Some(0..0), ..Wanted::default() }).await?;
-            Result::<_>::Ok((file, view.entry.filter(|_| view.in_tree)))
-        });
-        entries.extend(reads.buffer_unordered(IN_FLIGHT).try_collect::<Vec<_>>().await?);
+        let unknown = places.keys().filter(|file| !entries.contains_key(file));
+        let reads =
+            unknown.map(|&file| (Target::File(file), Wanted { lines: Some(0..0), ..Wanted::default() }));
+        let reads = Vec::from_iter(reads);
+        for view in exact.read_each(reads).await? {
+            match view {
+                Ok(view) => drop(entries.insert(view.file, view.entry.filter(|_| view.in_tree))),
+                // It was created after this cut.
+                Err(error) if error.code == ogv_core::Code::NotFound => {}
+                Err(error) => return Err(error),
+            }
+        }
         let tracked = self.index.get(places.values().flatten().cloned())?;
         let candidate = |(file, place): (FileId, Option<RepoPath>)| {
-            let entry = entries.remove(&file).flatten().filter(|entry| self.state.covers(&entry.path));
+            let (entry, elsewhere) = match entries.remove(&file).flatten() {
+                Some(entry) if !self.state.covers(&entry.path) => (None, Some(entry.path)),
+                entry => (entry, None),
+            };
             entry.as_ref().map_or(Ok(()), |entry| entry.path.check())?;
             let here = place
                 .and_then(|place| Some((*tracked.get(&place)?, place)))
                 .filter(|here| here.0.file == file);
-            let discard = discarded.contains_key(&file);
             let moved_from = self.state.apart.get(&file).and_then(|apart| apart.moved_from.clone());
-            Ok((file, Candidate { file, entry, here, moved_from: moved_from.filter(|_| !discard), discard }))
+            Ok((file, Candidate { file, entry, elsewhere, here, moved_from, ..Candidate::default() }))
         };
         places.into_iter().map(candidate).collect()
     }
 }
 
 /// Moves `state` to the new cut. Until its step is taken, a file is on record as left alone.
-fn plan(state: &mut State, verdicts: Vec<(Candidate, Verdict)>, exact: &Client) -> (Updates, Vec<Skipped>) {
+fn plan(state: &mut State, verdicts: Vec<(Candidate, Verdict)>, cut: Token) -> (Updates, Vec<Skipped>) {
     let (mut updates, mut left) = (Updates::new(), Vec::new());
     for (candidate, _) in &verdicts {
         state.set_apart(candidate.file, candidate.here.clone().map(|here| here.1));
     }
-    (state.token, state.frontier) = (exact.token(), exact.token());
-    for (Candidate { file, entry, here, .. }, verdict) in verdicts {
-        let place = here.map(|here| here.1);
+    (state.token, state.missed) = (cut, Default::default());
+    for (candidate, verdict) in verdicts {
+        let (file, place) = (candidate.file, candidate.here.clone().map(|here| here.1));
         match verdict {
             Verdict::Record { tracked, moved_from } => {
                 state.apart.remove(&file);
@@ -136,18 +193,20 @@ fn plan(state: &mut State, verdicts: Vec<(Candidate, Verdict)>, exact: &Client) 
                 updates.extend(place.map(|place| (place, tracked)));
             }
             Verdict::Step(step) => {
-                // A discarded delete leaves no old file for the step to take away with its record.
+                // There is no old file for the step to take away with its record.
                 if step.old.is_none() {
                     state.set_apart(file, None).moved_from = None;
                     updates.extend(place.map(|place| (place, None)));
                 }
+                if let Some(Trouble::Marked(width)) = candidate.trouble {
+                    state.marked.entry(file).or_insert(width);
+                }
                 state.steps.push(*step);
             }
-            Verdict::Leave(reason) => {
-                left.push(Skipped {
-                    path: place.or(entry.map(|entry| entry.path)).unwrap_or_default(),
-                    reason,
-                });
+            Verdict::Leave(reason) | Verdict::Unfit(reason) => {
+                let wanted =
+                    candidate.entry.as_ref().filter(|_| reason == IN_THE_WAY).map(|it| it.path.clone());
+                left.push(Skipped { path: wanted.unwrap_or_else(|| candidate.path()), reason });
             }
         }
     }

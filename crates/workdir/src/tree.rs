@@ -4,7 +4,8 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::{AsFd, OwnedFd};
-use std::path::Path;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
 use ogv_core::{Code, Error, Hash, Mode, RepoPath, Result};
 use parking_lot::Mutex;
@@ -12,6 +13,7 @@ use rustc_hash::FxHashSet;
 use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, Stat};
 use rustix::io::Errno;
 
+use crate::linux;
 use crate::stamp::Stamp;
 
 /// A regular file or a link, as it is on the disk.
@@ -36,7 +38,8 @@ impl Local {
 pub type Reader = Box<dyn Read + Send>;
 
 pub struct Tree {
-    pub root: OwnedFd,
+    root: OwnedFd,
+    path: PathBuf,
     /// Whether the disk calls every file executable, as those made for Windows do.
     loses_modes: bool,
     /// On a disk that folds case, the paths known to be there in exactly that spelling.
@@ -48,12 +51,24 @@ const DIRECTORY: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 const READ: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
 
 impl Tree {
-    pub fn open(root: &Path) -> Result<Self> {
-        let root = fs::open(root, DIRECTORY, fs::Mode::empty()).map_err(failed("open", root.display()))?;
+    pub fn open(path: &Path) -> Result<Self> {
+        let root = fs::open(path, DIRECTORY, fs::Mode::empty()).map_err(failed("open", path.display()))?;
         let folds = fs::statat(&root, ".OGV", AtFlags::SYMLINK_NOFOLLOW).is_ok();
         let probe = stat(&root, b".ogv/lock").ok().flatten().as_ref().and_then(Local::of);
         let loses_modes = probe.is_some_and(|lock| lock.mode == Mode::Executable);
-        Ok(Self { root, loses_modes, spellings: folds.then(Mutex::default) })
+        Ok(Self { root, path: path.into(), loses_modes, spellings: folds.then(Mutex::default) })
+    }
+
+    /// The tree in one of its directories, which is made if it is missing.
+    pub fn beneath(&self, path: &RepoPath) -> Result<Self> {
+        let root = self.directory(path, true)?.ok_or_else(|| failed("open", path)(Errno::NOTDIR))?;
+        let spellings = self.folds_case().then(Mutex::default);
+        Ok(Self { root, path: self.locate(path), loses_modes: self.loses_modes, spellings })
+    }
+
+    /// For calls that take no handle. They must only look.
+    pub fn locate(&self, path: &RepoPath) -> PathBuf {
+        self.path.join(std::ffi::OsStr::from_bytes(&path.0))
     }
 
     pub fn folds_case(&self) -> bool {
@@ -95,7 +110,7 @@ impl Tree {
     fn is_spelled(&self, parent: &OwnedFd, path: &RepoPath) -> rustix::io::Result<bool> {
         let Some(mut known) = self.spellings.as_ref().map(Mutex::lock) else { return Ok(true) };
         if !known.contains(path) {
-            known.extend(list(parent)?.iter().map(|(name, _)| join(&split(path).0, name)));
+            known.extend(list(parent)?.iter().map(|it| join(&split(path).0, &it.name)));
         }
         Ok(known.contains(path))
     }
@@ -144,13 +159,21 @@ impl Tree {
         Ok(bits.map(fs::Mode::from_raw_mode))
     }
 
-    /// Flushes one file's bytes, if it is there.
-    pub fn flush_file(&self, path: &RepoPath) -> Result<()> {
-        let Some((parent, _)) = self.find(path)?.filter(|found| found.1.mode != Mode::Symlink) else {
-            return Ok(());
-        };
-        let file = fs::openat(parent, split(path).1, READ, fs::Mode::empty());
-        file.and_then(fs::fsync).map_err(failed("write", path))
+    /// Whether a program has the file open for writing, and would go on writing to it once it is replaced.
+    pub fn has_writer(&self, path: &RepoPath) -> Result<bool> {
+        Ok(self.find(path)?.is_some_and(|(parent, _)| has_writer(&parent, split(path).1)))
+    }
+
+    /// Everything but directories that is beneath `path`.
+    pub fn files_beneath(&self, path: &RepoPath) -> Result<Vec<RepoPath>> {
+        let (mut files, mut open) = (Vec::new(), vec![path.clone()]);
+        while let Some(path) = open.pop() {
+            let Some(handle) = self.directory(&path, false)? else { continue };
+            for each in list(&handle).map_err(failed("list", &path))? {
+                if each.is_directory { &mut open } else { &mut files }.push(join(&path, &each.name));
+            }
+        }
+        Ok(files)
     }
 
     /// Moves `name` in `from` to `path`, unless something is there already. A directory with no file gives way.
@@ -162,24 +185,28 @@ impl Tree {
         Ok(free && rename_to_free(from, name, &parent, to).map_err(failed("write", path))?)
     }
 
-    /// Moves `name` in `from` over `path`, if that is still `expected`. What was there by then is left as `name`, on
-    /// a disk that can exchange two files.
-    pub fn exchange(&self, from: &OwnedFd, name: &[u8], path: &RepoPath, expected: Local) -> Result<()> {
+    /// Swaps `name` in `from` with `path`, if that is still `expected`. False if the disk cannot do so in one step.
+    pub fn exchange(&self, from: &OwnedFd, name: &[u8], path: &RepoPath, expected: Local) -> Result<bool> {
         let Some((parent, _)) = self.find(path)?.filter(|found| found.1 == expected) else {
-            return Ok(());
+            return Ok(true);
         };
-        match rename(from, name, &parent, split(path).1, RenameFlags::EXCHANGE) {
-            Err(Errno::NOENT) => Ok(()),
-            moved => moved.map_err(failed("write", path)),
+        match fs::renameat_with(from, name, &parent, split(path).1, RenameFlags::EXCHANGE) {
+            Err(Errno::NOENT) => Ok(true),
+            Err(cause) if is_unsupported(cause) => Ok(false),
+            moved => moved.map(|()| true).map_err(failed("write", path)),
         }
     }
 
-    /// Moves `path` to `name` in `to` if it is still `expected`, and removes the directories left empty.
+    /// Moves `path` to `name` in `to`, if it is still `expected`.
     pub fn take(&self, path: &RepoPath, expected: Local, to: &OwnedFd, name: &[u8]) -> Result<bool> {
         let Some((parent, _)) = self.find(path)?.filter(|found| found.1 == expected) else {
             return Ok(false);
         };
-        fs::renameat(parent, split(path).1, to, name).map_err(failed("remove", path))?;
+        fs::renameat(parent, split(path).1, to, name).map(|()| true).map_err(failed("remove", path))
+    }
+
+    /// Removes the directories that a file has left empty.
+    pub fn prune(&self, path: &RepoPath) -> Result<()> {
         let mut gone = path.clone();
         loop {
             self.spellings.as_ref().map(|known| known.lock().remove(&gone));
@@ -187,30 +214,29 @@ impl Tree {
             let (parent, name) = split(&gone);
             let parent = self.directory(&parent, false)?;
             if parent.is_none_or(|parent| fs::unlinkat(parent, name, AtFlags::REMOVEDIR).is_err()) {
-                return Ok(true);
+                return Ok(());
             }
         }
     }
 }
 
-/// A plain rename on a disk that does not know the flags, such as NFS.
-fn rename(
-    from: &OwnedFd,
-    old: &[u8],
-    to: &OwnedFd,
-    new: &[u8],
-    flags: RenameFlags,
-) -> rustix::io::Result<()> {
-    match fs::renameat_with(from, old, to, new, flags) {
-        Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => fs::renameat(from, old, to, new),
-        moved => moved,
-    }
+/// What a disk such as NFS says to a rename with flags.
+fn is_unsupported(cause: Errno) -> bool {
+    matches!(cause, Errno::INVAL | Errno::NOSYS | Errno::NOTSUP)
 }
 
 /// Moves to a name that was just seen to be free. False if someone has taken it since.
 pub fn rename_to_free(from: &OwnedFd, old: &[u8], to: &OwnedFd, new: &[u8]) -> rustix::io::Result<bool> {
-    match rename(from, old, to, new, RenameFlags::NOREPLACE) {
-        Err(Errno::EXIST) => Ok(false),
+    let moved = match fs::renameat_with(from, old, to, new, RenameFlags::NOREPLACE) {
+        // A link replaces nothing either. A directory can have none, but replaces only an empty one.
+        Err(cause) if is_unsupported(cause) => match fs::linkat(from, old, to, new, AtFlags::empty()) {
+            Err(cause) if cause == Errno::PERM || is_unsupported(cause) => fs::renameat(from, old, to, new),
+            linked => linked.and_then(|()| fs::unlinkat(from, old, AtFlags::empty())),
+        },
+        moved => moved,
+    };
+    match moved {
+        Err(Errno::EXIST | Errno::NOTEMPTY) => Ok(false),
         moved => moved.map(|()| true),
     }
 }
@@ -219,8 +245,8 @@ pub fn rename_to_free(from: &OwnedFd, old: &[u8], to: &OwnedFd, new: &[u8]) -> r
 fn remove_hollow(parent: &OwnedFd, name: &[u8]) -> rustix::io::Result<()> {
     let directory = open_directory(parent, name)?.ok_or(Errno::NOTDIR)?;
     let inside = list(&directory)?;
-    if inside.iter().all(|&(_, is_directory)| is_directory) {
-        inside.iter().try_for_each(|(name, _)| remove_hollow(&directory, name))?;
+    if inside.iter().all(|it| it.is_directory) {
+        inside.iter().try_for_each(|it| remove_hollow(&directory, &it.name))?;
     }
     fs::unlinkat(parent, name, AtFlags::REMOVEDIR)
 }
@@ -240,8 +266,15 @@ pub fn stat(parent: impl AsFd, name: &[u8]) -> rustix::io::Result<Option<Stat>> 
     }
 }
 
-/// The names in a directory, sorted, each with whether it is a directory.
-pub fn list(directory: &OwnedFd) -> rustix::io::Result<Vec<(Vec<u8>, bool)>> {
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Listed {
+    pub name: Vec<u8>,
+    pub is_directory: bool,
+    pub inode: u64,
+}
+
+/// What is in a directory, by name.
+pub fn list(directory: &OwnedFd) -> rustix::io::Result<Vec<Listed>> {
     let mut names = Vec::new();
     for entry in fs::Dir::read_from(directory)? {
         let entry = entry?;
@@ -251,11 +284,27 @@ pub fn list(directory: &OwnedFd) -> rustix::io::Result<Vec<(Vec<u8>, bool)>> {
             known => Some(known),
         };
         if !matches!(name, b"." | b"..") {
-            names.push((name.to_vec(), kind == Some(FileType::Directory)));
+            names.push(Listed {
+                name: name.to_vec(),
+                is_directory: kind == Some(FileType::Directory),
+                inode: entry.ino(),
+            });
         }
     }
     names.sort_unstable();
     Ok(names)
+}
+
+/// `None` if `name` is missing or a link.
+pub fn open_file(parent: impl AsFd, name: &[u8]) -> io::Result<Option<File>> {
+    match fs::openat(parent, name, READ, fs::Mode::empty()) {
+        Err(Errno::NOENT | Errno::LOOP) => Ok(None),
+        opened => Ok(Some(opened?.into())),
+    }
+}
+
+pub fn has_writer(parent: impl AsFd, name: &[u8]) -> bool {
+    open_file(parent, name).ok().flatten().is_some_and(linux::has_writer)
 }
 
 pub fn reader(parent: impl AsFd, name: &[u8], mode: Mode) -> io::Result<Reader> {
@@ -284,6 +333,7 @@ pub fn write(parent: impl AsFd, name: &[u8], mode: Mode, bytes: &[u8]) -> io::Re
     }
     let mut file = create(parent, name, mode)?;
     io::Write::write_all(&mut file, bytes)?;
+    linux::start_writing(&file);
     Ok(Stamp::of(&fs::fstat(file)?))
 }
 

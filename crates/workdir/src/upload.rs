@@ -4,17 +4,17 @@ use std::io::Read;
 
 use bytes::Bytes;
 use ogv_client::Client;
-use ogv_core::api::Submission;
+use ogv_core::api::{Content, Submission};
 use ogv_core::{Blob, Code, Entry, Error, FileView, Hash, RepoPath, Result, fail, limits};
 use ogv_edit::Draft;
 
-use crate::blocking;
 use crate::tree::{Local, Reader, Tree, failed};
+use crate::{blocking, secrets};
 
 /// Chunks that are cut while as many are being sent.
 const CHUNKS_AT_ONCE: usize = 16;
-/// No file of keys that ogv writes is longer.
-const SECRET_BYTES: usize = 4096;
+/// How often a file that changes while it is read is read again.
+const ATTEMPTS: usize = 3;
 
 pub enum Upload {
     Bytes(Bytes),
@@ -23,13 +23,37 @@ pub enum Upload {
 }
 
 impl Upload {
-    /// The stamp is from before the reading.
+    /// Gives bytes that the file really had at one moment, with a stamp from before that.
+    ///
+    /// Times cannot show that: a program may be within one long write, or write through a mapping. So the file is
+    /// read a second time, and must be the same.
     pub async fn read(client: &Client, tree: &Tree, path: &RepoPath) -> Result<(Local, Self)> {
+        for _ in 0..ATTEMPTS {
+            let (local, upload) = Self::read_once(client, tree, path).await?;
+            let is_same = match &upload {
+                Self::Bytes(bytes) => tree.read(path)?.is_some_and(|again| again == *bytes),
+                Self::Blob(blob) => tree.hash(path)?.is_some_and(|again| again.1 == blob.hash),
+            };
+            if is_same && tree.look(path)? == Some(local) {
+                return Ok((local, upload));
+            }
+            // Each reading of a large file leaves chunks in the repository.
+            if is_large(local.stamp.size) {
+                break;
+            }
+        }
+        fail!(
+            Unavailable, "{path:?} changed while it was being read, so nothing has landed";
+            "wait until it is written, and run the command again"
+        )
+    }
+
+    async fn read_once(client: &Client, tree: &Tree, path: &RepoPath) -> Result<(Local, Self)> {
         let (local, mut reader) = open(tree, path)?;
         if !is_large(local.stamp.size) {
             let mut bytes = Vec::with_capacity(local.stamp.size as usize);
             reader.read_to_end(&mut bytes).map_err(failed("read", path))?;
-            refuse_secret(path, &bytes)?;
+            secrets::refuse_our_own(path, &bytes)?;
             return Ok((local, Self::Bytes(bytes.into())));
         }
         let (mut chunks, mut ready) = (client.signer().chunks(reader), Vec::<Submission>::new());
@@ -54,6 +78,13 @@ impl Upload {
         }
     }
 
+    pub fn content(&self) -> Content {
+        match self {
+            Self::Bytes(bytes) => Content::Text(bytes.clone()),
+            Self::Blob(blob) => Content::Blob(blob.clone()),
+        }
+    }
+
     pub fn create(self, draft: &mut Draft, entry: Entry) -> Result<()> {
         match self {
             Self::Bytes(bytes) => draft.create(entry, bytes),
@@ -71,25 +102,6 @@ impl Upload {
 
 pub fn is_large(size: u64) -> bool {
     size > limits::TEXT_FILE_BYTES as u64
-}
-
-/// Our own commands write these where they are run. Landed, they would go to every reader, and for good.
-fn refuse_secret(path: &RepoPath, bytes: &[u8]) -> Result<()> {
-    if bytes.len() > SECRET_BYTES {
-        return Ok(());
-    }
-    // Under any name, as an editor's backup has another.
-    let text = || String::from_utf8_lossy(bytes);
-    let is_of_cluster = bytes.strip_prefix(b"\xef\xbb\xbf").unwrap_or(bytes).starts_with(b"format = ")
-        && ["\nsecret = ", "PRIVATE KEY"].iter().all(|mark| text().contains(mark));
-    if is_of_cluster || ogv_client::is_key_file(bytes) {
-        fail!(
-            Invalid,
-            "{path:?} holds a private key of ogv's, which every reader would get, so nothing has landed; move it \
-             elsewhere, or name it in .gitignore"
-        );
-    }
-    Ok(())
 }
 
 fn open(tree: &Tree, path: &RepoPath) -> Result<(Local, Reader)> {

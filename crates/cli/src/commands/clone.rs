@@ -2,13 +2,15 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use ogv_workdir::{Home, Settings};
+use ogv_workdir::{Checkout, Home, Settings};
 use serde_json::json;
 
 use crate::context::Context;
 use crate::describe;
 use crate::options::ReadArgs;
-use crate::output::{Safe, follow, progress, warn_skipped};
+use crate::output::{Safe, follow, hint, progress, warn_skipped};
+
+pub const PINNED: &str = "this copy is at a chosen cut, so nothing lands from it until you run `ogv sync`";
 
 /// Make a working copy of all or part of the tree
 ///
@@ -33,8 +35,18 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let key = cx.key_file()?.map(std::path::absolute).transpose()?;
     let client = args.cut.aim(cx.connect_to(&args.source).await?).await?;
     let home = Home { root: std::path::absolute(&args.dir)?, settings: Settings { url: args.source, key } };
-    let cloned = ogv_workdir::clone(&client, &home, scopes, &follow(&progress("Checking out"))).await?;
+    let is_pinned = args.cut.at.is_some();
+    let cloned = ogv_workdir::clone(
+        &client,
+        &home,
+        Checkout { scopes, is_pinned },
+        &follow(&progress("Checking out")),
+    )
+    .await?;
     warn_skipped("not checked out", &cloned.skipped);
+    if is_pinned && !cx.json {
+        hint(PINNED);
+    }
     let skipped = describe::skipped(&cloned.skipped);
     cx.print(&json!({"files": cloned.files, "token": home.token().to_string(), "skipped": skipped}), |out| {
         let dir = args.dir.to_string_lossy();

@@ -27,6 +27,9 @@ pub struct Args {
     /// The other cut [default: the newest]
     #[arg(long, visible_alias = "at", value_name = "TOKEN|TAG", requires = "from")]
     to: Option<String>,
+    /// Count the changed lines of each file, and do not show them
+    #[arg(long)]
+    stat: bool,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -43,9 +46,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let mut out = cx.paged();
     if cx.json {
         let each = |file: &FileDiff| {
-            joined(file.names().json(), json!({"patch": String::from_utf8_lossy(&file.patch())}))
+            let details = match args.stat.then(|| file.counts()) {
+                Some(counts) => json!({"added": counts.map(|it| it[0]), "removed": counts.map(|it| it[1])}),
+                None => json!({"patch": String::from_utf8_lossy(&file.patch())}),
+            };
+            joined(file.names().json(), details)
         };
         out.json(&json!({"files": Vec::from_iter(files.iter().map(each))}))?;
+    } else if args.stat {
+        patch::write_counts(&mut out, &files)?;
     } else {
         files.iter().try_for_each(|file| patch::write(&mut out, &file.patch()))?;
     }
@@ -55,18 +64,17 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 async fn local(cx: &Context, scopes: &[RepoPath]) -> Result<Vec<FileDiff>> {
     let mut copy = cx.working_copy().await?;
     copy.check_known(scopes)?;
-    let mut changes = copy.changes(scopes)?;
-    let needs_base = |change: &&Change| change.was.is_some() && change.changes_bytes();
-    let mut bases = Vec::new().into_iter();
-    if changes.files.iter().any(|change| needs_base(&change)) {
-        let client = cx.connect_origin().await?;
-        copy.find_moves(&client, &mut changes).await?;
-        changes = changes.chosen();
-        bases = copy
-            .bases(&client, changes.files.iter().filter(needs_base).flat_map(|change| &change.was))
-            .await?
-            .into_iter();
+    let (mut survey, mut client) = (copy.survey(scopes, false)?, None);
+    if survey.may_hide_moves {
+        copy.find_moves(client.insert(cx.connect_origin().await?), &mut survey).await?;
     }
+    let changes = copy.choose(survey)?;
+    let olds = Vec::from_iter(changes.files.iter().filter(|it| it.changes_bytes()).flat_map(|it| &it.was));
+    let bases = match copy.bases(client.as_ref(), &olds).await {
+        Err(_) if client.is_none() => copy.bases(Some(&cx.connect_origin().await?), &olds).await,
+        bases => bases,
+    };
+    let mut bases = bases?.into_iter();
     let diff = |change: Change| {
         let mut texts = None;
         if change.changes_bytes() {
@@ -79,7 +87,7 @@ async fn local(cx: &Context, scopes: &[RepoPath]) -> Result<Vec<FileDiff>> {
             texts,
         })
     };
-    changes.chosen().files.into_iter().map(diff).collect()
+    changes.files.into_iter().map(diff).collect()
 }
 
 async fn between(from: &Client, to: &Client, mut scopes: Vec<RepoPath>) -> Result<Vec<FileDiff>> {

@@ -49,7 +49,7 @@ enum Command {
         #[arg(long, default_value = "ogv")]
         branch: String,
         /// The commit's message
-        #[arg(short, long, default_value = "Export from ogv")]
+        #[arg(short, long, default_value = "Export from ogv", allow_hyphen_values = true)]
         message: String,
         #[command(flatten)]
         cut: ReadArgs,

@@ -2,7 +2,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use ogv_git::{Checkout, users_ignore_file};
+use ogv_git::{Checkout, is_working_tree, rule_files};
 use ogv_workdir::InGit;
 use serde_json::json;
 
@@ -13,17 +13,17 @@ use crate::output::{follow, progress, style, warn_skipped};
 
 /// Add a directory's files, as the base of a repository
 ///
-/// Takes every file and link byte for byte, and names what it skips. Anywhere in a Git working tree or a working
-/// copy, it skips the files that are ignored there and not committed. Elsewhere it skips only ignored `.env` files.
+/// Takes every file and link byte for byte, and names what it skips. It skips files that an ignore rule hides, and
+/// those that are plainly secrets, unless Git or a working copy has them committed.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  ogv import ~/src/project --url URL")]
 pub struct Args {
     dir: PathBuf,
-    /// Also take the files that Git ignores
+    /// Also take ignored files, and those that look like secrets
     #[arg(long)]
     ignored: bool,
     /// Why
-    #[arg(short, long, default_value = "Import")]
+    #[arg(short, long, default_value = "Import", allow_hyphen_values = true)]
     message: String,
     #[command(flatten)]
     labels: LabelArgs,
@@ -31,15 +31,15 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = cx.connect_latest().await?.with_labels(args.labels.map());
+    let patience = cx.client_options().timeout;
     let ask_git = |directory: &Path| {
         let in_git =
             || Checkout::of(directory)?.map(|it| InGit::new(&it.committed, it.rule_files)).transpose();
-        let in_ogv = || InGit::of_working_copy(directory, users_ignore_file);
+        let in_ogv = || InGit::of_working_copy(directory, rule_files, patience);
         // The nearer of the two knows which files are meant to be shared.
         let real = directory.canonicalize()?;
-        let nearest =
-            real.ancestors().find(|above| [".git", ".ogv"].iter().any(|it| above.join(it).exists()));
-        let own = if nearest.is_some_and(|top| !top.join(".git").exists()) { in_ogv()? } else { None };
+        let nearest = real.ancestors().find(|above| is_working_tree(above) || above.join(".ogv").exists());
+        let own = if nearest.is_some_and(|top| !is_working_tree(top)) { in_ogv()? } else { None };
         own.map_or_else(in_git, |own| Ok(Some(own)))
     };
     let ask_git = (!args.ignored).then_some(ask_git);
@@ -47,7 +47,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         &client,
         &args.dir,
         ask_git,
-        users_ignore_file,
+        rule_files,
         &args.message,
         &follow(&progress("Importing")),
     )

@@ -20,7 +20,7 @@ const NAMED: usize = 8;
 )]
 pub struct Args {
     /// Why
-    #[arg(short, long)]
+    #[arg(short, long, allow_hyphen_values = true)]
     message: String,
     /// Land only the changes here
     #[arg(value_name = "PATH")]

@@ -4,92 +4,91 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::TryStreamExt;
-use ogv_client::Client;
-use ogv_core::{ConflictId, OpId, RepoPath};
-use serde_json::json;
+use ogv_client::report::{Conflict, Contender};
+use ogv_client::{Client, Listing, Notice};
+use ogv_core::{RepoPath, Token};
+use ogv_workdir::{Change, removals_since};
+use serde_json::{Value, json};
 
+use super::clone::PINNED;
 use crate::context::Context;
-use crate::describe::{self, Names};
-use crate::output::{Safe, hint, style, warn_skipped};
+use crate::describe::{self, Names, Who};
+use crate::landed::deciding;
+use crate::output::{Out, Safe, hint, style, warn_skipped};
 
 /// `status` is worth having offline, so it does not wait long for the cluster unless told to.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// Show what differs from what the working copy last saw, and your edits that are contested
+/// Show what differs from what the working copy last saw, and what has become of your edits
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  ogv status\n  ogv status src --json")]
+#[command(after_help = "Examples:\n  ogv status\n  ogv status -s src")]
 pub struct Args {
     /// Look only here
     #[arg(value_name = "PATH")]
     paths: Vec<PathBuf>,
-    /// Ask no server: conflicts are not shown, and a moved file that also changed shows as two
+    /// One short line for each changed file, as in Git, and nothing else
+    #[arg(short, long, visible_alias = "porcelain")]
+    short: bool,
+    /// Ask no server, so conflicts are not shown
     #[arg(long)]
     offline: bool,
 }
 
-/// An open conflict that names an edit of the user's.
-struct Contested {
-    id: ConflictId,
-    path: RepoPath,
-    op: OpId,
-    in_tree: bool,
+/// What the cluster says of the user's edits.
+#[derive(Default)]
+struct Fates {
+    client: Option<Client>,
+    /// Each conflict, with the user's edit in it: a held one if there is any.
+    contested: Vec<(Conflict, Contender)>,
+    removed: Vec<Notice>,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let scopes = cx.paths(&args.paths)?;
     let mut copy = cx.working_copy().await?;
     copy.check_known(&scopes)?;
-    let (unconfirmed, has_landed) = (copy.unconfirmed()?, copy.has_landed());
-    let patience = cx.timeout.unwrap_or(PATIENCE);
+    let (unconfirmed, is_pinned) = (copy.unconfirmed()?, copy.is_pinned());
+    let asks = !args.offline && (cx.json || !args.short) && copy.has_landed();
+    let (patience, synced) = (cx.timeout.unwrap_or(PATIENCE), copy.synced_to().clone());
     let asking = within(patience, async {
-        if args.offline || !has_landed {
-            return Ok((None, Vec::new()));
-        }
-        let client = cx.connect_latest().await?;
-        Ok((Some(client.clone()), contested(&client).await?))
+        if asks { fates(cx.connect_latest().await?, synced, &scopes).await } else { Ok(Fates::default()) }
     });
-    let scanning = tokio::task::spawn_blocking(move || copy.changes(&scopes).map(|changes| (copy, changes)));
+    let wanted = scopes.clone();
+    let scanning =
+        tokio::task::spawn_blocking(move || copy.survey(&wanted, false).map(|found| (copy, found)));
     let (mut asked, scanned) = tokio::join!(asking, scanning);
-    let (copy, mut changes) = scanned??;
-    if let (Ok((client, _)), true) = (&asked, !args.offline && changes.may_hide_moves()) {
+    let (mut copy, mut survey) = scanned??;
+    if let (Ok(Fates { client, .. }), true) = (&asked, !args.offline && survey.may_hide_moves) {
         let pairing = within(patience, async {
             let client = if let Some(client) = client { client.clone() } else { cx.connect().await? };
-            Ok(copy.find_moves(&client, &mut changes).await?)
+            Ok(copy.find_moves(&client, &mut survey).await?)
         });
         asked = pairing.await.and(asked);
     }
-    let changes = changes.chosen();
+    let changes = copy.choose(survey)?;
+    let unmerged = copy.unmerged(&changes.files)?;
     drop(copy);
 
-    let contested = asked.as_ref().map_or(&[][..], |asked| &asked.1);
-    let as_json = |each: &Contested| json!({"id": each.id, "path": each.path.to_string(), "op": each.op, "in_tree": each.in_tree});
-    let mut out = cx.out();
+    let nothing = Fates::default();
+    let (fates, mut out) = (asked.as_ref().unwrap_or(&nothing), cx.out());
     if cx.json {
+        let contested = fates.contested.iter().map(|(conflict, own)| {
+            json!({"id": conflict.id, "path": conflict.path.to_string(), "op": own.edit.op, "in_tree": own.in_tree})
+        });
         out.json(&json!({
             "changes": Vec::from_iter(changes.files.iter().map(|change| Names::of(change).json())),
-            "conflicts": Vec::from_iter(contested.iter().map(as_json)),
+            "conflicts": Vec::from_iter(contested),
+            "removed": removals_as_json(&fates.removed),
+            "merge": Vec::from_iter(unmerged.iter().map(ToString::to_string)),
             "unconfirmed": unconfirmed,
+            "pinned": is_pinned,
             "offline": args.offline || asked.is_err(),
             "skipped": describe::skipped(&changes.skipped),
         }))?;
+    } else if args.short {
+        changes.files.iter().try_for_each(|it| write_short(&mut out, it, unmerged.contains(&it.path())))?;
     } else {
-        let palette = out.palette;
-        for change in &changes.files {
-            writeln!(out, "{}", Names::of(change).line(palette))?;
-        }
-        if changes.files.is_empty() {
-            writeln!(out, "No changes")?;
-        }
-        for Contested { id, path, op, in_tree } in contested {
-            let (word, fate) = if *in_tree {
-                ("contested", "is in the tree, and in")
-            } else {
-                ("held     ", "is out of the tree, in")
-            };
-            let (word, path, id) =
-                (palette.paint(style::BAD, word), Safe::new(&path.0), palette.paint(style::ID, id.short()));
-            writeln!(out, "{word} {path}: your {} {fate} conflict {id}", op.short())?;
-        }
+        write_long(&mut out, &changes.files, &unmerged, fates)?;
     }
     out.finish()?;
     warn_skipped("skipped", &changes.skipped);
@@ -99,38 +98,93 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             op.short()
         ));
     }
-    match &asked {
-        Err(cause) => hint(format!("conflicts and moves were not checked: {cause:#}")),
-        Ok(_) if !contested.is_empty() => hint("see the sides with `ogv conflicts --mine`"),
-        Ok(_) => {}
+    if is_pinned {
+        hint(PINNED);
+    }
+    if let Err(cause) = &asked {
+        hint(format!("conflicts were not checked: {cause:#}"));
+    } else if let Some((first, _)) = fates.contested.first() {
+        hint(format!("see the sides with `ogv conflicts --mine`, then run `{}`", deciding(first)));
     }
     Ok(())
 }
 
-async fn within<T>(patience: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
-    let late = |_| anyhow::anyhow!("no answer in {patience:?}; allow longer with --timeout");
+pub async fn within<T>(patience: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
+    let late = |_| ogv_core::error!(Unavailable, "no answer in {patience:?}"; "allow longer with --timeout");
     tokio::time::timeout(patience, work).await.map_err(late)?
 }
 
-async fn contested(client: &Client) -> Result<Vec<Contested>> {
+async fn fates(client: Client, synced: Token, scopes: &[RepoPath]) -> Result<Fates> {
     let me = client.signer().author;
-    let (mut files, mut found) = (client.contested(RepoPath::default(), Some(me)), Vec::new());
-    while let Some(file) = files.try_next().await? {
-        for conflict in &file.view.conflicts {
-            let sources =
-                conflict.contenders.iter().map(|each| (each.in_tree, file.view.source(each.source)));
-            if let Some((in_tree, source)) =
-                sources.filter(|each| each.1.author == me).min_by_key(|each| each.0)
-            {
-                found.push(Contested {
-                    id: conflict.id,
-                    path: file.path.clone(),
-                    op: source.edit.op,
-                    in_tree,
-                });
-            }
-        }
+    let listing = client.list_conflicts(Listing { author: Some(me), ..Listing::default() });
+    let (conflicts, mut removed): (Vec<Conflict>, _) =
+        futures::try_join!(listing.try_collect(), removals_since(&client, synced))?;
+    let is_wanted = |path: &RepoPath| scopes.is_empty() || scopes.iter().any(|scope| path.is_within(scope));
+    let with_own = |conflict: Conflict| {
+        let own = conflict
+            .contenders
+            .iter()
+            .filter(|it| it.credit.grant == me)
+            .min_by_key(|it| it.in_tree)?
+            .clone();
+        conflict.paths.iter().any(is_wanted).then_some((conflict, own))
+    };
+    let mut contested = Vec::from_iter(conflicts.into_iter().filter_map(with_own));
+    contested.sort_by(|a, b| a.0.path.cmp(&b.0.path));
+    removed.retain(|notice| is_wanted(&notice.path));
+    Ok(Fates { client: Some(client), contested, removed })
+}
+
+fn write_long(out: &mut Out, changes: &[Change], unmerged: &[&RepoPath], fates: &Fates) -> Result<()> {
+    let palette = out.palette;
+    for change in changes {
+        let note = if unmerged.contains(&change.path()) { ": has conflict markers" } else { "" };
+        writeln!(out, "{}{}", Names::of(change).line(palette), palette.paint(style::BAD, note))?;
     }
-    found.sort_by(|a, b| a.path.cmp(&b.path));
-    Ok(found)
+    if changes.is_empty() {
+        writeln!(out, "No changes")?;
+    }
+    for (conflict, own) in &fates.contested {
+        let (word, fate) = if own.in_tree {
+            ("contested", "is in the tree, and in")
+        } else {
+            ("held     ", "is out of the tree, in")
+        };
+        let (word, id) = (palette.paint(style::BAD, word), palette.paint(style::ID, conflict.id.short()));
+        let (path, op) = (Safe::new(&conflict.path.0), own.edit.op.short());
+        writeln!(out, "{word} {path}: your {op} {fate} conflict {id}")?;
+    }
+    write_removals(out, &fates.removed)
+}
+
+fn write_short(out: &mut Out, change: &Change, is_unmerged: bool) -> Result<()> {
+    let (path, from) = (change.path(), change.was.as_ref().map(|was| &was.entry.path));
+    let letters = match (from, &change.now) {
+        _ if is_unmerged => "UU",
+        (None, _) => "??",
+        (_, None) => " D",
+        _ if from != Some(path) => " R",
+        _ => " M",
+    };
+    let from = String::from_iter(
+        from.filter(|&from| from != path).map(|from| format!("{} -> ", Safe::new(&from.0))),
+    );
+    Ok(writeln!(out, "{letters} {from}{}", Safe::new(&path.0))?)
+}
+
+pub fn write_removals(out: &mut Out, removed: &[Notice]) -> Result<()> {
+    for Notice { op, path, by, .. } in removed {
+        let by = String::from_iter(by.iter().map(|by| format!(" {} by {}", by.op.short(), Who(by))));
+        let (word, path) = (out.palette.paint(style::BAD, "removed  "), Safe::new(&path.0));
+        writeln!(out, "{word} {path}: the decision{by} took out lines of your {}", op.short())?;
+    }
+    Ok(())
+}
+
+pub fn removals_as_json(removed: &[Notice]) -> Value {
+    let each = |Notice { op, path, by, .. }: &Notice| {
+        let by = by.as_ref().map(|by| Who(by).json(json!({})));
+        json!({"path": path.to_string(), "op": op, "by": by})
+    };
+    removed.iter().map(each).collect()
 }

@@ -1,25 +1,42 @@
 use std::io::Write;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
-use ogv_core::Token;
+use ogv_client::{Client, Landed};
+use ogv_core::{RepoPath, Token, fail};
+use ogv_workdir::{Merging, SyncTo, Synced, WorkingCopy};
 use serde_json::json;
 
+use super::clone::PINNED;
+use super::status::{removals_as_json, within, write_removals};
 use crate::context::Context;
-use crate::describe;
-use crate::output::{Safe, follow, progress, warn_skipped};
+use crate::output::{Safe, follow, hint, progress, style, warn, warn_skipped};
+use crate::{describe, merge_tool};
+
+/// A discard is worth having offline, so it does not wait long for the cluster unless told to.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Bring the working copy up to date, keeping every local edit
 ///
-/// Edits are merged with what arrives. A file in which they clash is left as it is, and landing it records
-/// the conflict.
+/// Edits are merged with what arrives. A file in which they clash is left as it is, with the files that were changed
+/// together with it. Landing it then records the conflict, and --merge lets you merge it here first.
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  ogv sync\n  ogv sync --discard src/main.rs")]
+#[command(after_help = "Examples:\n  ogv sync\n  ogv sync --merge\n  ogv sync --discard src/main.rs")]
 pub struct Args {
     /// Go at least as far as this token
     #[arg(long, value_name = "TOKEN")]
     after: Option<String>,
-    /// Throw away your changes to the tracked files here, and take the tree's
+    /// Go exactly to this cut. Nothing lands from there until the next sync
+    #[arg(long, value_name = "CUT", conflicts_with = "after")]
+    at: Option<String>,
+    /// Bring in everything, and write conflict markers where your edits clash
+    #[arg(long)]
+    merge: bool,
+    /// As --merge, but first run this shell command, which merges $BASE, $OURS and $THEIRS into $MERGED
+    #[arg(long, value_name = "CMD")]
+    tool: Option<String>,
+    /// Throw away your changes to the tracked files here. This needs no server
     #[arg(long, value_name = "PATH", num_args = 1..)]
     discard: Vec<PathBuf>,
     /// From now on, use this cluster, which was restored from a backup of the old one
@@ -32,37 +49,111 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let discard = cx.paths(&args.discard)?;
     let mut copy = cx.working_copy().await?;
     copy.check_known(&discard)?;
+    let mut discarded = Synced::default();
     let client = match &args.restored {
         Some(url) => {
             let client = cx.connect_to(url).await?;
             copy.move_to(&client, url).await?;
             cx.follow_token(&client)?;
-            client
+            Ok(client)
         }
-        None => cx.connect_origin().await?,
+        None if discard.is_empty() || after.is_some() || args.at.is_some() => Ok(cx.connect_origin().await?),
+        None => reach(cx).await?,
+    };
+    if !discard.is_empty() {
+        discarded = copy.discard(client.as_ref().ok(), &discard).await?;
+    }
+    let client = match client {
+        Ok(client) => client,
+        Err(cause) => {
+            warn(&format!("your changes are discarded, but nothing new was brought: {cause}"));
+            return report(cx, &copy, discarded, None, true);
+        }
     };
     client.observe(&after.unwrap_or_default())?;
     cx.resend(&client).await?;
-    let (resent, synced) = copy.sync(&client, &discard, &follow(&progress("Syncing"))).await?;
+    let to = SyncTo { cut: cut(&client, args.at.as_deref()).await?, merging: merging(&args) };
+    let (resent, mut synced) = copy.sync(&client, &to, &follow(&progress("Syncing"))).await?;
+    synced.updated += discarded.updated;
+    discarded.left.retain(|left| synced.left.iter().all(|other| other.path != left.path));
+    synced.left.extend(discarded.left);
+    report(cx, &copy, synced, resent, false)
+}
+
+/// The inner error says why the cluster is out of reach.
+async fn reach(cx: &Context) -> Result<Result<Client, ogv_core::Error>> {
+    let reaching = within(cx.timeout.unwrap_or(PATIENCE), async {
+        let client = cx.connect_origin().await?;
+        Ok(client.cut().await.map(|_| client)?)
+    });
+    match reaching.await {
+        Ok(client) => Ok(Ok(client)),
+        Err(failure) => match failure.downcast_ref::<ogv_core::Error>() {
+            Some(cause) if cause.retryable() => Ok(Err(cause.clone())),
+            _ => Err(failure),
+        },
+    }
+}
+
+async fn cut(client: &Client, name: Option<&str>) -> Result<Option<Token>> {
+    let Some(name) = name else { return Ok(None) };
+    client.latest().await?;
+    Ok(Some(client.at_named(name).await?.token()))
+}
+
+fn merging(args: &Args) -> Merging {
+    match args.tool.clone() {
+        Some(tool) => Merging::Tool(Box::new(move |path, versions| merge_tool::run(&tool, path, versions))),
+        None if args.merge => Merging::Markers,
+        None => Merging::Never,
+    }
+}
+
+fn report(
+    cx: &Context,
+    copy: &WorkingCopy,
+    synced: Synced,
+    resent: Option<Landed>,
+    is_offline: bool,
+) -> Result<()> {
     if let Some(landed) = resent.as_ref().filter(|_| !cx.json) {
         cx.print_landed(landed)?;
     }
     warn_skipped("left as it is", &synced.left);
+    if !is_offline && !synced.torn.is_empty() {
+        fail!(
+            Unavailable, "some files changed as they were to be replaced, after others had been, so you may have half of a change";
+            "run `ogv sync --merge`"
+        );
+    }
+    let names = |paths: Vec<&RepoPath>| Vec::from_iter(paths.iter().map(ToString::to_string));
     let value = json!({
         "updated": synced.updated,
-        "merged": Vec::from_iter(synced.merged.iter().map(ToString::to_string)),
+        "merged": names(synced.merged.iter().collect()),
+        "merge": names(synced.to_merge.iter().map(|it| &it.path).collect()),
         "left": describe::skipped(&synced.left),
+        "removed": removals_as_json(&synced.removed),
         "resent": resent.map(|landed| json!({"op": landed.op, "conflicts": landed.conflicts})),
-        "token": client.token().to_string(),
+        "offline": is_offline,
+        "token": copy.synced_to().to_string(),
     });
     cx.print(&value, |out| {
         for path in &synced.merged {
             writeln!(out, "Merged your changes to {}", Safe::new(&path.0))?;
         }
+        for each in &synced.to_merge {
+            let (word, path) = (out.palette.paint(style::BAD, "To merge"), Safe::new(&each.path.0));
+            writeln!(out, "{word} {path}: {}", Safe::new(&each.reason))?;
+        }
+        write_removals(out, &synced.removed)?;
         Ok(match (synced.updated, synced.left.len()) {
-            (0, 0) => writeln!(out, "Already up to date"),
+            (0, 0) if !is_offline => writeln!(out, "Already up to date"),
             (updated, 0) => writeln!(out, "Updated {}", describe::count(updated, "file")),
             (updated, left) => writeln!(out, "Updated {}, and left {left}", describe::count(updated, "file")),
         }?)
-    })
+    })?;
+    if copy.is_pinned() && !cx.json {
+        hint(PINNED);
+    }
+    Ok(())
 }

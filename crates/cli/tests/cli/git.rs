@@ -105,7 +105,7 @@ fn every_rule_of_gits_holds_below_the_top_and_in_a_nested_repository() {
 
     ogv.write(".gitconfig", "[core]\nexcludesFile = ~/mine\n");
     ogv.write("mine", "plain\n");
-    ogv.write("outer/.gitignore", "*\n");
+    ogv.write("outer/.gitignore", "*.swp\n");
     std::fs::rename(ogv.dir.join("source"), ogv.dir.join("outer/inner")).unwrap();
     ogv.ok(&["import", "outer"]);
     assert_eq!(

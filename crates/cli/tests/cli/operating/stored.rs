@@ -44,7 +44,7 @@ fn a_data_directory_or_working_copy_of_a_later_version_is_refused() {
     let (_dir, ogv) = unpack();
     let (owner, settings) = ("repo/nodes/main/data/owner.toml", "work/.ogv/settings.json");
     ogv.write(owner, ogv.read(owner).replace("format = 1", "format = 2"));
-    ogv.write(settings, ogv.read(settings).replace(r#""format": 1"#, r#""format": 2"#));
+    ogv.write(settings, ogv.read(settings).replace(r#""format": 1"#, r#""format": 3"#));
     assert_refused(&ogv, &SERVE, "unsupported_version", "2");
-    assert_refused(&ogv.cd("work"), &["status"], "unsupported_version", "2");
+    assert_refused(&ogv.cd("work"), &["status"], "unsupported_version", "3");
 }

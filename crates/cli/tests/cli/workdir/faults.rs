@@ -91,16 +91,17 @@ fn files_kept_by_a_killed_clone(journal_torn_at: Option<u64>) -> usize {
     ann.land();
     let (clone, copy) = (["clone", &cluster.nodes[0].url, "copy"], cluster.ogv.cd("copy"));
     let size = |path| fs::metadata(copy.at(path)).map_or(0, |found| found.len());
+    let (incoming, large) = (copy.cd(".ogv/incoming"), ".ogv/incoming/large");
     eventually("a clone is killed inside the large file, with others done", || {
         fs::remove_dir_all(&copy.dir).ok();
         let mut running = cluster.ogv.command(&clone).spawn().unwrap();
         // The journal takes about 65 bytes a file.
-        while (size("large") == 0 || size(".ogv/cloning") < 10_000) && running.try_wait().unwrap().is_none() {
-        }
+        while (size(large) == 0 || size(".ogv/cloning") < 10_000) && running.try_wait().unwrap().is_none() {}
         running.kill().unwrap();
         running.wait().unwrap();
-        (size("large") < 24 << 20).then_some(())
+        (1..24 << 20).contains(&size(large)).then_some(())
     });
+    assert!(snapshot(&copy.dir).is_empty(), "a file is whole or absent");
     if let Some(length) = journal_torn_at {
         fs::File::options().write(true).open(copy.at(".ogv/cloning")).unwrap().set_len(length).unwrap();
     }
@@ -108,17 +109,18 @@ fn files_kept_by_a_killed_clone(journal_torn_at: Option<u64>) -> usize {
     assert_eq!(cluster.ogv.error(&[&clone[..], &["--only", "d1"]].concat())["code"], "invalid");
 
     // Meanwhile a file is torn, someone writes two, and the repository moves on.
-    let written_at =
-        || paths.iter().map(|path| fs::metadata(copy.at(path)).and_then(|it| it.modified()).ok());
-    let before = Vec::from_iter(written_at());
-    copy.write(&paths[0], "d0");
+    let written_at = |top: &Ogv| {
+        Vec::from_iter(paths.iter().map(|path| fs::metadata(top.at(path)).and_then(|it| it.modified()).ok()))
+    };
+    let before = written_at(&incoming);
+    incoming.write(&paths[0], "d0");
     copy.put(&paths[1], "mine").put("notes", "mine");
     fs::remove_file(ann.at(&paths[2])).unwrap();
     ann.put(&paths[3], "newer").land();
     let cloned = cluster.ogv.json(&clone);
     assert_eq!(strings(&cloned["skipped"], "path"), [paths[1].clone()]);
     assert_eq!(cloned["files"], paths.len() - 1);
-    let kept = written_at().zip(before).filter(|(now, before)| now == before).count();
+    let kept = written_at(&copy).into_iter().zip(before).filter(|(now, before)| now == before).count();
     ann.put(&paths[1], "mine").put("notes", "mine");
     assert!(snapshot(&copy.dir) == snapshot(&ann.dir));
     assert_eq!(cluster.ogv.error(&clone)["code"], "invalid");
@@ -181,6 +183,6 @@ fn damaged_or_newer_metadata_gets_a_clear_error() {
     ann.write(".ogv/index", index);
     assert_eq!(ann.error(&["land", "-m", "Never"])["code"], "corrupt");
 
-    bob.write(".ogv/settings.json", bob.read(".ogv/settings.json").replace("\"format\": 1", "\"format\": 2"));
+    bob.write(".ogv/settings.json", bob.read(".ogv/settings.json").replace("\"format\": 2", "\"format\": 3"));
     assert_eq!(bob.error(&["status"])["code"], "unsupported_version");
 }

@@ -43,7 +43,7 @@ fn a_working_copy_names_the_cause_when_the_url_is_of_another_cluster() {
     let other = cluster.another(&["--nodes", "1"]);
     let own = cluster.ogv.cd("own").with("OGV_URL", &other.nodes[0].url);
     own.put("f", "a b");
-    for command in [&["land", "-m", "Add b"][..], &["sync"], &["diff"]] {
+    for command in [&["land", "-m", "Add b"][..], &["sync"]] {
         assert!(own.error(command)["message"].to_string().contains("unset OGV_URL"));
     }
     assert_eq!(own.changes(), ["modified f"]);

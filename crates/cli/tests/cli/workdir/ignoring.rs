@@ -5,7 +5,7 @@ use std::process::Command;
 use super::*;
 
 impl Ogv {
-    fn skipped(&self) -> Vec<String> {
+    pub(super) fn skipped(&self) -> Vec<String> {
         strings(&self.json(&["status"])["skipped"], "path")
     }
 }
@@ -111,4 +111,45 @@ fn a_move_or_a_rule_above_a_partial_clone_publishes_nothing_either() {
     part.ok(&["sync"]);
     part.assert_clean();
     assert_eq!(part.skipped(), ["app/.env"]);
+}
+
+#[test]
+fn the_users_rules_hold_under_a_condition_and_from_a_subdirectory() {
+    let (cluster, ann, _) = story(&[("d/f", "f")]);
+    let ann = ann.with("HOME", cluster.ogv.dir.display());
+    cluster.ogv.write(".gitconfig", "[includeIf \"gitdir:~/ann/\"]\n\tpath = work\n");
+    cluster.ogv.write("work", "[core]\n\texcludesFile = .mine\n");
+    ann.put(".mine", ".mine notes").put("notes", "n").put("d/notes", "n");
+    ann.cd("d").assert_clean();
+}
+
+#[test]
+fn a_plain_move_takes_no_file_from_under_its_rule() {
+    let rules = [(".gitignore", "/app/local /app/out/ /token"), ("lib/.gitignore", "creds")];
+    let (_cluster, ann, _) = story(&[&rules[..], &[("app/f", "f"), ("lib/g", "g")]].concat());
+    ann.put("app/local", "s").put("app/out/a", "a").put("app/out/b", "b").put("lib/creds", "s");
+    fs::rename(ann.at("app"), ann.at("shop")).unwrap();
+    fs::rename(ann.at("lib/.gitignore"), ann.at("shop/.gitignore")).unwrap();
+    ann.put("shop/new", "n").land();
+    assert_eq!(ann.ok(&["ls"]), lines(".gitignore lib/g shop/.gitignore shop/f shop/new"));
+    assert_eq!(ann.skipped(), ["lib/creds", "shop/local", "shop/out"]);
+
+    // A file that is moved by itself is known again if a command saw it hidden.
+    ann.put("token", "s");
+    crate::harness::eventually("the disk's clock ticks", || {
+        let changed = |path| ann.at(path).metadata().unwrap().modified().unwrap();
+        ann.assert_clean();
+        (changed(".ogv/lock") > changed(".")).then_some(())
+    });
+    fs::rename(ann.at("token"), ann.at("lib/token.bak")).unwrap();
+    ann.assert_clean();
+}
+
+#[test]
+fn other_tools_obey_the_rules_and_git_passes_over_our_data() {
+    let (_cluster, ann, _) = story(&[(".gitignore", "out"), ("f", "word")]);
+    assert!(ann.at(".git").is_dir());
+    let git = |args: &[&str]| Command::new("git").args(args).current_dir(&ann.dir).output().unwrap().stdout;
+    git(&["init"]);
+    assert_eq!(git(&["ls-files", "--others", "--exclude-standard"]), b".gitignore\nf\n");
 }

@@ -3,9 +3,11 @@
 mod deciding;
 mod faults;
 mod files;
+mod guarding;
 mod guidance;
 mod ignoring;
 mod landing;
+mod merging;
 mod reading;
 mod syncing;
 mod tutorial;
@@ -30,7 +32,7 @@ fn story_on(cluster: Cluster, files: &[(&str, &str)]) -> (Cluster, Ogv, Ogv) {
         cluster.ogv.write(&format!("base/{path}"), lines(words));
     }
     if !files.is_empty() {
-        cluster.ogv.ok(&["import", "base"]);
+        cluster.ogv.ok(&["import", "base", "--ignored"]);
     }
     let [ann, bob] = ["ann", "bob"].map(|name| copy(&cluster, name));
     (cluster, ann, bob)

@@ -21,7 +21,8 @@ fn w3_a_clash_keeps_the_local_bytes_and_lands_as_a_conflict() {
     ann.put("f", "low").put("gone", "u mine");
     fs::remove_file(ann.at("edited")).unwrap();
     fs::remove_file(bob.at("gone")).unwrap();
-    bob.put("f", "high").put("g", "new").put("edited", "w").land();
+    bob.put("f", "high").put("edited", "w").land();
+    bob.put("g", "new").land();
     for _ in 0..2 {
         assert_eq!(strings(&ann.json(&["sync"])["left"], "path"), ["edited", "f", "gone"]);
         assert_eq!([ann.read("f"), ann.read("g"), ann.read("gone")], ["low", "new", "u mine"].map(lines));
@@ -39,7 +40,8 @@ fn an_untracked_file_in_the_way_is_never_overwritten() {
     ann.put("new", "mine").put("same", "equal").put("dir", "file").put("taken", "mine too");
     ann.put("old", "A b c d e");
     bob.ok(&["mv", "old", "taken"]);
-    bob.put("new", "theirs").put("same", "equal").put("dir/f", "inside").land();
+    bob.put("new", "theirs").put("dir/f", "inside").land();
+    bob.put("same", "equal").land();
     let mut before = snapshot(&ann.dir);
     assert_eq!(strings(&ann.json(&["sync"])["left"], "path"), ["dir/f", "new", "taken"]);
     assert_eq!(snapshot(&ann.dir), before);
@@ -126,7 +128,8 @@ fn a_working_copy_follows_a_restore_with_its_local_edits() {
 #[test]
 fn directories_give_way_to_a_file_only_if_they_hold_none() {
     let (_cluster, ann, bob) = story(&[]);
-    ann.put("hollow", "h").put("used", "u").land();
+    ann.put("hollow", "h").land();
+    ann.put("used", "u").land();
     fs::create_dir_all(bob.at("hollow/a/b")).unwrap();
     bob.put("used/a/mine", "m");
     assert_eq!(strings(&bob.json(&["sync"])["left"], "path"), ["used"]);

@@ -1,0 +1,79 @@
+//! Conflict markers, for merging by hand in a working copy. They never enter the tree.
+
+use std::borrow::Cow;
+
+use ogv_core::split_lines;
+
+use crate::merge::merge_by;
+use crate::{Versions, is_binary};
+
+/// As Git writes them, and editors know them.
+const USUAL_WIDTH: usize = 7;
+
+/// Both sides' changes, with markers around those that clash, and the markers' width. That is one which no line of
+/// the three versions could be taken for. `None` unless all are text.
+pub fn merge_with_markers(Versions { base, ours, theirs }: &Versions) -> Option<(Vec<u8>, usize)> {
+    let texts = [base, ours, theirs];
+    if texts.iter().any(|text| is_binary(text)) {
+        return None;
+    }
+    let width = (USUAL_WIDTH..).find(|&width| !texts.iter().any(|text| has_markers(text, width)))?;
+    let is_crlf = split_lines(ours).chain(split_lines(theirs)).next().is_some_and(|it| it.ends_with(b"\r\n"));
+    let ending = if is_crlf { "\r\n" } else { "\n" };
+    let marker =
+        |sign: &str, label: &str| Cow::Owned(format!("{}{label}{ending}", sign.repeat(width)).into_bytes());
+    let [base, ours, theirs] = texts.map(|text| Vec::from_iter(split_lines(text).map(Cow::Borrowed)));
+    let lines = merge_by(
+        [&base, &ours, &theirs],
+        |line| &line[..],
+        true,
+        |base, ours, theirs| {
+            let marked =
+                [&[marker("<", " yours")], ours, &[marker("|", " base")], base, &[marker("=", "")], theirs];
+            Some([&marked.concat()[..], &[marker(">", " theirs")]].concat())
+        },
+    )?;
+    let mut merged = Vec::new();
+    for line in lines {
+        if merged.last().is_some_and(|&last| last != b'\n') {
+            merged.extend_from_slice(ending.as_bytes());
+        }
+        merged.extend_from_slice(&line);
+    }
+    Some((merged, width))
+}
+
+/// A row of `=` does not count, since it is also how people underline.
+pub fn has_markers(text: &[u8], width: usize) -> bool {
+    split_lines(text).any(|line| {
+        let run = line.iter().take_while(|&&byte| byte == line[0]).count();
+        b"<|>".contains(&line[0]) && run == width && line.get(width).is_none_or(u8::is_ascii_whitespace)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn merged(base: &'static str, ours: &'static str, theirs: &'static str) -> (String, usize) {
+        let versions = Versions { base: base.into(), ours: ours.into(), theirs: theirs.into() };
+        merge_with_markers(&versions)
+            .map(|(bytes, width)| (String::from_utf8(bytes).unwrap(), width))
+            .unwrap()
+    }
+
+    #[test]
+    fn only_what_clashes_is_marked_and_each_marker_has_a_line_of_its_own() {
+        assert_eq!(
+            merged("a\r\nb\r\nc", "A\r\nb\r\nx", "a\r\nb\r\ny").0,
+            "A\r\nb\r\n<<<<<<< yours\r\nx\r\n||||||| base\r\nc\r\n=======\r\ny\r\n>>>>>>> theirs\r\n"
+        );
+    }
+
+    #[test]
+    fn text_that_looks_like_a_marker_is_never_taken_for_one() {
+        let (text, width) = merged("<<<<<<< left\n\n1\n", "<<<<<<< left\n\n2\n", "<<<<<<< left\n\n3\n");
+        assert!(has_markers(text.as_bytes(), width));
+        assert!(!has_markers(b"<<<<<<< left\n\n4\n", width));
+    }
+}

@@ -1,0 +1,39 @@
+//! Two system calls that only Linux has, and no safe wrapper offers. Elsewhere they do nothing.
+
+#![allow(unsafe_code)]
+
+use std::fs::File;
+
+/// Starts writing a file's bytes to the disk, so that flushing it later has little to wait for.
+pub fn start_writing(file: &File) {
+    #[cfg(target_os = "linux")]
+    // SAFETY: it takes an open descriptor and numbers, and touches no memory.
+    unsafe {
+        libc::sync_file_range(std::os::fd::AsRawFd::as_raw_fd(file), 0, 0, libc::SYNC_FILE_RANGE_WRITE);
+    }
+}
+
+/// Whether some program has this file open for writing. `file` is open for reading only.
+///
+/// The system grants a lease for reading unless there is a writer. Network disks refuse it for reasons of their own.
+#[cfg(target_os = "linux")]
+pub fn has_writer(file: File) -> bool {
+    // NFS, and two versions of SMB.
+    const NETWORK_DISKS: [u32; 3] = [0x6969, 0xFF53_4D42, 0xFE53_4D42];
+    const F_SETSIG: libc::c_int = 10;
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(&file);
+    // SAFETY: both take an open descriptor and numbers, and touch no memory. The lease ends as the file is closed.
+    let refused = unsafe {
+        // A writer that comes meanwhile sends a signal. The usual one would end this process, and this one is ignored.
+        libc::fcntl(descriptor, F_SETSIG, libc::SIGURG) == 0
+            && libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_RDLCK) != 0
+    };
+    refused
+        && std::io::Error::last_os_error().kind() == std::io::ErrorKind::WouldBlock
+        && rustix::fs::fstatfs(file).is_ok_and(|disk| !NETWORK_DISKS.contains(&(disk.f_type as u32)))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn has_writer(_: File) -> bool {
+    false
+}

@@ -1,0 +1,114 @@
+//! Files that plainly hold secrets. History keeps what it gets for good, and every key reads all of it.
+//!
+//! Only sure signs count: a name that custom reserves for credentials, or a private key itself.
+
+use std::io::Read;
+
+use memchr::memmem;
+use ogv_core::{RepoPath, Result, fail};
+
+use crate::tree::split;
+
+/// No key, or file of credentials, is longer.
+const MOST_BYTES: u64 = 16 << 10;
+
+const NAMES: [&str; 7] =
+    [".env", ".netrc", "_netrc", ".pgpass", ".git-credentials", ".vault-token", ".s3cfg"];
+const PATHS: [&str; 4] = [".aws/credentials", ".kube/config", ".cargo/credentials.toml", ".gem/credentials"];
+/// Such a file is often shared, until it has one of these.
+const SETTINGS: [(&str, &[&str]); 3] = [
+    (".npmrc", &["_authToken=", "_password=", "_auth="]),
+    (".pypirc", &["password"]),
+    ("config.json", &["\"auths\""]),
+];
+/// `.env.example` and its like are there to be shared.
+const EXAMPLES: [&str; 7] = ["example", "sample", "template", "tmpl", "dist", "defaults", "schema"];
+
+/// `open` is called only if the name does not tell.
+pub fn is_plain<R: Read>(path: &RepoPath, size: u64, open: impl FnOnce() -> Option<R>) -> bool {
+    let name = String::from_utf8_lossy(split(path).1).to_ascii_lowercase();
+    let is_environment =
+        (name.starts_with(".env.") || name == ".env~") && !EXAMPLES.iter().any(|it| name.contains(it));
+    if is_environment || NAMES.contains(&&*name) || PATHS.iter().any(|end| path.0.ends_with(end.as_bytes())) {
+        return true;
+    }
+    let mut bytes = Vec::with_capacity(size.min(MOST_BYTES) as usize + 1);
+    if size > MOST_BYTES
+        || open().and_then(|file| file.take(MOST_BYTES).read_to_end(&mut bytes).ok()).is_none()
+    {
+        return false;
+    }
+    let text = encoding_rs::UTF_8.decode(&bytes).0;
+    let marks = SETTINGS.iter().filter(|setting| setting.0 == name).flat_map(|setting| setting.1);
+    // A value such as `${NPM_TOKEN}` is filled in elsewhere.
+    let is_set = |mark: &&str| text.lines().any(|line| line.contains(mark) && !line.contains("${"));
+    marks.into_iter().any(is_set) || is_private_key(&text)
+}
+
+/// A key file, or a service account's. Source code and docs that merely quote a key are neither.
+fn is_private_key(text: &str) -> bool {
+    let is_header = |line: &str| line.starts_with("-----BEGIN ") && line.contains("PRIVATE KEY");
+    let first = text.trim_start();
+    let is_armoured = first.starts_with("-----BEGIN ") || first.starts_with("Bag Attributes");
+    is_armoured && text.lines().any(is_header)
+        || first.starts_with("PuTTY-User-Key-File-")
+        || first.starts_with('{') && text.contains("\"private_key\"") && text.contains("-----BEGIN ")
+        || text
+            .lines()
+            .find(|line| !line.starts_with('#'))
+            .is_some_and(|it| it.starts_with("AGE-SECRET-KEY-1"))
+}
+
+/// Our own commands write these where they are run. They are refused even by name, and under any name, since an
+/// editor's backup has another.
+pub fn refuse_our_own(path: &RepoPath, bytes: &[u8]) -> Result<()> {
+    let is_of_cluster = || {
+        bytes.strip_prefix(b"\xef\xbb\xbf").unwrap_or(bytes).starts_with(b"format = ")
+            && ["\nsecret = ", "PRIVATE KEY"]
+                .iter()
+                .all(|mark| memmem::find(bytes, mark.as_bytes()).is_some())
+    };
+    if bytes.len() as u64 <= MOST_BYTES && (is_of_cluster() || ogv_client::is_key_file(bytes)) {
+        fail!(
+            Invalid, "{path:?} holds a private key of ogv's, which every reader would get, so nothing has landed";
+            "move it elsewhere, or name it in .gitignore"
+        );
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_secret(path: &str, text: &str) -> bool {
+        is_plain(&path.into(), text.len() as u64, || Some(text.as_bytes()))
+    }
+
+    #[test]
+    fn keys_and_credentials_are_told_from_what_only_resembles_them() {
+        let key = "-----BEGIN OPENSSH PRIVATE KEY-----\nb3BlbnNzaA==\n-----END OPENSSH PRIVATE KEY-----\n";
+        let certificate = "-----BEGIN CERTIFICATE-----\nMIIB\n-----END CERTIFICATE-----\n";
+        for (path, text) in [
+            ("app/.env", ""),
+            (".env.production", ""),
+            ("home/.aws/credentials", ""),
+            ("deploy", key),
+            ("deploy", &format!("\u{feff}\r\n{}", key.replace('\n', "\r\n"))),
+            ("both.pem", &format!("{certificate}{key}")),
+            ("account.json", r#"{"private_key": "-----BEGIN PRIVATE KEY-----\nMIIE"}"#),
+            (".npmrc", "//registry.example/:_authToken=abc\n"),
+        ] {
+            assert!(is_secret(path, text), "{path}");
+        }
+        for (path, text) in [
+            (".env.example", ""),
+            ("environment.py", ""),
+            ("ca.pem", certificate),
+            ("README.md", &format!("A key looks like this:\n\n{key}")),
+            (".npmrc", "save-exact=true\n//registry.example/:_authToken=${TOKEN}\n"),
+        ] {
+            assert!(!is_secret(path, text), "{path}");
+        }
+    }
+}

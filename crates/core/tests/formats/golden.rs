@@ -20,6 +20,15 @@ fn the_example_operations_have_their_bytes_and_ids() {
 }
 
 #[test]
+fn the_example_of_format_2_has_its_bytes_and_id() {
+    let Unsigned { id, mut bytes } = creating("a").at_level(Level::FORMAT_2).unsigned(Seed([5; 16])).unwrap();
+    bytes.extend(key().sign(Purpose::Operation, &id.0).as_bytes());
+    assert_in_manual(hex::encode(&bytes));
+    assert_in_manual(id);
+    assert_eq!(Signed::decode(bytes.into()).unwrap().id, id);
+}
+
+#[test]
 fn every_kind_of_body_keeps_its_id() {
     let grant =
         Grant { key: PublicKey([9; 32]), name: "bot".into(), kind: Kind::Agent, admin: false, vouch: true };

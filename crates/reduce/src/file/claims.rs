@@ -49,6 +49,12 @@ struct Reach {
     rivals: Vec<Ref>,
 }
 
+impl Reach {
+    fn is_empty(&self) -> bool {
+        self.coming.is_empty() && self.rests_on.is_empty()
+    }
+}
+
 impl FileState<'_> {
     /// The other pending claims that are rivals of `claim` within this file, oldest first. Claims on other files are
     /// rivals too if their [paths](Track::paths_claimed_by) clash.
@@ -161,9 +167,13 @@ impl Reader<'_> {
 
     fn rivals_by_slots(&mut self, claim: OpId) -> Result<BTreeSet<(Age, OpId)>> {
         let (own, mut rivals) = (self.reach(claim)?, BTreeSet::new());
-        let is_here = !own.coming.is_empty() || !own.rests_on.is_empty();
-        for (age, other) in self.track.pending_claims().filter(|(_, other)| is_here && *other != claim) {
+        for (age, other) in
+            self.track.pending_claims().filter(|(_, other)| !own.is_empty() && *other != claim)
+        {
             let theirs = self.reach(other)?;
+            if theirs.is_empty() {
+                continue;
+            }
             if self.overlap(own.coming.union(&theirs.coming).copied())?
                 || self.needs_a_rival([&own, &theirs])?
             {

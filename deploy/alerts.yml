@@ -60,7 +60,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has almost no room left on its disk"
       - alert: OgvLayoutsDiffer
-        expr: max(ogv_layout_version) != min(ogv_layout_version)
+        expr: max(ogv_layout_version) != min(ogv_layout_version) or max(ogv_layout_hash) != min(ogv_layout_hash)
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use crate::seat::SHARD_SETS;
 use crate::{Layout, NodeId, Shard, ShardSet};
 
 /// Each region lays the shards out in steps this many times the last one's, and cuts that order into runs. Of
@@ -25,20 +24,25 @@ impl Layout {
         spared.iter().for_each(|id| self.nodes[usize::from(id.0)].shards = ShardSet::default());
         for (index, region) in (0..).zip(self.regions()) {
             let ids = Vec::from_iter(self.in_region(&region).filter(|id| !spared.contains(id)));
-            let sets = deal(&self.shares(&ids), hot, STRIDE.wrapping_pow(index));
+            ids.iter().for_each(|id| self.nodes[usize::from(id.0)].shards = ShardSet::default());
+            let shares = ids.iter().zip(self.shares(&ids)).filter(|(_, share)| *share > 0);
+            let (ids, mut shares): (Vec<NodeId>, Vec<_>) = shares.unzip();
+            // With more nodes than shards, each has one, and some have the same.
+            if shares.len() >= Shard::COUNT {
+                shares = vec![1; Shard::COUNT];
+            }
+            let sets = deal(&shares, hot, STRIDE.wrapping_pow(index));
             for (id, set) in ids.iter().zip(sets.iter().cycle()) {
                 self.nodes[usize::from(id.0)].shards = set.iter().copied().collect();
             }
         }
     }
 
-    /// The relative size of each set of a region's `nodes`. One that keeps more packs gets less, down to half.
-    /// Sets that have followers are equal.
+    /// The relative size of each set of a region's `nodes`. One that keeps more packs gets less, or none.
     fn shares(&self, nodes: &[NodeId]) -> Vec<usize> {
-        let work = |&id: &NodeId| if nodes.len() > SHARD_SETS { 0 } else { self.pack_work(id) };
-        let level = (100 + PACK_PERCENT) * nodes.iter().map(work).sum::<usize>().max(1);
-        let share = |id| level.saturating_sub(PACK_PERCENT * nodes.len() * work(id)).max(level / 2);
-        nodes.iter().take(SHARD_SETS).map(share).collect()
+        let work = Vec::from_iter(nodes.iter().map(|&id| self.pack_work(id)));
+        let level = (100 + PACK_PERCENT) * work.iter().sum::<usize>().max(1);
+        work.iter().map(|work| level.saturating_sub(PACK_PERCENT * nodes.len() * work)).collect()
     }
 }
 

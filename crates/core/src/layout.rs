@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, FileId, OpId, PublicKey, Purpose, Result, SecretKey, Signature, StreamId};
+use crate::{ClusterId, FileId, OpId, Position, PublicKey, Purpose, Result, SecretKey, Signature, StreamId};
 use crate::{codec, fail};
 
 /// What a removed node has in place of an address.
 const REMOVED: &str = "removed";
+/// Starts the name of an entry among the nodes that stands for an accepted loss. No node's name has a space.
+const LOST: &str = "lost ";
 
 /// An index into [`Layout::nodes`]. Permanent: a replaced machine keeps it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -131,6 +133,33 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// A layout whose version is at least this much later than a node's own is taken with no vote. It is for when
+    /// most seats are gone for good.
+    pub const FORCING_STEP: u64 = 1000;
+
+    pub fn is_forced_on(&self, present: &Layout) -> bool {
+        self.version >= present.version + Self::FORCING_STEP
+    }
+
+    /// Gives up `first` and the rest of its stream, for good, and with them every pack that rests on one.
+    /// It is written as a removed node, so that programs which know nothing of losses still read the layout.
+    pub fn accept_loss(&mut self, first: Position) {
+        let (name, region) =
+            (format!("{LOST}{:?} {}", first.stream, first.number), self.nodes[0].region.clone());
+        self.nodes.push(NodeInfo { name, region, address: REMOVED.into(), shards: ShardSet::default() });
+    }
+
+    /// The first pack of each accepted loss.
+    pub fn losses(&self) -> impl Iterator<Item = Position> + '_ {
+        self.nodes.iter().filter_map(|node| {
+            let (stream, number) = node.name.strip_prefix(LOST)?.split_once(' ')?;
+            Some(Position {
+                stream: StreamId(u64::from_str_radix(stream, 16).ok()?),
+                number: number.parse().ok()?,
+            })
+        })
+    }
+
     /// For each node, its leader if it is a follower: one that keeps no packs, and has the same shards as an
     /// earlier node of its region.
     pub fn leaders(&self) -> Vec<Option<NodeId>> {
@@ -211,6 +240,11 @@ impl Layout {
         let open = self.groups.iter().filter(|group| !group.retired);
         let seats = near(open.flat_map(|group| group.seats.iter().copied()).collect());
         if seats.is_empty() { near(self.groups.iter().flat_map(Group::holders).collect()) } else { seats }
+    }
+
+    /// The other nodes of `region`. They take its `hubs` in turn as their own.
+    pub fn leaves(&self, region: &str, hubs: &[NodeId]) -> Vec<NodeId> {
+        self.in_region(region).filter(|id| !hubs.contains(id)).collect()
     }
 
     /// Whether every shard has a node in `region`.

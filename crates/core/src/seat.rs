@@ -4,19 +4,22 @@ use bytes::Bytes;
 
 use crate::{ClusterId, Group, Layout, NodeId, NodeInfo, Placement, ShardSet};
 
-/// Tokens grow with the seats, and feeds with groups times sets of shards. So a first layout has at most this
-/// many groups, added nodes are seated while fewer than `MOST_GROUPS` take writes, and a region's further
-/// nodes share the sets of its first.
-const PLANNED_GROUPS: usize = 16;
-const MOST_GROUPS: usize = 32;
-pub(crate) const SHARD_SETS: usize = 32;
-/// The work of a seat, which takes writes and votes, against that of a copy.
+/// Every view and every token has an entry for each seat that writes, so a region has no more hubs than this.
+const MOST_HUBS: usize = 24;
+const SEATS: usize = 3;
+/// The work of a seat, which takes writes, votes and feeds leaves, against that of a copy.
 const SEAT_WORK: usize = 3;
-const COPY_WORK: usize = 2;
+const COPY_WORK: usize = 1;
+
+/// How many hubs suit a region of so many nodes. Each hub talks to every other and to its own leaves, and this
+/// number makes the sum of those about the least.
+fn hubs_for(nodes: usize) -> usize {
+    (1..MOST_HUBS).find(|hubs| hubs * hubs >= 2 * nodes).unwrap_or(MOST_HUBS)
+}
 
 impl Layout {
     /// A first layout for nodes given as (name, region, address). Groups get three seats where there are
-    /// enough nodes; nodes left over only serve views.
+    /// enough nodes, and the nodes that are left over are leaves.
     pub fn plan(
         cluster: ClusterId,
         genesis: Bytes,
@@ -26,75 +29,74 @@ impl Layout {
         let (groups, adopted) = Default::default();
         let mut layout =
             Layout { version: 1, cluster, genesis, placement, nodes: Vec::new(), groups, adopted };
-        layout.add_nodes_up_to(PLANNED_GROUPS, nodes);
+        layout.add_nodes(nodes);
         layout.spread_shards();
         layout
     }
 
-    /// Adds nodes without shards, and seats them in new groups, as far as those are as safe as the first.
-    /// Every region gets a copy of every group.
+    /// Adds nodes without shards, and seats some of them if the cluster's new size calls for more groups.
     pub fn add_nodes(&mut self, nodes: impl IntoIterator<Item = (String, String, String)>) {
-        self.add_nodes_up_to(MOST_GROUPS, nodes);
+        let (first, shards) = (self.nodes.len(), ShardSet::default());
+        let node = |(name, region, address)| NodeInfo { name, region, address, shards };
+        self.nodes.extend(nodes.into_iter().map(node));
+        self.open_groups(|id| usize::from(id.0) >= first);
     }
 
-    fn add_nodes_up_to(&mut self, groups: usize, nodes: impl IntoIterator<Item = (String, String, String)>) {
-        let (first, shards) = (self.nodes.len(), ShardSet::default());
-        self.nodes.extend(nodes.into_iter().map(|(name, region, address)| NodeInfo {
-            name,
-            region,
-            address,
-            shards,
-        }));
-        let regions: Vec<Vec<NodeId>> =
-            self.regions().iter().map(|name| self.in_region(name).collect()).collect();
-        let fresh = regions.iter().map(|all| all.iter().copied().filter(|id| usize::from(id.0) >= first));
-        let fresh: Vec<Vec<NodeId>> = fresh.map(Iterator::collect).collect();
-        let pools = match self.placement {
-            Placement::Regional => fresh,
+    /// Opens as many groups as the cluster's size calls for, as far as the `free` nodes can form ones that are as
+    /// safe as the first. Every region gets a copy of every group.
+    pub fn open_groups(&mut self, is_free: impl Fn(NodeId) -> bool) {
+        let regions = Vec::from_iter(self.regions().iter().map(|name| Vec::from_iter(self.in_region(name))));
+        let free = |ids: &Vec<NodeId>| {
+            Vec::from_iter(ids.iter().copied().filter(|&id| is_free(id) && self.seat_of(id).is_none()))
+        };
+        let free = Vec::from_iter(regions.iter().map(free));
+        let open_among = |ids: &[NodeId]| {
+            self.groups.iter().filter(|group| !group.retired && ids.contains(&group.seats[0])).count()
+        };
+        // Nodes in the order in which they get seats, and how many groups are missing among them.
+        let pools: Vec<(Vec<NodeId>, usize)> = match self.placement {
+            Placement::Regional => {
+                let wanted = |ids: &Vec<NodeId>| ((hubs_for(ids.len()) + 1) / SEATS).max(1);
+                free.into_iter()
+                    .zip(regions.iter().map(|ids| wanted(ids).saturating_sub(open_among(ids))))
+                    .collect()
+            }
             Placement::Global => {
-                let deepest = fresh.iter().map(Vec::len).max().unwrap_or(0);
-                vec![
-                    (0..deepest)
-                        .flat_map(|row| fresh.iter().filter_map(move |ids| ids.get(row)))
-                        .copied()
-                        .collect(),
-                ]
+                let (all, rows) = (regions.concat(), free.iter().map(Vec::len).max().unwrap_or(0));
+                let hubs = hubs_for(all.len().div_ceil(regions.len().max(1)));
+                let wanted = (hubs * regions.len()).div_ceil(SEATS).min(MOST_HUBS);
+                let order = (0..rows).flat_map(|row| free.iter().filter_map(move |ids| ids.get(row)));
+                vec![(order.copied().collect(), wanted.saturating_sub(open_among(&all)))]
             }
         };
         let fewest_seats = self.groups.first().map_or(1, |first| first.seats.len());
-        let mut possible = Vec::new();
-        for (index, pool) in pools.iter().enumerate() {
-            for (row, seats) in pool.chunks_exact(pool.len().min(3).max(fewest_seats)).enumerate() {
+        for (pool, missing) in pools {
+            let is_safe = |seats: &&[NodeId]| {
                 let spanned = regions.iter().filter(|ids| ids.iter().any(|id| seats.contains(id))).count();
-                if self.placement == Placement::Regional || spanned == regions.len().min(seats.len()) {
-                    possible.push((row, index, seats.to_vec()));
-                }
-            }
+                self.placement == Placement::Regional || spanned == regions.len().min(seats.len())
+            };
+            let seats =
+                pool.chunks_exact(pool.len().min(SEATS).max(fewest_seats)).filter(is_safe).take(missing);
+            let groups = seats.map(|seats| Group { seats: seats.into(), copies: Vec::new(), retired: false });
+            self.groups.extend(Vec::from_iter(groups));
         }
-        // Where there is no room for all, the pools take turns.
-        possible.sort();
-        possible.truncate(groups.saturating_sub(self.groups.iter().filter(|group| !group.retired).count()));
-        possible.sort_by_key(|&(_, index, _)| index);
-        let group = |(_, _, seats)| Group { seats, copies: Vec::new(), retired: false };
-        self.groups.extend(possible.into_iter().map(group));
-        regions.iter().for_each(|ids| self.place_copies(&ids[..ids.len().min(SHARD_SETS)]));
+        regions.iter().for_each(|ids| self.place_copies(ids));
     }
 
     pub(crate) fn pack_work(&self, id: NodeId) -> usize {
-        let copies = self.groups.iter().filter(|group| group.copies.contains(&id)).count();
-        COPY_WORK * copies + SEAT_WORK * usize::from(self.seat_of(id).is_some())
+        let copies = self.groups.iter().filter(|group| !group.retired && group.copies.contains(&id)).count();
+        COPY_WORK * copies + SEAT_WORK * usize::from(self.takes_writes(id))
     }
 
-    /// Gives each group that a region lacks to the one of its `nodes` that has the least to do for others.
+    /// Gives each group that a region lacks to the one of its `nodes` that keeps the fewest packs.
     fn place_copies(&mut self, nodes: &[NodeId]) {
         for index in 0..self.groups.len() {
-            let is_held = |id: &NodeId| {
-                self.groups[index].holders().any(|holder| self.node(holder).region == self.node(*id).region)
-            };
-            if let Some(idlest) =
-                nodes.iter().copied().min_by_key(|&id| self.pack_work(id)).filter(|id| !is_held(id))
-            {
-                self.groups[index].copies.push(idlest);
+            if !self.groups[index].holders().any(|holder| nodes.contains(&holder)) {
+                let kept = |&id: &NodeId| {
+                    self.groups.iter().filter(|it| it.holders().any(|holder| holder == id)).count()
+                };
+                let emptiest = nodes.iter().copied().min_by_key(kept);
+                self.groups[index].copies.extend(emptiest);
             }
         }
     }

@@ -26,6 +26,7 @@ mod views;
 mod vitals;
 mod work;
 
+pub use cluster::{node_grant, node_key};
 pub use feed::Tuning as FeedTuning;
 pub use health::Gauges;
 pub use node::{Config, Node};

@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::Semaphore;
 
-use crate::cluster::{Membership, Pace, Peers, Topology};
+use crate::cluster::{Agreement, Membership, Pace, Peers, Topology};
 use crate::feed::{Decoded, Feeds};
 use crate::health::{Auditor, Gauges, Status};
 use crate::ingest::{Admission, Keys, Packer, STAGING_BYTES};
@@ -112,6 +112,7 @@ impl Node {
         };
         let service = Arc::new(Service {
             peers: peers.clone(),
+            agreement: Agreement::start(membership.clone(), fork().r#gen()),
             membership,
             store,
             views: views.clone(),

@@ -7,6 +7,7 @@ mod agent;
 mod check;
 mod faults;
 mod history;
+mod looking;
 mod network;
 mod orders;
 mod panics;

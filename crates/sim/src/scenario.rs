@@ -24,7 +24,7 @@ use crate::history::{Answer, Counts, Read};
 use crate::process::Time;
 use crate::user::{FIRST_FILES, LIST, User};
 use crate::world::{PATIENCE, World};
-use crate::{Cast, check};
+use crate::{Cast, check, looking};
 
 /// Long enough for the nodes to void every claim whose driver has gone.
 const IDLE: Time = 8000;
@@ -49,6 +49,8 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
         }
     };
     let working: Vec<_> = agents.into_iter().enumerate().map(start).collect();
+    let rng = StdRng::seed_from_u64(world.layout().cluster.0);
+    let looking = world.spawn(0, looking::keep_looking(admins[0].clone(), world.history.clone(), rng));
 
     world.cut_off_without_a_copy()?;
     let mut nemesis = Nemesis::new(admins[0].clone());
@@ -60,13 +62,14 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
     world.run_for(300 + calm);
     world.history.lock().is_closing = true;
     working.into_iter().try_for_each(|agent| world.finish("an agent's work", agent))?;
+    let looks = world.finish("asking for the latest", looking)?;
     nemesis.last_blow(world)?;
     world.converge()?;
     if idle > 0 {
         world.run_for(idle);
         world.converge()?;
     }
-    audit(world, admins[0].clone(), cast)
+    audit(world, admins[0].clone(), cast, &looks)
 }
 
 /// Gives a world that has not started another genesis.
@@ -141,7 +144,7 @@ fn hire(world: &mut World, admins: &[Client], cast: Cast) -> Result<Vec<Agent>> 
 }
 
 /// Reads everything from the healed cluster, and checks the whole history against it.
-fn audit(world: &mut World, admin: Client, cast: Cast) -> Result<Counts> {
+fn audit(world: &mut World, admin: Client, cast: Cast, looks: &[looking::Look]) -> Result<Counts> {
     let history = world.history.clone();
     let nodes: Vec<_> = world.layout().ids().collect();
     let auditing = world.spawn(0, async move {
@@ -194,6 +197,8 @@ fn audit(world: &mut World, admin: Client, cast: Cast) -> Result<Counts> {
         Ok(packs)
     });
     let packs = world.finish("reading the healed cluster", auditing)?;
+    looking::check(looks, &packs, &world.history.lock())?;
+    world.history.lock().counts.add("complete answers to latest", looks.len());
     for node in world.layout().ids() {
         world.check_alarms(node)?;
         let alarms = world.status(node).map(|status| status.alarms).unwrap_or_default();

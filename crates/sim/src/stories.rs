@@ -1,5 +1,9 @@
 //! Single orders of events on a cluster of a chosen shape, for behaviour that no promise's check would notice.
 
+mod feeds;
+mod layouts;
+mod losses;
+
 use std::time::Duration;
 
 use anyhow::Result;

@@ -21,7 +21,8 @@ use crate::process::{Pid, Process, Site, Time};
 
 /// How long anything may take once nothing is wrong.
 pub const PATIENCE: Time = 60_000;
-/// In one run of this many, the first node has a follower, or two.
+/// In one run of this many, one or two leaves have the first node's shards. In half as many, every region has leaves
+/// with shards of their own.
 const FOLLOWED: u64 = 4;
 /// Nodes, regions and placement. Small ones come more often, as they are cheaper.
 #[rustfmt::skip]
@@ -39,7 +40,7 @@ pub struct World {
     pub rng: StdRng,
     pub now: Time,
     /// Messages are delivered this often.
-    step: Time,
+    pub step: Time,
     pub network: Network,
     pub processes: BTreeMap<Pid, Process>,
     next_pid: Pid,
@@ -90,6 +91,13 @@ impl World {
         for _ in 0..followers {
             let (name, region, address) = describe(layout.nodes.len(), 0);
             layout.nodes.push(NodeInfo { name, region, address, shards: layout.nodes[0].shards });
+        }
+        if seed % (2 * FOLLOWED) == 1 {
+            for leaf in 0..2 * regions {
+                let (name, region, address) = describe(layout.nodes.len(), leaf % regions);
+                layout.nodes.push(NodeInfo { name, region, address, shards: Default::default() });
+            }
+            layout.spread_shards();
         }
         let mut pick = |choices: [u64; 3]| choices[rng.gen_range(0..3)];
         let tuning = Tuning {
@@ -293,7 +301,7 @@ impl World {
         let deadline = self.now + PATIENCE;
         loop {
             let statuses: Vec<NodeStatus> =
-                self.layout().ids().filter_map(|node| self.status(node)).collect();
+                self.layout().members().filter_map(|node| self.status(node)).collect();
             let is_settled = |it: &NodeStatus| {
                 (it.health, it.layout_version, &it.cut, it.lag)
                     == (Health::Ready, self.layout().version, &statuses[0].cut, 0)
@@ -326,7 +334,7 @@ impl World {
             let cut: Vec<_> = ogv_core::Cut::iter(&cut).map(|last| (last.stream, last.number)).collect();
             format!("\n  node {}: {health:?}, layout {layout_version}, lag {lag}, {cut:?} {alarms:?}", node.0)
         };
-        self.layout().ids().filter_map(|node| self.status(node)).map(describe).collect()
+        self.layout().members().filter_map(|node| self.status(node)).map(describe).collect()
     }
 }
 

@@ -27,7 +27,7 @@ fn added_nodes_get_seats_only_in_groups_as_safe_as_the_first() {
         assert_eq!(groups(Placement::Global, "abc", added), ["abc+"]);
     }
     assert_eq!(groups(Placement::Global, "aaaabc", ""), ["abc+"]);
-    assert_eq!(groups(Placement::Regional, "aaabbb", "abbb"), ["aaa+b", "bbb+a", "bbb+a"]);
+    assert_eq!(groups(Placement::Regional, "aaabbbbbbb", "abbb"), ["aaa+b", "bbb+a", "bbb+a"]);
 }
 
 #[test]
@@ -36,26 +36,40 @@ fn a_new_region_gets_a_copy_of_every_group() {
 }
 
 #[test]
-fn past_a_size_further_nodes_are_followers() {
-    let plan = |placement, rows| {
-        Layout::plan(ClusterId(1), Default::default(), placement, nodes(&"abc".repeat(rows)))
-    };
-    let followers = |layout: &Layout| layout.leaders().iter().flatten().count();
-    assert_eq!(followers(&plan(Placement::Global, 32)), 0);
-    for placement in [Placement::Global, Placement::Regional] {
-        let mut layout = plan(placement, 333);
+fn groups_grow_with_the_square_root_of_a_region() {
+    let hubs = |placement, size| plan_of(placement, [size; 3]).hubs("a").len();
+    assert_eq!(
+        [1, 2, 3, 4, 8, 12, 112, 333].map(|size| hubs(Placement::Global, size)),
+        [1, 2, 3, 3, 4, 5, 15, 24]
+    );
+    assert_eq!([1, 3, 8, 12, 112, 333].map(|size| hubs(Placement::Regional, size)), [1, 3, 3, 6, 15, 24]);
+    assert_eq!(groups(Placement::Global, &"abc".repeat(8), &"abc".repeat(4)).len(), 5);
+}
+
+#[test]
+fn in_a_large_region_the_leaves_serve_all_the_files_and_each_has_some() {
+    for (placement, size) in [(Placement::Global, 112), (Placement::Global, 333), (Placement::Regional, 333)]
+    {
+        let layout = plan_of(placement, [size; 3]);
         layout.check().unwrap();
-        assert_eq!((layout.groups.len(), followers(&layout)), (16, 999 - 3 * 32));
-        for region in layout.regions() {
-            assert!(layout.in_region(&region).filter(|&id| layout.takes_writes(id)).count() >= 15);
+        for id in layout.ids().filter(|id| layout.groups.iter().all(|group| !group.copies.contains(id))) {
+            assert_eq!(
+                layout.node(id).shards == ShardSet::default(),
+                layout.takes_writes(id),
+                "{size}: {id:?}"
+            );
         }
-        for (node, leader) in layout.nodes.iter().zip(layout.leaders()) {
-            let leader = leader.map_or(node, |leader| layout.node(leader));
-            assert_eq!((&leader.region, leader.shards), (&node.region, node.shards));
-        }
-        layout.add_nodes(nodes(&"abc".repeat(100)));
-        assert_eq!(layout.groups.len(), 32);
     }
+}
+
+#[test]
+fn leaves_form_a_new_group_in_place_of_a_retired_one() {
+    let old = plan_of(Placement::Global, [8; 3]);
+    let mut layout = old.clone();
+    layout.groups[1].retired = true;
+    layout.open_groups(|_| true);
+    layout.check_follows(&old).unwrap();
+    assert_eq!(layout.hubs("a"), [0, 2, 3, 4].map(NodeId));
 }
 
 fn plan_of(placement: Placement, sizes: [usize; 3]) -> Layout {
@@ -79,7 +93,7 @@ fn a_nodes_shards_are_spread_over_every_node_of_each_other_region() {
             );
             for other in layout.nodes.iter().filter(|other| other.region != node.region) {
                 let shared = node.shards.iter().filter(|&shard| other.shards.contains(shard)).count() as f64;
-                assert!((shared - size(node) * size(other) / 256.0).abs() < 2.0, "{sizes:?}: {shared}");
+                assert!((shared - size(node) * size(other) / 256.0).abs() < 2.5, "{sizes:?}: {shared}");
             }
         }
     }
@@ -90,9 +104,9 @@ fn nodes_without_a_seat_get_more_shards() {
     let layout = plan_of(Placement::Global, [10, 8, 6]);
     let shares =
         |region| Vec::from_iter(layout.in_region(region).map(|id| layout.node(id).shards.iter().count()));
-    assert_eq!(shares("a"), [21, 20, 21, 20, 21, 20, 34, 33, 33, 33]);
-    assert_eq!(shares("b"), [29, 29, 29, 29, 28, 29, 42, 41]);
-    assert_eq!(shares("c"), [43, 43, 42, 43, 43, 42]);
+    assert_eq!(shares("a"), [15, 14, 14, 14, 33, 33, 34, 33, 33, 33]);
+    assert_eq!(shares("b"), [23, 22, 23, 22, 42, 41, 42, 41]);
+    assert_eq!(shares("c"), [38, 38, 38, 37, 53, 52]);
 }
 
 #[test]
@@ -105,17 +119,16 @@ fn copies_go_first_to_nodes_without_a_seat() {
     let layout = plan_of(Placement::Regional, [8, 8, 8]);
     for id in layout.ids() {
         let copies = layout.groups.iter().filter(|group| group.copies.contains(&id)).count();
-        assert_eq!(copies, if layout.takes_writes(id) { 0 } else { 2 });
+        assert!(copies <= usize::from(!layout.takes_writes(id)));
     }
 }
 
 #[test]
-fn a_removed_leader_is_succeeded_by_its_first_follower_and_never_returns() {
-    let old = plan_of(Placement::Global, [100, 1, 1]);
-    let (leader, mut layout) = (NodeId(1), old.clone());
-    layout.remove(leader);
+fn a_removed_node_never_returns_and_a_seat_cannot_be_removed() {
+    let old = plan_of(Placement::Global, [300, 1, 1]);
+    let mut layout = old.clone();
+    layout.remove(NodeId(1));
     layout.check_follows(&old).unwrap();
-    assert_eq!([1, 33, 65].map(|id| layout.leaders()[id]), [None, None, Some(NodeId(33))]);
     assert!(old.check_follows(&layout).is_err());
     layout.remove(layout.groups[0].seats[0]);
     assert!(layout.check().is_err());
@@ -127,7 +140,7 @@ fn a_hot_shard_goes_to_a_node_without_a_seat_and_counts_as_many() {
     layout.spread_shards_with(&[], &[Shard(7)].into());
     let hosts =
         layout.serving(Shard(7)).map(|id| (layout.takes_writes(id), layout.node(id).shards.iter().count()));
-    assert_eq!(Vec::from_iter(hosts), [(false, 9), (false, 18), (true, 20)]);
+    assert_eq!(Vec::from_iter(hosts), [(false, 9), (false, 18), (false, 34)]);
     for count in [1, 2, 9, 40, 256] {
         let (hot, mut large) = (Shard::all().take(count).collect(), plan_of(Placement::Global, [1, 32, 70]));
         large.spread_shards_with(&[], &hot);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ogv_core::{Group, NodeId, Result, SignedLayout, fail};
+use ogv_core::{Group, Layout, NodeId, Result, SignedLayout, fail};
 use ogv_disk::{Disk, blocking};
 use ogv_store::Store;
 
@@ -17,7 +17,7 @@ const PATIENCE: Duration = Duration::from_millis(600);
 pub struct Membership {
     pub peers: Arc<Peers>,
     pub store: Arc<Store>,
-    disk: Arc<dyn Disk>,
+    pub disk: Arc<dyn Disk>,
     /// Held while the layout is replaced.
     adopting: tokio::sync::Mutex<()>,
 }
@@ -31,33 +31,28 @@ impl Membership {
         self.peers.topology().signed.clone()
     }
 
-    /// Takes an admin's new layout, and tells the other nodes. Gossip reaches followers, and those that miss it.
-    pub async fn set_layout(&self, layout: SignedLayout) -> Result<()> {
-        let own = self.layout();
-        // A later version is fine: the admin has seen one that has not reached this node.
-        if layout != *own && layout.layout.version <= own.layout.version {
-            fail!(
-                Invalid,
-                "the cluster's layout is at version {}; make the change again from that",
-                own.layout.version
-            );
-        }
+    /// Takes a layout that has been chosen, and tells the seats. Stores and feeds carry it to all the others.
+    pub async fn spread(&self, layout: SignedLayout) -> Result<()> {
+        let is_forced = layout.layout.is_forced_on(self.peers.topology().layout());
         self.adopt(layout.clone()).await?;
-        let call = PeerCall::PutLayout(Box::new(layout));
-        let topology = self.peers.topology();
-        let told =
-            join_all(topology.principals().map(|id| self.peers.call_within::<()>(PATIENCE, id, &call))).await;
+        let (call, topology) = (PeerCall::PutLayout(Box::new(layout)), self.peers.topology());
+        let groups = &topology.layout().groups;
+        let tell = async |&seat: &NodeId| self.peers.call_within::<()>(PATIENCE, seat, &call).await.is_ok();
+        let told = join_all(groups.iter().map(|group| join_all(group.seats.iter().map(tell)))).await;
         // On a majority of one group's seats, as an operation would be. Any other disks may all be lost at once.
-        let has_it =
-            |seat: &&NodeId| topology.principals().zip(&told).any(|(id, it)| id == **seat && it.is_ok());
-        let is_saved = |group: &Group| group.seats.iter().filter(has_it).count() >= group.majority();
-        if !topology.layout().groups.iter().any(is_saved) {
-            fail!(
-                NotConfirmed,
-                "too few nodes have the new layout, though it may still spread; make the change again"
-            );
+        let is_saved =
+            |(group, told): (&Group, Vec<bool>)| told.iter().filter(|&&it| it).count() >= group.majority();
+        if !groups.iter().zip(told).any(is_saved) && !is_forced {
+            fail!(NotConfirmed, "too few nodes have the new layout, though it may still spread"; "make the change again");
         }
         Ok(())
+    }
+
+    pub fn check(next: &SignedLayout, present: &Layout) -> Result<()> {
+        if !next.signature_holds() {
+            fail!(BadSignature, "the layout's signature is not its key's");
+        }
+        next.layout.check_follows(present)
     }
 
     /// Stores and feeds name their layout's version in every message, and this acts on any difference.
@@ -98,10 +93,7 @@ impl Membership {
                 next.layout.version
             );
         }
-        if !next.signature_holds() {
-            fail!(BadSignature, "the layout's signature is not its key's");
-        }
-        next.layout.check_follows(own.layout())?;
+        Self::check(&next, own.layout())?;
         let (topology, disk) = (Arc::new(own.followed_by(next)), self.disk.clone());
         let topology = blocking(move || topology.save(&*disk).map(|()| topology)).await?;
         tracing::info!(version = topology.layout().version, "adopted a new layout");

@@ -9,6 +9,8 @@ use ogv_core::{
 use ogv_view::Sought;
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::ballot::Motion;
+
 /// Each is answered with a `Result` of what its handler in `rpc/peers.rs` returns. New calls go at the end.
 #[derive(Serialize, Deserialize)]
 pub enum PeerCall {
@@ -61,6 +63,12 @@ pub enum PeerCall {
     Latest,
     /// What a view has missed of one group.
     Parcels(FeedRequest),
+    /// Asks a seat for its vote on the next layout.
+    Motion(Motion),
+    /// What a seat has promised and accepted so far.
+    Pledge,
+    /// The first packs of some streams that no holder has, and that views have or need.
+    Lost(Vec<Position>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

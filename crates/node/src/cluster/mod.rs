@@ -1,5 +1,8 @@
 //! The other nodes: who they are, and how to call them.
 
+mod agreement;
+mod ballot;
+mod key;
 mod membership;
 mod message;
 mod pace;
@@ -7,6 +10,8 @@ mod peers;
 mod scatter;
 mod topology;
 
+pub use agreement::Agreement;
+pub use key::{node_grant, node_key};
 pub use membership::Membership;
 pub use message::{FeedRequest, PeerCall, Question, reply};
 pub use pace::Pace;

@@ -18,6 +18,8 @@ pub type Route = Arc<[NodeId]>;
 pub struct Topology {
     me: NodeId,
     pub signed: Arc<SignedLayout>,
+    /// Tells apart two layouts with one version, which the first release could make.
+    pub hash: u32,
     /// Each node's shards before shards were last moved. It serves those until their new nodes are ready.
     pub former: Vec<ShardSet>,
     /// This node, the rest of its region, and then the others.
@@ -52,6 +54,7 @@ impl Topology {
         };
         let mut topology = Topology {
             me,
+            hash: u32::from_le_bytes(layout.hash().0.as_chunks().0[0]),
             leaders: layout.leaders(),
             envoys: layout.regions().iter().filter_map(envoy).collect(),
             former,

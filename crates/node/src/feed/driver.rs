@@ -6,14 +6,13 @@ use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
-use ogv_core::{Cut, NodeId, Position, Result};
+use ogv_core::{NodeId, Position, Result};
 use ogv_net::Connection;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::feed::ViewFeed;
 use crate::feed::feeds::{Feeds, Handed};
-use crate::feed::machine::{Input, Latest, LinkId, Machine, Output, ViewId, Wait};
+use crate::feed::machine::{Input, Latest, LinkId, Machine, Output, Wait};
 use crate::feed::message::Entrant;
 use crate::feed::routes::Routes;
 use crate::feed::tuning::{FRESH, REVIEW, TIMER_SLACK};
@@ -27,7 +26,6 @@ pub enum Request {
     Input(Input),
     /// The sender is dropped when the link ends.
     Accept(NodeId, Connection, oneshot::Sender<()>),
-    Follow(ViewId, Weak<ViewFeed>),
     Look(Look),
     Write(Entrant, oneshot::Sender<Result<Position>>),
 }
@@ -45,7 +43,6 @@ pub struct Driver {
     requests: mpsc::UnboundedReceiver<Request>,
     handed: mpsc::UnboundedSender<Handed>,
     wires: BTreeMap<LinkId, (Wire, Option<oneshot::Sender<()>>)>,
-    views: BTreeMap<ViewId, Weak<ViewFeed>>,
     looks: VecDeque<Look>,
     writes: BTreeMap<u64, oneshot::Sender<Result<Position>>>,
     /// The last number given to a write or to an accepted link. It is odd.
@@ -62,21 +59,9 @@ impl Driver {
         requests: mpsc::UnboundedReceiver<Request>,
         handed: mpsc::UnboundedSender<Handed>,
     ) -> Self {
-        let (wires, views, looks, writes, routed_by, inputs) = Default::default();
+        let (wires, looks, writes, routed_by, inputs) = Default::default();
         let reviewed_at = Instant::now();
-        Self {
-            feeds,
-            requests,
-            handed,
-            wires,
-            views,
-            looks,
-            writes,
-            serial: 1,
-            reviewed_at,
-            routed_by,
-            inputs,
-        }
+        Self { feeds, requests, handed, wires, looks, writes, serial: 1, reviewed_at, routed_by, inputs }
     }
 
     pub async fn run(mut self) {
@@ -121,18 +106,12 @@ impl Driver {
     fn take(&mut self, request: Request) {
         self.serial += 2;
         match request {
-            Request::Input(input) => {
-                if let Input::ViewEnded(view) = input {
-                    self.views.remove(&view);
-                }
-                self.inputs.push(input);
-            }
+            Request::Input(input) => self.inputs.push(input),
             Request::Accept(node, connection, open) => {
                 self.wires
                     .insert(self.serial, (Wire::accepted(self.feeds.peers.me, node, connection), Some(open)));
                 self.inputs.push(Input::Accepted(self.serial, node));
             }
-            Request::Follow(view, feed) => _ = self.views.insert(view, feed),
             Request::Look(look) => {
                 self.inputs.push(Input::Wanted(look.before));
                 self.looks.push_back(look);
@@ -170,7 +149,12 @@ impl Driver {
             let routes = Routes::new(topology.layout(), peers.me, |nodes| peers.by_distance(nodes));
             self.inputs.insert(0, Input::Routes(routes));
             self.routed_by = routed_by;
-            self.views.values().filter_map(Weak::upgrade).for_each(|view| view.missed.notify_waiters());
+            topology.layout().losses().for_each(|first| self.feeds.losses.make_void(first));
+            self.feeds.news.lock().clear();
+            for view in self.feeds.followed.lock().iter().filter_map(Weak::upgrade) {
+                view.drop_void(&self.feeds.losses);
+                view.missed.notify_waiters();
+            }
         }
     }
 
@@ -200,7 +184,7 @@ impl Driver {
         let mut news = self.feeds.news.lock();
         if news.back().is_none_or(|(last, _)| *last + REVIEW / 2 <= as_of) {
             news.retain(|(at, _)| now < *at + FRESH);
-            news.push_back((as_of, Arc::<Cut>::new(machine.latest(as_of).cut)));
+            news.push_back((as_of, Arc::new(self.feeds.losses.without_void(machine.latest(as_of).cut))));
         }
     }
 
@@ -219,9 +203,11 @@ impl Driver {
             }
             Output::Close(id) => _ = self.wires.remove(&id),
             Output::Deliver(view, batch) => {
-                if let Some(view) = self.views.get(&view).and_then(Weak::upgrade) {
+                let found =
+                    self.feeds.followed.lock().iter().filter_map(Weak::upgrade).find(|it| it.id == view);
+                if let Some(view) = found {
                     self.feeds.vitals.relayed_slices.add(batch.parcels.len());
-                    view.take(batch, false);
+                    view.take(batch, false, &self.feeds.losses);
                 }
             }
             Output::HurryStore => self.feeds.hurry_store(),

@@ -1,8 +1,8 @@
 //! What the rest of a node asks of the feed.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ogv_core::{Cut, NodeId, Position, Result, error};
@@ -13,7 +13,9 @@ use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::cluster::{Membership, Pace, Peers};
+use crate::feed::ViewFeed;
 use crate::feed::driver::{Driver, Look, Request};
+use crate::feed::losses::Losses;
 use crate::feed::machine::{Input, Latest, LinkId, Machine, Wait};
 use crate::feed::message::Entrant;
 use crate::feed::routes::Routes;
@@ -40,6 +42,9 @@ pub struct Feeds {
     pub(super) store_hurried: Notify,
     pub(super) fetches: Semaphore,
     pub(super) released: Released,
+    pub losses: Losses,
+    /// This node's views. Each is kept by its tasks.
+    pub(super) followed: Mutex<Vec<Weak<ViewFeed>>>,
     pub(super) last_view: AtomicU64,
 }
 
@@ -59,7 +64,7 @@ impl Feeds {
         let routes = Routes::new(peers.topology().layout(), peers.me, <[_]>::to_vec);
         let machine = Mutex::new(Machine::new(peers.me, routes, tuning.feed, Instant::now()));
         let ((requests, asked), (hand, handed)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let (news, store_hurried, released, last_view) = Default::default();
+        let (news, store_hurried, released, losses, followed, last_view) = Default::default();
         let fetches = Semaphore::new(FETCHES);
         let feeds = Arc::new(Self {
             peers,
@@ -75,15 +80,19 @@ impl Feeds {
             store_hurried,
             fetches,
             released,
+            losses,
+            followed,
             last_view,
         });
+        feeds.peers.topology().layout().losses().for_each(|first| feeds.losses.make_void(first));
+        tokio::spawn(feeds.clone().keep_looking_for_losses());
         tokio::spawn(Driver::new(feeds.clone(), asked, hand).run());
         tokio::spawn(feeds.clone().keep_reading_store());
         tokio::spawn(feeds.clone().keep_polling_released_nodes());
         (feeds, handed)
     }
 
-    pub(super) fn ask(&self, request: Request) {
+    fn ask(&self, request: Request) {
         // The driver ends only with the process.
         self.requests.send(request).ok();
     }
@@ -101,6 +110,9 @@ impl Feeds {
 
     /// All that had been acknowledged when it was called, in each group that is heard from in time.
     pub async fn latest(&self, wait: Wait) -> Latest {
+        if let Err(error) = self.losses.check_none_missing() {
+            return Latest::failed(error);
+        }
         // What was read at this very instant may have come before the call.
         self.look(Instant::now() + Duration::from_nanos(1), wait).await
     }
@@ -120,7 +132,7 @@ impl Feeds {
         let (answer, answered) = oneshot::channel();
         self.ask(Request::Look(Look { before, began: Instant::now(), wait, answer }));
         match answered.await {
-            Ok(latest) => latest,
+            Ok(latest) => Latest { cut: self.losses.without_void(latest.cut), ..latest },
             Err(_shutting_down) => std::future::pending().await,
         }
     }
@@ -146,7 +158,12 @@ impl Feeds {
 
     /// Every saved pack that this node has heard of.
     pub fn known(&self) -> Cut {
-        self.machine.lock().known()
+        let known = self.machine.lock().known();
+        self.losses.without_void(known)
+    }
+
+    pub fn tick(&self) -> Duration {
+        self.pace.get()
     }
 
     /// How many groups this node takes straight from a holder, and not through a hub.

@@ -42,8 +42,20 @@ impl Inbox {
     /// Puts an expected slice in its place.
     pub fn fill(&mut self, slice: Slice) {
         let Position { stream, number } = slice.position;
-        let queue = self.streams.get_mut(&stream).expect("an empty place is never taken");
-        queue.places[(number - self.taken.get(stream) - 1) as usize].0 = Some(slice);
+        // An empty place is never taken, but its stream may have been abandoned.
+        if let Some(queue) = self.streams.get_mut(&stream) {
+            queue.places[(number - self.taken.get(stream) - 1) as usize].0 = Some(slice);
+        }
+    }
+
+    /// The next slice of each stream, where that is at hand.
+    pub fn heads(&self) -> impl Iterator<Item = &Slice> {
+        self.streams.values().filter_map(|queue| queue.places.front()?.0.as_ref())
+    }
+
+    /// Drops the slices of a stream that has no more to apply.
+    pub fn abandon(&mut self, stream: StreamId) {
+        self.streams.remove(&stream);
     }
 
     pub fn full_streams(&self) -> impl Iterator<Item = StreamId> {

@@ -9,6 +9,7 @@ mod driver;
 mod feeds;
 mod inbox;
 mod intake;
+mod losses;
 mod machine;
 mod message;
 mod parcel;

@@ -47,7 +47,7 @@ impl Routes {
         let near = Vec::from_iter(layout.nodes.iter().map(|node| node.region == *region));
         let is_near = |id: &NodeId| near[usize::from(id.0)];
         let hubs = layout.hubs(region);
-        let leaves = Vec::from_iter(layout.in_region(region).filter(|id| !hubs.contains(id)));
+        let leaves = layout.leaves(region, &hubs);
         let own_hub = hubs.iter().position(|&id| id == me);
         let rank = own_hub.or(leaves.iter().position(|&id| id == me)).unwrap_or(0);
         let (row, column) = (rank / hubs.len().max(1), rank % hubs.len().max(1));

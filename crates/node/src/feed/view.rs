@@ -6,17 +6,18 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::Health;
-use ogv_core::{Code, Cut, NodeId, Result, fail};
+use ogv_core::{Code, Cut, NodeId, Position, Result, error, fail};
 use ogv_net::{HEDGE_DELAY, hedged};
+use ogv_view::Slice;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{FeedRequest, Lane, PeerCall, SLOW_HEDGE_DELAY};
-use crate::feed::driver::Request;
 use crate::feed::inbox::Inbox;
 use crate::feed::intake::{Intake, WORKERS};
+use crate::feed::losses::Losses;
 use crate::feed::machine::{Input, ViewId};
 use crate::feed::message::Batch;
 use crate::feed::parcel::Parcel;
@@ -31,7 +32,7 @@ const BACKLOG_BATCH_BYTES: usize = 1 << 20;
 const FETCH_PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct ViewFeed {
-    id: ViewId,
+    pub(super) id: ViewId,
     pub live: Arc<LiveView>,
     pub(super) inbox: Mutex<Inbox>,
     pub(super) intake: Intake,
@@ -53,13 +54,13 @@ impl Drop for Following {
 
 impl ViewFeed {
     /// Takes the parcels that are next and have room. Any others will have to be fetched.
-    pub(super) fn take(&self, batch: Batch, is_backlog: bool) {
+    pub(super) fn take(&self, batch: Batch, is_backlog: bool, losses: &Losses) {
         let (mut missed, mut next) = (batch.skipped, Vec::new());
         let (mut reached, full) = {
             let inbox = self.inbox.lock();
             (inbox.received.clone(), Vec::from_iter(inbox.full_streams()))
         };
-        for parcel in batch.parcels {
+        for parcel in batch.parcels.into_iter().filter(|parcel| !losses.is_void(parcel.position)) {
             let at = parcel.position;
             if at.number == reached.get(at.stream) + 1 && (is_backlog || !full.contains(&at.stream)) {
                 reached.add(at);
@@ -79,6 +80,28 @@ impl ViewFeed {
             self.missed.notify_waiters();
         }
     }
+
+    /// The packs that it lacks, and has been told to fetch or needs for others.
+    pub(super) fn awaited(&self, losses: &Losses) -> Cut {
+        let (mut awaited, inbox) = (self.lacking.lock().clone(), self.inbox.lock());
+        inbox.heads().for_each(|slice| awaited.join(&slice.rests_on));
+        losses.without_void(awaited).beyond(&inbox.received)
+    }
+
+    /// Ends each stream whose next pack rests on a void one. A view that has applied such a pack is built anew.
+    pub(super) fn drop_void(&self, losses: &Losses) {
+        if losses.void_in(&self.live.view.cut()).is_some() {
+            self.live.fail(error!(Corrupt, "it has packs whose loss an admin has accepted"));
+        }
+        let mut inbox = self.inbox.lock();
+        let is_void =
+            |slice: &&Slice| losses.is_void(slice.position) || losses.void_in(&slice.rests_on).is_some();
+        for first in Vec::from_iter(inbox.heads().filter(is_void).map(|slice| slice.position)) {
+            losses.make_void(first);
+            inbox.abandon(first.stream);
+            self.received.notify_one();
+        }
+    }
 }
 
 impl Feeds {
@@ -93,7 +116,9 @@ impl Feeds {
             missed: Notify::new(),
             live,
         });
-        self.ask(Request::Follow(feed.id, Arc::downgrade(&feed)));
+        let mut followed = self.followed.lock();
+        followed.retain(|view| view.strong_count() > 0);
+        followed.push(Arc::downgrade(&feed));
         for _ in 0..WORKERS {
             tasks.spawn(feed.clone().keep_working_ahead());
         }
@@ -103,16 +128,28 @@ impl Feeds {
     }
 
     /// The view answers once it has what every group had a moment ago, or as much of that as some holder has.
+    /// If packs are missing, it answers once it has all that does not rest on them.
     async fn catch_up(self: Arc<Self>, feed: Arc<ViewFeed>) -> Result<()> {
+        let (opened_at, live) = (feed.live.view.cut(), &feed.live);
         loop {
-            let is_started = self.store.health() != Health::Starting;
-            if is_started
-                && (self.latest(Wait::Briefly).await.is_complete
-                    || self.machine.lock().has_heard_every_group())
-                && feed.live.reach(&self.known()).await.is_ok()
-            {
-                feed.live.set_ready();
-                return Ok(());
+            let (before, began) = (live.view.cut(), Instant::now());
+            if self.store.health() != Health::Starting {
+                let is_complete = self.latest(Wait::Briefly).await.is_complete;
+                let known = self.known();
+                // A view that is ahead of every store has packs that are lost.
+                let is_known = if is_complete {
+                    known.covers(&opened_at)
+                } else {
+                    self.machine.lock().has_heard_every_group()
+                };
+                let is_level = is_known && live.reach(&known).await.is_ok();
+                let is_stuck = began.elapsed() >= OVERDUE
+                    && before == live.view.cut()
+                    && !self.losses.missing().is_empty();
+                if (is_level || is_stuck) && self.losses.void_in(&live.view.cut()).is_none() {
+                    live.set_ready();
+                    return Ok(());
+                }
             }
             sleep(RETRY).await;
         }
@@ -156,7 +193,11 @@ impl Following {
             }
             // A source may name a pack and fail before it sends it.
             if named_at.elapsed() >= OVERDUE {
-                feed.take(Batch { skipped: named.iter().collect(), ..Batch::default() }, false);
+                feed.take(
+                    Batch { skipped: named.iter().collect(), ..Batch::default() },
+                    false,
+                    &feeds.losses,
+                );
                 (named, named_at) = (feeds.known(), Instant::now());
             }
             tokio::select! {
@@ -178,8 +219,14 @@ impl Following {
                 let after = inbox.received.iter().filter(|last| in_group(last.stream)).collect();
                 (after, inbox.full_streams().filter(|&stream| in_group(stream)).collect())
             };
-            let lacking =
-                Vec::from_iter(feed.lacking.lock().beyond(&after).iter().filter(|it| in_group(it.stream)));
+            let lacking = Vec::from_iter(
+                feeds
+                    .losses
+                    .without_void(feed.lacking.lock().clone())
+                    .beyond(&after)
+                    .iter()
+                    .filter(|it| in_group(it.stream)),
+            );
             let is_much = lacking.iter().any(|last| last.number > after.get(last.stream) + FAR_BEHIND / 8);
             // What came while the fetch was under way may still be in the cache.
             if std::mem::take(&mut must_subscribe) {
@@ -192,11 +239,16 @@ impl Following {
             } else if with_room.is_empty() {
                 sleep(RETRY / 5).await;
             } else {
+                let has_ended =
+                    |last: &Position| feeds.losses.is_void(Position { number: last.number + 1, ..*last });
+                let known = feeds.machine.lock().known();
+                let ends = known.iter().map(|last| Position { number: after.get(last.stream), ..last });
+                let full = full.into_iter().chain(ends.filter(has_ended).map(|last| last.stream)).collect();
                 let request = FeedRequest { group, shards, after, full, is_idle: false };
                 match feeds.fetch(&request, &with_room, is_much).await {
                     Ok(parcels) => {
                         let fetched: Cut = parcels.iter().map(|parcel| parcel.position).collect();
-                        feed.take(Batch { parcels, ..Batch::default() }, is_much);
+                        feed.take(Batch { parcels, ..Batch::default() }, is_much, &feeds.losses);
                         must_subscribe = fetched.covers(&with_room);
                     }
                     Err(_) => sleep(RETRY).await,

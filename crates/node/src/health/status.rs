@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
-use ogv_core::Cut;
 use ogv_core::api::{Health, NodeStatus};
+use ogv_core::{Cut, Level};
 use ogv_store::Store;
 
 use crate::cluster::{PeerCall, Peers};
@@ -38,17 +38,26 @@ impl Status {
         let live = self.views.any().ok().or_else(|| self.views.newest());
         let cut = live.as_ref().map(|it| Cut::clone(&it.view.cut())).unwrap_or_default();
         let mut known = self.feeds.known();
-        known.join(&self.store.frontier());
+        known.join(&self.feeds.losses.without_void(self.store.frontier()));
+        let (loss_alarms, lost) = self.feeds.losses_found();
         let lag = known.beyond(&cut).iter().map(|last| last.number - cut.get(last.stream)).sum();
         let own_shards = self.peers.topology().layout().node(self.peers.me).shards;
         let health = match (self.views.any(), self.views.exactly(own_shards), self.store.health()) {
             (Err(_), ..) => Health::Starting,
             (_, Err(_), Health::Ready) => Health::Recovering,
+            (.., Health::Ready) if !loss_alarms.is_empty() => Health::Recovering,
             (.., of_store) => of_store,
         };
         let mut alarms = self.store.alarms();
         alarms.extend(self.vitals.alarms(health != Health::Starting));
+        alarms.extend(loss_alarms);
+        let features = live.as_ref().map(|it| it.view.catalog().features()).unwrap_or_default();
         let levels = [
+            ("supported_level", Level::SUPPORTED.0.into()),
+            ("feature_level", features.level().0.into()),
+            ("admits_format_1", features.admits_format_1().into()),
+            ("layout_hash", self.peers.topology().hash.into()),
+            ("tick_seconds", self.feeds.tick().as_secs_f64()),
             ("store_feeds", self.feeds.groups_gathered() as f64),
             ("peer_connections", self.vitals.peer_connections.get()),
             ("client_connections", self.vitals.client_connections.get()),
@@ -58,7 +67,12 @@ impl Status {
             .chain(live.into_iter().flat_map(|it| it.view.metrics()))
             .chain(self.scheduler.metrics())
             .chain(levels);
-        let metrics = figures.map(|(name, value)| (name.to_owned(), value)).chain((self.gauges)()).collect();
+        let lost = lost.iter().map(|first| (format!("lost_from_{:?}", first.stream), first.number as f64));
+        let metrics = figures
+            .map(|(name, value)| (name.to_owned(), value))
+            .chain(lost)
+            .chain((self.gauges)())
+            .collect();
         NodeStatus {
             node: self.peers.me,
             health,

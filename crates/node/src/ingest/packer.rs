@@ -175,6 +175,17 @@ impl Packer {
         if !self.peers.topology().layout().takes_writes(self.peers.me) {
             fail!(Unavailable, "this node has no seat that takes writes"; "send them to another");
         }
+        if self.feeds.losses.is_void(Position { stream: self.store.stream(), number: u64::MAX }) {
+            fail!(Unavailable, "this node's newest packs rest on lost work"; "restart it");
+        }
+        self.feeds.losses.check_none_missing()
+    }
+
+    /// Nothing more may rest on packs whose loss has been accepted.
+    fn check_sound(&self, cut: &Cut) -> Result<()> {
+        if self.feeds.losses.void_in(cut).is_some() {
+            fail!(Unavailable, "this node has not yet dropped some work that is lost"; "try again");
+        }
         Ok(())
     }
 
@@ -233,7 +244,8 @@ impl Packer {
                 }
                 pause_until(last + self.pace.get()).await;
             }
-            let writable = self.store.writable().await.and(self.check_takes_writes());
+            let writable =
+                self.store.writable().await.and(self.check_takes_writes()).and(self.check_sound(&base.cut));
             last = Instant::now();
             waiting.extend(std::iter::from_fn(|| handed.try_recv().ok()).flat_map(unpack));
             let room = PACK_OPERATIONS.saturating_sub(waiting.len());
@@ -254,9 +266,9 @@ impl Packer {
             let (mut good, mut outcomes) = (Vec::with_capacity(batch.len()), Outcomes::new());
             for (queued, is_signed) in batch.into_iter().zip(verdicts) {
                 let op = queued.0.op;
-                match (is_signed, &writable) {
+                match (is_signed, writable.clone().and(self.check_sound(&queued.0.seen))) {
                     (false, _) => self.refuse(queued, bad_signature(op), &mut outcomes),
-                    (true, Err(error)) => self.refuse(queued, error.clone(), &mut outcomes),
+                    (true, Err(error)) => self.refuse(queued, error, &mut outcomes),
                     (true, Ok(())) => good.push(queued),
                 }
             }

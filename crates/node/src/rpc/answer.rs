@@ -69,6 +69,7 @@ impl Service {
         let live = self.views.any()?;
         let caller = self.keys.authenticate(&live, key).await?;
         self.query.check_token(&request.token)?;
+        self.feeds.losses.check_token(&request.token.packs)?;
         match &request.call {
             Call::Save(saving) => {
                 self.admission.submit(&live, &saving.ops, &request.token).await.map(v1::saved)
@@ -131,6 +132,6 @@ impl Service {
             fail!(Forbidden, "only an admin may change the layout");
         }
         self.feeds.latest(Wait::Briefly).await;
-        self.membership.set_layout(layout.clone()).await
+        self.agreement.set_layout(layout.clone()).await
     }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 pub use clients::TicketKey;
 use ogv_store::Store;
 
-use crate::cluster::{Membership, Peers};
+use crate::cluster::{Agreement, Membership, Peers};
 use crate::feed::Feeds;
 use crate::health::{Auditor, Status};
 use crate::ingest::{Admission, Keys};
@@ -27,6 +27,7 @@ pub type Clock = Arc<dyn Fn() -> u64 + Send + Sync>;
 pub struct Service {
     pub peers: Arc<Peers>,
     pub membership: Arc<Membership>,
+    pub agreement: Arc<Agreement>,
     pub store: Arc<Store>,
     pub views: Arc<Views>,
     pub feeds: Arc<Feeds>,

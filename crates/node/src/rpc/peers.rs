@@ -67,6 +67,12 @@ impl Service {
             PeerCall::Serves(shards) => reply(self.views.exactly(shards).map(drop)),
             PeerCall::Audited { shards, fault } => reply(self.auditor.audited(shards, fault)),
             PeerCall::Status => reply(Ok(self.status.own())),
+            PeerCall::Motion(motion) => reply(self.agreement.vote(motion).await),
+            PeerCall::Pledge => reply(self.agreement.pledge().await),
+            PeerCall::Lost(firsts) => {
+                self.feeds.losses.note_missing(&firsts);
+                reply(Ok(()))
+            }
             PeerCall::GetLayout => reply(Ok(self.membership.layout())),
             PeerCall::PutLayout(layout) => reply(self.membership.adopt(*layout).await),
         }

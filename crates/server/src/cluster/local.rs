@@ -21,7 +21,7 @@ use crate::process::Report;
 use crate::server::POLL;
 use crate::{Config, files};
 
-const LOG: &str = "node.log";
+pub(super) const LOG: &str = "node.log";
 /// How long to wait for nodes that may be paused or cut off, and so may never get further.
 const GRACE: Duration = Duration::from_secs(5);
 

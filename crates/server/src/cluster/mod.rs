@@ -12,7 +12,7 @@ pub(crate) use faults::Faults;
 pub use found::{Founding, Origin};
 pub use hosts::{Host, check_distinct};
 pub use local::Running;
-use ogv_core::{Hash, NodeInfo, SignedLayout, fail};
+use ogv_core::{Grant, Hash, NodeInfo, SignedLayout, fail};
 use ogv_net::{Authority, Pin, Url};
 use serde::{Deserialize, Serialize};
 
@@ -79,7 +79,34 @@ impl ClusterDir {
 
     /// Every node's URL, with commas between them.
     pub fn urls(&self) -> String {
-        self.nodes().iter().map(|node| self.url(node).to_string()).collect::<Vec<_>>().join(",")
+        let mut urls = Vec::from_iter(self.nodes().iter().map(|node| self.url(node).to_string()));
+        // `ogv serve` may have been told to listen elsewhere since its first run.
+        if let [only] = self.nodes()[..]
+            && let Ok(Config { listen: address, .. }) = Config::load(&self.folder(&only.name))
+            && address != only.address
+        {
+            urls.push(Url { pin: Some(self.pin), address }.to_string());
+        }
+        urls.join(",")
+    }
+
+    /// What an admin grants the nodes, so that they can sign their own work.
+    pub fn node_grant(&self) -> Grant {
+        ogv_node::node_grant(&self.root.secret.0)
+    }
+
+    /// The nodes that an interrupted change has left with no folder, or on this machine, has never started.
+    pub fn unfinished(&self) -> Vec<Host> {
+        let is_written = |node: &&NodeInfo| {
+            self.folder(&node.name).join(if self.is_local() { local::LOG } else { CONFIG }).exists()
+        };
+        let host = |NodeInfo { name, region, address, .. }: NodeInfo| Host {
+            name,
+            region,
+            address,
+            monitor: self.is_local().then(|| "127.0.0.1:0".into()),
+        };
+        self.nodes().into_iter().filter(|node| !is_written(node)).cloned().map(host).collect()
     }
 
     /// Notes a layout that the cluster has accepted, and writes the folders of `hosts`, which it added or moved.

@@ -119,6 +119,10 @@ impl State {
         Some((group, self.replicas.get(&group)?))
     }
 
+    fn is_given_up(&self, pack: Position) -> bool {
+        self.layout.losses().any(|first| first.stream == pack.stream && first.number <= pack.number)
+    }
+
     fn kept(&self, stream: StreamId) -> Kept {
         self.replica_of(stream).and_then(|(_, replica)| replica.kept(stream)).unwrap_or_default()
     }
@@ -266,17 +270,37 @@ impl Store {
 
     pub fn alarms(&self) -> Vec<String> {
         let state = self.state.lock();
-        let mut alarms: Vec<String> = state.alarms.values().cloned().collect();
+        let is_accepted = |pack: Position| state.is_given_up(pack);
+        let troubles =
+            state.alarms.iter().filter(|(it, _)| !matches!(it, Trouble::Damage(pack) if is_accepted(*pack)));
+        let mut alarms = Vec::from_iter(troubles.map(|(_, alarm)| alarm.clone()));
         for replica in state.replicas.values() {
             if replica.fenced_since().is_some_and(|since| since + FENCED_ALARM < self.started.elapsed()) {
                 alarms.push("another process has taken this node's place; stop this one".into());
             }
-            alarms.extend(replica.lost().map(|Position { stream, number }| {
-                format!("no holder has saved pack {number} of stream {stream:?}; restore from a backup")
+            alarms.extend(replica.lost().filter(|&pack| !is_accepted(pack)).map(|Position { stream, number }| {
+                format!("no holder has saved pack {number} of stream {stream:?}; restore from a backup, or accept the loss")
             }));
         }
         alarms.dedup();
         alarms
+    }
+
+    /// In each stream, the first saved pack that no holder can give, unless an admin has accepted that.
+    pub fn lost(&self) -> Vec<Position> {
+        let state = self.state.lock();
+        let is_alone = |pack: &Position| {
+            state
+                .layout
+                .group_of(pack.stream)
+                .is_some_and(|group| state.layout.groups[group].holders().count() == 1)
+        };
+        let damaged = state
+            .alarms
+            .keys()
+            .filter_map(|it| if let Trouble::Damage(pack) = it { Some(*pack) } else { None });
+        let lost = state.replicas.values().flat_map(Replica::lost).chain(damaged.filter(is_alone));
+        lost.filter(|&pack| !state.is_given_up(pack)).collect()
     }
 
     pub fn metrics(&self) -> Vec<(&'static str, f64)> {

@@ -17,9 +17,17 @@ use super::{connect, local, plan};
 use crate::context::Context;
 use crate::output;
 
-/// Add nodes, and new replica groups of them
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct Force {
+    /// Make the change though most seats cannot vote on it. Only if they are gone for good, or two layouts may result
+    #[arg(long)]
+    force: bool,
+}
+
+/// Add nodes, and new replica groups if the cluster's size calls for them
 ///
-/// A new group takes writes at once. The nodes serve files after `ogv cluster rebalance`.
+/// A new group takes writes at once. The nodes serve files after `ogv cluster rebalance`. If it is interrupted, run it
+/// again.
 #[derive(clap::Args)]
 pub struct Add {
     /// The cluster's directory
@@ -47,7 +55,9 @@ pub struct Rebalance {
     hot: Vec<String>,
 }
 
-/// Stop new writes to a replica group; it goes on serving what it has
+/// Stop new writes to a replica group, as when its disks are full; it goes on serving what it has
+///
+/// Nodes without a seat form a new group in its place, if there are enough of them.
 #[derive(clap::Args)]
 pub struct Retire {
     /// A cluster's directory [default: the cluster at --url]
@@ -70,6 +80,8 @@ pub struct Replace {
     /// Where the new machine serves its metrics
     #[arg(long, value_name = "ADDR")]
     monitor: Option<String>,
+    #[command(flatten)]
+    force: Force,
 }
 
 /// Take nodes out of the cluster, once the others serve their files
@@ -88,11 +100,16 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
     let old = cluster.layout.layout.clone();
     let hosts = match (args.hosts, args.nodes) {
         (Some(file), _) => Host::read_all(&file)?,
+        (_, Some(_)) if cluster.is_local() && !cluster.unfinished().is_empty() => cluster.unfinished(),
         (_, Some(count)) if cluster.is_local() => Host::local(count.into(), &old.regions(), Some(&old))?,
         _ => fail!(Invalid, "this cluster is not run by `ogv cluster up`; list the new machines in a file"),
     };
-    let layout = change(&client, |layout| {
-        layout.add_nodes(Host::entries(&hosts));
+    let layout = change(&client, Force::default(), |layout| {
+        // An earlier run may have got this far.
+        let is_new = |(name, region, address): &(String, String, String)| {
+            !old.nodes.iter().any(|node| (&node.name, &node.region, &node.address) == (name, region, address))
+        };
+        layout.add_nodes(Host::entries(&hosts).filter(is_new));
         // A new region has no old shares to keep.
         let mut spread = layout.clone();
         spread.spread_shards();
@@ -106,9 +123,7 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
     let seatless =
         layout.layout.ids().skip(old.nodes.len()).filter(|&id| layout.layout.seat_of(id).is_none()).count();
     if seatless > 0 {
-        output::hint(format!(
-            "{seatless} of the new nodes have no seat in a replica group, and will only serve reads"
-        ));
+        output::hint(format!("{seatless} of the new nodes have no seat in a replica group, and are leaves"));
     }
     hand_over(&mut cluster, layout, &hosts, cx).await?;
     output::hint("once the new nodes are ready, `ogv cluster rebalance` gives them their share of the files");
@@ -122,7 +137,7 @@ pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
         Config::load(&cluster.folder(&args.node)).ok().filter(|old| old.local).and_then(|old| old.monitor);
     let region = &cluster.layout.layout.node(id).region;
     let host = Host::reachable(&args.node, region, &args.address, args.monitor.or(kept).as_deref())?;
-    let layout = change(&client, |layout| {
+    let layout = change(&client, args.force, |layout| {
         layout.nodes[usize::from(id.0)].address = args.address;
         Ok(())
     })
@@ -133,17 +148,26 @@ pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
 
 pub async fn retire(args: Retire, cx: &Context) -> Result<()> {
     let client = connect(args.dir.as_deref(), cx).await?;
-    let layout = change(&client, |layout| {
+    let (before, statuses) = (client.cluster().layout().layout.groups.len(), client.status().await?);
+    let layout = change(&client, Force::default(), |layout| {
         let Some(group) = layout.groups.get_mut(args.group) else {
             fail!(NotFound, "the cluster has no group {}; `ogv cluster status` lists them", args.group);
         };
         group.retired = true;
+        layout.open_groups(|id| statuses.iter().any(|it| it.node == id && it.health == Health::Ready));
         Ok(())
     })
     .await?;
-    let value = json!({"layout_version": layout.layout.version});
-    cx.print(&value, |out| {
-        Ok(writeln!(out, "Group {} takes no more writes. Keep its nodes running.", args.group)?)
+    let opened = Vec::from_iter(before..layout.layout.groups.len());
+    cx.print(&json!({"layout_version": layout.layout.version, "opened": opened}), |out| {
+        writeln!(out, "Group {} takes no more writes. Keep its nodes running.", args.group)?;
+        for group in &opened {
+            writeln!(
+                out,
+                "Group {group} is new. Run `ogv cluster rebalance` to lighten its nodes' share of the files."
+            )?;
+        }
+        Ok(())
     })
 }
 
@@ -178,7 +202,7 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
     shares.filter(|(node, _)| short.contains(&node.region)).for_each(|(node, shared)| *node = shared);
     wanted.check()?;
     move_shards(&client, &wanted, &leaving, cx).await?;
-    let layout = change(&client, |layout| {
+    let layout = change(&client, Force::default(), |layout| {
         leaving.iter().for_each(|&id| layout.remove(id));
         Ok(())
     })
@@ -200,7 +224,7 @@ async fn move_shards(client: &Client, wanted: &Layout, leaving: &[NodeId], cx: &
     // One region at a time, so that the others have their whole strength.
     for region in wanted.regions() {
         await_ready(client, leaving, patience).await?;
-        change(client, |layout| {
+        change(client, Force::default(), |layout| {
             let moved = layout.nodes.iter_mut().zip(&wanted.nodes).filter(|(node, _)| node.region == region);
             moved.for_each(|(node, wanted)| node.shards = wanted.shards);
             Ok(())
@@ -218,14 +242,20 @@ async fn open(dir: &Path, cx: &Context) -> Result<(ClusterDir, Client)> {
 }
 
 /// Makes the next layout the cluster's, unless `edit` changes nothing.
-async fn change(client: &Client, edit: impl FnOnce(&mut Layout) -> Result<()>) -> Result<SignedLayout> {
+pub async fn change(
+    client: &Client,
+    Force { force }: Force,
+    edit: impl FnOnce(&mut Layout) -> Result<()>,
+) -> Result<SignedLayout> {
     let old = client.cluster().layout();
     let mut layout = old.layout.clone();
     edit(&mut layout)?;
     if layout == old.layout {
         return Ok(SignedLayout::clone(&old));
     }
-    layout.version += 1;
+    // Two forced changes get different versions, so that nodes can at least tell them apart.
+    let spread = u64::from(layout.hash().0[0]);
+    layout.version += if force { Layout::FORCING_STEP + spread } else { 1 };
     layout.check_follows(&old.layout)?;
     // What an earlier release let in must not block every change.
     if check_distinct(&old.layout).is_ok() {

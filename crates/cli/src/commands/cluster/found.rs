@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use ogv_core::Placement;
+use ogv_core::{Level, Placement};
 use ogv_server::{ClusterDir, Founding, Host, Origin};
 
 use crate::context::Context;
@@ -41,7 +41,7 @@ impl FirstRun {
         cx: &Context,
     ) -> Result<ClusterDir> {
         let user = || std::env::var("USER").ok().filter(|name| !name.is_empty());
-        let bar = self.restore.is_some().then(|| output::progress("Checking and restoring the bundle"));
+        let mut bar = self.restore.is_some().then(|| output::progress("Checking and restoring the bundle"));
         let origin = match self.restore {
             Some(bundle) => Origin::Bundle(bundle),
             None => Origin::New(self.name.or_else(user).unwrap_or("admin".into())),
@@ -49,7 +49,12 @@ impl FirstRun {
         let cluster =
             ClusterDir::found(dir, Founding { origin, key: cx.secret_key()?, placement, hosts, local })
                 .await?;
-        drop(bar);
+        if bar.take().is_some() && Level::SUPPORTED >= Level::FORMAT_2 {
+            output::hint(format!(
+                "once it runs, `ogv cluster upgrade {}` grants the new nodes their key",
+                dir.display()
+            ));
+        }
         let layout = &cluster.layout.layout;
         if layout.nodes.len() > 1 && layout.groups.iter().any(|group| group.seats.len() < 3) {
             output::hint(

@@ -3,8 +3,10 @@
 mod change;
 mod found;
 mod local;
+mod loss;
 mod plan;
 mod status;
+mod upgrade;
 
 use std::path::{Path, PathBuf};
 
@@ -52,6 +54,8 @@ enum Command {
     Retire(change::Retire),
     Replace(change::Replace),
     Remove(change::Remove),
+    Upgrade(upgrade::Args),
+    AcceptLoss(loss::Args),
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -66,6 +70,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Command::Rebalance(args) => change::rebalance(args, cx).await,
         Command::Retire(args) => change::retire(args, cx).await,
         Command::Remove(args) => change::remove(args, cx).await,
+        Command::Upgrade(args) => upgrade::run(args, cx).await,
+        Command::AcceptLoss(args) => loss::run(args, cx).await,
         Command::Replace(args) => change::replace(args, cx).await,
     }
 }

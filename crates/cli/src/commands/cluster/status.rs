@@ -1,10 +1,11 @@
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use indicatif::HumanBytes;
-use ogv_core::Layout;
 use ogv_core::api::{Health, NodeStatus};
+use ogv_core::{Layout, NodeId};
 use serde_json::json;
 
 use crate::context::Context;
@@ -21,7 +22,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = super::connect(args.dir.as_deref(), cx).await?;
     let (layout, mut statuses) = (&client.cluster().layout().layout, client.status().await?);
     statuses.retain(|status| usize::from(status.node.0) < layout.nodes.len());
-    let leaders = layout.leaders();
+    let hubs = hubs_of_leaves(layout);
     let described = statuses.iter().map(|status| {
         let node = layout.node(status.node);
         json!({
@@ -29,18 +30,26 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "lag": status.lag, "alarms": status.alarms, "layout_version": status.layout_version,
             "group": layout.seat_of(status.node), "takes_writes": layout.takes_writes(status.node),
             "shards": node.shards.iter().count(), "metrics": status.metrics,
-            "follows": leaders[usize::from(status.node.0)].map(|leader| &layout.node(leader).name),
+            "follows": hubs.get(&status.node).map(|&hub| &layout.node(hub).name),
         })
     });
     let value = json!({"placement": layout.placement, "layout_version": layout.version, "nodes": Vec::from_iter(described)});
     cx.print(&value, |out| table(out, layout, &statuses))
 }
 
+fn hubs_of_leaves(layout: &Layout) -> BTreeMap<NodeId, NodeId> {
+    let in_region = |region: String| {
+        let hubs = layout.hubs(&region);
+        layout.leaves(&region, &hubs).into_iter().zip(hubs.into_iter().cycle())
+    };
+    layout.regions().into_iter().flat_map(in_region).collect()
+}
+
 fn table(out: &mut Out, layout: &Layout, statuses: &[NodeStatus]) -> Result<()> {
     let width = layout.nodes.iter().map(|node| node.name.len().max(node.region.len())).fold(6, usize::max);
     let (palette, line) = (out.palette, format!("{:width$}  {:width$}", "NODE", "REGION"));
     writeln!(out, "{line}  HEALTH       GROUP       SHARDS       LAG      MEMORY        DISK")?;
-    let leaders = layout.leaders();
+    let hubs = hubs_of_leaves(layout);
     for status in statuses {
         let node = layout.node(status.node);
         let (name, region) = (Safe::new(&node.name), Safe::new(&node.region));
@@ -49,7 +58,7 @@ fn table(out: &mut Out, layout: &Layout, statuses: &[NodeStatus]) -> Result<()> 
         let group = match layout.seat_of(status.node) {
             Some(group) if layout.takes_writes(status.node) => group.to_string(),
             Some(group) => format!("{group}, retired"),
-            None if leaders[usize::from(status.node.0)].is_some() => "follower".into(),
+            None if hubs.contains_key(&status.node) => "leaf".into(),
             None => "-".into(),
         };
         let bytes =

@@ -1,10 +1,15 @@
 use std::fs;
 use std::net::TcpStream;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
 
+use ogv_core::{Level, Operation};
+use ogv_server::Host;
 use serde_json::{Value, json};
 
-use super::assert_refused;
 use super::load::Load;
+use super::{assert_refused, client, creating, wait};
 use crate::harness::{Cluster, eventually};
 
 fn column(cluster: &Cluster, field: &str) -> Value {
@@ -36,7 +41,7 @@ fn a_cluster_grows_moves_its_shards_and_retires_a_group_under_load() {
     assert_eq!(column(&cluster, "takes_writes"), json!([false, false, false, true, true, true]));
     load.goes_on();
     cluster.ogv.ok(&["cluster", "rebalance", "--drain", "east-1,west-1"]);
-    assert_eq!(column(&cluster, "shards"), json!([0, 0, 128, 256, 256, 128]));
+    assert_eq!(column(&cluster, "shards"), json!([0, 0, 167, 256, 256, 89]));
     assert_refused(
         &cluster.ogv,
         &["cluster", "rebalance", "--drain", "east-1,east-2"],
@@ -110,4 +115,98 @@ fn only_an_admin_changes_the_layout() {
         "admin",
     );
     assert_eq!(column(&cluster, "name"), json!(["east-1"]));
+}
+
+#[test]
+fn an_add_that_was_interrupted_is_finished_by_running_it_again() {
+    let mut cluster = Cluster::up(&[]);
+    // The layout has changed, and nothing else has.
+    let admin = client(&cluster.ogv);
+    let mut layout = admin.cluster().layout().layout.clone();
+    layout.add_nodes(Host::entries(&Host::local(3, &layout.regions(), Some(&layout)).unwrap()));
+    layout.version += 1;
+    wait(admin.set_layout(layout.sign(&admin.signer().key))).unwrap();
+
+    cluster.ogv.ok(&["cluster", "add", "cluster", "--nodes", "3"]);
+    cluster.start(&[]);
+    assert_eq!(column(&cluster, "group"), json!([0, 0, 0, 1, 1, 1]));
+    cluster.ogv.ok(&["tag", "v1"]);
+
+    let listed = cluster
+        .nodes
+        .iter()
+        .map(|it| format!("{} {} {}\n", it.name, it.region, it.url.split('@').nth(1).unwrap()));
+    cluster.ogv.write("hosts", listed.skip(3).collect::<String>());
+    cluster.ogv.ok(&["cluster", "add", "cluster", "hosts"]);
+    assert_eq!(column(&cluster, "layout_version"), json!([2, 2, 2, 2, 2, 2]));
+}
+
+#[test]
+fn an_upgrade_raises_the_level_of_a_released_repository_once_every_node_answers() {
+    let (origin, key) = (Cluster::single(), |cluster: &Cluster| client(&cluster.ogv).signer().key.clone());
+    let genesis = Operation::genesis_at(Level::FORMAT_1, key(&origin).public(), "ada", 1, 2)
+        .sign(&key(&origin))
+        .unwrap();
+    ogv_bundle::Writer::create(&origin.ogv.dir.join("old"), &genesis).unwrap().finish().unwrap();
+    let mut cluster = origin.another(&["--restore", origin.ogv.dir.join("old").to_str().unwrap()]);
+    let (upgrade, is_newer) = (["cluster", "upgrade", "cluster"], Level::SUPPORTED > Level::FORMAT_1);
+    assert_refused(
+        &cluster.ogv,
+        &[&upgrade[..], &["--level", "200"]].concat(),
+        "unsupported_version",
+        "up to",
+    );
+    if is_newer {
+        cluster.nodes[2].signal("KILL");
+        assert_refused(&cluster.ogv, &upgrade, "unavailable", "north-1 does not answer");
+        cluster.start(&[]);
+    }
+    for changes in [is_newer, false] {
+        let expected =
+            json!({"level": Level::SUPPORTED, "old_clients": true, "raised": changes, "granted": changes});
+        assert_eq!(cluster.ogv.json(&upgrade), expected);
+    }
+
+    // A restored cluster has a key of its own, and the old one's stops working.
+    cluster.ogv.ok(&["bundle", "export", "backup"]);
+    let copy =
+        origin.another(&["--nodes", "1", "--restore", cluster.ogv.dir.join("backup").to_str().unwrap()]);
+    assert_eq!(copy.ogv.json(&upgrade)["granted"], is_newer);
+    let authors = wait(client(&copy.ogv).all_authors()).unwrap();
+    let mut revoked =
+        Vec::from_iter(authors.iter().filter(|it| it.grant.name == "cluster").map(|it| it.revoked));
+    revoked.sort_unstable();
+    assert_eq!(revoked, if is_newer { &[false, true][..] } else { &[] });
+}
+
+#[test]
+fn a_lone_node_with_old_packs_raises_an_alarm_until_the_loss_is_accepted() {
+    let mut cluster = Cluster::single();
+    let (packs, old) = (cluster.nodes[0].dir.join("packs"), cluster.ogv.dir.join("old"));
+    let copy = |from: &Path, to: &Path| {
+        assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success())
+    };
+    wait(client(&cluster.ogv).land(creating("kept", "\n"), "")).unwrap();
+    copy(&packs, &old);
+    let writer = client(&cluster.ogv);
+    wait(writer.land(creating("lost", "\n"), "")).unwrap();
+    // Only the view knows of the loss, and only if it has been committed.
+    let views = cluster.nodes[0].dir.join("views");
+    let table_files = || Command::new("find").arg(&views).args(["-type", "f"]).output().unwrap().stdout;
+    let before = table_files();
+    eventually("the view is committed", || (table_files() != before).then_some(()));
+    std::thread::sleep(Duration::from_millis(500));
+    cluster.ogv.ok(&["cluster", "down", "cluster"]);
+    fs::remove_dir_all(&packs).unwrap();
+    copy(&old, &packs);
+    cluster.start(&[]);
+
+    assert!(column(&cluster, "alarms").to_string().contains("no holder within reach"));
+    assert_eq!(cluster.ogv.json(&["cluster", "accept-loss"])["accepted"], false);
+    assert_eq!(cluster.ogv.json(&["cluster", "accept-loss", "--yes"])["lost"].as_array().unwrap().len(), 1);
+    eventually("it serves again", || (cluster.ogv.run(&["ls"]).stdout == "kept\n").then_some(()));
+    assert_refused(&cluster.ogv, &["ls", "--at", &writer.token().to_string()], "foreign_token", "has lost");
+    wait(client(&cluster.ogv).land(creating("new", "\n"), "")).unwrap();
+    assert!(!column(&cluster, "alarms").to_string().contains("no holder"));
+    cluster.ogv.ok(&["verify"]);
 }

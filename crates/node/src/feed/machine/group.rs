@@ -89,6 +89,10 @@ impl Group {
         self.runs.iter().map(|(&stream, run)| Position { stream, number: run.known })
     }
 
+    pub fn claimed(&self) -> impl Iterator<Item = Position> {
+        self.readers.values().flat_map(|it| it.cursor.iter())
+    }
+
     /// Where a source should go on from.
     pub fn end(&self) -> Cut {
         self.runs.iter().map(|(&stream, run)| Position { stream, number: run.end() }).collect()

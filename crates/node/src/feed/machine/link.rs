@@ -41,6 +41,8 @@ pub struct Link {
     /// The last message that was more than a heartbeat, and the last that was urgent.
     ticked_at: Option<Instant>,
     asked_at: Option<Instant>,
+    /// Someone who reads from this node waits for a round on this link.
+    pub must_ask: bool,
     pub terms: Vec<(u16, Option<Terms>)>,
 
     /// This node's writes that are still to be sent, and the cut that it has said it has seen.
@@ -114,6 +116,7 @@ impl Machine {
             beat_at: now,
             ticked_at: None,
             asked_at: None,
+            must_ask: false,
             terms,
             writes,
             seen_here,
@@ -196,7 +199,7 @@ impl Machine {
         }
         link.rounds.push_back((message.round, now));
         if message.is_urgent {
-            (link.awaited, self.wanted) = (Some(now), self.wanted.max(Some(now)));
+            link.awaited = Some(now);
         }
         if std::mem::take(&mut link.is_suspect) {
             let sources = self.groups.iter_mut().filter_map(|group| group.sources.get_mut(&id));
@@ -250,6 +253,7 @@ impl Machine {
         let mut due = Vec::new();
         for (&id, link) in &self.links {
             let is_pressing = link.has_news
+                || link.must_ask
                 || !(link.terms.is_empty() && link.writes.is_empty() && link.outcomes.is_empty())
                 || (link.sources > 0 && link.asked_at < self.wanted && self.wanted <= Some(self.now));
             let next_tick = link.ticked_at.map_or(self.now, |at| at + self.tick);
@@ -288,7 +292,8 @@ impl Machine {
             () if link.readers + link.sources > 0 => self.tuning.idle_beat.max(2 * self.tick),
             () => SPARE_BEAT,
         };
-        let is_urgent = link.sources > 0 && link.asked_at < self.wanted;
+        let is_urgent =
+            std::mem::take(&mut link.must_ask) || (link.sources > 0 && link.asked_at < self.wanted);
         link.asked_at = if is_urgent { Some(now) } else { link.asked_at };
         // A backlog goes as fast as the link takes it.
         let is_full = has_more || !link.writes.is_empty();

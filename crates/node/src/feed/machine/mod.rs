@@ -26,7 +26,7 @@ use writes::Write;
 
 use crate::feed::message::{Batch, Entrant, Message, News, Standing, Terms};
 use crate::feed::parcel::Parcel;
-use crate::feed::routes::Routes;
+use crate::feed::routes::{GroupRoute, Routes};
 use crate::feed::tuning::{self, Tuning};
 
 pub type LinkId = u64;
@@ -98,9 +98,10 @@ pub struct Machine {
     writes: BTreeMap<u64, Write>,
     /// The writes that are with no hub that shows life.
     unplaced: Vec<u64>,
-    /// The latest moment for which anyone waits, and the last that the store was asked about.
+    /// The latest moment for which a caller on this node waits, and the last that the store was asked about.
     wanted: Option<Instant>,
     store_asked: Option<Instant>,
+    must_ask_store: bool,
     /// Whether sources must be chosen again now, and not only at `review_at`.
     is_unsettled: bool,
     review_at: Instant,
@@ -133,6 +134,7 @@ impl Machine {
             unplaced,
             wanted: None,
             store_asked: None,
+            must_ask_store: false,
             is_unsettled: true,
             review_at: now,
             last_parcel_at: None,
@@ -189,6 +191,16 @@ impl Machine {
         self.groups.iter().flat_map(Group::known).collect()
     }
 
+    /// The packs that readers say they have, and those that this node has saved or been told of.
+    pub fn claims(&self) -> (Cut, Cut) {
+        let routed = || self.groups.iter().zip(&self.routes.groups);
+        let claimed = routed().flat_map(|(group, _)| group.claimed().chain(group.known())).collect();
+        let here = |(group, route): (&Group, &GroupRoute)| {
+            if route.is_held { group.stored.clone() } else { group.known().collect() }
+        };
+        (claimed, routed().flat_map(|it| Vec::from_iter(here(it).iter())).collect())
+    }
+
     /// How far the cached parcels of a group go.
     pub fn end(&self, group: usize) -> Cut {
         self.groups.get(group).map(Group::end).unwrap_or_default()
@@ -239,6 +251,9 @@ impl Machine {
         let knows_all_groups = message.layout_version <= self.routes.layout_version;
         for (group, terms) in message.terms {
             self.subscribe(group, Reader::Link(id), terms);
+        }
+        if message.is_urgent {
+            self.pass_on_hurry(id);
         }
         for News { group, epoch, standing, round, batch } in message.news {
             let Some(source) = self.groups.get_mut(usize::from(group)).and_then(|it| it.sources.get_mut(&id))

@@ -7,11 +7,11 @@
 
 use std::time::Duration;
 
-use ogv_core::{Cut, Result, fail};
+use ogv_core::{Cut, Error, Result, error};
 use tokio::time::Instant;
 
-use super::group::Group;
-use super::{Machine, Output};
+use super::group::{Group, Reader};
+use super::{LinkId, Machine, Output};
 use crate::feed::message::{Round, Standing};
 use crate::feed::tuning::{BRIEFLY, LONGEST_WAIT, OUT_OF_REACH};
 
@@ -26,21 +26,22 @@ pub enum Wait {
     WhileAlive,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Latest {
     pub cut: Cut,
     /// A majority of every group was heard, so nothing acknowledged is missing from `cut`.
     pub is_complete: bool,
-    /// The first group of which it was not.
-    unheard: Option<usize>,
+    /// Why not.
+    pub(in crate::feed) failure: Option<Error>,
 }
 
 impl Latest {
+    pub fn failed(error: Error) -> Self {
+        Self { cut: Cut::default(), is_complete: false, failure: Some(error) }
+    }
+
     pub fn require_complete(&self) -> Result<()> {
-        match self.unheard {
-            Some(group) => fail!(Unavailable, "too few seats of replica group {group} answered"),
-            None => Ok(()),
-        }
+        self.failure.clone().map_or(Ok(()), Err)
     }
 }
 
@@ -82,7 +83,9 @@ impl Machine {
         let is_heard = |group: &Group| group.as_of >= Some(before);
         let unheard = self.listed_groups().iter().position(|group| !is_heard(group));
         let cut = self.listed_groups().iter().filter(|it| is_heard(it)).flat_map(Group::known).collect();
-        Latest { cut, is_complete: unheard.is_none(), unheard }
+        let failure =
+            unheard.map(|group| error!(Unavailable, "too few seats of replica group {group} answered"));
+        Latest { cut, is_complete: unheard.is_none(), failure }
     }
 
     /// Whether some holder of every group has said how far it is.
@@ -97,14 +100,29 @@ impl Machine {
         })
     }
 
-    pub(super) fn ask_store(&mut self) {
-        match self.wanted {
-            Some(wanted) if wanted > self.now => self.wake_at = self.wake_at.min(wanted),
-            wanted if self.store_asked < wanted && self.routes.groups.iter().any(|it| it.is_held) => {
-                self.store_asked = Some(self.now);
-                self.outputs.push(Output::HurryStore);
+    /// A reader waits for the round that it has just sent. Only the groups that it reads are hurried, and a group
+    /// that this node holds only at the store, or two hubs would hurry each other for ever.
+    pub(super) fn pass_on_hurry(&mut self, reader: LinkId) {
+        for (group, route) in self.groups.iter().zip(&self.routes.groups) {
+            if !group.readers.contains_key(&Reader::Link(reader)) {
+                continue;
             }
-            _ => {}
+            self.must_ask_store |= route.is_held;
+            for source in group.sources.keys().filter(|_| !route.is_held) {
+                self.links.entry(*source).and_modify(|link| link.must_ask = true);
+            }
+        }
+    }
+
+    pub(super) fn ask_store(&mut self) {
+        let later = self.wanted.filter(|&wanted| wanted > self.now);
+        self.wake_at = self.wake_at.min(later.unwrap_or(self.wake_at));
+        let is_wanted = later.is_none() && self.store_asked < self.wanted;
+        if (std::mem::take(&mut self.must_ask_store) || is_wanted)
+            && self.routes.groups.iter().any(|it| it.is_held)
+        {
+            self.store_asked = Some(self.now);
+            self.outputs.push(Output::HurryStore);
         }
     }
 }

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 pub struct Frontier {
-    saved: Cut,
-    health: Health,
+    pub(super) saved: Cut,
+    pub(super) health: Health,
     layout_version: u64,
 }
 

@@ -1,0 +1,110 @@
+//! The last step of an upgrade, and of a restore: lets the repository use what its nodes now support.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use ogv_client::Client;
+use ogv_core::api::{Health, NodeStatus};
+use ogv_core::{Body, Kind, Level, Raise, fail};
+use ogv_server::ClusterDir;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use crate::context::Context;
+
+/// Turn on the features that every node supports, and grant the nodes their key
+///
+/// Run it when all nodes have a new release, and after a restore from a bundle. It is safe to repeat. Once the
+/// level has risen, no node can go back to a release that does not support it.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's directory, or that of `ogv serve`
+    dir: PathBuf,
+    /// Go no higher than this feature level [default: the highest that this program supports]
+    #[arg(long, value_name = "N")]
+    level: Option<u8>,
+    /// Whether clients of the first release may still write [default: as it is]
+    #[arg(long, value_name = "BOOL")]
+    old_clients: Option<bool>,
+}
+
+/// A node of the first release reports none of these figures, and is at level 0.
+fn figure(status: &NodeStatus, name: &str) -> Option<u8> {
+    status.metrics.get(name).map(|&value| value as u8)
+}
+
+pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let (cluster, client) = (ClusterDir::open(&args.dir)?, super::connect(Some(&args.dir), cx).await?);
+    client.everything().await?;
+    let (statuses, layout) = (client.status().await?, client.cluster().layout());
+    let present = Level(statuses.iter().filter_map(|it| figure(it, "feature_level")).max().unwrap_or(0));
+    let admitted = statuses.iter().all(|it| figure(it, "admits_format_1") != Some(0));
+    let raise = Raise {
+        level: args.level.map_or(Level::SUPPORTED, Level).max(present),
+        admits_format_1: args.old_clients.unwrap_or(admitted),
+    };
+    if raise.level > Level::SUPPORTED.max(present) {
+        fail!(UnsupportedVersion, "this program supports feature levels up to {}", Level::SUPPORTED; "upgrade it");
+    } else if raise.level == Level::FORMAT_1 && !raise.admits_format_1 {
+        fail!(Invalid, "at level 0 every client writes as the first release did"; "give a higher --level");
+    }
+    let is_raised = (raise.level, raise.admits_format_1) != (present, admitted);
+    if is_raised {
+        for status in &statuses {
+            let name = &layout.layout.node(status.node).name;
+            if status.health == Health::Unreachable {
+                fail!(Unavailable, "{name} does not answer, so its release is unknown"; "start, replace or remove it");
+            } else if figure(status, "supported_level").unwrap_or(0) < raise.level.0 {
+                fail!(UnsupportedVersion, "{name} does not support feature level {}", raise.level; "upgrade it first");
+            }
+        }
+        let outgoing = client.signer().sign(Body::Level(raise), &client.about(""))?;
+        client.submit(vec![outgoing.submission()]).await?;
+        await_level(&client, raise.level, cx.timeout.unwrap_or(super::PATIENCE)).await?;
+    }
+    let is_granted = raise.level >= Level::FORMAT_2 && grant_only(&client, &cluster).await?;
+    let value = json!({
+        "level": raise.level, "old_clients": raise.admits_format_1, "raised": is_raised, "granted": is_granted,
+    });
+    cx.print(&value, |out| {
+        let now = if raise.level > present { "now " } else { "" };
+        writeln!(out, "The repository is {now}at feature level {}.", raise.level)?;
+        if is_granted {
+            writeln!(out, "The nodes have been granted their key.")?;
+        }
+        if !raise.admits_format_1 {
+            writeln!(out, "Clients of the first release can read, and cannot write.")?;
+        }
+        Ok(())
+    })
+}
+
+/// Until then, a node would refuse what the level allows.
+async fn await_level(client: &Client, level: Level, patience: Duration) -> Result<()> {
+    let deadline = Instant::now() + patience;
+    while client.status().await?.iter().any(|it| figure(it, "feature_level").is_some_and(|own| own < level.0))
+    {
+        if Instant::now() > deadline {
+            fail!(Unavailable, "the level is raised, but not every node has heard of it"; "run this again");
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+    Ok(())
+}
+
+/// Grants this cluster's key unless it has been, and revokes that of any cluster from which the repository came.
+async fn grant_only(client: &Client, cluster: &ClusterDir) -> Result<bool> {
+    let (grant, authors) = (cluster.node_grant(), client.all_authors().await?);
+    for other in
+        authors.iter().filter(|it| it.grant.kind == Kind::Node && !it.revoked && it.grant.key != grant.key)
+    {
+        client.revoke(other.grant.key).await?;
+    }
+    let is_needed = !authors.iter().any(|it| it.grant.key == grant.key);
+    if is_needed {
+        client.grant(grant).await?;
+    }
+    Ok(is_needed)
+}

@@ -1,0 +1,75 @@
+//! One seat's part in agreeing on the layout that follows the present one: Paxos, with no I/O.
+//!
+//! Operations need no order, but layouts do, since nodes compare them by version alone.
+
+use ogv_core::{Layout, NodeId, SignedLayout};
+use serde::{Deserialize, Serialize};
+
+/// One attempt to choose a layout. A later one shuts out the earlier.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub number: u64,
+    /// Random, and new for each start of the node that makes the attempt.
+    pub process: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Motion {
+    /// The version of the layout whose successor is being chosen.
+    pub after: u64,
+    pub ballot: Ballot,
+    /// With none, the seat only promises to take no earlier ballot.
+    pub layout: Option<Box<SignedLayout>>,
+}
+
+/// What a seat has said, which it keeps on its disk.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Pledge {
+    pub after: u64,
+    pub promised: Ballot,
+    pub accepted: Option<(Ballot, Box<SignedLayout>)>,
+}
+
+/// A seat's answer. It has taken a motion if its pledge is now for that ballot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vote {
+    pub process: u64,
+    pub layout_version: u64,
+    pub pledge: Pledge,
+}
+
+impl Motion {
+    pub fn pledge(&self) -> Pledge {
+        let accepted = self.layout.clone().map(|layout| (self.ballot, layout));
+        Pledge { after: self.after, promised: self.ballot, accepted }
+    }
+}
+
+impl Pledge {
+    /// Unless it has promised a later ballot.
+    pub fn take(&mut self, motion: &Motion) {
+        if (motion.after, motion.ballot) >= (self.after, self.promised) {
+            self.merge(motion.pledge());
+        }
+    }
+
+    /// Binds this seat to all that another has said, in case it once said the same and has lost its disk.
+    pub fn merge(&mut self, other: Pledge) {
+        if other.after > self.after {
+            *self = other;
+        } else if other.after == self.after {
+            self.promised = self.promised.max(other.promised);
+            let both = self.accepted.take().into_iter().chain(other.accepted);
+            self.accepted = both.max_by_key(|(ballot, _)| *ballot);
+        }
+    }
+}
+
+/// Whether the seats that `agree` can choose a layout: most groups, each by most of its seats. Half of the groups
+/// will do if they include the first. So a lost region of several blocks nothing, with either placement.
+pub fn is_quorum(layout: &Layout, agree: impl Fn(NodeId) -> bool) -> bool {
+    let has_majority =
+        |group: &ogv_core::Group| group.seats.iter().filter(|&&id| agree(id)).count() >= group.majority();
+    let weight = 2 * layout.groups.iter().filter(|group| has_majority(group)).count();
+    weight + usize::from(has_majority(&layout.groups[0])) > layout.groups.len()
+}

@@ -1,0 +1,94 @@
+//! Hubs and leaves: what they cost, and how quickly they get around a failure.
+
+use super::*;
+
+impl World {
+    /// A leaf of region r0, its hub, and a client that calls only the leaf.
+    fn leaf(&self, admin: &Client) -> (NodeId, NodeId, Client) {
+        let hubs = self.layout().hubs("r0");
+        let leaf = self.layout().leaves("r0", &hubs)[0];
+        (leaf, hubs[0], admin.on_node(leaf))
+    }
+
+    /// The longest that any of so many files takes to be saved, and applied on `node`.
+    fn slowest_landing(&mut self, client: &Client, node: NodeId, files: std::ops::Range<u32>) -> Time {
+        let land = |file| {
+            let began = self.now;
+            let saved = self.create(0, client, &format!("file{file}"));
+            assert!(self.run_until(5000, |world| world.status(node).unwrap().cut.covers(&saved.packs)));
+            self.now - began
+        };
+        files.map(land).max().unwrap()
+    }
+}
+
+#[test]
+fn a_leaf_gets_around_a_frozen_or_dead_hub_quickly_and_goes_back_to_it() {
+    for is_frozen in [true, false] {
+        let (mut world, clients) = cluster(18, 3, Placement::Global, |world| world.step = 1);
+        let (leaf, hub, client) = world.leaf(&clients[0]);
+        world.slowest_landing(&client, leaf, 0..10);
+        let usual = world.slowest_landing(&client, leaf, 10..20);
+        match is_frozen {
+            true => world.process(hub).unwrap().is_paused = true,
+            false => world.cut_power(hub).unwrap(),
+        }
+        let stall = world.slowest_landing(&client, leaf, 20..30) - usual / 2;
+        assert!(stall < 200, "{stall} ms, where a landing takes {usual}");
+        world.mend().unwrap();
+        world.converge().unwrap();
+        world.run_for(2000);
+        let before = world.metric(hub.0, "packs_total");
+        world.create(0, &client, "last");
+        assert_eq!(
+            [world.metric(hub.0, "packs_total") - before, world.metric(leaf.0, "store_feeds")],
+            [1.0, 0.0]
+        );
+    }
+}
+
+#[test]
+fn a_region_that_has_lost_every_hub_still_reads_the_others_work() {
+    let (mut world, clients) = cluster(30, 3, Placement::Global, |_| {});
+    let hubs = world.layout().hubs("r0");
+    hubs.iter().for_each(|&hub| world.cut_power(hub).unwrap());
+    let saved = world.create(1, &clients[1], "new");
+    let leaves = world.layout().leaves("r0", &hubs);
+    let has_it =
+        |world: &World| leaves.iter().all(|&leaf| world.status(leaf).unwrap().cut.covers(&saved.packs));
+    assert!(world.run_until(5000, has_it));
+    world.create(0, &clients[0].on_node(leaves[0]), "own");
+}
+
+#[test]
+fn a_leaf_sends_no_more_messages_where_there_are_more_groups() {
+    let messages = [12, 48].map(|nodes| {
+        let (mut world, clients) = cluster(nodes, 3, Placement::Global, |_| {});
+        let (leaf, ..) = world.leaf(&clients[0]);
+        world.run_for(12_000);
+        let (before, began) = (world.metric(leaf.0, "feed_messages_total"), world.now);
+        (0..30).for_each(|file| _ = world.create(1, &clients[1], &format!("file{file}")));
+        (world.metric(leaf.0, "feed_messages_total") - before) * 1000.0 / (world.now - began) as f64
+    });
+    assert!(messages.iter().all(|&each_second| each_second < 15.0), "{messages:?}");
+}
+
+#[test]
+fn a_thousand_callers_share_one_round_of_the_latest() {
+    let (mut world, clients) = cluster(12, 3, Placement::Global, |world| world.step = 1);
+    let (_, _, client) = world.leaf(&clients[0]);
+    world.wait(0, async move { Ok(client.everything().await?) });
+    world.run_for(3000);
+    let sent = |world: &World| (0..12).map(|node| world.metric(node, "feed_messages_total")).sum::<f64>();
+    let (before, began, client) = (sent(&world), world.now, world.leaf(&clients[0]).2);
+    world.wait(
+        0,
+        async move { Ok(futures::future::try_join_all((0..1000).map(|_| client.everything())).await?) },
+    );
+    assert!(
+        world.now - began < 150 && sent(&world) - before < 120.0,
+        "{} ms, {}",
+        world.now - began,
+        sent(&world) - before
+    );
+}

@@ -8,11 +8,12 @@ use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
-use ogv_client::Embedded;
+use ogv_client::Client;
 use ogv_core::api::Call;
 use ogv_core::{NodeId, PublicKey, Purpose, Result, SecretKey, Signature, fail};
 use ogv_net::Pin;
 use ogv_node::Node;
+use ogv_transport::Embedded;
 use ring::digest::{SHA256, digest};
 
 use crate::body::{Room, Unread};
@@ -56,7 +57,7 @@ fn sha256(bytes: &[u8]) -> [u8; 32] {
     digest(&SHA256, bytes).as_ref().as_chunks().0[0]
 }
 
-/// Gives the handler a `Client` that acts as the request's key. The node checks its grant at each call.
+/// Gives the handler a [`Client`] that acts as the request's key. The node checks its grant at each call.
 pub async fn admit(
     State(guard): State<Arc<Guard>>,
     mut request: Request,
@@ -65,6 +66,7 @@ pub async fn admit(
     let body = Unread(std::mem::take(request.body_mut()));
     let (key, body_hash) = guard.verify(&request)?;
     let node = guard.node.clone();
+    guard.clients.hear(node.news());
     let client = guard.clients.client(move |request| {
         let node = node.clone();
         // In a task of its own, as on a binary connection, so that a caller who leaves interrupts nothing.
@@ -80,7 +82,7 @@ pub async fn admit(
         fail!(BadSignature, "the body does not have the SHA-256 that was signed; sign just what is sent");
     }
     *request.body_mut() = bytes.into();
-    request.extensions_mut().insert(client);
+    request.extensions_mut().insert(Client::from(client));
     let mut response = next.run(request).await;
     if response.status().is_success() {
         response.extensions_mut().insert(Proved);

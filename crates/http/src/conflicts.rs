@@ -1,16 +1,14 @@
 //! Open conflicts, in outline and with their sides.
 
-use std::collections::BTreeMap;
-
 use axum::Json;
-use ogv_client::{Authors, reply};
-use ogv_core::api::Call;
-use ogv_core::{FileView, OpId, Proposal, Signed};
+use futures::{StreamExt, TryStreamExt, future};
+use ogv_client::{Client, Listing, report};
+use ogv_core::{ConflictId, OpId, Result, Wanted};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::error::Answer;
-use crate::json::{Credit, Page, Place, Text};
+use crate::json::{Credit, Page, Place, Text, word};
 use crate::query::{Caller, Paging, Params, Scope, When, Which};
 
 #[derive(Serialize, ToSchema)]
@@ -19,10 +17,16 @@ pub struct Conflict {
     file: String,
     /// The file's path, or the last that it had.
     path: Text,
-    /// `content`, `name`, `deleted_and_edited` or `path_taken`.
+    /// Every contested file of a held change.
+    paths: Vec<Text>,
+    /// `content`, `name`, `deleted_and_edited`, `path_taken`, `equal`, `overruled`, `pending_change` or `held_change`.
     kind: &'static str,
-    /// Those in the tree first.
+    /// Those in the tree first. An outline of a crowded conflict may have only some.
     contenders: Vec<Contender>,
+    /// How many contenders it has.
+    total: u32,
+    /// `all` if every contender only adds lines, and otherwise `keep`.
+    suggested: String,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -45,6 +49,7 @@ struct Contender {
 
 #[derive(Serialize, ToSchema)]
 struct Side {
+    path: Text,
     /// The first line that stands in this stretch now, counted from 0.
     start: u32,
     /// The line after its last.
@@ -53,68 +58,70 @@ struct Side {
     base: Option<Text>,
     /// The stretch with this contender's change. Null for a large or binary file.
     text: Option<Text>,
+    /// The stretch as it stands in the tree, which keeping a held contender replaces.
+    now: Option<Text>,
+    /// Who has written in the stretch since the contest, apart from the contenders.
+    rewritten_by: Vec<Credit>,
 }
 
-fn describe(view: &FileView, authors: &Authors, operations: &BTreeMap<OpId, Signed>) -> Vec<Conflict> {
-    let text = |lines: &ogv_core::Lines| lines.blob.is_none().then(|| Text::of(&lines.text));
-    let side = |side: &ogv_core::Side| Side {
-        start: side.at.start,
-        end: side.at.end,
-        base: text(&side.base),
-        text: text(&side.lines),
-    };
-    let contender = |contender: &ogv_core::Contender| {
-        let source = view.source(contender.source);
-        let (proposes, place, sides) = match &contender.proposal {
-            Proposal::Hunks(sides) => ("lines", None, sides.iter().map(side).collect()),
-            Proposal::Name(Some(entry)) => ("name", Some(entry.into()), Vec::new()),
-            Proposal::Name(None) => ("delete", None, Vec::new()),
-            Proposal::Drop => ("drop", None, Vec::new()),
-            Proposal::Malformed => ("malformed", None, Vec::new()),
-            Proposal::Omitted => ("omitted", None, Vec::new()),
+impl From<&report::Conflict> for Conflict {
+    fn from(conflict: &report::Conflict) -> Self {
+        let side = |side: &report::Side| {
+            let [base, text, now] =
+                [&side.base, &side.text, &side.now].map(|text| text.as_deref().map(Text::of));
+            let (path, rewritten_by) =
+                (Text::of(&side.path.0), side.rewritten_by.iter().map(Credit::from).collect());
+            Side { path, start: side.start, end: side.end, base, text, now, rewritten_by }
         };
-        let message = operations.get(&source.edit.op).map(|signed| signed.op.message.clone());
-        let (edit, credit) = (source.edit.to_string(), Credit::of(source, authors));
-        Contender { edit, credit, in_tree: contender.in_tree, message, proposes, place, sides }
-    };
-    let conflict = |conflict: &ogv_core::Conflict| Conflict {
-        id: conflict.id.to_string(),
-        file: view.file.to_string(),
-        path: Text::of(&view.last_entry.path.0),
-        kind: conflict.kind.name(),
-        contenders: conflict.contenders.iter().map(contender).collect(),
-    };
-    view.conflicts.iter().map(conflict).collect()
+        let contender = |each: &report::Contender| Contender {
+            edit: each.edit.to_string(),
+            credit: (&each.credit).into(),
+            in_tree: each.in_tree,
+            message: each.message.clone(),
+            proposes: each.proposes.name(),
+            place: each.entry.as_ref().map(Place::from),
+            sides: each.sides.iter().map(side).collect(),
+        };
+        Self {
+            id: conflict.id.to_string(),
+            file: conflict.file.to_string(),
+            path: Text::of(&conflict.path.0),
+            paths: conflict.paths.iter().map(|path| Text::of(&path.0)).collect(),
+            kind: conflict.kind.name(),
+            contenders: conflict.contenders.iter().map(contender).collect(),
+            total: conflict.total,
+            suggested: word(conflict.suggested),
+        }
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Whose {
-    /// Only the files in which a conflict names an edit of yours.
+    /// Only what names an edit of yours.
     #[serde(default)]
     mine: bool,
 }
 
+impl Whose {
+    pub async fn author(&self, client: &Client) -> Result<Option<OpId>> {
+        Ok(if self.mine { Some(client.welcome().await?.caller.id) } else { None })
+    }
+}
+
 /// Open conflicts, in outline.
-///
-/// `limit` counts files.
 #[utoipa::path(get, path = "/v1/conflicts", params(Scope, Whose, Paging, When), responses((status = OK, body = Page<Conflict>)))]
 pub async fn conflicts(
     Caller(client): Caller,
     Params(scope): Params<Scope>,
-    Params(Whose { mine }): Params<Whose>,
+    Params(whose): Params<Whose>,
     Params(paging): Params<Paging>,
 ) -> Answer<Page<Conflict>> {
-    let author = if mine { Some(client.welcome().await?.caller.id) } else { None };
-    let call =
-        Call::Conflicts { scope: scope.path(), author, after: paging.file_cursor()?, limit: paging.limit() };
-    let response = client.call(call).await?;
-    let (page, mut items) = (reply!(response.reply, Conflicts), Vec::new());
-    for file in &page.items {
-        items.extend(describe(&file.view, &client.authors_of(&file.view).await?, &BTreeMap::new()));
-    }
-    let next = page.items.last().filter(|_| page.more).map(|last| last.view.file.to_string());
-    Ok(Json(Page { items, next, token: response.token.to_string() }))
+    let listing = Listing { scope: scope.path(), author: whose.author(&client).await? };
+    let after = paging.cursor(|cursor| Some(cursor.to_owned()))?;
+    let page = client.conflict_page(&listing, after.as_deref(), paging.limit()).await?;
+    let items = page.conflicts.iter().map(Conflict::from).collect();
+    Ok(Json(Page { items, next: page.next, token: page.token.to_string() }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -131,7 +138,44 @@ pub async fn sides(
     Params(which): Params<Which>,
     Params(only): Params<Only>,
 ) -> Answer<Page<Conflict>> {
-    let found = client.conflicts(which.target()?, only.conflict.map(|id| id.parse()).transpose()?).await?;
-    let items = describe(&found.view, &found.authors, &found.operations);
-    Ok(Json(Page { items, next: None, token: found.token.to_string() }))
+    let only: Option<ConflictId> = only.conflict.map(|id| id.parse()).transpose()?;
+    let (view, token) =
+        client.read_with_token(which.target()?, Wanted { lines: Some(0..0), ..Wanted::default() }).await?;
+    let (exact, path) = (client.at(token), view.last_entry.path);
+    let outlines =
+        exact.list_conflicts(Listing { scope: path.clone(), author: None }).try_filter(move |it| {
+            let is_here = it.file == view.file || it.path != path && it.paths.contains(&path);
+            future::ready(is_here && only.is_none_or(|id| id == it.id))
+        });
+    let reports = outlines.map_ok(|outline| {
+        let exact = exact.clone();
+        async move { Ok(Conflict::from(&exact.sides(&outline.seen).await?)) }
+    });
+    let items = reports.try_buffered(8).boxed().try_collect().await?;
+    Ok(Json(Page { items, next: None, token: exact.token().to_string() }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Named {
+    /// The conflict's id, or the start of it.
+    id: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Whole {
+    #[serde(flatten)]
+    conflict: Conflict,
+    /// The whole file, from which to make a merge. Null for a large file.
+    text: Option<Text>,
+    /// Exactly what was read. A decision passes it as `at`.
+    token: String,
+}
+
+/// One open conflict, with its sides.
+#[utoipa::path(get, path = "/v1/conflict", params(Named, When), responses((status = OK, body = Whole)))]
+pub async fn conflict(Caller(client): Caller, Params(Named { id }): Params<Named>) -> Answer<Whole> {
+    let found = client.conflict(&id).await?;
+    let (text, token) = (found.text.as_deref().map(Text::of), found.seen.token.to_string());
+    Ok(Json(Whole { conflict: (&found).into(), text, token }))
 }

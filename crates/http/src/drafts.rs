@@ -1,21 +1,22 @@
 //! Builds operations for callers that can sign but have no encoder. The rules for clients stay in one place.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Bytes;
-use ogv_client::Client;
-use ogv_core::api::Target;
-use ogv_core::{Code, Entry, FileId, FileView, Mode, RepoPath, Result, Wanted, WantedConflicts, fail};
-use ogv_disk::blocking;
-use ogv_edit::{Decision, Draft, Signer};
+use futures::{StreamExt, TryStreamExt, stream};
+use ogv_client::{Change, Choice, Client, Grain, Plan, Seen, Undo, Wish as Step};
+use ogv_core::{Entry, Error, Mode, RepoPath, Result, Wanted, fail};
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 use utoipa::ToSchema;
 
 use crate::error::Answer;
 use crate::json::Text;
 use crate::operations::Envelope;
-use crate::query::{Caller, When, parse_body, target};
+use crate::outcomes::Outcome;
+use crate::query::{Caller, QUICK_BYTES, When, parse_body, target};
 
 const CHANGES: usize = 10_000;
 
@@ -33,6 +34,38 @@ pub struct Wish {
     /// Existing files, each at most once.
     #[serde(default)]
     change: Vec<FileChange>,
+    /// Directories to move, with every file that is in them now.
+    #[serde(default)]
+    move_directories: Vec<DirectoryMove>,
+    /// Instead of those: takes back what is left of some operations.
+    undo: Option<Undoing>,
+    /// Lets each file apply or be held alone. Otherwise the change lands whole, or is held whole.
+    #[serde(default)]
+    each_file: bool,
+    /// Gives only `foreseen`, and no operations.
+    #[serde(default)]
+    dry_run: bool,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct DirectoryMove {
+    path: Text,
+    to: Text,
+}
+
+/// Either `op`, or `author` or `labels`.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Undoing {
+    op: Option<String>,
+    /// A name, `SPONSOR/NAME` or a public key.
+    author: Option<String>,
+    #[serde(default)]
+    labels: BTreeMap<String, String>,
+    /// Only these files or directories.
+    #[serde(default)]
+    paths: Vec<Text>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -51,7 +84,7 @@ struct NewFile {
 struct FileChange {
     /// The file's path at `at`.
     path: Option<String>,
-    /// Or its id.
+    /// Or its id. A decision needs neither.
     file: Option<String>,
     /// The token with which you read this file. The change is made against that, so it never
     /// overwrites what you have not seen.
@@ -78,146 +111,174 @@ struct Splice {
     text: Text,
 }
 
-/// Exactly one of `keep`, `all` and `text`.
+/// Exactly one of `keep`, `all`, `merge`, `text`, `files`, and `old` with `new`.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Decide {
     conflict: String,
-    /// Keeps the contender with this `edit`.
+    /// Keeps the contender with this `edit`, `op` or `author`.
     keep: Option<String>,
     /// Keeps every contender's lines, each block whole.
     #[serde(default)]
     all: bool,
     /// Records these bytes as the whole merged file.
     text: Option<Text>,
+    /// Combines changes to different words.
+    #[serde(default)]
+    merge: bool,
+    /// As `text`, by path, for a held change with several contested files.
+    files: Option<BTreeMap<String, Text>>,
+    /// Text that stands once in the file. What the held contenders do elsewhere is kept.
+    old: Option<Text>,
+    /// What replaces `old`.
+    new: Option<Text>,
 }
 
 #[derive(Serialize, ToSchema)]
 pub struct Drafted {
-    /// The operation that makes the change visible, which is the last.
-    op: String,
+    /// The change's id, which is that of the last operation. Null after a dry run.
+    op: Option<String>,
     /// Sign each, and send them in this order to `/v1/operations`, in one call or several.
     operations: Vec<Envelope>,
+    /// Of a dry run, a decision or an undo: what it would do now.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    foreseen: Option<Outcome>,
 }
 
 /// Builds the operations for a change, for you to sign.
 ///
-/// Nothing is saved. All the files become visible together.
+/// Nothing is saved. All the files become visible together, or the change is held.
 #[utoipa::path(post, path = "/v1/drafts", params(When), request_body = Wish, responses((status = OK, body = Drafted)))]
 pub async fn draft(Caller(client): Caller, body: Bytes) -> Answer<Drafted> {
-    let Wish { message, labels, create, change } = parse_body(body).await?;
-    if create.len() + change.len() > CHANGES {
-        fail!(TooLarge, "a draft has at most {CHANGES} files; split it, or use the Rust client");
+    let is_large = body.len() > QUICK_BYTES;
+    let wish: Wish = parse_body(body).await?;
+    if wish.create.len() + wish.change.len() > CHANGES {
+        fail!(TooLarge, "a draft has at most {CHANGES} files"; "split it, or use the Rust client");
     }
-    let mut builder = Builder::default();
-    for change in change {
-        builder = builder.change(&client, change).await?;
+    // Comparing and merging texts may take long, so only small splices stay on the threads that answer requests.
+    let is_splice = |change: &FileChange| change.text.is_none() && change.decide.is_none();
+    let is_quick = !is_large
+        && wish.undo.is_none()
+        && wish.move_directories.is_empty()
+        && wish.change.iter().all(is_splice);
+    let (drafting, runtime) = (Box::pin(wish.draft(client)), tokio::runtime::Handle::current());
+    if is_quick {
+        return Ok(Json(drafting.await?));
     }
-    for NewFile { path, text, mode } in create {
-        let entry = Entry { path: RepoPath(path.into_bytes()?), mode: mode.unwrap_or(Mode::File) };
-        builder.claim(entry.path.clone())?;
-        builder.draft.create(entry, text.into_bytes()?)?;
-    }
-    builder.check_claims(&client).await?;
-    // An id does not cover its signature, so any key will do until the caller signs.
-    let signer = Signer { author: client.welcome().await?.caller.id, ..client.signer().clone() };
-    let about = client.with_labels(labels).about(&message);
-    let drafted = blocking(move || {
-        let sealed = builder.draft.seal(&signer, &about)?;
-        let operations = sealed.stages.iter().flatten().map(Envelope::unsigned).collect();
-        Result::<_>::Ok(Drafted { op: sealed.op.to_string(), operations })
-    });
-    Ok(Json(drafted.await?))
+    let drafted = spawn_blocking(move || runtime.block_on(drafting)).await;
+    Ok(Json(drafted.map_err(|cause| Error::from(std::io::Error::from(cause)))??))
 }
 
-#[derive(Default)]
-struct Builder {
-    draft: Draft,
-    changed: BTreeSet<FileId>,
-    /// The files that leave their paths, and the paths that files come to.
-    leaving: BTreeSet<FileId>,
-    claimed: BTreeSet<RepoPath>,
-}
+impl Wish {
+    async fn draft(mut self, client: Client) -> Result<Drafted> {
+        // An id does not cover its signature, so any key will do until the caller signs.
+        let client = client
+            .drafting_for(client.welcome().await?.caller.id)
+            .with_labels(std::mem::take(&mut self.labels));
+        let (message, dry_run) = (std::mem::take(&mut self.message), self.dry_run);
+        let takes_away = self.undo.is_some() || self.change.iter().any(|change| change.decide.is_some());
+        let plan = self.plan(&client).await?;
+        let foreseen =
+            if dry_run || takes_away { Some(client.dry_run(plan.clone()).await?.into()) } else { None };
+        let parcel = (!dry_run).then(|| client.sign(plan, &message)).transpose()?;
+        let operations =
+            parcel.iter().flat_map(|it| &it.sealed.stages).flatten().map(Envelope::unsigned).collect();
+        Ok(Drafted { op: parcel.map(|it| it.op().to_string()), operations, foreseen })
+    }
 
-impl Builder {
-    async fn change(mut self, client: &Client, change: FileChange) -> Result<Self> {
-        let client = client.at(change.at.parse()?);
-        let conflicts = if change.decide.is_some() { WantedConflicts::All } else { WantedConflicts::None };
-        let target = target(change.path.as_deref(), change.file.as_deref())?;
-        let view = client.read(target, Wanted { conflicts, ..Wanted::default() }).await?;
-        if !self.changed.insert(view.file) {
-            fail!(Malformed, "{:?} is changed twice; make it one change", view.last_entry.path);
+    async fn plan(self, client: &Client) -> Result<Plan> {
+        let Self { create, change, move_directories, undo, each_file, .. } = self;
+        if let Some(Undoing { op, author, labels, paths }) = undo {
+            if create.len() + change.len() + move_directories.len() > 0 {
+                fail!(Malformed, "an undo stands alone"; "make the other changes in a draft of their own");
+            }
+            let paths = paths
+                .into_iter()
+                .map(|path| path.into_bytes().map(RepoPath::as_typed))
+                .collect::<Result<_>>()?;
+            return client.plan_undo(&Undo { op, author, labels, paths }).await;
         }
-        let others = match &change.decide {
-            Some(decide) => client.other_files(&view, decide.conflict.parse()?).await?,
-            None => Vec::new(),
+        let (decisions, edits): (Vec<_>, Vec<_>) =
+            change.into_iter().partition(|change| change.decide.is_some());
+        let reads = stream::iter(Vec::from_iter(edits.into_iter().map(|change| change.read(client))));
+        let (mut changes, mut files) = (Vec::new(), BTreeSet::new());
+        for (view, steps) in reads.buffered(16).try_collect::<Vec<_>>().await? {
+            if !files.insert(view.file) {
+                fail!(Malformed, "{:?} is changed twice", view.last_entry.path; "make it one change");
+            }
+            changes.extend(steps.into_iter().map(|step| Change::To(view.clone(), step)));
+        }
+        for NewFile { path, text, mode } in create {
+            let entry = Entry { path: RepoPath(path.into_bytes()?), mode: mode.unwrap_or(Mode::File) };
+            changes.push(Change::Create(entry, text.into_bytes()?));
+        }
+        for DirectoryMove { path, to } in move_directories {
+            let [from, to] = [path.into_bytes()?, to.into_bytes()?].map(RepoPath::as_typed);
+            changes.push(Change::MoveDirectory { from, to });
+        }
+        let mut plan = client.plan(changes).await?;
+        for change in decisions {
+            let FileChange {
+                at,
+                decide: Some(decide),
+                text: None,
+                splices: None,
+                move_to: None,
+                mode: None,
+                delete: false,
+                ..
+            } = change
+            else {
+                fail!(Malformed, "{ONE_KIND}");
+            };
+            client
+                .add_decision(&mut plan, &Seen::at(decide.conflict.parse()?, at.parse()?), decide.choice()?)
+                .await?;
+        }
+        plan.each_file = each_file;
+        Ok(plan)
+    }
+}
+
+const ONE_KIND: &str =
+    "a change has one of `text`, `splices`, `delete` and `decide`, and the last two stand alone";
+
+impl FileChange {
+    /// The file as its author read it, and what is to be done to it.
+    async fn read(self, client: &Client) -> Result<(Arc<ogv_core::FileView>, Vec<Step>)> {
+        let target = target(self.path.as_deref(), self.file.as_deref())?;
+        let view = client.at(self.at.parse()?).read(target, Wanted::default()).await?;
+        let splice = |each: Splice| Ok(Step::Splice(each.start..each.end, each.text.into_bytes()?));
+        let mut steps = match (self.text, self.splices, self.delete) {
+            (None, splices, false) => splices.into_iter().flatten().map(splice).collect::<Result<_>>()?,
+            (Some(text), None, false) => vec![Step::Write(text.into_bytes()?)],
+            (None, None, true) if self.move_to.is_none() && self.mode.is_none() => vec![Step::Delete],
+            _ => fail!(Malformed, "{ONE_KIND}"),
         };
-        blocking(move || self.apply(&view, &others, change).map(|()| self)).await
-    }
-
-    fn apply(&mut self, view: &FileView, others: &[FileView], change: FileChange) -> Result<()> {
-        let keeps_name = change.move_to.is_none() && change.mode.is_none();
-        match (change.text, change.splices, change.delete, change.decide) {
-            (None, None, false, None) => {}
-            (Some(text), None, false, None) => self.draft.write(view, text.into_bytes()?)?,
-            (None, Some(splices), false, None) => {
-                let splices =
-                    splices.into_iter().map(|each| Ok((each.start..each.end, each.text.into_bytes()?)));
-                self.draft.splice_all(view, splices.collect::<Result<Vec<_>>>()?)?;
-            }
-            (None, None, true, None) if keeps_name => {
-                self.leaving.insert(view.file);
-                self.draft.delete(view)?;
-            }
-            (None, None, false, Some(decide)) if keeps_name => {
-                self.draft.decide(view, others, decide.conflict.parse()?, &decide.decision()?)?;
-            }
-            _ => fail!(
-                Malformed,
-                "a change has one of `text`, `splices`, `delete` and `decide`, and the last two stand alone"
-            ),
-        }
-        if let Some(path) = change.move_to.map(Text::into_bytes).transpose()?.map(RepoPath) {
-            self.leaving.insert(view.file);
-            self.claim(path.clone())?;
-            self.draft.rename(view, path)?;
-        }
-        change.mode.map_or(Ok(()), |mode| self.draft.chmod(view, mode))
-    }
-
-    fn claim(&mut self, path: RepoPath) -> Result<()> {
-        path.check()?;
-        match self.claimed.replace(path) {
-            Some(path) => fail!(Malformed, "two files would have the path {path:?}; give each its own"),
-            None => Ok(()),
-        }
-    }
-
-    /// Only a race should make two files claim one path.
-    async fn check_claims(&self, client: &Client) -> Result<()> {
-        for path in &self.claimed {
-            match client
-                .read(Target::Path(path.clone()), Wanted { lines: Some(0..0), ..Wanted::default() })
-                .await
-            {
-                Ok(view) if !self.leaving.contains(&view.file) => {
-                    fail!(Invalid, "{path:?} exists; read it and change it instead")
-                }
-                Err(error) if error.code != Code::NotFound => return Err(error),
-                _ => {}
-            }
-        }
-        Ok(())
+        steps.extend(self.move_to.map(Text::into_bytes).transpose()?.map(|path| Step::Move(RepoPath(path))));
+        steps.extend(self.mode.map(Step::Chmod));
+        Ok((Arc::new(view), steps))
     }
 }
 
 impl Decide {
-    fn decision(self) -> Result<Decision> {
-        match (self.keep, self.all, self.text) {
-            (Some(edit), false, None) => Ok(Decision::Keep(edit.parse()?)),
-            (None, true, None) => Ok(Decision::All),
-            (None, false, Some(text)) => Ok(Decision::File(text.into_bytes()?)),
-            _ => fail!(Malformed, "a decision has exactly one of `keep`, `all` and `text`"),
-        }
+    fn choice(self) -> Result<Choice> {
+        Ok(match (self.keep, self.all, self.merge, self.text, self.files, self.old, self.new) {
+            (Some(name), false, false, None, None, None, None) => Choice::Keep(name),
+            (None, true, false, None, None, None, None) => Choice::All,
+            (None, false, true, None, None, None, None) => Choice::Merge(Grain::Words),
+            (None, false, false, Some(text), None, None, None) => Choice::File(text.into_bytes()?),
+            (None, false, false, None, Some(files), None, None) => {
+                let file = |(path, text): (String, Text)| Ok((RepoPath::as_typed(path), text.into_bytes()?));
+                Choice::Files(files.into_iter().map(file).collect::<Result<_>>()?)
+            }
+            (None, false, false, None, None, Some(old), Some(new)) => {
+                Choice::Replace { old: old.into_bytes()?, new: new.into_bytes()? }
+            }
+            _ => fail!(
+                Malformed,
+                "a decision has exactly one of `keep`, `all`, `merge`, `text`, `files`, and `old` with `new`"
+            ),
+        })
     }
 }

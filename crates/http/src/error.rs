@@ -34,6 +34,8 @@ pub struct Problem {
     code: String,
     /// For people: the cause and the next step.
     message: String,
+    /// The next step alone, if there is one.
+    hint: Option<String>,
     /// Whether the same request may succeed later, or at another node.
     retryable: bool,
     /// With `missing_parents`, the operations to send first.
@@ -42,8 +44,15 @@ pub struct Problem {
 
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
-        let (message, Error { code, missing, .. }) = (error.to_string(), error);
-        Self { code: word(code), message, retryable: code.retryable(), missing: strings(missing) }
+        let error = match error.code {
+            Code::UnknownKey => error.with_hint("have an admin grant this key"),
+            Code::NoMajority | Code::NotConfirmed => {
+                error.with_hint("send the same request again, to any node; see /v1/status")
+            }
+            _ => error,
+        };
+        let (message, Error { code, hint, missing, .. }) = (error.to_string(), error);
+        Self { code: word(code), message, hint, retryable: code.retryable(), missing: strings(missing) }
     }
 }
 

@@ -4,8 +4,8 @@ use axum::Json;
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use ogv_client::reply;
-use ogv_core::api::Call;
+use ogv_client::{reply, report};
+use ogv_core::api::{Call, Changed};
 use ogv_core::{EditId, Fate, RepoPath, Result, Wanted};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -58,7 +58,7 @@ struct Run {
 struct EditFate {
     edit: String,
     /// `applied`; `open`, in `conflict`; `settled`, by the decision `by`; or `quiet`, as it repeats or was
-    /// overruled by `by`.
+    /// overruled by `by`; or `withdrawn` by its author.
     fate: &'static str,
     conflict: Option<String>,
     by: Option<String>,
@@ -87,11 +87,10 @@ pub async fn file(
     let (view, token) =
         client.read_with_token(which.target()?, Wanted { lines, fates, ..Wanted::default() }).await?;
     let authors = client.authors_of(&view).await?;
-    let runs = view
-        .lines
-        .origins
-        .iter()
-        .map(|run| Run { lines: run.count, credit: Credit::of(view.source(run.edit), &authors) });
+    let runs = view.lines.origins.iter().map(|run| Run {
+        lines: run.count,
+        credit: (&report::Credit::of(view.source(run.edit), &authors)).into(),
+    });
     Ok(Json(File {
         file: view.file.to_string(),
         place: view.entry.as_ref().map(Place::from),
@@ -166,10 +165,10 @@ pub async fn list(
 #[into_params(parameter_in = Query)]
 pub struct Since {
     /// The token to compare with.
-    since: String,
+    pub since: String,
     /// Waits up to a few seconds for anything new. To watch, repeat with each answer's `token` as `since`.
     #[serde(default)]
-    wait: bool,
+    pub wait: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -179,6 +178,16 @@ pub struct ChangedFile {
     before: Option<Place>,
     /// Null if it is not in the tree now.
     after: Option<Place>,
+    /// From `/v1/watch` only: who changed it, oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub ops: Vec<Credit>,
+}
+
+impl From<&Changed> for ChangedFile {
+    fn from(Changed { file, before, after }: &Changed) -> Self {
+        let [before, after] = [before, after].map(|entry| entry.as_ref().map(Place::from));
+        Self { file: file.to_string(), before, after, ops: Vec::new() }
+    }
 }
 
 /// The files that may differ from what they were at a token.
@@ -197,11 +206,7 @@ pub async fn changes(
     let response =
         client.call(Call::Changed { since, scope: scope.path(), after, limit: paging.limit() }).await?;
     let page = reply!(response.reply, Changed);
-    let items = page.items.iter().map(|changed| ChangedFile {
-        file: changed.file.to_string(),
-        before: changed.before.as_ref().map(Place::from),
-        after: changed.after.as_ref().map(Place::from),
-    });
+    let items = page.items.iter().map(ChangedFile::from);
     let next = page.items.last().filter(|_| page.more).map(|last| last.file.to_string());
     Ok(Json(Page { items: items.collect(), next, token: response.token.to_string() }))
 }

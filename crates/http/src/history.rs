@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use futures::TryStreamExt;
-use ogv_core::api::{Filter, OpKind};
+use ogv_client::Search;
+use ogv_core::api::OpKind;
 use ogv_core::{FileId, RepoPath, Result, fail};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -19,7 +20,7 @@ const DEEPEST: usize = 100_000;
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Conditions {
-    /// The name of the signer, or the name that was vouched for.
+    /// The signer's name, `SPONSOR/NAME` or public key, or the name that was vouched for.
     author: Option<String>,
     /// `KEY=VALUE`.
     label: Option<String>,
@@ -30,16 +31,18 @@ pub struct Conditions {
 }
 
 impl Conditions {
-    fn filter(self, scope: RepoPath) -> Result<Filter> {
+    fn search(self, scope: RepoPath) -> Result<Search> {
         let label = self
             .label
             .as_deref()
             .map(|label| label.split_once('=').ok_or_else(|| malformed("give a label as KEY=VALUE")));
-        Ok(Filter {
+        Ok(Search {
             labels: label.transpose()?.into_iter().map(|(key, value)| (key.into(), value.into())).collect(),
             author: self.author,
-            stamps: self.from.or(self.until).map(|_| self.from.unwrap_or(0)..self.until.unwrap_or(u64::MAX)),
-            scope: (!scope.0.is_empty()).then_some(scope),
+            stamps: Search::between(self.from, self.until),
+            scope,
+            since: None,
+            with_carriers: true,
         })
     }
 }
@@ -96,19 +99,21 @@ pub async fn log(
         fail!(TooLarge, "paging reaches {DEEPEST} operations back; go further with `until`");
     }
     let (exact, end) = (client.snapshot().await?, skip + paging.limit() as usize);
-    let (mut log, mut items, mut next) = (exact.log(conditions.filter(scope.path())?), Vec::new(), None);
+    let (mut log, mut items, mut next) =
+        (exact.search_log(conditions.search(scope.path())?), Vec::new(), None);
     for place in 0.. {
         let Some(found) = log.try_next().await? else { break };
         if place == end {
             next = Some(end.to_string());
             break;
         } else if place >= skip {
+            let credit = found.credit;
             let summary = Summary {
-                op: found.id.to_string(),
-                signer: exact.authors([found.author]).await?.get(found.author).grant.name.clone(),
-                vouched: found.vouched,
+                op: credit.op.to_string(),
+                vouched: credit.vouched_by.as_ref().map(|_| credit.author.clone()),
+                signer: credit.vouched_by.unwrap_or(credit.author),
                 parents: strings(found.parents),
-                stamp: found.stamp,
+                stamp: credit.stamp,
                 message: found.message,
                 labels: found.labels,
                 files: touched(found.files),

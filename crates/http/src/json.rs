@@ -3,8 +3,8 @@
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use ogv_client::Authors;
-use ogv_core::{Entry, Kind, Mode, Result, Source};
+use ogv_client::report;
+use ogv_core::{Entry, Kind, Mode, Result};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -78,23 +78,19 @@ pub struct Credit {
     author: String,
     /// The signer's name, if `author` is only vouched for.
     vouched_by: Option<String>,
-    /// Whether the signer is a `person` or an `agent`.
+    /// Whether the signer is a `person`, an `agent` or a `node`.
     #[schema(value_type = String)]
     kind: Kind,
+    /// Who granted this agent its key.
+    sponsor: Option<String>,
     op: String,
     /// The author's clock, in milliseconds since 1970.
     stamp: u64,
 }
 
-impl Credit {
-    pub fn of(source: &Source, authors: &Authors) -> Self {
-        let grant = &authors.get(source.author).grant;
-        Self {
-            author: authors.name(source).into(),
-            vouched_by: source.vouched.as_ref().map(|_| grant.name.clone()),
-            kind: grant.kind,
-            op: source.edit.op.to_string(),
-            stamp: source.stamp,
-        }
+impl From<&report::Credit> for Credit {
+    fn from(credit: &report::Credit) -> Self {
+        let report::Credit { op, author, kind, sponsor, vouched_by, stamp, .. } = credit.clone();
+        Self { author, vouched_by, kind, sponsor, op: op.to_string(), stamp }
     }
 }

@@ -9,6 +9,7 @@ mod files;
 mod history;
 mod json;
 mod operations;
+mod outcomes;
 mod query;
 mod repository;
 
@@ -101,6 +102,9 @@ fn calls() -> OpenApiRouter {
         .routes(routes!(files::changes))
         .routes(routes!(conflicts::conflicts))
         .routes(routes!(conflicts::sides))
+        .routes(routes!(conflicts::conflict))
+        .routes(routes!(outcomes::outcome))
+        .routes(routes!(outcomes::watch))
         .routes(routes!(history::log))
         .routes(routes!(history::operation))
         .routes(routes!(drafts::draft))

@@ -21,7 +21,7 @@ use crate::error::{Failure, malformed};
 const PAGE: u32 = 1000;
 const LARGEST_PAGE: u32 = 10_000;
 /// Work on a larger body leaves the threads that answer requests.
-const QUICK_BYTES: usize = 64 << 10;
+pub const QUICK_BYTES: usize = 64 << 10;
 
 /// The names that any call takes.
 pub fn parameters(api: &OpenApi) -> BTreeSet<String> {

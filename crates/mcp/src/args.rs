@@ -101,6 +101,24 @@ arguments! {
         pub page: Option<usize>,
     }
 
+    pub struct Show {
+        /// The operation's id.
+        pub op: String,
+        /// Only its edits to this file or directory.
+        #[serde(default)]
+        pub path: String,
+        /// The page, counted from 1.
+        pub page: Option<usize>,
+    }
+
+    pub struct Wait {
+        /// How long to wait if there is no news yet, up to 50.
+        #[serde(default)]
+        pub seconds: u64,
+        /// From the last answer of this tool.
+        pub after: Option<String>,
+    }
+
     /// Give `path`, and one of: `old` with `new`, `content`, `move_to` or `delete`.
     #[derive(Default)]
     pub struct Step {
@@ -158,16 +176,25 @@ signing! {
 
     pub struct Land {
         pub changes: Vec<Step>,
+        /// Let each file apply or be held alone.
+        #[serde(default)]
+        pub each_file: bool,
+        /// Say what would happen, and save nothing.
+        #[serde(default)]
+        pub dry_run: bool,
     }
 
     pub struct Decide {
         /// The conflict's id.
         pub id: String,
+        /// From the first line of the conflict, as you were shown it.
+        #[serde(skip_serializing)]
+        pub state: Option<String>,
         /// A contender's id, to keep it and drop the others; or "all", to keep every block of lines, one after another; or "merge", to combine changes to different words.
         pub keep: Option<String>,
         /// Instead of `keep`: the text in the tree that your own merge replaces.
         pub old: Option<String>,
-        /// With `old`: your merge of all the contenders.
+        /// With `old`: your merge of all the contenders there. What they do elsewhere is kept.
         pub new: Option<String>,
         /// Instead of those: your merge as the whole file, which you must have read.
         pub content: Option<String>,
@@ -179,11 +206,17 @@ signing! {
     pub struct Undo {
         /// One operation's id.
         pub op: Option<String>,
-        /// Instead: every operation by this author.
+        /// Instead: every operation by this author: a name, SPONSOR/NAME or a public key.
         pub author: Option<String>,
         /// Instead, or with `author`: every operation with all these labels, such as a run.
         #[serde(default)]
         pub labels: BTreeMap<String, String>,
+        /// Take back only these files or directories.
+        #[serde(default)]
+        pub paths: Vec<String>,
+        /// Say what would happen, and save nothing.
+        #[serde(default)]
+        pub dry_run: bool,
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use ogv_core::{Hash, RepoPath, Result, fail};
-use ogv_edit::Sealed;
+use ogv_client::Client;
+use ogv_core::{Hash, OpId, RepoPath, Result, fail};
 use rmcp::RoleServer;
 use rmcp::model::RequestId;
 use rmcp::service::RequestContext;
@@ -28,7 +28,9 @@ pub struct Sent {
     /// Names what was asked for, apart from its message.
     pub request: Hash,
     pub paths: BTreeSet<RepoPath>,
-    pub change: Sealed,
+    pub op: OpId,
+    /// Its outbox has the change while that is unconfirmed, and nothing else.
+    pub client: Client,
     pub news: News,
 }
 

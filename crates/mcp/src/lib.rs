@@ -11,11 +11,10 @@ mod tools;
 mod writing;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use ogv_client::reader::{Reader, Recent};
-use ogv_client::{Client, Conflicts, Home, Options};
-use ogv_core::{Code, ConflictId, Error, Result, SecretKey};
+use ogv_client::reader::Reader;
+use ogv_client::{Client, Home, Options};
+use ogv_core::{Code, Error, Result, SecretKey, Token};
 use rmcp::ServiceExt;
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, OnceCell};
@@ -40,8 +39,9 @@ pub struct Config {
 /// What the agent has been shown and has sent.
 #[derive(Default)]
 struct Memory {
-    files: Reader,
-    conflicts: Recent<ConflictId, Arc<Conflicts>>,
+    reader: Reader,
+    /// The cut up to which it has had the news of its edits.
+    heard: Option<Token>,
     sent: calls::Record,
     /// What the agent last called itself.
     model: Option<String>,

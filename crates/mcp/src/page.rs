@@ -1,6 +1,6 @@
 //! How answers are worded, and kept small.
 
-use ogv_core::api::Author;
+use ogv_client::report::Credit;
 use serde::Serialize;
 
 /// A page of a file.
@@ -31,6 +31,19 @@ impl Page {
     }
 }
 
+/// One page of `rows`, counted from 1, and whether there is another.
+pub fn nth(rows: &[String], number: usize) -> (String, bool) {
+    let (mut rows, mut page) = (rows.iter().peekable(), Page::new(0));
+    for _ in 0..number {
+        page = Page::new(LIST_BYTES);
+        while rows.next_if(|row| page.add(row)).is_some() {}
+        if page.text.is_empty() {
+            break;
+        }
+    }
+    (page.text, rows.peek().is_some())
+}
+
 /// A line of a file, without its `\n`, cut at `limit` bytes.
 pub fn line(bytes: &[u8], limit: usize) -> String {
     let text = String::from_utf8_lossy(bytes.strip_suffix(b"\n").unwrap_or(bytes));
@@ -51,11 +64,10 @@ pub fn subject(message: &str) -> String {
     format!("{:?}", line(message.lines().next().unwrap_or_default().as_bytes(), SUBJECT_BYTES))
 }
 
-pub fn who(signer: &Author, vouched: Option<&str>) -> String {
-    let name = &signer.grant.name;
-    one_line(match vouched {
-        Some(vouched) => format!("{vouched} (vouched for by {name})"),
-        None => format!("{name} ({})", word(signer.grant.kind)),
+pub fn who(Credit { author, kind, vouched_by, .. }: &Credit) -> String {
+    one_line(match vouched_by {
+        Some(signer) => format!("{author} (vouched for by {signer})"),
+        None => format!("{author} ({})", word(kind)),
     })
 }
 

@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use futures::TryStreamExt;
 use ogv_client::reader::is_shown_as_text;
-use ogv_client::{Client, reply};
-use ogv_core::api::{Call, Filter, Listed, OpKind, Target};
+use ogv_client::report::Credit;
+use ogv_client::{Client, Search, Telling, reply};
+use ogv_core::api::{Call, Listed, OpKind, Target};
 use ogv_core::{FileView, Mode, Result, fail, split_lines};
 
 use crate::Agent;
@@ -14,6 +15,8 @@ use crate::page::{self, LIST_BYTES, Page, TEXT_BYTES, one_line, word};
 
 /// No page holds more lines or paths than this.
 const MOST_ITEMS: u32 = 2000;
+/// Of one operation.
+const MOST_EDITS: usize = 500;
 
 impl args::Lines {
     /// Counted from 0.
@@ -58,12 +61,12 @@ impl Agent {
         let view = self.latest().await?.read_path(path(&asked.path)).await;
         let view = view.inspect_err(|error| {
             if !error.retryable() {
-                memory.files.forget(&path(&asked.path));
+                memory.reader.forget(&path(&asked.path));
             }
         })?;
         let (mut page, mut shown) = (Page::new(TEXT_BYTES), range.start..range.start);
         if !is_shown_as_text(&view) {
-            let version = memory.files.show(view.clone(), 0..usize::MAX, version.as_deref());
+            let version = memory.reader.show(view.clone(), 0..usize::MAX, version.as_deref());
             return Ok(asked.frame(&view, shown, &page, Some(&version)));
         }
         let mut is_cut = false;
@@ -76,7 +79,7 @@ impl Agent {
         }
         // A line that is cut short fills a page alone, and does not count as read.
         let read = shown.start as usize..shown.end as usize - usize::from(is_cut);
-        let version = memory.files.show(view.clone(), read, version.as_deref());
+        let version = memory.reader.show(view.clone(), read, version.as_deref());
         Ok(asked.frame(&view, shown, &page, Some(&version)))
     }
 
@@ -88,11 +91,7 @@ impl Agent {
         for line in blame.lines() {
             let (op, mut rows) = (line.source.edit.op, Vec::new());
             if last.replace(op) != Some(op) {
-                rows.push(format!(
-                    "{} {}",
-                    op.short(),
-                    page::who(line.signer, line.source.vouched.as_deref())
-                ));
+                rows.push(format!("{} {}", op.short(), page::who(&Credit::of(line.source, &blame.authors))));
             }
             rows.extend(is_text.then(|| format!("{}\t{}", line.number + 1, page::line(line.text, 200))));
             if !rows.is_empty() && !page.add(&rows.join("\n")) {
@@ -120,29 +119,50 @@ impl Agent {
         }
     }
 
+    pub async fn show_operation(&self, asked: args::Show) -> Result<String> {
+        let mut told = self
+            .latest()
+            .await?
+            .tell(&asked.op, Telling { edits: 0..MOST_EDITS, ..Telling::whole(true) })
+            .await?;
+        let (scope, number) = (path(&asked.path), asked.page.unwrap_or(1).max(1));
+        told.edits.retain(|edit| edit.path.is_within(&scope));
+        let mut rows = crate::sides::operation_rows(&told);
+        rows.extend(
+            (told.total > MOST_EDITS)
+                .then(|| format!("[only the first {MOST_EDITS} of its {} edits]", told.total)),
+        );
+        Ok(match page::nth(&rows, number) {
+            (text, true) => format!("{text}[more: page={}]", number + 1),
+            (text, false) if text.is_empty() => "No more.".into(),
+            (text, false) => text,
+        })
+    }
+
     pub async fn list_operations(&self, asked: args::Log) -> Result<String> {
         let (client, scope) = (self.latest().await?, path(&asked.path));
         let mut skipping = match &asked.after {
             Some(prefix) => Some(client.find(prefix).await?),
             None => None,
         };
-        let scope = (!scope.0.is_empty()).then_some(scope);
-        // A large change is listed once: as what publishes it or, within a path, as its parts.
-        let hidden = if scope.is_some() { OpKind::Publish } else { OpKind::Staged };
-        let mut log = client.log(Filter { author: asked.author, labels: asked.labels, stamps: None, scope });
+        let mut log = client.search_log(Search {
+            scope,
+            author: asked.author,
+            labels: asked.labels,
+            ..Search::default()
+        });
         let (mut page, mut last) = (Page::new(LIST_BYTES), String::new());
         while let Some(op) = log.try_next().await? {
-            if skipping.take_if(|after| *after == op.id).is_some() || skipping.is_some() || op.kind == hidden
-            {
+            if skipping.take_if(|after| *after == op.credit.op).is_some() || skipping.is_some() {
                 continue;
             }
-            let authors = client.authors([op.author]).await?;
-            let time = i64::try_from(op.stamp).ok().and_then(|it| jiff::Timestamp::from_millisecond(it).ok());
+            let time =
+                i64::try_from(op.credit.stamp).ok().and_then(|it| jiff::Timestamp::from_millisecond(it).ok());
             let is_plain = matches!(op.kind, OpKind::Edits | OpKind::Staged | OpKind::Publish);
             let mut parts = vec![
-                op.id.short(),
+                op.credit.op.short(),
                 time.map_or(String::new(), |time| time.strftime("%FT%RZ").to_string()),
-                page::who(authors.get(op.author), op.vouched.as_deref()),
+                page::who(&op.credit),
                 if is_plain { String::new() } else { word(op.kind) },
                 page::subject(&op.message),
                 page::some(op.labels.iter().map(|(key, value)| one_line(format!("{key}={value}")))),
@@ -152,7 +172,7 @@ impl Agent {
             if !page.add(&parts.join(" ")) {
                 return Ok(format!("{}[more: after={last:?}]", page.text));
             }
-            last = op.id.short();
+            last = op.credit.op.short();
         }
         if page.text.is_empty() { none(client, "operations", &asked.path).await } else { Ok(page.text) }
     }

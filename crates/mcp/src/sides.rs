@@ -1,61 +1,125 @@
-//! A conflict's contenders as short diffs, a row at a time.
+//! Conflicts and operations as short diffs, a row at a time.
 
-use ogv_client::Conflicts;
-use ogv_core::{Conflict, Contender, Proposal, Side, split_lines};
-use ogv_edit::{diff_lines, is_binary};
+use std::collections::BTreeSet;
 
-use crate::page::{self, one_line, word};
+use ogv_client::reader::state_of;
+use ogv_client::report::{Conflict, Contender, Proposes, Side, Suggested};
+use ogv_client::{Told, TracedHunk};
+use ogv_core::split_lines;
+use ogv_edit::diff_lines;
+
+use crate::page::{self, one_line};
 
 /// What is shown of one line.
 const LINE_BYTES: usize = 2000;
+const BINARY: &str = "@ replaces a large or binary file";
 
-pub fn rows<'a>(found: &'a Conflicts, conflict: &'a Conflict) -> impl Iterator<Item = String> + Send + 'a {
-    let (id, path, count) =
-        (conflict.id.short(), one_line(&found.view.last_entry.path), conflict.contenders.len());
-    let title = format!("conflict {id} in {path}: {}, {count} contenders", conflict.kind.name());
-    [title]
-        .into_iter()
-        .chain(conflict.contenders.iter().flat_map(|contender| contender_rows(found, contender)))
+fn marked(mark: char, lines: impl IntoIterator<Item = impl AsRef<[u8]>>) -> impl Iterator<Item = String> {
+    lines.into_iter().map(move |line| format!("{mark}{}", page::line(line.as_ref(), LINE_BYTES)))
 }
 
-fn contender_rows(found: &Conflicts, contender: &Contender) -> Vec<String> {
-    let source = found.view.source(contender.source);
-    let (op, place) = (source.edit.op, if contender.in_tree { "in the tree" } else { "held" });
-    let who = page::who(found.authors.get(source.author), source.vouched.as_deref());
+/// A listing may show only the first rows, so those say whose work a decision could remove.
+pub fn rows(conflict: &Conflict) -> Vec<String> {
+    let (id, paths, count) =
+        (conflict.id.short(), page::some(conflict.paths.iter().map(one_line)), conflict.total);
+    let advice =
+        if conflict.suggested == Suggested::All { "; all only add lines, so keep=\"all\"" } else { "" };
     let mut rows = vec![format!(
-        "{} {place}, by {who}: {}",
-        op.short(),
-        page::subject(&found.operations[&op].op.message)
+        "conflict {id} in {paths}: {}, {count} contenders, state {}{advice}",
+        conflict.kind.name(),
+        state_of(conflict)
     )];
-    let settled = contender.settles.iter().map(|(settled, _)| found.view.source(*settled).edit.op.short());
-    match &contender.proposal {
-        Proposal::Hunks(sides) => rows.extend(sides.iter().flat_map(side_rows)),
-        Proposal::Name(Some(entry)) => {
-            rows.push(format!("@ names it {:?} ({})", entry.path, word(entry.mode)))
-        }
-        Proposal::Name(None) => rows.push("@ deletes it".into()),
-        Proposal::Drop => rows.push(format!("@ drops {}", page::some(settled))),
-        Proposal::Malformed => rows.push("@ malformed, so it can only be dropped".into()),
-        Proposal::Omitted => rows.push("@ too large to show until others are decided".into()),
+    let (sides, mut places) = (conflict.contenders.iter().flat_map(|each| &each.sides), BTreeSet::new());
+    let rewritten =
+        Vec::from_iter(sides.filter(|side| {
+            !side.rewritten_by.is_empty() && places.insert((&side.path, side.start, side.end))
+        }));
+    let writers = rewritten.iter().flat_map(|side| &side.rewritten_by);
+    let writers = BTreeSet::from_iter(writers.map(|by| format!("{} by {}", by.op.short(), page::who(by))));
+    if !writers.is_empty() {
+        rows.push(format!(
+            "rewritten since in {}, which keeping a held contender replaces",
+            page::some(writers.into_iter())
+        ));
+    }
+    conflict.contenders.iter().for_each(|contender| contender_rows(&mut rows, conflict, contender));
+    for side in rewritten {
+        rows.push(format!("{}, in the tree now", place(conflict, side)));
+        rows.extend(marked('=', split_lines(side.now.as_deref().unwrap_or_default())));
     }
     rows
 }
 
-fn side_rows(side: &Side) -> Vec<String> {
-    let (base, text) = (&side.base.text, &side.lines.text);
-    if side.base.blob.is_some() || side.lines.blob.is_some() || is_binary(base) || is_binary(text) {
-        return vec!["@ replaces a large or binary file".into()];
-    }
-    let (old, new) = (Vec::from_iter(split_lines(base)), Vec::from_iter(split_lines(text)));
-    let (mut rows, mut done) = (vec![format!("@ line {}", side.at.start + 1)], 0);
-    let marked = |mark, lines: &[&[u8]]| {
-        Vec::from_iter(lines.iter().map(|it| format!("{mark}{}", page::line(it, LINE_BYTES))))
+fn place(conflict: &Conflict, side: &Side) -> String {
+    let is_elsewhere = conflict.paths.len() > 1 || side.path != conflict.path;
+    format!(
+        "@ line {}{}",
+        side.start + 1,
+        if is_elsewhere { format!(" of {}", one_line(&side.path)) } else { String::new() }
+    )
+}
+
+fn contender_rows(rows: &mut Vec<String>, conflict: &Conflict, contender: &Contender) {
+    let Contender { credit, in_tree, message, does, sides, .. } = contender;
+    let standing = match in_tree {
+        true if sides.iter().any(|side| !side.rewritten_by.is_empty()) => "applied, then rewritten",
+        true => "in the tree",
+        false => "held",
     };
-    for change in diff_lines(base, text) {
-        rows.extend(marked(' ', &old[done..change.before.start]));
-        done = change.before.end;
-        rows.extend(marked('-', &old[change.before]).into_iter().chain(marked('+', &new[change.after])));
+    let subject = page::subject(message.as_deref().unwrap_or_default());
+    rows.push(format!("{} {standing}, by {}: {subject}", credit.op.short(), page::who(credit)));
+    let does = if contender.proposes == Proposes::Delete { Some("deletes it") } else { does.as_deref() };
+    rows.extend(does.map(|does| format!("@ {}", one_line(does))));
+    // One contender on the other side is enough to tell where the contest is.
+    let rival =
+        conflict.contenders.iter().find(|other| other.in_tree != *in_tree).map_or(&[][..], |it| &it.sides);
+    let meets = |side: &Side| {
+        rival.iter().any(|it| it.path == side.path && it.start <= side.end && side.start <= it.end)
+    };
+    let (contested, rest): (Vec<&Side>, _) = sides.iter().partition(|side| meets(side));
+    for side in contested.into_iter().chain(rest) {
+        let (Some(base), Some(text), [None, None]) = (&side.base, &side.text, side.opaque) else {
+            rows.push(BINARY.into());
+            continue;
+        };
+        let (old, new, mut done) = (Vec::from_iter(split_lines(base)), Vec::from_iter(split_lines(text)), 0);
+        rows.push(place(conflict, side));
+        for change in diff_lines(base, text) {
+            rows.extend(marked(' ', &old[done..change.before.start]));
+            done = change.before.end;
+            rows.extend(marked('-', &old[change.before]).chain(marked('+', &new[change.after])));
+        }
+        rows.extend(marked(' ', &old[done..]));
     }
-    rows.extend(marked(' ', &old[done..]));
+}
+
+/// Its message is marked, so that it cannot pass for another part of the answer.
+pub fn operation_rows(told: &Told) -> Vec<String> {
+    let labels = told.labels.iter().map(|(key, value)| one_line(format!(" {key}={value}")));
+    let mut rows = vec![format!(
+        "{} by {}{}",
+        told.credit.op.short(),
+        page::who(&told.credit),
+        String::from_iter(labels)
+    )];
+    rows.extend(marked('|', told.message.lines().chain(told.purpose.as_deref())));
+    for edit in &told.edits {
+        rows.push(one_line(format!(
+            "{}: {}, {}",
+            edit.path,
+            edit.what,
+            edit.fate_in_words().unwrap_or_default()
+        )));
+        for hunk @ TracedHunk { line, above, removed, added, below, .. } in &edit.hunks {
+            if hunk.is_binary() {
+                rows.push(BINARY.into());
+                continue;
+            }
+            rows.push(line.map_or("@".into(), |line| format!("@ line {}", line as usize + 1 - above.len())));
+            for (mark, lines) in [(' ', above), ('-', removed), ('+', added), (' ', below)] {
+                rows.extend(marked(mark, lines));
+            }
+        }
+    }
     rows
 }

@@ -30,7 +30,7 @@ fn in_words(result: Result<String>) -> Answer {
     result.map_err(|error| match error.code {
         Code::NotConfirmed => format!(
             "not_confirmed: the change may still land, so do not make it again. Call `land` with `changes: []` \
-             to send it again and learn its outcome. ({error})"
+             to send it again and learn its outcome. ({})", error.message
         ),
         code if code.retryable() => format!("{} (retryable): {error}", word(code)),
         code => format!("{}: {error}", word(code)),
@@ -61,7 +61,7 @@ impl Agent {
     async fn edit(&self, call: Call, Parameters(edit): Parameters<args::Edit>) -> Answer {
         let (why, args::Edit { path, old, new, all, version, .. }) = (edit.why(), edit);
         let step = Step { path, old: Some(old), new: Some(new), all, version, ..Step::default() };
-        self.answer(self.save(&call, Request::Change(vec![step]), why).await)
+        self.answer(self.save(&call, step.into(), why).await)
     }
 
     /// Create a file, or rewrite one that you have read to its end. Unchanged lines keep their authors, and a CRLF file keeps its endings.
@@ -74,10 +74,10 @@ impl Agent {
     async fn write(&self, call: Call, Parameters(write): Parameters<args::Write>) -> Answer {
         let (why, args::Write { path, content, version, .. }) = (write.why(), write);
         let step = Step { path, content: Some(content), version, ..Step::default() };
-        self.answer(self.save(&call, Request::Change(vec![step]), why).await)
+        self.answer(self.save(&call, step.into(), why).await)
     }
 
-    /// Move or rename a file. Its history, and others' edits to it, follow it.
+    /// Move or rename a file or a directory. Its history, and others' edits to it, follow it.
     #[tool(
         name = "move",
         annotations(
@@ -90,7 +90,7 @@ impl Agent {
     async fn move_file(&self, call: Call, Parameters(moved): Parameters<args::Move>) -> Answer {
         let (why, args::Move { path, to, .. }) = (moved.why(), moved);
         let step = Step { path, move_to: Some(to), ..Step::default() };
-        self.answer(self.save(&call, Request::Change(vec![step]), why).await)
+        self.answer(self.save(&call, step.into(), why).await)
     }
 
     /// Delete a file that you have read.
@@ -103,10 +103,10 @@ impl Agent {
     async fn delete(&self, call: Call, Parameters(delete): Parameters<args::Delete>) -> Answer {
         let (why, args::Delete { path, version, .. }) = (delete.why(), delete);
         let step = Step { path, delete: true, version, ..Step::default() };
-        self.answer(self.save(&call, Request::Change(vec![step]), why).await)
+        self.answer(self.save(&call, step.into(), why).await)
     }
 
-    /// Save several edits, writes, moves and deletes as one operation, which others see all at once. Each is against the files as you read them, not as an earlier one in the list leaves them. If one is invalid, none is saved.
+    /// Save several edits, writes, moves and deletes as one operation, which lands whole or is held whole. Each is against the files as you read them, not as an earlier one in the list leaves them. If one is invalid, none is saved.
     #[tool(annotations(
         read_only_hint = false,
         destructive_hint = true,
@@ -115,7 +115,14 @@ impl Agent {
     ))]
     async fn land(&self, call: Call, Parameters(land): Parameters<args::Land>) -> Answer {
         let why = land.why();
-        self.answer(self.save(&call, Request::Change(land.changes), why).await)
+        self.answer(
+            self.save(
+                &call,
+                Request::Change { steps: land.changes, each_file: land.each_file, dry_run: land.dry_run },
+                why,
+            )
+            .await,
+        )
     }
 
     /// Show who wrote each line of a file, and in which operation.
@@ -128,6 +135,18 @@ impl Agent {
     #[tool(annotations(read_only_hint = true, open_world_hint = false))]
     async fn log(&self, call: Call, Parameters(log): Parameters<args::Log>) -> Answer {
         self.answer(unless_cancelled(&call, self.list_operations(log)).await)
+    }
+
+    /// Show an operation: its message, its changed lines, and what became of them.
+    #[tool(annotations(read_only_hint = true, open_world_hint = false))]
+    async fn show(&self, call: Call, Parameters(show): Parameters<args::Show>) -> Answer {
+        self.answer(unless_cancelled(&call, self.show_operation(show)).await)
+    }
+
+    /// Hear what has happened to your edits since: held, contested, decided or removed. It can wait for that.
+    #[tool(annotations(read_only_hint = true, open_world_hint = false))]
+    async fn wait(&self, call: Call, Parameters(wait): Parameters<args::Wait>) -> Answer {
+        self.answer(unless_cancelled(&call, self.wait_for_news(wait)).await)
     }
 
     /// Show open conflicts. Each contender is in the tree or held out of it, with the lines that it removes (-) and adds (+).
@@ -148,7 +167,7 @@ impl Agent {
         self.answer(self.save(&call, Request::Decide(decide), why).await)
     }
 
-    /// Take back what is left of an operation, an author's work or a run. Others' later work stays.
+    /// Take back what is left of an operation, an author's work or a run. Others' later work stays, and what had to be left is listed.
     #[tool(annotations(
         read_only_hint = false,
         destructive_hint = true,

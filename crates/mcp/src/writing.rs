@@ -1,27 +1,37 @@
 //! Changes, decisions and undo: from the agent's words to an operation, and from its outcome back to words.
 
-use std::collections::BTreeSet;
-
-use ogv_client::reader::{Intent, Plan, Remarks, Step};
-use ogv_client::{Client, Landed, Undone};
-use ogv_core::api::Filter;
+use ogv_client::reader::{Intended, Intent, Reader, Remarks, Step, Verdict};
+use ogv_client::{Client, Landed, Lost, Plan, Seen, Undo};
 use ogv_core::{Hash, Result, codec, fail};
-use ogv_edit::Draft;
 use rmcp::model::RequestId;
 use serde::Serialize;
 
 use crate::args::{self, Why, path};
 use crate::calls::{Call, News, Sent, unless_cancelled};
-use crate::conflicts::Listing;
+use crate::conflicts::{LISTED, briefs};
 use crate::page::{self, one_line};
 use crate::{Agent, Memory};
 
 /// What a tool that writes is asked to do.
 #[derive(Serialize)]
 pub enum Request {
-    Change(Vec<args::Step>),
+    Change { steps: Vec<args::Step>, each_file: bool, dry_run: bool },
     Decide(args::Decide),
     Undo(args::Undo),
+}
+
+impl From<args::Step> for Request {
+    fn from(step: args::Step) -> Self {
+        Self::Change { steps: vec![step], each_file: false, dry_run: false }
+    }
+}
+
+/// A request that is ready to land, and what the reader must hear of afterwards.
+struct Prepared {
+    plan: Plan,
+    dry_run: bool,
+    intended: Option<Intended>,
+    decides: Option<Seen>,
 }
 
 impl Agent {
@@ -29,14 +39,18 @@ impl Agent {
         let start = async { Ok((self.memory.lock().await, self.client().await?)) };
         let (mut memory, client) = unless_cancelled(call, start).await?;
         let (memory, named) = (&mut *memory, Hash::of(&codec::encode(&request)));
-        let only_asks = matches!(&request, Request::Change(steps) if steps.is_empty());
+        let only_asks = matches!(&request, Request::Change { steps, .. } if steps.is_empty());
         let comes_first =
             |it: &Sent| it.news == News::Unconfirmed || it.news == News::Lost && it.request == named;
-        if let Some(earlier) = memory.sent.take(comes_first) {
+        if let Some(mut earlier) = memory.sent.take(comes_first) {
             let (was_confirmed, is_same) = (earlier.news == News::Lost, earlier.request == named);
-            let news = if is_same || only_asks { News::Delivered } else { News::Lost };
-            let landed = send(client, memory, call, Sent { news, ..earlier }).await?;
-            let outcome = report_unseen(client, memory, &landed).await;
+            earlier.news = if is_same || only_asks { News::Delivered } else { News::Lost };
+            let landed = match earlier.client.resend().await.map(|mut landed| landed.pop()).transpose() {
+                Some(landed) => landed,
+                None => client.outcome(earlier.op).await,
+            };
+            let landed = note(memory, call, earlier, landed)?;
+            let outcome = report_unseen(client, &mut memory.reader, &landed).await;
             if only_asks || was_confirmed {
                 return Ok(outcome);
             }
@@ -47,63 +61,98 @@ impl Agent {
         }
 
         memory.model = model.or(memory.model.take());
+        memory.heard.get_or_insert_with(|| client.token());
         let mut labels = self.config.labels.clone();
         labels.entry("model".into()).or_insert(memory.model.clone().unwrap_or("unknown".into()));
-        let client = &client.with_labels(labels);
-        let (draft, plan) = unless_cancelled(call, draft(client, memory, request)).await?;
-        if draft.is_empty() {
+        let client = client.with_labels(labels).apart();
+        let Prepared { plan, dry_run, intended, decides } =
+            unless_cancelled(call, prepare(&client, &memory.reader, request)).await?;
+        if plan.is_empty() {
             return Ok("Nothing was saved, as the change leaves everything as it is.".into());
         }
-        let (change, paths) = (client.seal(draft, &message)?, plan.iter().flat_map(Plan::paths).cloned());
-        let (call_id, news) = (call.id.clone(), News::Delivered);
-        let sent = Sent { call: call_id, request: named, paths: BTreeSet::from_iter(paths), change, news };
-        plan.iter().for_each(|plan| memory.files.sending(plan));
-        let landed = send(client, memory, call, sent).await?;
-        let Some(plan) = plan else { return Ok(report_unseen(client, memory, &landed).await) };
-        let remarks = memory.files.landed(client, plan, &landed).await;
-        Ok(report(client, memory, &landed).await + &in_words(remarks))
+        if dry_run {
+            let foreseen = client.dry_run(plan).await?;
+            let (verdict, files) = (if foreseen.held { "be held" } else { "land" }, files(&foreseen));
+            return Ok(format!("Nothing was saved. It would {verdict}, in {files}.{}", details(&foreseen)));
+        }
+        intended.iter().for_each(|intended| memory.reader.sending(intended));
+        let landed = client.land(plan, &message).await;
+        let (op, paths) = (Default::default(), intended.iter().flat_map(Intended::paths).cloned().collect());
+        let sent = Sent {
+            call: call.id.clone(),
+            request: named,
+            paths,
+            op,
+            client: client.clone(),
+            news: News::Delivered,
+        };
+        let (landed, reader) = (note(memory, call, sent, landed)?, &mut memory.reader);
+        decides.iter().for_each(|seen| reader.forget_conflict(seen));
+        let Some(intended) = intended else { return Ok(report_unseen(&client, reader, &landed).await) };
+        let remarks = reader.landed(&client, intended, &landed).await;
+        Ok(report(&client, reader, &landed).await + &in_words(remarks))
     }
 
     /// The host has dropped this call's answer, so the model does not know what it did to its files.
     pub async fn cancelled(&self, call: &RequestId) {
         let memory = &mut *self.memory.lock().await;
         if let Some(sent) = memory.sent.take(|it| it.call == *call && it.news != News::Unconfirmed) {
-            sent.paths.iter().for_each(|path| memory.files.forget(path));
+            sent.paths.iter().for_each(|path| memory.reader.forget(path));
             memory.sent.add(Sent { news: News::Lost, ..sent });
         }
     }
 }
 
-async fn send(client: &Client, memory: &mut Memory, call: &Call, sent: Sent) -> Result<Landed> {
-    let landed = client.land_sealed(&sent.change).await;
-    let news = match &landed {
-        Err(error) if error.retryable() => News::Unconfirmed,
-        Err(_) => return landed,
-        Ok(_) if call.ct.is_cancelled() => News::Lost,
-        Ok(_) => sent.news,
+/// Records a change that may be saved.
+fn note(memory: &mut Memory, call: &Call, sent: Sent, landed: Result<Landed>) -> Result<Landed> {
+    let (op, news) = match &landed {
+        Ok(landed) if landed.saved => {
+            (landed.op, if call.ct.is_cancelled() { News::Lost } else { sent.news })
+        }
+        Err(_) if !sent.client.unconfirmed()?.is_empty() => (sent.op, News::Unconfirmed),
+        // It was saved before, and only its outcome could not be read.
+        Err(_) if sent.op != Default::default() => (sent.op, News::Lost),
+        _ => return landed,
     };
-    memory.sent.add(Sent { call: call.id.clone(), news, ..sent });
+    memory.sent.add(Sent { call: call.id.clone(), op, news, ..sent });
     landed
 }
 
-async fn draft(client: &Client, memory: &mut Memory, request: Request) -> Result<(Draft, Option<Plan>)> {
-    match request {
-        Request::Change(steps) => {
+async fn prepare(client: &Client, reader: &Reader, request: Request) -> Result<Prepared> {
+    Ok(match request {
+        Request::Change { steps, each_file, dry_run } => {
             let steps = steps.into_iter().map(args::Step::parse).collect::<Result<_>>()?;
-            let mut plan = memory.files.plan(client, steps).await?;
-            Ok((client.draft(std::mem::take(&mut plan.changes)).await?, Some(plan)))
+            let mut intended = reader.plan(client, steps).await?;
+            let mut plan = client.plan(std::mem::take(&mut intended.changes)).await?;
+            plan.each_file = each_file;
+            Prepared { plan, dry_run, intended: Some(intended), decides: None }
         }
-        Request::Decide(asked) => Ok((crate::conflicts::deciding(client, memory, asked).await?, None)),
-        Request::Undo(args::Undo { op, author, labels, .. }) => {
-            client.latest().await?;
-            let undone = match (op, author.is_some() || !labels.is_empty()) {
-                (Some(prefix), false) => Undone::Operation(client.find(&prefix).await?),
-                (None, true) => Undone::Passing(Filter { author, labels, ..Filter::default() }),
-                _ => fail!(Invalid, "give either `op`, or `author` or `labels`"),
+        Request::Decide(args::Decide { id, state, keep, old, new, content, version, .. }) => {
+            let verdict = match (keep, old, new, content) {
+                (Some(all), None, None, None) if all == "all" => Verdict::All,
+                (Some(merge), None, None, None) if merge == "merge" => Verdict::Words,
+                (Some(name), None, None, None) => Verdict::Keep(name),
+                (None, Some(old), Some(new), None) => Verdict::Replace { old, new },
+                (None, None, None, Some(text)) => Verdict::Content { text, version },
+                _ => fail!(Invalid, "give one of: `keep`, `old` with `new`, or `content`"),
             };
-            Ok((client.undoing(undone).await?, None))
+            if reader.shown_conflict(&id).is_empty() {
+                fail!(Invalid, "a decision covers what you have seen"; "call `conflicts` with id={id:?} first");
+            }
+            let (seen, choice) = reader.choice(client, &id, state.as_deref(), verdict)?;
+            Prepared {
+                plan: client.plan_decision(&seen, choice).await?,
+                dry_run: false,
+                intended: None,
+                decides: Some(seen),
+            }
         }
-    }
+        Request::Undo(args::Undo { op, author, labels, paths, dry_run, .. }) => {
+            client.latest().await?;
+            let undo = Undo { op, author, labels, paths: paths.iter().map(|it| path(it)).collect() };
+            Prepared { plan: client.plan_undo(&undo).await?, dry_run, intended: None, decides: None }
+        }
+    })
 }
 
 impl args::Step {
@@ -132,34 +181,56 @@ fn in_words(Remarks { moved, unreplaced }: Remarks) -> String {
     moved.chain(unreplaced).collect()
 }
 
+fn files(landed: &Landed) -> String {
+    if landed.files.is_empty() {
+        "the files".into()
+    } else {
+        page::some(landed.files.iter().map(|it| one_line(&it.path)))
+    }
+}
+
+/// Why it is held, whose lines it takes away, and what it could not do.
+fn details(landed: &Landed) -> String {
+    let held =
+        landed.files.iter().filter_map(|it| Some(format!("{} ({})", one_line(&it.path), it.why?.words())));
+    let lost = |it: &Lost| format!("{} by {} in {}", it.lines, page::who(&it.credit), one_line(&it.path));
+    let left = landed.left.iter().map(|it| one_line(format!("{} ({})", it.path, it.reason)));
+    let lists = [
+        ("Not applied", Vec::from_iter(held)),
+        ("Lines removed", landed.removed.iter().map(lost).collect()),
+        ("Held lines dropped", landed.dropped.iter().map(lost).collect()),
+        ("Left as it is", left.collect()),
+    ];
+    let rows = lists.into_iter().filter(|(_, items)| !items.is_empty());
+    rows.map(|(title, items)| format!("\n{title}: {}", page::some(items.into_iter()))).collect()
+}
+
 /// For an operation whose text the agent did not write just now, so that it must read those files again.
-async fn report_unseen(client: &Client, memory: &mut Memory, landed: &Landed) -> String {
-    let paths = Vec::from_iter(landed.files.iter().map(|file| &file.view.last_entry.path));
-    paths.iter().for_each(|path| memory.files.forget(path));
-    let changed =
-        if paths.is_empty() { "the files".into() } else { page::some(paths.into_iter().map(one_line)) };
-    format!("{}\nRead again before you edit: {changed}", report(client, memory, landed).await)
+async fn report_unseen(client: &Client, reader: &mut Reader, landed: &Landed) -> String {
+    landed.files.iter().for_each(|file| reader.forget(&file.path));
+    format!("{}\nRead again before you edit: {}", report(client, reader, landed).await, files(landed))
 }
 
 /// The change is saved whatever happens here, so this cannot fail.
-async fn report(client: &Client, memory: &mut Memory, landed: &Landed) -> String {
-    let op = landed.op.short();
+async fn report(client: &Client, reader: &mut Reader, landed: &Landed) -> String {
+    let (op, details) = (landed.op.short(), details(landed));
+    if !landed.saved {
+        return format!("Not decided, and nothing was saved. Look at `conflicts` again.{details}");
+    }
     if !landed.read_back {
         return format!("Saved as {op}, but its outcome could not be read. Look at `conflicts`.");
     }
     if landed.conflicts.is_empty() {
-        return format!("Landed {op}.");
+        return format!("Landed {op}.{details}");
     }
-    let mut listing = Listing::default();
-    for file in landed.files.iter().filter(|file| !file.view.conflicts.is_empty()) {
-        let is_ours = |conflict: &ogv_core::Conflict| landed.conflicts.contains(&conflict.id);
-        if !listing.add(client, memory, file.view.file, &is_ours).await.unwrap_or(false) {
-            break;
-        }
-    }
-    let more = if listing.count < landed.conflicts.len() { "[more: `conflicts` with mine=true]" } else { "" };
+    let briefs = briefs(client, reader, &landed.met).await.unwrap_or_default();
+    let more = if briefs.is_empty() || landed.met.len() > LISTED {
+        "[more: `conflicts` with mine=true]"
+    } else {
+        ""
+    };
+    let held = if landed.held { "Held. " } else { "" };
     format!(
-        "Saved as {op}, in a conflict. Use `decide`; do not make the edit again.\n{}{more}",
-        listing.page.text
+        "{held}Saved as {op}, in a conflict. Use `decide`; do not make the edit again.{details}\n{briefs}{more}"
     )
 }

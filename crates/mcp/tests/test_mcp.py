@@ -10,6 +10,7 @@ import ogv
 import pytest
 
 pytestmark = pytest.mark.anyio
+READING = {"read", "list", "blame", "log", "conflicts", "show", "wait"}
 START = "one\ntwo\nthree\nfour\nfive\n"
 
 
@@ -23,7 +24,7 @@ class Tools:
         self.client = client
 
     async def __call__(self, tool, fails=False, **arguments):
-        if tool not in ("read", "list", "blame", "log", "conflicts"):
+        if tool not in READING:
             arguments.setdefault("message", "By tool")
         result = await self.client.call_tool(tool, arguments)
         [content] = result.content
@@ -93,10 +94,16 @@ async def test_every_tool_is_offered_with_a_plain_schema(host, mode):
     async with host(mode=mode) as call:
         tools = (await call.client.list_tools()).tools
         assert "decide" in call.client.instructions
-    names = {"read", "list", "edit", "write", "move", "delete", "land", "blame", "log", "conflicts"}
-    assert {tool.name for tool in tools} == names | {"decide", "undo"}
-    reading = {"read", "list", "blame", "log", "conflicts"}
-    assert all(tool.annotations.read_only_hint == (tool.name in reading) for tool in tools)
+    assert {tool.name for tool in tools} == READING | {
+        "edit",
+        "write",
+        "move",
+        "delete",
+        "land",
+        "decide",
+        "undo",
+    }
+    assert all(tool.annotations.read_only_hint == (tool.name in READING) for tool in tools)
     assert all(tool.description and "$ref" not in str(tool.input_schema) for tool in tools)
 
 
@@ -400,3 +407,24 @@ async def test_replacing_everywhere_names_the_places_that_came_after_the_read(ca
     assert f"Not replaced in {path} at line 7" in await call("edit", path=path, old="one", new="1", all=True)
     await call("read", path=path)
     assert "Not replaced" not in await call("edit", path=path, old="one", new="one 1", all=True)
+
+
+async def test_a_conflict_that_changed_between_two_looks_is_decided_as_its_decider_saw_it(call, rival, path):
+    file = rival.read(path)
+    first, _ = [rival.land(file.replace("two", word), message=word) for word in ("a", "b")]
+    conflict, state = re.search(r"conflict (\w+) .* state (\w+)", await call("conflicts", path=path)).groups()
+    late = rival.land(file.replace("two", "c"), message="Late")
+    await call("conflicts", path=path)
+    assert "`state`" in await call("decide", fails=True, id=conflict, keep=first.op)
+    await call("decide", id=conflict, keep=first.op, state=state)
+    assert late.op[:12] in await call("conflicts", path=path)
+
+
+async def test_an_operation_is_shown_and_a_directory_moves(call, rival, path, here):
+    op = rival.land(rival.read(path).replace("four", "4"), message="Use a digit\n\nIt is shorter.").op
+    assert await call("show", op=op[:12]) == (
+        f"{op[:12]} by mcp-rival (agent)\n|Use a digit\n|\n|It is shorter.\n"
+        f"{path}: changed, applied\n@ line 1\n one\n two\n three\n-four\n+4\n five\n"
+    )
+    assert re.fullmatch(r"Landed \w+\.", await call("move", path=here, to=f"{here}-moved"))
+    assert await call("list", path=f"{here}-moved") == f"{here}-moved/file\n"

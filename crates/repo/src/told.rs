@@ -8,8 +8,9 @@ use ogv_core::api::Target;
 use ogv_core::{Body, Edit, EditId, Fate, FileId, FileView, OpId, Position, RepoPath, Result, Signed};
 use ogv_core::{Mode, Token, Wanted, split_lines};
 
+use crate::reader::is_shown_as_text;
 use crate::report::{CONTEXT, Credit};
-use crate::{Client, TracedHunk, Tracer};
+use crate::{Client, Seen, TracedHunk, Tracer};
 
 /// Files that are in memory at once, to place hunks in them.
 const BATCH: usize = 64;
@@ -104,6 +105,14 @@ impl Client {
             total,
             edits,
         })
+    }
+
+    /// The text of the file that a contender for a path would put there, unless that is large or binary.
+    pub async fn contenders_file(&self, seen: &Seen, edit: EditId) -> Result<Option<Bytes>> {
+        let signed = self.operation(edit.op).await?;
+        let Some(made) = signed.op.edits().get(edit.index as usize) else { return Ok(None) };
+        let view = self.at(seen.token.clone()).read(Target::File(made.file(edit)), Wanted::default()).await?;
+        Ok(is_shown_as_text(&view).then_some(view.lines.text))
     }
 
     async fn fates(&self, edits: &[(EditId, &Edit)]) -> Result<Vec<ToldEdit>> {

@@ -3,16 +3,16 @@
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use ogv_client::{Authors, Client};
-use ogv_core::api::{Author, OpKind, Summary};
-use ogv_core::{Code, Error, FileId, Lines, RepoPath, Result, Source};
+use ogv_client::report::Credit;
+use ogv_client::{Authors, Logged};
+use ogv_core::api::Author;
+use ogv_core::{Code, Error, FileId, Kind, Lines, RepoPath, Result, Source};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 /// The bytes of a line or a message that the page shows.
 pub const LINE_BYTES: usize = 4000;
-const FILES_IN_ROW: usize = 1;
 const PARENTS_IN_ROW: usize = 32;
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
 
@@ -28,7 +28,7 @@ impl From<Error> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let Error { code, message, .. } = self.0;
+        let (code, message) = (self.0.code, self.0.to_string());
         let status = match code {
             Code::Forbidden => StatusCode::FORBIDDEN,
             _ if code.retryable() => StatusCode::SERVICE_UNAVAILABLE,
@@ -56,14 +56,6 @@ pub fn file_id(text: &str) -> Result<FileId> {
     text.parse().map(FileId)
 }
 
-/// Reads exactly at the token, if there is one.
-pub fn aimed(client: &Client, token: Option<&str>) -> Result<Client> {
-    Ok(match token {
-        Some(token) => client.at(token.parse()?),
-        None => client.clone(),
-    })
-}
-
 /// Without its `\n`. What is left out of a long one is said in its place.
 pub fn line(bytes: &[u8]) -> String {
     let bytes = bytes.strip_suffix(b"\n").unwrap_or(bytes);
@@ -83,7 +75,11 @@ pub fn opaque(lines: &Lines) -> Option<String> {
         }
         None => return None,
     };
-    Some(format!("A large or binary file of {size} bytes, with hash {}", hash.short()))
+    Some(in_words((size, hash)))
+}
+
+pub fn in_words((size, hash): (u64, ogv_core::Hash)) -> String {
+    format!("A large or binary file of {size} bytes, with hash {}", hash.short())
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -94,33 +90,30 @@ pub struct Who {
     vouched_by: Option<String>,
 }
 
-impl Who {
-    pub fn new(Author { grant, sponsor, .. }: &Author, vouched: Option<&str>) -> Self {
-        Self {
-            name: vouched.unwrap_or(&grant.name).into(),
-            agent: vouched.is_none() && grant.kind == ogv_core::Kind::Agent,
-            sponsor: sponsor.clone().filter(|_| vouched.is_none()),
-            vouched_by: vouched.map(|_| grant.name.clone()),
-        }
-    }
-
-    pub fn of(source: &Source, authors: &Authors) -> Self {
-        Self::new(authors.get(source.author), source.vouched.as_deref())
+impl From<&Credit> for Who {
+    fn from(Credit { author, kind, sponsor, vouched_by, .. }: &Credit) -> Self {
+        let is_signer = vouched_by.is_none();
+        let (agent, sponsor) = (is_signer && *kind != Kind::Person, sponsor.clone().filter(|_| is_signer));
+        Self { name: author.clone(), agent, sponsor, vouched_by: vouched_by.clone() }
     }
 }
 
-/// Operations as rows of a list. The parts of a large change are there only if `with_parts`.
-pub async fn rows(client: &Client, summaries: &[Summary], with_parts: bool) -> Result<Vec<Value>> {
-    let authors = client.authors(Vec::from_iter(summaries.iter().map(|op| op.author))).await?;
-    let row = |op: &Summary| {
-        json!({
-            "id": op.id, "kind": op.kind, "stamp": op.stamp,
-            "who": Who::new(authors.get(op.author), op.vouched.as_deref()),
-            "subject": line(op.message.lines().next().unwrap_or_default().as_bytes()),
-            "parents": op.parents[..op.parents.len().min(PARENTS_IN_ROW)], "parent_count": op.parents.len(),
-            "paths": Vec::from_iter(op.files.iter().take(FILES_IN_ROW).map(|(file, path)| (Path::of(path), file.to_string()))),
-            "files": op.files.len(),
-        })
-    };
-    Ok(summaries.iter().filter(|op| with_parts || op.kind != OpKind::Staged).map(row).collect())
+impl Who {
+    pub fn signer(author: &Author) -> Self {
+        (&Credit::new(author.id, author, None, 0)).into()
+    }
+
+    pub fn of(source: &Source, authors: &Authors) -> Self {
+        (&Credit::of(source, authors)).into()
+    }
+}
+
+/// An operation as a row of a list.
+pub fn row(Logged { credit, kind, message, parents, files, .. }: &Logged) -> Value {
+    json!({
+        "id": credit.op, "kind": kind, "stamp": credit.stamp, "who": Who::from(credit),
+        "subject": line(message.lines().next().unwrap_or_default().as_bytes()),
+        "parents": parents[..parents.len().min(PARENTS_IN_ROW)], "parent_count": parents.len(),
+        "first": files.first().map(|(file, path)| (Path::of(path), file.to_string())), "files": files.len(),
+    })
 }

@@ -12,20 +12,24 @@ from playwright.sync_api import expect, sync_playwright
 expect.set_options(timeout=30_000)
 
 
-@contextmanager
-def serving(cluster, key=None):
-    """The opening link of a new `ogv ui`."""
-    command = ["ogv", "ui", "--json"]
-    with subprocess.Popen(command, env=cluster.env(key), cwd=cluster.directory, stdout=subprocess.PIPE) as ui:
-        try:
-            yield json.loads(ui.stdout.readline())["url"]
-        finally:
-            ui.terminate()
+@pytest.fixture
+def serving(cluster):
+    @contextmanager
+    def serve(key, *options):
+        """The opening link of a new `ogv ui`."""
+        command, env = ["ogv", "ui", "--json", *options], cluster.env(key)
+        with subprocess.Popen(command, env=env, cwd=cluster.directory, stdout=subprocess.PIPE) as ui:
+            try:
+                yield json.loads(ui.stdout.readline())["url"]
+            finally:
+                ui.terminate()
+
+    return serve
 
 
 @pytest.fixture
-def link(cluster):
-    with serving(cluster, cluster.key("decider", agent=False)) as url:
+def link(cluster, serving):
+    with serving(cluster.key("decider", agent=False)) as url:
         yield url
 
 

@@ -90,3 +90,58 @@ def test_conflicts_over_a_whole_file(page, cluster, rivals, scope, name):
     keep(page, "high")
     expect(page.locator(".outline")).to_have_text("No open conflicts")
     assert blame(cluster, f"{scope}/{name}") == [("high", "second")]
+
+
+def test_an_unconfirmed_decision_is_shown_and_no_click_lands_another(
+    browser, serving, cluster, rivals, scope
+):
+    rivals[0].land({"f": b"top\nmode=low\nend\n"})
+    rivals[1].land({"f": b"top\nmode=high\nend\n"})
+    with serving(cluster.key("decider", agent=False), "--timeout", "3") as link:
+        page, other = tabs = [
+            (context := browser.new_context(base_url=link.split("#")[0])).new_page(),
+            context.new_page(),
+        ]
+        page.goto(link)
+        expect(page.locator("#me")).to_have_text("decider")
+        for tab in tabs:
+            open_conflict(tab, scope)
+        with cluster.frozen(but=1):
+            while not page.locator(".pending").count():
+                keep(page, "high")
+                expect(page.locator(".pending, fieldset:enabled")).to_be_visible()
+            page.reload()
+            expect(page.locator(".pending")).to_contain_text("keep the edit of high")
+            expect(page.get_by_role("button", name="Keep this").first).to_be_disabled()
+            keep(other, "low")
+            expect(other.locator(".pane .notice.bad")).to_contain_text("nothing was decided")
+        cluster.wait_until_ready()
+        page.get_by_role("button", name="Send it again").click()
+        expect(page.get_by_role("status")).to_contain_text("Decided in")
+        expect(page.get_by_text("in the tree", exact=True)).to_have_count(0)
+        context.close()
+    assert blame(cluster, f"{scope}/f")[1] == ("high", "mode=high")
+
+
+def test_a_merge_is_written_in_the_page_over_a_rewrite_that_it_shows(page, cluster, copy, scope):
+    copy("writer", agent=False).land({"f": b"top\r\nmode=off\r\nend\r\n"})
+    low, high = copy("low"), copy("high")
+    low.land({"f": b"top\r\nmode=low\r\nend\r\n"})
+    [conflict] = high.land({"f": b"top\r\nmode=high\r\nend\r\n"})["conflicts"]
+    copy("late").land({"f": b"top\r\nmode=eco\r\nend\r\n"})
+    page.keyboard.press("/")
+    page.keyboard.type(f"{conflict[:12]}\n")
+    expect(page.locator(".rewrite :is(.who, code)")).to_have_text(["late", "mode=eco"])
+    expect(page.locator(".contender .head .tag")).to_have_text(["since rewritten", "held"])
+    page.get_by_role("button", name="Merge by hand").click()
+    page.get_by_label("The merged file").fill("top\nmode=eco\nmode=high\nboth\nend\n")
+    page.get_by_role("button", name="Record this merge").click()
+    expect(page.get_by_role("status")).to_contain_text("Decided in")
+    assert cluster.run("cat", f"{scope}/f") == b"top\r\nmode=eco\r\nmode=high\r\nboth\r\nend\r\n"
+    assert [author for author, _ in blame(cluster, f"{scope}/f")] == [
+        "writer",
+        "late",
+        "high",
+        "decider",
+        "writer",
+    ]

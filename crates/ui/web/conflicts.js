@@ -1,79 +1,121 @@
-// The open conflicts, and one of them side by side. What is on show never changes until it is asked to.
+// The open conflicts, and one of them side by side. What is on show changes only when it is decided here, or asked to.
 
-import { call } from "./api.js";
+import { call, callNow } from "./api.js";
 import { diff } from "./diff.js";
 import { empty, fill, h, more, problem } from "./dom.js";
 import { follow, refreshConflicts } from "./pulse.js";
-import { age, author, count, labels, opLink, pathLink, role } from "./words.js";
+import { age, author, count, labels, opLink, pathLink, role, to } from "./words.js";
 
-function outline(page, path, current, query) {
-  const conflict = (file, { id, contenders, who }) =>
-    h(`a.conflict${id === current ? ".current" : ""}`, { href: `#/conflicts/${file}/${id}${query}` },
+const LINE = 20;
+
+function outline(page, path, current) {
+  const conflict = ({ id, contenders, who }) =>
+    h(`a.conflict${id === current ? ".current" : ""}`, { href: to(`conflicts/${id}`, { path }) },
       h("span.names", who.map(author)), contenders > who.length && h("span.dim", `+${contenders - who.length}`));
-  const file = ({ file, path, open, conflicts }) =>
-    h(".contested", pathLink(path), conflicts.map((each) => conflict(file, each)), open > conflicts.length && h("p.dim", `and ${open - conflicts.length} more`));
-  const next = async () => outline(await call("conflicts", { path, after: page.next }), path, current, query);
+  const file = ({ path, open, conflicts }) =>
+    h(".contested", pathLink(path), conflicts.map(conflict), open > conflicts.length && h("p.dim", `and ${open - conflicts.length} more`));
+  const next = async () => outline(await call("conflicts", { path, after: page.next }), path, current);
   return [page.files.map(file), page.next && more("Show more", next)];
 }
 
-async function sides(pane, file, id, signal, decided) {
-  const seen = await call("conflict", { file, id }, signal);
-  const [message, result] = [h("input.why", { placeholder: "Why (optional)", "aria-label": "Why" }), h("")];
-  const choices = h("fieldset");
+/** A text area turns every line ending into a newline, so a file with mixed endings is not offered. */
+function merger({ text, line }, decide) {
+  const isCrlf = /\r\n/.test(text) && !/(?<!\r)\n/.test(text);
+  if (text === null || /\r/.test(isCrlf ? text.replaceAll("\r\n", "") : text)) return null;
+  const area = Object.assign(h("textarea", { "aria-label": "The merged file", spellcheck: "false", wrap: "off" }), { value: text });
+  const save = () => decide({ text: isCrlf ? area.value.replaceAll("\n", "\r\n") : area.value }, "your merge");
+  const card = h(".card.merge", { hidden: "" }, h(".head", h("strong", "The file as the tree has it"), h("span.dim", "Write or paste the merged file")),
+    area, h(".foot", h("button.primary", { onclick: save }, "Record this merge"), h("span.dim", "Lines that a contender wrote keep their author.")));
+  const open = () => ((card.hidden = false), area.setSelectionRange(0, 0), area.focus(), (area.scrollTop = LINE * (line - 4)));
+  return { card, open };
+}
 
-  async function decide(keep) {
-    choices.disabled = true;
-    try {
-      const { op, held, read_back } = await call("decide", { file, id, token: seen.token, keep, message: message.value });
-      const left = await call("conflict", { file, id }).catch(() => null);
-      const again = h("button", { onclick: () => sides(pane, file, id, signal, decided).catch((error) => fill(result, problem(error))) }, "Look again");
-      const rest = held ? " It met another edit, and is held in a conflict itself."
-        : left ? [" Edits that you had not seen are still open. ", again]
-        : !read_back && " It is saved, but could not be read back yet.";
-      fill(result, h(`.notice.${rest ? "warn" : "good"}`, { role: "status" }, "Decided in ", opLink(op), ".", rest));
-      decided();
-    } catch (error) {
-      choices.disabled = error.code === "not_found";
-      fill(result, problem(error));
-    }
-  }
+const rewrite = ({ by, diff: lines }) =>
+  h(".card.rewrite",
+    h(".head", by.map(({ who, op }) => [author(who), opLink(op)]), h(".grow"), h("span.tag.good", "in the tree")),
+    h("p.pad.dim", "These lines were rewritten after the conflict opened. Keeping a held edit replaces them."), diff(lines));
 
+function contenders(seen, decide, signal) {
+  const standing = ({ in_tree, rewritten }) => (!in_tree ? h("span.tag.warn", "held") : rewritten ? h("span.tag", "since rewritten") : h("span.tag.good", "in the tree"));
   const card = (each) =>
     h(".card.contender",
-      h(".head", author(each.who), h("span.dim", role(each.who)), h(".grow"), h(`span.tag.${each.in_tree ? "good" : "warn"}`, each.in_tree ? "in the tree" : "held")),
+      h(".head", author(each.who), h("span.dim", role(each.who)), h(".grow"), standing(each)),
       h(".about", h("p.message", each.message || h("span.dim", "No message")), h("p.facts", opLink(each.op), age(each.stamp), labels(each.labels))),
       each.words && h("p.pad.words", each.words),
       diff(each.diff),
-      h(".foot", h("button.primary", { disabled: !each.can_keep, onclick: () => decide({ edit: each.edit }) }, "Keep this"),
+      h(".foot", h(seen.suggested === "all" ? "button" : "button.primary", { disabled: !each.can_keep, onclick: () => decide({ edit: each.edit }, `keep the edit of ${each.who.name}`) }, "Keep this"),
         h("span.dim", seen.total > 1 && `and drop ${seen.total > 2 ? `the ${seen.total - 1} others` : "the other"}`)));
   const cards = (page, skip) => {
     const next = skip + page.contenders.length;
-    const load = async () => cards(await call("conflict", { file, id, token: seen.token, skip: next }, signal), next);
+    const load = async () => cards(await call("conflict", { id: seen.id, seen: seen.seen, skip: next }, signal), next);
     return [page.contenders.map(card), next < seen.total && more(count(seen.total - next, "more contender"), load)];
   };
-  const all = h("button", { disabled: !!seen.cannot_keep_all, title: seen.cannot_keep_all ?? "Every contender's lines, each block whole", onclick: () => decide("all") }, "Keep all");
-  fill(choices, h(".actions", message, all, h("span.dim", "To merge by hand: ", h("code", `ogv decide ${id.slice(0, 12)} --tool CMD`))), h(".contenders", cards(seen, 0)));
-  fill(pane, h(".bar", h("h1", pathLink(seen.path)), h("span.dim", `${count(seen.total, "edit")} ${seen.over}`), h(".grow"), h("span.id.dim", id.slice(0, 12))), result, h(".body", choices));
+  return h(".contenders", cards(seen, 0));
+}
+
+const losses = (verb, thing, all) => all.slice(0, 12).map(({ path, who, lines }) => h("p.facts.loss", `${verb} ${count(lines, thing)} by `, author(who), " in ", pathLink(path)));
+
+async function sides(pane, id, signal, decided) {
+  const [result, choices, body] = [h(""), h("fieldset"), h(".body")];
+  const again = () => h("button", { onclick: () => sides(pane, id, signal, decided).catch((error) => fill(result, problem(error))) }, "Look again");
+
+  async function showPending(error) {
+    const words = await callNow("pending", { id }).catch(() => null);
+    choices.disabled = !!words || error?.code === "not_found";
+    const resend = h("button", { onclick: () => send("resend", { id }) }, "Send it again");
+    fill(result, error && problem(error), words && h(".notice.warn.pending", `Your decision is not confirmed yet, and may still land: ${words}. `, resend));
+    return words;
+  }
+
+  async function send(name, request) {
+    choices.disabled = true;
+    try {
+      const { op, saved, held, read_back, removed, dropped } = await callNow(name, request);
+      const left = await callNow("conflict", { id }).catch(() => null);
+      const rest = held ? " It met another edit, and is held in a conflict itself."
+        : left ? [" Edits that you had not seen are still open. ", again()]
+        : !read_back && " It is saved, but could not be read back yet.";
+      const verdict = saved ? ["Decided in ", opLink(op), ".", rest] : ["Nothing was decided, as those lines have changed since they were shown. ", again()];
+      fill(result, h(`.notice.${rest ? "warn" : "good"}`, { role: "status" }, verdict));
+      // The cards say what was in the tree before.
+      fill(body, losses("Removed", "line", removed), losses("Dropped", "held line", dropped));
+      decided();
+    } catch (error) {
+      await showPending(error);
+    }
+  }
+
+  const isPending = await showPending();
+  const seen = await call("conflict", { id }, signal).catch((error) => (isPending ? null : Promise.reject(error)));
+  if (!seen) return fill(pane, result);
+  const message = h("input.why", { placeholder: "Why (optional)", "aria-label": "Why" });
+  const decide = (keep, words) => send("decide", { seen: seen.seen, keep, words, message: message.value });
+  const title = seen.cannot_keep_all ?? "Every contender's lines, each block whole";
+  const all = h(seen.suggested === "all" ? "button.primary" : "button", { disabled: !!seen.cannot_keep_all, title, onclick: () => decide("all", "keep all") }, "Keep all");
+  const merge = merger(seen, decide);
+  const byHand = merge ? h("button", { onclick: merge.open }, "Merge by hand") : h("span.dim", "To merge by hand: ", h("code", `ogv decide ${id.slice(0, 12)} --tool CMD`));
+  fill(body, fill(choices, h(".actions", message, all, byHand), merge?.card, seen.rewrites.map(rewrite), contenders(seen, decide, signal)));
+  const others = seen.paths.length > 1 && h("span.dim", `and ${count(seen.paths.length - 1, "more file")}:`);
+  fill(pane, h(".bar", h("h1", pathLink(seen.path)), others, h("span.dim", `${count(seen.total, "edit")} ${seen.over}`), h(".grow"), h("span.id.dim", id.slice(0, 12))), result, body);
 }
 
 export function conflicts(main, { path: chosen, params, signal }) {
-  const [[file, id], path] = [chosen.split("/"), params.get("path") ?? ""];
-  const query = path && `?path=${encodeURIComponent(path)}`;
-  const [list, pane] = [h("nav.outline"), h(".pane")];
-  const fail = (error) => fill(pane, error.code === "not_found" ? empty("Already decided", "This conflict is no longer open.") : problem(error));
+  const [id, path] = [chosen.split("/").at(-1), params.get("path") ?? ""];
+  const [list, pane, isShared] = [h("nav.outline"), h(".pane"), !path && !params.has("at")];
+  const fail = (error) => fill(pane, error.code === "not_found" && id ? empty("Already decided", "This conflict is no longer open.") : problem(error));
   fill(main, h(".split", list, pane));
 
   let isPaged = false;
   list.addEventListener("click", ({ target }) => (isPaged ||= target.matches(".more")));
   const draw = (page) => {
-    if (!isPaged && !list.querySelector("a:not(.current):is(:hover, :focus-visible)")) fill(list, page.files.length ? outline(page, path, id, query) : h("p.dim.pad", "No open conflicts"));
+    if (!isPaged && !list.querySelector("a:not(.current):is(:hover, :focus-visible)")) fill(list, page.files.length ? outline(page, path, id) : h("p.dim.pad", "No open conflicts"));
     if (!id) fill(pane, page.files.length ? empty("Choose a conflict") : empty("Nothing to decide", "Every edit is in the tree, or was settled."));
   };
-  const refresh = () => (path ? call("conflicts", { path }, signal).then(draw) : refreshConflicts()).catch(fail);
-  if (!path) follow("conflicts", signal, draw);
+  const refresh = () => (isShared ? refreshConflicts() : call("conflicts", { path }, signal).then(draw)).catch(fail);
+  if (isShared) follow("conflicts", signal, draw);
   refresh().then(() => {
     const first = list.querySelector(".conflict");
     if (first && !id && !signal.aborted && !params.has("op")) location.replace(first.hash);
   });
-  if (id) sides(pane, file, id, signal, () => ((isPaged = false), refresh())).catch(fail);
+  if (id) sides(pane, id, signal, () => ((isPaged = false), refresh())).catch(fail);
 }

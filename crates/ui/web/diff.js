@@ -3,7 +3,7 @@
 import { h } from "./dom.js";
 import { count } from "./words.js";
 
-const CLASSES = { "+": "added", "-": "removed", " ": "same", "@": "gap", "!": "remark" };
+const CLASSES = { "+": "added", "-": "removed", " ": "same", "@": "gap", "#": "file", "!": "remark" };
 
 /** A CRLF line's `\r` is left out of the page, unless it is what changed. */
 export const shown = (text) => text.replace(/\r$/, "");

@@ -3,21 +3,19 @@
 import { call } from "./api.js";
 import { diff } from "./diff.js";
 import { fill, h, more, problem } from "./dom.js";
-import { author, count, labels, opLink, pathLink, readable, role, time, to, withOp } from "./words.js";
+import { author, count, labels, opLink, pathLink, role, time, to, withOp } from "./words.js";
 
 function outcome({ fate }) {
+  if (!fate || fate === "withdrawn") return h("span.tag", "not in the tree");
+  if (fate.pending) return h("span.tag.warn", "still landing");
   if (fate.open) return h("a.tag.warn", { href: to(`conflicts/${fate.open}`) }, "held in a conflict");
   if (fate.settled) return h("span.tag", "settled by ", opLink(fate.settled.op));
   if (fate.quiet) return h("span.tag", "repeats, or was overruled by, ", opLink(fate.quiet.op));
   return h("span.tag.good", "applied");
 }
 
-function edit(edit) {
-  const { creates, names, name, settles, diff: lines } = edit;
-  const naming = creates ? "Creates the file." : names && (name ? `Names it ${readable(name)}.` : "Deletes the file.");
-  const settling = settles.length > 0 && [names || lines.rows.length ? " Takes in " : " Drops ", settles.map((id) => [opLink(id), " "])];
-  return h(".card", h(".head", pathLink(edit.path, edit.file), h(".grow"), outcome(edit)), (naming || settling) && h("p.pad.dim", naming, settling), diff(lines));
-}
+const edit = (edit) =>
+  h(".card", h(".head", pathLink(edit.path, edit.file), h(".grow"), outcome(edit)), edit.what !== "changed" && h("p.pad.dim.words", edit.what), diff(edit.diff));
 
 export async function operation(drawer, id, file, signal) {
   const body = h(".body", h("p.dim", "Loading…"));

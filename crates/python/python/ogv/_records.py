@@ -189,14 +189,14 @@ class Conflict(_Deferred):
                 found = alike[each.op, each.in_tree].pop()
                 each.message, each.labels, each.sides = found.message, found.labels, found.sides
                 each.proposes = found.proposes
-            self.contenders, self.text = whole.contenders, whole.text
+            self.contenders, self.text, self.suggested = whole.contenders, whole.text, whole.suggested
 
         for each in known:
             del each.message, each.labels, each.sides
             each._fetch = fetch
         if lacks_contenders:
             del self.contenders
-        del self.text
+        del self.text, self.suggested
         self._fetch = fetch
 
 

@@ -5,6 +5,7 @@
 //! own changes. A change that names no version is made against the newest, and is refused if it would undo
 //! something that the holder of an older one has not seen.
 
+mod conflicts;
 mod plan;
 mod recent;
 mod typed;
@@ -13,22 +14,25 @@ mod version;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ogv_core::{FileId, FileView, RepoPath, Result, fail};
+use ogv_core::{ConflictId, FileId, FileView, RepoPath, Result, fail};
 
-pub use self::plan::{Intent, Plan, Remarks, Step};
-pub use self::recent::Recent;
-pub use self::typed::{is_shown_as_text, replacement};
+pub use self::conflicts::{Verdict, state_of};
+pub use self::plan::{Intended, Intent, Remarks, Step};
+use self::recent::Recent;
+pub use self::typed::is_shown_as_text;
 use self::version::Version;
+use crate::report::Conflict;
 
 /// Of one file. Past this, the oldest stays, since it has seen the least, and the next is forgotten.
 const VERSIONS: usize = 32;
 
-/// What has been shown of each file.
+/// What has been shown of each file and each conflict.
 #[derive(Default)]
 pub struct Reader {
     /// Kept when a file's versions are forgotten.
     paths: BTreeMap<RepoPath, FileId>,
     files: Recent<FileId, Versions>,
+    conflicts: Recent<ConflictId, Vec<Conflict>>,
 }
 
 #[derive(Default)]

@@ -7,7 +7,7 @@ use crate::{Change, Client, Landed, Wish};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ogv_core::api::Target;
-use ogv_core::{Entry, FileView, Hash, Mode, RepoPath, Result, Source, Wanted, fail};
+use ogv_core::{Entry, Hash, Mode, RepoPath, Result, Source, Wanted, fail};
 use ogv_edit::diff_lines;
 
 use super::Reader;
@@ -40,7 +40,7 @@ pub enum Intent {
 
 /// The changes of one call, and what their author will know once they have landed.
 #[derive(Default)]
-pub struct Plan {
+pub struct Intended {
     pub changes: Vec<Change>,
     /// What was known of these no longer holds.
     paths: BTreeSet<RepoPath>,
@@ -68,7 +68,7 @@ pub struct Remarks {
 
 impl Reader {
     /// Each step is about its file as it was read, and not as earlier steps leave it.
-    pub async fn plan(&self, client: &Client, steps: Vec<Step>) -> Result<Plan> {
+    pub async fn plan(&self, client: &Client, steps: Vec<Step>) -> Result<Intended> {
         let mut by_path: BTreeMap<RepoPath, (Option<String>, Vec<Intent>)> = BTreeMap::new();
         for Step { path, version, intent } in steps {
             let (named, intents) = by_path.entry(path.clone()).or_default();
@@ -77,7 +77,7 @@ impl Reader {
             }
             intents.push(intent);
         }
-        let mut plan = Plan::default();
+        let mut plan = Intended::default();
         for (path, (version, intents)) in by_path {
             plan.paths.insert(path.clone());
             match (self.base(&path, version.as_deref()), &intents[..]) {
@@ -87,10 +87,14 @@ impl Reader {
                 // A move loses no line, so it needs no read.
                 (Err(_), [Intent::Move(to)]) => {
                     client.latest().await?;
-                    let view =
-                        client.read(Target::Path(path), Wanted { lines: Some(0..0), ..Wanted::default() });
                     plan.paths.insert(to.clone());
-                    plan.changes.push(Change::To(Arc::new(view.await?), Wish::Move(to.clone())));
+                    let no_lines = Wanted { lines: Some(0..0), ..Wanted::default() };
+                    plan.changes.push(match client.read(Target::Path(path.clone()), no_lines).await {
+                        Err(error) if !error.retryable() && client.has(&path).await? => {
+                            Change::MoveDirectory { from: path, to: to.clone() }
+                        }
+                        view => Change::To(Arc::new(view?), Wish::Move(to.clone())),
+                    });
                 }
                 (base, _) => plan.change(base?, intents, |source| source.author == client.signer().author)?,
             }
@@ -98,25 +102,8 @@ impl Reader {
         Ok(plan)
     }
 
-    /// A model's merge of a whole file, with what others have changed in `tree` that it was not shown.
-    /// `is_own` passes the edits that the decision is about.
-    pub fn merged(
-        &self,
-        tree: &FileView,
-        version: Option<&str>,
-        content: String,
-        is_own: impl Fn(&Source) -> bool,
-    ) -> Result<Bytes> {
-        // A deleted file cannot be read, so its whole text is the model's to give.
-        let Some(Entry { path, .. }) = &tree.entry else { return Ok(content.into()) };
-        let (base, others) = self.base(path, version)?;
-        let meant = base.meant(&[rewrite(&base.known, content)])?.unwrap_or_default();
-        base.refuse_undoing(others, &meant, is_own)?;
-        base.onto(&tree.lines.text, &meant)
-    }
-
     /// Call this before the changes are sent. Until [`Reader::landed`], their files must be read again.
-    pub fn sending(&mut self, plan: &Plan) {
+    pub fn sending(&mut self, plan: &Intended) {
         plan.paths.iter().for_each(|path| self.forget(path));
         for base in plan.files.iter().flat_map(|file| &file.base) {
             if let Some(versions) = self.files.get_mut(&base.view.file) {
@@ -126,13 +113,19 @@ impl Reader {
     }
 
     /// Lets the author go on editing without reading again, except where its edit is contested.
-    pub async fn landed(&mut self, client: &Client, plan: Plan, landed: &Landed) -> Remarks {
-        let now_at = landed.files.iter().map(|file| &file.view.last_entry.path);
-        let moved = now_at.filter(|path| !plan.paths.contains(*path)).cloned().collect();
+    pub async fn landed(&mut self, client: &Client, plan: Intended, landed: &Landed) -> Remarks {
+        landed.files.iter().for_each(|file| self.forget(&file.path));
+        let now_at = landed.files.iter().map(|file| &file.path);
+        let moved = now_at
+            .filter(|path| {
+                !plan.paths.contains(*path) && !path.directories().any(|it| plan.paths.contains(&it))
+            })
+            .cloned()
+            .collect();
         let mut remarks = Remarks { moved, ..Remarks::default() };
         let is_settled = |path: &RepoPath| {
-            let outcome = landed.files.iter().find(|it| it.view.last_entry.path == *path);
-            outcome.is_some_and(|it| !it.is_held() && it.view.conflicts.is_empty())
+            let outcome = landed.files.iter().find(|it| it.path == *path);
+            outcome.is_some_and(|it| !it.is_held() && !landed.met.iter().any(|met| met.paths.contains(path)))
         };
         let reads = plan.files.into_iter().filter_map(|meant| {
             let path = meant.path.clone().filter(|path| is_settled(path) || !meant.replaced.is_empty())?;
@@ -160,7 +153,7 @@ impl Reader {
     }
 }
 
-impl Plan {
+impl Intended {
     /// The paths that it changes, or gives to files.
     pub fn paths(&self) -> &BTreeSet<RepoPath> {
         &self.paths
@@ -178,8 +171,11 @@ impl Plan {
         is_own: impl Fn(&Source) -> bool,
     ) -> Result<()> {
         let wishes = Vec::from_iter(intents.into_iter().map(|intent| match intent {
-            Intent::Replace { old, new, every } => replacement(&base.known, old, new, every),
-            Intent::Write(content) => rewrite(&base.known, content),
+            Intent::Replace { old, new, every } => {
+                let [old, new] = replacement(&base.known, old, new);
+                Wish::Replace { old, new, every }
+            }
+            Intent::Write(content) => Wish::Write(rewrite(&base.known, content)),
             Intent::Move(to) => Wish::Move(to),
             Intent::Delete => Wish::Delete,
         }));

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use crate::Wish;
 use bytes::Bytes;
 use ogv_core::{FileView, Mode, Result, fail, split_lines};
 use ogv_edit::{diff_lines, is_binary};
@@ -30,22 +29,21 @@ pub fn require_text(view: &FileView) -> Result<()> {
 }
 
 /// Models write `\n`, also for a file in which every line ends in `\r\n`.
-pub fn replacement(known: &[u8], old: String, new: String, every: bool) -> Wish {
+pub fn replacement(known: &[u8], old: String, new: String) -> [Bytes; 2] {
     let converts = is_crlf(known) && !old.contains('\r') && !new.contains('\r');
-    let [old, new] = [old, new].map(|text| if converts { text.replace('\n', "\r\n") } else { text }.into());
-    Wish::Replace { old, new, every }
+    [old, new].map(|text| if converts { text.replace('\n', "\r\n") } else { text }.into())
 }
 
 /// `content`, with the byte-order mark of `known`. If it has no `\r`, lines that stay keep their endings.
-pub fn rewrite(known: &[u8], mut content: String) -> Wish {
+pub fn rewrite(known: &[u8], mut content: String) -> Bytes {
     if known.starts_with(BYTE_ORDER_MARK.as_bytes()) && !content.starts_with(BYTE_ORDER_MARK) {
         content.insert_str(0, BYTE_ORDER_MARK);
     }
     if content.contains('\r') || !known.contains(&b'\r') {
-        return Wish::Write(content.into());
+        return content.into();
     }
     if is_crlf(known) {
-        return Wish::Write(content.replace('\n', "\r\n").into());
+        return content.replace('\n', "\r\n").into();
     }
     let (old, new) = (Vec::from_iter(split_lines(known)), Vec::from_iter(split_lines(content.as_bytes())));
     let plain =
@@ -56,7 +54,7 @@ pub fn rewrite(known: &[u8], mut content: String) -> Wish {
         done = change.before.end;
     }
     lines.extend(&old[done..]);
-    Wish::Write(lines.concat().into())
+    lines.concat().into()
 }
 
 fn is_crlf(text: &[u8]) -> bool {

@@ -68,7 +68,8 @@ async fn agents_land_contend_and_decide() {
     assert_eq!(column(&outline["items"], "id"), json!([conflict["id"]]));
     let held = &conflict["contenders"][1];
     let line = format!("limit = {}\n", text(&held["message"]));
-    assert_eq!(held["sides"], json!([{ "start": 1, "end": 2, "base": "limit = 3\n", "text": line }]));
+    let side = ["start", "end", "base", "text"].map(|name| column(&held["sides"], name));
+    assert_eq!(json!(side), json!([[1], [2], ["limit = 3\n"], [line]]));
     let ops = format!("{},{}", text(&first["op"]), text(&second["op"]));
     let file = nine.get(&format!("/v1/file?path=a+b.toml&fates={ops}&at={}", text(&both))).await.unwrap();
     let open = file["fates"].as_array().unwrap().iter().filter(|fate| fate["fate"] == "open");

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::Json;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
-use ogv_client::{Client, wrong_reply};
-use ogv_core::api::{Call, Filter, OpKind, Reply, Summary};
+use ogv_client::{Client, Logged, Search, wrong_reply};
+use ogv_core::api::{Call, Filter, OpKind, Reply};
 use ogv_core::{Cut, Result, Token};
 use serde::Deserialize;
 use serde_json::json;
@@ -42,18 +42,13 @@ fn rank<K: Ord>(sightings: impl Iterator<Item = (K, f64)>) -> Vec<(K, (u32, f64)
 pub async fn activity(session: Shared, Json(Since { since }): Json<Since>) -> Answer {
     let (cut, token) = session.client.cut().await?;
     let client = session.client.at(token.clone());
-    let sample: Vec<(Summary, f64)> = match since {
+    let sample: Vec<(Logged, f64)> = match since {
         Some(since) => newest(&client, &since.parse::<Token>()?.packs, &cut).await?,
-        None => client.log(Filter::default()).take(ROWS).map_ok(|op| (op, 1.0)).try_collect().await?,
+        None => client.search_log(Search::default()).take(ROWS).map_ok(|op| (op, 1.0)).try_collect().await?,
     };
-    let authors = client.authors(Vec::from_iter(sample.iter().map(|(op, _)| op.author))).await?;
-    let edits = || {
-        sample
-            .iter()
-            .filter(|(op, _)| op.kind != OpKind::Staged && (1..=BULK_FILES).contains(&op.files.len()))
-    };
+    let edits = || sample.iter().filter(|(op, _)| (1..=BULK_FILES).contains(&op.files.len()));
     let files = edits().flat_map(|(op, weight)| op.files.iter().map(|(file, _)| (*file, *weight)));
-    let busy = edits().map(|(op, weight)| (Who::new(authors.get(op.author), op.vouched.as_deref()), *weight));
+    let busy = edits().map(|(op, weight)| (Who::from(&op.credit), *weight));
     let (files, busy) = (rank(files), rank(busy));
     let paths = BTreeMap::from_iter(
         edits().flat_map(|(op, _)| &op.files).map(|(file, path)| (*file, Path::of(path))),
@@ -61,16 +56,16 @@ pub async fn activity(session: Shared, Json(Since { since }): Json<Since>) -> An
     let files =
         Vec::from_iter(files.into_iter().map(|(file, tally)| (file.to_string(), tally, &paths[&file])));
     let sampled = sample.iter().any(|(_, weight)| *weight > 1.0);
-    let rows = Vec::from_iter(sample.into_iter().take(ROWS).map(|(op, _)| op));
+    let rows = Vec::from_iter(sample.iter().take(ROWS).map(|(op, _)| wire::row(op)));
     Ok(Json(json!({
         "cut": Token { packs: cut, ..token }.to_string(), "sampled": sampled,
         "exact": !sampled && files.len().max(busy.len()) < RANKED,
-        "rows": wire::rows(&client, &rows, false).await?, "files": files, "authors": busy,
+        "rows": rows, "files": files, "authors": busy,
     })))
 }
 
 /// The newest operations of each stream beyond `since`, each with the number that it stands for.
-async fn newest(client: &Client, since: &Cut, cut: &Cut) -> Result<Vec<(Summary, f64)>> {
+async fn newest(client: &Client, since: &Cut, cut: &Cut) -> Result<Vec<(Logged, f64)>> {
     let grown = cut.beyond(since);
     let limit = SAMPLE.div_ceil(grown.iter().len().max(1)) as u32;
     let scans = Vec::from_iter(grown.iter().map(|last| async move {
@@ -82,7 +77,8 @@ async fn newest(client: &Client, since: &Cut, cut: &Cut) -> Result<Vec<(Summary,
     }));
     let mut seen = BTreeSet::new();
     let mut sample = Vec::from_iter(try_join_all(scans).await?.into_iter().flatten());
-    sample.retain(|(op, _)| op.kind != OpKind::Chunk && seen.insert(op.id));
+    sample.retain(|(op, _)| !matches!(op.kind, OpKind::Chunk | OpKind::Staged) && seen.insert(op.id));
     sample.sort_by_key(|(op, _)| std::cmp::Reverse(op.stamp));
-    Ok(sample)
+    client.authors(Vec::from_iter(sample.iter().map(|(op, _)| op.author))).await?;
+    try_join_all(sample.into_iter().map(async |(op, weight)| Ok((client.credited(op).await?, weight)))).await
 }

@@ -19,7 +19,7 @@ const DIGEST_TIME: Duration = Duration::from_secs(600);
 
 pub async fn welcome(session: Shared) -> Answer {
     let (welcome, _) = futures::try_join!(session.client.welcome(), session.client.latest())?;
-    Ok(Json(json!({"who": Who::new(&welcome.caller, None), "region": session.client.region()})))
+    Ok(Json(json!({"who": Who::signer(&welcome.caller), "region": session.client.region()})))
 }
 
 async fn statuses(session: &Shared) -> Result<(Layout, Vec<NodeStatus>)> {

@@ -1,23 +1,29 @@
-//! The one call that signs.
+//! The calls that sign.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use axum::Json;
-use ogv_core::api::Target;
-use ogv_core::{ConflictId, Wanted, WantedConflicts, fail};
-use ogv_edit::Decision;
+use ogv_client::{Choice, Client, Landed, Lost, Seen};
+use ogv_core::{ConflictId, Result, error, fail};
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::json;
 
 use super::Shared;
-use super::conflicts::{Seen, open_conflict};
-use crate::wire::Answer;
+use crate::wire::{Answer, Path, Who};
+
+/// The decisions that are on their way or unconfirmed: each in words, with the client whose outbox has it.
+/// While a conflict is here, no other choice is signed for it.
+pub type Pending = Mutex<BTreeMap<ConflictId, (String, Client)>>;
 
 #[derive(Deserialize)]
-pub struct Choice {
-    file: String,
-    id: ConflictId,
-    /// The cut that the page showed. The decision is made against it, so later contenders stay open.
-    token: String,
+pub struct Decision {
+    /// The conflict as the page showed it, so that later contenders stay open.
+    seen: Seen,
     keep: Keep,
+    /// The choice, as the page words it.
+    words: String,
     message: String,
 }
 
@@ -26,36 +32,83 @@ pub struct Choice {
 enum Keep {
     All,
     Edit(String),
+    Text(String),
 }
 
-pub async fn decide(session: Shared, Json(choice): Json<Choice>) -> Answer {
-    // In a task of its own, so that closing the tab cannot lose a signed decision half way.
-    match tokio::spawn(land(session, choice)).await {
-        Ok(answer) => answer,
-        Err(cause) => {
-            fail!(NotConfirmed, "the decision was interrupted ({cause}); look at the conflict again")
-        }
+#[derive(Deserialize)]
+pub struct Named {
+    id: ConflictId,
+}
+
+pub async fn pending(session: Shared, Json(Named { id }): Json<Named>) -> Answer {
+    Ok(Json(json!(session.pending.lock().get(&id).map(|(words, _)| words))))
+}
+
+pub async fn decide(
+    session: Shared,
+    Json(Decision { seen, keep, words, message }): Json<Decision>,
+) -> Answer {
+    let (id, client) = (seen.conflict, session.client.apart());
+    match session.pending.lock().entry(id) {
+        Entry::Vacant(free) => _ = free.insert((words, client.clone())),
+        Entry::Occupied(earlier) => fail!(
+            Invalid,
+            "nothing was decided, as your earlier choice is not confirmed yet: {}",
+            earlier.get().0
+        ),
     }
+    let choice = match keep {
+        Keep::All => Choice::All,
+        Keep::Edit(edit) => Choice::Keep(edit),
+        Keep::Text(text) => Choice::File(text.into()),
+    };
+    settle(session, id, client.clone(), async move {
+        // Whoever has closed it meanwhile would only get a rival decision.
+        client.latest().await?;
+        if let Err(error) = client.find_conflict(&id.to_string()).await {
+ let closed = error!(NotFound, "this conflict is no longer open"; "the file's history shows how it was decided");
+ return Err(if error.retryable() { error } else { closed });
+}
+        client.choose(&seen, choice, message.trim()).await
+    })
+    .await
 }
 
-async fn land(session: Shared, Choice { file, id, token, keep, message }: Choice) -> Answer {
-    let (client, _turn) = (&session.client, session.deciding.lock().await);
-    let seen = Seen::read(&client.at(token.parse()?), &file, id).await?;
-    // Whoever has closed it meanwhile, an earlier click included, would only get a rival decision.
-    client.resend().await?;
-    client.latest().await?;
-    let outline = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
-    open_conflict(&client.read(Target::File(seen.view.file), outline).await?, id)?;
+pub async fn resend(session: Shared, Json(Named { id }): Json<Named>) -> Answer {
+    let pending = session.pending.lock().get(&id).map(|(_, client)| client.clone());
+    let Some(client) = pending.filter(|client| client.unconfirmed().is_ok_and(|kept| !kept.is_empty()))
+    else {
+        fail!(Invalid, "that decision is on its way, or has arrived"; "look again in a moment");
+    };
+    settle(session, id, client.clone(), async move {
+        let Some(landed) = client.resend().await?.pop() else {
+            fail!(NotFound, "it has just been confirmed")
+        };
+        Ok(landed)
+    })
+    .await
+}
 
-    let (decision, how) = match keep {
-        Keep::All => (Decision::All, "every block".into()),
-        Keep::Edit(edit) => edit.parse().map(|edit| (Decision::Keep(edit), edit.op.short()))?,
-    };
-    let message = match message.trim() {
-        "" => format!("Keep {how} in {}", seen.view.last_entry.path),
-        given => given.into(),
-    };
-    let landed = client.land(seen.draft(&decision)?, &message).await?;
-    let held = landed.files.iter().any(|file| file.is_held());
-    Ok(Json(json!({"op": landed.op, "held": held, "read_back": landed.read_back})))
+/// In a task of its own, so that closing the tab cannot lose a signed decision half way.
+async fn settle(
+    session: Shared,
+    id: ConflictId,
+    client: Client,
+    landing: impl Future<Output = Result<Landed>> + Send + 'static,
+) -> Answer {
+    let task = tokio::spawn(async move {
+        let landed = landing.await;
+        if client.unconfirmed()?.is_empty() {
+            session.pending.lock().remove(&id);
+        }
+        landed
+    });
+    let Landed { op, saved, held, read_back, removed, dropped, .. } =
+        task.await.map_err(|cause| ogv_core::Error::from(std::io::Error::from(cause)))??;
+    let lost =
+        |it: &Lost| json!({"path": Path::of(&it.path), "who": Who::from(&it.credit), "lines": it.lines});
+    let [removed, dropped] = [removed, dropped].map(|all| Vec::from_iter(all.iter().map(lost)));
+    Ok(Json(
+        json!({"op": op, "saved": saved, "held": held, "read_back": read_back, "removed": removed, "dropped": dropped}),
+    ))
 }

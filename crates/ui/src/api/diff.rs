@@ -1,6 +1,6 @@
 //! Changed lines as rows for the page, up to a size.
 
-use ogv_core::{Lines, split_lines};
+use ogv_core::{Hash, split_lines};
 use serde::Serialize;
 
 use crate::wire;
@@ -10,8 +10,8 @@ const BYTES: usize = 256 << 10;
 
 #[derive(Default, Serialize)]
 pub struct Diff {
-    /// A sign, the line's number in the tree if it is known, and its text. `@` parts two stretches, and
-    /// `!` is a remark.
+    /// A sign, the line's number in the tree if it is known, and its text. `@` parts two stretches,
+    /// `#` names a file, and `!` is a remark.
     rows: Vec<(char, Option<usize>, String)>,
     /// Rows that did not fit.
     hidden: usize,
@@ -38,20 +38,25 @@ impl Diff {
         }
     }
 
-    /// All of `after`, and what it removed from `before`.
-    pub fn compare(&mut self, before: &Lines, after: &Lines) {
-        if let opaque @ ([Some(_), _] | [_, Some(_)]) = [before, after].map(wire::opaque) {
-            for ((sign, lines), words) in [('-', before), ('+', after)].into_iter().zip(opaque) {
-                match words {
-                    Some(words) => self.push(sign, None, words.as_bytes()),
-                    None => self.extend(sign, &Vec::from_iter(split_lines(&lines.text))),
+    /// Lines of which the first has this place in the file, counted from 0.
+    pub fn numbered(&mut self, sign: char, first: usize, lines: &[impl AsRef<[u8]>]) {
+        (first + 1..).zip(lines).for_each(|(number, line)| self.push(sign, Some(number), line.as_ref()));
+    }
+
+    /// All of `after`, and what it removed from `before`. `opaque` has the size and hash of those that are no text.
+    pub fn compare(&mut self, before: &[u8], after: &[u8], opaque: [Option<(u64, Hash)>; 2]) {
+        let [old, new] = [before, after].map(|text| Vec::from_iter(split_lines(text)));
+        if opaque != [None; 2] {
+            for ((sign, lines), opaque) in [('-', old), ('+', new)].into_iter().zip(opaque) {
+                match opaque {
+                    Some(opaque) => self.push(sign, None, wire::in_words(opaque).as_bytes()),
+                    None => self.extend(sign, &lines),
                 }
             }
             return;
         }
-        let [old, new] = [before, after].map(|lines| Vec::from_iter(split_lines(&lines.text)));
         let mut done = 0;
-        for change in ogv_edit::diff_lines(&before.text, &after.text) {
+        for change in ogv_edit::diff_lines(before, after) {
             self.extend(' ', &new[done..change.after.start]);
             self.extend('-', &old[change.before]);
             done = change.after.end;

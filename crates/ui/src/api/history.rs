@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use futures::TryStreamExt;
-use ogv_client::Stream;
-use ogv_core::api::{Filter, Summary};
+use ogv_client::{Logged, Search, Stream};
 use ogv_core::fail;
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -22,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const OPEN_LOGS: usize = 16;
 
 /// The logs that pages are reading, by cursor, least recently used first.
-pub type Logs = Mutex<VecDeque<(u32, Stream<Summary>)>>;
+pub type Logs = Mutex<VecDeque<(u32, Stream<Logged>)>>;
 
 #[derive(Deserialize)]
 pub struct Query {
@@ -38,10 +37,9 @@ pub struct Query {
 
 pub async fn history(session: Shared, Aimed(client): Aimed, Json(query): Json<Query>) -> Answer {
     let Query { path, author, labels, from, until, cursor } = query;
-    let stamps = from.or(until).map(|_| from.unwrap_or(0)..until.unwrap_or(u64::MAX));
-    let with_parts = path.is_some();
+    let (scope, stamps) = (path.unwrap_or_default().decode(), Search::between(from, until));
     let mut log = match cursor {
-        None => client.log(Filter { author, labels, stamps, scope: path.map(|it| it.decode()) }),
+        None => client.search_log(Search { scope, author, labels, stamps, ..Search::default() }),
         Some(cursor) => {
             let mut logs = session.logs.lock();
             match logs.iter().position(|(id, _)| *id == cursor).and_then(|at| logs.remove(at)) {
@@ -56,7 +54,7 @@ pub async fn history(session: Shared, Aimed(client): Aimed, Json(query): Json<Qu
         && let Ok(next) = timeout_at(deadline, log.try_next()).await
     {
         match next? {
-            Some(summary) => found.push(summary),
+            Some(op) => found.push(wire::row(&op)),
             None => cursor = None,
         }
     }
@@ -67,5 +65,5 @@ pub async fn history(session: Shared, Aimed(client): Aimed, Json(query): Json<Qu
             logs.pop_front();
         }
     }
-    Ok(Json(json!({"rows": wire::rows(&session.client, &found, with_parts).await?, "cursor": cursor})))
+    Ok(Json(json!({"rows": found, "cursor": cursor})))
 }

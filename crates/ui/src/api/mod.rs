@@ -13,7 +13,7 @@ mod operation;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::FromRequestParts;
+use axum::extract::{DefaultBodyLimit, FromRequestParts};
 use axum::http::request::Parts;
 use axum::routing::post;
 use ogv_client::Client;
@@ -24,8 +24,7 @@ use crate::wire::Failure;
 struct Session {
     client: Client,
     logs: history::Logs,
-    /// One decision at a time, so that a second click finds the conflict closed.
-    deciding: tokio::sync::Mutex<()>,
+    pending: decide::Pending,
 }
 
 type Shared = axum::extract::State<Arc<Session>>;
@@ -61,5 +60,8 @@ pub fn router(client: Client) -> Router {
         .route("/conflicts", post(conflicts::conflicts))
         .route("/conflict", post(conflicts::conflict))
         .route("/decide", post(decide::decide))
-        .with_state(Arc::new(Session { client, logs: Default::default(), deciding: Default::default() }))
+        .route("/pending", post(decide::pending))
+        .route("/resend", post(decide::resend))
+        .layer(DefaultBodyLimit::max(8 << 20))
+        .with_state(Arc::new(Session { client, logs: Default::default(), pending: Default::default() }))
 }

@@ -54,7 +54,7 @@ pub async fn tags(session: Shared) -> Answer {
     let newest = Vec::from_iter(all.iter().rev().take(TAGS));
     let authors = session.client.authors(Vec::from_iter(newest.iter().map(|it| it.author))).await?;
     let tags = newest.iter().map(|it| {
-        json!({"name": it.tag.name, "op": it.op, "stamp": it.stamp, "who": Who::new(authors.get(it.author), None)})
+        json!({"name": it.tag.name, "op": it.op, "stamp": it.stamp, "who": Who::signer(authors.get(it.author))})
     });
     Ok(Json(json!({"tags": Vec::from_iter(tags), "total": all.len()})))
 }

@@ -1,10 +1,7 @@
 //! One operation: who made it and why, its lines, and what became of them.
 
 use axum::Json;
-use futures::future::try_join_all;
-use ogv_client::Tracer;
-use ogv_core::api::Target;
-use ogv_core::{Body, Edit, EditId, Fate, Signed, Wanted};
+use ogv_client::{Telling, Told, ToldEdit};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -19,58 +16,43 @@ const PARENTS: usize = 40;
 pub struct Query {
     /// Or the start of it.
     id: String,
+    /// Its edits come first.
+    file: Option<String>,
     #[serde(default)]
     skip: usize,
 }
 
-pub async fn operation(session: Shared, Json(Query { id, skip }): Json<Query>) -> Answer {
-    let client = &session.client;
-    let Signed { id, op, .. } = client.operation(client.find(&id).await?).await?;
-    let grant = if matches!(op.body, Body::Genesis { .. }) { id } else { op.author };
-    let who = Who::new(client.authors([grant]).await?.get(grant), op.vouched.as_deref());
-    let numbered = (0..).zip(op.edits()).skip(skip).take(EDITS);
-    let edits = Vec::from_iter(numbered.map(|(index, edit)| (EditId { op: id, index }, edit)));
-    let reads = Vec::from_iter(edits.iter().map(|(own, edit)| {
-        let wanted = Wanted { lines: Some(0..0), fates: vec![id], ..Wanted::default() };
-        client.read(Target::File(edit.file(*own)), wanted)
-    }));
-    let (mut tracer, mut told) = (Tracer::new(client), Vec::new());
-    for (view, (own, edit)) in try_join_all(reads).await?.into_iter().zip(edits) {
-        let mut diff = Diff::default();
-        for hunk in tracer.hunks(edit).await? {
-            diff.push('@', None, b"");
-            if hunk.is_binary() {
-                diff.push('!', None, b"Binary data");
-            } else {
-                diff.extend('-', &hunk.removed);
-                diff.extend('+', &hunk.added);
+pub async fn operation(session: Shared, Json(Query { id, file, skip }): Json<Query>) -> Answer {
+    let (first, edits) = (file.as_deref().map(wire::file_id).transpose()?, skip..skip.saturating_add(EDITS));
+    let told = session.client.tell(&id, Telling { with_lines: true, first, edits }).await?;
+    let Told { credit, message, labels, parents, purpose, total, edits, .. } = told;
+    let edit = |ToldEdit { file, path, what, fate, hunks }: &ToldEdit| {
+        let (mut diff, mut done) = (Diff::default(), None);
+        for hunk in hunks {
+            let line = hunk.line.map(|line| line as usize);
+            if line.is_none() || line.map(|line| line - hunk.above.len()) != done {
+                diff.push('@', None, b"");
+            }
+            match line {
+                _ if hunk.is_binary() => diff.push('!', None, b"Binary data"),
+                Some(line) => {
+                    let end = line + hunk.added.len();
+                    diff.numbered(' ', line - hunk.above.len(), &hunk.above);
+                    diff.extend('-', &hunk.removed);
+                    diff.extend('+', &hunk.added);
+                    diff.numbered(' ', end, &hunk.below);
+                    done = Some(end + hunk.below.len());
+                }
+                None => [('-', &hunk.removed), ('+', &hunk.added)]
+                    .into_iter()
+                    .for_each(|(sign, lines)| diff.extend(sign, lines)),
             }
         }
-        let fate = view.fates.iter().find(|each| each.0 == own).map_or(Fate::Applied, |each| each.1);
-        let (name, settles) = match edit {
-            Edit::Create { entry, .. } => (Some(json!(Path::of(&entry.path))), &[][..]),
-            Edit::Content { settles, .. } => (None, &settles[..]),
-            Edit::Name { change, settles, .. } => {
-                let path =
-                    |it: &ogv_core::Rename| json!(it.entry.as_ref().map(|entry| Path::of(&entry.path)));
-                (change.as_ref().map(path), &settles[..])
-            }
-        };
-        told.push(json!({
-            "file": view.file.to_string(), "path": Path::of(&view.last_entry.path), "fate": fate, "diff": diff,
-            "creates": matches!(edit, Edit::Create { .. }), "names": name.is_some(), "name": name,
-            "settles": Vec::from_iter(settles.iter().take(PARENTS).map(|edit| edit.op)),
-        }));
-    }
-    let purpose = match &op.body {
-        Body::Publish(parts) => {
-            Some(format!("Publishes a large change, which is in {} parents", parts.len()))
-        }
-        _ => op.purpose(),
+        json!({"file": file.to_string(), "path": Path::of(path), "what": what, "fate": fate, "diff": diff})
     };
     Ok(Json(json!({
-        "id": id, "who": who, "stamp": op.stamp, "message": wire::line(op.message.as_bytes()), "labels": op.labels,
-        "purpose": purpose, "parents": op.parents[..op.parents.len().min(PARENTS)], "parent_count": op.parents.len(),
-        "total": op.edits().len(), "edits": told,
+        "id": credit.op, "who": Who::from(&credit), "stamp": credit.stamp, "message": wire::line(message.as_bytes()),
+        "labels": labels, "purpose": purpose, "parents": parents[..parents.len().min(PARENTS)], "parent_count": parents.len(),
+        "total": total, "edits": Vec::from_iter(edits.iter().map(edit)),
     })))
 }

@@ -1,0 +1,156 @@
+//! What became of a change, and news as it happens.
+
+use std::time::Duration;
+
+use axum::Json;
+use ogv_client::{Landed, Watching};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::conflicts::{Conflict, Whose};
+use crate::error::Answer;
+use crate::files::{ChangedFile, Since};
+use crate::json::{Credit, Text, strings, word};
+use crate::query::{Caller, Params, Scope, When};
+
+/// Shorter than the time for which clients and proxies commonly wait for an answer.
+const WAIT: Duration = Duration::from_secs(20);
+
+#[derive(Serialize, ToSchema)]
+pub struct Outcome {
+    /// Whether any of it is out of the tree.
+    held: bool,
+    /// The ids of the open conflicts that name it, whether it is in the tree or held.
+    conflicts: Vec<String>,
+    /// Past 64 files, only those with a conflict.
+    files: Vec<FileOutcome>,
+    /// Of a draft: what it was asked to do, and cannot.
+    left: Vec<Left>,
+    /// Of a draft of a decision or an undo: whose lines it takes out of the tree.
+    removed: Vec<Lost>,
+    /// And whose held lines it gives up.
+    dropped: Vec<Lost>,
+    token: String,
+}
+
+#[derive(Serialize, ToSchema)]
+struct FileOutcome {
+    path: Text,
+    /// `applied`, `held`, `settled` or `quiet`.
+    fate: &'static str,
+    /// Why it is held.
+    reason: Option<&'static str>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Left {
+    path: Text,
+    /// Counted from 0.
+    line: Option<u32>,
+    reason: String,
+}
+
+/// Some lines of one operation, in one file.
+#[derive(Serialize, ToSchema)]
+struct Lost {
+    path: Text,
+    lines: u32,
+    #[serde(flatten)]
+    credit: Credit,
+}
+
+impl From<Landed> for Outcome {
+    fn from(Landed { held, conflicts, files, left, removed, dropped, token, .. }: Landed) -> Self {
+        let file = |it: ogv_client::Outcome| FileOutcome {
+            path: Text::of(&it.path.0),
+            fate: it.fate.name(),
+            reason: it.why.map(|why| why.words()),
+        };
+        let left =
+            left.into_iter().map(|it| Left { path: Text::of(&it.path.0), line: it.line, reason: it.reason });
+        let lost = |it: ogv_client::Lost| Lost {
+            path: Text::of(&it.path.0),
+            lines: it.lines,
+            credit: (&it.credit).into(),
+        };
+        let [removed, dropped] = [removed, dropped].map(|all| all.into_iter().map(lost).collect());
+        let (files, token) = (files.into_iter().map(file).collect(), token.to_string());
+        Self { held, conflicts: strings(conflicts), files, left: left.collect(), removed, dropped, token }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Asked {
+    /// The `op` of its draft.
+    id: String,
+    /// Waits up to 20 s until no open conflict names it.
+    #[serde(default)]
+    wait: bool,
+}
+
+/// What has become of a saved change.
+#[utoipa::path(get, path = "/v1/outcome", params(Asked, When), responses((status = OK, body = Outcome)))]
+pub async fn outcome(Caller(client): Caller, Params(Asked { id, wait }): Params<Asked>) -> Answer<Outcome> {
+    let op = id.parse()?;
+    if wait && let Some(decided) = client.decided_within(op, WAIT).await? {
+        return Ok(Json(decided.into()));
+    }
+    Ok(Json(client.outcome(op).await?.into()))
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Update {
+    changes: Vec<ChangedFile>,
+    /// Those that have opened or gained a contender, in outline.
+    conflicts: Vec<Conflict>,
+    /// With `mine`, what has happened to your edits.
+    notices: Vec<Notice>,
+    /// Pass it as `since` to go on with no gap.
+    token: String,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Notice {
+    op: String,
+    path: Text,
+    /// `held`, `contested`, `decided`, or `removed` if a decision took lines of it out of the tree.
+    happened: String,
+    conflict: Option<String>,
+    /// The decision, if one did it.
+    by: Option<Credit>,
+}
+
+/// What has happened since a token: changes with their authors, and conflicts of every kind.
+///
+/// With `wait`, it answers as soon as there is something, or after 20 s.
+#[utoipa::path(get, path = "/v1/watch", params(Since, Scope, Whose, When), responses((status = OK, body = Update)))]
+pub async fn watch(
+    Caller(client): Caller,
+    Params(Since { since, wait }): Params<Since>,
+    Params(scope): Params<Scope>,
+    Params(whose): Params<Whose>,
+) -> Answer<Update> {
+    let since = client.at_named(&since).await?.token();
+    client.observe(&since)?;
+    let watching = Watching { scope: scope.path(), author: whose.author(&client).await? };
+    let update = match wait {
+        true => client.update_within(since.clone(), &watching, WAIT).await?,
+        false => Some(client.update_since(since.clone(), &watching).await?),
+    };
+    let update = update.unwrap_or(ogv_client::Update { token: since, ..Default::default() });
+    let changes = update.changed.iter().map(|changed| {
+        let mut file = ChangedFile::from(changed);
+        file.ops.extend(update.ops.get(&changed.file).into_iter().flatten().map(Credit::from));
+        file
+    });
+    let notices = update.notices.iter().map(|it| Notice {
+        op: it.op.to_string(),
+        path: Text::of(&it.path.0),
+        happened: word(it.happened),
+        conflict: it.conflict.map(|id| id.to_string()),
+        by: it.by.as_ref().map(Credit::from),
+    });
+    let (conflicts, token) = (update.opened.iter().map(Conflict::from).collect(), update.token.to_string());
+    Ok(Json(Update { changes: changes.collect(), conflicts, notices: notices.collect(), token }))
+}

@@ -1,0 +1,119 @@
+//! The conflicts that were shown, each in every state that a conversation may have in mind.
+
+use bytes::Bytes;
+use ogv_core::{ConflictKind, Hash, Result, Source, codec, fail};
+
+use super::Reader;
+use super::typed::{replacement, rewrite};
+use crate::report::Conflict;
+use crate::{Choice, Client, Grain, Seen, Wish};
+
+/// States of one conflict. Past this, the oldest stays and the next is forgotten.
+const STATES: usize = 4;
+
+/// A decision, as a model states it.
+pub enum Verdict {
+    Keep(String),
+    All,
+    Words,
+    Replace {
+        old: String,
+        new: String,
+    },
+    /// The whole file, with the version of it that was read.
+    Content {
+        text: String,
+        version: Option<String>,
+    },
+}
+
+/// Names all that a decision on a conflict could remove.
+pub fn state_of(conflict: &Conflict) -> String {
+    let contenders = conflict.contenders.iter().map(|each| {
+        let rewrites = each.sides.iter().flat_map(|side| &side.rewritten_by).map(|by| by.op);
+        (each.edit, Vec::from_iter(rewrites))
+    });
+    let mut contenders = Vec::from_iter(contenders);
+    contenders.sort();
+    format!("s{}", &Hash::of(&codec::encode(&contenders)).short()[..5])
+}
+
+impl Reader {
+    pub fn show_conflict(&mut self, conflict: Conflict) {
+        let (id, state) = (conflict.id, state_of(&conflict));
+        let mut states = self.conflicts.remove(&id).unwrap_or_default();
+        states.retain(|old| state_of(old) != state);
+        states.push(conflict);
+        if states.len() > STATES {
+            states.remove(1);
+        }
+        let weight = |it: &Conflict| {
+            let sides =
+                it.contenders.iter().flat_map(|each| &each.sides).flat_map(|side| [&side.base, &side.text]);
+            1024 * it.contenders.len() + 2 * sides.chain([&it.text]).flatten().map(Bytes::len).sum::<usize>()
+        };
+        let weight = states.iter().map(weight).sum();
+        self.conflicts.insert(id, states, weight);
+    }
+
+    /// The states that were shown of the one conflict whose id starts with `prefix`, oldest first.
+    pub fn shown_conflict(&self, prefix: &str) -> &[Conflict] {
+        let digits = prefix.to_ascii_lowercase();
+        let mut meant = self.conflicts.keys().filter(|id| id.to_string().starts_with(&digits));
+        let id = meant.next().filter(|_| !digits.is_empty() && meant.next().is_none());
+        id.and_then(|id| self.conflicts.get(id)).map_or(&[], |states| states)
+    }
+
+    pub fn forget_conflict(&mut self, seen: &Seen) {
+        self.conflicts.remove(&seen.conflict);
+    }
+
+    /// What a verdict comes to. `state` is needed only if several were shown, and some text may go.
+    pub fn choice(
+        &self,
+        client: &Client,
+        prefix: &str,
+        state: Option<&str>,
+        verdict: Verdict,
+    ) -> Result<(Seen, Choice)> {
+        let states = self.shown_conflict(prefix);
+        let Some(conflict) = states.iter().rfind(|it| state.is_none_or(|state| state_of(it) == state)) else {
+            fail!(Invalid, "a decision covers what you have seen"; "look at conflict {prefix:?} first");
+        };
+        if state.is_none() && states.len() > 1 && !matches!(verdict, Verdict::All | Verdict::Words) {
+            fail!(
+                Invalid,
+                "nothing was decided: the conflict changed between two looks, and this could drop what came";
+                "give the `state` that you were shown, or look at it again and give that one"
+            );
+        }
+        let tree = conflict.text.clone().unwrap_or_default();
+        let choice = match verdict {
+            Verdict::Keep(name) => Choice::Keep(name),
+            Verdict::All => Choice::All,
+            Verdict::Words => Choice::Merge(Grain::Words),
+            Verdict::Replace { old, new } => {
+                let [old, new] = replacement(&tree, old, new);
+                Choice::Replace { old, new }
+            }
+            // A deleted file cannot be read, so its whole text is the model's to give.
+            Verdict::Content { text, .. } if conflict.kind == ConflictKind::DeletedAndEdited => {
+                Choice::File(text.into())
+            }
+            Verdict::Content { text, version } => {
+                let (base, others) = self.base(&conflict.path, version.as_deref())?;
+                let meant = base.meant(&[Wish::Write(rewrite(&base.known, text))])?.unwrap_or_default();
+                let sides = conflict.contenders.iter().flat_map(|each| &each.sides);
+                let shown = sides
+                    .flat_map(|side| &side.rewritten_by)
+                    .chain(conflict.contenders.iter().map(|it| &it.credit));
+                let is_known = |by: &Source| {
+                    by.author == client.signer().author || shown.clone().any(|it| it.op == by.edit.op)
+                };
+                base.refuse_undoing(others, &meant, is_known)?;
+                Choice::File(base.onto(&tree, &meant)?)
+            }
+        };
+        Ok((conflict.seen.clone(), choice))
+    }
+}

@@ -8,7 +8,7 @@ from collections import defaultdict
 from typing import Any
 
 from .access import Api, GaveUp, Shell
-from .formats import SIGNATURE_BYTES, bundle_packs, parents_of
+from .formats import SIGNATURE_BYTES, bundle_packs, parents_of, step_of
 from .load import Load
 from .record import Json, load
 from .workshop import connect
@@ -110,6 +110,8 @@ class Ending:
                     # Other users' operations need only be told apart, to be counted.
                     name = hashlib.sha256(unsigned).hexdigest()[:20]
                     operations.append({"op": name, "stray": self.root.encode() in unsigned})
+                if step := step_of(encoded):
+                    operations[-1]["step"] = step
             self.target.recorder.add("pack", position=pack.position, rests_on=pack.rests_on, ops=operations)
 
     def _encodings(self) -> dict[bytes, str]:

@@ -5,7 +5,8 @@ import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
-from .operations import FormatError, Operation, Reader, decode
+from .decoding import Reader, decode
+from .operations import FormatError, Operation
 
 HEADER = b"ogvbundl\x01"
 GENESIS, PACK, END = range(3)

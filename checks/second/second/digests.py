@@ -8,10 +8,12 @@ from itertools import groupby
 
 from blake3 import blake3
 
-from .operations import Blob, Change, Create, EditId, FormatError, Operation
-from .track import Outcome, Track
+from .operations import Age, Blob, Change, Create, EditId, FormatError, Operation
+from .outcome import Outcome
+from .standing import Standings
+from .track import Edit, Track
 
-CONTENT, NAME, DELETED_AND_EDITED, PATH_TAKEN = range(4)
+CONTENT, NAME, DELETED_AND_EDITED, PATH_TAKEN, CHANGE = range(5)
 TOP_BITS = int.from_bytes(b"\x00\x80" * 1024, "little")
 
 
@@ -32,6 +34,10 @@ def u32(number: int) -> bytes:
     return struct.pack("<I", number)
 
 
+def u64(number: int) -> bytes:
+    return struct.pack("<Q", number)
+
+
 def edit_bytes(id: EditId) -> bytes:
     return id.op + u32(id.place)
 
@@ -40,27 +46,50 @@ def edits_bytes(ids: set[EditId]) -> bytes:
     return u32(len(ids)) + b"".join(map(edit_bytes, sorted(ids)))
 
 
+def short_id(id: EditId) -> int:
+    return (int.from_bytes(id.op[:8], "little") + id.place) % 2**64
+
+
 class File:
     """One reduced file: its name, leaves and open conflicts."""
 
     def __init__(self, id: EditId, content_track: Track, name_track: Track) -> None:
         content, name = Outcome(content_track), Outcome(name_track)
-        [naming] = name.makers()
         self.id = id
-        self.naming = name.edits[naming]
+        self.naming = naming = next((name.edits[maker] for maker in name.makers()), None)
         self.lines = list(content.lines())
-        self.conflicts: list[bytes] = []
+        self.conflicts: dict[bytes, tuple[set[EditId], set[EditId]]] = defaultdict(lambda: (set(), set()))
         for kind, outcome in (CONTENT, content), (NAME, name):
-            for slot, in_tree, waiting in outcome.contentions():
-                self.open_conflict(kind, slot.edit, slot.number, in_tree, waiting)
-        if self.naming.entry is None and (unseen := content.makers() - self.naming.seen):
-            self.open_conflict(DELETED_AND_EDITED, naming, 0, {naming}, unseen)
+            for under, in_tree, waiting in outcome.contentions():
+                if isinstance(under, Age):
+                    self._join(
+                        hashed(b"ogv1 id:", bytes([CHANGE]), u64(under.stamp), under.first), in_tree, waiting
+                    )
+                else:
+                    self.open_conflict(kind, under.edit, under.number, in_tree, waiting)
+        firm = (name.edits[id] for id in name.applied if name.edits[id].standing.is_firm)
+        self.is_firm = naming is not None and any(edit is naming or naming.id in edit.keeps for edit in firm)
+        if naming and not naming.entry:
+            unseen = {id for id in content.makers() - naming.seen if short_id(id) not in naming.seen_short}
+            if unseen:
+                self.open_conflict(DELETED_AND_EDITED, naming.id, 0, {naming.id}, unseen)
 
     def open_conflict(
         self, kind: int, maker: EditId, number: int, in_tree: set[EditId], waiting: set[EditId]
     ) -> None:
-        id = hashed(b"ogv1 id:", bytes([kind]), edit_bytes(self.id), edit_bytes(maker), u32(number))
-        self.conflicts.append(id + edits_bytes(in_tree) + edits_bytes(waiting))
+        self._join(
+            hashed(b"ogv1 id:", bytes([kind]), edit_bytes(self.id), edit_bytes(maker), u32(number)),
+            in_tree,
+            waiting,
+        )
+
+    def _join(self, id: bytes, in_tree: set[EditId], waiting: set[EditId]) -> None:
+        self.conflicts[id][0].update(in_tree)
+        self.conflicts[id][1].update(waiting)
+
+    def conflicts_leaf(self) -> bytes:
+        each = (id + b"".join(map(edits_bytes, self.conflicts[id])) for id in sorted(self.conflicts))
+        return hashed(b"ogv1 cf:", edit_bytes(self.id), *each)
 
     def content_hash(self) -> bytes:
         hasher = blake3()
@@ -72,41 +101,65 @@ class File:
 
     def stretches(self) -> bytes:
         runs = groupby(line.origin.op for line in self.lines)
-        return b"".join(op + struct.pack("<Q", len(list(run))) for op, run in runs)
+        return b"".join(op + u64(len(list(run))) for op, run in runs)
 
 
 def reduce_files(ops: dict[bytes, Operation]) -> list[File]:
-    published = {part for op in ops.values() for part in op.publishes}
-    tracks: dict[EditId, tuple[Track, Track]] = {}
+    published, standings = {part for op in ops.values() for part in op.publishes}, Standings(ops)
+    tracks: dict[EditId, list[Track]] = {}
     for op in ops.values():
         if op.is_staged and op.id not in published:
             continue
         changes: dict[Track, dict[EditId, Change]] = defaultdict(dict)
+        referenced: dict[EditId, set[bytes]] = defaultdict(set)
         for place, edit in enumerate(op.edits):
             id = EditId(op.id, place)
             if isinstance(edit, Create):
-                tracks[id] = Track(id, op.stamp, edit.content, None), Track(id, op.stamp, [], edit.entry)
+                tracks[id] = [Track(id, op, edit, is_name, standings) for is_name in (False, True)]
             elif edit.file in tracks:
                 changes[tracks[edit.file][edit.is_name]][id] = edit
+                referenced[edit.file] |= edit.referenced
         for track, its_changes in changes.items():
-            track.add(op, its_changes)
+            track.add(op, its_changes, referenced[track.file])
     return [File(id, *pair) for id, pair in tracks.items()]
+
+
+class Paths:
+    """The best claim on each path that some files claim."""
+
+    def __init__(self, namings: Iterable[Edit]) -> None:
+        worst_first = sorted(namings, key=lambda naming: (naming.stamp, naming.id), reverse=True)
+        self.best = {naming.entry.path: naming for naming in worst_first if naming.entry}
+        self.ascending = sorted(self.best)
+
+    def above(self, path: bytes) -> Edit | None:
+        directories = (path[:at] for at, byte in enumerate(path) if byte == ord("/"))
+        return next((self.best[directory] for directory in directories if directory in self.best), None)
+
+    def below_or_at(self, path: bytes) -> Edit | None:
+        at = bisect_left(self.ascending, path + b"/")
+        below = [other for other in self.ascending[at : at + 1] if other.startswith(path + b"/")]
+        return self.best.get(below[0] if below else path)
 
 
 def award_paths(files: list[File]) -> list[tuple[bytes, int, File]]:
     """Returns the tree, and opens a conflict in each file that has a rival."""
-    by_claim = sorted(files, key=lambda file: (file.naming.stamp, file.naming.id))
-    claims = [(file.naming.entry, file) for file in by_claim if file.naming.entry is not None]
-    best = {entry.path: file for entry, file in reversed(claims)}
-    paths = sorted(best)
+    firm, others = (
+        Paths(it.naming for it in files if it.naming and it.is_firm == side) for side in (True, False)
+    )
     tree = []
-    for (path, mode), file in claims:
-        at = bisect_left(paths, path + b"/")
-        rival = best[paths[at] if at < len(paths) and paths[at].startswith(path + b"/") else path]
-        if rival is file:
-            tree.append((u32(len(path)) + path, mode, file))
-        else:
-            file.open_conflict(PATH_TAKEN, file.naming.id, 0, {rival.naming.id}, {file.naming.id})
+    for file in files:
+        if file.naming and file.naming.entry:
+            path, mode = file.naming.entry
+            winner = (
+                (None if file.is_firm else firm.above(path))
+                or firm.below_or_at(path)
+                or others.below_or_at(path)
+            )
+            if winner and winner is not file.naming:
+                file.open_conflict(PATH_TAKEN, file.naming.id, 0, {winner.id}, {file.naming.id})
+            else:
+                tree.append((u32(len(path)) + path, mode, file))
     return tree
 
 
@@ -125,9 +178,5 @@ def digests(parents_first: Iterable[Operation]) -> dict[str, str | int]:
             hashed(b"ogv1 tr:", path, bytes([mode]), file.content_hash()) for path, mode, file in tree
         ),
         "attribution": multiset_hash(hashed(b"ogv1 at:", path, file.stretches()) for path, _, file in tree),
-        "conflicts": multiset_hash(
-            hashed(b"ogv1 cf:", edit_bytes(file.id), *sorted(file.conflicts))
-            for file in files
-            if file.conflicts
-        ),
+        "conflicts": multiset_hash(file.conflicts_leaf() for file in files if file.conflicts),
     }

@@ -1,14 +1,13 @@
-"""Reduces one track of one file (docs/reduction.md), as literally as it can."""
+"""The edits of one track of one file: their lines, gaps, slots and depths (docs/reduction.md)."""
 
-from collections import defaultdict
-from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import NamedTuple
 
-from .operations import Blob, Change, EditId, Entry, Hunk, Operation, Piece, Span, split_lines
+from .operations import Blob, Change, Create, Credit, EditId, Entry, Hunk, Operation, Span, split_lines
+from .standing import Standing, Standings
 
-COPY_BYTES = 8_388_608
+COPY_BYTES = {1: 8_388_608, 2: 67_108_864}
 RIGHT_NUMBER = 4_294_967_295
 
 
@@ -30,6 +29,7 @@ class Line:
 
     value: bytes | Blob
     origin: EditId
+    is_copy: bool = False
 
 
 class Gap(NamedTuple):
@@ -40,13 +40,17 @@ class Gap(NamedTuple):
 @dataclass
 class Edit:
     id: EditId
+    format: int
     stamp: int
     depth: int
+    standing: Standing
     slots: list[Slot]
     is_malformed: bool = False
     entry: Entry | None = None
     seen: frozenset[EditId] = frozenset()
+    seen_short: frozenset[int] = frozenset()
     settles: frozenset[EditId] = frozenset()
+    keeps: frozenset[EditId] = frozenset()
     needs: frozenset[EditId] = frozenset()
     lines: list[Line] = field(default_factory=list)
     gaps: list[Gap] = field(default_factory=list)
@@ -73,8 +77,15 @@ def require(holds: bool, rule: int) -> None:
         raise Malformed(rule)
 
 
-def written(piece: bytes | Blob, origin: EditId) -> list[Line]:
-    return [Line(piece, origin)] if isinstance(piece, Blob) else [Line(x, origin) for x in split_lines(piece)]
+def written(piece: bytes | Blob, edit: EditId, first: int, credits: tuple[Credit, ...]) -> list[Line]:
+    """`first` is the number, in its edit, of the piece's first line."""
+
+    def origin(number: int) -> EditId:
+        covering = (it.lines.edit for it in credits if it.first <= number < it.first + it.lines.length)
+        return next(covering, edit)
+
+    values: list[bytes | Blob] = [piece] if isinstance(piece, Blob) else [*split_lines(piece)]
+    return [Line(value, origin(number)) for number, value in enumerate(values, first)]
 
 
 def may_follow(first: Line | None, second: Line | None) -> bool:
@@ -86,40 +97,65 @@ def may_follow(first: Line | None, second: Line | None) -> bool:
 class Track:
     """A track's edits. They must be added parents first."""
 
-    def __init__(self, file: EditId, stamp: int, content: list[Piece], entry: Entry | None) -> None:
-        create = Edit(file, stamp, 0, [right_to_apply(file)], entry=entry)
-        lines = [line for piece in content if not isinstance(piece, Span) for line in written(piece, file)]
-        create.put(None, lines, None)
-        self.file = file
-        self.edits = {file: create}
-        self.depths = {file.op: 0}
+    def __init__(
+        self, file: EditId, op: Operation, create: Create, is_name: bool, standings: Standings
+    ) -> None:
+        self.file, self.is_name, self.standings = file, is_name, standings
+        edit = self._blank(op, file, 0)
+        edit.entry = create.entry if is_name else None
+        pieces = (piece for piece in create.content if not is_name and not isinstance(piece, Span))
+        edit.put(
+            None, [line for piece in pieces for line in written(piece, file, 0, create.terms.credits)], None
+        )
+        self.edits = {file: edit}
+        self.lent = {file.op: edit}
+        """An edit of each operation that has any here."""
 
-    def add(self, op: Operation, changes: dict[EditId, Change]) -> None:
-        """Takes all of one operation's edits on this track."""
-        depth = self.depths[op.id] = 1 + max(self.depths.get(parent, 0) for parent in op.parents)
-        allowance = COPY_BYTES // max(1, sum(1 for change in changes.values() if change.hunks))
+    def _blank(self, op: Operation, id: EditId, depth: int) -> Edit:
+        return Edit(id, op.format, op.stamp, depth, self.standings.of(op, id), [right_to_apply(id)])
+
+    def _depth(self, op: Operation, referenced: set[bytes]) -> int:
+        def lends(lender: Edit) -> int:
+            is_level = op.format == 2 and not self.is_name and lender.stamp // 1000 == op.stamp // 1000
+            return lender.depth + (not is_level)
+
+        lenders = op.parents if op.format == 1 else referenced
+        return max(lends(self.lent[lender]) for lender in lenders if lender in self.lent)
+
+    def add(self, op: Operation, changes: dict[EditId, Change], referenced: set[bytes]) -> None:
+        """Takes all of one operation's edits on this track, and what its edits on either track refer to."""
+        depth = self._depth(op, referenced)
+        allowance = COPY_BYTES[op.format] // max(1, sum(1 for change in changes.values() if change.hunks))
         for id, change in changes.items():
-            edit = Edit(id, op.stamp, depth, [right_to_apply(id)])
+            edit = self._blank(op, id, depth)
             try:
                 self._fill(edit, change, allowance)
             except Malformed:
-                edit = Edit(id, op.stamp, depth, [right_to_apply(id)], is_malformed=True)
-            self.edits[id] = edit
+                edit = self._blank(op, id, depth)
+                edit.is_malformed = True
+            self.edits[id] = self.lent[op.id] = edit
 
     def _fill(self, edit: Edit, change: Change, allowance: int) -> None:
-        edit.entry, edit.seen, edit.settles = change.entry, frozenset(change.seen), frozenset(change.settles)
+        edit.entry, edit.seen, edit.seen_short = (
+            change.entry,
+            frozenset(change.seen),
+            frozenset(change.seen_short),
+        )
+        edit.settles, edit.keeps = frozenset(change.settles), frozenset(change.keeps)
         require(all(settled in self.edits for settled in change.settles), 1)
-        require(self.file not in change.settles, 5)
+        require(edit.format == 2 or self.file not in change.settles, 9)
+        settles_claimed = any(self.edits[settled].standing.is_claimed for settled in change.settles)
+        require(edit.standing.is_claimed or not settles_claimed, 10)
         for hunk in change.hunks:
-            self._fill_hunk(edit, hunk)
+            self._fill_hunk(edit, hunk, change.terms.credits)
         spent = [gap for gaps, _ in edit.hunks for gap in gaps]
         edit.needs = frozenset([gap.edit for gap in spent] + [self._sound(kept).id for kept in change.keeps])
         edit.slots += spent + [right_to_apply(settled) for settled in change.settles]
         require(len(set(edit.slots)) == len(edit.slots), 5)
-        copies = (line.value for line in edit.lines if line.origin != edit.id)
+        copies = (line.value for line in edit.lines if line.is_copy)
         require(sum(len(value) for value in copies if isinstance(value, bytes)) <= allowance, 8)
 
-    def _fill_hunk(self, edit: Edit, hunk: Hunk) -> None:
+    def _fill_hunk(self, edit: Edit, hunk: Hunk, credits: tuple[Credit, ...]) -> None:
         spent: list[Slot] = []
         for maker, start, length in hunk.spends:
             require(start + length <= len(self._sound(maker).gaps), 3)
@@ -132,94 +168,21 @@ class Track:
         )
         lines: list[Line] = []
         for piece in hunk.pieces:
-            lines += self._copy(piece) if isinstance(piece, Span) else written(piece, edit.id)
+            lines += (
+                self._copy(piece)
+                if isinstance(piece, Span)
+                else written(piece, edit.id, len(edit.lines) + len(lines), credits)
+            )
         require(all(may_follow(*pair) for pair in pairwise([run[0].before, *lines, run[-1].after])), 7)
         edit.put(run[0].before, lines, run[-1].after)
         edit.hunks.append((tuple(spent), tuple(line.value for line in lines)))
 
     def _copy(self, span: Span) -> list[Line]:
         lines = self._sound(span.edit).lines[span.start : span.start + span.length]
-        require(len(lines) == span.length and all(line.origin == span.edit for line in lines), 6)
-        return [Line(line.value, line.origin) for line in lines]
+        require(len(lines) == span.length and not any(line.is_copy for line in lines), 6)
+        return [Line(line.value, line.origin, is_copy=True) for line in lines]
 
     def _sound(self, id: EditId) -> Edit:
         require(id in self.edits, 1)
         require(not self.edits[id].is_malformed, 2)
         return self.edits[id]
-
-
-class Contention(NamedTuple):
-    slot: Slot
-    in_tree: set[EditId]
-    waiting: set[EditId]
-
-
-class Outcome:
-    """What the rule makes of a track."""
-
-    def __init__(self, track: Track) -> None:
-        self.edits = track.edits
-        self.applied: set[EditId] = set()
-        self.spender: dict[Slot, EditId] = {}
-        well_formed = (edit for edit in self.edits.values() if not edit.is_malformed)
-        for edit in sorted(well_formed, key=lambda e: (-e.depth, not e.settles, e.stamp, e.id)):
-            self._try(edit.id)
-        made = (slot for id in self.applied for slot in self.edits[id].made())
-        self.live = {slot for slot in made if slot not in self.spender}
-
-    def _try(self, first: EditId) -> None:
-        taken: set[EditId] = set()
-        spends: dict[Slot, EditId] = {}
-        todo = [first]
-        while todo:
-            id = todo.pop()
-            if id in self.applied or id in taken:
-                continue
-            taken.add(id)
-            for slot in self.edits[id].slots:
-                if slot in self.spender or slot in spends:
-                    return
-                spends[slot] = id
-            todo += self.edits[id].needs
-        self.applied |= taken
-        self.spender |= spends
-
-    def makers(self) -> set[EditId]:
-        return {slot.edit for slot in self.live}
-
-    def lines(self) -> Iterator[Line]:
-        following = dict(self.edits[slot.edit].gaps[slot.number] for slot in self.live)
-        line = following[None]
-        while line is not None:
-            yield line
-            line = following[line]
-
-    def contentions(self) -> Iterator[Contention]:
-        applied = (self.edits[id] for id in self.applied)
-        standing = {edit.change() for edit in applied if self.live.issuperset(edit.made())}
-        filed: dict[EditId, Slot] = {}
-        waiting: dict[Slot, set[EditId]] = defaultdict(set)
-        for edit in self.edits.values():  # Parents first, so what it needs is filed already.
-            if edit.id not in self.applied:
-                filed[edit.id] = self._file(edit, filed)
-                if self._is_open(edit, standing):
-                    waiting[filed[edit.id]].add(edit.id)
-        for slot, ids in waiting.items():
-            slots = [slot, *(own for id in ids for own in self.edits[id].slots)]
-            yield Contention(slot, {self.spender[each] for each in slots if each in self.spender}, ids)
-
-    def _file(self, edit: Edit, filed: dict[EditId, Slot]) -> Slot:
-        if lost := [slot for slot in edit.slots if slot in self.spender]:
-            return min(lost)
-        if held := edit.needs - self.applied:
-            return filed[min(held)]
-        return right_to_apply(edit.id)
-
-    def _is_open(self, edit: Edit, standing: set[object]) -> bool:
-        if right_to_apply(edit.id) in self.spender:
-            return False
-        if edit.is_malformed:
-            return True
-        if not edit.hunks:
-            return not edit.settles.isdisjoint(self.applied)
-        return edit.change() not in standing

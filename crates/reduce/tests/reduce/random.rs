@@ -45,10 +45,7 @@ fn every_order_repeat_and_restart_equals_the_definition() {
             }
             assert_eq!(views(&repository, &world), expected, "seed {seed}");
         }
-        // The second implementation says which levels it has.
-        if world.level.0 <= std::env::var("OGV_BUNDLES_LEVEL").map_or(0, |level| level.parse().unwrap()) {
-            crate::export::export(&world.log, in_order(&world).sums().unwrap());
-        }
+        crate::export::export(&world.log, in_order(&world).sums().unwrap());
     }
 }
 

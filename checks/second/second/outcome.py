@@ -1,0 +1,111 @@
+"""What the rule makes of one track (docs/reduction.md), as literally as it can be written."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from .operations import Age, EditId
+from .track import Edit, Line, Slot, Track, right_to_apply
+
+
+class Contention(NamedTuple):
+    under: Slot | Age
+    in_tree: set[EditId]
+    waiting: set[EditId]
+
+
+class Outcome:
+    def __init__(self, track: Track) -> None:
+        self.file, self.edits = track.file, track.edits
+        self.applied: set[EditId] = set()
+        self.spender: dict[Slot, EditId] = {}
+
+        def rank(edit: Edit) -> tuple[bool, bool, int, bool, int, EditId]:
+            goes_first = bool(edit.settles) and (edit.format == 1 or track.is_name)
+            return (
+                edit.id != track.file,
+                not edit.standing.is_claimed,
+                -edit.depth,
+                not goes_first,
+                edit.stamp,
+                edit.id,
+            )
+
+        well_formed = (edit for edit in self.edits.values() if not edit.is_malformed)
+        for edit in sorted(well_formed, key=rank):
+            self._try(edit.id)
+        made = (slot for id in self.applied for slot in self.edits[id].made())
+        self.live = {slot for slot in made if slot not in self.spender}
+
+    def _try(self, first: EditId) -> None:
+        taken: set[EditId] = set()
+        spends: dict[Slot, EditId] = {}
+        todo = [first]
+        while todo:
+            id = todo.pop()
+            if id in self.applied or id in taken:
+                continue
+            if self.edits[id].standing.is_barred:
+                return
+            taken.add(id)
+            for slot in self.edits[id].slots:
+                if slot in self.spender or slot in spends:
+                    return
+                spends[slot] = id
+            todo += self.edits[id].needs
+        self.applied |= taken
+        self.spender |= spends
+
+    def makers(self) -> set[EditId]:
+        return {slot.edit for slot in self.live}
+
+    def lines(self) -> Iterator[Line]:
+        following = dict(self.edits[slot.edit].gaps[slot.number] for slot in self.live)
+        line = following.get(None)
+        while line is not None:
+            yield line
+            line = following[line]
+
+    def contentions(self) -> Iterator[Contention]:
+        twins = {self.edits[id].change(): self.edits[id] for id in self.applied if self.edits[id].hunks}
+        filed: dict[EditId, Slot | Age] = {}
+        waiting: dict[Slot | Age, set[EditId]] = defaultdict(set)
+        for edit in self.edits.values():  # Parents first, so what it needs is filed already.
+            if edit.id not in self.applied:
+                filed[edit.id] = self._file(edit, filed)
+                if right_to_apply(edit.id) not in self.spender and not self._is_quiet(edit, twins):
+                    waiting[filed[edit.id]].add(edit.id)
+        for under, ids in waiting.items():
+            slots = [own for id in ids for own in self.edits[id].slots] + (
+                [under] if isinstance(under, Slot) else []
+            )
+            yield Contention(under, {self.spender[each] for each in slots if each in self.spender}, ids)
+
+    def _file(self, edit: Edit, filed: dict[EditId, Slot | Age]) -> Slot | Age:
+        if edit.standing.change:
+            return edit.standing.change
+        if lost := [slot for slot in edit.slots if slot in self.spender]:
+            return min(lost)
+        if held := edit.needs - self.applied:
+            return filed[min(held)]
+        return right_to_apply(edit.id)
+
+    def _is_quiet(self, edit: Edit, twins: dict[object, Edit]) -> bool:
+        if edit.standing.is_withdrawn:
+            return True
+        if edit.is_malformed or edit.id == self.file:
+            return False
+        if not edit.hunks:
+            return not self._is_overruled(edit)
+        if not (twin := twins.get(edit.change())):
+            return False
+        if edit.format == 2:
+            return bool(edit.settles)
+        return self.live.issuperset(twin.made()) and (bool(edit.settles) or twin.format == 1)
+
+    def _is_overruled(self, drop: Edit) -> bool:
+        if not drop.settles.isdisjoint(self.applied):
+            return True
+        settlers = (self.spender.get(right_to_apply(settled)) for settled in drop.settles)
+        is_taken = any(settler and self.edits[settler].hunks for settler in settlers)
+        return drop.format == 2 and drop.keeps <= self.applied and is_taken

@@ -1,7 +1,7 @@
 //! What one operation does to one file: the unit that views store and reduction takes.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize, de::Error as _, ser::Error as _};
 
@@ -177,19 +177,6 @@ impl Patch {
         edits.iter().filter(move |(on, _)| *on == track).map(|(_, edit)| *edit)
     }
 
-    /// Forgets the parents that one track has no use for, given the deepest operation among all that the
-    /// track has, which must include every parent that is on it. If that one is a parent it sets the depth,
-    /// and the others count only where an edit refers to them.
-    ///
-    /// A patch of format 2 stays as it is. It has no parents to spare, and no one of them stands for the rest.
-    pub fn narrow_parents(&mut self, deepest: OpId) {
-        if self.format == Format::One && self.parents.binary_search(&deepest).is_ok() {
-            let mut used = BTreeSet::from([deepest]);
-            self.edits.iter().for_each(|(_, edit)| edit.each_named(|it| _ = used.insert(it.op)));
-            self.parents.retain(|parent| used.contains(parent));
-        }
-    }
-
     /// The part that the name track needs, without any text.
     pub fn names_only(&self) -> Patch {
         let edits = self.edits.iter().filter_map(|(index, edit)| match edit {
@@ -222,28 +209,20 @@ enum Head<'a> {
     Step(Step, Vec<(TrackKind, Option<OpId>, u32)>),
 }
 
-/// An encoded patch, cut where its kind of bytes changes.
-pub struct PatchParts<'a> {
-    pub op: OpId,
-    pub author: OpId,
-    /// Its stamp and parents, which do not compress.
-    pub hashes: &'a [u8],
-    pub edits: &'a [u8],
-}
-
-impl<'a> PatchParts<'a> {
-    pub fn split(encoded: &'a [u8]) -> crate::Result<Self> {
-        let ((op, author), rest) = codec::take(encoded)?;
-        let (_, edits) = codec::take::<Head>(rest)?;
-        Ok(Self { op, author, hashes: &rest[..rest.len() - edits.len()], edits })
+impl Patch {
+    /// Its edits alone, which compress far better than the hashes around them.
+    pub fn encode_edits(&self) -> Vec<u8> {
+        let form = &mut encoding(&self.parents);
+        let edits = each(&self.edits, |(index, edit)| Ok((*index, edit.convert(form)?)));
+        let edits = edits.expect("a patch's edits name only its parents");
+        codec::append(&edits, Vec::with_capacity(codec::size(&edits) + 1))
     }
 
-    pub fn join(&self) -> Vec<u8> {
-        let room = Vec::with_capacity(66 + self.hashes.len() + self.edits.len());
-        let mut encoded = codec::append(&(self.op, self.author), room);
-        encoded.extend_from_slice(self.hashes);
-        encoded.extend_from_slice(self.edits);
-        encoded
+    /// The same with the edits that [`Patch::encode_edits`] gave.
+    pub fn with_edits(self, encoded: &[u8]) -> crate::Result<Patch> {
+        let edits: Vec<(u32, Edit<ParentRef>)> = codec::decode(encoded)?;
+        let edits = each(&edits, |(index, edit)| Ok((*index, edit.convert(&mut decoding(&self.parents))?)))?;
+        Ok(Patch { edits, ..self })
     }
 }
 

@@ -11,15 +11,13 @@ mod file;
 mod paths;
 pub mod plain;
 mod repository;
-mod straight;
 mod track;
 mod verdict;
 
 pub use archive::{Archive, MemoryArchive};
-pub use file::{FileState, Obstacle, Trial};
+pub use file::{Clash, FileState, Obstacle, Trial};
 pub use paths::{PathClaim, PathClaim as Claim, Paths, best};
 pub use repository::Repository;
-pub use straight::straight_on;
 pub use track::marks::State as ClaimState;
 pub use track::{CHECKPOINT_FORMAT, Checkpoint, ConflictChange, ConflictOutline, Recent, Track, change_id};
 pub use verdict::{Verdict, claims_clash, path_obstacles};

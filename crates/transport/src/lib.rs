@@ -14,6 +14,7 @@ mod news;
 mod overdue;
 mod packs;
 mod peer;
+mod queries;
 mod request;
 mod retry;
 mod routes;
@@ -26,6 +27,7 @@ pub use client::Client;
 pub use cluster::{Cluster, Options};
 pub use embedded::Embedded;
 pub use files::CheckedOut;
+pub use queries::FileReads;
 
 use futures::FutureExt;
 

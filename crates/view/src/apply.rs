@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use ogv_core::{Edit, EditId, OpId, Patch, Result, Shard, Step, TrackKind};
+use ogv_core::{Edit, EditId, OpId, Patch, Result, Step, TrackKind};
 use rustc_hash::FxHashMap;
 
 use crate::View;
@@ -63,7 +63,7 @@ impl View {
     /// Whether applying `slice` may take long, however small it is.
     pub fn is_long(&self, slice: &Slice) -> bool {
         slice.pieces.iter().any(|Piece(item)| match item {
-            Item::Publish(_) => true,
+            Item::Publish(..) => true,
             Item::Claim(claim) => !claim.lists.is_empty(),
             Item::Step { claim, .. } => self.sets.is_wide(*claim),
             _ => false,
@@ -86,15 +86,14 @@ impl Batch<'_> {
                 }
             }
             Item::Patch(patch) => self.add_patch(*patch)?,
-            Item::Part(op) => match self.gathered.remove(&op) {
-                None if !self.is_own(op) => {}
-                members => sets.add_part(op, members.unwrap_or_default())?,
-            },
+            Item::Part(op, claimant) => {
+                sets.add_part(op, claimant, self.gathered.remove(&op).unwrap_or_default())?
+            }
             Item::Claim(claim) => self.add_claim(*claim)?,
-            Item::Publish(parts) => {
+            Item::Publish(op, parts) => {
                 for part in parts {
                     for Member { ix, track, at, effect, .. } in
-                        sets.add_step(part, Step::Publish, None, pack)?
+                        sets.add_step(part, Step::Publish, op, pack)?
                     {
                         let (chains, file) = (&self.view.chains, self.touch(ix, track, effect));
                         chains.link_parked(file.track(ix, track), file.chain_mut(track), pack, at);
@@ -102,7 +101,7 @@ impl Batch<'_> {
                 }
             }
             Item::Step { op, claim, step } => {
-                let mut members = sets.add_step(claim, step, Some(op), pack)?;
+                let mut members = sets.add_step(claim, step, op, pack)?;
                 members.sort_by_key(|member| (member.ix, member.track));
                 for same in members.chunk_by(|a, b| (a.ix, a.track) == (b.ix, b.track)) {
                     let Member { ix, track, at, effect, .. } = same[0];
@@ -122,10 +121,6 @@ impl Batch<'_> {
             Item::Event(event) => self.events.push(*event),
         }
         Ok(())
-    }
-
-    fn is_own(&self, op: OpId) -> bool {
-        self.view.files.shards.contains(Shard::of_op(op))
     }
 
     fn add_patch(&mut self, patch: TrackPatch) -> Result<()> {
@@ -197,13 +192,13 @@ impl Batch<'_> {
         }
         let mut members = self.gathered.remove(&claim.id).unwrap_or_default();
         for ((ix, track), (edits, effect)) in listed {
-            let patch = Incoming::of(Patch::listing(claim.id, claim.age(), edits.clone()));
+            let listing = Patch::listing(claim.id, claim.age(), edits.clone());
+            let patch = Incoming::of(Patch { author: claim.author, stamp: claim.stamp, ..listing });
             let edits = edits.into_iter().map(|(_, edit)| (Some(edit.op), edit.index)).collect();
             let at = self.link(ix, track, effect, patch, None);
             members.push(Member { ix, track, at, edits, effect });
         }
-        let is_own = self.is_own(claim.id);
-        self.view.sets.add_claim(claim, members, is_own, self.pack)
+        self.view.sets.add_claim(claim, members, self.pack)
     }
 
     fn touched(&mut self, ix: FileIx) -> &mut Touched {
@@ -251,9 +246,8 @@ impl Batch<'_> {
 
     fn publish(self) {
         let Batch { view, advance, pack, touched, events, .. } = self;
-        let tick = pack.tick;
-        let was_named =
-            |(&ix, it): (&FileIx, &Touched)| (it.file.names.tick > view.timeline.tick()).then_some(ix);
+        let (before, tick) = (view.timeline.tick(), pack.tick);
+        let was_named = |(&ix, it): (&FileIx, &Touched)| (it.file.names.tick > before).then_some(ix);
         let stirred = view.namespace.paths.stir(Vec::from_iter(touched.iter().filter_map(was_named)), tick);
         let mut catalog = (!events.is_empty()).then(|| view.catalog.write());
         if let Some(catalog) = &mut catalog {
@@ -265,14 +259,14 @@ impl Batch<'_> {
             if view.serves(new.id) {
                 table.note_change(ix, tick);
                 if may_conflict {
-                    index.enqueue(ix, has_content);
+                    index.queue.push(ix, has_content, before);
                 }
             }
         }
         stirred
             .into_iter()
             .filter(|&ix| view.serves(table.get(ix).id))
-            .for_each(|ix| index.enqueue(ix, false));
+            .for_each(|ix| index.queue.push(ix, false, before));
         view.timeline.publish(advance);
     }
 }

@@ -38,7 +38,7 @@ impl View {
             }
         }
         let replayed = Replay::new(file.id, &patches).leaves(self.namespace.rival(ix, &now)?.as_ref());
-        if replayed != self.contents.visit(ix, &now, |seen| seen.state.leaves())? {
+        if replayed != self.contents.visit(ix, &now)?.state().leaves()? {
             fail!(Corrupt, "file {} differs from a full replay of its patches", file.id);
         }
         Ok(true)

@@ -8,7 +8,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Chains;
-use crate::conflicts::{Conflicts, Index};
+use crate::conflicts::{Conflicts, Index, Notices};
 use crate::content::Contents;
 use crate::digest::{self, Digests, Running};
 use crate::files::Files;
@@ -22,6 +22,8 @@ use crate::{Catalog, Config, View};
 
 /// The part of the memory for caches that is for records which tracks have put out of theirs.
 const RECALLED_SHARE: u64 = 64;
+/// And the part for notices.
+const NOTICES_SHARE: u64 = 64;
 
 /// What the parts keep in memory alone. It is committed with the rows, after the logs are synced.
 #[derive(Default, Serialize, Deserialize)]
@@ -74,8 +76,10 @@ impl View {
                 chains: chains.clone(),
                 namespace: namespace.clone(),
             },
-            sets: Sets::new(storage.clone(), saved.pending),
+            sets: Sets::new(storage.clone(), shards, saved.pending, timeline.tick()),
             conflicts: Conflicts {
+                timeline: timeline.clone(),
+                notices: Mutex::new(Notices::new(cache_bytes / NOTICES_SHARE, timeline.now())),
                 files: files.clone(),
                 namespace: namespace.clone(),
                 contents: contents.clone(),
@@ -118,7 +122,7 @@ impl View {
             path_serials: self.namespace.paths.serials(),
             frontier: self.operations.running(),
             pending: self.sets.pending(),
-            unmaterialised: self.conflicts.index.lock().waiting(),
+            unmaterialised: self.conflicts.index.lock().queue.files().collect(),
             running: running.clone(),
         };
         let mut table = self.files.write();

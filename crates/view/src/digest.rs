@@ -134,7 +134,7 @@ impl Digests {
             if self.is_hashed(ix, &file, snapshot) {
                 continue;
             }
-            let leaves = self.contents.visit(ix, snapshot, |seen| seen.state.leaves())?;
+            let leaves = self.contents.visit(ix, snapshot)?.state().leaves()?;
             let tick = (self.version(ix, &file) <= snapshot.lower).then_some(snapshot.lower);
             let mut running = self.running();
             let (_, old) = self.rows.get::<Row>(Key::Leaves(ix))?.unwrap_or_default();

@@ -18,12 +18,13 @@
 //! | `namespace` | Which file has which path |
 //! | `content` | Reduced files |
 //! | `conflicts`, `digest` | The index of open conflicts; the running sums |
-//! | `apply`, `commit`, `read`, `audit` | No state: the work that takes several parts |
+//! | `apply`, `commit`, `read`, `check`, `trial`, `audit` | No state: the work that takes several parts |
 
 mod apply;
 mod audit;
 mod auth;
 mod chain;
+mod check;
 mod commit;
 mod conflicts;
 mod content;
@@ -37,25 +38,29 @@ mod sets;
 mod slice;
 mod storage;
 mod timeline;
+mod trial;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 pub use auth::Catalog;
-pub use conflicts::Sought;
+pub use check::{Checked, Checking};
+pub use conflicts::{From, Heard, Sought};
 pub use content::Effort;
 pub use digest::{PartSums, Unhashed};
 pub use history::Found;
-use ogv_core::api::{Conflicted, Listed, LogCursor, LogFilter, Page, Target};
+use ogv_core::api::{
+    ConflictFilter, Conflicted, Listed, LogCursor, LogFilter, OpenConflict, Page, Subject, Target,
+};
 use ogv_core::{
-    ClusterId, Cut, FileId, OpId, Position, ReceiptKey, RepoPath, Result, Shard, ShardSet, Signed, Step,
-    Token,
+    ClusterId, ConflictId, Cut, FileId, OpId, Position, ReceiptKey, RepoPath, Result, Shard, ShardSet,
+    Signed, Token,
 };
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
 pub use sets::PendingClaim;
 pub use slice::{Piece, Slice, pieces};
-pub use timeline::{Snapshot, Snapshot as Moment};
+pub use timeline::Snapshot;
 
 /// A view in another format is rebuilt from the stores.
 pub const FORMAT: (u32, u32) = (6, ogv_reduce::CHECKPOINT_FORMAT);
@@ -190,34 +195,52 @@ impl View {
         self.history.search(filter, before, limit, snapshot)
     }
 
-    /// Where `path` is now, if a published claim has moved a directory above it and that is still empty.
-    pub fn moved(&self, path: &RepoPath, snapshot: &Snapshot) -> Result<Option<RepoPath>> {
-        for directory in Vec::from_iter(path.directories()).into_iter().rev() {
-            let published = self.sets.moves_of(&directory, snapshot)?.into_iter();
-            let published = published
-                .filter(|(_, steps)| !steps.is_empty() && steps.iter().all(|it| *it == Step::Publish));
-            if let Some((last, _)) = published.max_by_key(|(moved, _)| moved.age) {
-                let rest = &path.0[directory.0.len() + usize::from(last.to.0.is_empty())..];
-                return Ok(Some(RepoPath::new([last.to.as_bytes(), rest].concat())));
-            }
-        }
-        Ok(None)
+    /// The conflicts that are open in the files of `shards`, by ascending id.
+    pub fn conflicts(
+        &self,
+        filter: &ConflictFilter,
+        shards: ShardSet,
+        after: Option<ConflictId>,
+        limit: usize,
+        snapshot: &Snapshot,
+    ) -> Result<Page<OpenConflict>> {
+        let pending = if filter.pending_before == 0 {
+            Vec::new()
+        } else {
+            self.files_pending(filter.pending_before, snapshot)?
+        };
+        self.conflicts.list((filter, shards), after, limit, pending, snapshot)
     }
 
-    pub fn conflicts(&self, sought: &Sought, snapshot: &Snapshot) -> Result<Page<Conflicted>> {
-        self.conflicts.list(sought, snapshot)
+    /// The files on which a claim whose change is older than `stamp` may be pending at `snapshot`, with repeats.
+    fn files_pending(&self, stamp: u64, snapshot: &Snapshot) -> Result<Vec<storage::FileIx>> {
+        if let Some(files) = self.sets.files_pending(stamp, snapshot)? {
+            return Ok(files);
+        }
+        let still = self.sets.files_pending(stamp, &self.timeline.now())?.unwrap_or_default();
+        Ok([still, self.changed_after(snapshot.lower, &RepoPath::default())?].concat())
+    }
+
+    /// The files that have open conflicts, by ascending id.
+    pub fn conflicted(&self, sought: &Sought, snapshot: &Snapshot) -> Result<Page<Conflicted>> {
+        self.conflicts.list_files(sought, snapshot)
+    }
+
+    /// What has happened to the subject's edits in the files of `shards`.
+    pub fn notices(&self, from: From, subject: &Subject, shards: ShardSet) -> Heard {
+        self.conflicts.notices.lock().after(from, subject, shards)
     }
 
     /// How many changed files wait for [`View::materialise`].
     pub fn unmaterialised(&self) -> usize {
-        self.conflicts.index.lock().queued()
+        self.conflicts.index.lock().queue.len()
     }
 
-    /// Reduces up to `most` of the changed files that have waited longest, and saves checkpoints of them. No answer
-    /// depends on it: it only keeps reads and lists of conflicts short.
-    pub fn materialise(&self, most: usize) -> Result<()> {
-        self.conflicts.materialise(most)?;
-        self.storage.make_room()
+    /// Reduces up to `most` of the changed files that have waited longest, and saves checkpoints of them. It gives
+    /// the authors who have new notices. No other answer depends on it: it only keeps reads and lists short.
+    pub fn materialise(&self, most: usize) -> Result<Vec<OpId>> {
+        let authors = self.conflicts.materialise(most)?;
+        self.storage.make_room().map(|()| authors)
     }
 
     /// This view's part of the digests.
@@ -237,12 +260,12 @@ impl View {
 
     pub fn metrics(&self) -> [(&'static str, f64); 9] {
         let (cached_files, cache_bytes) = self.contents.load();
-        let (files, open_files) = (self.files.read().len(), self.conflicts.index.lock().open_files());
+        let (files, open_conflicts) = (self.files.read().len(), self.conflicts.index.lock().len());
         [
             ("view_files", files.into()),
             ("view_operations", self.operations.count() as f64),
             ("view_unsettled_files", self.unmaterialised() as f64),
-            ("view_conflicted_files", open_files as f64),
+            ("view_open_conflicts", open_conflicts as f64),
             ("view_log_bytes", self.log_bytes() as f64),
             ("view_table_bytes", self.storage.table_bytes() as f64),
             ("view_checkpoint_bytes_total", self.chains.checkpoint_bytes.load(Ordering::Relaxed) as f64),

@@ -1,12 +1,13 @@
 //! Questions about files that take several parts of the view.
 
-use ogv_core::api::{Changed, Content, Page, Target};
+use ogv_core::api::{Changed, Content, FileAnswer, OPERATIONS_PER_CHANGE, Page, Reading, Target};
 use ogv_core::{
-    Edit, Entry, FileId, FileView, Piece, RepoPath, Result, TrackKind, Wanted, WantedConflicts, fail,
+    Edit, Entry, FileId, FileView, OpId, Patch, Piece, RepoPath, Result, Role, TrackKind, Wanted,
+    WantedConflicts, fail,
 };
 
-use crate::chain::plain_create;
-use crate::content::{Effort, Seen};
+use crate::chain::{Link, plain_create};
+use crate::content::Effort;
 use crate::storage::FileIx;
 use crate::{Snapshot, View};
 
@@ -60,20 +61,29 @@ impl View {
     ) -> Result<Option<(Snapshot, FileView)>> {
         loop {
             let ix = self.find_served(target, snapshot.unwrap_or(&self.timeline.now()))?;
-            let read = self.contents.read(ix, snapshot, effort, |Seen { state, snapshot, .. }| {
-                let is_long =
-                    wanted.conflicts != WantedConflicts::None && state.open_conflicts()? > QUICK_CONFLICTS;
-                (effort == Effort::Full || !is_long)
-                    .then(|| Ok((snapshot.clone(), state.view(wanted)?)))
-                    .transpose()
-            })?;
-            match (read.flatten(), target) {
-                // It has moved since it was found.
-                (Some((_, view)), Target::Path(path))
-                    if snapshot.is_none() && !(view.in_tree && view.last_entry.path == *path) => {}
-                (read, _) => return Ok(read),
+            let Some(seen) = self.contents.read(ix, snapshot, effort)? else { return Ok(None) };
+            let (state, wants_conflicts) = (seen.state(), wanted.conflicts != WantedConflicts::None);
+            if effort == Effort::Quick && wants_conflicts && state.open_conflicts()? > QUICK_CONFLICTS {
+                return Ok(None);
+            }
+            let view = state.view(wanted)?;
+            let has_moved =
+                matches!(target, Target::Path(path) if !view.in_tree || view.last_entry.path != *path);
+            if snapshot.is_some() || !has_moved {
+                return Ok(Some((seen.snapshot, view)));
             }
         }
+    }
+
+    /// As [`View::read`], in the form that is cheapest to send.
+    pub fn answer(
+        &self,
+        reading: &Reading,
+        snapshot: Option<&Snapshot>,
+        effort: Effort,
+    ) -> Result<Option<(Snapshot, FileAnswer)>> {
+        let read = self.read(&reading.target, &reading.wanted, snapshot, effort)?;
+        Ok(read.map(|(snapshot, view)| (snapshot, FileAnswer::View(Box::new(view)))))
     }
 
     /// The bytes of a file.
@@ -95,13 +105,15 @@ impl View {
                 Some(Piece::Copy(_)) | None => Content::Text(Default::default()),
             });
         }
-        self.contents.visit(ix, snapshot, |seen| match seen.state.content.exists() {
-            true if seen.state.content.text_size() > LARGEST_TEXT => {
+        let seen = self.contents.visit(ix, snapshot)?;
+        let content = seen.state().content;
+        match content.exists() {
+            true if content.text_size() > LARGEST_TEXT => {
                 fail!(TooLarge, "file {id} has grown past {LARGEST_TEXT} bytes of lines"; "read it in ranges, or cut it down")
             }
-            true => Ok(seen.state.content.content()),
+            true => Ok(content.content()),
             false => fail!(NotFound, "there is no file {id} at this cut"),
-        })
+        }
     }
 
     /// The files within `scope`, then or now, that may differ between `since` and `snapshot`, by ascending id.
@@ -132,7 +144,7 @@ impl View {
     }
 
     /// The files that may have changed after `tick`, with repeats. It may leave out those that were never within `scope`.
-    fn changed_after(&self, tick: u64, scope: &RepoPath) -> Result<Vec<FileIx>> {
+    pub(crate) fn changed_after(&self, tick: u64, scope: &RepoPath) -> Result<Vec<FileIx>> {
         let within =
             |most| if scope.0.is_empty() { Ok(None) } else { self.namespace.paths.within(scope, most) };
         let recent = self.files.recently_changed(tick);
@@ -150,19 +162,66 @@ impl View {
         Ok(changed)
     }
 
-    /// Whether some patch of the file's content is in one cut and not the other.
+    /// Whether some patch of the file's content is in one cut and not the other, and may change its lines.
     fn content_differs(&self, ix: FileIx, one: &Snapshot, other: &Snapshot) -> Result<bool> {
+        let changes_lines = |patch: &Result<Patch>| {
+            patch.as_ref().map_or(true, |it| !it.is_claimed() && !matches!(it.role, Role::Listing(..)))
+        };
+        Ok(self
+            .patches_between(ix, TrackKind::Content, one, other)
+            .find(changes_lines)
+            .transpose()?
+            .is_some())
+    }
+
+    /// The patches of a track that are in one cut and not the other, newest first and without their edits.
+    pub(crate) fn patches_between(
+        &self,
+        ix: FileIx,
+        kind: TrackKind,
+        one: &Snapshot,
+        other: &Snapshot,
+    ) -> impl Iterator<Item = Result<Patch>> {
         let file = self.files.get(ix);
-        for link in self.chains.links_after(
-            file.track(ix, TrackKind::Content),
-            &file.content,
-            one.lower.min(other.lower),
-        ) {
-            let position = link?.pack.position;
-            if one.cut.contains(position) != other.cut.contains(position) {
-                return Ok(true);
+        let (id, mut decoder) = (file.track(ix, kind), self.chains.decoder(file.track(ix, kind)));
+        let links = self.chains.links_after(id, *file.chain(kind), one.lower.min(other.lower));
+        let differs =
+            |link: &Link| one.cut.contains(link.pack.position) != other.cut.contains(link.pack.position);
+        links
+            .filter(move |link| link.as_ref().map_or(true, differs))
+            .map(move |link| Ok(decoder.head(&link?)?.0))
+    }
+
+    /// The operations on a file that count in one cut and not the other, each with its author.
+    pub fn operations_between(
+        &self,
+        file: FileId,
+        one: &Snapshot,
+        other: &Snapshot,
+    ) -> Result<Vec<(OpId, OpId)>> {
+        let (ix, mut found) = (self.find_served(&Target::File(file), other)?, Vec::new());
+        for kind in TrackKind::BOTH {
+            for patch in self.patches_between(ix, kind, one, other).take(2 * OPERATIONS_PER_CHANGE) {
+                let patch = patch?;
+                match patch.role {
+                    Role::Edits => found.push((patch.stamp, patch.op, patch.author)),
+                    Role::Step(..) => found.extend(self.claim_of(ix, kind, patch.op)?),
+                    _ => {}
+                }
             }
         }
-        Ok(false)
+        found.sort_unstable_by(|a, b| b.cmp(a));
+        found.dedup_by_key(|(_, op, _)| *op);
+        Ok(found.into_iter().map(|(_, op, author)| (op, author)).take(OPERATIONS_PER_CHANGE).collect())
+    }
+
+    /// The stamp, id and author of a claim that lists edits of this track.
+    fn claim_of(&self, ix: FileIx, kind: TrackKind, claim: OpId) -> Result<Option<(u64, OpId, OpId)>> {
+        let members = self.sets.get(claim)?.unwrap_or_default().members;
+        let Some(member) = members.iter().find(|it| (it.ix, it.track) == (ix, kind)) else { return Ok(None) };
+        let id = self.files.get(ix).track(ix, kind);
+        let Some(link) = self.chains.links(id, member.at, 0).next().transpose()? else { return Ok(None) };
+        let patch = self.chains.decoder(id).head(&link)?.0;
+        Ok(Some((patch.stamp, claim, patch.author)))
     }
 }

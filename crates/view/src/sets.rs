@@ -3,10 +3,14 @@
 //! Staged parts, parts and claims are all sets. A view has a row for each one that has edits on its tracks, or whose
 //! operation is of its shards. That row leads from a `Publish`, a step or a listing to the tracks that must hear of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use ogv_core::{Age, Basis, Driver, OpId, Position, RepoPath, Result, Shard, Step, TrackKind};
+use ogv_core::api::SetFacts;
+use ogv_core::{
+    Age, Basis, Claimant, DirectoryMove, Driver, OpId, Position, RepoPath, Result, Shard, ShardSet, Step,
+    TrackKind,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -16,16 +20,30 @@ use crate::storage::{FileIx, Key, ShortPosition, Storage};
 use crate::timeline::{Applied, Snapshot, Tick};
 
 const FEW_TRACKS: usize = 256;
+/// So many of the claims that ended last are remembered.
+const RECENT_ENDINGS: usize = 1 << 14;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Set {
     pub members: Vec<Member>,
-    /// Each with its pack, and with its id if the view has the set's operation in its shards.
+    /// Each with its pack, and with its id if the set's operation is of this view's shards.
     steps: Vec<(Step, ShortPosition, Option<OpId>)>,
-    /// Those of a claim's files, if that is known.
+    /// Those of the files that a claim's trial must look at, unless that may be any.
     pub shards: Option<Vec<Shard>>,
-    /// Of a claim of this view's shards.
-    pub claim: Option<Box<ClaimFacts>>,
+    /// Every view has these, if there are any.
+    pub moves: Vec<DirectoryMove>,
+    pub read: Option<Box<Basis>>,
+    /// Only the view of the operation's shard has this.
+    own: Option<Box<Own>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Own {
+    claimant: Claimant,
+    /// Of a claim: its change's stamp, and the first attempt unless it is that.
+    age: Option<(u64, Option<OpId>)>,
+    /// Each copy of the claims that list its edits or go on from it.
+    claims: Vec<(OpId, ShortPosition)>,
 }
 
 /// A set's edits on one track.
@@ -50,17 +68,6 @@ pub enum Effect {
     Creates(Place),
 }
 
-/// What a claim says besides its edits.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ClaimFacts {
-    pub author: OpId,
-    pub driver: Driver,
-    pub stamp: u64,
-    /// Its change's first attempt, unless it is that.
-    pub first: Option<Age>,
-    pub read: Option<Basis>,
-}
-
 /// A claim that has no step yet but for renewals.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PendingClaim {
@@ -68,8 +75,7 @@ pub struct PendingClaim {
     pub author: OpId,
     pub driver: Driver,
     pub age: Age,
-    /// When it came, and when it or a renewal last did.
-    pub(crate) came: Tick,
+    /// It rises with each renewal.
     pub renewed: Tick,
     /// How many tracks of this view it has edits on.
     tracks: usize,
@@ -81,56 +87,89 @@ pub struct Move {
     pub claim: OpId,
     pub age: Age,
     pub to: RepoPath,
-    position: Position,
+    /// Of its copies.
+    positions: Vec<Position>,
+}
+
+#[derive(Default)]
+struct Claims {
+    /// Those that have a row here.
+    pending: BTreeMap<OpId, PendingClaim>,
+    /// Oldest first, with every one since the tick `forgotten`. Each has its change's stamp if it was in `pending`.
+    ended: VecDeque<(Tick, OpId, Option<u64>)>,
+    forgotten: Tick,
 }
 
 pub struct Sets {
     storage: Arc<Storage>,
-    /// Those that have a row here.
-    pending: Mutex<BTreeMap<OpId, PendingClaim>>,
+    shards: ShardSet,
+    claims: Mutex<Claims>,
 }
 
 impl Sets {
-    pub fn new(storage: Arc<Storage>, pending: Vec<PendingClaim>) -> Self {
-        Self { storage, pending: Mutex::new(pending.into_iter().map(|claim| (claim.id, claim)).collect()) }
+    /// `pending` and `tick` are those of the last commit.
+    pub fn new(storage: Arc<Storage>, shards: ShardSet, pending: Vec<PendingClaim>, tick: Tick) -> Self {
+        let pending = pending.into_iter().map(|claim| (claim.id, claim)).collect();
+        Self {
+            storage,
+            shards,
+            claims: Mutex::new(Claims { pending, ended: VecDeque::new(), forgotten: tick }),
+        }
     }
 
     pub fn get(&self, op: OpId) -> Result<Option<Set>> {
         self.storage.rows.get(Key::Set(op))
     }
 
+    fn is_own(&self, op: OpId) -> bool {
+        self.shards.contains(Shard::of_op(op))
+    }
+
     /// Notes a staged part or a part, unless that is a repeat.
-    pub fn add_part(&self, op: OpId, members: Vec<Member>) -> Result<()> {
-        if self.get(op)?.is_none() {
-            self.storage.rows.put(Key::Set(op), &Set { members, ..Set::default() });
+    pub fn add_part(&self, op: OpId, claimant: Claimant, members: Vec<Member>) -> Result<()> {
+        let own = self.is_own(op).then(|| Box::new(Own { claimant, age: None, claims: Vec::new() }));
+        if (own.is_some() || !members.is_empty()) && self.get(op)?.is_none() {
+            self.storage.rows.put(Key::Set(op), &Set { members, own, ..Set::default() });
         }
         Ok(())
     }
 
-    /// The same for a claim. `is_own` says that its operation is of this view's shards.
-    pub fn add_claim(
-        &self,
-        outline: ClaimOutline,
-        members: Vec<Member>,
-        is_own: bool,
-        Applied { position, tick, .. }: Applied,
-    ) -> Result<()> {
+    /// The same for a claim.
+    pub fn add_claim(&self, outline: ClaimOutline, members: Vec<Member>, pack: Applied) -> Result<()> {
         let age = outline.age();
-        let ClaimOutline { id, author, stamp, first, driver, shards, lists, moves, read } = outline;
-        if members.is_empty() && moves.is_empty() && !is_own || self.get(id)?.is_some() {
+        let ClaimOutline { id, author, first, driver, shards, lists, moves, read, .. } = outline;
+        let earlier =
+            lists.chunk_by(|a, b| a.op == b.op).map(|same| same[0].op).chain(first.map(|age| age.first));
+        for op in earlier.filter(|&op| self.is_own(op)) {
+            let mut row = self.get(op)?.unwrap_or_default();
+            if let Some(own) = &mut row.own {
+                own.claims.push((id, self.storage.shorten(pack.position)));
+                self.storage.rows.put(Key::Set(op), &row);
+            }
+        }
+        for DirectoryMove { from, to } in &moves {
+            let known = self.storage.rows.get(Key::Move(&from.0, id))?;
+            let mut row = known.unwrap_or(Move { claim: id, age, to: to.clone(), positions: Vec::new() });
+            row.positions.push(pack.position);
+            self.storage.rows.put(Key::Move(&from.0, id), &row);
+        }
+        let is_everywhere = !moves.is_empty() || read.is_some();
+        if members.is_empty() && !is_everywhere && !self.is_own(id) || self.get(id)?.is_some() {
             return Ok(());
         }
-        for moved in moves {
-            self.storage
-                .rows
-                .put(Key::Move(&moved.from.0, id), &Move { claim: id, age, to: moved.to, position });
-        }
-        let claim = is_own.then(|| Box::new(ClaimFacts { author, driver, stamp, first, read }));
-        let shards = lists.is_empty().then_some(shards);
-        let pending =
-            PendingClaim { id, author, driver, age, came: tick, renewed: tick, tracks: members.len() };
-        self.storage.rows.put(Key::Set(id), &Set { members, steps: Vec::new(), shards, claim });
-        self.pending.lock().insert(id, pending);
+        let (claimant, short_age) = (
+            Claimant { author, is_claimed: true, driver: Some(driver) },
+            (age.stamp, first.map(|it| it.first)),
+        );
+        let own =
+            self.is_own(id).then(|| Box::new(Own { claimant, age: Some(short_age), claims: Vec::new() }));
+        let pending = PendingClaim { id, author, driver, age, renewed: pack.tick, tracks: members.len() };
+        let shards = (lists.is_empty() && !is_everywhere).then_some(shards);
+        self.storage.rows.put(
+            Key::Set(id),
+            &Set { members, steps: Vec::new(), shards, moves, read: read.map(Box::new), own },
+        );
+        self.claims.lock().pending.insert(id, pending);
         Ok(())
     }
 
@@ -139,24 +178,34 @@ impl Sets {
         &self,
         set: OpId,
         step: Step,
-        op: Option<OpId>,
+        op: OpId,
         Applied { position, tick, .. }: Applied,
     ) -> Result<Vec<Member>> {
+        let mut claims = self.claims.lock();
         if step == Step::Renew {
-            self.pending.lock().entry(set).and_modify(|claim| claim.renewed = tick);
+            claims.pending.entry(set).and_modify(|claim| claim.renewed = tick);
             return Ok(Vec::new());
         }
+        if claims.ended.len() == RECENT_ENDINGS {
+            claims.forgotten = claims.ended.pop_front().map_or(0, |(tick, ..)| tick);
+        }
+        let stamp = claims.pending.remove(&set).map(|claim| claim.age.stamp);
+        claims.ended.push_back((tick, set, stamp));
+        drop(claims);
         let Some(mut row) = self.get(set)? else { return Ok(Vec::new()) };
+        let mut is_news = true;
         // A later one in the same stream is in no cut that the earlier one is not in.
-        for &(earlier, at, _) in &row.steps {
+        for &(earlier, at, other) in &row.steps {
             if earlier == step && self.storage.position(at)?.stream == position.stream {
-                return Ok(Vec::new());
+                is_news = false;
+                if other.is_none_or(|other| other == op) {
+                    return Ok(Vec::new());
+                }
             }
         }
-        row.steps.push((step, self.storage.shorten(position), op.filter(|_| row.claim.is_some())));
+        row.steps.push((step, self.storage.shorten(position), row.own.is_some().then_some(op)));
         self.storage.rows.put(Key::Set(set), &row);
-        self.pending.lock().remove(&set);
-        Ok(row.members)
+        Ok(if is_news { row.members } else { Vec::new() })
     }
 
     /// The steps of a set that `snapshot` holds, in an order that depends on the cut alone.
@@ -168,28 +217,67 @@ impl Sets {
         Ok(steps)
     }
 
+    /// Of a set of this view's shards, which must be in `snapshot`.
+    pub fn facts(&self, op: OpId, snapshot: &Snapshot) -> Result<Option<SetFacts>> {
+        let set = self.get(op)?.unwrap_or_default();
+        let Some(Own { claimant, age, claims: copies }) = set.own.as_deref() else { return Ok(None) };
+        let mut steps = Vec::from_iter(
+            self.steps(&set, snapshot)?.into_iter().filter_map(|(step, _, op)| Some((step, op?))),
+        );
+        let mut claims = Vec::new();
+        for &(claim, at) in copies {
+            claims.extend(snapshot.cut.contains(self.storage.position(at)?).then_some(claim));
+        }
+        steps.sort_unstable();
+        steps.dedup();
+        claims.sort_unstable();
+        claims.dedup();
+        let age = age.map(|(stamp, first)| Age { stamp, first: first.unwrap_or(op) });
+        Ok(Some(SetFacts { claimant: *claimant, age, steps, claims }))
+    }
+
     /// Whether a step of this claim would take long to apply.
     pub fn is_wide(&self, claim: OpId) -> bool {
-        self.pending.lock().get(&claim).is_some_and(|claim| claim.tracks > FEW_TRACKS)
+        self.claims.lock().pending.get(&claim).is_some_and(|claim| claim.tracks > FEW_TRACKS)
     }
 
     pub fn pending(&self) -> Vec<PendingClaim> {
-        self.pending.lock().values().cloned().collect()
+        self.claims.lock().pending.values().cloned().collect()
     }
 
-    /// The claims in `snapshot` that move `directory`, each with its steps there.
-    pub fn moves_of(&self, directory: &RepoPath, snapshot: &Snapshot) -> Result<Vec<(Move, Vec<Step>)>> {
-        let mut moves = Vec::new();
-        self.storage
-            .rows
-            .each(&Key::Move(&directory.0, OpId::default()).family(), |_, it: Move| moves.push(it))?;
-        let mut found = Vec::new();
-        for moved in moves {
-            let steps = self.steps(&self.get(moved.claim)?.unwrap_or_default(), snapshot)?;
-            if !steps.is_empty() || snapshot.cut.contains(moved.position) {
-                found.push((moved, steps.into_iter().map(|(step, ..)| step).collect()));
-            }
+    /// Whether a claim is among the last that have ended, by `tick`.
+    pub fn has_just_ended(&self, claim: OpId, tick: Tick) -> bool {
+        self.claims.lock().ended.iter().rev().any(|&(at, other, _)| other == claim && at <= tick)
+    }
+
+    /// The files on which a claim whose change is older than `stamp` may be pending at `snapshot`, with repeats.
+    /// `None` if that cut is too old to tell.
+    pub fn files_pending(&self, stamp: u64, snapshot: &Snapshot) -> Result<Option<Vec<FileIx>>> {
+        let claims = self.claims.lock();
+        if snapshot.lower < claims.forgotten {
+            return Ok(None);
         }
-        Ok(found)
+        let pending = claims.pending.values().map(|claim| (claim.id, claim.age.stamp));
+        let ended = claims.ended.iter().rev().take_while(|(tick, ..)| *tick > snapshot.lower);
+        let all = pending.chain(ended.map(|&(_, id, stamp)| (id, stamp.unwrap_or(0))));
+        let old = Vec::from_iter(all.filter(|&(_, other)| other < stamp).map(|(id, _)| id));
+        drop(claims);
+        let mut files = Vec::new();
+        for id in old {
+            files.extend(self.get(id)?.unwrap_or_default().members.iter().map(|member| member.ix));
+        }
+        Ok(Some(files))
+    }
+
+    /// The claims in `snapshot` that move `directory`.
+    pub fn moves_of(&self, directory: &RepoPath, snapshot: &Snapshot) -> Result<Vec<Move>> {
+        let mut moves = Vec::new();
+        if !directory.0.contains(&0) {
+            self.storage
+                .rows
+                .each(&Key::Move(&directory.0, OpId::default()).family(), |_, it: Move| moves.push(it))?;
+        }
+        moves.retain(|it| it.positions.iter().any(|&position| snapshot.cut.contains(position)));
+        Ok(moves)
     }
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ogv_core::{
-    Age, Basis, Body, Cut, DirectoryMove, Driver, FileId, Listing, OpId, Patch, Position, Shard, ShardSet,
-    Signed, Step, TrackKind,
+    Age, Basis, Body, Claimant, Cut, DirectoryMove, Driver, FileId, Listing, OpId, Patch, Position, Shard,
+    ShardSet, Signed, Step, TrackKind,
 };
 use serde::{Deserialize, Serialize};
 
@@ -31,11 +31,11 @@ pub(crate) enum Item {
     /// Every view gets the patches of name tracks. Content goes to the shard of its file.
     Patch(Box<TrackPatch>),
     /// Follows the patches of a staged part or a part.
-    Part(OpId),
+    Part(OpId, Claimant),
     /// Follows the patches of a claim.
     Claim(Box<ClaimOutline>),
     /// Publishes staged parts.
-    Publish(Vec<OpId>),
+    Publish(OpId, Vec<OpId>),
     Step {
         op: OpId,
         claim: OpId,
@@ -131,7 +131,7 @@ pub fn pieces(
             }
         }
         let item = match &op.body {
-            Body::Staged(_) | Body::Part(_) => Some(Item::Part(id)),
+            Body::Staged(_) | Body::Part(_) => Some(Item::Part(id, op.claimant())),
             Body::Claim(claim) => Some(Item::Claim(Box::new(ClaimOutline {
                 id,
                 author: op.author,
@@ -143,7 +143,7 @@ pub fn pieces(
                 moves: claim.moves.clone(),
                 read: claim.read.clone(),
             }))),
-            Body::Publish(parts) => Some(Item::Publish(parts.clone())),
+            Body::Publish(parts) => Some(Item::Publish(id, parts.clone())),
             &Body::Step { claim, step } => Some(Item::Step { op: id, claim, step }),
             _ => Event::of(signed, position).map(Box::new).map(Item::Event),
         };
@@ -167,7 +167,7 @@ impl TrackPatch {
             is_staged,
             is_plain_create: crate::chain::plain_create(&patch).is_some(),
             claimed: claimed.map(|(_, edit)| edit.index).collect(),
-            edits: for_sending(crate::chain::encode_edits(&patch)),
+            edits: for_sending(patch.encode_edits()),
             head: Patch { edits: Vec::new(), ..patch },
             compressed: None,
         }
@@ -190,9 +190,9 @@ impl Slice {
         let pieces = self.pieces.iter().map(|Piece(item)| match item {
             Item::Patch(patch) => size_of::<TrackPatch>() + 32 * patch.head.parents.len() + patch.edits.len(),
             Item::Claim(claim) => size_of::<ClaimOutline>() + size_of_val(&claim.lists[..]),
-            Item::Publish(parts) => size_of_val(&parts[..]),
+            Item::Publish(_, parts) => size_of_val(&parts[..]),
             Item::Event(_) => size_of::<Event>(),
-            Item::Operation(_) | Item::Part(_) | Item::Step { .. } => 0,
+            Item::Operation(_) | Item::Part(..) | Item::Step { .. } => 0,
         });
         128 + 16 * self.rests_on.iter().len() + size_of_val(&self.pieces[..]) + pieces.sum::<usize>()
     }

@@ -112,6 +112,8 @@ pub enum Call {
     Everything,
     /// As `Submit`, with a say in how the operations are checked.
     Save(Saving),
+    /// Answered by `Reply::Answer`.
+    Query(super::Query),
 }
 
 /// Which node answers a call without passing it on.
@@ -172,6 +174,7 @@ impl Call {
             Grants { .. } | Tags { .. } | Status | SetLayout(_) => (Aim::Any, Pace::Sweep),
             Digest | OwnDigest => (Aim::Home, Pace::Survey),
             Wait => (Aim::Any, Pace::Poll),
+            Query(query) => query.aim(),
         }
     }
 
@@ -189,6 +192,7 @@ impl Call {
         use Call::*;
         match self {
             Read { wanted, .. } => wanted.fates.is_empty() && wanted.conflicts == WantedConflicts::None,
+            Query(query) => query.is_new_work(),
             _ => matches!(
                 self,
                 List { .. } | Contents { .. } | Changed { .. } | History { .. } | Scan { .. } | Packs { .. }
@@ -230,6 +234,7 @@ pub enum Reply {
     /// To `Latest`: a replica group is cut off or has no majority, so the token may lack its newest work.
     Incomplete,
     Save(Vec<Result<Saved>>),
+    Answer(Answer),
 }
 
 impl Reply {

@@ -67,7 +67,8 @@ fn every_kind_of_body_keeps_its_id_and_its_patches() {
         assert_eq!(Signed::decode(op.bytes.clone()).as_ref(), Ok(&op));
         for patch in op.patches().into_values().flat_map(|patch| [patch.names_only(), patch]) {
             let encoded = codec::encode(&patch);
-            assert_eq!(PatchParts::split(&encoded).unwrap().join(), encoded);
+            let head = Patch { edits: Vec::new(), ..patch.clone() };
+            assert_eq!(head.with_edits(&patch.encode_edits()).as_ref(), Ok(&patch));
             assert_eq!(codec::decode(&encoded), Ok(patch));
         }
         ids.push(op.id.short());

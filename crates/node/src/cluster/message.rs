@@ -9,6 +9,8 @@ use ogv_core::{
 use ogv_view::Sought;
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::Ask;
+
 use crate::cluster::ballot::Motion;
 
 /// Each is answered with a `Result` of what its handler in `rpc/peers.rs` returns. New calls go at the end.
@@ -69,6 +71,7 @@ pub enum PeerCall {
     Pledge,
     /// The first packs of some streams that no holder has, and that views have or need.
     Lost(Vec<Position>),
+    Ask(Token, Ask),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The other nodes: who they are, and how to call them.
 
 mod agreement;
+mod ask;
 mod ballot;
 mod key;
 mod membership;
@@ -11,6 +12,7 @@ mod scatter;
 mod topology;
 
 pub use agreement::Agreement;
+pub use ask::Ask;
 pub use key::{node_grant, node_key};
 pub use membership::Membership;
 pub use message::{FeedRequest, PeerCall, Question, reply};

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ogv_core::api::{Call, Reply, Request};
+use ogv_core::api::{self, Answer, Call, FILES_PER_READ, Reply, Request, Response};
 use ogv_core::{OpId, Result, Token, fail};
 use ogv_disk::blocking;
-use ogv_view::{Moment, Sought};
+use ogv_view::{Snapshot, Sought, View};
 
 use crate::query::Query;
 use crate::query::bounds::page;
@@ -21,13 +21,87 @@ impl Query {
         Ok(())
     }
 
-    pub async fn reply_at(&self, live: Arc<LiveView>, request: &Request, moment: &Moment) -> Result<Reply> {
-        let at = moment.clone();
+    pub async fn answer(
+        &self,
+        live: Arc<LiveView>,
+        request: &Request,
+        query: &api::Query,
+    ) -> Result<Response> {
+        match query {
+            api::Query::Files { readings, at_one_cut } => {
+                self.files(live, request, readings, *at_one_cut).await
+            }
+            api::Query::Notices(subscription) => {
+                drop(live);
+                let notices = Box::pin(self.notices(subscription)).await?;
+                Ok(Response { token: request.token.clone(), reply: Reply::Answer(Answer::Notices(notices)) })
+            }
+            _ => Box::pin(self.answer_at_one_cut(live, request, query.clone())).await,
+        }
+    }
+
+    async fn answer_at_one_cut(
+        &self,
+        live: Arc<LiveView>,
+        request: &Request,
+        query: api::Query,
+    ) -> Result<Response> {
+        use api::Query::*;
+        if let Trial { after, .. } = &query {
+            self.wait_for_rivals(&live, after).await;
+        }
+        let snapshot = live.snapshot(&request.token, request.exact).await?;
+        let token = Token::clone(&snapshot.token);
+        let answer = match query {
+            Files { .. } | Notices(_) => unreachable!("those choose their own cuts"),
+            Conflicts { filter, after, limit } => {
+                Answer::Conflicts(self.open_conflicts(filter, after, limit, &snapshot).await?)
+            }
+            Trial { claim, seen, .. } => {
+                seen.iter().try_for_each(|seen| self.check_token(seen))?;
+                Answer::Trial(self.trial(claim, seen, &token).await?)
+            }
+            Set(op) => Answer::Set(self.set(op, &token).await?),
+            Log { filter, before, limit } => {
+                Answer::Log(self.log(&live, filter, before, limit, &snapshot).await?)
+            }
+            FileLog { target, before, limit } => {
+                let owner = self.view_for(live, request, &target).await?;
+                Answer::FileLog(self.file_log(&owner, &target, before, limit, &token).await?)
+            }
+            Changes { since, scope, after, limit } => {
+                self.check_token(&since)?;
+                Answer::Changes(self.changes(since, scope, after, limit, &token).await?)
+            }
+            Moved { paths, since } => {
+                self.check_token(&since)?;
+                let since = live.snapshot(&since, true).await?;
+                let moved = move |view: &View| {
+                    paths
+                        .iter()
+                        .take(FILES_PER_READ)
+                        .map(|path| view.moved(path, &since, &snapshot))
+                        .collect()
+                };
+                Answer::Moved(live.slowly(moved).await?)
+            }
+        };
+        Ok(Response { token, reply: Reply::Answer(answer) })
+    }
+
+    pub async fn reply_at(
+        &self,
+        live: Arc<LiveView>,
+        request: &Request,
+        snapshot: &Snapshot,
+    ) -> Result<Reply> {
+        let at = snapshot.clone();
         let author = |id: OpId| live.view.catalog().author(id);
         Ok(match request.call.clone() {
             Call::Submit(_)
             | Call::Save(_)
             | Call::Read { .. }
+            | Call::Query(_)
             | Call::Latest
             | Call::Everything
             | Call::Wait
@@ -36,7 +110,7 @@ impl Query {
             | Call::SetLayout(_) => {
                 unreachable!("`rpc` gives these to other parts")
             }
-            Call::Cut => Reply::Cut((*moment.cut).clone()),
+            Call::Cut => Reply::Cut((*snapshot.cut).clone()),
             Call::Authors { grants: ids } => {
                 Reply::Authors(BTreeSet::from_iter(ids).into_iter().filter_map(author).collect())
             }
@@ -44,7 +118,7 @@ impl Query {
                 Reply::Grants(blocking(move || live.view.catalog().authors(after, page(u32::MAX))).await)
             }
             Call::Tags { name, after } => {
-                Reply::Tags(live.view.catalog().tags(name.as_deref(), after, page(1000), moment))
+                Reply::Tags(live.view.catalog().tags(name.as_deref(), after, page(1000), snapshot))
             }
             Call::List { scope, recursive, after, limit } => {
                 let _turn = if recursive { Some(self.checking_out.acquire().await) } else { None };
@@ -53,29 +127,27 @@ impl Query {
                         .await?,
                 )
             }
-            Call::Contents { files } => Reply::Contents(self.contents(&files, moment).await?),
+            Call::Contents { files } => Reply::Contents(self.contents(&files, snapshot).await?),
             Call::Changed { since, scope, after, limit } => {
                 self.check_token(&since)?;
-                Reply::Changed(self.changed(since, scope, after, limit, moment).await?)
+                Reply::Changed(self.changed(since, scope, after, limit, snapshot).await?)
             }
-            Call::Conflicts { scope, author, after, limit } => Reply::Conflicts(
-                self.conflicts(Sought { scope, author, after, limit, exact: true }, moment).await?,
+            Call::Conflicts { scope, author, after, limit }
+            | Call::Contested { scope, author, after, limit } => Reply::Conflicts(
+                self.conflicts(Sought { scope, author, after, limit, exact: true }, snapshot).await?,
             ),
-            Call::Contested { scope, author, after, limit } => Reply::Conflicts(
-                self.conflicts(Sought { scope, author, after, limit, exact: false }, moment).await?,
-            ),
-            Call::Digest => Reply::Digest(self.digest(Reach::Anywhere, moment).await?),
-            Call::OwnDigest => Reply::Digest(self.digest(Reach::OwnRegion, moment).await?),
+            Call::Digest => Reply::Digest(self.digest(Reach::Anywhere, snapshot).await?),
+            Call::OwnDigest => Reply::Digest(self.digest(Reach::OwnRegion, snapshot).await?),
             Call::History { target, skip, limit } => {
                 let owner = self.view_for(live, request, &target).await?;
-                Reply::History(self.history(&owner, target, skip, limit, &moment.token).await?)
+                Reply::History(self.history(&owner, target, skip, limit, &snapshot.token).await?)
             }
             Call::Scan { stream, packs, filter, limit } => {
-                self.scan(&live, stream, packs, filter, limit, moment).await?
+                self.scan(&live, stream, packs, filter, limit, snapshot).await?
             }
-            Call::Operations { ids } => Reply::Operations(self.operations(&ids, moment).await?),
-            Call::Find { prefix } => Reply::Find(self.find(&prefix, moment).await?),
-            Call::Packs { stream, packs } => Reply::Packs(self.packs(stream, packs, moment).await?),
+            Call::Operations { ids } => Reply::Operations(self.operations(&ids, snapshot).await?),
+            Call::Find { prefix } => Reply::Find(self.find(&prefix, snapshot).await?),
+            Call::Packs { stream, packs } => Reply::Packs(self.packs(stream, packs, snapshot).await?),
         })
     }
 }

@@ -1,6 +1,8 @@
 //! How much one answer holds.
 
-use ogv_core::Result;
+use ogv_core::api::Page;
+use ogv_core::{FileId, Result};
+use serde::Serialize;
 
 /// An answer stops growing once it has this many bytes.
 pub const ANSWER_BYTES: usize = 8 << 20;
@@ -51,4 +53,27 @@ pub fn in_order<T>(answers: Vec<(Vec<usize>, Vec<T>)>, size: fn(&T) -> usize) ->
     let unbroken =
         all.into_iter().enumerate().map_while(|(place, (index, item))| (place == index).then_some(Ok(item)));
     up_to_answer_size(unbroken, size).expect("no item is an error")
+}
+
+/// The first page of several views' first pages, which may overlap.
+pub fn merge<T: Serialize>(pages: Vec<Page<T>>, limit: u32, key: impl Fn(&T) -> FileId) -> Page<T> {
+    let end = Page::end_of(&pages, &key);
+    let mut items: Vec<T> = pages.into_iter().flat_map(|page| page.items).collect();
+    items.retain(|item| end.is_none_or(|end| key(item) <= end));
+    items.sort_by_key(&key);
+    items.dedup_by_key(|item| key(item));
+    let page = Page::of(items, page(limit));
+    Page { more: end.is_some() || page.more, ..page }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_merged_page_ends_where_a_view_that_has_more_does() {
+        let file = |index| FileId(ogv_core::EditId { op: Default::default(), index });
+        let pages = vec![Page { items: vec![1, 3], more: true }, Page { items: vec![2, 3, 9], more: false }];
+        assert_eq!(merge(pages, 100, |&index| file(index)), Page { items: vec![1, 2, 3], more: true });
+    }
 }

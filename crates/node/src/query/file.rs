@@ -1,20 +1,64 @@
-//! Reads one file, on the caller's thread if that is quick.
+//! Reads files, on the caller's thread as far as that is quick.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::api::{Reply, Request, Response, Target};
-use ogv_core::{Result, Shard, Token, Wanted, fail};
-use ogv_view::Effort;
+use ogv_core::api::{Answer, FILES_PER_READ, FileAnswer, Reading, Reply, Request, Response, Target};
+use ogv_core::{Code, Result, Shard, Token, Wanted, codec, fail};
+use ogv_net::HEDGE_DELAY;
+use ogv_view::{Effort, Snapshot, View};
 use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
+use crate::cluster::Ask;
+use crate::cluster::SLOW_HEDGE_DELAY;
 use crate::query::Query;
+use crate::query::bounds::{ANSWER_BYTES, in_order};
 use crate::views::LiveView;
 
 const LOAD_WAIT: Duration = Duration::from_millis(25);
+/// At most so many files are read on the caller's thread.
+const QUICK_FILES: usize = 32;
+
+/// What is said of some files, and a token that covers the cuts which they were read at.
+type Files = (Token, Vec<Result<FileAnswer>>);
+
+/// Sets an error that is about one file apart from one that is about the node.
+fn about_file<T>(outcome: Result<T>) -> Result<Result<T>> {
+    match outcome {
+        Err(error) if error.retryable() || matches!(error.code, Code::Corrupt | Code::Io) => Err(error),
+        outcome => Ok(outcome),
+    }
+}
+
+/// Adds to the answers for a prefix of `readings`, until they are large enough or `effort` does not suffice.
+/// Says whether they are done.
+fn read_on(
+    view: &View,
+    readings: &[Reading],
+    snapshot: Option<&Snapshot>,
+    effort: Effort,
+    answers: &mut Vec<Result<FileAnswer>>,
+) -> Result<(Option<Snapshot>, bool)> {
+    let (mut last, mut bytes) = (None, 0);
+    for reading in &readings[answers.len()..] {
+        bytes += answers.last().map_or(0, codec::size);
+        if bytes >= ANSWER_BYTES {
+            break;
+        }
+        let Some(read) = about_file(view.answer(reading, snapshot, effort))?.transpose() else {
+            return Ok((last, false));
+        };
+        answers.push(read.map(|(snapshot, answer)| {
+            last = Some(snapshot);
+            answer
+        }));
+    }
+    Ok((last, true))
+}
 
 impl Query {
+    /// The first release's read.
     pub async fn read(
         &self,
         any: Arc<LiveView>,
@@ -23,22 +67,144 @@ impl Query {
         wanted: &Wanted,
     ) -> Result<Response> {
         let live = self.view_for(any, request, target).await?;
-        if live.is_far_from(&request.token.packs) && self.peers.topology().layout().regions().len() > 1 {
-            fail!(Behind, "this node has a backlog to apply; try again, or ask another");
-        }
-        live.reach(&request.token.packs).await?;
-        let moment = live.watch(request.exact.then(|| live.view.at(&request.token)).transpose())?;
-        let mut read = live.watch(live.view.read(target, wanted, moment.as_ref(), Effort::Quick))?;
+        let snapshot = self.begin_reading(&live, &request.token, request.exact).await?;
+        let mut read = live.watch(live.view.read(target, wanted, snapshot.as_ref(), Effort::Quick))?;
         if read.is_none() {
-            let _turn = live.turn_for(target, wanted).await?;
-            let _load = if live.view.is_cold(target) { self.turn_to_load(&live).await? } else { None };
+            let _turns = self.turns_for(&live, target, wanted).await?;
             let (target, wanted) = (target.clone(), wanted.clone());
             read =
-                live.slowly(move |view| view.read(&target, &wanted, moment.as_ref(), Effort::Full)).await?;
+                live.slowly(move |view| view.read(&target, &wanted, snapshot.as_ref(), Effort::Full)).await?;
         }
-        let (moment, view) = read.expect("a full effort does not give up");
+        let (snapshot, view) = read.expect("a full effort does not give up");
         self.vitals.reads.add(1);
-        Ok(Response { token: Token::clone(&moment.token), reply: Reply::Read(Box::new(view)) })
+        Ok(Response { token: Token::clone(&snapshot.token), reply: Reply::Read(Box::new(view)) })
+    }
+
+    /// Waits for the view to reach `token`, and gives exactly that cut if it must.
+    async fn begin_reading(&self, live: &LiveView, token: &Token, exact: bool) -> Result<Option<Snapshot>> {
+        if live.is_far_from(&token.packs) && self.peers.topology().layout().regions().len() > 1 {
+            fail!(Behind, "this node has a backlog to apply"; "try again, or ask another");
+        }
+        live.reach(&token.packs).await?;
+        live.watch(exact.then(|| live.view.at(token)).transpose())
+    }
+
+    /// Reads files of any shards. One file alone is not asked for elsewhere: the call is passed on instead.
+    pub async fn files(
+        &self,
+        any: Arc<LiveView>,
+        request: &Request,
+        readings: &[Reading],
+        at_one_cut: bool,
+    ) -> Result<Response> {
+        let readings = &readings[..readings.len().min(FILES_PER_READ)];
+        let (token, answers) = match readings {
+            [only] => match about_file(self.view_for(any.clone(), request, &only.target).await)? {
+                Ok(live) => self.files_here(&live, readings, &request.token, request.exact).await?,
+                Err(error) => (
+                    Token::clone(&any.snapshot(&request.token, request.exact).await?.token),
+                    vec![Err(error)],
+                ),
+            },
+            _ => Box::pin(self.many_files(&any, request, readings, at_one_cut || request.exact)).await?,
+        };
+        Ok(Response { token, reply: Reply::Answer(Answer::Files(answers)) })
+    }
+
+    async fn many_files(
+        &self,
+        any: &LiveView,
+        request: &Request,
+        readings: &[Reading],
+        exact: bool,
+    ) -> Result<Files> {
+        let snapshot = any.snapshot(&request.token, request.exact).await?;
+        let asked = if exact { &*snapshot.token } else { &request.token };
+        let (mut token, mut answers, mut elsewhere) = (Token::clone(&snapshot.token), Vec::new(), Vec::new());
+        let mut own = Vec::new();
+        for (place, reading) in readings.iter().enumerate() {
+            let file = match &reading.target {
+                Target::File(file) => Ok(*file),
+                path => about_file(any.watch(any.view.resolve(path, &snapshot)))?,
+            };
+            match file {
+                Ok(file) if any.view.serves(file) => own.push(place),
+                Ok(file) => elsewhere.push((place, Shard::of_file(file))),
+                Err(error) => answers.push((vec![place], vec![Err(error)])),
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        let some = |places: &mut dyn Iterator<Item = usize>| {
+            Vec::from_iter(places.map(|place| readings[place].clone()))
+        };
+        let (own_readings, delay) = (
+            some(&mut own.iter().copied()),
+            if readings.len() <= QUICK_FILES { HEDGE_DELAY } else { SLOW_HEDGE_DELAY },
+        );
+        let ask = |items: &[usize]| Ask::Files {
+            readings: some(&mut items.iter().map(|&at| elsewhere[at].0)),
+            exact,
+        };
+        let ((own_token, here), there) = futures::try_join!(
+            self.files_here(any, &own_readings, asked, exact),
+            self.ask_each::<Files>(elsewhere.iter().map(|&(_, shard)| shard), asked, delay, ask)
+        )?;
+        token = if exact { token } else { own_token };
+        answers.push((own, here));
+        for (items, (theirs, found)) in there {
+            token.packs.join(&theirs.packs);
+            answers.push((items.into_iter().map(|at| elsewhere[at].0).collect(), found));
+        }
+        Ok((token, in_order(answers, codec::size)))
+    }
+
+    pub(super) async fn files_for_peer(
+        &self,
+        readings: Vec<Reading>,
+        token: &Token,
+        exact: bool,
+    ) -> Result<Files> {
+        let known =
+            |it: &Reading| if let Target::File(file) = it.target { Some(Shard::of_file(file)) } else { None };
+        self.files_here(
+            &*self.views.covering(readings.iter().filter_map(known).collect())?,
+            &readings,
+            token,
+            exact,
+        )
+        .await
+    }
+
+    async fn files_here(
+        &self,
+        live: &LiveView,
+        readings: &[Reading],
+        token: &Token,
+        exact: bool,
+    ) -> Result<Files> {
+        let (snapshot, mut answers) =
+            (self.begin_reading(live, token, exact).await?, Vec::with_capacity(readings.len()));
+        let (mut last, is_done) = match readings.len() {
+            ..=QUICK_FILES => {
+                live.watch(read_on(&live.view, readings, snapshot.as_ref(), Effort::Quick, &mut answers))?
+            }
+            _ => (None, false),
+        };
+        if !is_done {
+            let Reading { target, wanted, .. } = &readings[answers.len()];
+            let (_turns, readings, at) =
+                (self.turns_for(live, target, wanted).await?, readings.to_vec(), snapshot.clone());
+            let read = live.slowly(move |view| {
+                Ok((read_on(view, &readings, at.as_ref(), Effort::Full, &mut answers)?.0, answers))
+            });
+            (last, answers) = read.await?;
+        }
+        self.vitals.reads.add(answers.len());
+        let last = last
+            .filter(|_| answers.last().is_some_and(Result::is_ok))
+            .or(snapshot)
+            .map_or_else(|| live.view.now(), Ok)?;
+        Ok((Token::clone(&last.token), answers))
     }
 
     /// The view that has the content of `target`, once it has reached the request's token.
@@ -52,21 +218,29 @@ impl Query {
             Target::File(file) => *file,
             Target::Path(_) if self.views.is_alone() => return Ok(any),
             Target::Path(_) => {
-                let moment = any.moment(&request.token, request.exact).await?;
-                any.watch(any.view.resolve(target, &moment))?
+                let snapshot = any.snapshot(&request.token, request.exact).await?;
+                any.watch(any.view.resolve(target, &snapshot))?
             }
         };
         self.views.serving(Shard::of_file(file))
     }
 
-    /// A node that has just started has most files to load. It passes on the reads that it has no time for.
-    async fn turn_to_load<'a>(&self, live: &'a LiveView) -> Result<Option<SemaphorePermit<'a>>> {
-        if self.peers.topology().layout().regions().len() == 1 {
-            return Ok(live.loads.acquire().await.ok());
+    /// A slow read waits for its file's lane. A node that has just started has most files to load, and passes on the
+    /// reads that it has no time for.
+    async fn turns_for<'a>(
+        &self,
+        live: &'a LiveView,
+        target: &Target,
+        wanted: &Wanted,
+    ) -> Result<[Option<SemaphorePermit<'a>>; 2]> {
+        let lane = live.turn_for(target, wanted).await?;
+        if !live.view.is_cold(target) {
+            return Ok([lane, None]);
         }
-        match timeout(LOAD_WAIT, live.loads.acquire()).await {
-            Ok(turn) => Ok(turn.ok()),
-            Err(_) => fail!(Unavailable, "this node is busy loading files; try again, or ask another"),
+        let is_alone = self.peers.topology().layout().regions().len() == 1;
+        match timeout(if is_alone { Duration::MAX } else { LOAD_WAIT }, live.loads.acquire()).await {
+            Ok(turn) => Ok([lane, turn.ok()]),
+            Err(_) => fail!(Unavailable, "this node is busy loading files"; "try again, or ask another"),
         }
     }
 }

@@ -5,18 +5,18 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::{Changed, Conflicted, Content, Page};
-use ogv_core::{Code, Digests, Error, FileId, RepoPath, Result, Shard, ShardSet, Sums, Token, fail};
+use ogv_core::{Code, Digests, Error, FileId, RepoPath, Result, Shard, ShardSet, Sums, Token};
 use ogv_view::{PartSums, Snapshot, Sought};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::cluster::{PeerCall, Question, SLOW_HEDGE_DELAY, all_of};
 use crate::query::Query;
-use crate::query::bounds::{in_order, page, up_to_answer_size};
+use crate::query::bounds::{in_order, merge, page, up_to_answer_size};
+use crate::query::conflicts::turn_to_list;
 
 const FILES_PER_CALL: usize = 4096;
 const CONFLICTED_FILES_PER_PAGE: u32 = 1000;
-const LIST_WAIT: Duration = Duration::from_secs(5);
 /// A digest is this region's own unless a node fails: a frozen one is noticed by its silent connection.
 const NEVER: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -72,21 +72,18 @@ impl Query {
         let live = self.views.exactly(shards)?;
         let is_poll =
             matches!(question, Question::Conflicts(Sought { exact: false, .. }) | Question::HashAhead);
-        let snapshot = live.moment(token, !is_poll).await?;
+        let snapshot = live.snapshot(token, !is_poll).await?;
         match question {
             Question::Changed { since, scope, after, limit } => {
-                let since = live.moment(&since, true).await?;
+                let since = live.snapshot(&since, true).await?;
                 let found = live
                     .slowly(move |view| view.changed(&since, &scope, after, page(limit), &snapshot))
                     .await?;
                 Ok(Part { changed: found.items, more: found.more, ..Part::default() })
             }
             Question::Conflicts(sought) => {
-                let lane = if sought.exact { &live.exact_lists } else { &live.polls };
-                let Ok(_turn) = timeout(LIST_WAIT, lane.acquire()).await else {
-                    fail!(Overloaded, "too many are listing conflicts; wait a moment and try again");
-                };
-                let found = live.slowly(move |view| view.conflicts(&sought, &snapshot)).await?;
+                let _turn = turn_to_list(&live).await?;
+                let found = live.slowly(move |view| view.conflicted(&sought, &snapshot)).await?;
                 Ok(Part { conflicted: found.items, more: found.more, ..Part::default() })
             }
             Question::HashAhead => live.hash_ahead().await.map(|()| Part::default()),
@@ -169,7 +166,8 @@ impl Query {
                 snapshot,
             )
             .await?;
-        Ok(merge(parts, limit, |part| part.changed, |item| item.file))
+        let pages = parts.into_iter().map(|part| Page { items: part.changed, more: part.more });
+        Ok(merge(pages.collect(), limit, |item| item.file))
     }
 
     pub async fn conflicts(&self, sought: Sought, snapshot: &Snapshot) -> Result<Page<Conflicted>> {
@@ -182,7 +180,8 @@ impl Query {
                 snapshot,
             )
             .await?;
-        Ok(merge(parts, limit, |part| part.conflicted, |item| item.view.file))
+        let pages = parts.into_iter().map(|part| Page { items: part.conflicted, more: part.more });
+        Ok(merge(pages.collect(), limit, |item| item.view.file))
     }
 
     /// The bytes of a prefix of `files`.
@@ -204,7 +203,7 @@ impl Query {
 
     pub async fn contents_here(&self, files: Vec<FileId>, token: &Token) -> Result<Vec<Content>> {
         let live = self.views.covering(files.iter().map(|&file| Shard::of_file(file)).collect())?;
-        let snapshot = live.moment(token, true).await?;
+        let snapshot = live.snapshot(token, true).await?;
         let _turn = self.checking_out.acquire().await;
         live.gently(move |view| {
             up_to_answer_size(files.iter().map(|&file| view.content(file, &snapshot)), content_bytes)
@@ -217,40 +216,5 @@ fn content_bytes(content: &Content) -> usize {
     match content {
         Content::Text(text) => text.len(),
         Content::Blob(blob) => 32 * blob.chunks.len(),
-    }
-}
-
-/// The first page of several views' first pages.
-fn merge<T: Serialize>(
-    parts: Vec<Part>,
-    limit: u32,
-    items: impl Fn(Part) -> Vec<T>,
-    key: impl Fn(&T) -> FileId,
-) -> Page<T> {
-    let pages = Vec::from_iter(parts.into_iter().map(|part| Page { more: part.more, items: items(part) }));
-    // Past the end of a page that has more, that view's files would be missed.
-    let end = pages.iter().filter(|page| page.more).filter_map(|page| page.items.last()).map(&key).min();
-    let mut items: Vec<T> = pages.into_iter().flat_map(|page| page.items).collect();
-    items.retain(|item| end.is_none_or(|end| key(item) <= end));
-    items.sort_by_key(&key);
-    items.dedup_by_key(|item| key(item));
-    let page = Page::of(items, page(limit));
-    Page { more: end.is_some() || page.more, ..page }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_merged_page_ends_where_a_view_that_has_more_does() {
-        let file = |index| FileId(ogv_core::EditId { op: Default::default(), index });
-        let part = |indexes: &[u32], more| {
-            let changed = indexes.iter().map(|&at| Changed { file: file(at), before: None, after: None });
-            Part { changed: changed.collect(), more, ..Part::default() }
-        };
-        let parts = vec![part(&[1, 3], true), part(&[2, 3, 9], false)];
-        let page = merge(parts, 100, |part| part.changed, |item| item.file);
-        assert!(page.more && page.items.iter().map(|item| item.file).eq([1, 2, 3].map(file)));
     }
 }

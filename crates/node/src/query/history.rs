@@ -1,23 +1,19 @@
 //! Summaries of operations: those on one file, and those of a stream that pass a filter.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use ogv_core::api::{Filter, OpKind, Page, Reply, Summary, Target};
 use ogv_core::{Body, Edit, OpId, Pack, Position, RepoPath, Result, Signed, StreamId, Token};
-use ogv_view::{Located, Snapshot, Standing, View};
+use ogv_view::{Snapshot, View};
 
-use crate::cluster::PeerCall;
 use crate::feed::bytes_of;
 use crate::query::Query;
-use crate::query::bounds::{ANSWER_BYTES, page, up_to_answer_size};
+use crate::query::bounds::{ANSWER_BYTES, page};
 use crate::query::operations::{OPERATIONS_PER_CALL, inside};
 use crate::views::LiveView;
 
-/// A page of history first reads this many more patches than it needs, as some are repeats.
-const SPARE_PATCHES: usize = 32;
 /// A scan reads backwards this many packs at a time, and hands back the rest after this many bytes.
 const SCAN_PACKS: u64 = 32;
 const SCAN_BYTES: usize = 32 << 20;
@@ -33,35 +29,13 @@ impl Query {
         limit: u32,
         token: &Token,
     ) -> Result<Page<Summary>> {
-        let (snapshot, limit) = (owner.moment(token, true).await?, page(limit).min(OPERATIONS_PER_CALL));
-        let (skip, mut count) = (skip as usize, skip as usize + limit + SPARE_PATCHES);
-        let Page { items: ops, more } = loop {
-            let (target, at) = (target.clone(), snapshot.clone());
-            let patches = owner.slowly(move |view| view.history(&target, u64::MAX, count, &at)).await?;
-            let located = self.locate_all(&Vec::from_iter(patches.iter().map(|(op, ..)| *op)), token).await?;
-            let (is_all, mut seen) = (patches.len() < count, BTreeSet::new());
-            // A late retry of an operation may come after its children, so only its first copy counts.
-            let firsts = patches.into_iter().zip(located).filter(|((op, _, position), found)| {
-                let is_staged =
-                    !matches!(found.standing, Standing::Counts(counts) if counts == found.position);
-                (is_staged || *position == found.position) && seen.insert(*op)
-            });
-            let page = Page::of(firsts.map(|((op, ..), found)| (op, found)).skip(skip).collect(), limit);
-            if page.more || is_all {
-                break page;
-            }
-            count *= 2;
-        };
-        let (ops, located): (Vec<OpId>, Vec<Located>) = ops.into_iter().unzip();
-        let mut items = self.ask_stores(&ops, &located, PeerCall::Summarise, summary_bytes).await?;
-        let named = owner.slowly(move |view| {
-            items
-                .iter_mut()
-                .try_for_each(|item| name_files(view, item, &RepoPath::default(), &snapshot).map(drop))?;
-            up_to_answer_size(items.into_iter().map(Ok), summary_bytes)
-        });
-        let items = named.await?;
-        Ok(Page { more: more || items.len() < ops.len(), items })
+        let (snapshot, skip) = (owner.snapshot(token, true).await?, skip as usize);
+        let (found, more) = self
+            .operations_on(owner, &target, None, skip + page(limit).min(OPERATIONS_PER_CALL), &snapshot)
+            .await?;
+        let found = found.get(skip..).unwrap_or_default();
+        let items = self.summaries_of(owner, found, &snapshot).await?;
+        Ok(Page { more: more || items.len() < found.len(), items })
     }
 
     pub async fn summarise_here(&self, wanted: Vec<(OpId, Position)>) -> Result<Vec<Summary>> {
@@ -133,7 +107,12 @@ fn passing(
 }
 
 /// Fills in the paths of the files, and says whether any is or was within `scope`.
-fn name_files(view: &View, summary: &mut Summary, scope: &RepoPath, snapshot: &Snapshot) -> Result<bool> {
+pub(super) fn name_files(
+    view: &View,
+    summary: &mut Summary,
+    scope: &RepoPath,
+    snapshot: &Snapshot,
+) -> Result<bool> {
     let mut any_within = false;
     for (file, path) in &mut summary.files {
         let is_within;
@@ -144,7 +123,7 @@ fn name_files(view: &View, summary: &mut Summary, scope: &RepoPath, snapshot: &S
 }
 
 /// Without paths, which only a view knows.
-fn summary(signed: &Signed, position: Position) -> Summary {
+pub(super) fn summary(signed: &Signed, position: Position) -> Summary {
     let op = &signed.op;
     let settles = |edit: &Edit| matches!(edit, Edit::Content { settles, .. } | Edit::Name { settles, .. } if !settles.is_empty());
     let kind = match &op.body {
@@ -164,7 +143,7 @@ fn summary(signed: &Signed, position: Position) -> Summary {
     Summary {
         id: signed.id,
         position,
-        author: op.author,
+        author: if position.number == 0 { signed.id } else { op.author },
         vouched: op.vouched.clone(),
         parents: op.parents.clone(),
         stamp: op.stamp,
@@ -175,7 +154,7 @@ fn summary(signed: &Signed, position: Position) -> Summary {
     }
 }
 
-fn summary_bytes(summary: &Summary) -> usize {
+pub(super) fn summary_bytes(summary: &Summary) -> usize {
     let labels: usize = summary.labels.iter().map(|(key, value)| key.len() + value.len()).sum();
     let files: usize = summary.files.iter().map(|(_, path)| 40 + path.0.len()).sum();
     128 + 33 * summary.parents.len() + summary.message.len() + labels + files

@@ -1,10 +1,15 @@
 //! The answers to reads, from this node's views and stores or from others'.
 
 mod answer;
+mod ask;
 mod bounds;
+mod changes;
+mod claims;
+mod conflicts;
 mod file;
 mod gather;
 mod history;
+mod log;
 mod operations;
 
 use std::sync::Arc;

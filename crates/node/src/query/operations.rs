@@ -48,7 +48,7 @@ impl Query {
         exact: bool,
     ) -> Result<Vec<Option<Located>>> {
         let live = self.views.covering(ops.iter().map(|&op| Shard::of_op(op)).collect())?;
-        let (snapshot, view) = (live.moment(token, exact).await?, live.view.clone());
+        let (snapshot, view) = (live.snapshot(token, exact).await?, live.view.clone());
         live.watch(
             sized(ops.len() * 4096, move || ops.iter().map(|&op| view.locate(op, &snapshot)).collect()).await,
         )
@@ -77,7 +77,7 @@ impl Query {
 
     pub async fn find_here(&self, first: OpId, last: OpId, token: &Token) -> Result<Option<OpId>> {
         let live = self.views.serving(Shard::of_op(first))?;
-        let snapshot = live.moment(token, true).await?;
+        let snapshot = live.snapshot(token, true).await?;
         live.slowly(move |view| view.find(first, last, &snapshot)).await
     }
 

@@ -76,6 +76,12 @@ impl Service {
             }
             Call::Submit(ops) => self.admission.submit(&live, ops, &request.token).await,
             Call::Read { target, wanted } => self.query.read(live, request, target, wanted).await,
+            Call::Query(query) => {
+                let is_large = query.aim().1 == Pace::Sweep;
+                let _room =
+                    if is_large { Some(self.scheduler.room_for_answer(Need::Bulk).await?) } else { None };
+                self.query.answer(live, request, query).await
+            }
             _ => Box::pin(self.answer_rarer(live, caller, request)).await,
         }
     }
@@ -86,10 +92,10 @@ impl Service {
         }
         let is_wait = matches!(request.call, Call::Wait);
         if is_wait {
-            let known = live.moment(&request.token, true).await?.cut;
+            let known = live.snapshot(&request.token, true).await?.cut;
             timeout(LONGEST_WAIT, live.until(|cut| !known.covers(cut))).await.ok();
         }
-        let moment = live.moment(&request.token, request.exact && !is_wait).await?;
+        let moment = live.snapshot(&request.token, request.exact && !is_wait).await?;
         let is_large =
             request.call.aim().1 == Pace::Sweep && !matches!(request.call, Call::Status | Call::SetLayout(_));
         let _room = if is_large { Some(self.scheduler.room_for_answer(Need::Bulk).await?) } else { None };
@@ -120,7 +126,7 @@ impl Service {
         token.packs.join(&latest.cut);
         token.cluster = self.peers.topology().layout().cluster;
         if live.reach(&token.packs).await.is_ok() {
-            token = Token::clone(&live.moment(&token, false).await?.token);
+            token = Token::clone(&live.snapshot(&token, false).await?.token);
         }
         Ok(Response { token, reply: if latest.is_complete { Reply::Done } else { Reply::Incomplete } })
     }

@@ -64,6 +64,7 @@ impl Service {
             PeerCall::Part { shards, token, question } => {
                 reply(self.query.part_here(shards, &token, question).await)
             }
+            PeerCall::Ask(token, ask) => Box::pin(self.query.answer_peer(token, ask)).await,
             PeerCall::Serves(shards) => reply(self.views.exactly(shards).map(drop)),
             PeerCall::Audited { shards, fault } => reply(self.auditor.audited(shards, fault)),
             PeerCall::Status => reply(Ok(self.status.own())),

@@ -4,15 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use ogv_core::api::Target;
+use ogv_core::api::{Subject, Target};
 use ogv_core::{Code, Cut, Error, Hash, Result, Token, Wanted, WantedConflicts, codec, fail};
 use ogv_disk::{background, blocking};
 use ogv_view::{Slice, Snapshot, View};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio::time::timeout;
 
 use crate::views::lag::Lag;
+use crate::views::listeners::Listeners;
 use crate::views::waiters::Waiters;
 use crate::work::sized;
 
@@ -26,23 +27,24 @@ const BEHIND: u64 = 32;
 const LOADS: usize = 8;
 /// Slow jobs at once, so that they cannot take all the threads that packs are synced on.
 const SLOW_JOBS: usize = 32;
+const LISTS: usize = 3;
 const LANES: usize = 64;
 
 pub struct LiveView {
     pub view: Arc<View>,
     pub lag: Lag,
+    pub listeners: Listeners,
     applied: Notify,
     waiters: Waiters,
     slow_jobs: Semaphore,
     /// Each lets two slow reads of conflicts run at a time. A file always has the same one.
     lanes: [Semaphore; LANES],
-    /// Lists of conflicts at a past cut, and digests, may each take a core for seconds.
-    pub exact_lists: Semaphore,
+    /// Lists of conflicts at an old cut, and digests, may each take a core for seconds.
+    pub lists: Semaphore,
     pub(super) digests: Semaphore,
     pub(super) hashing_ahead: Semaphore,
     /// Whether an audit has asked for that since this node last considered one of its own.
     pub was_audited: AtomicBool,
-    pub polls: Semaphore,
     pub loads: Semaphore,
     is_ready: AtomicBool,
     failure: Mutex<Option<Error>>,
@@ -50,19 +52,19 @@ pub struct LiveView {
 }
 
 impl LiveView {
-    pub(super) fn new(view: View) -> Self {
+    pub(super) fn new(view: View, random: u64) -> Self {
         let (applied, is_ready, failure, failed) = Default::default();
         Self {
             view: Arc::new(view),
             lag: Lag::default(),
+            listeners: Listeners::new(random),
             applied,
             waiters: Waiters::default(),
             slow_jobs: Semaphore::new(SLOW_JOBS),
-            exact_lists: Semaphore::new(1),
+            lists: Semaphore::new(LISTS),
             digests: Semaphore::new(1),
             hashing_ahead: Semaphore::new(1),
             was_audited: AtomicBool::new(false),
-            polls: Semaphore::new(2),
             loads: Semaphore::new(LOADS),
             lanes: std::array::from_fn(|_| Semaphore::new(2)),
             is_ready,
@@ -90,6 +92,20 @@ impl LiveView {
         self.waiters.wake(&self.view.cut());
         self.applied.notify_waiters();
         Ok(())
+    }
+
+    /// Stops it from answering, and sends its subscribers elsewhere.
+    pub(super) fn close(&self) {
+        self.is_ready.store(false, Ordering::Release);
+        self.listeners.wake_all();
+    }
+
+    /// What changes when the subject may have a new notice.
+    pub fn listen(&self, subject: &Subject) -> watch::Receiver<()> {
+        self.listeners.listen(match *subject {
+            Subject::Author(grant) if self.view.catalog().name(grant).is_some() => Some(grant),
+            _ => None,
+        })
     }
 
     /// Waits until it fails.
@@ -196,7 +212,7 @@ impl LiveView {
         }
     }
 
-    pub async fn moment(&self, token: &Token, exact: bool) -> Result<Snapshot> {
+    pub async fn snapshot(&self, token: &Token, exact: bool) -> Result<Snapshot> {
         self.reach(&token.packs).await?;
         self.watch(if exact { self.view.at(token) } else { self.view.now() })
     }

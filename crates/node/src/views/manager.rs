@@ -137,8 +137,9 @@ impl ViewManager {
 
     /// Returns why the view failed, once its last reader has let go of it.
     async fn serve_view(&self, view: View) -> Error {
-        let live = Arc::new(LiveView::new(view));
-        let (view, random) = (Arc::downgrade(&live.view), self.random.lock().next_u64());
+        let random = self.random.lock().next_u64();
+        let live = Arc::new(LiveView::new(view, random));
+        let view = Arc::downgrade(&live.view);
         let listed = self.views.list(live.clone());
         let upkeep = Upkeep {
             commit_interval: self.tuning.commit_interval,

@@ -1,6 +1,7 @@
 //! This node's views. The `manager` opens them and keeps them up, and is given the feed that fills them.
 
 mod lag;
+mod listeners;
 mod live;
 mod manager;
 mod set;

@@ -60,5 +60,6 @@ pub(super) struct Listed<'a>(&'a Views, Arc<LiveView>);
 impl Drop for Listed<'_> {
     fn drop(&mut self) {
         self.0.0.write().retain(|other| !Arc::ptr_eq(other, &self.1));
+        self.1.close();
     }
 }

@@ -67,7 +67,9 @@ impl LiveView {
                 let files = if is_behind { MATERIALISE_FILES_WHEN_BEHIND } else { MATERIALISE_FILES };
                 let at_once = batches.min(if self.is_ready() { 1 } else { MATERIALISERS });
                 let views = std::iter::repeat_n(&self.view, at_once).cloned();
-                try_join_all(views.map(|view| blocking(move || view.materialise(files)))).await?;
+                let authors =
+                    try_join_all(views.map(|view| blocking(move || view.materialise(files)))).await?;
+                self.listeners.wake(&authors.concat());
                 batches = if is_behind { 0 } else { batches - at_once };
             }
         }

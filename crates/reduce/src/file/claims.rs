@@ -112,6 +112,11 @@ impl Track {
         Ok(names.into_iter().flatten().collect())
     }
 
+    /// Of a name track: the path that the file would claim if this pending claim were published.
+    pub fn claim_if_published(&self, claim: OpId, archive: &dyn crate::Archive) -> Result<Option<PathClaim>> {
+        Ok(Reader::new(self, archive).as_published(claim)?.0.claim())
+    }
+
     fn listed_by(&self, claim: OpId) -> impl Iterator<Item = Ref> {
         self.pending.range((claim, 0)..=(claim, Ref::MAX)).map(|(&(_, edit), _)| edit)
     }

@@ -72,7 +72,7 @@ impl Reading<'_> {
         Ok(conflicts)
     }
 
-    fn outline(&mut self, found: &Found, behind: &[Member], sources: &mut Sources) -> Result<Conflict> {
+    pub fn outline(&mut self, found: &Found, behind: &[Member], sources: &mut Sources) -> Result<Conflict> {
         let mut contenders = Vec::new();
         if let Some(claim) = self.rival.filter(|_| found.kind == ConflictKind::PathTaken) {
             contenders.push(Contender {

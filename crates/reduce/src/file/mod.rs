@@ -6,6 +6,7 @@ mod conflicts;
 mod contenders;
 mod fates;
 mod leaves;
+mod listing;
 pub(crate) mod reader;
 mod sides;
 
@@ -17,6 +18,7 @@ use crate::track::record::{CREATE, Record, Ref};
 use crate::{Archive, PathClaim, Set, Track};
 pub use claims::{Obstacle, Trial};
 use conflicts::Found;
+pub use listing::Clash;
 use reader::{Reader, Sources};
 
 #[derive(Clone, Copy)]

@@ -7,5 +7,4 @@ mod export;
 mod random;
 mod rule;
 mod story;
-mod straight;
 mod world;

@@ -7,13 +7,14 @@ mod replay;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+pub use archive::LogArchive;
 use archive::Recalled;
 use bytes::Bytes;
 use ogv_core::{FileId, OpId, Patch, ReceiptKey, Result, Shard, TrackKind};
 use parking_lot::Mutex;
 use record::Decoder;
-pub use record::{Link, encode_edits, plain_create, with_edits};
-pub use replay::{Prepared, Reduced};
+pub use record::{Link, plain_create, with_edits};
+pub use replay::{Changes, Prepared, Reduced};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -61,7 +62,7 @@ pub struct Incoming {
 impl Incoming {
     /// For a patch that the view makes up, which has no edits.
     pub fn of(head: Patch) -> Self {
-        let sent = for_sending(encode_edits(&head));
+        let sent = for_sending(head.encode_edits());
         Self { head, compressed: sent.clone(), sent }
     }
 }
@@ -143,7 +144,7 @@ impl Chains {
     }
 
     /// The links of `chain` that are later than `tick`, newest first.
-    pub fn links_after(&self, id: TrackId, chain: &Chain, tick: Tick) -> impl Iterator<Item = Result<Link>> {
+    pub fn links_after(&self, id: TrackId, chain: Chain, tick: Tick) -> impl Iterator<Item = Result<Link>> {
         let links = self.links(id, if chain.tick > tick { chain.tail } else { 0 }, 0);
         links.take_while(move |link| link.as_ref().map_or(true, |link| link.pack.tick > tick))
     }
@@ -168,7 +169,7 @@ impl Chains {
         if chain.tick > snapshot.upper {
             return Ok(chain.tick <= snapshot.lower);
         }
-        for link in self.links_after(id, chain, snapshot.lower) {
+        for link in self.links_after(id, *chain, snapshot.lower) {
             if !snapshot.cut.contains(link?.pack.position) {
                 return Ok(false);
             }

@@ -1,13 +1,11 @@
 //! Patches and links as the logs have them.
 
 use bytes::Bytes;
-use ogv_core::{
-    Age, Edit, EditId, Entry, Format, Manner, OpId, Patch, PatchParts, Result, Role, Step, codec,
-};
+use ogv_core::{Age, Edit, EditId, Entry, Format, Manner, OpId, Patch, Result, Role, Step, codec, fail};
 use serde::{Deserialize, Serialize};
 
 use super::TrackId;
-use crate::storage::{ShortPosition, Storage, decode, take};
+use crate::storage::{ShortPosition, Storage, take};
 use crate::timeline::{Applied, Tick};
 
 /// The entry that a patch gives its file, if it only creates that, in a way that nothing can contest.
@@ -20,15 +18,8 @@ pub fn plain_create(patch: &Patch) -> Option<&Entry> {
     }
 }
 
-pub fn encode_edits(patch: &Patch) -> Vec<u8> {
-    PatchParts::split(&codec::encode(patch)).unwrap().edits.to_vec()
-}
-
 pub fn with_edits(head: Patch, edits: &[u8]) -> Result<Patch> {
-    let mut bytes = codec::encode(&head);
-    bytes.pop();
-    bytes.extend_from_slice(edits);
-    decode(&bytes)
+    head.with_edits(edits).or_else(|cause| fail!(Corrupt, "a patch in the view is damaged: {cause}"))
 }
 
 /// An operation, as a record of some track names it.

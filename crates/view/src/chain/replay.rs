@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use ogv_core::{Position, Result, codec};
-use ogv_reduce::{Recent, Track};
+use ogv_core::{Position, Result, TrackKind, codec};
+use ogv_reduce::{ConflictChange, Recent, Track};
 use serde::{Deserialize, Serialize};
 
 use super::{Chain, Chains, Link, TrackId};
@@ -50,6 +50,9 @@ pub struct Reduced {
     head_bytes: usize,
 }
 
+/// What has happened in the conflicts of some tracks, oldest first. `None` if that is not known.
+pub type Changes = Option<Vec<(TrackKind, ConflictChange)>>;
+
 /// A checkpoint that is in the log, and not yet in its chain.
 pub struct Prepared {
     /// As it will be once the checkpoint is installed.
@@ -58,24 +61,31 @@ pub struct Prepared {
     pub rows: Vec<Key<'static>>,
 }
 
+impl Reduced {
+    /// Its chain, as far as it has got.
+    pub fn chain(&self) -> Chain {
+        Chain { tail: self.through, tick: self.tick, head: self.head }
+    }
+}
+
 impl Chains {
     /// The track with every link of `chain`.
     pub fn reduce(&self, id: TrackId, chain: &Chain) -> Result<Reduced> {
         let mut reduced = self.restore(id, chain.head)?;
-        self.advance(&mut reduced, chain.tail, |_| true)?;
+        self.advance(&mut reduced, chain.tail, |_| true, &mut None)?;
         reduced.track.rest();
         Ok(reduced)
     }
 
     /// Brings `reduced` to the end of `chain`, as a copy if others are reading it. After an error, it must be
     /// thrown away.
-    pub fn update(&self, reduced: &mut Arc<Reduced>, chain: &Chain) -> Result<()> {
+    pub fn update(&self, reduced: &mut Arc<Reduced>, chain: &Chain, changes: &mut Changes) -> Result<()> {
         if reduced.head != chain.head {
-            *reduced = Arc::new(self.reduce(reduced.id, chain)?);
+            (*reduced, *changes) = (Arc::new(self.reduce(reduced.id, chain)?), None);
         } else if reduced.through != chain.tail {
             let reduced = Arc::make_mut(reduced);
             reduced.track.warm();
-            self.advance(reduced, chain.tail, |_| true)?;
+            self.advance(reduced, chain.tail, |_| true, changes)?;
             reduced.track.rest();
         }
         Ok(())
@@ -85,7 +95,7 @@ impl Chains {
     /// reads far less of the log than starting from a checkpoint.
     pub fn rewind(&self, now: Arc<Reduced>, chain: &Chain, snapshot: &Snapshot) -> Result<Arc<Reduced>> {
         let most = LEAST_REWIND + now.head_bytes / HEAD_BYTES_PER_REWOUND_LINK;
-        let links = self.links_after(now.id, chain, snapshot.lower).take(most + 1).map(|link| {
+        let links = self.links_after(now.id, *chain, snapshot.lower).take(most + 1).map(|link| {
             link.map(|link| Recent { locator: link.offset, stays: snapshot.cut.contains(link.pack.position) })
         });
         let links = links.collect::<Result<Vec<_>>>()?;
@@ -116,7 +126,7 @@ impl Chains {
             offset = head.previous;
         }
         let mut reduced = self.restore(id, offset)?;
-        self.advance(&mut reduced, tail, |position| snapshot.cut.contains(position))?;
+        self.advance(&mut reduced, tail, |position| snapshot.cut.contains(position), &mut None)?;
         Ok(reduced)
     }
 
@@ -168,7 +178,13 @@ impl Chains {
     }
 
     /// Adds the wanted links up to `tail`. After an error, `reduced` must be thrown away.
-    fn advance(&self, reduced: &mut Reduced, tail: u64, wanted: impl Fn(Position) -> bool) -> Result<()> {
+    fn advance(
+        &self,
+        reduced: &mut Reduced,
+        tail: u64,
+        wanted: impl Fn(Position) -> bool,
+        changes: &mut Changes,
+    ) -> Result<()> {
         let (id, archive) = (reduced.id, self.archive(reduced));
         let links = self.links(id, tail, reduced.through);
         let links = links.filter(|link| link.as_ref().map_or(true, |link| wanted(link.pack.position)));
@@ -181,7 +197,11 @@ impl Chains {
             let placed = patches.iter().zip(batch);
             let placed = placed
                 .map(|(patch, link)| (patch, self.receipts.issue(patch.op, link.pack.position), link.offset));
-            reduced.track.add_all(placed, &archive)?;
+            match changes {
+                Some(changes) => changes
+                    .extend(reduced.track.add_noting(placed, &archive)?.into_iter().map(|it| (id.kind, it))),
+                None => reduced.track.add_all(placed, &archive)?,
+            }
         }
         for link in &links {
             reduced.head_bytes += if link.previous == 0 { link.body.len() } else { 0 };

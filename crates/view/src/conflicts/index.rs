@@ -1,97 +1,204 @@
-//! Which files may have an open conflict at a cut, and which have yet to be looked at.
+//! The conflicts that are open now, by id, file, path and author, and when each file last had any.
+//!
+//! Only the latter is saved. After a restart, the files that were open are looked at again.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::Result;
-use rustc_hash::FxHashMap;
+use ogv_core::api::ConflictFilter;
+use ogv_core::{ConflictId, EditId, OpId, RepoPath, Result, Source, TrackKind};
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::queue::Queue;
 use crate::storage::keys::path_and_file;
 use crate::storage::{FileIx, Key, Rows};
 use crate::timeline::Tick;
 
-/// A file that has links or rivals which the index does not reflect yet.
-#[derive(Clone, Copy, Default)]
-struct Waiting {
-    is_queued: bool,
-    /// Someone is looking at it.
-    is_taken: bool,
-    /// More than its name has changed.
-    has_content: bool,
+/// An edit that waits on a track, or else in its file's clash.
+pub type Seat = (Option<TrackKind>, EditId);
+
+/// An edit in an open conflict.
+#[derive(Clone, PartialEq)]
+pub struct Party {
+    pub edit: Source,
+    pub id: ConflictId,
+    /// The author of the edit that has the place.
+    pub holder: Option<OpId>,
+}
+
+/// What a look at a file has found.
+pub struct Update {
+    pub path: RepoPath,
+    /// In order. `None` says that an edit waits no more.
+    pub parties: Vec<(Seat, Option<Party>)>,
+    /// Any other edit on a track waits no more. That always holds of those in the clash.
+    pub is_whole: bool,
+}
+
+#[derive(Default)]
+struct OpenFile {
+    path: RepoPath,
+    parties: BTreeMap<Seat, Party>,
+    /// With how many parties each has.
+    ids: BTreeMap<ConflictId, u32>,
 }
 
 pub struct Index {
     rows: Rows,
-    waiting: FxHashMap<FileIx, Waiting>,
-    /// Oldest first. One that is taken comes back only once it is done.
-    queue: VecDeque<FileIx>,
-    open: BTreeSet<FileIx>,
-    /// For each file that has ever been contested, a tick after which it has had no conflict at any cut, unless it is
-    /// open. Then the same pairs by tick.
-    contested: BTreeMap<FileIx, Tick>,
+    pub queue: Queue,
+    open: FxHashMap<FileIx, OpenFile>,
+    by_id: BTreeSet<(ConflictId, FileIx)>,
+    by_path: BTreeSet<(RepoPath, FileIx)>,
+    /// With how many times a party names the author.
+    by_author: BTreeMap<(OpId, ConflictId, FileIx), u32>,
+    /// For each file that may ever have had a conflict, a tick after which it has had the same ones at every cut.
+    /// Then the same pairs by tick.
+    contested: FxHashMap<FileIx, Tick>,
     by_tick: BTreeSet<(Tick, FileIx)>,
+    /// Those that were open or waiting when the view was opened, and have not been looked at since.
+    restored: FxHashSet<FileIx>,
+}
+
+/// Counts one more or one less, and says whether that makes or ends the entry.
+fn count<K: Ord>(counts: &mut BTreeMap<K, u32>, key: K, is_added: bool) -> bool {
+    match counts.entry(key) {
+        Entry::Vacant(entry) => _ = entry.insert(1),
+        Entry::Occupied(entry) if !is_added && *entry.get() == 1 => _ = entry.remove(),
+        Entry::Occupied(mut entry) => {
+            *entry.get_mut() = if is_added { entry.get() + 1 } else { entry.get() - 1 };
+            return false;
+        }
+    }
+    true
 }
 
 impl Index {
-    /// `waiting` is what the last commit saved of [`Index::waiting`].
-    pub fn load(rows: Rows, waiting: Vec<FileIx>) -> Result<Index> {
-        let (queue, open, contested, by_tick) = Default::default();
-        let mut index =
-            Index { rows: rows.clone(), waiting: FxHashMap::default(), queue, open, contested, by_tick };
-        rows.each(&Key::Contested(0).kind(), |key, (tick, is_open)| {
-            index.set(path_and_file(key).1, tick, is_open)
+    /// `waiting` is the files that were in the queue at the last commit.
+    pub fn load(rows: Rows, mut waiting: Vec<FileIx>) -> Result<Index> {
+        let mut contested = FxHashMap::default();
+        rows.each(&Key::Contested(0).kind(), |key, (tick, is_open): (Tick, bool)| {
+            contested.insert(path_and_file(key).1, tick);
+            waiting.extend(is_open.then_some(path_and_file(key).1));
         })?;
-        waiting.into_iter().for_each(|ix| index.enqueue(ix, true));
-        Ok(index)
+        let (mut queue, by_tick) =
+            (Queue::default(), contested.iter().map(|(&ix, &tick)| (tick, ix)).collect());
+        waiting.iter().for_each(|&ix| queue.push(ix, true, 0));
+        let (open, by_id, by_path, by_author) = Default::default();
+        Ok(Index {
+            rows,
+            queue,
+            open,
+            by_id,
+            by_path,
+            by_author,
+            contested,
+            by_tick,
+            restored: waiting.into_iter().collect(),
+        })
     }
 
-    pub fn enqueue(&mut self, ix: FileIx, has_content: bool) {
-        let waiting = self.waiting.entry(ix).or_default();
-        waiting.has_content |= has_content;
-        if !std::mem::replace(&mut waiting.is_queued, true) && !waiting.is_taken {
-            self.queue.push_back(ix);
+    pub fn is_open(&self, ix: FileIx) -> bool {
+        self.open.contains_key(&ix)
+    }
+
+    /// How many conflicts are open, counted once for each file.
+    pub fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    /// Says whether the index has lost what it knew of the file's conflicts, which it says only once.
+    pub fn take_restored(&mut self, ix: FileIx) -> bool {
+        self.restored.remove(&ix)
+    }
+
+    /// Takes in a file as it is at `tick`. Gives each edit that has moved, with the conflicts that it was and is in.
+    pub fn update(
+        &mut self,
+        ix: FileIx,
+        tick: Tick,
+        update: Update,
+    ) -> Vec<(Source, [Option<ConflictId>; 2])> {
+        let (mut file, mut moved) = (self.open.remove(&ix).unwrap_or_default(), Vec::new());
+        let outdated = file.parties.keys().take_while(|(track, _)| update.is_whole || track.is_none());
+        let parties = BTreeMap::from_iter(outdated.map(|&seat| (seat, None)).chain(update.parties));
+        for (seat, new) in parties {
+            let old = match &new {
+                Some(party) => file.parties.insert(seat, party.clone()),
+                None => file.parties.remove(&seat),
+            };
+            for (party, is_added) in [(&old, false), (&new, true)].into_iter().filter(|_| old != new) {
+                let Some(party) = party else { continue };
+                if count(&mut file.ids, party.id, is_added) {
+                    _ = if is_added {
+                        self.by_id.insert((party.id, ix))
+                    } else {
+                        self.by_id.remove(&(party.id, ix))
+                    };
+                }
+                for author in party.holder.into_iter().chain([party.edit.author]) {
+                    count(&mut self.by_author, (author, party.id, ix), is_added);
+                }
+            }
+            let ids = [&old, &new].map(|party| party.as_ref().map(|party| party.id));
+            moved.extend(new.or(old).filter(|_| ids[0] != ids[1]).map(|party| (party.edit, ids)));
         }
-    }
-
-    pub fn queued(&self) -> usize {
-        self.queue.len()
-    }
-
-    pub fn waiting(&self) -> Vec<FileIx> {
-        self.waiting.keys().copied().collect()
-    }
-
-    pub fn open_files(&self) -> usize {
-        self.open.len()
-    }
-
-    /// The file that has waited longest, and whether only its name can have opened a conflict. Follow with
-    /// [`Index::finish`].
-    pub fn take(&mut self) -> Option<(FileIx, bool)> {
-        let ix = self.queue.pop_front()?;
-        let before = self.waiting.insert(ix, Waiting { is_taken: true, ..Waiting::default() });
-        Some((ix, !before.unwrap_or_default().has_content && !self.open.contains(&ix)))
-    }
-
-    /// `contested` is the tick of the file as it was seen, unless its new links are known to have met no rival.
-    pub fn finish(&mut self, ix: FileIx, contested: Option<Tick>, is_open: bool) {
-        if let Some(tick) = contested {
-            self.rows.put(Key::Contested(ix), &(tick, is_open));
-            self.set(ix, tick, is_open);
+        self.by_path.remove(&(file.path, ix));
+        let is_open = !file.parties.is_empty();
+        if is_open {
+            self.by_path.insert((update.path.clone(), ix));
+            self.open.insert(ix, OpenFile { path: update.path, ..file });
         }
-        if let Some(again) = self.waiting.remove(&ix).filter(|waiting| waiting.is_queued) {
-            self.enqueue(ix, again.has_content);
-        }
-    }
-
-    fn set(&mut self, ix: FileIx, tick: Tick, is_open: bool) {
+        self.rows.put(Key::Contested(ix), &(tick, is_open));
         self.contested.insert(ix, tick).inspect(|&before| _ = self.by_tick.remove(&(before, ix)));
         self.by_tick.insert((tick, ix));
-        _ = if is_open { self.open.insert(ix) } else { self.open.remove(&ix) };
+        moved
     }
 
-    /// The files that may have a conflict at a cut which has every pack up to `tick`, with repeats.
-    pub fn candidates(&self, tick: Tick) -> Vec<FileIx> {
-        let lately = self.by_tick.range((tick + 1, 0)..).map(|(_, ix)| ix);
-        self.open.iter().chain(self.waiting.keys()).chain(lately).copied().collect()
+    /// The files whose conflicts may be other than the index has them, at a cut which has every pack up to `tick`.
+    pub fn unsure_after(&self, tick: Tick) -> Vec<FileIx> {
+        self.queue.files().chain(self.by_tick.range((tick + 1, 0)..).map(|&(_, ix)| ix)).collect()
+    }
+
+    pub fn open_files(&self) -> Vec<FileIx> {
+        self.open.keys().copied().collect()
+    }
+
+    /// The first `most` conflicts from `first` on that pass `filter` in files that are `wanted`, each with those files.
+    pub fn find(
+        &self,
+        filter: &ConflictFilter,
+        first: ConflictId,
+        most: usize,
+        wanted: impl Fn(FileIx) -> bool,
+    ) -> Vec<(ConflictId, FileIx)> {
+        let (ConflictFilter { scope, author, ids, .. }, mut found) = (filter, Vec::new());
+        let all: Box<dyn Iterator<Item = (ConflictId, FileIx)>> = match *author {
+            Some(author) => {
+                let theirs =
+                    self.by_author.range((author, first, 0)..).take_while(move |(key, _)| key.0 == author);
+                Box::new(theirs.map(|(&(_, id, ix), _)| (id, ix)))
+            }
+            None if scope.0.is_empty() || ids.is_some() => Box::new(self.by_id.range((first, 0)..).copied()),
+            None => {
+                let files = self
+                    .by_path
+                    .range((scope.clone(), 0)..)
+                    .take_while(|(path, _)| path.0.starts_with(&scope.0));
+                let first_ids = |&(_, ix): &(RepoPath, FileIx)| {
+                    self.open[&ix].ids.range(first..).take(most).map(move |(&id, _)| (id, ix))
+                };
+                Box::new(BTreeSet::from_iter(files.flat_map(first_ids)).into_iter())
+            }
+        };
+        let in_range = all.take_while(|(id, _)| ids.as_ref().is_none_or(|ids| id <= ids.end()));
+        let mut count = 0;
+        for (id, ix) in in_range.filter(|&(_, ix)| self.open[&ix].path.is_within(scope) && wanted(ix)) {
+            count += usize::from(found.last().is_none_or(|&(last, _)| last != id));
+            if count > most {
+                break;
+            }
+            found.push((id, ix));
+        }
+        found
     }
 }

@@ -7,7 +7,7 @@ use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 
-use crate::chain::Reduced;
+use crate::chain::{Changes, Reduced};
 use crate::storage::FileIx;
 
 /// A spare state that is further behind than this many patches is not worth catching up.
@@ -22,6 +22,8 @@ pub struct Loaded {
     pub content: Arc<Reduced>,
     /// A large content as it was when a reader last had it in use. See [`Loaded::step_around_readers`].
     pub spare: Option<Arc<Reduced>>,
+    /// Since the index of conflicts last took them.
+    pub changes: Changes,
 }
 
 impl Loaded {

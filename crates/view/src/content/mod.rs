@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use cache::{Cache, Cached, Loaded};
 use ogv_core::{Result, TrackKind};
-use ogv_reduce::FileState;
+use ogv_reduce::{Archive, FileState, PathClaim, Track};
 use parking_lot::MutexGuard;
 
-use crate::chain::{Chains, Reduced};
+use crate::chain::{Chain, Chains, Changes, LogArchive, Reduced};
 use crate::files::{File, Files};
 use crate::namespace::Namespace;
 use crate::storage::FileIx;
@@ -28,10 +28,30 @@ pub enum Effort {
     Full,
 }
 
-/// A file at some cut.
+/// A file at some cut. It holds no lock.
 pub struct Seen<'a> {
-    pub state: FileState<'a>,
-    pub snapshot: &'a Snapshot,
+    pub snapshot: Snapshot,
+    pub rival: Option<PathClaim>,
+    names: (Arc<Reduced>, LogArchive<'a>),
+    content: (Arc<Reduced>, LogArchive<'a>),
+}
+
+impl Seen<'_> {
+    pub fn state(&self) -> FileState<'_> {
+        let ((names, names_archive), (content, content_archive)) = (&self.names, &self.content);
+        FileState {
+            names: &names.track,
+            content: &content.track,
+            rival: self.rival.as_ref(),
+            names_archive,
+            content_archive,
+        }
+    }
+
+    pub fn track(&self, kind: TrackKind) -> (&Track, &dyn Archive) {
+        let (reduced, archive) = if kind == TrackKind::Name { &self.names } else { &self.content };
+        (&reduced.track, archive)
+    }
 }
 
 pub struct Contents {
@@ -71,14 +91,8 @@ impl Contents {
         cached
     }
 
-    /// Looks at a file at `snapshot`, or else as it is now, and keeps it in memory.
-    pub fn read<T>(
-        &self,
-        ix: FileIx,
-        snapshot: Option<&Snapshot>,
-        effort: Effort,
-        look: impl FnOnce(Seen) -> Result<T>,
-    ) -> Result<Option<T>> {
+    /// A file at `snapshot`, or else as it is now. It stays in memory.
+    pub fn read(&self, ix: FileIx, snapshot: Option<&Snapshot>, effort: Effort) -> Result<Option<Seen<'_>>> {
         let cached = self.cached(ix);
         let loaded = match effort {
             Effort::Quick => cached.loaded.try_lock_for(QUICK_WAIT),
@@ -87,25 +101,29 @@ impl Contents {
         let Some(loaded) = loaded else { return Ok(None) };
         // The cut is chosen with the file locked, so no other reader has taken it further.
         let (file, now) = self.now(ix);
-        let snapshot = snapshot.unwrap_or(&now);
+        let snapshot = snapshot.cloned().unwrap_or(now);
         let is_quick =
             file.tick() <= snapshot.lower && (loaded.is_some() || file.content.tick == file.names.tick);
         if effort == Effort::Quick && !is_quick {
             return Ok(None);
         }
-        self.see(&cached, loaded, (ix, file), snapshot, look).map(Some)
+        self.see(&cached, loaded, (ix, file), snapshot).map(Some)
     }
 
-    /// Looks at a file without adding it to the cache, as a sweep over many files should.
-    pub fn visit<T>(
-        &self,
-        ix: FileIx,
-        snapshot: &Snapshot,
-        look: impl FnOnce(Seen) -> Result<T>,
-    ) -> Result<T> {
+    /// A file, which is not added to the cache, as suits a sweep over many.
+    pub fn visit(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Seen<'_>> {
         let cached = self.cache.peek(&ix).unwrap_or_default();
         let loaded = cached.loaded.lock();
-        self.see(&cached, loaded, (ix, self.files.get(ix)), snapshot, look)
+        self.see(&cached, loaded, (ix, self.files.get(ix)), snapshot.clone())
+    }
+
+    /// A file as it is now, and what has happened in its conflicts since the last call.
+    pub fn take_changes(&self, ix: FileIx) -> Result<(Seen<'_>, Changes)> {
+        let cached = self.cached(ix);
+        let mut loaded = cached.loaded.lock();
+        let (file, now) = self.now(ix);
+        let changes = self.catch_up(&mut loaded, ix, &file)?.changes.replace(Vec::new());
+        Ok((self.see(&cached, loaded, (ix, file), now)?, changes))
     }
 
     /// A file, and the cut that it has all its links in.
@@ -114,35 +132,36 @@ impl Contents {
         (*table.get(ix), self.timeline.now())
     }
 
-    /// `file` must have been taken with `loaded` locked. It lets go of the lock before it looks.
-    fn see<T>(
+    /// `file` must have been taken with `loaded` locked.
+    fn see(
         &self,
         cached: &Cached,
         mut loaded: MutexGuard<Option<Loaded>>,
         (ix, file): (FileIx, File),
-        snapshot: &Snapshot,
-        look: impl FnOnce(Seen) -> Result<T>,
-    ) -> Result<T> {
+        snapshot: Snapshot,
+    ) -> Result<Seen<'_>> {
         let (chains, kinds) = (&self.chains, [TrackKind::Name, TrackKind::Content]);
-        let is_whole = |kind| chains.is_whole_at(file.track(ix, kind), file.chain(kind), snapshot);
+        let is_whole = |kind| chains.is_whole_at(file.track(ix, kind), file.chain(kind), &snapshot);
         let is_whole = is_whole(kinds[0])? && is_whole(kinds[1])?;
-        let [names, content] = if is_whole || loaded.is_some() {
+        let tracks = if is_whole || loaded.is_some() {
             let current = self.catch_up(&mut loaded, ix, &file)?;
             self.reweigh(ix, cached, current);
             let tracks = [current.names.clone(), current.content.clone()];
             drop(loaded);
             tracks.map(|now| {
-                if is_whole { Ok(now) } else { chains.rewind(now.clone(), file.chain(now.id.kind), snapshot) }
+                if is_whole {
+                    Ok(now)
+                } else {
+                    chains.rewind(now.clone(), file.chain(now.id.kind), &snapshot)
+                }
             })
         } else {
             drop(loaded);
-            kinds.map(|kind| chains.reduce_at(file.track(ix, kind), file.chain(kind), snapshot).map(Arc::new))
+            kinds
+                .map(|kind| chains.reduce_at(file.track(ix, kind), file.chain(kind), &snapshot).map(Arc::new))
         };
-        let (names, content, rival) = (names?, content?, self.namespace.rival(ix, snapshot)?);
-        let (names_archive, content_archive) = (&chains.archive(&names), &chains.archive(&content));
-        let (names, content, rival) = (&names.track, &content.track, rival.as_ref());
-        let state = FileState { names, content, rival, names_archive, content_archive };
-        look(Seen { state, snapshot })
+        let [names, content] = tracks.map(|reduced| reduced.map(|it| (it.clone(), chains.archive(&it))));
+        Ok(Seen { rival: self.namespace.rival(ix, &snapshot)?, snapshot, names: names?, content: content? })
     }
 
     /// Brings `loaded` to the ends of the chains of `file`.
@@ -153,22 +172,23 @@ impl Contents {
         file: &File,
     ) -> Result<&'a mut Loaded> {
         if let Some(old) = loaded {
-            if old.content.through != file.content.tail {
-                old.step_around_readers();
-            }
-            let updated = self.chains.update(&mut old.names, &file.names);
-            updated
-                .and_then(|()| self.chains.update(&mut old.content, &file.content))
-                .inspect_err(|_| *loaded = None)?;
+            self.move_on(old, file).inspect_err(|_| *loaded = None)?;
         } else {
             let reduce = |kind| self.chains.reduce(file.track(ix, kind), file.chain(kind)).map(Arc::new);
-            *loaded = Some(Loaded {
-                names: reduce(TrackKind::Name)?,
-                content: reduce(TrackKind::Content)?,
-                spare: None,
-            });
+            let (names, content) = (reduce(TrackKind::Name)?, reduce(TrackKind::Content)?);
+            *loaded = Some(Loaded { names, content, spare: None, changes: None });
         }
         Ok(loaded.as_mut().expect("it was just loaded"))
+    }
+
+    fn move_on(&self, loaded: &mut Loaded, file: &File) -> Result<()> {
+        if loaded.content.through != file.content.tail {
+            let reached = loaded.content.chain();
+            loaded.step_around_readers();
+            self.chains.update(&mut loaded.content, &reached, &mut None)?;
+        }
+        self.chains.update(&mut loaded.names, &file.names, &mut loaded.changes)?;
+        self.chains.update(&mut loaded.content, &file.content, &mut loaded.changes)
     }
 
     fn reweigh(&self, ix: FileIx, cached: &Cached, loaded: &Loaded) {
@@ -193,7 +213,12 @@ impl Contents {
                 } else {
                     &mut current.content
                 };
-                *track = Arc::new(reduced);
+                // What has come meanwhile is among the changes already.
+                let (reached, mut saved) = (Chain { head: reduced.head, ..track.chain() }, Arc::new(reduced));
+                if saved.through <= reached.tail {
+                    self.chains.update(&mut saved, &reached, &mut None)?;
+                    *track = saved;
+                }
                 self.reweigh(ix, &cached, current);
             }
         }

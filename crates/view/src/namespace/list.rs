@@ -35,7 +35,7 @@ impl Namespace {
             Some(last)
                 if !recursive
                     && self.at_path(last, snapshot)?.is_none()
-                    && self.first_beneath(last, snapshot)?.is_some() =>
+                    && self.has_beneath(last, snapshot)? =>
             {
                 past_directory(&last.0)
             }

@@ -5,15 +5,15 @@
 
 mod list;
 mod paths;
+mod tree;
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use ogv_core::api::Target;
 use ogv_core::{Cut, Entry, Mode, RepoPath, Result, TrackKind, fail, limits};
-use ogv_reduce::Claim;
+use ogv_reduce::{PathClaim, Paths as _};
+use paths::Claimant;
 pub use paths::Paths;
-use paths::{Claimant, prefix_of};
 use quick_cache::sync::Cache;
 
 use crate::chain::{Chains, Reduced};
@@ -36,6 +36,8 @@ pub struct Namespace {
     named: Cache<(FileIx, Version), Arc<Named>>,
     /// Which file has the best claim on a crowded path, at a cut.
     best_claims: Cache<(RepoPath, Arc<Cut>), Option<Holder>>,
+    /// The first claim beneath a directory that clashes, or the first firm one, at a cut.
+    beneath: Cache<(RepoPath, bool, Arc<Cut>), Option<FileIx>>,
 }
 
 /// Some state of a name track: all of its chain up to a link, or as it was at a cut.
@@ -47,7 +49,7 @@ enum Version {
 
 /// What a name track has come to.
 pub struct Named {
-    pub claim: Option<Claim>,
+    pub claim: Option<PathClaim>,
     /// Its path, or the last that it had. Empty if the file does not exist.
     pub last_path: RepoPath,
     pub has_open_conflicts: bool,
@@ -55,7 +57,20 @@ pub struct Named {
 
 impl Namespace {
     pub fn new(files: Arc<Files>, chains: Arc<Chains>, paths: Paths) -> Self {
-        Self { files, chains, paths, named: Cache::new(CACHED), best_claims: Cache::new(CACHED) }
+        Self {
+            files,
+            chains,
+            paths,
+            named: Cache::new(CACHED),
+            best_claims: Cache::new(CACHED),
+            beneath: Cache::new(CACHED),
+        }
+    }
+
+    /// A file's name track, which is not kept.
+    pub fn track(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Reduced> {
+        let file = self.files.get(ix);
+        self.chains.reduce_at(file.track(ix, TrackKind::Name), &file.names, snapshot)
     }
 
     pub fn named(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Arc<Named>> {
@@ -132,33 +147,19 @@ impl Namespace {
         known.map_or_else(|| self.best(&path.0, &self.paths.claimants(path)?, snapshot), Ok)
     }
 
-    fn claim(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Option<Claim>> {
+    fn claim(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Option<PathClaim>> {
         Ok(self.named(ix, snapshot)?.claim.clone())
     }
 
-    /// The best claim on the first claimed path beneath `directory`.
-    fn first_beneath(&self, directory: &RepoPath, snapshot: &Snapshot) -> Result<Option<FileIx>> {
-        if !directory.0.is_empty() && !self.paths.is_directory(directory)? {
-            return Ok(None);
-        }
-        self.paths.scan(&prefix_of(directory), &[], |path, claimants| {
-            Ok(self
-                .best(path, claimants, snapshot)?
-                .map_or(ControlFlow::Continue(()), |(ix, _)| ControlFlow::Break(ix)))
-        })
+    /// Whether any file claims a path beneath `directory`.
+    fn has_beneath(&self, directory: &RepoPath, snapshot: &Snapshot) -> Result<bool> {
+        Ok(self.tree(snapshot).first_beneath(directory, false)?.is_some())
     }
 
     /// The claim that keeps the file out of the tree.
-    pub fn rival(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Option<Claim>> {
-        if !self.paths.may_clash(ix) {
-            return Ok(None);
-        }
-        let Some(Entry { path, .. }) = self.entry(ix, snapshot)? else { return Ok(None) };
-        let winner = match self.first_beneath(&path, snapshot)? {
-            None => self.best_on(&path, snapshot)?.map(|(winner, _)| winner),
-            beneath => beneath,
-        };
-        winner.filter(|&winner| winner != ix).map_or(Ok(None), |winner| self.claim(winner, snapshot))
+    pub fn rival(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Option<PathClaim>> {
+        let claim = if self.paths.may_clash(ix) { self.claim(ix, snapshot)? } else { None };
+        claim.map_or(Ok(None), |claim| self.tree(snapshot).rival(&claim))
     }
 
     /// The file's place in the tree.
@@ -189,7 +190,7 @@ impl Namespace {
             }
             Target::Path(path) => match self.at_path(path, snapshot)? {
                 Some((ix, _)) => Ok(ix),
-                None if self.first_beneath(path, snapshot)?.is_none() => {
+                None if !self.has_beneath(path, snapshot)? => {
                     fail!(NotFound, "there is no file {path:?}")
                 }
                 None => fail!(NotFound, "{path:?} is a directory"; "name a file in it"),

@@ -186,6 +186,13 @@ impl Paths {
         self.clashes.read().by_file.contains_key(&ix)
     }
 
+    /// The files that have ever claimed a path which clashes with one that any of `files` has.
+    pub fn clashing_with(&self, files: impl Iterator<Item = FileIx>) -> BTreeSet<FileIx> {
+        let clashes = self.clashes.read();
+        let paths = BTreeSet::from_iter(files.filter_map(|ix| clashes.by_file.get(&ix)).flatten());
+        paths.into_iter().flat_map(|path| &clashes.paths[path].files).copied().collect()
+    }
+
     /// Notes that these files have new names by `tick`, and gives all whose rivals that may change, with repeats.
     pub fn stir(&self, renamed: Vec<FileIx>, tick: Tick) -> Vec<FileIx> {
         let (Clashes { paths, by_file }, mut stirred) = (&mut *self.clashes.write(), Vec::new());

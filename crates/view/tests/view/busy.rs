@@ -53,7 +53,7 @@ fn check_past(view: &View, crowd: &Crowd, file: usize, random: &mut StdRng) {
 
 /// The list comes first, as it trusts what was noted of files before a restart.
 fn check_at_rest(view: &View, crowd: &Crowd) {
-    let listed = view.conflicts(&sought(false), &view.now().unwrap()).unwrap().items;
+    let listed = view.conflicted(&sought(false), &view.now().unwrap()).unwrap().items;
     let listed =
         BTreeSet::from_iter(listed.iter().map(|it| it.view.file).filter(|it| crowd.busy.contains(it)));
     assert_eq!(listed, crowd.conflicted(count(&view.cut())));
@@ -89,7 +89,7 @@ async fn no_answer_depends_on_batches_or_on_what_was_in_memory() {
                 }
                 1..4 => view.commit().await.unwrap(),
                 4..6 => view.compact().await.unwrap(),
-                6..10 => view.materialise(ALL).unwrap(),
+                6..10 => drop(view.materialise(ALL).unwrap()),
                 10..14 => check_past(&view, &crowd, file, random),
                 14..17 => check_now(&view, &crowd, file),
                 _ => check_at_rest(&view, &crowd),
@@ -145,7 +145,7 @@ fn reads_checkpoints_and_commits_overlap_with_applying() {
                 });
             }
             for _ in 0..2 {
-                threads.spawn(move || repeat(&mut || view.materialise(8).unwrap()));
+                threads.spawn(move || repeat(&mut || drop(view.materialise(8).unwrap())));
             }
             threads.spawn(move || repeat(&mut || hash_ahead(view)));
             threads.spawn(|| {

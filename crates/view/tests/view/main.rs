@@ -60,7 +60,7 @@ async fn feed_working_ahead(
         match random.gen_range(0..3) {
             0 => view.commit().await.unwrap(),
             1 => view.compact().await.unwrap(),
-            _ => view.materialise(ALL).unwrap(),
+            _ => drop(view.materialise(ALL).unwrap()),
         }
     }
 }
@@ -115,7 +115,7 @@ fn check(views: &[Arc<View>], world: &World, (token, cut): &(Token, Cut), (since
         assert_eq!(*snapshot.cut, *cut);
         sums.merge(&view.sums(&snapshot).unwrap().sums);
         conflicted
-            .extend(view.conflicts(&sought(true), &snapshot).unwrap().items.iter().map(|it| it.view.file));
+            .extend(view.conflicted(&sought(true), &snapshot).unwrap().items.iter().map(|it| it.view.file));
         let since = view.at(since).unwrap();
         changed.extend(
             view.changed(&since, &root, None, ALL, &snapshot).unwrap().items.iter().map(|it| it.file),
@@ -163,13 +163,13 @@ async fn views_equal_the_model_at_every_cut_whatever_they_have_been_through() {
                 match random.gen_range(0..8) {
                     0 => view.commit().await.unwrap(),
                     1 | 2 => view.compact().await.unwrap(),
-                    3..6 => view.materialise(ALL).unwrap(),
+                    3..6 => drop(view.materialise(ALL).unwrap()),
                     _ => _ = view.check_sample(random.r#gen(), ALL).unwrap(),
                 }
             }
             if random.gen_bool(0.3) {
                 let now = views[0].now().unwrap();
-                let listed = |exact| views[0].conflicts(&sought(exact), &now).unwrap();
+                let listed = |exact| views[0].conflicted(&sought(exact), &now).unwrap();
                 assert_eq!(listed(false), listed(true));
                 let at = if random.r#gen() {
                     past(random, &world, count)

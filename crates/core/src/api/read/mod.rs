@@ -1,12 +1,18 @@
 //! What reads ask for, and what they return.
 
+mod claims;
+mod conflicts;
 mod log;
+mod query;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+pub use claims::*;
+pub use conflicts::*;
 pub use log::*;
+pub use query::*;
 use serde::{Deserialize, Serialize};
 
 use crate::*;
@@ -22,6 +28,13 @@ pub enum Target {
 pub struct Page<T> {
     pub items: Vec<T>,
     pub more: bool,
+}
+
+impl<T> Page<T> {
+    /// The key past which a merge of some pages would miss what one of them has more of.
+    pub fn end_of<K: Ord>(pages: &[Self], key: impl Fn(&T) -> K) -> Option<K> {
+        pages.iter().filter(|page| page.more).filter_map(|page| page.items.last()).map(key).min()
+    }
 }
 
 impl<T: Serialize> Page<T> {

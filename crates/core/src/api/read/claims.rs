@@ -1,0 +1,49 @@
+//! What the driver of a claim must know.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Age, Claimant, FileId, OpId, RepoPath, Step};
+
+/// A staged part, a part or a claim, at one cut.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetFacts {
+    pub claimant: Claimant,
+    /// Of a claim, its change's age.
+    pub age: Option<Age>,
+    /// The steps that end a claim, or what publishes a staged part. Ascending.
+    pub steps: Vec<(Step, OpId)>,
+    /// The claims that list its edits, or whose change's first attempt it is. Ascending.
+    pub claims: Vec<OpId>,
+}
+
+/// A claim at one cut.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// The operations that end it, ascending. While there is none it is pending, and only then is the rest filled in.
+    pub steps: Vec<(Step, OpId)>,
+    /// The pending claims that are its rivals, oldest first.
+    pub rivals: Vec<(Age, OpId)>,
+    /// What would go wrong if it were published, by ascending file.
+    pub obstacles: Vec<(FileId, Hindrance)>,
+}
+
+/// Why a claim cannot be published as it is. The greater is the graver.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Hindrance {
+    /// It would push an ordinary edit out of the tree, which only a claim with a fresh check may do.
+    Displaces,
+    /// The file is at this path, in a directory that the claim moves, and the claim leaves it there.
+    LeftBehind(RepoPath),
+    /// It puts the file in a directory that a claim which it has not seen has moved. This is where that would be now.
+    Moved(RepoPath),
+    /// The file is among those that the claim has read, and has changed since.
+    Changed,
+    /// The file would lose its path, or another file would lose its own.
+    PathTaken,
+    /// It deletes lines that its author has not seen.
+    Unseen,
+    /// It changes a file that is deleted.
+    Deleted,
+    /// One of its edits would not apply, or would push out a firm edit.
+    Stale,
+}

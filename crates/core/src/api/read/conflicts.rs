@@ -1,0 +1,85 @@
+//! Lists of open conflicts, and news of them.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ConflictId, Fate, FileId, FileView, OpId, RepoPath, ShardSet, Source, Token};
+
+/// A conflict passes if it meets every condition in some file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConflictFilter {
+    /// The file's path, or the last that it had, is within this.
+    pub scope: RepoPath,
+    /// An edit by this grant waits in it, or has the place that they contend for.
+    pub author: Option<OpId>,
+    pub ids: Option<RangeInclusive<ConflictId>>,
+    /// A change that is still landing passes only if its first attempt has an earlier stamp than this.
+    pub pending_before: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenConflict {
+    pub id: ConflictId,
+    /// The files that it passed in, by ascending id. Only a change's conflict has more than one. Each has no lines, and
+    /// this conflict alone, with no sides and at most [`LISTED_CONTENDERS`] of its waiting edits.
+    pub files: Vec<FileView>,
+    /// How many there are. Unless the filter has `ids`, `files` stops at [`LISTED_FILES`].
+    pub file_count: u32,
+}
+
+pub const LISTED_CONTENDERS: u32 = 16;
+pub const LISTED_FILES: usize = 64;
+
+/// The longest that a node keeps a subscriber waiting.
+pub const NOTICE_WAIT: Duration = Duration::from_secs(120);
+
+/// Whose conflicts to hear of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subject {
+    /// The edits of this grant.
+    Author(OpId),
+    /// The edits of the files within this.
+    Scope(RepoPath),
+}
+
+/// A wish to hear of what happens in some shards. One node answers for as many of those as it serves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscription {
+    pub subject: Subject,
+    pub shards: ShardSet,
+    pub cursor: NoticeCursor,
+}
+
+/// How far a subscriber has heard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NoticeCursor {
+    /// It has heard of all that the packs of this token caused. Any node can go on from here, with some repeats.
+    pub since: Token,
+    /// The view that it last heard from, and the number of that one's next notice. That view goes on with no repeats.
+    pub place: Option<(u64, u64)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notices {
+    /// Oldest first.
+    pub notices: Vec<Notice>,
+    /// The shards that this answers for. If those are not all that were asked about, it came at once.
+    pub shards: ShardSet,
+    pub cursor: NoticeCursor,
+    /// If not, the node has forgotten some notices, and a list of the open conflicts must make up for them.
+    pub is_complete: bool,
+}
+
+/// An edit has begun or ceased to wait in a conflict, or has moved to another. Claims that are pending give none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    pub file: FileId,
+    /// The file's path, or the last that it had.
+    pub path: RepoPath,
+    pub edit: Source,
+    /// The conflict that it waited in until now.
+    pub before: Option<ConflictId>,
+    pub fate: Fate,
+}

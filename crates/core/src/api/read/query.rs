@@ -1,0 +1,113 @@
+//! The reads that came after the first release.
+
+use serde::{Deserialize, Serialize};
+
+use super::*;
+use crate::api::{Aim, Pace};
+
+/// Each is answered by the [`Answer`] of the same name, at the cut that the response's token names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Query {
+    /// Some files. Past a size it answers for a prefix of them, of at least one. Unless the request is exact or
+    /// `at_one_cut`, each is read at some cut between the request's token and the response's, which costs less.
+    Files {
+        #[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")]
+        readings: Vec<Reading>,
+        at_one_cut: bool,
+    },
+    /// Open conflicts by ascending id, from after `after` on.
+    Conflicts { filter: ConflictFilter, after: Option<ConflictId>, limit: u32 },
+    /// What has happened in conflicts since the cursor, as soon as there is something or after [`NOTICE_WAIT`].
+    Notices(Subscription),
+    /// What stands between a claim and its `Publish`. It first waits a moment for the claims in `after` to end.
+    /// `seen` is the cut that its author worked on, if the moves of directories since then are to count.
+    Trial { claim: OpId, after: Vec<OpId>, seen: Option<Token> },
+    /// What is known of a staged part, a part or a claim, if the operation is one.
+    Set(OpId),
+    /// The operations that pass `filter`, by descending stamp, without chunks.
+    Log { filter: LogFilter, before: Option<LogCursor>, limit: u32 },
+    /// The operations on one file, children before parents.
+    FileLog { target: Target, before: Option<LogCursor>, limit: u32 },
+    /// The files within `scope`, then or now, that may differ between `since` and this cut, by ascending id.
+    Changes { since: Token, scope: RepoPath, after: Option<FileId>, limit: u32 },
+    /// For each path, where it would be now if a directory above it has been moved since that token.
+    Moved {
+        #[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")]
+        paths: Vec<RepoPath>,
+        since: Token,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Files(Vec<Result<FileAnswer>>),
+    Conflicts(Page<OpenConflict>),
+    Notices(Notices),
+    Trial(Verdict),
+    Set(Option<SetFacts>),
+    Log(LogPage),
+    FileLog(LogPage),
+    Changes(Page<FileChanges>),
+    Moved(Vec<Option<RepoPath>>),
+}
+
+impl Query {
+    /// Where it is best sent, and how long it takes there.
+    pub fn aim(&self) -> (Aim<'_>, Pace) {
+        match self {
+            Query::Files { readings, .. } => {
+                let aim = readings.first().map_or(Aim::Any, |first| first.target.aim());
+                (aim, if readings.len() <= FEW_FILES { Pace::Quick } else { Pace::Sweep })
+            }
+            Query::Notices(subscription) => {
+                (subscription.shards.iter().next().map_or(Aim::Any, Aim::Shard), Pace::Poll)
+            }
+            Query::Trial { .. } => (Aim::Any, Pace::Round),
+            Query::Set(op) => (Aim::Shard(Shard::of_op(*op)), Pace::Quick),
+            Query::FileLog { target, .. } => (target.aim(), Pace::Sweep),
+            Query::Conflicts { .. } | Query::Log { .. } | Query::Changes { .. } => (Aim::Any, Pace::Sweep),
+            Query::Moved { .. } => (Aim::Any, Pace::Quick),
+        }
+    }
+
+    /// See [`Call::is_new_work`](crate::api::Call::is_new_work).
+    pub fn is_new_work(&self) -> bool {
+        let is_plain =
+            |it: &Reading| it.wanted.fates.is_empty() && it.wanted.conflicts == WantedConflicts::None;
+        match self {
+            Query::Files { readings, .. } => readings.iter().all(is_plain),
+            Query::Log { .. } | Query::FileLog { .. } | Query::Changes { .. } => true,
+            _ => false,
+        }
+    }
+}
+
+const FEW_FILES: usize = 32;
+/// The most files that one call answers for.
+pub const FILES_PER_READ: usize = 4096;
+
+/// What is wanted of one file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    pub target: Target,
+    pub wanted: Wanted,
+    /// The caller has the text that the packs of this cut wrote, as far as that was in the file, so it may be left out.
+    pub known: Option<Cut>,
+}
+
+/// A file, in the form that was cheapest to send.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FileAnswer {
+    View(Box<FileView>),
+}
+
+/// What has happened to one file between two cuts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileChanges {
+    pub changed: Changed,
+    /// The operations on it that only the later cut has, or whose claims only that one ends. Newest first, each with
+    /// its author, and at most [`OPERATIONS_PER_CHANGE`].
+    pub operations: Vec<(OpId, OpId)>,
+}
+
+pub const OPERATIONS_PER_CHANGE: usize = 1024;

@@ -1,0 +1,43 @@
+//! What one node asks another's view or store, for reads that came after the first release.
+
+use ogv_core::api::{ConflictFilter, LogCursor, LogFilter, Reading};
+use ogv_core::{ConflictId, FileId, OpId, Position, RepoPath, ShardSet, Token};
+use ogv_view::Checking;
+use serde::{Deserialize, Serialize};
+
+/// Each is answered with a `Result` of what its handler in `query/ask.rs` returns. New ones go at the end.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Ask {
+    Files {
+        readings: Vec<Reading>,
+        exact: bool,
+    },
+    Check(Vec<Checking>),
+    Set(OpId),
+    Trial {
+        claim: OpId,
+        shards: ShardSet,
+        seen: Option<Token>,
+    },
+    Conflicts {
+        filter: ConflictFilter,
+        shards: ShardSet,
+        after: Option<ConflictId>,
+        limit: u32,
+    },
+    Changes {
+        since: Token,
+        scope: RepoPath,
+        shards: ShardSet,
+        after: Option<FileId>,
+        limit: u32,
+    },
+    Search {
+        filter: LogFilter,
+        shards: ShardSet,
+        before: Option<LogCursor>,
+        limit: u32,
+    },
+    /// Of a store: the operations at these places in their packs.
+    Summarise(Vec<(Position, u32)>),
+}

@@ -1,0 +1,60 @@
+//! How a question reaches the views of some shards, and who answers it there.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ogv_core::{Result, Shard, ShardSet, Token};
+use serde::de::DeserializeOwned;
+
+use crate::cluster::{Ask, PeerCall, all_of, reply};
+use crate::query::Query;
+
+impl Query {
+    /// All but `Files` and `Check` are answered exactly at `token`.
+    pub async fn answer_peer(&self, token: Token, ask: Ask) -> Bytes {
+        match ask {
+            Ask::Files { readings, exact } => reply(self.files_for_peer(readings, &token, exact).await),
+            Ask::Check(checkings) => reply(self.check_here(checkings, &token.packs).await),
+            Ask::Set(op) => reply(self.set_here(op, &token).await),
+            Ask::Trial { claim, shards, seen } => reply(self.trial_here(claim, shards, seen, &token).await),
+            Ask::Conflicts { filter, shards, after, limit } => {
+                reply(self.conflicts_here(filter, shards, after, limit, &token).await)
+            }
+            Ask::Changes { since, scope, shards, after, limit } => {
+                reply(self.changes_here(since, scope, shards, after, limit, &token).await)
+            }
+            Ask::Search { filter, shards, before, limit } => {
+                reply(self.search_here(filter, shards, before, limit, &token).await)
+            }
+            Ask::Summarise(places) => reply(self.summarise_places(places).await),
+        }
+    }
+
+    /// Asks about some items where their shards are served, with one call for all that go to the same node. It gives
+    /// each answer with the indexes of its items.
+    pub(super) async fn ask_each<T: DeserializeOwned + Send>(
+        &self,
+        shards: impl Iterator<Item = Shard>,
+        token: &Token,
+        delay: Duration,
+        ask: impl Fn(&[usize]) -> Ask + Sync,
+    ) -> Result<Vec<(Vec<usize>, T)>> {
+        let topology = self.peers.topology();
+        let routes = shards.map(|shard| topology.serving(shard)).collect();
+        all_of(self.peers.scatter(routes, delay, &|items| PeerCall::Ask(token.clone(), ask(items))).await)
+    }
+
+    /// Asks views that have each of `shards` once between them.
+    pub(super) async fn ask_across<T: DeserializeOwned + Send>(
+        &self,
+        shards: ShardSet,
+        token: &Token,
+        delay: Duration,
+        ask: impl Fn(ShardSet) -> Ask + Sync,
+    ) -> Result<Vec<T>> {
+        let all = Vec::from_iter(shards.iter());
+        let answers = self
+            .ask_each(shards.iter(), token, delay, |items| ask(items.iter().map(|&at| all[at]).collect()));
+        Ok(answers.await?.into_iter().map(|(_, answer)| answer).collect())
+    }
+}

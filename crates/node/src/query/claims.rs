@@ -1,0 +1,163 @@
+//! What landing asks of views: the check before saving, and the trial of a claim.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ogv_core::api::{SetFacts, Verdict};
+use ogv_core::{Cut, OpId, Result, Shard, ShardSet, Signed, Token, fail};
+use ogv_net::HEDGE_DELAY;
+use ogv_view::{Checked, Checking, Effort};
+use tokio::time::timeout;
+
+use crate::cluster::Ask;
+use crate::cluster::{PeerCall, SLOW_HEDGE_DELAY};
+use crate::query::Query;
+use crate::views::LiveView;
+use crate::work::sized;
+
+/// How long a trial waits for the claims that are to end first.
+const RIVAL_WAIT: Duration = Duration::from_millis(400);
+/// At most so many files are checked on the caller's thread.
+const QUICK_FILES: usize = 32;
+/// What checking one edit's path costs, as if it were so many bytes of other work.
+const BYTES_PER_EDIT: usize = 4096;
+
+impl Query {
+    /// Compares operations that are sent together, and are not saved yet, with views that have reached `cut`.
+    #[allow(dead_code)]
+    pub async fn check(&self, operations: &[&Signed], cut: &Cut) -> Result<Vec<Checked>> {
+        let live = self.views.any()?;
+        live.reach(cut).await?;
+        let checkings = match operations.iter().map(|signed| signed.op.edits().len()).sum::<usize>() {
+            ..=QUICK_FILES => live.view.begin_check(operations),
+            edits => {
+                let (view, all) = (live.view.clone(), Vec::from_iter(operations.iter().copied().cloned()));
+                sized(edits * BYTES_PER_EDIT, move || view.begin_check(&Vec::from_iter(&all))).await
+            }
+        };
+        let (places, checkings): (Vec<usize>, Vec<Checking>) = live.watch(checkings)?.into_iter().unzip();
+        let answers = if checkings.iter().all(|checking| live.view.serves(checking.file)) {
+            vec![(Vec::from_iter(0..places.len()), check_on(&live, checkings).await?)]
+        } else {
+            let token = Token { cluster: self.peers.topology().layout().cluster, packs: cut.clone() };
+            let (shards, delay) =
+                (checkings.iter().map(|it| Shard::of_file(it.file)), delay_for(places.len()));
+            let ask = |items: &[usize]| Ask::Check(items.iter().map(|&at| checkings[at].clone()).collect());
+            Box::pin(self.ask_each(shards, &token, delay, ask)).await?
+        };
+        let mut all = vec![Checked::default(); operations.len()];
+        for (item, checked) in
+            answers.into_iter().flat_map(|(items, found)| items.into_iter().zip::<Vec<Checked>>(found))
+        {
+            all[places[item]].merge(checked);
+        }
+        all.iter_mut().for_each(|checked| checked.stale.sort_unstable());
+        Ok(all)
+    }
+
+    pub(super) async fn check_here(&self, checkings: Vec<Checking>, cut: &Cut) -> Result<Vec<Checked>> {
+        let live = self.views.covering(checkings.iter().map(|it| Shard::of_file(it.file)).collect())?;
+        live.reach(cut).await?;
+        check_on(&live, checkings).await
+    }
+
+    /// What is known of a staged part, a part or a claim, exactly at `token`.
+    pub async fn set(&self, op: OpId, token: &Token) -> Result<Option<SetFacts>> {
+        if self.views.serving(Shard::of_op(op)).is_ok() {
+            return self.set_here(op, token).await;
+        }
+        let (topology, call) = (self.peers.topology(), PeerCall::Ask(token.clone(), Ask::Set(op)));
+        self.peers.call_any(topology.serving(Shard::of_op(op)), HEDGE_DELAY, &call).await
+    }
+
+    pub(super) async fn set_here(&self, op: OpId, token: &Token) -> Result<Option<SetFacts>> {
+        let live = self.views.serving(Shard::of_op(op))?;
+        live.watch(live.view.set(op, &live.snapshot(token, true).await?))
+    }
+
+    /// Waits a moment for these claims to end.
+    pub(super) async fn wait_for_rivals(&self, live: &LiveView, rivals: &[OpId]) {
+        if !rivals.is_empty() {
+            let have_ended =
+                |_: &Cut| rivals.iter().take(QUICK_FILES).all(|&rival| live.view.has_just_ended(rival));
+            timeout(RIVAL_WAIT, live.until(have_ended)).await.ok();
+        }
+    }
+
+    /// Tries a claim on the views of its files, all exactly at `token`.
+    pub async fn trial(&self, claim: OpId, seen: Option<Token>, token: &Token) -> Result<Verdict> {
+        let live = self.views.any()?;
+        let (shards, mut has_ended) =
+            live.watch(live.view.shards_for_trial(claim, &live.snapshot(token, true).await?))?;
+        // Only the view of the claim's own shard can say that there is no such claim.
+        let is_unsure = shards.iter().count() == Shard::COUNT;
+        let (mut rivals, mut obstacles) = (BTreeSet::new(), BTreeMap::new());
+        if !has_ended {
+            let ask = |shards| Ask::Trial { claim, shards, seen: seen.clone() };
+            for part in
+                self.ask_across::<Verdict>(shards, token, delay_for(shards.iter().count()), ask).await?
+            {
+                has_ended |= !part.steps.is_empty();
+                rivals.extend(part.rivals);
+                for (file, hindrance) in part.obstacles {
+                    let known = obstacles.remove(&file);
+                    obstacles.extend(known.max(Some(hindrance)).map(|gravest| (file, gravest)));
+                }
+            }
+        }
+        if has_ended || is_unsure {
+            let Some(SetFacts { steps, age: Some(_), .. }) = self.set(claim, token).await? else {
+                fail!(NotFound, "there is no claim {claim}");
+            };
+            if !steps.is_empty() {
+                return Ok(Verdict { steps, ..Verdict::default() });
+            }
+        }
+        Ok(Verdict {
+            steps: Vec::new(),
+            rivals: rivals.into_iter().collect(),
+            obstacles: obstacles.into_iter().collect(),
+        })
+    }
+
+    pub(super) async fn trial_here(
+        &self,
+        claim: OpId,
+        shards: ShardSet,
+        seen: Option<Token>,
+        token: &Token,
+    ) -> Result<Verdict> {
+        let live = self.views.covering(shards)?;
+        let snapshot = live.snapshot(token, true).await?;
+        let seen = match seen {
+            Some(seen) => Some(live.snapshot(&seen, true).await?),
+            None => None,
+        };
+        let mut verdict =
+            live.watch(live.view.trial(claim, shards, seen.as_ref(), &snapshot, Effort::Quick))?;
+        if verdict.is_none() {
+            verdict = live
+                .slowly(move |view| view.trial(claim, shards, seen.as_ref(), &snapshot, Effort::Full))
+                .await?;
+        }
+        Ok(verdict.expect("a full effort does not give up"))
+    }
+}
+
+fn delay_for(items: usize) -> Duration {
+    if items <= QUICK_FILES { HEDGE_DELAY } else { SLOW_HEDGE_DELAY }
+}
+
+async fn check_on(live: &LiveView, mut checkings: Vec<Checking>) -> Result<Vec<Checked>> {
+    let quick =
+        checkings.iter().take(QUICK_FILES).map_while(|it| live.view.check(it, Effort::Quick).transpose());
+    let mut all = live.watch(quick.collect::<Result<Vec<_>>>())?;
+    let rest = checkings.split_off(all.len());
+    if !rest.is_empty() {
+        let slow = live.slowly(move |view| {
+            rest.iter().filter_map(|it| view.check(it, Effort::Full).transpose()).collect()
+        });
+        all.extend::<Vec<_>>(slow.await?);
+    }
+    Ok(all)
+}

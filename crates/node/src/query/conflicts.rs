@@ -1,0 +1,130 @@
+//! Lists of open conflicts, and notices of them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ogv_core::api::{
+    ConflictFilter, LISTED_FILES, NOTICE_WAIT, NoticeCursor, Notices, OpenConflict, Page, Subscription,
+};
+use ogv_core::{ConflictId, Result, Shard, ShardSet, Token, fail};
+use ogv_view::{From, Heard, Snapshot};
+use tokio::time::{Instant, timeout};
+
+use crate::cluster::Ask;
+use crate::cluster::SLOW_HEDGE_DELAY;
+use crate::query::Query;
+use crate::views::LiveView;
+
+const CONFLICTS_PER_PAGE: u32 = 1000;
+const LIST_WAIT: Duration = Duration::from_secs(5);
+/// Each view is asked for its share of a page and this many more, as conflicts' ids are spread evenly.
+const SPARE_CONFLICTS: u32 = 16;
+
+impl Query {
+    pub async fn open_conflicts(
+        &self,
+        filter: ConflictFilter,
+        after: Option<ConflictId>,
+        limit: u32,
+        snapshot: &Snapshot,
+    ) -> Result<Page<OpenConflict>> {
+        let limit = limit.clamp(1, CONFLICTS_PER_PAGE);
+        let mut pages = Vec::new();
+        // A crowded file has them all on one node, so a page that comes out short is asked for in full.
+        for is_shared in [true, false] {
+            let ask = |shards: ShardSet| {
+                let share = 2 * limit * shards.iter().count() as u32 / Shard::COUNT as u32 + SPARE_CONFLICTS;
+                Ask::Conflicts {
+                    filter: filter.clone(),
+                    shards,
+                    after,
+                    limit: if is_shared { share.min(limit) } else { limit },
+                }
+            };
+            pages = self.ask_across(Shard::all().collect(), &snapshot.token, SLOW_HEDGE_DELAY, ask).await?;
+            let sure = Page::<OpenConflict>::end_of(&pages, |it| it.id);
+            let count = pages
+                .iter()
+                .flat_map(|page| &page.items)
+                .filter(|it| sure.is_none_or(|end| it.id <= end))
+                .count();
+            if sure.is_none() || count >= limit as usize {
+                break;
+            }
+        }
+        let (end, mut merged) =
+            (Page::end_of(&pages, |it| it.id), BTreeMap::<ConflictId, OpenConflict>::new());
+        for part in
+            pages.into_iter().flat_map(|page| page.items).filter(|it| end.is_none_or(|end| it.id <= end))
+        {
+            let whole = merged.entry(part.id).or_insert(OpenConflict {
+                id: part.id,
+                files: Vec::new(),
+                file_count: 0,
+            });
+            whole.files.extend(part.files);
+            whole.file_count += part.file_count;
+        }
+        for conflict in merged.values_mut() {
+            conflict.files.sort_by_key(|view| view.file);
+            conflict.files.truncate(if filter.ids.is_some() { usize::MAX } else { LISTED_FILES });
+        }
+        let page = Page::of(merged.into_values().collect(), limit as usize);
+        Ok(Page { more: page.more || end.is_some(), ..page })
+    }
+
+    pub(super) async fn conflicts_here(
+        &self,
+        filter: ConflictFilter,
+        shards: ShardSet,
+        after: Option<ConflictId>,
+        limit: u32,
+        token: &Token,
+    ) -> Result<Page<OpenConflict>> {
+        let live = self.views.covering(shards)?;
+        let (snapshot, _turn) = (live.snapshot(token, true).await?, turn_to_list(&live).await?);
+        live.slowly(move |view| view.conflicts(&filter, shards, after, limit as usize, &snapshot)).await
+    }
+
+    /// Answers once there is a notice, or at once if this node serves only some of the shards.
+    pub async fn notices(
+        &self,
+        Subscription { subject, shards: asked, cursor }: &Subscription,
+    ) -> Result<Notices> {
+        self.check_token(&cursor.since)?;
+        let live = asked.iter().next().map_or_else(|| self.views.any(), |first| self.views.serving(first))?;
+        let shards = ShardSet::from_iter(asked.iter().filter(|&shard| live.view.shards().contains(shard)));
+        let mut next = cursor.place.filter(|(view, _)| *view == live.listeners.id).map(|(_, next)| next);
+        let since = if next.is_none() { Some(live.snapshot(&cursor.since, true).await?) } else { None };
+        let (mut listener, deadline, id) =
+            (live.listen(subject), Instant::now() + NOTICE_WAIT, live.listeners.id);
+        loop {
+            if !live.is_ready() {
+                fail!(Unavailable, "this node's view has closed"; "ask another node");
+            }
+            let from =
+                next.map(From::Number).or(since.as_ref().map(From::Beyond)).expect("it has one or the other");
+            let Heard { notices, next: number, since: done, is_complete } =
+                live.view.notices(from, subject, shards);
+            if !notices.is_empty() || !is_complete || shards != *asked || Instant::now() >= deadline {
+                let since = done.map_or_else(|| cursor.since.clone(), |done| Token::clone(&done));
+                return Ok(Notices {
+                    notices,
+                    shards,
+                    cursor: NoticeCursor { since, place: Some((id, number)) },
+                    is_complete,
+                });
+            }
+            next = Some(number);
+            tokio::time::timeout_at(deadline, listener.changed()).await.ok();
+        }
+    }
+}
+
+/// Lists at an old cut may each take a core for seconds.
+pub(super) async fn turn_to_list(live: &LiveView) -> Result<Option<tokio::sync::SemaphorePermit<'_>>> {
+    match timeout(LIST_WAIT, live.lists.acquire()).await {
+        Ok(turn) => Ok(turn.ok()),
+        Err(_) => fail!(Overloaded, "too many are listing conflicts"; "wait a moment and try again"),
+    }
+}

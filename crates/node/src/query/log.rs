@@ -1,0 +1,206 @@
+//! Pages of history, from the views' indexes. The stores have what is said of each operation.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::api::{By, LogCursor, LogFilter, LogPage, Summary, Target};
+use ogv_core::{OpId, Position, RepoPath, Result, Shard, ShardSet, Signed, Token, fail};
+use ogv_view::{Found, Located, Snapshot, Standing};
+
+use crate::cluster::Ask;
+use crate::cluster::{PeerCall, SLOW_HEDGE_DELAY, all_of};
+use crate::query::Query;
+use crate::query::bounds::{Filling, in_order, page};
+use crate::query::history::{name_files, summary, summary_bytes};
+use crate::query::operations::OPERATIONS_PER_CALL;
+use crate::views::LiveView;
+
+/// A page of a file's history first reads this many more patches than it needs, as some are repeats.
+const SPARE_PATCHES: usize = 32;
+
+/// Whether an operation passes all of a filter but its scope.
+fn passes(summary: &Summary, LogFilter { by, labels, stamps, .. }: &LogFilter) -> bool {
+    let is_by = |By { grants, vouched }: &By| {
+        grants.contains(&summary.author) || vouched.is_some() && *vouched == summary.vouched
+    };
+    by.as_ref().is_none_or(is_by)
+        && stamps.as_ref().is_none_or(|stamps| stamps.contains(&summary.stamp))
+        && labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
+}
+
+impl Query {
+    pub async fn log(
+        &self,
+        live: &LiveView,
+        filter: LogFilter,
+        before: Option<LogCursor>,
+        limit: u32,
+        snapshot: &Snapshot,
+    ) -> Result<LogPage> {
+        let (limit, token) = (page(limit).min(OPERATIONS_PER_CALL), &*snapshot.token);
+        let ask = |shards| Ask::Search { filter: filter.clone(), shards, before, limit: limit as u32 };
+        let parts: Vec<Found> = self.ask_across(Shard::all().collect(), token, SLOW_HEDGE_DELAY, ask).await?;
+        let mut next = parts.iter().filter_map(|part| part.rest).max();
+        let mut found = BTreeSet::from_iter(parts.into_iter().flat_map(|part| part.operations));
+        // The genesis is in no pack, and so in no index. It comes last.
+        found.extend(
+            Some(LogCursor::default()).filter(|genesis| before.is_none_or(|before| *genesis < before)),
+        );
+        let found =
+            Vec::from_iter(found.into_iter().rev().take_while(|entry| next.is_none_or(|end| *entry >= end)));
+        let places = Vec::from_iter(found.iter().take(limit).map(|entry| (entry.position, entry.place)));
+        let mut items = self.summaries_at(&places).await?;
+        if items.len() < found.len() {
+            next = Some(found[items.len() - 1]);
+        }
+        items.retain(|item| passes(item, &filter));
+        // A late retry of an operation is stored again, and only its first copy counts.
+        let located = self.locate_all(&Vec::from_iter(items.iter().map(|item| item.id)), token).await?;
+        let mut seen = BTreeSet::new();
+        let firsts = items
+            .into_iter()
+            .zip(located)
+            .filter(|(item, at)| item.position == at.position && seen.insert(item.id));
+        let items =
+            self.with_paths(live, firsts.map(|(item, _)| item).collect(), filter.scope, snapshot).await?;
+        Ok(LogPage { items, next })
+    }
+
+    /// Fills in the paths of the files, and keeps the operations that change one which is or was within `scope`.
+    async fn with_paths(
+        &self,
+        live: &LiveView,
+        items: Vec<Summary>,
+        scope: RepoPath,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<Summary>> {
+        let snapshot = snapshot.clone();
+        let name = move |view: &_| {
+            let mut kept = Vec::new();
+            for mut item in items {
+                kept.extend(
+                    (name_files(view, &mut item, &scope, &snapshot)? || scope.0.is_empty()).then_some(item),
+                );
+            }
+            Ok(kept)
+        };
+        live.slowly(name).await
+    }
+
+    pub(super) async fn search_here(
+        &self,
+        filter: LogFilter,
+        shards: ShardSet,
+        before: Option<LogCursor>,
+        limit: u32,
+        token: &Token,
+    ) -> Result<Found> {
+        let live = self.views.covering(shards)?;
+        let snapshot = live.snapshot(token, true).await?;
+        live.slowly(move |view| view.search(&filter, before, page(limit), &snapshot)).await
+    }
+
+    /// Asks the stores that hold them about a prefix of some operations.
+    async fn summaries_at(&self, places: &[(Position, u32)]) -> Result<Vec<Summary>> {
+        let topology = self.peers.topology();
+        let route = |at: Position| {
+            if at.number == 0 { Ok(&topology.nearest) } else { topology.holding_stream(at.stream) }
+        };
+        let routes = places.iter().map(|&(position, _)| route(position)).collect::<Result<Vec<_>>>()?;
+        let ask = |items: &[usize]| {
+            PeerCall::Ask(Token::default(), Ask::Summarise(items.iter().map(|&at| places[at]).collect()))
+        };
+        Ok(in_order(all_of(self.peers.scatter(routes, SLOW_HEDGE_DELAY, &ask).await)?, summary_bytes))
+    }
+
+    pub(super) async fn summarise_places(&self, places: Vec<(Position, u32)>) -> Result<Vec<Summary>> {
+        let (mut answer, mut packs) = (Filling::new(summary_bytes), BTreeMap::new());
+        for (position, place) in places {
+            let signed = if position.number == 0 {
+                Signed::clone(&self.genesis)
+            } else {
+                let pack = match packs.remove(&position.stream) {
+                    Some((number, pack)) if number == position.number => pack,
+                    _ => self.stored(position.stream, position.number..position.number + 1).await?.remove(0),
+                };
+                let Some(op) = pack.ops.get(place as usize).cloned() else {
+                    fail!(Corrupt, "an operation is not where the index says"; "verify the repository");
+                };
+                packs.insert(position.stream, (position.number, pack));
+                crate::work::sized(op.len(), move || Signed::decode(op)).await?
+            };
+            if !answer.add(summary(&signed, position)) {
+                break;
+            }
+        }
+        Ok(answer.items)
+    }
+
+    /// The first `limit` operations on a file that are before `before`, each with a cursor, and whether there are more.
+    pub(super) async fn operations_on(
+        &self,
+        owner: &LiveView,
+        target: &Target,
+        before: Option<LogCursor>,
+        limit: usize,
+        snapshot: &Snapshot,
+    ) -> Result<(Vec<(OpId, Located, LogCursor)>, bool)> {
+        let mut count = limit + SPARE_PATCHES;
+        loop {
+            let (target, at, highest) =
+                (target.clone(), snapshot.clone(), before.map_or(u64::MAX, |it| it.height));
+            let patches = owner.slowly(move |view| view.history(&target, highest, count, &at)).await?;
+            let ids = Vec::from_iter(patches.iter().map(|(op, ..)| *op));
+            let (is_all, located) = (patches.len() < count, self.locate_all(&ids, &snapshot.token).await?);
+            let (mut found, mut seen, mut last) = (Vec::new(), BTreeSet::new(), LogCursor::default());
+            for ((op, height, position), at) in patches.into_iter().zip(located) {
+                // Within a pack, a cursor counts the file's patches down.
+                let place = if last.position == position { last.place - 1 } else { u32::MAX };
+                last = LogCursor { stamp: 0, height, position, place };
+                // A late retry of an operation may come after its children, so only its first copy counts.
+                let is_staged = !matches!(at.standing, Standing::Counts(counts) if counts == at.position);
+                if (is_staged || position == at.position)
+                    && seen.insert(op)
+                    && before.is_none_or(|before| last < before)
+                {
+                    found.push((op, at, last));
+                }
+            }
+            if found.len() > limit || is_all {
+                let more = found.len() > limit;
+                found.truncate(limit);
+                return Ok((found, more));
+            }
+            count *= 2;
+        }
+    }
+
+    /// Summaries of a prefix of `found`.
+    pub(super) async fn summaries_of(
+        &self,
+        owner: &LiveView,
+        found: &[(OpId, Located, LogCursor)],
+        snapshot: &Snapshot,
+    ) -> Result<Vec<Summary>> {
+        let (ops, located): (Vec<OpId>, Vec<Located>) = found.iter().map(|&(op, at, _)| (op, at)).unzip();
+        let items = self.ask_stores(&ops, &located, PeerCall::Summarise, summary_bytes).await?;
+        let named = self.with_paths(owner, items, RepoPath::default(), snapshot).await?;
+        crate::query::bounds::up_to_answer_size(named.into_iter().map(Ok), summary_bytes)
+    }
+
+    pub async fn file_log(
+        &self,
+        owner: &LiveView,
+        target: &Target,
+        before: Option<LogCursor>,
+        limit: u32,
+        token: &Token,
+    ) -> Result<LogPage> {
+        let snapshot = owner.snapshot(token, true).await?;
+        let (found, more) = self
+            .operations_on(owner, target, before, page(limit).min(OPERATIONS_PER_CALL), &snapshot)
+            .await?;
+        let items = self.summaries_of(owner, &found, &snapshot).await?;
+        let next = (more || items.len() < found.len()).then(|| found[items.len() - 1].2);
+        Ok(LogPage { items, next })
+    }
+}

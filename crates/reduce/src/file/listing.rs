@@ -1,0 +1,69 @@
+//! What a list of open conflicts asks of a file, at a cost that follows the answer.
+
+use alloc::{vec, vec::Vec};
+use core::ops::ControlFlow;
+
+use ogv_core::{ConflictId, EditId, FileView, Result, Source, Wanted, WantedConflicts};
+
+use super::FileState;
+use super::reader::Sources;
+use crate::{Archive, Track};
+
+/// The conflict of a file that lies between its tracks, or between it and another file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Clash {
+    pub id: ConflictId,
+    pub waiting: Vec<Source>,
+    /// The delete, or the winner of the path.
+    pub holder: Source,
+}
+
+impl FileState<'_> {
+    pub fn clash(&self) -> Result<Option<Clash>> {
+        let Some(mut reading) = self.reading()? else { return Ok(None) };
+        let Some(found) = reading.clash.clone() else { return Ok(None) };
+        let waiting =
+            found.waiting.iter().map(|&(track, edit)| Ok(reading.reader(track).header(edit)?.source.clone()));
+        let waiting = waiting.collect::<Result<_>>()?;
+        let holder = self.rival.map_or(&reading.naming.header.source, |winner| &winner.source).clone();
+        Ok(Some(Clash { id: found.id, waiting, holder }))
+    }
+
+    /// The file with no lines and one conflict, if that is open: without sides, and with at most `limit` waiting edits.
+    pub fn outline(&self, id: ConflictId, limit: u32) -> Result<Option<FileView>> {
+        let Some(mut reading) = self.reading()? else { return Ok(None) };
+        let mut view = reading.view(&Wanted { lines: Some(0..0), ..Wanted::default() })?;
+        let mut sources = Sources::default();
+        sources.list = core::mem::take(&mut view.sources);
+        reading.each_conflict(&WantedConflicts::Page { id, after: None, limit }, |reading, mut found| {
+            found.waiting.truncate(limit as usize);
+            view.conflicts = vec![reading.outline(&found, &[], &mut sources)?];
+            Ok(ControlFlow::Break(()))
+        })?;
+        Ok((!view.conflicts.is_empty()).then_some(FileView { sources: sources.list, ..view }))
+    }
+}
+
+impl Track {
+    /// The edits of this track that wait in a conflict.
+    pub fn waiting_in<'a>(
+        &'a self,
+        id: ConflictId,
+        archive: &'a dyn Archive,
+    ) -> impl Iterator<Item = Result<Source>> {
+        let waiting = self.ledger.conflicts.get(&id).into_iter().flat_map(|open| open.waiting.values());
+        waiting.map(|&edit| Ok(self.records.header(edit, archive)?.source.clone()))
+    }
+
+    /// Whether the track has this edit, and only a claim may settle it.
+    pub fn is_claimed(&self, edit: EditId, archive: &dyn Archive) -> Result<bool> {
+        let record =
+            self.records.find(edit, archive)?.map(|edit| self.records.read(edit, archive)).transpose()?;
+        Ok(record.is_some_and(|record| record.is_claimed()))
+    }
+
+    /// As [`Track::conflict_ids`], from `first` on.
+    pub fn conflict_ids_from(&self, first: ConflictId) -> impl Iterator<Item = ConflictId> {
+        self.ledger.conflicts.range(first..).map(|(id, _)| *id)
+    }
+}

@@ -1,0 +1,239 @@
+//! A typed method for each [`Query`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ogv_core::api::{
+    Answer, Call, ConflictFilter, FileAnswer, FileChanges, LogCursor, LogFilter, LogPage, NoticeCursor,
+    Notices, OpenConflict, Page, Query, Reading, Reply, Request, SetFacts, Subject, Subscription, Summary,
+    Target, Verdict,
+};
+use ogv_core::{ConflictId, FileView, OpId, RepoPath, Result, Shard, ShardSet, Token, Wanted};
+
+use crate::calls::{in_order, items};
+use crate::{Client, Stream, start, wrong_reply};
+
+const FILES_PER_CALL: usize = 256;
+const PAGE: u32 = 1000;
+/// A log's first page is small, since most readers want only the newest few.
+const FIRST_LOG_PAGE: u32 = 32;
+
+/// Takes a reply to a query apart, or returns the error for one of the wrong kind.
+#[macro_export]
+macro_rules! answer {
+    ($reply:expr, $kind:ident) => {
+        match $reply {
+            ogv_core::api::Reply::Answer(ogv_core::api::Answer::$kind(inner)) => inner,
+            _ => Err($crate::wrong_reply())?,
+        }
+    };
+}
+
+/// A read of some files that is about to be sent, alone or in a chain.
+pub struct FileReads(Vec<Reading>);
+
+impl FileReads {
+    pub fn call(&self, at_one_cut: bool) -> Call {
+        Call::Query(Query::Files { readings: self.0.clone(), at_one_cut })
+    }
+}
+
+impl Client {
+    pub fn prepare_reads(&self, files: impl IntoIterator<Item = (Target, Wanted)>) -> FileReads {
+        FileReads(files.into_iter().map(|(target, wanted)| Reading { target, wanted, known: None }).collect())
+    }
+
+    /// The files of `reads`, given the reply to its call if that came. What is missing is asked for.
+    pub async fn finish_reads(
+        &self,
+        reads: FileReads,
+        reply: Option<Reply>,
+    ) -> Result<Vec<Result<FileView>>> {
+        let (FileReads(readings), mut reply, mut views) = (reads, reply, Vec::new());
+        while let rest @ [_, ..] = &readings[views.len()..] {
+            let answers = match reply.take() {
+                Some(reply) => answer!(reply, Files),
+                None => answer!(self.call(FileReads(rest.to_vec()).call(false)).await?.reply, Files),
+            };
+            if !(1..=rest.len()).contains(&answers.len()) {
+                return Err(wrong_reply());
+            }
+            views.extend(rest.iter().zip(answers).map(|(reading, answer)| self.open(reading, answer?)));
+        }
+        Ok(views)
+    }
+
+    fn open(&self, reading: &Reading, answer: FileAnswer) -> Result<FileView> {
+        let FileAnswer::View(view) = answer;
+        if let Target::Path(path) = &reading.target {
+            self.cluster.remember_shard(path, Shard::of_file(view.file));
+        }
+        Ok(*view)
+    }
+
+    /// Some files in the order asked, with one call to each node that has any. Each is at least as new as this client's
+    /// token. To have them all at one cut, call this on a [`Client::snapshot`].
+    pub async fn read_files(&self, files: Vec<(Target, Wanted)>) -> Result<Vec<Result<FileView>>> {
+        let (routes, mut by_node) = (self.cluster.routes(), BTreeMap::<_, Vec<_>>::new());
+        let node_of = |target: &Target| {
+            let shard = match target {
+                Target::File(file) => Shard::of_file(*file),
+                Target::Path(path) => self.cluster.shard_of(path)?,
+            };
+            routes.keeper(self.turn.region, shard)
+        };
+        files
+            .into_iter()
+            .enumerate()
+            .for_each(|file| by_node.entry(node_of(&file.1.0)).or_default().push(file));
+        // A path whose file is not known goes with the others of some node, which asks for it.
+        if let Some(unknown) = by_node.remove(&None) {
+            by_node.entry(by_node.keys().next().copied().flatten()).or_default().extend(unknown);
+        }
+        let fetch = |batch: &[(usize, (Target, Wanted))]| {
+            let (places, files): (Vec<usize>, Vec<_>) = batch.iter().cloned().unzip();
+            let (client, reads) = (self.clone(), self.prepare_reads(files));
+            async move { Ok(places.into_iter().zip(client.finish_reads(reads, None).await?).collect()) }
+        };
+        in_order(by_node.values().flat_map(|files| files.chunks(FILES_PER_CALL)).map(fetch).collect()).await
+    }
+
+    /// One page of the open conflicts, by ascending id, and the cut to read further pages at.
+    pub async fn open_conflict_page(
+        &self,
+        filter: ConflictFilter,
+        after: Option<ConflictId>,
+        limit: u32,
+    ) -> Result<(Page<OpenConflict>, Token)> {
+        let response = self.call(Call::Query(Query::Conflicts { filter, after, limit })).await?;
+        Ok((answer!(response.reply, Conflicts), response.token))
+    }
+
+    /// All the open conflicts that pass `filter`, by ascending id.
+    pub fn open_conflicts(&self, filter: ConflictFilter) -> Stream<OpenConflict> {
+        let call = move |last: Option<&OpenConflict>, _| {
+            Call::Query(Query::Conflicts { filter: filter.clone(), after: last.map(|it| it.id), limit: PAGE })
+        };
+        items(self.pages(call, |reply| Ok(answer!(reply, Conflicts))))
+    }
+
+    /// What happens to the subject's edits in conflicts after `since`, as each node has news. It waits out outages,
+    /// and may then repeat some.
+    pub fn notices(&self, subject: Subject, since: Token) -> Stream<Notices> {
+        let (client, cursor) = (self.live().with_timeout(Duration::MAX), NoticeCursor { since, place: None });
+        let ask = move |subscription: Subscription| {
+            let (client, call) = (client.clone(), Call::Query(Query::Notices(subscription.clone())));
+            start(async move {
+                let reply =
+                    client.request(Request { token: Token::default(), exact: false, call }).await?.reply;
+                Ok::<_, ogv_core::Error>((subscription, answer!(reply, Notices)))
+            })
+        };
+        let all = Subscription { subject, shards: Shard::all().collect(), cursor };
+        let heard =
+            stream::try_unfold((vec![all], stream::FuturesUnordered::new()), move |(wanted, mut polls)| {
+                polls.extend(wanted.into_iter().map(&ask));
+                async move {
+                    let Some((asked, heard)) = polls.try_next().await? else { return Ok(None) };
+                    let left = ShardSet::from_iter(
+                        asked.shards.iter().filter(|&shard| !heard.shards.contains(shard)),
+                    );
+                    if left == asked.shards {
+                        return Err(wrong_reply());
+                    }
+                    let again = Subscription {
+                        subject: asked.subject.clone(),
+                        shards: heard.shards,
+                        cursor: heard.cursor.clone(),
+                    };
+                    let others =
+                        (left != ShardSet::default()).then_some(Subscription { shards: left, ..asked });
+                    Ok(Some((heard, (others.into_iter().chain([again]).collect(), polls))))
+                }
+            });
+        heard.try_filter(|heard| std::future::ready(!heard.notices.is_empty() || !heard.is_complete)).boxed()
+    }
+
+    /// See [`Query::Trial`]. It also gives the cut, which a `Publish` must rest on.
+    pub async fn trial(
+        &self,
+        claim: OpId,
+        after: Vec<OpId>,
+        seen: Option<Token>,
+    ) -> Result<(Verdict, Token)> {
+        let response = self.call(Call::Query(Query::Trial { claim, after, seen })).await?;
+        Ok((answer!(response.reply, Trial), response.token))
+    }
+
+    /// What is known of a staged part, a part or a claim, if `op` is one.
+    pub async fn set(&self, op: OpId) -> Result<Option<SetFacts>> {
+        Ok(answer!(self.call(Call::Query(Query::Set(op))).await?.reply, Set))
+    }
+
+    /// For each path, where it would be now if a directory above it has been moved after `since`.
+    pub async fn moved(&self, paths: Vec<RepoPath>, since: Token) -> Result<Vec<Option<RepoPath>>> {
+        let mut moved = Vec::new();
+        for paths in paths.chunks(ogv_core::api::FILES_PER_READ) {
+            let query = Query::Moved { paths: paths.to_vec(), since: since.clone() };
+            moved.extend(answer!(self.call(Call::Query(query)).await?.reply, Moved));
+        }
+        Ok(moved)
+    }
+
+    /// The files within `scope` that may differ between `since` and this client's cut, with their operations.
+    pub fn changes(&self, since: Token, scope: RepoPath) -> Stream<FileChanges> {
+        let call = move |last: Option<&FileChanges>, _| {
+            Call::Query(Query::Changes {
+                since: since.clone(),
+                scope: scope.clone(),
+                after: last.map(|it| it.changed.file),
+                limit: PAGE,
+            })
+        };
+        items(self.pages(call, |reply| Ok(answer!(reply, Changes))))
+    }
+
+    /// The operations that pass `filter`, by descending stamp and without chunks, in pages from `before` on.
+    pub fn log_pages(&self, filter: LogFilter, before: Option<LogCursor>) -> Stream<LogPage> {
+        self.pages_of_log(before, move |before, limit| Query::Log { filter: filter.clone(), before, limit })
+    }
+
+    /// The operations on a file, across renames, children before parents.
+    pub fn file_log(&self, target: Target) -> Stream<Summary> {
+        let pages = self.pages_of_log(None, move |before, limit| Query::FileLog {
+            target: target.clone(),
+            before,
+            limit,
+        });
+        items(pages.map_ok(|page| page.items).boxed())
+    }
+
+    fn pages_of_log(
+        &self,
+        before: Option<LogCursor>,
+        query: impl Fn(Option<LogCursor>, u32) -> Query + Send + 'static,
+    ) -> Stream<LogPage> {
+        let pages = stream::try_unfold(Some((self.clone(), before, FIRST_LOG_PAGE)), move |next| {
+            let next = next
+                .map(|(client, before, limit)| (client, before, limit, Call::Query(query(before, limit))));
+            async move {
+                let Some((client, before, limit, call)) = next else { return Ok(None) };
+                let asker = client.clone();
+                let response = start(async move { asker.call(call).await }).await?;
+                match response.reply {
+                    Reply::Answer(Answer::Log(page) | Answer::FileLog(page))
+                        if page.next.is_none() || page.next != before =>
+                    {
+                        let next = page
+                            .next
+                            .map(|next| (client.at(response.token), Some(next), PAGE.min(4 * limit)));
+                        Ok(Some((page, next)))
+                    }
+                    _ => Err(wrong_reply()),
+                }
+            }
+        });
+        pages.boxed()
+    }
+}

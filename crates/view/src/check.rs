@@ -1,0 +1,198 @@
+//! The check before saving: whether edits that have not come yet would push others out of the tree.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::{
+    Edit, EditId, FileId, Held, Hunk, Manner, OpId, Rename, RepoPath, Result, Signed, TrackKind, Wanted,
+};
+use ogv_reduce::Paths;
+use serde::{Deserialize, Serialize};
+
+use crate::content::{Effort, Seen};
+use crate::{Snapshot, View};
+
+/// What one operation does to one file, without its text.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Checking {
+    pub file: FileId,
+    op: OpId,
+    is_claimed: bool,
+    edits: Vec<(u32, Edit)>,
+    /// An operation that comes with it has edits of the file's name, or of its content.
+    is_renamed_too: bool,
+    is_written_too: bool,
+    /// The indexes of the edits that give a path which another file has.
+    taken: Vec<u32>,
+}
+
+/// What the check says of one operation, or of its edits of one file.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Checked {
+    /// The view has it already. That is found out at least if it would otherwise be stale.
+    pub is_saved: bool,
+    /// Its edits that meet something which their author has not seen. Ascending.
+    pub stale: Vec<Held>,
+    /// It is no claim, and settles a claimed edit.
+    pub settles_claimed: bool,
+}
+
+impl Checked {
+    pub fn merge(&mut self, other: Checked) {
+        self.is_saved |= other.is_saved;
+        self.settles_claimed |= other.settles_claimed;
+        self.stale.extend(other.stale);
+    }
+}
+
+impl View {
+    /// Does the part of the check that any view can, for operations that are sent together. It gives what is left for
+    /// the views of their files, each with the place of its operation.
+    pub fn begin_check(&self, operations: &[&Signed]) -> Result<Vec<(usize, Checking)>> {
+        let (mut all, mut leaving) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        for (place, signed) in operations.iter().enumerate() {
+            for (index, edit) in (0..).zip(signed.op.edits()) {
+                let file = edit.file(EditId { op: signed.id, index });
+                leaving.extend(matches!(edit, Edit::Name { change: Some(_), .. }).then_some(file));
+                all.entry((file, place)).or_default().push((index, without_text(edit)));
+            }
+        }
+        let mut writers = BTreeMap::<FileId, [usize; 2]>::new();
+        let tracks = |edits: &[(u32, Edit)]| {
+            [TrackKind::Name, TrackKind::Content]
+                .map(|kind| usize::from(edits.iter().any(|it| it.1.is_on(kind))))
+        };
+        for ((file, _), edits) in &all {
+            writers
+                .entry(*file)
+                .or_default()
+                .iter_mut()
+                .zip(tracks(edits))
+                .for_each(|(count, own)| *count += own);
+        }
+        let (now, mut checkings) = (self.timeline.now(), Vec::new());
+        for ((file, place), edits) in all {
+            let [is_renamed_too, is_written_too] =
+                [0, 1].map(|kind| writers[&file][kind] > tracks(&edits)[kind]);
+            let mut taken = Vec::new();
+            for (index, entry) in edits.iter().filter_map(|(index, edit)| Some((*index, edit.entry()?))) {
+                taken.extend(self.is_taken(&entry.path, file, &leaving, &now)?.then_some(index));
+            }
+            let (op, is_claimed) = (operations[place].id, operations[place].op.is_claimed());
+            if file.0.op != op || !taken.is_empty() {
+                checkings.push((
+                    place,
+                    Checking { file, op, is_claimed, edits, is_renamed_too, is_written_too, taken },
+                ));
+            }
+        }
+        Ok(checkings)
+    }
+
+    /// Compares edits of a file of this view's shards with that file as it is now.
+    pub fn check(&self, checking: &Checking, effort: Effort) -> Result<Option<Checked>> {
+        let ix = self.files.read().find(checking.file);
+        let Some(seen) = ix
+            .map(|ix| self.contents.read(ix, None, effort))
+            .transpose()?
+            .map_or(Some(None), |seen| seen.map(Some))
+        else {
+            return Ok(None);
+        };
+        let seen = seen.filter(|seen| seen.state().content.exists());
+        for (track, archive) in seen.iter().flat_map(|seen| TrackKind::BOTH.map(|kind| seen.track(kind))) {
+            if track.has(checking.op, archive)? {
+                return Ok(Some(Checked { is_saved: true, ..Checked::default() }));
+            }
+        }
+        let mut stale = Vec::new();
+        for (index, edit) in checking.edits.iter().filter(|(_, edit)| edit.terms().manner == Manner::Plain) {
+            let track = if matches!(edit, Edit::Name { .. }) { TrackKind::Name } else { TrackKind::Content };
+            let is_stale =
+                seen.as_ref().map_or(Ok(false), |seen| meets_unseen(seen, checking, track, edit))?
+                    || checking.taken.binary_search(index).is_ok();
+            stale.extend(is_stale.then_some(Held {
+                file: checking.file,
+                track,
+                edit: EditId { op: checking.op, index: *index },
+            }));
+        }
+        let mut settles_claimed = false;
+        for (seen, (_, edit)) in seen
+            .iter()
+            .filter(|_| !checking.is_claimed)
+            .flat_map(|seen| checking.edits.iter().map(move |it| (seen, it)))
+        {
+            let (track, archive) =
+                seen.track(if edit.is_on(TrackKind::Name) { TrackKind::Name } else { TrackKind::Content });
+            for &settled in edit.settles() {
+                settles_claimed |= track.is_claimed(settled, archive)?;
+            }
+        }
+        Ok(Some(Checked { is_saved: false, stale, settles_claimed }))
+    }
+
+    /// Whether a file that stays where it is has `path` in the tree, or a path that clashes with it.
+    fn is_taken(
+        &self,
+        path: &RepoPath,
+        own: FileId,
+        leaving: &BTreeSet<FileId>,
+        now: &Snapshot,
+    ) -> Result<bool> {
+        let stays = |file: FileId| file != own && !leaving.contains(&file);
+        for above in path.directories().chain([path.clone()]) {
+            if self.namespace.at_path(&above, now)?.is_some_and(|(ix, _)| stays(self.files.get(ix).id)) {
+                return Ok(true);
+            }
+        }
+        if self.namespace.tree(now).first_beneath(path, false)?.is_none() {
+            return Ok(false);
+        }
+        let beneath = self.list(path, true, None, leaving.len() + 2, now)?.items;
+        Ok(beneath.iter().filter_map(|listed| listed.file).any(|(file, _)| stays(file)))
+    }
+}
+
+fn meets_unseen(seen: &Seen, checking: &Checking, track: TrackKind, edit: &Edit) -> Result<bool> {
+    let (reduced, archive) = seen.track(track);
+    if reduced.contests(edit, archive)? {
+        return Ok(true);
+    }
+    let is_named =
+        checking.is_renamed_too || checking.edits.iter().any(|(_, edit)| matches!(edit, Edit::Name { .. }));
+    Ok(match edit {
+        // A decision may well be about a file that is deleted.
+        Edit::Content { hunks, settles, .. } => {
+            !hunks.is_empty() && settles.is_empty() && !is_named && seen.state().names.claim().is_none()
+        }
+        Edit::Name { change: Some(Rename { entry: None, seen: long, seen_short: short, .. }), .. } => {
+            if checking.is_written_too || checking.edits.iter().any(|(_, edit)| !edit.hunks().is_empty()) {
+                return Ok(false);
+            }
+            let (view, long, short) = (
+                seen.state().view(&Wanted::default())?,
+                BTreeSet::from_iter(long),
+                BTreeSet::from_iter(short),
+            );
+            let mut makers = view.gaps.iter().map(|gaps| view.source(gaps.edit).edit);
+            makers.any(|maker| !long.contains(&maker) && !short.contains(&maker.short_id()))
+        }
+        _ => false,
+    })
+}
+
+fn without_text(edit: &Edit) -> Edit {
+    match edit {
+        Edit::Create { entry, terms, .. } => {
+            Edit::Create { entry: entry.clone(), content: None, terms: terms.clone() }
+        }
+        Edit::Content { file, hunks, settles, keeps, terms } => Edit::Content {
+            file: *file,
+            hunks: hunks.iter().map(|hunk| Hunk { spends: hunk.spends.clone(), lines: Vec::new() }).collect(),
+            settles: settles.clone(),
+            keeps: keeps.clone(),
+            terms: terms.clone(),
+        },
+        Edit::Name { .. } => edit.clone(),
+    }
+}

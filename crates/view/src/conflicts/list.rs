@@ -1,0 +1,155 @@
+//! Lists of the conflicts that are open at a cut. The index has those of most files. The few that have been contested
+//! since the cut are reduced as they were then.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use ogv_core::api::{ConflictFilter, Conflicted, LISTED_CONTENDERS, LISTED_FILES, OpenConflict, Page};
+use ogv_core::{
+    ConflictId, ConflictKind, FileId, OpId, RepoPath, Result, Shard, ShardSet, TrackKind, Wanted,
+    WantedConflicts, codec, limits,
+};
+use serde::{Deserialize, Serialize};
+
+use super::Conflicts;
+use crate::content::Seen;
+use crate::storage::FileIx;
+use crate::timeline::Snapshot;
+
+/// Which files with open conflicts to list, as the first release asks.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sought {
+    pub scope: RepoPath,
+    pub author: Option<OpId>,
+    pub after: Option<FileId>,
+    pub limit: u32,
+    /// Only nodes of that release read this. Every list is exact.
+    pub exact: bool,
+}
+
+/// The files of one conflict, each as it was at the cut if that has been worked out.
+type FilesOf<'a> = BTreeMap<FileId, (FileIx, Option<Rc<Seen<'a>>>)>;
+
+/// Whether a conflict that is open on a file's tracks passes a filter, but for its scope and ids.
+fn passes(seen: &Seen, id: ConflictId, filter: &ConflictFilter) -> Result<bool> {
+    let mut is_theirs = filter.author.is_none();
+    for (track, archive) in TrackKind::BOTH.map(|kind| seen.track(kind)) {
+        let Some(outline) = track.outline(id, archive)? else { continue };
+        if outline.kind == ConflictKind::PendingChange
+            && outline.change.is_some_and(|age| age.stamp >= filter.pending_before)
+        {
+            return Ok(false);
+        }
+        let mut edits = outline.holder.map(Ok).into_iter().chain(track.waiting_in(id, archive));
+        let is_by = |edit: &Result<ogv_core::Source>| {
+            edit.as_ref().map_or(true, |it| Some(it.author) == filter.author)
+        };
+        is_theirs = is_theirs || edits.find(is_by).transpose()?.is_some();
+    }
+    Ok(is_theirs)
+}
+
+/// Up to `most` of each track's conflicts from `first` on that pass a filter, and the clash if that does.
+fn passing(
+    seen: &Seen,
+    filter: &ConflictFilter,
+    first: ConflictId,
+    most: usize,
+) -> Result<BTreeSet<ConflictId>> {
+    let (is_in_range, mut ids) =
+        (|id: &ConflictId| filter.ids.as_ref().is_none_or(|ids| id <= ids.end()), BTreeSet::new());
+    for kind in TrackKind::BOTH {
+        let all = seen.track(kind).0.conflict_ids_from(first).take_while(is_in_range);
+        let passed =
+            all.filter_map(|id| passes(seen, id, filter).map(|passes| passes.then_some(id)).transpose());
+        ids.extend(passed.take(most).collect::<Result<Vec<_>>>()?);
+    }
+    if let Some(clash) = seen.state().clash()?.filter(|clash| clash.id >= first && is_in_range(&clash.id)) {
+        let names = |author| clash.waiting.iter().chain([&clash.holder]).any(|edit| edit.author == author);
+        ids.extend(filter.author.is_none_or(names).then_some(clash.id));
+    }
+    Ok(ids)
+}
+
+impl Conflicts {
+    /// `pending` is the files on which a claim that the filter wants may be pending.
+    pub fn list(
+        &self,
+        (filter, shards): (&ConflictFilter, ShardSet),
+        after: Option<ConflictId>,
+        limit: usize,
+        pending: Vec<FileIx>,
+        snapshot: &Snapshot,
+    ) -> Result<Page<OpenConflict>> {
+        let first = after.max(filter.ids.as_ref().map(|ids| *ids.start())).unwrap_or_default();
+        let most = limit + 2;
+        let (table, index) = (self.files.read(), self.index.lock());
+        let is_asked = |ix: FileIx| shards.contains(Shard::of_file(table.get(ix).id));
+        let unsure = BTreeSet::from_iter(
+            index.unsure_after(snapshot.lower).into_iter().chain(pending).filter(|&ix| is_asked(ix)),
+        );
+        let mut found: BTreeMap<ConflictId, FilesOf> = BTreeMap::new();
+        for (id, ix) in index.find(filter, first, most, |ix| is_asked(ix) && !unsure.contains(&ix)) {
+            found.entry(id).or_default().insert(table.get(ix).id, (ix, None));
+        }
+        drop((index, table));
+        for ix in unsure {
+            if filter.scope.0.is_empty()
+                || self.namespace.named(ix, snapshot)?.last_path.is_within(&filter.scope)
+            {
+                let seen = Rc::new(self.contents.visit(ix, snapshot)?);
+                for id in passing(&seen, filter, first, most)? {
+                    found.entry(id).or_default().insert(self.files.get(ix).id, (ix, Some(seen.clone())));
+                }
+                while found.len() > most {
+                    found.pop_last();
+                }
+            }
+        }
+        let (is_all, mut items, mut bytes) = (found.len() < most, Vec::new(), 0);
+        let mut found = found.into_iter().filter(|(id, _)| Some(*id) != after).peekable();
+        while let Some((id, files)) = found.next_if(|_| items.len() < limit && bytes < limits::PAGE_BYTES) {
+            let mut conflict = OpenConflict { id, files: Vec::new(), file_count: files.len() as u32 };
+            for (ix, seen) in
+                files.into_values().take(if filter.ids.is_some() { usize::MAX } else { LISTED_FILES })
+            {
+                let seen = seen.map_or_else(|| self.contents.visit(ix, snapshot).map(Rc::new), Ok)?;
+                conflict.files.extend(seen.state().outline(id, LISTED_CONTENDERS)?);
+            }
+            bytes += codec::size(&conflict);
+            items.push(conflict);
+        }
+        Ok(Page { more: !is_all || found.peek().is_some(), items })
+    }
+
+    /// The files that have open conflicts other than pending claims, each with all of those in outline.
+    pub fn list_files(&self, sought: &Sought, snapshot: &Snapshot) -> Result<Page<Conflicted>> {
+        let &Sought { ref scope, author, after, limit, .. } = sought;
+        let index = self.index.lock();
+        let candidates = [index.unsure_after(snapshot.lower), index.open_files()].concat();
+        drop(index);
+        let outline = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, fates: Vec::new() };
+        let (limit, mut items, mut bytes) = (limit as usize, Vec::new(), 0);
+        for (_, ix) in self.files.by_id(candidates, after) {
+            let path = self.namespace.named(ix, snapshot)?.last_path.clone();
+            let Some(seen) = path.is_within(scope).then(|| self.contents.visit(ix, snapshot)).transpose()?
+            else {
+                continue;
+            };
+            if seen.state().open_conflicts()? == 0 {
+                continue;
+            }
+            let mut view = seen.state().view(&outline)?;
+            view.conflicts.retain(|conflict| conflict.kind != ConflictKind::PendingChange);
+            let mut contenders = view.conflicts.iter().flat_map(|conflict| &conflict.contenders);
+            if contenders.any(|it| author.is_none_or(|author| view.source(it.source).author == author)) {
+                bytes += items.last().map_or(0, codec::size);
+                items.push(Conflicted { path, view });
+            }
+            if items.len() > limit || bytes >= limits::PAGE_BYTES {
+                break;
+            }
+        }
+        Ok(Page::of(items, limit))
+    }
+}

@@ -1,0 +1,295 @@
+//! What stands between a pending claim and its `Publish`, as far as some shards' files go.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::api::{Hindrance, SetFacts, Verdict};
+use ogv_core::{
+    Age, Basis, DirectoryMove, FileId, OpId, RepoPath, Result, Role, Shard, ShardSet, Step, Token, TrackKind,
+};
+use ogv_reduce::{Obstacle, claims_clash, path_obstacles};
+
+use crate::content::Effort;
+use crate::sets::{Effect, Move, Set};
+use crate::storage::FileIx;
+use crate::{Snapshot, View};
+
+/// A trial with more files than this takes long.
+const FEW_FILES: usize = 32;
+
+struct Trial<'a> {
+    view: &'a View,
+    claim: OpId,
+    set: Set,
+    shards: ShardSet,
+    snapshot: &'a Snapshot,
+    rivals: BTreeSet<(Age, OpId)>,
+    obstacles: BTreeMap<FileId, Hindrance>,
+}
+
+impl View {
+    /// The shards whose files a trial of this claim must look at, and whether this view knows it to have ended.
+    pub fn shards_for_trial(&self, claim: OpId, snapshot: &Snapshot) -> Result<(ShardSet, bool)> {
+        let set = self.sets.get(claim)?.unwrap_or_default();
+        let has_ended = !self.sets.steps(&set, snapshot)?.is_empty();
+        Ok((set.shards.map_or_else(|| Shard::all().collect(), ShardSet::from_iter), has_ended))
+    }
+
+    /// The rivals and obstacles that the files of `shards` show. `seen` is the cut that the claim's author worked on.
+    /// A claim that has ended has steps instead, whose operations are the default unless it is of this view's shards.
+    pub fn trial(
+        &self,
+        claim: OpId,
+        shards: ShardSet,
+        seen: Option<&Snapshot>,
+        snapshot: &Snapshot,
+        effort: Effort,
+    ) -> Result<Option<Verdict>> {
+        let set = self.sets.get(claim)?.unwrap_or_default();
+        let steps = Vec::from_iter(
+            self.sets.steps(&set, snapshot)?.into_iter().map(|(step, _, op)| (step, op.unwrap_or_default())),
+        );
+        if !steps.is_empty() {
+            return Ok(Some(Verdict { steps, ..Verdict::default() }));
+        }
+        if effort == Effort::Quick
+            && (set.members.len() > FEW_FILES || !set.moves.is_empty() || set.read.is_some())
+        {
+            return Ok(None);
+        }
+        let (rivals, obstacles) = Default::default();
+        let mut trial = Trial { view: self, claim, set, shards, snapshot, rivals, obstacles };
+        let Some(changed) = trial.try_files(effort)? else { return Ok(None) };
+        trial.try_paths(&changed)?;
+        trial.try_moves_of_others(seen)?;
+        std::mem::take(&mut trial.set.moves).iter().try_for_each(|moved| trial.try_move(moved))?;
+        trial.set.read.take().iter().try_for_each(|read| trial.try_read(read))?;
+        Ok(Some(Verdict {
+            steps,
+            rivals: trial.rivals.into_iter().collect(),
+            obstacles: trial.obstacles.into_iter().collect(),
+        }))
+    }
+
+    /// What is known of a staged part, a part or a claim of this view's shards.
+    pub fn set(&self, op: OpId, snapshot: &Snapshot) -> Result<Option<SetFacts>> {
+        self.operations.locate(op, snapshot)?.map_or(Ok(None), |_| self.sets.facts(op, snapshot))
+    }
+
+    /// Whether a claim is among the last few thousand that have ended.
+    pub fn has_just_ended(&self, claim: OpId) -> bool {
+        self.sets.has_just_ended(claim, self.timeline.tick())
+    }
+
+    /// Where `path` would be now, if a directory above it has been moved after `since`. It follows later moves too.
+    pub fn moved(&self, path: &RepoPath, since: &Snapshot, snapshot: &Snapshot) -> Result<Option<RepoPath>> {
+        let (mut now, mut followed) = (path.clone(), BTreeSet::new());
+        loop {
+            let mut moves = Vec::new();
+            for (directory, moved) in self.moves_above(&now, snapshot)? {
+                let set = self.sets.get(moved.claim)?.unwrap_or_default();
+                let is_published = |at| {
+                    let steps = self.sets.steps(&set, at)?;
+                    Ok::<_, ogv_core::Error>(
+                        !steps.is_empty() && steps.iter().all(|(step, ..)| *step == Step::Publish),
+                    )
+                };
+                if !followed.contains(&moved.claim) && is_published(snapshot)? && !is_published(since)? {
+                    moves.push((directory, moved));
+                }
+            }
+            let first = moves
+                .into_iter()
+                .min_by_key(|(directory, it)| (it.age, std::cmp::Reverse(directory.0.len())));
+            let Some((directory, Move { claim, to, .. })) = first else {
+                return Ok((now != *path).then_some(now));
+            };
+            followed.insert(claim);
+            now = RepoPath::new(
+                [to.as_bytes(), &now.0[directory.0.len() + usize::from(to.0.is_empty())..]].concat(),
+            );
+        }
+    }
+
+    fn moves_above(&self, path: &RepoPath, snapshot: &Snapshot) -> Result<Vec<(RepoPath, Move)>> {
+        let mut moves = Vec::new();
+        for directory in path.directories() {
+            moves.extend(
+                self.sets.moves_of(&directory, snapshot)?.into_iter().map(|it| (directory.clone(), it)),
+            );
+        }
+        Ok(moves)
+    }
+}
+
+impl Trial<'_> {
+    fn is_asked(&self, ix: FileIx) -> bool {
+        self.shards.contains(Shard::of_file(self.view.files.get(ix).id))
+    }
+
+    fn hinder(&mut self, file: FileId, hindrance: Hindrance) {
+        let known = self.obstacles.entry(file).or_insert(Hindrance::Displaces);
+        *known = hindrance.max(known.clone());
+    }
+
+    /// The claim's files on whose name tracks it has edits, in any shard. With `renamed`, not those that it only keeps.
+    fn named(&self, renamed: bool) -> BTreeSet<FileIx> {
+        let members = self.set.members.iter().filter(|member| member.track == TrackKind::Name);
+        members.filter(|member| !renamed || member.effect != Effect::Keeps).map(|member| member.ix).collect()
+    }
+
+    /// Tries each file by itself, and gives those that the claim gives lines or a name.
+    fn try_files(&mut self, effort: Effort) -> Result<Option<BTreeSet<FileIx>>> {
+        let files = BTreeSet::from_iter(
+            self.set.members.iter().map(|member| member.ix).filter(|&ix| self.is_asked(ix)),
+        );
+        let (contents, mut changed) = (&self.view.contents, BTreeSet::new());
+        for ix in files {
+            let Some(seen) = contents.read(ix, Some(self.snapshot), effort)? else { return Ok(None) };
+            self.rivals.extend(seen.state().rivals(self.claim)?);
+            let trial = seen.state().trial(self.claim)?;
+            changed.extend(trial.changes.then_some(ix));
+            if let Some(obstacle) = trial.obstacle {
+                self.hinder(self.view.files.get(ix).id, hindrance(obstacle));
+            }
+        }
+        Ok(Some(changed))
+    }
+
+    /// The paths that a claim gives a file or keeps for it.
+    fn paths_of(&self, ix: FileIx, claim: OpId) -> Result<Vec<RepoPath>> {
+        let names = self.view.namespace.track(ix, self.snapshot)?;
+        names.track.paths_claimed_by(claim, &self.view.chains.archive(&names))
+    }
+
+    /// The other claims that are pending on a file's name track, each with the paths that it gives or keeps.
+    fn others_on(&self, ix: FileIx) -> Result<BTreeMap<(Age, OpId), Vec<RepoPath>>> {
+        let names = self.view.namespace.track(ix, self.snapshot)?;
+        let (others, archive) =
+            (names.track.pending_claims().filter(|it| it.1 != self.claim), self.view.chains.archive(&names));
+        others.map(|other| Ok((other, names.track.paths_claimed_by(other.1, &archive)?))).collect()
+    }
+
+    /// Only files that have ever claimed clashing paths can be rivals for one, or lose one.
+    fn try_paths(&mut self, changed: &BTreeSet<FileIx>) -> Result<()> {
+        let (View { namespace, files, chains, .. }, named) = (self.view, self.named(false));
+        let own = named
+            .iter()
+            .chain(changed)
+            .copied()
+            .filter(|&ix| namespace.paths.may_clash(ix) && self.is_asked(ix));
+        let own = BTreeSet::from_iter(own);
+        let (around, mut paths) = (namespace.paths.clashing_with(own.iter().copied()), Vec::new());
+        for ix in own {
+            paths.extend(self.paths_of(ix, self.claim)?.into_iter().map(|path| (path, files.get(ix).id)));
+        }
+        let (now, mut then, mut others) =
+            (namespace.tree(self.snapshot), namespace.tree(self.snapshot), BTreeMap::<_, Vec<_>>::new());
+        for &ix in &around {
+            for (other, theirs) in self.others_on(ix)? {
+                others
+                    .entry(other)
+                    .or_default()
+                    .extend(theirs.into_iter().map(|path| (path, files.get(ix).id)));
+            }
+        }
+        self.rivals.extend(
+            others.into_iter().filter(|(_, theirs)| claims_clash(&paths, theirs)).map(|(other, _)| other),
+        );
+        for ix in named.into_iter().filter(|&ix| !around.is_empty() && namespace.paths.may_clash(ix)) {
+            let names = namespace.track(ix, self.snapshot)?;
+            then.supposed.insert(ix, names.track.claim_if_published(self.claim, &chains.archive(&names))?);
+        }
+        let mut claims = Vec::new();
+        for ix in around {
+            claims.extend(
+                then.claim(ix)?
+                    .zip(Some(now.claim(ix)?))
+                    .map(|(after, before)| (before, after, changed.contains(&ix))),
+            );
+        }
+        path_obstacles(&now, &then, claims)?
+            .into_iter()
+            .for_each(|(file, obstacle)| self.hinder(file, hindrance(obstacle)));
+        Ok(())
+    }
+
+    /// Whether it puts a file in a directory that another claim moves.
+    fn try_moves_of_others(&mut self, seen: Option<&Snapshot>) -> Result<()> {
+        let view = self.view;
+        for ix in self.named(true).into_iter().filter(|&ix| self.is_asked(ix)).collect::<Vec<_>>() {
+            for path in self.paths_of(ix, self.claim)? {
+                for (_, Move { claim, age, .. }) in view.moves_above(&path, self.snapshot)? {
+                    let is_pending = view
+                        .sets
+                        .steps(&view.sets.get(claim)?.unwrap_or_default(), self.snapshot)?
+                        .is_empty();
+                    self.rivals.extend((is_pending && claim != self.claim).then_some((age, claim)));
+                }
+                if let Some(moved) =
+                    seen.map(|seen| view.moved(&path, seen, self.snapshot)).transpose()?.flatten()
+                {
+                    self.hinder(view.files.get(ix).id, Hindrance::Moved(moved));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a file is in a directory that it moves and stays there, or is being put there.
+    fn try_move(&mut self, DirectoryMove { from, .. }: &DirectoryMove) -> Result<()> {
+        let (namespace, renamed) = (&self.view.namespace, self.named(true));
+        let within = BTreeSet::from_iter(namespace.paths.within(from, usize::MAX)?.into_iter().flatten());
+        for ix in Vec::from_iter(within.into_iter().filter(|&ix| !renamed.contains(&ix) && self.is_asked(ix)))
+        {
+            if let Some(entry) =
+                namespace.entry(ix, self.snapshot)?.filter(|entry| entry.path.is_within(from))
+            {
+                self.hinder(self.view.files.get(ix).id, Hindrance::LeftBehind(entry.path));
+            }
+            let entering = self
+                .others_on(ix)?
+                .into_iter()
+                .filter(|(_, paths)| paths.iter().any(|path| path.is_within(from)));
+            self.rivals.extend(entering.map(|(other, _)| other));
+        }
+        Ok(())
+    }
+
+    /// Whether a file that it has read has changed since, or is being changed.
+    fn try_read(&mut self, Basis { cut, paths }: &Basis) -> Result<()> {
+        let view = self.view;
+        let since = view.at(&Token { cluster: self.snapshot.token.cluster, packs: cut.clone() })?;
+        for scope in paths {
+            for changed in view.changed(&since, scope, None, usize::MAX - 1, self.snapshot)?.items {
+                let ix = view.files.read().find(changed.file).expect("it has just been listed");
+                let mut patches = view.patches_between(ix, TrackKind::Content, &since, self.snapshot);
+                let counts = |role: Role| matches!(role, Role::Edits | Role::Step(Step::Publish, _));
+                let is_edited =
+                    patches.try_fold(false, |any, patch| patch.map(|patch| any || counts(patch.role)))?;
+                if self.is_asked(ix) && (is_edited || changed.before != changed.after) {
+                    self.hinder(changed.file, Hindrance::Changed);
+                }
+            }
+        }
+        let is_read = |path: &RepoPath| paths.iter().any(|scope| path.is_within(scope));
+        let pending = view.files_pending(u64::MAX, self.snapshot)?;
+        for ix in BTreeSet::from_iter(pending.into_iter().filter(|&ix| self.is_asked(ix))) {
+            let (seen, others) = (view.contents.visit(ix, self.snapshot)?, self.others_on(ix)?);
+            let is_here = seen.state().names.last_path().is_some_and(|path| is_read(&path));
+            let writers = seen.state().content.pending_claims().filter(|it| is_here && it.1 != self.claim);
+            let namers = others.into_iter().filter(|(_, paths)| is_here || paths.iter().any(is_read));
+            self.rivals.extend(Vec::from_iter(writers.chain(namers.map(|(other, _)| other))));
+        }
+        Ok(())
+    }
+}
+
+fn hindrance(obstacle: Obstacle) -> Hindrance {
+    match obstacle {
+        Obstacle::Displaces => Hindrance::Displaces,
+        Obstacle::PathTaken => Hindrance::PathTaken,
+        Obstacle::Unseen => Hindrance::Unseen,
+        Obstacle::Deleted => Hindrance::Deleted,
+        Obstacle::Stale => Hindrance::Stale,
+    }
+}

@@ -29,11 +29,7 @@ pub fn rows(conflict: &Conflict) -> Vec<String> {
         conflict.kind.name(),
         state_of(conflict)
     )];
-    let (sides, mut places) = (conflict.contenders.iter().flat_map(|each| &each.sides), BTreeSet::new());
-    let rewritten =
-        Vec::from_iter(sides.filter(|side| {
-            !side.rewritten_by.is_empty() && places.insert((&side.path, side.start, side.end))
-        }));
+    let rewritten = conflict.rewrites();
     let writers = rewritten.iter().flat_map(|side| &side.rewritten_by);
     let writers = BTreeSet::from_iter(writers.map(|by| format!("{} by {}", by.op.short(), page::who(by))));
     if !writers.is_empty() {
@@ -60,9 +56,9 @@ fn place(conflict: &Conflict, side: &Side) -> String {
 }
 
 fn contender_rows(rows: &mut Vec<String>, conflict: &Conflict, contender: &Contender) {
-    let Contender { credit, in_tree, message, does, sides, .. } = contender;
+    let Contender { credit, in_tree, message, does, .. } = contender;
     let standing = match in_tree {
-        true if sides.iter().any(|side| !side.rewritten_by.is_empty()) => "applied, then rewritten",
+        true if contender.is_rewritten() => "applied, then rewritten",
         true => "in the tree",
         false => "held",
     };
@@ -70,14 +66,7 @@ fn contender_rows(rows: &mut Vec<String>, conflict: &Conflict, contender: &Conte
     rows.push(format!("{} {standing}, by {}: {subject}", credit.op.short(), page::who(credit)));
     let does = if contender.proposes == Proposes::Delete { Some("deletes it") } else { does.as_deref() };
     rows.extend(does.map(|does| format!("@ {}", one_line(does))));
-    // One contender on the other side is enough to tell where the contest is.
-    let rival =
-        conflict.contenders.iter().find(|other| other.in_tree != *in_tree).map_or(&[][..], |it| &it.sides);
-    let meets = |side: &Side| {
-        rival.iter().any(|it| it.path == side.path && it.start <= side.end && side.start <= it.end)
-    };
-    let (contested, rest): (Vec<&Side>, _) = sides.iter().partition(|side| meets(side));
-    for side in contested.into_iter().chain(rest) {
+    for side in conflict.contested_first(contender) {
         let (Some(base), Some(text), [None, None]) = (&side.base, &side.text, side.opaque) else {
             rows.push(BINARY.into());
             continue;

@@ -22,6 +22,7 @@ mod logged;
 mod outbox;
 mod outcome;
 mod plan;
+mod presenting;
 pub mod reader;
 pub mod report;
 mod resolve;

@@ -145,3 +145,16 @@ def test_a_merge_is_written_in_the_page_over_a_rewrite_that_it_shows(page, clust
         "decider",
         "writer",
     ]
+
+
+def test_a_merge_starts_with_what_the_held_edit_does_elsewhere(page, cluster, copy, scope):
+    copy("writer", agent=False).land({"f": b"top\n\n\nwidth = 80\n"})
+    low, high = copy("low"), copy("high")
+    low.land({"f": b"top\n\n\nwidth = 72\n"})
+    high.land({"f": b"DEFAULT = 99\ntop\n\n\nwidth = DEFAULT\n"})
+    open_conflict(page, scope)
+    expect(page.locator(".contender .added code")).to_have_text(
+        ["width = 72", "width = DEFAULT", "DEFAULT = 99"]
+    )
+    page.get_by_role("button", name="Merge by hand").click()
+    expect(page.get_by_label("The merged file")).to_have_value("DEFAULT = 99\ntop\n\n\nwidth = 72\n")

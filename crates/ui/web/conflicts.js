@@ -24,7 +24,7 @@ function merger({ text, line }, decide) {
   if (text === null || /\r/.test(isCrlf ? text.replaceAll("\r\n", "") : text)) return null;
   const area = Object.assign(h("textarea", { "aria-label": "The merged file", spellcheck: "false", wrap: "off" }), { value: text });
   const save = () => decide({ text: isCrlf ? area.value.replaceAll("\n", "\r\n") : area.value }, "your merge");
-  const card = h(".card.merge", { hidden: "" }, h(".head", h("strong", "The file as the tree has it"), h("span.dim", "Write or paste the merged file")),
+  const card = h(".card.merge", { hidden: "" }, h(".head", h("strong", "The merged file"), h("span.dim", "It starts as the tree has it, with the held changes that nobody opposes")),
     area, h(".foot", h("button.primary", { onclick: save }, "Record this merge"), h("span.dim", "Lines that a contender wrote keep their author.")));
   const open = () => ((card.hidden = false), area.setSelectionRange(0, 0), area.focus(), (area.scrollTop = LINE * (line - 4)));
   return { card, open };

@@ -21,10 +21,10 @@ export function history(main, { path, params, signal }) {
   const query = filter(path, params);
   let [rows, graphs, cursor, loading] = [[], [], undefined, false];
   const [state, names] = [h("span.dim", "Looking…"), h("datalist", { id: "authors" })];
-  const pathInput = h("input", { placeholder: "Path", "aria-label": "Path", value: readable(path), size: 28 });
+  const pathInput = h("input", { placeholder: "Path", "aria-label": "Path", value: readable(path), size: 18 });
   const inputs = Object.entries(FIELDS).map(([name, label]) => {
     const kind = { author: { list: "authors", oninput: suggest, onfocus: suggest }, label: {} }[name] ?? { type: "datetime-local", title: label };
-    return h("input", { name, placeholder: label, "aria-label": label, value: params.get(name), size: 14, autocomplete: "off", ...kind });
+    return h("input", { name, placeholder: label, "aria-label": label, value: params.get(name), size: 12, autocomplete: "off", ...kind });
   });
 
   async function suggest({ target }) {
@@ -60,6 +60,6 @@ export function history(main, { path, params, signal }) {
     const chosen = Object.fromEntries(inputs.map(({ name, value }) => [name, value]));
     location.hash = to(`history/${encoded(pathInput.value.replace(/^\/|\/$/g, ""))}`, chosen);
   }
-  fill(main, h(".pane.history", h("form.bar", { onsubmit }, h("h1", "History"), pathInput, inputs, names, h("button", "Filter"), h(".grow"), state), list.element));
+  fill(main, h(".pane.history", h("form.bar", { onsubmit }, h("h1", "History"), pathInput, inputs.map((input) => (input.title ? h("label.dim", `${input.title} `, input) : input)), names, h("button", "Filter"), h(".grow"), state), list.element));
   load();
 }

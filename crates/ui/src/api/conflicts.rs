@@ -1,6 +1,6 @@
 //! The open conflicts in outline, and one with its sides.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use axum::Json;
 use ogv_client::report::{Conflict, Contender, Proposes, Side};
@@ -71,33 +71,35 @@ pub async fn conflict(Aimed(client): Aimed, Json(One { id, seen, skip }): Json<O
         contenders.push(json!({
             "edit": each.edit.to_string(), "op": each.credit.op, "who": Who::from(&each.credit), "stamp": each.credit.stamp,
             "message": wire::line(each.message.as_deref().unwrap_or_default().as_bytes()), "labels": each.labels,
-            "in_tree": each.in_tree, "rewritten": each.sides.iter().any(|side| !side.rewritten_by.is_empty()),
+            "in_tree": each.in_tree, "rewritten": each.is_rewritten(),
             "words": each.does, "diff": diff, "can_keep": each.proposes != Proposes::Malformed,
         }));
     }
-    let text = conflict.text.as_deref().filter(|text| text.len() <= MERGE_BYTES && !text.contains(&0));
+    let text = conflict.with_unopposed().filter(|text| text.len() <= MERGE_BYTES && !text.contains(&0));
     Ok(Json(json!({
         "id": conflict.id, "seen": conflict.seen, "path": Path::of(&conflict.path), "kind": conflict.kind.name(), "over": conflict.kind.dispute(),
         "paths": Vec::from_iter(conflict.paths.iter().map(Path::of)), "suggested": conflict.suggested,
         "total": conflict.contenders.len(), "contenders": contenders, "rewrites": rewrites(&conflict),
-        "text": text.and_then(|text| str::from_utf8(text).ok()),
-        "line": conflict.contenders.iter().flat_map(|each| &each.sides).map(|side| side.start).next(),
+        "text": text.and_then(|text| String::from_utf8(text).ok()),
+        "line": conflict.contenders.last().and_then(|each| Some(conflict.contested_first(each).first()?.start)),
         "cannot_keep_all": client.plan_decision(&conflict.seen, Choice::All).await.err().map(|error| error.to_string()),
     })))
 }
 
 fn sides(conflict: &Conflict, contender: &Contender) -> Diff {
     let (mut diff, mut done) = (Diff::default(), 0);
-    for (index, side) in contender.sides.iter().enumerate() {
-        let next = contender.sides.get(index + 1).filter(|next| next.path == side.path);
-        if index == 0 || contender.sides[index - 1].path != side.path {
+    let sides = conflict.contested_first(contender);
+    for (index, side) in sides.iter().enumerate() {
+        let follows = |earlier: &Side, later: &Side| earlier.path == later.path && earlier.end <= later.start;
+        let next = sides.get(index + 1).filter(|next| follows(side, next));
+        if index == 0 || !follows(sides[index - 1], side) {
             done = 0;
             if conflict.paths.len() > 1 || side.path != conflict.path {
                 diff.push('#', None, side.path.as_bytes());
             }
         }
         let (above, start) = (Vec::from_iter(split_lines(&side.above)), side.start as usize);
-        if start - above.len() > done {
+        if start - above.len() > done || done == 0 {
             diff.push('@', None, b"");
         }
         let above = &above[above.len().saturating_sub(start.saturating_sub(done))..];
@@ -114,9 +116,6 @@ fn sides(conflict: &Conflict, contender: &Contender) -> Diff {
 
 /// What others have written in the contested lines since, which keeping a held edit would replace.
 fn rewrites(conflict: &Conflict) -> Vec<Value> {
-    let (all, mut places) = (conflict.contenders.iter().flat_map(|each| &each.sides), BTreeSet::new());
-    let rewritten =
-        all.filter(|side| !side.rewritten_by.is_empty() && places.insert((&side.path, side.start, side.end)));
     let describe = |side: &Side| {
         let mut diff = Diff::default();
         diff.numbered(
@@ -128,5 +127,5 @@ fn rewrites(conflict: &Conflict) -> Vec<Value> {
             side.rewritten_by.iter().take(CONTENDERS).map(|by| json!({"op": by.op, "who": Who::from(by)}));
         json!({"by": Vec::from_iter(by), "diff": diff})
     };
-    rewritten.take(CONTENDERS).map(describe).collect()
+    conflict.rewrites().into_iter().take(CONTENDERS).map(describe).collect()
 }

@@ -1,6 +1,6 @@
 //! A conflict, for a person to read. A few contenders are each shown as a diff, and a crowd as a table.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::Write;
 
 use anstyle::Style;
@@ -50,9 +50,7 @@ impl Page<'_> {
     fn heading(&mut self, contender: &Contender) -> Result<()> {
         let (palette, credit) = (self.out.palette, &contender.credit);
         let (colour, place) = match contender.in_tree {
-            true if contender.sides.iter().any(|side| !side.rewritten_by.is_empty()) => {
-                (style::DIM, "applied")
-            }
+            true if contender.is_rewritten() => (style::DIM, "applied"),
             true => (style::GOOD, "in tree"),
             false => (style::BAD, "held"),
         };
@@ -62,7 +60,8 @@ impl Page<'_> {
     }
 
     fn detail(&mut self, contender: &Contender) -> Result<()> {
-        let Contender { credit, message, labels, does, sides, .. } = contender;
+        let Contender { credit, message, labels, does, .. } = contender;
+        let sides = self.conflict.contested_first(contender);
         writeln!(self.out)?;
         self.heading(contender)?;
         let about = format!("{} {}", describe::time(credit.stamp), describe::brief_labels(labels));
@@ -85,11 +84,7 @@ impl Page<'_> {
 
     /// What others have written in the contested lines since, which keeping a held edit would replace.
     fn rewrites(&mut self) -> Result<()> {
-        let mut shown = BTreeSet::new();
-        for side in self.conflict.contenders.iter().flat_map(|each| &each.sides) {
-            if side.rewritten_by.is_empty() || !shown.insert((&side.path, side.start, side.end)) {
-                continue;
-            }
+        for side in self.conflict.rewrites() {
             let by =
                 Vec::from_iter(side.rewritten_by.iter().map(|it| format!("{} {}", it.op.short(), Who(it))));
             let (place, by) = (self.out.palette.paint(style::GOOD, "in tree"), by.join(", "));

@@ -1,5 +1,6 @@
 //! What two nodes say on a feed link. Either end may subscribe at the other, and messages are not answered.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,8 +16,8 @@ pub type Round = u64;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Message {
     pub round: Round,
-    /// Someone waits for this round to come back.
-    pub is_urgent: bool,
+    /// The groups for which someone waits for this round to come back.
+    pub hurried: BTreeSet<u16>,
     /// The sender will speak again within this time.
     pub next_within: Duration,
     pub layout_version: u64,

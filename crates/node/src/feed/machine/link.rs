@@ -1,6 +1,6 @@
 //! Links to other nodes: when to speak on each, and when its silence is suspect.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,11 +38,11 @@ pub struct Link {
     pub is_flushing: bool,
     /// When this node has said that it will speak.
     beat_at: Instant,
-    /// The last message that was more than a heartbeat, and the last that was urgent.
+    /// The last message that was more than a heartbeat, and the last that asked for this node's own callers.
     ticked_at: Option<Instant>,
     asked_at: Option<Instant>,
-    /// Someone who reads from this node waits for a round on this link.
-    pub must_ask: bool,
+    /// Someone who reads from this node waits for a round of these groups.
+    pub hurried: BTreeSet<u16>,
     pub terms: Vec<(u16, Option<Terms>)>,
 
     /// This node's writes that are still to be sent, and the cut that it has said it has seen.
@@ -116,7 +116,7 @@ impl Machine {
             beat_at: now,
             ticked_at: None,
             asked_at: None,
-            must_ask: false,
+            hurried: BTreeSet::new(),
             terms,
             writes,
             seen_here,
@@ -198,7 +198,7 @@ impl Machine {
             link.rounds.pop_front();
         }
         link.rounds.push_back((message.round, now));
-        if message.is_urgent {
+        if !message.hurried.is_empty() {
             link.awaited = Some(now);
         }
         if std::mem::take(&mut link.is_suspect) {
@@ -253,7 +253,7 @@ impl Machine {
         let mut due = Vec::new();
         for (&id, link) in &self.links {
             let is_pressing = link.has_news
-                || link.must_ask
+                || !link.hurried.is_empty()
                 || !(link.terms.is_empty() && link.writes.is_empty() && link.outcomes.is_empty())
                 || (link.sources > 0 && link.asked_at < self.wanted && self.wanted <= Some(self.now));
             let next_tick = link.ticked_at.map_or(self.now, |at| at + self.tick);
@@ -292,9 +292,12 @@ impl Machine {
             () if link.readers + link.sources > 0 => self.tuning.idle_beat.max(2 * self.tick),
             () => SPARE_BEAT,
         };
-        let is_urgent =
-            std::mem::take(&mut link.must_ask) || (link.sources > 0 && link.asked_at < self.wanted);
-        link.asked_at = if is_urgent { Some(now) } else { link.asked_at };
+        let mut hurried = std::mem::take(&mut link.hurried);
+        if link.sources > 0 && link.asked_at < self.wanted {
+            let groups = (0..).zip(&self.groups).filter(|(_, group)| group.sources.contains_key(&id));
+            hurried.extend(groups.map(|(index, _)| index));
+            link.asked_at = Some(now);
+        }
         // A backlog goes as fast as the link takes it.
         let is_full = has_more || !link.writes.is_empty();
         link.ticked_at = if is_pressing { Some(now).filter(|_| !is_full) } else { link.ticked_at };
@@ -302,7 +305,7 @@ impl Machine {
         let (terms, outcomes) = (std::mem::take(&mut link.terms), std::mem::take(&mut link.outcomes));
         let layout_version = self.routes.layout_version;
         let message =
-            Message { round, is_urgent, next_within, layout_version, terms, news, writes, seen, outcomes };
+            Message { round, hurried, next_within, layout_version, terms, news, writes, seen, outcomes };
         self.outputs.push(Output::Send(id, message));
     }
 }

@@ -252,9 +252,7 @@ impl Machine {
         for (group, terms) in message.terms {
             self.subscribe(group, Reader::Link(id), terms);
         }
-        if message.is_urgent {
-            self.pass_on_hurry(id);
-        }
+        message.hurried.iter().for_each(|&group| self.pass_on_hurry(group));
         for News { group, epoch, standing, round, batch } in message.news {
             let Some(source) = self.groups.get_mut(usize::from(group)).and_then(|it| it.sources.get_mut(&id))
             else {

@@ -10,8 +10,8 @@ use std::time::Duration;
 use ogv_core::{Cut, Error, Result, error};
 use tokio::time::Instant;
 
-use super::group::{Group, Reader};
-use super::{LinkId, Machine, Output};
+use super::group::Group;
+use super::{Machine, Output};
 use crate::feed::message::{Round, Standing};
 use crate::feed::tuning::{BRIEFLY, LONGEST_WAIT, OUT_OF_REACH};
 
@@ -100,17 +100,13 @@ impl Machine {
         })
     }
 
-    /// A reader waits for the round that it has just sent. Only the groups that it reads are hurried, and a group
-    /// that this node holds only at the store, or two hubs would hurry each other for ever.
-    pub(super) fn pass_on_hurry(&mut self, reader: LinkId) {
-        for (group, route) in self.groups.iter().zip(&self.routes.groups) {
-            if !group.readers.contains_key(&Reader::Link(reader)) {
-                continue;
-            }
-            self.must_ask_store |= route.is_held;
-            for source in group.sources.keys().filter(|_| !route.is_held) {
-                self.links.entry(*source).and_modify(|link| link.must_ask = true);
-            }
+    /// A reader waits for a round of this group. A holder hurries only its store, or it and its stand-in would hurry
+    /// each other for ever.
+    pub(super) fn pass_on_hurry(&mut self, group: u16) {
+        let Some(route) = self.routes.groups.get(usize::from(group)) else { return };
+        self.must_ask_store |= route.is_held;
+        for source in self.groups[usize::from(group)].sources.keys().filter(|_| !route.is_held) {
+            self.links.entry(*source).and_modify(|link| _ = link.hurried.insert(group));
         }
     }
 

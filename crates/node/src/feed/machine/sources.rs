@@ -140,7 +140,7 @@ impl Machine {
                 self.expect_answer(id);
             }
             let link = self.links.get_mut(&id).expect("a link's sources go when it closes");
-            link.must_ask |= terms.is_some();
+            link.hurried.extend(terms.is_some().then_some(index as u16));
             link.terms.retain(|(group, _)| usize::from(*group) != index);
             link.terms.push((index as u16, terms));
         }

@@ -71,7 +71,7 @@ def last(calls, pattern):
 
 
 def flush_of(path):
-    return rf"sync\(\d+<{path}>"
+    return rf"syncfs\(|sync\(\d+<{path}>"
 
 
 INDEX = r"sync\(\d+<.*/\.ogv/index>"
@@ -85,8 +85,9 @@ def test_files_are_on_the_disk_before_the_index_says_so(cluster, tmp_path, other
     for path in (incoming / "f", incoming, incoming.parent):
         assert last(calls, made) < last(calls, flush_of(path)) < last(calls, indexed)
     assert last(calls, indexed) < last(calls, "rename.*incoming") < last(calls, flush_of(copies.ours.parent))
-    assert sum("sync(" in call and f"{incoming}/" in call for call in calls) == others + 1
-    assert not any("syncfs" in call for call in calls)
+    # Many files are flushed with the whole disk, if other programs have written little.
+    singly = sum("sync(" in call and f"{incoming}/" in call for call in calls)
+    assert singly == (0 if others and any("syncfs" in call for call in calls) else others + 1)
 
     for file in copies.theirs.iterdir():
         file.write_text(THEIRS)
@@ -112,13 +113,17 @@ def test_an_export_is_on_the_disk_before_its_branch_moves(cluster, tmp_path):
         cluster.run("cluster", "down", tmp_path / "own")
     order = [
         "rename.*objects/",
-        r"syncfs\(",
+        r"sync\(.*objects/../",
+        r"sync\(.*objects>",
         r"sync\(.*ogv\.lock",
         r"rename.*ogv\.lock",
         r"sync\(.*refs/heads>",
     ]
     places = [last(calls, pattern) for pattern in order]
     assert places == sorted(places)
+    written, flushed = (sum(bool(re.search(each, call)) for call in calls) for each in order[:2])
+    assert written == flushed == 4
+    assert not any("syncfs" in call for call in calls)
 
 
 def save(file, how):

@@ -20,7 +20,7 @@ use rustix::io::Errno;
 use crate::apply::IN_THE_WAY;
 use crate::bases::Bases;
 use crate::changes::hash_of;
-use crate::flush::joined;
+use crate::flush::{self, WriteBehind, joined};
 use crate::index::{Index, Tracked, Updates};
 use crate::resume::{Earlier, Goal, JOURNAL, Journal};
 use crate::stamp::{DiskTime, Stamp};
@@ -137,9 +137,11 @@ async fn fill(
     let mut journal = Journal::begin(home, &goal, &hashes(&written))?;
     let writing = batches.map_ok(|batch| write_batch(exact, &tree, &bases, batch));
     let mut writing = writing.try_buffer_unordered(rayon::current_num_threads().max(2));
+    let mut behind = WriteBehind::default();
     while let Some(batch) = writing.try_next().await? {
         journal.note(&hashes(&batch))?;
         written.extend(batch);
+        behind.keep_up(&tree, written.len())?;
         progress(written.len(), 0);
     }
     drop(writing);
@@ -165,7 +167,7 @@ async fn fill(
     let files = Updates::from_iter(files);
     let index = std::thread::scope(|scope| {
         let flushing = scope.spawn(|| tree.flush(files.keys(), true));
-        Index::create(&home.file("index"), &files, &state, || joined(flushing.join()))
+        Index::create(&home.file("index"), &files, &state, || behind.finish().and(joined(flushing.join())))
     })?;
     home.remember(&Default::default(), &state.token)?;
     home.mark_for_tools(files.keys());
@@ -295,7 +297,7 @@ pub async fn write_blob(
     let mut chunks = client.blob(blob);
     while let Some(chunk) = chunks.try_next().await? {
         file.write_all(&chunk)?;
-        crate::linux::start_writing(&file);
+        flush::prepare(&file);
     }
     Ok(rustix::fs::fstat(file).map(|stat| Stamp::of(&stat)).map_err(Into::into))
 }

@@ -1,26 +1,51 @@
 //! Gets files onto the disk before the index has them. Otherwise, after a loss of power, an empty or older file
 //! would pass for the user's edit, and be landed.
 //!
-//! Each file is flushed by itself. Flushing the whole disk would also wait for all that other programs have written.
+//! Flushing the whole disk takes a third of the work of flushing many files one by one, but waits for all that other
+//! programs have written. So it is done only where they have written next to nothing.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::thread;
+use std::sync::{Arc, LazyLock};
+use std::thread::{self, JoinHandle};
 
 use ogv_core::{RepoPath, Result};
 
+use crate::linux;
 use crate::tree::{self, Tree, failed, join, split};
 
+/// So many files are always flushed one by one.
+const FEW: usize = 1000;
 /// A flush mostly waits, and the disk serves all that wait with one write.
 const AT_ONCE: usize = 64;
-/// The flushes that repay starting a thread, and that it takes at a time.
+/// The files that one thread takes at a time.
 const SHARE: usize = 8;
+
+/// As it was before this command wrote its first file.
+static IS_QUIET: LazyLock<bool> =
+    LazyLock::new(|| linux::unwritten_bytes().is_some_and(|bytes| bytes < 32 << 20));
+
+fn is_wholesale(files: usize) -> bool {
+    files > FEW && *IS_QUIET
+}
+
+/// Call it for each file that has just been written, and will be flushed.
+pub fn prepare(file: &File) {
+    if !*IS_QUIET {
+        linux::start_writing(file);
+    }
+}
 
 impl Tree {
     /// Makes it durable that `paths` are there or not, and with `bytes` what they hold.
     pub fn flush<'p>(&self, paths: impl Iterator<Item = &'p RepoPath>, bytes: bool) -> Result<()> {
+        let paths = Vec::from_iter(paths);
+        if is_wholesale(paths.len()) {
+            return self.flush_disk();
+        }
         let mut directories = BTreeMap::<RepoPath, Vec<&[u8]>>::new();
-        for (directory, name) in paths.map(split) {
+        for (directory, name) in paths.into_iter().map(split) {
             if !directories.contains_key(&directory) {
                 let above = directory.directories().chain([RepoPath::default()]);
                 above.for_each(|above| _ = directories.entry(above).or_default());
@@ -42,6 +67,11 @@ impl Tree {
         })
     }
 
+    fn flush_disk(&self) -> Result<()> {
+        let top = self.directory(&RepoPath::default(), false)?;
+        top.map_or(Ok(()), linux::flush_disk).map_err(failed("write", "."))
+    }
+
     fn flush_in(&self, directory: &RepoPath, names: &[&[u8]]) -> Result<()> {
         let Some(handle) = self.directory(directory, false)? else { return Ok(()) };
         if names.is_empty() {
@@ -51,6 +81,27 @@ impl Tree {
         names
             .iter()
             .try_for_each(|name| flush(name).map_err(|cause| failed("write", join(directory, name))(cause)))
+    }
+}
+
+/// Keeps the disk busy while a clone is writing, so that its last flush has little left to do.
+#[derive(Default)]
+pub struct WriteBehind(Option<JoinHandle<Result<()>>>);
+
+impl WriteBehind {
+    /// Starts another flush if the last has ended. It never waits for the disk.
+    pub fn keep_up(&mut self, tree: &Arc<Tree>, files: usize) -> Result<()> {
+        if is_wholesale(files) && self.0.as_ref().is_none_or(JoinHandle::is_finished) {
+            self.finish()?;
+            let tree = tree.clone();
+            self.0 = Some(thread::spawn(move || tree.flush_disk()));
+        }
+        Ok(())
+    }
+
+    /// Linux reports a failed write only once, so it may be this flush that heard of it.
+    pub fn finish(&mut self) -> Result<()> {
+        self.0.take().map_or(Ok(()), |running| joined(running.join()))
     }
 }
 

@@ -1,8 +1,26 @@
-//! Two system calls that only Linux has, and no safe wrapper offers. Elsewhere they do nothing.
+//! What only Linux offers. Elsewhere it does nothing, or is never asked for.
 
 #![allow(unsafe_code)]
 
 use std::fs::File;
+use std::os::fd::OwnedFd;
+
+/// What all programs have written, and no disk has yet.
+pub fn unwritten_bytes() -> Option<u64> {
+    let figures = std::fs::read_to_string("/proc/meminfo").ok()?;
+    let bytes = |name| {
+        let figure = figures.lines().find_map(|line| line.strip_prefix(name)?.strip_suffix("kB"))?;
+        Some(figure.trim().parse::<u64>().ok()? << 10)
+    };
+    Some(bytes("Dirty:")? + bytes("Writeback:")?)
+}
+
+pub fn flush_disk(directory: OwnedFd) -> rustix::io::Result<()> {
+    #[cfg(target_os = "linux")]
+    return rustix::fs::syncfs(directory);
+    #[cfg(not(target_os = "linux"))]
+    Err(rustix::io::Errno::NOSYS)
+}
 
 /// Starts writing a file's bytes to the disk, so that flushing it later has little to wait for.
 pub fn start_writing(file: &File) {

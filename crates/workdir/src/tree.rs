@@ -13,8 +13,8 @@ use rustc_hash::FxHashSet;
 use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, Stat};
 use rustix::io::Errno;
 
-use crate::linux;
 use crate::stamp::Stamp;
+use crate::{flush, linux};
 
 /// A regular file or a link, as it is on the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -333,7 +333,7 @@ pub fn write(parent: impl AsFd, name: &[u8], mode: Mode, bytes: &[u8]) -> io::Re
     }
     let mut file = create(parent, name, mode)?;
     io::Write::write_all(&mut file, bytes)?;
-    linux::start_writing(&file);
+    flush::prepare(&file);
     Ok(Stamp::of(&fs::fstat(file)?))
 }
 

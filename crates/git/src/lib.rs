@@ -1,16 +1,14 @@
 //! Git in and out: [`import`] brings a history, and [`export`] writes a tree as a commit.
 
-mod branch;
 mod checkout;
 mod export;
-mod fsck;
 mod import;
 mod record;
 mod remote;
 mod source;
 
 pub use checkout::{Checkout, is_working_tree, rule_files};
-pub use export::{Export, Exported, export};
+pub use export::{Export, Exported, Mirror, export};
 pub use gix::ObjectId;
 pub use import::{Imported, import};
 pub use record::{Record, records, token_of};

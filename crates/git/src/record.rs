@@ -16,6 +16,7 @@ use crate::source::{Commit, Person};
 const IMPORT: &str = "git.import";
 const VERSION: &str = "1";
 const COMMIT: &str = "git.commit";
+const EMAIL: &str = "git.email";
 /// The commit's place in the order of import, from 1.
 const NUMBER: &str = "git.number";
 /// Present if the operation leaves the tree as its commit has it.
@@ -46,7 +47,7 @@ pub(crate) fn about(commit: &Commit, number: u64, exact: bool) -> About {
     label(IMPORT, VERSION);
     label(COMMIT, &commit.id.to_string());
     label(NUMBER, &number.to_string());
-    label("git.email", &author.email);
+    label(EMAIL, &author.email);
     if exact {
         label(EXACT, "true");
     }
@@ -76,14 +77,22 @@ fn clip(text: &str, bytes: usize) -> String {
     text[..text.floor_char_boundary(bytes)].to_owned()
 }
 
+/// The number and the id of the commit that a vouched operation with these labels is part of.
+pub(crate) fn commit_of(labels: &BTreeMap<String, String>) -> Option<(u64, ObjectId)> {
+    Some((labels.get(NUMBER)?.parse().ok()?, labels.get(COMMIT)?.parse().ok()?))
+}
+
+pub(crate) fn email_of(op: &Summary) -> Option<&str> {
+    op.labels.get(EMAIL).filter(|_| op.vouched.is_some()).map(String::as_str)
+}
+
 impl Record {
     /// Any key may write any label, so only those that may vouch for authors are believed.
-    fn of(summary: Summary) -> Option<Self> {
+    pub(crate) fn of(summary: Summary) -> Option<Self> {
         if summary.vouched.is_none() || summary.kind == OpKind::Staged {
             return None;
         }
-        let commit = summary.labels.get(COMMIT)?.parse().ok()?;
-        let number = summary.labels.get(NUMBER)?.parse().ok()?;
+        let (number, commit) = commit_of(&summary.labels)?;
         Some(Self { commit, number, exact: summary.labels.contains_key(EXACT), summary })
     }
 
@@ -117,6 +126,13 @@ pub(crate) async fn progress(client: &Client) -> Result<Progress> {
     let last = found.iter().filter(|record| record.exact).max_by_key(|record| record.number).cloned();
     found.retain(|record| last.as_ref().is_none_or(|last| record.number > last.number));
     Ok(Progress { last, unfinished: found })
+}
+
+/// The last exact commit before the one with this number.
+pub(crate) async fn last_before(client: &Client, number: u64) -> Result<Option<Record>> {
+    let mut found = Vec::new();
+    search(client, |record| record.exact && record.number < number && found.push_mut(record).exact).await?;
+    Ok(found.into_iter().max_by_key(|record| record.number))
 }
 
 /// The token at which the tree is that of an imported commit, given by its id or the start of it.

@@ -1,6 +1,6 @@
 //! Reads a Git repository in our own terms. Nothing here runs a hook, a filter or another program.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 use bytes::Bytes;
@@ -8,6 +8,7 @@ use gix::ObjectId;
 use gix::diff::tree::recorder::Change as Recorded;
 use gix::objs::tree::{EntryKind, EntryMode};
 use gix::objs::{TreeRefIter, commit::ref_iter::Token as Field};
+use gix_encoding::Encoding;
 use ogv_core::{Code, Entry, Error, Mode, RepoPath, Result, fail};
 use ogv_edit::{Sketch, pair_moves};
 
@@ -30,6 +31,8 @@ pub struct Git {
     pub(crate) repo: gix::Repository,
     /// Commits whose parents a shallow clone left out.
     pub(crate) shallow: HashSet<ObjectId>,
+    /// The parents that `info/grafts` gives some commits.
+    grafts: HashMap<ObjectId, Vec<ObjectId>>,
 }
 
 /// A file as one commit has it.
@@ -59,6 +62,8 @@ pub struct Changes {
     /// What the second tree has, and ogv cannot carry.
     pub submodules: Vec<(RepoPath, ObjectId)>,
     pub refused: Vec<Refused>,
+    /// The directories of the second tree that differ.
+    pub(crate) trees: Vec<ObjectId>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -86,7 +91,14 @@ impl Git {
     /// `path` is a working tree or a bare repository.
     pub fn open(path: &Path) -> Result<Self> {
         let mut repo = gix::open(path).explain(|| {
-            format!("{} is not a Git repository; give the top directory of a local clone", path.display())
+            if [path, &path.join(".git")].iter().any(|it| gix::discover::is_git(it).is_ok()) {
+                format!(
+                    "ogv cannot read the Git repository {}; use a plain `git clone` of it",
+                    path.display()
+                )
+            } else {
+                format!("{} is not a Git repository; give the top directory of a local clone", path.display())
+            }
         })?;
         if repo.config_snapshot().string("extensions.refStorage").is_some_and(|it| **it != *b"files") {
             fail!(
@@ -99,7 +111,7 @@ impl Git {
         repo.object_cache_size(32 << 20);
         let shallow = repo.shallow_commits().explain(|| "cannot read Git's `shallow` file".into())?;
         let shallow = shallow.iter().flat_map(|commits| commits.iter().copied()).collect();
-        Ok(Self { repo, shallow })
+        Ok(Self { grafts: grafts(&repo.common_dir().join("info/grafts"))?, repo, shallow })
     }
 
     /// The commit that a branch, tag or other revision means.
@@ -118,22 +130,31 @@ impl Git {
         if self.shallow.contains(&id) {
             return Ok(Vec::new());
         }
+        if let Some(grafted) = self.grafts.get(&id) {
+            return Ok(grafted.clone());
+        }
         let commit = self.repo.find_commit(id).explain(unreadable(id))?;
         Ok(commit.parent_ids().map(gix::Id::detach).collect())
+    }
+
+    /// A commit is its own ancestor.
+    pub(crate) fn is_ancestor(&self, old: ObjectId, new: ObjectId) -> Result<bool> {
+        self.repo.is_ancestor(old, new).explain(|| "cannot walk the history; run `git fsck`".into())
     }
 
     pub fn commit(&self, id: ObjectId) -> Result<Commit> {
         let object = self.repo.find_commit(id).explain(unreadable(id))?;
         let tree = object.tree_id().explain(unreadable(id))?.detach();
         let encoding = object.iter().flatten().find_map(|field| match field {
-            Field::Encoding(label) => encoding_rs::Encoding::for_label(label),
+            Field::Encoding(label) => Encoding::for_label(label),
             _ => None,
         });
         // Git too takes text that is not UTF-8, and does not say what it is, for Latin-1.
         let text = |bytes: &[u8]| {
-            let guess =
-                if str::from_utf8(bytes).is_ok() { encoding_rs::UTF_8 } else { encoding_rs::WINDOWS_1252 };
-            encoding.unwrap_or(guess).decode_without_bom_handling(bytes).0.into_owned()
+            let mut likely =
+                encoding.into_iter().chain([Encoding::Utf8, Encoding::Windows1252, Encoding::Iso8859_1]);
+            let converted = likely.find_map(|from| gix_encoding::convert(bytes, from, Encoding::Utf8).ok());
+            String::from_utf8_lossy(&converted.unwrap_or_default()).into_owned()
         };
         // Old histories hold signatures that no parser accepts. Their files are still worth having.
         let person = |signature: gix::Result<gix::actor::SignatureRef<'_>>| {
@@ -171,6 +192,12 @@ impl Git {
         find(&self.repo, tree, path)
     }
 
+    /// Whether a tree has anything at `path`.
+    pub(crate) fn has_path(&self, tree: ObjectId, path: &RepoPath) -> Result<bool> {
+        let root = self.repo.find_tree(tree).explain(unreadable(tree))?;
+        Ok(root.lookup_entry(path.0.split(|&byte| byte == b'/')).explain(unreadable(tree))?.is_some())
+    }
+
     /// What differs between two trees. A moved file is a removal and an addition.
     pub fn changes(&self, from: ObjectId, to: ObjectId) -> Result<Changes> {
         let old = self.repo.find_tree(from).explain(unreadable(from))?;
@@ -190,6 +217,7 @@ impl Git {
                 }
             };
             let path = RepoPath::new(&path);
+            changes.trees.extend(new.filter(|new| new.0.is_tree()).map(|new| new.1));
             let [before, after] = [old, new].map(|side| side.and_then(|(mode, id)| version(&path, mode, id)));
             match (path.check(), new) {
                 (Err(cause), Some((mode, id))) if !mode.is_tree() => {
@@ -228,6 +256,20 @@ impl Git {
         joined.extend(added.into_iter().flatten().map(|new| Change { before: None, after: Some(new) }));
         Ok(joined)
     }
+}
+
+/// Each line is a commit and its parents.
+fn grafts(file: &Path) -> Result<HashMap<ObjectId, Vec<ObjectId>>> {
+    let failed = || format!("cannot read {}; correct or remove it", file.display());
+    let text = if file.exists() { std::fs::read_to_string(file).explain(failed)? } else { String::new() };
+    let mut grafts = HashMap::new();
+    for line in text.lines().filter(|line| !line.starts_with('#')) {
+        let mut ids = line.split_whitespace().map(|id| id.parse::<ObjectId>().explain(failed));
+        if let Some(commit) = ids.next() {
+            grafts.insert(commit?, ids.collect::<Result<_>>()?);
+        }
+    }
+    Ok(grafts)
 }
 
 pub(crate) fn find(repo: &gix::Repository, tree: ObjectId, path: &RepoPath) -> Result<Option<Version>> {

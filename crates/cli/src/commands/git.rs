@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use futures::TryStreamExt;
 use ogv_client::{Client, Home};
 use ogv_core::RepoPath;
-use ogv_git::{Export, Git, Imported};
+use ogv_git::{Export, Exported, Git, Imported, Mirror};
 use serde_json::json;
 
 use crate::context::Context;
@@ -19,13 +20,16 @@ use crate::output::{Out, Safe, hint, progress, style, warn};
 
 /// How many paths of each kind are printed. `--json` has them all.
 const SHOWN: usize = 20;
+/// The least time between two rounds of `--follow`. Each flushes the disk.
+const PACE: Duration = Duration::from_millis(200);
 
 /// Bring in a Git history, or write the tree as a Git commit
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   ogv git import ~/src/shop                 Bring in HEAD's history; run it again for newer commits
   ogv ls --at $(ogv git at 3f9c2ab)         Read the tree as an imported commit had it
-  ogv git export ~/src/shop --at release    Write a tag's tree to the branch `ogv`")]
+  ogv git export ~/src/shop --at release    Write a tag's tree to the branch `ogv`
+  ogv git export mirror.git --follow        Keep that branch up to date")]
 pub struct Args {
     #[command(subcommand)]
     command: Command,
@@ -51,6 +55,9 @@ enum Command {
         /// The commit's message
         #[arg(short, long, default_value = "Export from ogv", allow_hyphen_values = true)]
         message: String,
+        /// Keep the branch up to date until stopped, with a commit for each change
+        #[arg(long, conflicts_with = "at")]
+        follow: bool,
         #[command(flatten)]
         cut: ReadArgs,
     },
@@ -64,8 +71,9 @@ enum Command {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     match args.command {
         Command::Import { repo, rev } => import(cx, &Git::open(&repo)?, &rev).await,
-        Command::Export { repo, branch, message, cut } => {
-            export(cx, &Export { repository: &repo, branch: &branch, message: &message }, &cut).await
+        Command::Export { repo, branch, message, follow, cut } => {
+            let to = Export { repository: &repo, branch: &branch, message: &message };
+            if follow { keep_up(cx, to, &cut).await } else { export(cx, &to, &cut).await }
         }
         Command::At { commit } => {
             let (commit, token) = ogv_git::token_of(&cx.connect_latest().await?, &commit).await?;
@@ -169,21 +177,47 @@ fn describe(out: &mut Out, done: &Imported, signer: &str) -> Result<()> {
 async fn export(cx: &Context, to: &Export<'_>, cut: &ReadArgs) -> Result<()> {
     let client = cx.read_everything(cut).await?.snapshot().await?;
     let done = ogv_git::export(&client, to, counting("Writing files")).await?;
-    let value = json!({
-        "commit": done.commit.to_string(),
-        "branch": to.branch,
-        "token": done.token.to_string(),
-        "new": done.is_new,
-    });
-    cx.print(&value, |out| {
-        let (commit, branch) = (out.palette.paint(style::ID, done.commit), Safe::new(to.branch));
-        Ok(match done.is_new {
-            true => writeln!(out, "Wrote {commit} to the branch {branch}"),
-            false => writeln!(out, "The branch {branch} already has this tree, in {commit}"),
-        }?)
-    })?;
+    print_exported(cx, to.branch, &done)?;
     if let Ok(Some(_)) = client.conflicted(RepoPath::default(), None).try_next().await {
         hint("this cut has open conflicts, and the commit lacks their held edits; see `ogv conflicts`");
     }
     Ok(())
+}
+
+/// Only a failure of the first round ends it. What stops a later one may well be put right while it runs.
+async fn keep_up(cx: &Context, to: Export<'_>, cut: &ReadArgs) -> Result<()> {
+    let (client, branch, mut mirror) = (cx.read_everything(cut).await?, to.branch, Mirror::new(to));
+    let done = mirror.catch_up(&client).await?;
+    print_exported(cx, branch, &done)?;
+    let (patient, mut seen, mut trouble) = (client.with_timeout(Duration::MAX), done.token, None);
+    loop {
+        let (now, ()) = tokio::join!(patient.wait_past(seen.clone()), tokio::time::sleep(PACE));
+        if std::mem::replace(&mut seen, now?) == seen && trouble.is_none() {
+            continue;
+        }
+        match mirror.catch_up(&patient.at(seen.clone())).await {
+            Ok(done) if done.commits == 0 => trouble = None,
+            Ok(done) => trouble = print_exported(cx, branch, &done).map(|()| None)?,
+            Err(error) if trouble.as_ref() == Some(&error) => {}
+            Err(error) => warn(&format!("the branch is falling behind: {}", trouble.insert(error))),
+        }
+    }
+}
+
+fn print_exported(cx: &Context, branch: &str, done: &Exported) -> Result<()> {
+    let value = json!({
+        "commit": done.commit.to_string(),
+        "branch": branch,
+        "token": done.token.to_string(),
+        "new": done.commits > 0,
+        "commits": done.commits,
+    });
+    cx.print(&value, |out| {
+        let (commit, branch) = (out.palette.paint(style::ID, done.commit), Safe::new(branch));
+        Ok(match done.commits {
+            0 => writeln!(out, "The branch {branch} already has this tree, in {commit}"),
+            1 => writeln!(out, "Wrote {commit} to the branch {branch}"),
+            commits => writeln!(out, "Wrote {commits} commits to the branch {branch}, up to {commit}"),
+        }?)
+    })
 }

@@ -188,3 +188,151 @@ fn an_export_refuses_what_git_fsck_would() {
         ogv.ok(&["undo", op.as_str().unwrap()]);
     }
 }
+
+/// `source` with one commit of `files` is imported, and `work` is a working copy.
+fn imported(files: &[(&str, &str)]) -> (Cluster, Ogv) {
+    let cluster = Cluster::single();
+    let ogv = &cluster.ogv;
+    files.iter().for_each(|(path, text)| ogv.write(&format!("source/{path}"), text));
+    git(ogv, &["init", "--initial-branch=main"]);
+    git(ogv, &["add", "."]);
+    git(ogv, &["commit", "-m", "Start"]);
+    ogv.ok(&["git", "import", "source"]);
+    ogv.ok(&["clone", &cluster.nodes[0].url, "work"]);
+    let work = ogv.cd("work");
+    (cluster, work)
+}
+
+impl Ogv {
+    fn land_file(&self, path: &str, bytes: impl AsRef<[u8]>) {
+        self.write(path, bytes);
+        self.ok(&["land", "-m", &format!("Write {path}")]);
+    }
+}
+
+#[test]
+fn an_export_is_clean_in_git_whatever_its_attributes_say() {
+    let (cluster, work) = imported(&[(".gitattributes", "*.bat text eol=crlf\n*.bin filter=lfs -text\n")]);
+    let (ogv, large) = (&cluster.ogv, vec![0; 100_000]);
+    work.write("d/small.bin", "\0small");
+    work.write("large.bin", &large);
+    work.write("d/later.txt", "a\r\n");
+    work.land_file("run.bat", "echo\r\n");
+    ogv.ok(&["git", "export", "source"]);
+    work.land_file("d/.gitattributes", "*.txt text\n");
+    ogv.ok(&["git", "export", "source"]);
+    git(ogv, &["switch", "--detach", "ogv"]);
+    git(ogv, &["add", "--renormalize", "."]);
+    assert_eq!(
+        (git(ogv, &["status", "--short"]), ogv.read("source/run.bat")),
+        (String::new(), "echo\r\n".into())
+    );
+    for (path, bytes) in [("d/small.bin", &b"\0small"[..]), ("large.bin", &large)] {
+        let pointer = git(ogv, &["show", &format!("ogv:{path}")]);
+        let id = &pointer.split_once("sha256:").unwrap().1[..64];
+        let stored = ogv.dir.join(format!("source/.git/lfs/objects/{}/{}/{id}", &id[..2], &id[2..4]));
+        assert!(
+            std::fs::read(stored).unwrap() == bytes && pointer.ends_with(&format!("size {}", bytes.len()))
+        );
+    }
+
+    work.land_file("d/.gitattributes", "*.txt filter=crypt\n");
+    let refusal = ogv.error(&["git", "export", "source"])["message"].to_string();
+    assert!(refusal.contains("d/later.txt") && refusal.contains("crypt"), "{refusal}");
+}
+
+#[test]
+fn a_submodule_is_back_once_nothing_is_in_its_way() {
+    let (cluster, work) = imported(&[("f", "a\n")]);
+    let ogv = &cluster.ogv;
+    git(ogv, &["update-index", "--add", "--cacheinfo", &format!("160000,{},vendor/lib", "1".repeat(40))]);
+    git(ogv, &["commit", "-m", "Add a submodule"]);
+    ogv.ok(&["git", "import", "source"]);
+    for path in ["vendor/lib/inside", "vendor"] {
+        work.land_file(path, "x\n");
+        ogv.ok(&["git", "export", "source"]);
+        assert_eq!(git(ogv, &["ls-tree", "-r", "--name-only", "ogv"]), format!("f\n{path}"));
+        std::fs::remove_dir_all(work.dir.join("vendor"))
+            .or_else(|_| std::fs::remove_file(work.dir.join(path)))
+            .unwrap();
+        work.ok(&["land", "-m", "Remove it"]);
+        ogv.ok(&["git", "export", "source"]);
+        assert_eq!(git(ogv, &["diff", "main", "ogv"]), "");
+    }
+}
+
+#[test]
+fn an_export_is_refused_where_git_would_refuse_a_branch() {
+    let (cluster, _) = imported(&[("f", "a\n")]);
+    let ogv = &cluster.ogv;
+    git(ogv, &["branch", "ogv/trial"]);
+    git(ogv, &["pack-refs", "--all"]);
+    for branch in ["ogv", "ogv/trial/more"] {
+        assert!(
+            ogv.error(&["git", "export", "source", "--branch", branch])["message"]
+                .to_string()
+                .contains("beside")
+        );
+    }
+    // Only root can give a directory away.
+    if ["source", "source/.git"]
+        .iter()
+        .all(|it| std::os::unix::fs::chown(ogv.dir.join(it), Some(4321), None).is_ok())
+    {
+        assert_eq!(ogv.error(&["git", "export", "source", "--branch", "other"])["code"], "forbidden");
+    }
+}
+
+#[test]
+fn grafts_are_followed_and_a_repository_that_cannot_be_read_is_called_one() {
+    let cluster = Cluster::single();
+    let ogv = &cluster.ogv;
+    ogv.write("source/f", "");
+    git(ogv, &["init"]);
+    let [first, _, last] = ["a\n", "b\n", "c\n"].map(|text| commit(ogv, text));
+    ogv.write("source/.git/info/grafts", format!("# The second is left out.\r\n{last} {first}\r\n"));
+    assert_eq!(ogv.json(&["git", "import", "source"])["commits"], 2);
+
+    git(ogv, &["config", "core.repositoryFormatVersion", "1"]);
+    git(ogv, &["config", "extensions.compatObjectFormat", "sha256"]);
+    let refusal = ogv.error(&["git", "import", "source"])["message"].to_string();
+    assert!(refusal.contains("compatObjectFormat") && !refusal.contains("not a Git repository"), "{refusal}");
+}
+
+#[test]
+fn a_mirror_has_each_change_with_its_author_and_goes_on_after_a_stop() {
+    let (cluster, _) = imported(&[("f", "a\nb\nc\n")]);
+    let (ogv, url) = (&cluster.ogv, &cluster.nodes[0].url);
+    let [ann, bob] = ["ann", "bob"].map(|name| {
+        cluster.agent(name).ok(&["clone", url, name]);
+        cluster.ogv.cd(name)
+    });
+    let follow_until = |subject: &str, work: &dyn Fn()| {
+        let mut following = ogv.command(&["git", "export", "source", "--follow"]).spawn().unwrap();
+        work();
+        let log = || String::from_utf8(try_git(ogv, &["log", "--format=%s", "ogv"]).stdout).unwrap();
+        crate::harness::eventually("the mirror has it", || log().contains(subject).then_some(()));
+        following.kill().unwrap();
+        following.wait().unwrap();
+    };
+    ann.land_file("f", "ann\nb\nc\n");
+    follow_until("Write g", &|| {
+        bob.land_file("f", "a\nb\nbob\n");
+        ann.land_file("g", "ann\n");
+    });
+    // A file that Git rejects is passed over once it is gone.
+    bob.land_file(".gitmodules", "[submodule \"a\"]\npath = -a\n");
+    std::fs::remove_file(bob.dir.join(".gitmodules")).unwrap();
+    bob.land_file("h", "bob\n");
+    follow_until("Write last", &|| {
+        let has_h = || try_git(ogv, &["cat-file", "-e", "ogv:h"]).status.success().then_some(());
+        crate::harness::eventually("the mirror has gone on", has_h);
+        ann.land_file("last", "ann\n");
+    });
+    let blame = git(ogv, &["blame", "--line-porcelain", "ogv", "--", "f"]);
+    assert_eq!(
+        Vec::from_iter(blame.lines().filter_map(|line| line.strip_prefix("author "))),
+        ["ann", "Ana", "bob"]
+    );
+    git(ogv, &["fsck", "--strict"]);
+}

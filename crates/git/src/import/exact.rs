@@ -20,7 +20,7 @@ impl Importer<'_> {
     /// `part` describes the operations that go ahead of the one that completes the commit.
     pub(super) async fn exact_commit(&mut self, commit: &Commit, about: &About, part: &About) -> Result<()> {
         let changes = self.git.changes(self.tree, commit.tree)?;
-        self.report.note(&changes);
+        self.report.note(self.git, &changes)?;
         let (fates, new) = self.match_files(changes.files).await?;
 
         let (mut draft, mut bytes, mut staged) = (Draft::new(), 0, Vec::new());

@@ -56,14 +56,23 @@ pub struct Imported {
     pub refused: BTreeMap<RepoPath, Error>,
     /// The Git repository lacks the start of its history.
     pub shallow: bool,
-    /// It keeps files in Git LFS, of which only the pointers came in.
+    /// These commits put files in Git LFS, of which only the pointers came in.
     pub lfs: bool,
 }
 
 impl Imported {
-    fn note(&mut self, changes: &Changes) {
+    fn note(&mut self, git: &Git, changes: &Changes) -> Result<()> {
+        for new in
+            changes.files.iter().flat_map(|change| &change.after).filter(|_| !self.lfs).collect::<Vec<_>>()
+        {
+            if new.entry.path.0.rsplit_str("/").next() == Some(b".gitattributes") {
+                let is_lfs = |line: &[u8]| !line.starts_with(b"#") && line.contains_str("filter=lfs");
+                self.lfs |= git.blob(new.blob)?.lines().any(is_lfs);
+            }
+        }
         self.submodules.extend(changes.submodules.iter().map(|(path, _)| path.clone()));
         self.refused.extend(changes.refused.iter().map(|it| (it.path.clone(), it.cause.clone())));
+        Ok(())
     }
 }
 
@@ -127,18 +136,7 @@ pub async fn import(
         progress(importer.report.commits, steps.len() as u64);
     }
     importer.outbox.drain().await?;
-    Ok(Imported { token: client.token(), lfs: uses_lfs(git, importer.tree)?, ..importer.report })
-}
-
-fn uses_lfs(git: &Git, tree: ObjectId) -> Result<bool> {
-    let files = git.changes(git.tree(None)?, tree)?.files.into_iter().filter_map(|change| change.after);
-    for file in files.filter(|file| file.entry.path.0.rsplit_str("/").next() == Some(b".gitattributes")) {
-        let is_lfs = |line: &[u8]| !line.starts_with(b"#") && line.contains_str("filter=lfs");
-        if git.blob(file.blob)?.lines().any(is_lfs) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    Ok(Imported { token: client.token(), ..importer.report })
 }
 
 /// There are no locks, but a running import shows: its record grows.

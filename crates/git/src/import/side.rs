@@ -14,7 +14,7 @@ impl Importer<'_> {
     pub(super) async fn side_commit(&mut self, commit: &Commit, about: &About) -> Result<()> {
         let parent = self.git.tree(commit.parents.first().copied())?;
         let changes = self.git.changes(parent, commit.tree)?;
-        self.report.note(&changes);
+        self.report.note(self.git, &changes)?;
         let mut changes = changes.files;
         if commit.parents.len() > 1 {
             changes = self.made_by_merge(commit, changes)?;

@@ -40,7 +40,7 @@ async fn later_exports_write_only_what_changed() {
     let second = export(&world, &world.client).await.unwrap();
     assert_eq!((world.git_tree(second.commit), second.files), (world.tree().await, 2));
     let again = export(&world, &world.client).await.unwrap();
-    assert_eq!((again.commit, again.is_new), (second.commit, false));
+    assert_eq!((again.commit, again.commits), (second.commit, 0));
 
     // An older cut is a new commit too.
     let older = export(&world, &unchanged).await.unwrap();
@@ -149,4 +149,47 @@ async fn a_file_that_git_rejects_is_exported_only_as_the_history_has_it() {
     world.write(".gitmodules", "[submodule.a] path=-b").await;
     assert!(export(&world, &world.client).await.unwrap_err().message.contains("path starts with"));
     assert_eq!(world.git().resolve("out").unwrap(), first);
+}
+
+#[tokio::test]
+async fn an_export_never_descends_from_a_commit_whose_change_is_held() {
+    let world = World::new().await;
+    let base = world.commit("ana", &[], &tree(&[("f", "a b c"), ("g", "x")]));
+    let before = world.commit("ben", &[base], &tree(&[("f", "a b c"), ("g", "y")]));
+    let beside = world.commit("ben", &[before], &tree(&[("f", "a ben c"), ("g", "y")]));
+    world.import(base).await;
+    world.write("f", "mine b c").await;
+    world.import(beside).await;
+    assert_eq!(world.tree().await, tree(&[("f", "mine b c"), ("g", "y")]));
+    let first = export(&world, &world.client).await.unwrap().commit;
+    assert_eq!(world.git().parents(first).unwrap(), [before]);
+
+    let conflict = world.conflicted().await[0].conflicts[0].id;
+    let seen = world.client.conflict(&conflict.to_string()).await.unwrap().seen;
+    let merged = ogv_client::Choice::File(crate::world::lines("mine ben c").into());
+    world.client.choose(&seen, merged, "Merge").await.unwrap();
+    let second = export(&world, &world.client).await.unwrap().commit;
+    assert_eq!(world.git().parents(second).unwrap(), [first, beside]);
+}
+
+#[tokio::test]
+async fn changes_in_one_pack_are_separate_commits_unless_they_share_a_file() {
+    let world = World::new().await;
+    world.create("f", "a b c").await;
+    let (view, mut batch) = (world.client.read_path("f").await.unwrap(), Vec::new());
+    for (message, words) in [("First", "A b c"), ("Apart", ""), ("Second", "a b C")] {
+        let mut draft = ogv_edit::Draft::new();
+        match words {
+            "" => draft.create(ogv_core::Entry { path: "g".into(), mode: Mode::File }, "g\n").unwrap(),
+            _ => draft.write(&view, crate::world::lines(words)).unwrap(),
+        }
+        batch.extend(world.client.seal(draft, message).unwrap().submissions().concat());
+    }
+    world.client.submit(batch).await.unwrap();
+    let to = Export { repository: world.repo.path(), branch: "out", message: "Export" };
+    let done = ogv_git::Mirror::new(to).catch_up(&world.client).await.unwrap();
+    assert_eq!((done.commits, world.git_tree(done.commit)), (3, world.tree().await));
+    let last = world.git().commit(done.commit).unwrap();
+    assert!(last.message.starts_with("Second\n\nFirst\n\n"), "{}", last.message);
+    assert!(world.git().commit(last.parents[0]).unwrap().message.starts_with("Apart\n"));
 }

@@ -120,11 +120,15 @@ async fn what_cannot_be_carried_is_named() {
 async fn odd_authors_and_encodings_are_carried() {
     let world = World::new().await;
     let (files, mut parent) = (world.write_tree(&Tree::new()), String::new());
-    let commits: [(&[u8], &str, &[u8]); 4] = [
+    let commits: [(&[u8], &str, &[u8]); 8] = [
         (b"Ren\xe9 <r@example.org> 5 +0000", "", b"Caf\xe9"),
         (b"\xe8\xd7\xc1\xce <i@example.org> 5 +0000", "encoding KOI8-R\n", b"\xc4\xc1"),
         (b" <only@example.org> -5 +0000", "", b""),
         (b"a\x1b[2Jb <> 99999999999999999 +9999", "", b"x"),
+        (b"a <> 5 +0000", "encoding CP932\n", b"\x93\xfa\x96\x7b"),
+        (b"a <> 5 +0000", "encoding CP936\n", b"\xd6\xd0\xce\xc4"),
+        (b"a <> 5 +0000", "encoding CP949\n", b"\xc7\xd1\xb1\xdb"),
+        (b"a <> 5 +0000", "encoding eucJP\n", b"\xc6\xfc\xcb\xdc"),
     ];
     for (who, header, message) in commits {
         let start = format!("tree {files}\n{parent}author ");
@@ -135,7 +139,8 @@ async fn odd_authors_and_encodings_are_carried() {
     }
     let records = ogv_git::records(&world.client).await.unwrap().into_iter().map(|record| record.summary);
     let said = Vec::from_iter(records.map(|op| format!("{}: {}", op.vouched.unwrap(), op.message)));
-    assert_eq!(said, ["René: Café", "Хван: да", "only@example.org: ", "a [2Jb: x"]);
+    assert_eq!(said[..4], ["René: Café", "Хван: да", "only@example.org: ", "a [2Jb: x"]);
+    assert_eq!(said[4..], ["a: 日本", "a: 中文", "a: 한글", "a: 日本"]);
 }
 
 #[tokio::test]

@@ -1,18 +1,17 @@
 //! Opens and moves the branch that an export goes to, without harm to anyone who uses its repository.
 
-use std::fs::File;
-use std::io;
 use std::path::Path;
 use std::time::Duration;
 
 use gix::ObjectId;
 use gix::actor::SignatureRef;
-use gix::bstr::ByteSlice;
+use gix::bstr::{BStr, ByteSlice};
 use gix::lock::acquire::Fail;
 use gix::refs::FullName;
 use gix::refs::transaction::{PreviousValue, RefEdit};
 use ogv_core::{Result, fail};
 
+use super::objects::flush;
 use crate::source::{Explain, Git};
 
 /// How long to wait for a lock of Git's.
@@ -34,22 +33,29 @@ impl Branch {
             fail!(Invalid, "Git allows no branch named {branch:?}; choose another");
         };
         let git = open_or_create(repository, &name)?;
+        if git.repo.git_dir_trust() != gix::sec::Trust::Full {
+            fail!(
+                Forbidden, "{} belongs to another user, who could not change what you write there", repository.display();
+                "export as that user, or list it under Git's setting safe.directory"
+            );
+        }
         refuse_if_checked_out(&git, &name)?;
+        refuse_if_nested(&git, &name)?;
         let found = git.repo.try_find_reference(name.as_ref()).explain(|| format!("cannot read {name}"))?;
         let tip = found.map(|_| git.resolve(&name.to_string())).transpose()?;
         Ok(Self { git, name, tip })
     }
 
-    /// Moves it on from its tip. `gix` syncs nothing, and a loss of power must leave neither a branch that points at
-    /// torn objects nor an empty one.
+    pub fn name(&self) -> &BStr {
+        self.name.shorten()
+    }
+
+    /// Moves it on from its tip. `gix` syncs nothing, and a loss of power must not leave the branch empty.
     pub fn advance(&self, commit: ObjectId, who: SignatureRef<'_>) -> Result<()> {
         let (repo, name) = (&self.git.repo, &self.name);
         let unsaved = || format!("cannot write to {}", repo.path().display());
-        let unmoved = || {
-            let causes = "is locked, moved meanwhile, or clashes with another's name, as `a/b` does with `a`";
-            format!("the branch {:?} {causes}; export again, or to another `--branch`", name.shorten())
-        };
-        flush_disk(repo.objects.store_ref().path()).explain(unsaved)?;
+        let unmoved =
+            || format!("the branch {:?} is locked, or has moved meanwhile; export again", name.shorten());
         let expected =
             self.tip.map_or(PreviousValue::MustNotExist, |tip| PreviousValue::MustExistAndMatch(tip.into()));
         let edit = RefEdit::update(name.clone(), commit, expected, "ogv git export");
@@ -62,19 +68,6 @@ impl Branch {
     }
 }
 
-fn flush(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
-}
-
-/// That is quicker than a flush for each object, and covers those that a killed export left.
-fn flush_disk(directory: &Path) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    rustix::fs::syncfs(File::open(directory)?)?;
-    #[cfg(not(target_os = "linux"))]
-    rustix::fs::sync();
-    flush(directory)
-}
-
 fn open_or_create(path: &Path, branch: &FullName) -> Result<Git> {
     if path.read_dir().map_or(!path.exists(), |mut entries| entries.next().is_none()) {
         let options = gix::open::Options::default()
@@ -83,6 +76,24 @@ fn open_or_create(path: &Path, branch: &FullName) -> Result<Git> {
             .explain(|| format!("cannot make a Git repository at {}", path.display()))?;
     }
     Git::open(path)
+}
+
+/// A branch is a file, so `a` and `a/b` cannot both exist. The disk sees to that only for those that are not packed.
+fn refuse_if_nested(git: &Git, branch: &FullName) -> Result<()> {
+    let failed = || "cannot list Git's branches; run `git fsck`".to_owned();
+    let is_beneath = |inner: &FullName, outer: &FullName| {
+        inner.as_bstr().strip_prefix(outer.as_bstr().as_bytes()).is_some_and(|rest| rest.starts_with(b"/"))
+    };
+    for other in git.repo.references().explain(failed)?.local_branches().explain(failed)?.flatten() {
+        let other = other.name().to_owned();
+        if is_beneath(&other, branch) || is_beneath(branch, &other) {
+            fail!(
+                Invalid, "Git cannot have a branch {:?} beside its branch {:?}", branch.shorten(), other.shorten();
+                "export to another `--branch`"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Moving a branch under a working tree would make its files look like a change that undoes the export.

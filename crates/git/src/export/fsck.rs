@@ -15,6 +15,11 @@ pub fn allows_name(name: &[u8]) -> bool {
     gix::validate::path::component(name.as_bstr(), None, NAME_RULES).is_ok()
 }
 
+/// Whether Git may object to this file.
+pub fn reads(entry: &Entry) -> bool {
+    entry.path.0.split(|&byte| byte == b'/').any(|part| is_modules(part) || is_attributes(part))
+}
+
 /// Why Git rejects a tree with this file, if it does.
 pub fn objection(entry: &Entry, bytes: &[u8]) -> Option<&'static str> {
     let mut parts = entry.path.0.rsplit(|&byte| byte == b'/');

@@ -1,0 +1,313 @@
+//! Keeps a branch up to date, with a commit for each change.
+//!
+//! A tree can be read after each pack, and a pack may hold several changes. Those become separate commits if they
+//! touch different files.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use gix::ObjectId;
+use ogv_client::{Authors, CheckedOut, Client};
+use ogv_core::api::{Changed, Filter, OpKind, Summary, Target};
+use ogv_core::{Code, FileId, RepoPath, Result, Token, Wanted};
+use ogv_edit::diff_lines;
+
+use super::branch::Branch;
+use super::parents::Imports;
+use super::trees::{arrivals, changes_attributes};
+use super::{Export, Exported, Writer, signature, trailers};
+use crate::record::{self, Record};
+use crate::remote;
+
+/// Of more operations than this since the last export, the older ones become one commit.
+const MOST_OPERATIONS: usize = 100_000;
+/// More packs than this are taken several at a time, so that the branch can catch up.
+const MOST_STEPS: usize = 20_000;
+/// Steps whose files are being fetched.
+const AHEAD: usize = 32;
+/// A step with more files is not fetched ahead, and is one commit.
+const MOST_FILES: usize = 2000;
+
+pub struct Mirror<'a> {
+    to: Export<'a>,
+    /// As of the last round.
+    imports: Option<Imports>,
+}
+
+/// The operations between two cuts, oldest first.
+struct Step {
+    ops: Vec<Summary>,
+    cut: Token,
+    /// Whether it is an import of commits that the Git repository has.
+    is_import: bool,
+}
+
+/// What a step did to some of its files, and the operations that did it.
+#[derive(Default)]
+struct Group<'s> {
+    ops: Vec<&'s Summary>,
+    changed: Vec<Changed>,
+}
+
+impl<'a> Mirror<'a> {
+    pub fn new(to: Export<'a>) -> Self {
+        Self { to, imports: None }
+    }
+
+    /// Adds commits for all that the client's cut has beyond the branch. A new branch gets the whole history.
+    pub async fn catch_up(&mut self, client: &Client) -> Result<Exported> {
+        let exact = &client.snapshot().await?;
+        let branch = Branch::open(self.to.repository, self.to.branch)?;
+        let mut writer = Writer::begin(exact, &branch, self.to.message).await?;
+        let empty = Token { cluster: exact.token().cluster, ..Token::default() };
+        writer.cut = writer.cut.take().or(branch.tip.is_none().then_some(empty));
+        let mut imports = self.imports.take().filter(|known| known.held.is_none());
+        if let Some(since) = writer.cut.clone() {
+            let steps = steps(exact, &branch, since.clone()).await?;
+            if imports.is_none() {
+                imports = Some(Imports::find(&exact.at(since.clone()), &branch.git).await?);
+            }
+            let imports = imports.as_mut().expect("it was just found");
+            // A file that Git would reject may be put right by a later change.
+            match writer.commit_steps(exact, &steps, since, imports).await {
+                Err(error) if error.code != Code::Invalid => return Err(error),
+                _ => {}
+            }
+        }
+        if writer.cut != Some(exact.token())
+            || writer.tip.is_none()
+            || imports.as_ref().is_some_and(|it| it.held.is_some())
+        {
+            let now = imports.insert(Imports::find(exact, &branch.git).await?);
+            writer.commit_whole(exact, now, |_, _| ()).await?;
+        }
+        self.imports = imports;
+        writer.finish()
+    }
+}
+
+/// The last one ends at the client's cut.
+async fn steps(exact: &Client, branch: &Branch, since: Token) -> Result<Vec<Step>> {
+    let log = exact.log_since(since.clone(), Filter::default()).take(MOST_OPERATIONS);
+    let mut ops: Vec<Summary> = log.try_collect().await?;
+    let is_cut_short = ops.len() == MOST_OPERATIONS;
+    ops.retain(|op| {
+        !matches!(op.kind, OpKind::Grant | OpKind::Revoke | OpKind::Tag | OpKind::Chunk | OpKind::Staged)
+    });
+    let mut packs = BTreeMap::<_, Vec<Summary>>::new();
+    ops.into_iter().rev().for_each(|op| packs.entry(op.position).or_default().push(op));
+    // A pack's cut holds those of all the packs that it rests on, so their sizes put them in order.
+    let size = async |(position, ops)| {
+        let cut = exact.at(remote::token_at(exact, position)).cut().await?.0;
+        Result::<_>::Ok((cut.iter().map(|last| last.number).sum::<u64>(), position, ops))
+    };
+    let mut packs: Vec<_> = stream::iter(packs).map(size).buffered(4 * AHEAD).try_collect().await?;
+    packs.sort_by_key(|(size, position, _)| (*size, *position));
+
+    let (mut steps, mut cut, together) = (Vec::<Step>::new(), since, packs.len().div_ceil(MOST_STEPS));
+    for (number, (_, position, ops)) in packs.into_iter().enumerate() {
+        cut.packs.add(position);
+        let is_import =
+            ops.iter().filter_map(|op| Record::of(op.clone())).any(|it| branch.git.has(it.commit));
+        match steps.last_mut() {
+            Some(last) if last.is_import == is_import && (is_import || number % together > 0) => {
+                last.ops.extend(ops);
+                last.cut = cut.clone();
+            }
+            _ => steps.push(Step { ops, cut: cut.clone(), is_import }),
+        }
+    }
+    steps.first_mut().filter(|_| is_cut_short).into_iter().for_each(|first| first.ops.clear());
+    match steps.last_mut() {
+        Some(last) => last.cut = exact.token(),
+        None => steps.push(Step { ops: Vec::new(), cut: exact.token(), is_import: false }),
+    }
+    Ok(steps)
+}
+
+impl Writer<'_> {
+    async fn commit_steps(
+        &mut self,
+        client: &Client,
+        steps: &[Step],
+        since: Token,
+        imports: &mut Imports,
+    ) -> Result<()> {
+        let authors =
+            client.authors(Vec::from_iter(steps.iter().flat_map(|it| &it.ops).map(|op| op.author))).await?;
+        let starts = [&since].into_iter().chain(steps.iter().map(|step| &step.cut));
+        let fetch = async |(step, start): (&Step, &Token)| {
+            let exact = client.at(step.cut.clone());
+            if step.is_import {
+                return Ok((Vec::new(), None));
+            }
+            let changed = remote::changed(&exact, start).await?;
+            let is_simple = changed.len() <= MOST_FILES && !changes_attributes(&changed);
+            let files =
+                if is_simple { Some(exact.fetch(arrivals(&changed)).try_concat().await?) } else { None };
+            Result::<_>::Ok((changed, files))
+        };
+        let mut fetched = stream::iter(steps.iter().zip(starts)).map(fetch).buffered(AHEAD);
+        for step in steps {
+            let (changed, files) = fetched.try_next().await?.expect("each step is fetched");
+            let exact = &client.at(step.cut.clone());
+            if step.is_import {
+                *imports = Imports::find(exact, self.git()).await?;
+            }
+            if step.is_import || step.ops.is_empty() && !changed.is_empty() {
+                self.commit_whole(exact, imports, |_, _| ()).await?;
+            } else if !changed.is_empty() {
+                self.commit_step(
+                    exact,
+                    &authors,
+                    imports,
+                    groups(&step.ops, changed, files.is_some()),
+                    files,
+                )
+                .await?;
+            }
+            self.cut = Some(step.cut.clone());
+        }
+        Ok(())
+    }
+
+    async fn commit_step(
+        &mut self,
+        exact: &Client,
+        authors: &Authors,
+        imports: &Imports,
+        groups: Vec<Group<'_>>,
+        files: Option<Vec<CheckedOut>>,
+    ) -> Result<()> {
+        let (mut tree, mut made) = (self.git().tree(self.tip)?, Vec::new());
+        for group in groups {
+            let next = match &files {
+                Some(files) => {
+                    let own = BTreeSet::from_iter(group.changed.iter().map(|it| it.file));
+                    let files = Vec::from_iter(files.iter().filter(|it| own.contains(&it.file)).cloned());
+                    self.trees.write_changes(exact, tree, imports.base, &group.changed, &files).await?
+                }
+                None => {
+                    self.trees
+                        .write_cut(exact, self.cut.as_ref().map(|cut| (tree, cut)), imports.base, |_, _| ())
+                        .await?
+                }
+            };
+            if next != tree {
+                made.push((self.describe(exact, authors, &group, tree).await?, next));
+            }
+            tree = next;
+        }
+        // Only the last has the tree of a cut.
+        let last = made.len().saturating_sub(1);
+        for (number, ((author, message), tree)) in made.into_iter().enumerate() {
+            let parents = match number {
+                0 if self.commits == 0 => {
+                    imports.parents(self.branch, exact.signer().repository, self.tip)?
+                }
+                _ => Vec::from_iter(self.tip),
+            };
+            let seal = if number == last {
+                trailers(exact, tree)
+            } else {
+                super::seal(exact.signer().repository, tree)
+            };
+            self.commit(&author, &(message + &seal), tree, parents)?;
+        }
+        Ok(())
+    }
+
+    /// The author, and the message up to its last trailers. `before` is the tree that the group changes.
+    async fn describe(
+        &self,
+        exact: &Client,
+        authors: &Authors,
+        group: &Group<'_>,
+        before: ObjectId,
+    ) -> Result<(gix::actor::Signature, String)> {
+        let name =
+            |op: &Summary| op.vouched.clone().unwrap_or_else(|| authors.get(op.author).grant.name.clone());
+        let last = *group.ops.last().expect("a group has an operation");
+        let writer =
+            if last.kind == OpKind::Decision { self.main_writer(exact, group, before).await? } else { None };
+        let author = writer.unwrap_or_else(|| name(last));
+        let mut messages =
+            Vec::from_iter(group.ops.iter().rev().map(|op| op.message.trim()).filter(|it| !it.is_empty()));
+        messages.dedup();
+        let mut message =
+            if messages.is_empty() { self.message.trim_end().into() } else { messages.join("\n\n") } + "\n\n";
+        for other in
+            BTreeSet::from_iter(group.ops.iter().map(|op| name(op))).iter().filter(|it| **it != author)
+        {
+            message += &format!("Co-authored-by: {other} <ogv@invalid>\n");
+        }
+        message.extend(
+            authors.get(last.author).sponsor.iter().map(|sponsor| format!("Ogv-Sponsor: {sponsor}\n")),
+        );
+        message.extend(group.ops.iter().map(|op| format!("Ogv-Op: {}\n", op.id)));
+        Ok((signature(&author, record::email_of(last), last.stamp), message))
+    }
+
+    /// Who wrote most of the lines that a decision brings in. Git's blame will give all of them to one author.
+    async fn main_writer(
+        &self,
+        exact: &Client,
+        group: &Group<'_>,
+        before: ObjectId,
+    ) -> Result<Option<String>> {
+        let mut lines = BTreeMap::<_, usize>::new();
+        for changed in group.changed.iter().filter(|it| it.after.is_some()) {
+            let view = exact.read(Target::File(changed.file), Wanted::default()).await?;
+            let old =
+                changed.before.as_ref().map(|old| self.git().find(before, &old.path)).transpose()?.flatten();
+            let old = old.map(|old| self.git().blob(old.blob)).transpose()?.unwrap_or_default();
+            let writers = Vec::from_iter(view.authors(&view.lines));
+            for line in diff_lines(&old, &view.lines.text).into_iter().flat_map(|change| change.after) {
+                *lines.entry((writers[line].author, writers[line].vouched.clone())).or_default() += 1;
+            }
+        }
+        Ok(match lines.into_iter().max_by_key(|(_, lines)| *lines) {
+            Some(((grant, None), _)) => Some(exact.authors([grant]).await?.get(grant).grant.name.clone()),
+            other => other.and_then(|((_, vouched), _)| vouched),
+        })
+    }
+}
+
+/// Shares a step's files among its operations. Those that touch one file, or trade paths, stay together.
+fn groups(ops: &[Summary], changed: Vec<Changed>, may_split: bool) -> Vec<Group<'_>> {
+    if !may_split || trades_paths(&changed) {
+        return vec![Group { ops: ops.iter().collect(), changed }];
+    }
+    // Each operation points to the last one that it must go with, directly or not.
+    let (mut next, mut last_on) = (Vec::from_iter(0..ops.len()), BTreeMap::<FileId, usize>::new());
+    let end = |next: &[usize], at| {
+        std::iter::successors(Some(at), |&at| Some(next[at]).filter(|&it| it != at)).last().unwrap_or(at)
+    };
+    for (at, op) in ops.iter().enumerate() {
+        for earlier in op.files.iter().filter_map(|(file, _)| last_on.insert(*file, at)) {
+            let earlier = end(&next, earlier);
+            next[earlier] = at;
+        }
+    }
+    let mut groups = BTreeMap::<usize, Group>::new();
+    (0..ops.len()).for_each(|at| groups.entry(end(&next, at)).or_default().ops.push(&ops[at]));
+    for each in changed {
+        let at = last_on.get(&each.file).copied().unwrap_or(ops.len() - 1);
+        groups.entry(end(&next, at)).or_default().changed.push(each);
+    }
+    groups.into_values().filter(|group| !group.changed.is_empty()).collect()
+}
+
+/// Whether a file takes a path, or a directory's, that another leaves.
+fn trades_paths(changed: &[Changed]) -> bool {
+    let paths =
+        |it: &Changed| [&it.before, &it.after].map(|entry| entry.as_ref().map(|entry| entry.path.clone()));
+    let moves = Vec::from_iter(changed.iter().map(paths).filter(|[old, new]| old != new));
+    let [left, taken] =
+        [0, 1].map(|side| BTreeSet::from_iter(moves.iter().filter_map(|it| it[side].as_ref())));
+    let meets = |some: &BTreeSet<&RepoPath>, others: &BTreeSet<&RepoPath>| {
+        some.iter()
+            .any(|path| others.contains(path) || path.directories().any(|above| others.contains(&above)))
+    };
+    meets(&left, &taken) || meets(&taken, &left)
+}

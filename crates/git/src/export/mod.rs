@@ -1,0 +1,164 @@
+//! Writes the tree at a cut as a commit. A branch only ever moves forward, and only over work that ogv has.
+
+mod attributes;
+mod branch;
+mod follow;
+mod fsck;
+mod objects;
+mod parents;
+mod trees;
+
+use std::path::Path;
+
+use gix::ObjectId;
+use gix::actor::Signature;
+use ogv_client::Client;
+use ogv_core::{Result, Token};
+
+use self::branch::Branch;
+pub use self::follow::Mirror;
+use self::parents::Imports;
+use self::trees::Trees;
+use crate::source::{Explain, Git};
+
+/// What to export, and where to.
+pub struct Export<'a> {
+    /// A Git repository. A bare one is made if there is nothing at this path.
+    pub repository: &'a Path,
+    pub branch: &'a str,
+    pub message: &'a str,
+}
+
+#[derive(Debug)]
+pub struct Exported {
+    pub commit: ObjectId,
+    /// How many commits were added. None if the branch already had this tree.
+    pub commits: usize,
+    pub token: Token,
+    /// How many files were read from the cluster.
+    pub files: usize,
+}
+
+/// Exports the client's cut as one commit. `progress` is told how many files are written, of how many.
+pub async fn export(client: &Client, to: &Export<'_>, progress: impl FnMut(u64, u64)) -> Result<Exported> {
+    let client = &client.snapshot().await?;
+    let branch = Branch::open(to.repository, to.branch)?;
+    let imports = Imports::find(client, &branch.git).await?;
+    let mut writer = Writer::begin(client, &branch, to.message).await?;
+    writer.commit_whole(client, &imports, progress).await?;
+    writer.finish()
+}
+
+/// Adds commits to a branch, and moves it at the end.
+struct Writer<'a> {
+    branch: &'a Branch,
+    message: &'a str,
+    exporter: Signature,
+    /// The last commit, and the cut whose tree it has, if that is known.
+    tip: Option<ObjectId>,
+    cut: Option<Token>,
+    trees: Trees<'a>,
+    commits: usize,
+}
+
+impl<'a> Writer<'a> {
+    async fn begin(client: &Client, branch: &'a Branch, message: &'a str) -> Result<Self> {
+        let name = client.live().welcome().await?.caller.grant.name;
+        let exporter = signature(&name, None, client.cluster().now());
+        let mut cut = branch
+            .tip
+            .map(|tip| exported_cut(&branch.git, client.signer().repository, tip))
+            .transpose()?
+            .flatten();
+        if let Some(since) = &cut
+            && (since.cluster != client.token().cluster || !client.cut().await?.0.covers(&since.packs))
+        {
+            cut = None;
+        }
+        Ok(Self {
+            branch,
+            message,
+            exporter,
+            tip: branch.tip,
+            cut,
+            trees: Trees::new(&branch.git),
+            commits: 0,
+        })
+    }
+
+    fn git(&self) -> &'a Git {
+        &self.branch.git
+    }
+
+    /// Adds one commit for all that the client's cut has beyond the tip.
+    async fn commit_whole(
+        &mut self,
+        client: &Client,
+        imports: &Imports,
+        progress: impl FnMut(u64, u64),
+    ) -> Result<()> {
+        let parents = imports.parents(self.branch, client.signer().repository, self.tip)?;
+        let start =
+            self.cut.as_ref().map(|cut| self.git().tree(self.tip).map(|tree| (tree, cut))).transpose()?;
+        let tree = self.trees.write_cut(client, start, imports.base, progress).await?;
+        if parents != Vec::from_iter(self.tip) || parents.is_empty() || self.git().tree(self.tip)? != tree {
+            let message = format!("{}\n\n{}", self.message.trim_end(), trailers(client, tree));
+            self.commit(&self.exporter.clone(), &message, tree, parents)?;
+        }
+        self.cut = Some(client.token());
+        Ok(())
+    }
+
+    fn commit(
+        &mut self,
+        author: &Signature,
+        message: &str,
+        tree: ObjectId,
+        parents: Vec<ObjectId>,
+    ) -> Result<()> {
+        let (repo, mut times) = (&self.git().repo, <[_; 2]>::default());
+        let [first, second] = &mut times;
+        let (committer, author) = (self.exporter.to_ref(first), author.to_ref(second));
+        let commit = repo.new_commit_as(committer, author, message.replace('\0', " "), tree, parents);
+        let commit = commit.explain(|| format!("cannot write to {}", repo.path().display()))?.id;
+        self.trees.objects.note(commit);
+        (self.tip, self.commits) = (Some(commit), self.commits + 1);
+        Ok(())
+    }
+
+    fn finish(self) -> Result<Exported> {
+        let (commit, token) = self.tip.zip(self.cut).expect("a cut was written");
+        if self.commits > 0 {
+            self.trees.objects.flush()?;
+            self.branch.advance(commit, self.exporter.to_ref(&mut Default::default()))?;
+        }
+        Ok(Exported { commit, commits: self.commits, token, files: self.trees.files })
+    }
+}
+
+const TOKEN: &str = "Ogv-Token: ";
+
+/// The trailers by which we know our own commit. One that was amended has another tree.
+fn seal(repository: ogv_core::OpId, tree: ObjectId) -> String {
+    format!("Ogv-Repository: {repository}\nOgv-Tree: {tree}\n")
+}
+
+fn trailers(exact: &Client, tree: ObjectId) -> String {
+    format!("{}{TOKEN}{}\n", seal(exact.signer().repository, tree), exact.token())
+}
+
+/// The cut whose tree a commit has, if an export from this repository wrote it.
+pub(crate) fn exported_cut(git: &Git, repository: ogv_core::OpId, commit: ObjectId) -> Result<Option<Token>> {
+    let commit = git.commit(commit)?;
+    let trailer = commit.message.rsplit_once(&format!("{}{TOKEN}", seal(repository, commit.tree)));
+    Ok(trailer.and_then(|(_, rest)| rest.lines().next()?.parse().ok()))
+}
+
+/// In a form that `git fsck` accepts, whatever the name and the stamp.
+fn signature(name: &str, email: Option<&str>, stamp: u64) -> Signature {
+    const LAST_SECOND: u64 = 253_402_300_799;
+    let plain = |text: &str| text.replace(['<', '>', '\n', '\0'], "").trim().to_owned();
+    let name = Some(plain(name)).filter(|name| !name.is_empty()).unwrap_or_else(|| "unknown".into());
+    let time = gix::date::Time::new((stamp / 1000).min(LAST_SECOND) as i64, 0);
+    Signature { name: name.into(), email: plain(email.unwrap_or("ogv@invalid")).into(), time }
+}

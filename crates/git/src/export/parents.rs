@@ -1,0 +1,83 @@
+//! Which commits an export descends from.
+//!
+//! Git takes a commit to hold all that its ancestors did, and merges it accordingly. So an export descends from the
+//! last imported commit, but never from one whose change is held in a conflict, and so is missing from the tree.
+
+use std::collections::BTreeSet;
+
+use futures::TryStreamExt;
+use gix::ObjectId;
+use ogv_client::report::Conflict;
+use ogv_client::{Client, Listing};
+use ogv_core::{OpId, RepoPath, Result, fail};
+
+use super::branch::Branch;
+use super::exported_cut;
+use crate::record;
+use crate::source::Git;
+
+/// What imports have brought, of the commits that one Git repository has.
+#[derive(Default)]
+pub struct Imports {
+    /// The last of them.
+    last: Option<ObjectId>,
+    /// The last that the tree holds whole, with all before it.
+    pub base: Option<ObjectId>,
+    /// The first with a held edit, and that edit's file.
+    pub held: Option<(ObjectId, RepoPath)>,
+}
+
+impl Imports {
+    pub async fn find(exact: &Client, git: &Git) -> Result<Self> {
+        let last = record::progress(exact).await?.last.map(|last| last.commit).filter(|&id| git.has(id));
+        let Some((number, commit, path)) = (if last.is_some() { first_held(exact).await? } else { None })
+        else {
+            return Ok(Self { last, base: last, held: None });
+        };
+        let base = record::last_before(exact, number).await?.map(|record| record.commit);
+        Ok(Self { last, base: base.filter(|&id| git.has(id)), held: Some((commit, path)) })
+    }
+
+    /// For a commit that is to follow `tip`.
+    pub fn parents(&self, branch: &Branch, repository: OpId, tip: Option<ObjectId>) -> Result<Vec<ObjectId>> {
+        let (git, Some(tip)) = (&branch.git, tip) else { return Ok(Vec::from_iter(self.base)) };
+        let descends = |new: Option<ObjectId>, old: Option<ObjectId>| match new.zip(old) {
+            Some((new, old)) if git.has(old) => git.is_ancestor(old, new),
+            _ => Ok(false),
+        };
+        if let Some((commit, path)) = &self.held
+            && descends(Some(tip), Some(*commit))?
+        {
+            fail!(
+                Invalid, "the branch {:?} has the commit {commit}, whose change to {path:?} is held in a conflict", branch.name();
+                "decide that conflict first, or an export would undo the change in Git"
+            );
+        }
+        if descends(self.base, Some(tip))? {
+            return Ok(Vec::from_iter(self.base));
+        }
+        if exported_cut(git, repository, tip)?.is_none() && !descends(self.last, Some(tip))? {
+            fail!(
+                Invalid, "the branch {:?} ends in {tip}, which ogv neither exported nor imported", branch.name();
+                "bring it in with `ogv git import`, or export to another `--branch`"
+            );
+        }
+        let is_new = !descends(Some(tip), self.base)?;
+        Ok([tip].into_iter().chain(self.base.filter(|_| is_new)).collect())
+    }
+}
+
+/// The first imported commit with an edit that is out of the tree and undecided: its number, its id and that file.
+async fn first_held(exact: &Client) -> Result<Option<(u64, ObjectId, RepoPath)>> {
+    let conflicts: Vec<Conflict> = exact.list_conflicts(Listing::default()).try_collect().await?;
+    let contenders =
+        conflicts.iter().flat_map(|conflict| conflict.contenders.iter().map(|it| (it, &conflict.path)));
+    let held = contenders.filter(|(it, _)| !it.in_tree && it.credit.vouched_by.is_some());
+    let (ops, paths): (Vec<OpId>, Vec<_>) =
+        BTreeSet::from_iter(held.map(|(it, path)| (it.edit.op, path))).into_iter().unzip();
+    let operations = exact.operations(&ops).await?.into_iter().zip(paths);
+    let commits = operations.filter_map(|((signed, _), path)| {
+        record::commit_of(&signed.op.labels).map(|(number, commit)| (number, commit, path.clone()))
+    });
+    Ok(commits.min())
+}

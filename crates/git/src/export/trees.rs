@@ -1,0 +1,288 @@
+//! Writes ogv's files as Git's trees.
+
+use std::collections::BTreeMap;
+use std::io::{Read, Write};
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use gix::ObjectId;
+use gix::bstr::ByteSlice;
+use gix::objs::Kind;
+use gix::objs::tree::EntryKind;
+use ogv_client::{CheckedOut, Client};
+use ogv_core::api::{Changed, Content};
+use ogv_core::{Blob, Entry, FileId, Mode, RepoPath, Result, Token, fail};
+use rayon::prelude::*;
+
+use super::attributes::{self, Attributes, Rule, is_pointer_or_empty};
+use super::fsck;
+use super::objects::Objects;
+use crate::remote;
+use crate::source::{self, Explain, Git, Version};
+
+/// Loose objects are all made in one directory, and more threads only spin on its lock.
+const WRITERS: usize = 4;
+
+pub struct Trees<'a> {
+    git: &'a Git,
+    pub objects: Objects,
+    /// How many files it has written.
+    pub files: usize,
+}
+
+/// One tree that is being made from another.
+struct Making {
+    start: ObjectId,
+    /// The tree of the last imported commit.
+    imported: ObjectId,
+    attributes: Attributes,
+    /// Those that `start` lacks.
+    attribute_files: BTreeMap<RepoPath, Bytes>,
+    removed: Vec<RepoPath>,
+    written: Vec<(Entry, ObjectId)>,
+}
+
+fn is_attributes(entry: &Entry) -> bool {
+    entry.mode != Mode::Symlink && entry.path.0.rsplit_str("/").next() == Some(attributes::FILE.as_bytes())
+}
+
+/// Whether these changes may alter how files that they do not touch are stored.
+pub fn changes_attributes(changed: &[Changed]) -> bool {
+    changed.iter().flat_map(|it| it.before.iter().chain(&it.after)).any(is_attributes)
+}
+
+pub fn arrivals(changed: &[Changed]) -> Vec<(FileId, Entry)> {
+    changed.iter().filter_map(|changed| Some((changed.file, changed.after.clone()?))).collect()
+}
+
+impl<'a> Trees<'a> {
+    pub fn new(git: &'a Git) -> Self {
+        Self { git, objects: Objects::of(&git.repo), files: 0 }
+    }
+
+    /// The tree of the client's cut. Given an earlier cut with its tree, it reads only what has changed.
+    pub async fn write_cut(
+        &mut self,
+        exact: &Client,
+        earlier: Option<(ObjectId, &Token)>,
+        imported: Option<ObjectId>,
+        mut progress: impl FnMut(u64, u64),
+    ) -> Result<ObjectId> {
+        let changed = match earlier {
+            Some((tree, cut)) => Some((tree, remote::changed(exact, cut).await?)),
+            None => None,
+        };
+        let (mut making, files) = match changed.filter(|(_, changed)| !changes_attributes(changed)) {
+            Some((tree, changed)) => (self.making(tree, imported, &changed)?, arrivals(&changed)),
+            None => {
+                let (mut making, files) =
+                    (self.making(self.git.tree(None)?, imported, &[])?, remote::tree(exact).await?);
+                let wanted = files.iter().filter(|(_, entry)| is_attributes(entry)).cloned().collect();
+                for CheckedOut { entry, content, .. } in exact.fetch(wanted).try_concat().await? {
+                    making.attribute_files.extend(if let Content::Text(text) = content {
+                        Some((entry.path, text))
+                    } else {
+                        None
+                    });
+                }
+                (making, files)
+            }
+        };
+        let (total, mut batches) = (files.len() as u64, exact.fetch(files));
+        while let Some(batch) = batches.try_next().await? {
+            self.write_blobs(exact, &mut making, &batch).await?;
+            progress(making.written.len() as u64, total);
+        }
+        self.finish(making, true)
+    }
+
+    /// `start` with changes that touch no attribute file. `files` is what they bring.
+    pub async fn write_changes(
+        &mut self,
+        client: &Client,
+        start: ObjectId,
+        imported: Option<ObjectId>,
+        changed: &[Changed],
+        files: &[CheckedOut],
+    ) -> Result<ObjectId> {
+        let mut making = self.making(start, imported, changed)?;
+        self.write_blobs(client, &mut making, files).await?;
+        let frees_a_path = !making.removed.is_empty();
+        self.finish(making, frees_a_path)
+    }
+
+    fn making(&self, start: ObjectId, imported: Option<ObjectId>, changed: &[Changed]) -> Result<Making> {
+        let leaves =
+            |it: &&Changed| it.before.as_ref().map(|old| &old.path) != it.after.as_ref().map(|new| &new.path);
+        let removed = changed.iter().filter(leaves).filter_map(|it| Some(it.before.clone()?.path)).collect();
+        let (imported, attributes) = (self.git.tree(imported)?, Attributes::new()?);
+        Ok(Making {
+            start,
+            imported,
+            attributes,
+            attribute_files: BTreeMap::new(),
+            removed,
+            written: Vec::new(),
+        })
+    }
+
+    fn finish(&mut self, making: Making, may_uncover: bool) -> Result<ObjectId> {
+        self.files += making.written.len();
+        let written = making.written.into_iter().map(|(Entry { path, mode }, blob)| {
+            let kind = match mode {
+                Mode::File => EntryKind::Blob,
+                Mode::Executable => EntryKind::BlobExecutable,
+                Mode::Symlink => EntryKind::Link,
+            };
+            (path, kind, blob)
+        });
+        let tree = self.edit(making.start, making.removed, written.collect())?;
+        let is_imported = making.imported != self.git.tree(None)?;
+        let tree = if may_uncover && is_imported {
+            self.with_what_was_left_out(tree, making.imported)?
+        } else {
+            tree
+        };
+        // This also reads the new trees back, in case one was there already, and torn.
+        self.git
+            .changes(making.start, tree)?
+            .trees
+            .into_iter()
+            .chain([tree])
+            .for_each(|id| self.objects.note(id));
+        Ok(tree)
+    }
+
+    /// Gives `tree` the submodules and unsafe paths of `imported`, wherever no file of ours is in their way. Merging
+    /// an export that lacks them would delete them in Git.
+    fn with_what_was_left_out(&self, tree: ObjectId, imported: ObjectId) -> Result<ObjectId> {
+        let left_out = |from, to| {
+            let changes = self.git.changes(from, to)?;
+            let refused = changes.refused.into_iter().map(|it| (it.path, it.entry.0, it.entry.1));
+            let submodules = changes.submodules.into_iter().map(|(path, id)| (path, EntryKind::Commit, id));
+            Result::<_>::Ok(Vec::from_iter(refused.chain(submodules)))
+        };
+        let tree =
+            self.edit(tree, left_out(imported, tree)?.into_iter().map(|it| it.0).collect(), Vec::new())?;
+        let mut wanted = Vec::new();
+        for each @ (path, ..) in &left_out(tree, imported)? {
+            let files_above =
+                path.directories().map(|above| self.git.find(tree, &above)).collect::<Result<Vec<_>>>()?;
+            let is_free = files_above.iter().all(Option::is_none) && !self.git.has_path(tree, path)?;
+            wanted.extend((is_free && path.0.split_str("/").all(fsck::allows_name)).then(|| each.clone()));
+        }
+        self.edit(tree, Vec::new(), wanted)
+    }
+
+    fn edit(
+        &self,
+        tree: ObjectId,
+        removed: Vec<RepoPath>,
+        added: Vec<(RepoPath, EntryKind, ObjectId)>,
+    ) -> Result<ObjectId> {
+        let failed = || format!("cannot write a tree to {}", self.git.repo.path().display());
+        let mut editor = self.git.repo.edit_tree(tree).explain(failed)?;
+        for path in removed {
+            editor.remove(path.0.as_bstr()).explain(failed)?;
+        }
+        for (path, kind, id) in added {
+            editor.upsert(path.0.as_bstr(), kind, id).explain(failed)?;
+        }
+        Ok(editor.write().explain(failed)?.detach())
+    }
+
+    async fn write_blobs(&self, client: &Client, making: &mut Making, files: &[CheckedOut]) -> Result<()> {
+        let read = |path: &RepoPath| match self
+            .git
+            .find(making.start, path)?
+            .filter(|it| is_attributes(&it.entry))
+        {
+            Some(file) => self.git.blob(file.blob).map(Some),
+            None => Ok(making.attribute_files.get(path).cloned()),
+        };
+        let mut texts = Vec::new();
+        for CheckedOut { entry, content, .. } in files {
+            let rule = if entry.mode == Mode::Symlink {
+                Rule::default()
+            } else {
+                making.attributes.rule(&entry.path, read)?
+            };
+            match content {
+                Content::Text(text) => texts.push((entry, rule, text)),
+                Content::Blob(blob) => {
+                    let id = self.write_large(client, making.imported, entry, &rule, blob).await?;
+                    making.written.push((entry.clone(), id));
+                }
+            }
+        }
+        let (shared, objects, imported) = (self.git.repo.clone().into_sync(), &self.objects, making.imported);
+        let texts = texts.par_iter().with_min_len(texts.len().div_ceil(WRITERS)).map_init(
+            || shared.to_thread_local(),
+            |repo, (entry, rule, text)| {
+                Ok(((*entry).clone(), write(objects, repo, imported, entry, rule, text)?))
+            },
+        );
+        making.written.extend(texts.collect::<Result<Vec<_>>>()?);
+        Ok(())
+    }
+
+    /// It is never all in memory, unless Git has a rule for its text.
+    async fn write_large(
+        &self,
+        client: &Client,
+        imported: ObjectId,
+        entry: &Entry,
+        rule: &Rule,
+        blob: &Blob,
+    ) -> Result<ObjectId> {
+        let (repo, mut file, mut chunks) = (&self.git.repo, self.objects.scratch()?, client.blob(blob));
+        while let Some(chunk) = chunks.try_next().await? {
+            file.write_all(&chunk)?;
+        }
+        let id = self.objects.hash_file(repo, &file, blob.size)?;
+        if is_in(repo, imported, entry, id)? {
+            Ok(id)
+        } else if rule.is_lfs {
+            self.objects.write_blob(repo, self.objects.write_to_lfs(file)?.as_bytes())
+        } else if *rule == Rule::default() && !fsck::reads(entry) {
+            self.objects.write_file(repo, &file, blob.size, id).map(|()| id)
+        } else {
+            let mut bytes = Vec::new();
+            file.read_to_end(&mut bytes)?;
+            write(&self.objects, repo, imported, entry, rule, &bytes)
+        }
+    }
+}
+
+fn is_in(repo: &gix::Repository, tree: ObjectId, entry: &Entry, blob: ObjectId) -> Result<bool> {
+    Ok(source::find(repo, tree, &entry.path)? == Some(Version { entry: entry.clone(), blob }))
+}
+
+/// `imported` is the tree of the last imported commit.
+fn write(
+    objects: &Objects,
+    repo: &gix::Repository,
+    imported: ObjectId,
+    entry: &Entry,
+    rule: &Rule,
+    bytes: &[u8],
+) -> Result<ObjectId> {
+    let objection = fsck::objection(entry, bytes);
+    if objection.is_some() || *rule != Rule::default() {
+        // What the history has already can do no new harm.
+        let id = gix::objs::compute_hash(repo.object_hash(), Kind::Blob, bytes)
+            .explain(|| "cannot hash a file".into())?;
+        if is_in(repo, imported, entry, id)? {
+            return Ok(id);
+        }
+    }
+    match objection.map_or_else(|| rule.clean(bytes), |objection| Err(objection.into())) {
+        Ok(_) if rule.is_lfs && !is_pointer_or_empty(bytes) => {
+            objects.write_blob(repo, objects.write_to_lfs(bytes)?.as_bytes())
+        }
+        Ok(cleaned) => objects.write_blob(repo, &cleaned),
+        Err(cause) => {
+            fail!(Invalid, "Git would reject {:?}: {cause}", entry.path; "correct or remove it, and export again")
+        }
+    }
+}

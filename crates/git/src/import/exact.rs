@@ -206,7 +206,9 @@ impl Importer<'_> {
             return Ok(None);
         }
         self.report.clashes.extend(path);
-        let sealed = draft.seal(&self.outbox.signer, about)?;
+        // Between equals the earlier stamp wins, and Git's date may be older than the edits that it meets.
+        let about = About { stamp: self.client.cluster().now(), ..about.clone() };
+        let sealed = draft.seal(&self.outbox.signer, &about)?;
         let successor = sealed.created().next().map(|(path, file)| (file, path.clone()));
         self.outbox.beside(sealed).await?;
         Ok(successor)

@@ -68,7 +68,7 @@ async fn deletes_moves_and_new_files_that_clash_are_conflicts() {
     let files = tree(&[("deleted", "c d ben"), ("there", "e f"), ("added", "ben")]);
     assert_eq!(world.import(world.commit("ben", &[base], &files)).await.clashes.len(), 4);
 
-    let expected = ["added: admin ben", "deleted: admin ben", "edited: admin ben", "there: admin ben"];
+    let expected = ["added: admin ben", "deleted: admin ben", "edited: admin ben", "here: admin ben"];
     assert_eq!(world.conflicts().await, expected);
 }
 

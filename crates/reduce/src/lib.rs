@@ -8,6 +8,7 @@ extern crate alloc;
 
 mod archive;
 mod file;
+mod image;
 mod paths;
 pub mod plain;
 mod repository;
@@ -15,12 +16,13 @@ mod track;
 mod verdict;
 
 pub use archive::{Archive, MemoryArchive};
-pub use file::{Clash, FileState, Obstacle, Trial};
+pub use file::{Clash, FileState, ImageState, Obstacle, Trial};
+pub use image::{Image, Picture};
 pub use paths::{PathClaim, PathClaim as Claim, Paths, best};
 pub use repository::Repository;
 pub use track::marks::State as ClaimState;
 pub use track::{CHECKPOINT_FORMAT, Checkpoint, ConflictChange, ConflictOutline, Recent, Track, change_id};
-pub use verdict::{Verdict, claims_clash, path_obstacles};
+pub use verdict::{Rivals, Verdict, claims_clash, path_obstacles};
 
 use ogv_core::{EditId, Format, Patch, Receipt, Source, TrackKind};
 

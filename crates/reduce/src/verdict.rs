@@ -7,11 +7,14 @@ use ogv_core::{Age, FileId, OpId, RepoPath, Result};
 
 use crate::{Obstacle, PathClaim, Paths};
 
+/// Claims with their ages, oldest first.
+pub type Rivals = BTreeSet<(Age, OpId)>;
+
 /// What stands between a pending claim and its `Publish`, at one cut.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Verdict {
     /// The pending claims that are its rivals, oldest first.
-    pub rivals: BTreeSet<(Age, OpId)>,
+    pub rivals: Rivals,
     pub obstacles: BTreeMap<FileId, Obstacle>,
 }
 

@@ -10,7 +10,7 @@ use super::reader::Reader;
 use crate::track::Lookup;
 use crate::track::record::{Ref, overlap};
 use crate::track::work::{Notes, Work};
-use crate::{PathClaim, Set, Track};
+use crate::{PathClaim, Rivals, Set, Track};
 
 /// Why a claim cannot be published as it is. The greater is the graver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,7 +58,7 @@ impl Reach {
 impl FileState<'_> {
     /// The other pending claims that are rivals of `claim` within this file, oldest first. Claims on other files are
     /// rivals too if their [paths](Track::paths_claimed_by) clash.
-    pub fn rivals(&self, claim: OpId) -> Result<BTreeSet<(Age, OpId)>> {
+    pub fn rivals(&self, claim: OpId) -> Result<Rivals> {
         let (mut content, mut names) =
             (Reader::new(self.content, self.content_archive), Reader::new(self.names, self.names_archive));
         let mut rivals = content.rivals_by_slots(claim)?;
@@ -152,7 +152,7 @@ impl Reader<'_> {
         Ok(paths)
     }
 
-    fn deletes(&mut self, claim: OpId) -> Result<bool> {
+    pub fn deletes(&mut self, claim: OpId) -> Result<bool> {
         Ok(self.names_claimed(claim)?.contains(&None))
     }
 
@@ -170,7 +170,7 @@ impl Reader<'_> {
         Ok(reach)
     }
 
-    fn rivals_by_slots(&mut self, claim: OpId) -> Result<BTreeSet<(Age, OpId)>> {
+    fn rivals_by_slots(&mut self, claim: OpId) -> Result<Rivals> {
         let (own, mut rivals) = (self.reach(claim)?, BTreeSet::new());
         for (age, other) in
             self.track.pending_claims().filter(|(_, other)| !own.is_empty() && *other != claim)

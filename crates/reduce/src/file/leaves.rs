@@ -1,5 +1,7 @@
 //! What one file adds to the digests.
 
+use alloc::vec::Vec;
+
 use blake3::Hasher;
 use ogv_core::{EditId, Entry, Hash, Leaves, Mode, OpId, Result, WantedConflicts};
 
@@ -19,19 +21,39 @@ fn finish(hasher: &Hasher) -> Hash {
     Hash(hasher.finalize().into())
 }
 
+pub fn tree_leaf(entry: &Entry, content: Hash) -> Hash {
+    let mode = match entry.mode {
+        Mode::File => 0,
+        Mode::Executable => 1,
+        Mode::Symlink => 2,
+    };
+    finish(with_path(b"ogv1 tr:", entry).update(&[mode]).update(&content.0))
+}
+
+/// Takes the operation that wrote each run of lines, and how many it has.
+pub fn attribution_leaf(entry: &Entry, runs: Vec<(OpId, u32)>) -> Hash {
+    let mut bytes = Vec::with_capacity(40 * runs.len());
+    for stretch in runs.chunk_by(|a, b| a.0 == b.0) {
+        bytes.extend(stretch[0].0.0);
+        bytes.extend(stretch.iter().map(|run| u64::from(run.1)).sum::<u64>().to_le_bytes());
+    }
+    finish(with_path(b"ogv1 at:", entry).update(&bytes))
+}
+
 impl Reading<'_> {
     pub fn leaves(&mut self) -> Result<Leaves> {
         let entry = self.entry().filter(|_| self.rival.is_none()).cloned();
-        let tree = entry.as_ref().map(|entry| self.tree_leaf(entry));
-        let attribution = entry.map(|entry| self.attribution_leaf(&entry)).transpose()?;
+        let tree = entry.as_ref().map(|entry| tree_leaf(entry, self.content_hash()));
+        let attribution =
+            entry.map(|entry| self.writers().map(|runs| attribution_leaf(&entry, runs))).transpose()?;
         Ok(Leaves { tree, attribution, conflicts: self.conflicts_leaf()? })
     }
 
-    fn tree_leaf(&self, entry: &Entry) -> Hash {
+    fn content_hash(&self) -> Hash {
         // BLAKE3 is several times faster on large pieces than on single runs.
         const PIECE: usize = 64 << 10;
-        let content = self.content.track.blob().map(|blob| blob.hash).unwrap_or_else(|| {
-            let (mut hasher, mut piece) = (Hasher::new(), alloc::vec::Vec::new());
+        self.content.track.blob().map(|blob| blob.hash).unwrap_or_else(|| {
+            let (mut hasher, mut piece) = (Hasher::new(), Vec::new());
             for text in self.content.track.text() {
                 piece.extend_from_slice(text);
                 if piece.len() >= PIECE {
@@ -40,35 +62,24 @@ impl Reading<'_> {
                 }
             }
             finish(hasher.update(&piece))
-        });
-        let mode = match entry.mode {
-            Mode::File => 0,
-            Mode::Executable => 1,
-            Mode::Symlink => 2,
-        };
-        finish(with_path(b"ogv1 tr:", entry).update(&[mode]).update(&content.0))
+        })
     }
 
-    fn attribution_leaf(&mut self, entry: &Entry) -> Result<Hash> {
-        let mut stretches: alloc::vec::Vec<(OpId, u64)> = alloc::vec::Vec::new();
+    fn writers(&mut self) -> Result<Vec<(OpId, u32)>> {
+        let mut runs = Vec::new();
         for run in self.content.track.line_runs() {
             let header = self.content.header(run.origin)?;
             for (credit, lines) in header.writers(run.line..run.line + run.count) {
-                let op = credit.map_or(header.source.edit, |credit| credit.lines.edit).op;
-                match stretches.last_mut() {
-                    Some((last, count)) if *last == op => *count += lines.len() as u64,
-                    _ => stretches.push((op, lines.len() as u64)),
-                }
+                runs.push((
+                    credit.map_or(header.source.edit, |credit| credit.lines.edit).op,
+                    lines.len() as u32,
+                ));
             }
         }
-        let mut hasher = with_path(b"ogv1 at:", entry);
-        for (op, count) in stretches {
-            hasher.update(&op.0).update(&count.to_le_bytes());
-        }
-        Ok(finish(&hasher))
+        Ok(runs)
     }
 
-    fn conflicts_leaf(&mut self) -> Result<Option<Hash>> {
+    pub fn conflicts_leaf(&mut self) -> Result<Option<Hash>> {
         let mut hasher = Hasher::new();
         put_edit(hasher.update(b"ogv1 cf:"), self.file.0);
         self.each_conflict(&WantedConflicts::Outline, |reading, conflict| {

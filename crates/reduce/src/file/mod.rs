@@ -5,6 +5,7 @@ mod claims;
 mod conflicts;
 mod contenders;
 mod fates;
+mod imaged;
 mod leaves;
 mod listing;
 pub(crate) mod reader;
@@ -18,6 +19,7 @@ use crate::track::record::{CREATE, Record, Ref};
 use crate::{Archive, PathClaim, Set, Track};
 pub use claims::{Obstacle, Trial};
 use conflicts::Found;
+pub use imaged::ImageState;
 pub use listing::Clash;
 use reader::{Reader, Sources};
 
@@ -49,9 +51,10 @@ impl<'a> FileState<'a> {
     }
 
     fn reading(&self) -> Result<Option<Reading<'a>>> {
-        if !self.names.exists() || !self.content.exists() {
-            return Ok(None);
-        }
+        (self.names.exists() && self.content.exists()).then(|| self.begin_reading()).transpose()
+    }
+
+    fn begin_reading(&self) -> Result<Reading<'a>> {
         let named_by = self.names.named_by().unwrap_or(CREATE);
         let mut reading = Reading {
             file: self.content.records.file,
@@ -63,7 +66,7 @@ impl<'a> FileState<'a> {
             clash: None,
         };
         reading.clash = reading.find_clash()?;
-        Ok(Some(reading))
+        Ok(reading)
     }
 }
 
@@ -98,7 +101,7 @@ impl<'a> Reading<'a> {
         let first_line = range.start.min(total_lines);
         let count = range.end.min(total_lines).saturating_sub(first_line);
         let (window, mut sources) = (self.content.window(first_line, count), Sources::default());
-        sources.of(&mut self.content, CREATE)?;
+        sources.of(&mut self.names, CREATE)?;
         let Excerpt { lines, gaps, .. } = self.content.excerpt(first_line, &window, &mut sources)?;
         let (makers, deepest_name) = (window.iter().map(|run| run.maker), self.names.track.deepest);
         let mut quiet_copies = self.content.quiet_copies(makers, &mut sources)?;

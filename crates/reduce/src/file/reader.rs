@@ -45,6 +45,15 @@ impl Sources {
         self.list.len() as SourceIx - 1
     }
 
+    /// For each of the list, which edit of its track it is, unless it is a credited writer or another file's.
+    pub fn edits(&self) -> Vec<Option<Ref>> {
+        let mut edits = alloc::vec![None; self.list.len()];
+        for (&(_, edit, credit), &index) in &self.index {
+            edits[index as usize] = credit.is_none().then_some(edit);
+        }
+        edits
+    }
+
     pub fn of(&mut self, reader: &mut Reader, edit: Ref) -> Result<SourceIx> {
         let key = (if edit == CREATE { TrackKind::Content } else { reader.kind() }, edit, None);
         if let Some(&index) = self.index.get(&key) {
@@ -55,7 +64,7 @@ impl Sources {
         Ok(index)
     }
 
-    fn extend_gaps(
+    pub fn extend_gaps(
         &mut self,
         reader: &mut Reader,
         spans: &mut Vec<Span<SourceIx>>,
@@ -66,7 +75,7 @@ impl Sources {
     }
 
     /// Appends who first wrote some lines whose bytes one edit has.
-    fn extend_origins(
+    pub fn extend_origins(
         &mut self,
         reader: &mut Reader,
         spans: &mut Vec<Span<SourceIx>>,

@@ -38,12 +38,21 @@ impl Track {
         patches: impl IntoIterator<Item = (&'a Patch, Receipt, u64)>,
         archive: &dyn Archive,
     ) -> Result<Vec<ConflictChange>> {
+        Ok(self.add_with_notes(patches, Notes::default(), archive)?.0)
+    }
+
+    pub(crate) fn add_with_notes<'a>(
+        &mut self,
+        patches: impl IntoIterator<Item = (&'a Patch, Receipt, u64)>,
+        notes: Notes,
+        archive: &dyn Archive,
+    ) -> Result<(Vec<ConflictChange>, Notes)> {
         let mut work = Work::new(self, archive);
-        work.notes = Some(Notes::default());
+        work.notes = Some(notes);
         patches.into_iter().try_for_each(|(patch, receipt, locator)| work.enter(patch, receipt, locator))?;
         work.finish()?;
-        let mut changes = Vec::new();
-        for (edit, old) in work.notes.take().unwrap_or_default().entries {
+        let (mut changes, mut notes) = (Vec::new(), work.notes.take().unwrap_or_default());
+        for (edit, old) in core::mem::take(&mut notes.entries) {
             let open = |entry: Entry| Some((entry.open_in()?.0, entry.status));
             let [old, new] = [old, work.track.ledger.entry(edit).copied()].map(|entry| open(entry?));
             if old != new {
@@ -51,7 +60,7 @@ impl Track {
                 changes.push(ConflictChange { edit: work.load(edit)?.header.source.clone(), before, after });
             }
         }
-        Ok(changes)
+        Ok((changes, notes))
     }
 
     /// The conflicts that are open on this track, ascending.

@@ -39,6 +39,10 @@ impl Work<'_> {
     /// Brings one edit's entry up to date, and touches those that hang on it.
     pub fn refile(&mut self, edit: Ref) -> Result<()> {
         let record = self.load(edit)?;
+        if !record.applied() {
+            let (depth, stamp) = self.track.held.unwrap_or_default();
+            self.track.held = Some((depth.max(record.header.depth), stamp.max(record.header.source.stamp)));
+        }
         let (status, twin) = self.status(&record)?;
         let followed = !record.applied() && self.track.ledger.followers(edit).next().is_some();
         let new = match status != Status::Closed || followed {

@@ -4,7 +4,7 @@ use alloc::{boxed::Box, vec::Vec};
 
 use ogv_core::{Edit, EditId, Error, Format, Patch, Piece, Rename, Result, Span, TrackKind, count_lines};
 
-use super::record::{CREATE, Class, Ending, Hunk, Line, Name, Ref, Shape, overlap};
+use super::record::{CREATE, Class, Ending, Hunk, Line, Name, Ref, Shape, ending_of, overlap};
 use super::work::Work;
 use crate::copy_bytes;
 
@@ -180,13 +180,5 @@ impl Forming<'_, '_> {
         let ending = ending_of(pool.bytes(at + lines.count - 1, 1));
         require(ending != Ending::Blob || lines.count == 1)?;
         Ok((lines, ending))
-    }
-}
-
-fn ending_of(text: &[u8]) -> Ending {
-    match text.last() {
-        Some(b'\n') => Ending::Whole,
-        Some(_) => Ending::Unfinished,
-        None => Ending::Blob,
     }
 }

@@ -35,7 +35,7 @@ use work::Work;
 use crate::{Archive, PathClaim, Set};
 
 /// The version of heads and spilled records. They are caches: discard those of any other version.
-pub const CHECKPOINT_FORMAT: u32 = 4;
+pub const CHECKPOINT_FORMAT: u32 = 5;
 
 /// A track as bytes. Store `spilled` in its archive before using the track again.
 #[derive(Clone, Debug)]
@@ -54,6 +54,8 @@ pub struct Track {
     pub(crate) ledger: Ledger,
     /// The edits that pending claims list, by claim, with its age.
     pub(crate) pending: BTreeMap<(OpId, Ref), Age>,
+    /// The greatest depth and the greatest stamp of the edits that have been outside the tree.
+    pub(crate) held: Option<(u32, u64)>,
     /// Not always the strongest edit: a firm one can be shallow.
     pub(crate) deepest: Ref,
 }
@@ -61,7 +63,7 @@ pub struct Track {
 impl Track {
     pub fn new(file: FileId, kind: TrackKind) -> Self {
         let (runs, pool, ledger, pending) = Default::default();
-        Self { records: Records::new(file, kind), runs, pool, ledger, pending, deepest: CREATE }
+        Self { records: Records::new(file, kind), runs, pool, ledger, pending, held: None, deepest: CREATE }
     }
 
     /// Patches come parents first, and a repeated one is ignored. So is one on a file that was never created.
@@ -207,6 +209,12 @@ impl Track {
         let entry = record.shape.name.as_ref()?.live_entry()?.clone();
         let firm = record.is_claimed() || record.firm_keepers > 0;
         Some(PathClaim { file: self.records.file, entry, source: record.header.source.clone(), firm })
+    }
+
+    /// Of a name track: whether it has a [`claim`](Self::claim).
+    pub(crate) fn has_path(&self) -> bool {
+        self.named_by()
+            .is_some_and(|edit| self.records.kept(edit).shape.name.as_ref().is_some_and(|name| !name.deletes))
     }
 
     /// Of a name track: the file's path, or the last that it had or the first that it would have.

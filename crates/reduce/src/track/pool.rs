@@ -12,7 +12,7 @@ use crate::Archive;
 /// A blob is a line of no bytes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pool {
-    #[serde(serialize_with = "write_text", deserialize_with = "read_text")]
+    #[serde(with = "as_bytes")]
     text: Vec<u8>,
     /// Where each line ends in `text`.
     #[serde(serialize_with = "write_ends", deserialize_with = "read_ends")]
@@ -149,12 +149,17 @@ pub fn make_room<T>(list: &mut Vec<T>, more: usize) {
     }
 }
 
-fn write_text<S: Serializer>(text: &[u8], out: S) -> Result<S::Ok, S::Error> {
-    out.serialize_bytes(text)
-}
+/// Encodes bytes in one piece, where Serde would take them one by one.
+pub mod as_bytes {
+    use super::*;
 
-fn read_text<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<u8>, D::Error> {
-    <&[u8]>::deserialize(input).map(<[u8]>::to_vec)
+    pub fn serialize<S: Serializer>(bytes: &[u8], out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_bytes(bytes)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<u8>, D::Error> {
+        <&[u8]>::deserialize(input).map(<[u8]>::to_vec)
+    }
 }
 
 /// As lengths, which take one byte for most lines.

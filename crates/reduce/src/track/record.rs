@@ -28,8 +28,18 @@ pub fn right_of(edit: Ref) -> Span<Ref> {
 pub struct Rank(bool, bool, Depth);
 
 /// The greater is the deeper: the order of edits that are ranked in one class.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Depth(u32, bool, Reverse<(u64, EditId)>);
+
+impl Depth {
+    pub fn of(depth: u32, goes_first: bool, source: &Source) -> Self {
+        Self(depth, goes_first, Reverse((source.stamp, source.edit)))
+    }
+
+    pub fn depth(&self) -> u32 {
+        self.0
+    }
+}
 
 /// What an edit's own operation says of how it takes part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,7 +93,7 @@ impl Header {
     }
 
     pub fn deepness(&self) -> Depth {
-        Depth(self.depth, self.goes_first, Reverse((self.source.stamp, self.source.edit)))
+        Depth::of(self.depth, self.goes_first, &self.source)
     }
 
     /// Cuts some of its lines where their writer changes. Those that it does not credit to another have `None`.
@@ -211,6 +221,15 @@ pub enum Ending {
     Unfinished,
     /// Nothing may follow it or come before it.
     Blob,
+}
+
+/// A blob is kept as a line of no bytes.
+pub fn ending_of(text: &[u8]) -> Ending {
+    match text.last() {
+        Some(b'\n') => Ending::Whole,
+        Some(_) => Ending::Unfinished,
+        None => Ending::Blob,
+    }
 }
 
 impl Hunk {

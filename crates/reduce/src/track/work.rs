@@ -33,6 +33,16 @@ pub struct Notes {
     pub entries: BTreeMap<Ref, Option<Entry>>,
     /// The edits that were in the tree at some time, and left it.
     pub unapplied: BTreeSet<Ref>,
+    /// What was done to the runs, in order. It becomes `None` past `most_splices`, or if the `Create` comes or goes.
+    pub splices: Option<Vec<Spliced>>,
+    pub most_splices: usize,
+}
+
+/// These runs took the place of `spent` gaps, of which the first had the number `at` in the file.
+pub struct Spliced {
+    pub at: u32,
+    pub spent: u32,
+    pub runs: Vec<Run>,
 }
 
 impl Lookup for Work<'_> {
@@ -235,7 +245,10 @@ impl<'a> Work<'a> {
                     self.splice(&[hunk.gaps(edit)])?;
                     self.set_front(hunk, (last.edit, last.start + last.count - 1))?;
                 }
-                None => self.track.runs = Runs::default(),
+                None => {
+                    self.note_splice(&[]);
+                    self.track.runs = Runs::default();
+                }
             }
         }
         for &settled in &shape.settles {
@@ -278,6 +291,7 @@ impl<'a> Work<'a> {
                 }
             }
         }
+        self.note_splice(old);
         if old.is_empty() {
             self.track.runs = Runs::new(core::mem::take(&mut self.scratch));
         } else {
@@ -285,6 +299,20 @@ impl<'a> Work<'a> {
             self.scratch.clear();
         }
         Ok(())
+    }
+
+    fn note_splice(&mut self, old: &[Span<Ref>]) {
+        let Some(Notes { splices: noted @ Some(_), most_splices, .. }) = &mut self.notes else { return };
+        let at = old.first().and_then(|first| self.track.runs.position(first.edit, first.start));
+        let splices = noted.take().filter(|splices| splices.len() < *most_splices);
+        *noted = splices.zip(at.and_then(|at| u32::try_from(at).ok())).map(|(mut splices, at)| {
+            splices.push(Spliced {
+                at,
+                spent: old.iter().map(|span| span.count).sum(),
+                runs: self.scratch.clone(),
+            });
+            splices
+        });
     }
 
     /// Notes whose standing in a conflict may change when this edit comes or goes.

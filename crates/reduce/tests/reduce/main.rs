@@ -4,6 +4,7 @@ mod claims;
 mod cost;
 #[path = "../../../../checks/second/export.rs"]
 mod export;
+mod images;
 mod random;
 mod rule;
 mod story;

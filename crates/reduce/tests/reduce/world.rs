@@ -18,6 +18,7 @@ pub struct World {
     /// The share of operations that are in format 2, and of those the share that are claims.
     new: f64,
     claims: f64,
+    is_calm: bool,
 }
 
 pub fn everything(log: &[Signed]) -> Wanted {
@@ -66,17 +67,38 @@ pub fn singly(view: &FileView, runs: &[Span<SourceIx>]) -> Vec<Span> {
 
 impl World {
     pub fn new(seed: u64) -> Self {
+        Self::with_meetings(seed, false)
+    }
+
+    /// Mostly one in which replicas meet often and few edits are contested.
+    pub fn calm(seed: u64) -> Self {
+        Self::with_meetings(seed, !seed.is_multiple_of(5))
+    }
+
+    fn with_meetings(seed: u64, is_calm: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let replicas = vec![Repository::default(); rng.gen_range(2..5)];
         let (liars, renames) =
             (*[0.0, 0.0, 0.1, 0.4].choose(&mut rng).unwrap(), *[0.0, 0.1, 0.6].choose(&mut rng).unwrap());
         let longest = if rng.gen_bool(0.03) { 250 } else { 70 };
         let (steps, meeting) = (rng.gen_range(5..longest), *[0.05, 0.3, 0.7].choose(&mut rng).unwrap());
+        let (liars, renames, meeting) =
+            if is_calm { (liars / 4.0, renames / 8.0, 0.95) } else { (liars, renames, meeting) };
         let level = Level([0, 1, 2, 2][seed as usize % 4]);
         let new = if level == Level::FORMAT_1 { 0.0 } else { *[0.5, 1.0].choose(&mut rng).unwrap() };
         let claims = if level == Level::CLAIMS { *[0.2, 0.6].choose(&mut rng).unwrap() } else { 0.0 };
-        let mut world =
-            Self { rng, log: Vec::new(), replicas, files: Vec::new(), liars, renames, level, new, claims };
+        let mut world = Self {
+            rng,
+            log: Vec::new(),
+            replicas,
+            files: Vec::new(),
+            liars,
+            renames,
+            level,
+            new,
+            claims,
+            is_calm,
+        };
         let create = world.create();
         world.land(0, vec![create], Vec::new());
         (1..world.replicas.len()).for_each(|replica| world.learn(replica, 0));
@@ -85,11 +107,14 @@ impl World {
             if world.rng.gen_bool(meeting) {
                 world.learn(here, there);
             }
+            if is_calm && world.rng.gen_bool(0.8) {
+                (0..world.replicas.len()).for_each(|there| world.learn(here, there));
+            }
             world.act(here);
-            if world.rng.gen_bool(new / 20.0) {
+            if world.trouble(new / 20.0) {
                 world.hold(here);
             }
-            while world.rng.gen_bool(claims) {
+            while world.trouble(claims) {
                 world.follow_up(here);
             }
         }
@@ -108,9 +133,14 @@ impl World {
         }
     }
 
-    /// Eight moments in three seconds.
+    /// Whether something happens that makes for conflicts or odd edits.
+    fn trouble(&mut self, chance: f64) -> bool {
+        self.rng.gen_bool(if self.is_calm { chance / 4.0 } else { chance })
+    }
+
+    /// One of eight moments in three seconds. In a calm world, those move on.
     fn stamp(&mut self) -> u64 {
-        self.rng.gen_range(0..8) * 300
+        (self.rng.gen_range(0..8) + if self.is_calm { self.log.len() as u64 } else { 0 }) * 300
     }
 
     fn add(&mut self, here: usize, signed: Signed) -> OpId {
@@ -154,14 +184,14 @@ impl World {
             {
                 Manner::Loose
             }
-            false if self.rng.gen_bool(0.1) => Manner::Waits,
+            false if self.trouble(0.1) => Manner::Waits,
             _ => Manner::Plain,
         };
         // Reduction believes a credit, so these need not be true.
         let written =
             edit.pieces().next().filter(|it| !matches!(it, Piece::Copy(_))).map_or(0, Piece::line_count);
         edit.terms_mut().credits.clear();
-        let mut first = self.rng.gen_range(0..6);
+        let mut first = self.rng.gen_range(0..if self.is_calm { 30 } else { 6 });
         while first < written
             && let Some(&writer) = edit.terms().after.first()
         {
@@ -203,7 +233,7 @@ impl World {
         }
         if self.files.is_empty() || self.rng.gen_bool(0.95) {
             let claim = self.add_new(here, Body::Claim(Box::new(claim)));
-            if self.rng.gen_bool(0.5) {
+            if !self.trouble(0.5) {
                 self.add_new(here, Body::Step { claim, step: Step::Publish });
             }
         }
@@ -261,7 +291,12 @@ impl World {
             })
             .collect();
         let (mut edits, mut others) = (Vec::new(), Vec::new());
-        for _ in 0..*[1, 1, 1, 2, 3].choose(&mut self.rng).unwrap() {
+        let count = if self.is_calm && self.rng.gen_bool(0.8) {
+            1
+        } else {
+            *[1, 1, 1, 2, 3].choose(&mut self.rng).unwrap()
+        };
+        for _ in 0..count {
             let file = *self.files.choose(&mut self.rng).unwrap();
             let wanted = Wanted { conflicts: WantedConflicts::All, ..Wanted::default() };
             let view = self.replicas[here].read(&Target::File(file), &wanted).ok();
@@ -270,11 +305,11 @@ impl World {
                 continue;
             };
             let mut edit = match view.conflicts.choose(&mut self.rng) {
-                Some(conflict) if self.rng.gen_bool(0.5) => self.decide(&view, conflict),
+                Some(conflict) if self.trouble(0.5) => self.decide(&view, conflict),
                 _ if self.rng.gen_bool(self.renames) => self.rename(&view, Vec::new()),
                 _ => self.write(&view, Vec::new()),
             };
-            if self.rng.gen_bool(0.1) {
+            if self.trouble(0.1) {
                 edit = self.same_as_another(here).unwrap_or(edit);
             }
             if self.rng.gen_bool(self.liars) {
@@ -287,7 +322,7 @@ impl World {
             }
             edits.push(edit);
         }
-        others.extend(known.choose(&mut self.rng).map(|edit| edit.op));
+        others.extend(known.choose(&mut self.rng).map(|edit| edit.op).filter(|_| !self.is_calm || count > 1));
         self.land(here, edits, others);
     }
 
@@ -328,7 +363,7 @@ impl World {
         let (gaps, lines) = (singly(view, &view.gaps), singly(view, &view.lines.origins));
         let (mut hunks, mut from) = (Vec::new(), 0);
         while from < gaps.len() && (hunks.is_empty() || self.rng.gen_bool(0.3)) {
-            let whole = hunks.is_empty() && (view.lines.blob.is_some() || self.rng.gen_bool(0.03));
+            let whole = hunks.is_empty() && (view.lines.blob.is_some() || self.trouble(0.03));
             let start = if whole { 0 } else { self.rng.gen_range(from..gaps.len()) };
             from = if whole { gaps.len() } else { gaps.len().min(start + self.rng.gen_range(1..4)) };
             let mut spends: Vec<Span> = Vec::new();
@@ -345,7 +380,7 @@ impl World {
             }
             let mut pieces = Vec::new();
             for _ in 0..*[0, 1, 1, 1, 2].choose(&mut self.rng).unwrap() {
-                let copy = lines.choose(&mut self.rng).filter(|_| self.rng.gen_bool(0.2));
+                let copy = lines.choose(&mut self.rng).filter(|_| self.trouble(0.2));
                 pieces.push(copy.map_or_else(|| self.text(2), |&line| Piece::Copy(line)));
             }
             if from == gaps.len() && self.rng.gen_bool(if whole { 0.5 } else { 0.05 }) {

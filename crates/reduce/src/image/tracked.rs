@@ -1,0 +1,181 @@
+//! Making an image from a track, and keeping it in step with one.
+
+use alloc::{boxed::Box, vec, vec::Vec};
+
+use bytes::Bytes;
+use ogv_core::{Patch, Receipt, Result, Span};
+
+use super::step::{Known, Splice, Step};
+use super::{Contest, Deepest, HASH_BYTES, Image, MOST_SPLICES, MOST_TEXT, short_hash};
+use crate::file::reader::{Reader, Sources};
+use crate::track::Lookup;
+use crate::track::record::{CREATE, Ending, Ref, ending_of};
+use crate::track::work::{Notes, Spliced};
+use crate::{Archive, ConflictChange, Track};
+
+/// Past so many, every patch goes to the track, which such a file keeps in memory anyway.
+const MOST_WATCHED: usize = 64;
+
+impl Track {
+    /// As [`add_noting`](Self::add_noting), and brings `image` along, which must have had just what the track has had.
+    pub fn add_with_image<'a>(
+        &mut self,
+        image: &mut Image,
+        patches: impl IntoIterator<Item = (&'a Patch, Receipt, u64)>,
+        archive: &dyn Archive,
+    ) -> Result<Vec<ConflictChange>> {
+        let notes = Notes { splices: Some(Vec::new()), most_splices: MOST_SPLICES, ..Notes::default() };
+        let (changes, notes) = self.add_with_notes(patches, notes, archive)?;
+        let mut reader = Reader::new(self, archive);
+        let splices = notes.splices.filter(|_| !image.base.is_empty() && image.ending != Ending::Blob);
+        match splices
+            .map(|splices| step_of(&mut reader, &splices, MOST_TEXT.saturating_sub(image.size)))
+            .transpose()?
+            .flatten()
+        {
+            Some(step) if step.splices.is_empty() => {}
+            Some(step) => image.push(&step),
+            None => image.draw(&mut reader)?,
+        }
+        image.take_note(&mut reader)?;
+        Ok(changes)
+    }
+}
+
+impl Image {
+    /// Of a content track, which need not have been kept until the image is next given a patch that it cannot take.
+    pub fn of(track: &Track, archive: &dyn Archive) -> Result<Image> {
+        let (base, tail, gaps, pending) = Default::default();
+        let (first_offset, after_base, splices, size, created, deepest, held, contest) = Default::default();
+        let (file, ending) = (track.records.file, Ending::Whole);
+        let mut image = Image {
+            file,
+            base,
+            tail,
+            first_offset,
+            after_base,
+            splices,
+            size,
+            gaps,
+            ending,
+            created,
+            deepest,
+            held,
+            contest,
+            pending,
+        };
+        let mut reader = Reader::new(track, archive);
+        image.draw(&mut reader)?;
+        image.take_note(&mut reader)?;
+        Ok(image)
+    }
+
+    /// Starts again from the whole file, with versions that no reader knows.
+    fn draw(&mut self, reader: &mut Reader) -> Result<()> {
+        let track = reader.track;
+        if track.exists() && track.text_size() <= MOST_TEXT {
+            let (window, mut sources) = (reader.window(0, u32::MAX), Sources::default());
+            let whole = reader.excerpt(0, &window, &mut sources)?;
+            let splices = vec![Splice { at: 0, spent: 0, gaps: whole.gaps, origins: whole.lines.origins }];
+            let text = whole.lines.text[..].into();
+            self.set_base(&Step { splices, blob: whole.lines.blob, text, ..with_sources(reader, sources)? });
+        } else {
+            (self.base, self.gaps) = (Bytes::new(), Vec::new());
+        }
+        (self.tail, self.first_offset, self.after_base) =
+            (short_hash(&[&self.base]).into(), 0, HASH_BYTES as u32);
+        Ok(())
+    }
+
+    /// Takes from the track all that decides what the image can do by itself.
+    fn take_note(&mut self, reader: &mut Reader) -> Result<()> {
+        let track = reader.track;
+        if !track.exists() {
+            return Ok(());
+        }
+        self.created = reader.header(CREATE)?.source.stamp;
+        let header = reader.header(track.deepest)?;
+        self.set_deepest(header.source.clone(), header.deepness());
+        let last = track.runs.line_count().checked_sub(1).and_then(|last| u32::try_from(last).ok());
+        let last = last.and_then(|last| reader.window(last, 1).first().copied());
+        self.ending = last.map_or(Ending::Whole, |run| ending_of(track.pool.bytes(run.at, 1)));
+        (self.held, self.pending, self.contest) = (track.held, Vec::new(), None);
+        if !track.ledger.is_empty() || !track.pending.is_empty() {
+            self.contest = Some(Box::new(Contest {
+                open: track.ledger.conflicts.len() as u32,
+                has_copies: track.ledger.has_copies(),
+                has_claims: !track.pending.is_empty(),
+                watched: watched(reader)?,
+            }));
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_deepest(&mut self, source: ogv_core::Source, key: crate::track::record::Depth) {
+        let previous = match self.deepest.take() {
+            Some(same) if same.key == key => same.previous,
+            old => old.map(|old| (old.source.edit.op, old.key.depth(), old.source.stamp)),
+        };
+        self.deepest = Some(Deepest { source, key, previous });
+    }
+}
+
+/// A step with only these sources.
+fn with_sources(reader: &mut Reader, sources: Sources) -> Result<Step<'static>> {
+    let edits = sources.edits();
+    let mut known = Vec::with_capacity(edits.len());
+    for (source, edit) in sources.list.into_iter().zip(edits) {
+        let header = edit.map(|edit| reader.header(edit)).transpose()?;
+        let (depth, is_alone) =
+            header.map_or((0, false), |header| (header.depth, header.siblings.len() == 1));
+        known.push(Known { source, depth, is_alone });
+    }
+    Ok(Step { sources: known, carried: sources.carried, ..Step::default() })
+}
+
+/// `None` if they bring a blob, or more text than there is `room` for.
+fn step_of(reader: &mut Reader, spliced: &[Spliced], room: u64) -> Result<Option<Step<'static>>> {
+    let (mut sources, mut splices, mut text) = (Sources::default(), Vec::new(), Vec::new());
+    for Spliced { at, spent, runs } in spliced {
+        let (mut gaps, mut origins) = (Vec::new(), Vec::new());
+        for (number, run) in runs.iter().enumerate() {
+            sources.extend_gaps(reader, &mut gaps, run.gaps())?;
+            // The very last line is one that stays.
+            let lines = Span { count: run.count - u32::from(number + 1 == runs.len()), ..run.lines() };
+            if lines.count > 0 {
+                let bytes = reader.text(lines)?;
+                if bytes.is_empty() || (text.len() + bytes.len()) as u64 > room {
+                    return Ok(None);
+                }
+                text.extend_from_slice(bytes);
+                sources.extend_origins(reader, &mut origins, lines)?;
+            }
+        }
+        // A line that lacks its newline would run into those of the next splice.
+        if splices.len() + 1 < spliced.len() && text.last().is_some_and(|&byte| byte != b'\n') {
+            return Ok(None);
+        }
+        splices.push(Splice { at: *at, spent: *spent, gaps, origins });
+    }
+    Ok(Some(Step { splices, text: text.into(), ..with_sources(reader, sources)? }))
+}
+
+/// The live gaps that held edits would spend, and the gaps of their twins.
+fn watched(reader: &mut Reader) -> Result<Option<Vec<Span>>> {
+    let (ledger, mut spans) = (&reader.track.ledger, Vec::<Span<Ref>>::new());
+    if ledger.edits().nth(MOST_WATCHED).is_some() {
+        return Ok(None);
+    }
+    for edit in ledger.edits() {
+        let spends = &reader.record(edit)?.shape.spends;
+        if spans.len() + spends.len() > 4 * MOST_WATCHED {
+            return Ok(None);
+        }
+        let twin = ledger.entry(edit).and_then(|entry| entry.twin);
+        spans.extend(spends.iter().copied().chain(twin.map(|edit| Span { edit, start: 0, count: u32::MAX })));
+    }
+    let spelt = spans
+        .into_iter()
+        .map(|Span { edit, start, count }| Ok(Span { edit: reader.header(edit)?.source.edit, start, count }));
+    spelt.collect::<Result<_>>().map(Some)
+}

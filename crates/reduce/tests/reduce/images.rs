@@ -1,0 +1,191 @@
+//! An image is a fast path of the same rule: whatever it answers, a track and the plain replay answer too.
+
+use ogv_core::*;
+use ogv_reduce::plain::Replay;
+use ogv_reduce::{FileState, Image, ImageState, MemoryArchive, Picture, Track};
+use rand::prelude::*;
+
+use crate::random::seeds;
+use crate::world::{World, patches_of, shuffled};
+
+/// A view with its sources spelt out, since two ways of reading number them differently.
+fn spelt_out(view: &FileView) -> impl PartialEq + std::fmt::Debug + use<> {
+    let source = |index| view.source(index).clone();
+    let runs =
+        |runs: &[Span<SourceIx>]| {
+            let each = |&run: &Span<SourceIx>| {
+                (run.start..run.start + run.count).map(move |start| Span { start, count: 1, ..run })
+            };
+            let singly = runs.iter().flat_map(|run| Vec::from_iter(each(run)));
+            Vec::from_iter(singly.map(|it| {
+                (source(it.edit), it.start, source(view.copyable(it).edit), view.copyable(it).start)
+            }))
+        };
+    let contenders = view
+        .conflicts
+        .iter()
+        .flat_map(|it| it.contenders.iter().map(|each| (it.id, it.kind, source(each.source))));
+    (
+        (
+            view.entry.clone(),
+            view.in_tree,
+            view.firm,
+            [0, view.named_by, view.deepest_name, view.deepest_content].map(source),
+        ),
+        (view.total_lines, view.first_line, view.lines.text.clone(), view.lines.blob.clone()),
+        (runs(&view.lines.origins), runs(&view.gaps), view.quiet_copies.len()),
+        (view.open_conflicts, Vec::from_iter(contenders), view.fates.clone()),
+    )
+}
+
+/// One file as a node keeps it, beside tracks that take every patch.
+struct Kept {
+    archive: MemoryArchive,
+    patches: Vec<Patch>,
+    names: Track,
+    content: Track,
+    image: Image,
+    /// The track that the image turns to, and how many patches it has had.
+    lazy: (Track, usize),
+}
+
+fn receipt(patch: &Patch) -> Receipt {
+    Receipt { seal: patch.op.0[0].into(), ..Receipt::default() }
+}
+
+impl Kept {
+    fn new(file: FileId) -> Self {
+        let (archive, [content, names]) =
+            (MemoryArchive::default(), TrackKind::BOTH.map(|kind| Track::new(file, kind)));
+        let image = Image::of(&content, &archive).unwrap();
+        Self { archive, patches: Vec::new(), names, lazy: (content.clone(), 0), content, image }
+    }
+
+    /// Whether the image took it alone.
+    fn add(&mut self, patch: Patch, may_be_direct: bool) -> bool {
+        let (locator, archive) = (self.archive.push(patch.clone()), &self.archive);
+        self.names.add(&patch, receipt(&patch), locator, archive).unwrap();
+        let mut expected = self.content.add_noting([(&patch, receipt(&patch), locator)], archive).unwrap();
+        let direct = may_be_direct.then(|| self.image.add(&patch, receipt(&patch))).flatten();
+        let is_direct = direct.is_some();
+        let mut changes = direct.unwrap_or_else(|| {
+            let (lazy, had) = &mut self.lazy;
+            let missed =
+                (0..).zip(&self.patches).skip(*had).map(|(locator, patch)| (patch, receipt(patch), locator));
+            lazy.add_all(missed, archive).unwrap();
+            *had = self.patches.len() + 1;
+            lazy.add_with_image(&mut self.image, [(&patch, receipt(&patch), locator)], archive).unwrap()
+        });
+        // An image does not say when only the cause of a pending edit changes.
+        for changes in [&mut changes, &mut expected] {
+            changes.retain(|change| change.before != change.after);
+        }
+        assert_eq!(changes, expected);
+        self.patches.push(patch);
+        is_direct
+    }
+
+    fn states(&self) -> (FileState<'_>, ImageState<'_>) {
+        let Self { names, content, image, archive, .. } = self;
+        (
+            FileState { names, content, rival: None, names_archive: archive, content_archive: archive },
+            ImageState { names, image, rival: None, names_archive: archive },
+        )
+    }
+}
+
+#[test]
+fn an_image_and_its_readers_agree_with_the_track_and_the_definition() {
+    // Patches taken directly and not, reads answered and not, differences sent, and trials answered.
+    let mut counts = [0; 6];
+    for seed in seeds(400) {
+        let (world, mut rng) = (World::calm(seed), StdRng::seed_from_u64(seed));
+        let (file, order) = (world.files()[0], shuffled(&world.log, &mut rng));
+        let (mut kept, mut pictures) = (Kept::new(file), [None::<Picture>, None, None]);
+        for (count, signed) in (1..).zip(&order) {
+            let repeat = rng.gen_bool(0.15).then(|| order[rng.gen_range(0..count)]);
+            for patch in [*signed].into_iter().chain(repeat).flat_map(|it| patches_of(&world.log, it, file)) {
+                let (is_content, is_direct) =
+                    (patch.touches(TrackKind::Content), kept.add(patch, rng.gen_bool(0.95)));
+                counts[usize::from(!is_direct)] += usize::from(is_content);
+            }
+            if rng.gen_bool(0.1) {
+                kept.image = codec::decode(&codec::encode(&kept.image)).unwrap();
+            }
+            let (track, image) = kept.states();
+            if let Some(leaves) = image.leaves().unwrap() {
+                assert_eq!(leaves, Replay::new(file, &kept.patches).leaves(None), "seed {seed}");
+            }
+            for (_, claim) in kept.content.pending_claims().chain(kept.names.pending_claims()) {
+                let Some(answer) = image.trial(claim).unwrap() else { continue };
+                assert_eq!(
+                    answer,
+                    (track.rivals(claim).unwrap(), track.trial(claim).unwrap()),
+                    "seed {seed}"
+                );
+                counts[5] += 1;
+            }
+
+            let ops = Vec::from_iter(
+                (0..rng.gen_range(0..3)).map(|_| order[rng.gen_range(count.saturating_sub(3)..count)].id),
+            );
+            let conflicts = [
+                WantedConflicts::None,
+                WantedConflicts::Own(ops.clone()),
+                WantedConflicts::Holding(ops.clone()),
+            ];
+            let lines = rng.gen_bool(0.3).then(|| rng.gen_range(0..9)..rng.gen_range(0..30));
+            let wanted = Wanted { lines, conflicts: conflicts.choose(&mut rng).unwrap().clone(), fates: ops };
+            let picture = pictures.choose_mut(&mut rng).unwrap();
+            let Some(update) = kept.image.since(picture.as_ref().map(Picture::version)) else { continue };
+            let head = image.head(&wanted).unwrap();
+            counts[2 + usize::from(head.is_none())] += 1;
+            counts[4] += usize::from(update.base.is_none());
+            let head =
+                head.unwrap_or_else(|| track.view(&Wanted { lines: Some(0..0), ..wanted.clone() }).unwrap());
+            let picture = picture.insert(Picture::updated(picture.as_ref(), &update).unwrap());
+            let view = picture.fill(head, wanted.lines.clone()).unwrap();
+            assert_eq!(spelt_out(&view), spelt_out(&track.view(&wanted).unwrap()), "seed {seed}");
+            assert_eq!(kept.image.content(), Some(kept.content.content()));
+        }
+    }
+    assert!(counts.iter().all(|&count| count > 100) && 4 * counts[0] > counts[1], "{counts:?}");
+}
+
+/// Long enough for many folds, of a base large enough that the tail before it is kept.
+#[test]
+fn a_reader_of_a_large_file_is_sent_about_what_has_changed() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut line = || format!("{:032x}\n", rng.r#gen::<u128>());
+    let text = String::from_iter((0..3_000).map(|_| line()));
+    let create = crate::story::Story::new(&text).log.remove(0);
+    let file = FileId(EditId { op: create.id, index: 0 });
+    let mut kept = Kept::new(file);
+    kept.add(create.patches().remove(&file).unwrap(), true);
+    let mut picture = Picture::updated(None, &kept.image.since(None).unwrap()).unwrap();
+    let (mut sent, mut deepest) = (0, file.0);
+    for number in 0..1_400 {
+        let (hunks, terms) = (
+            vec![crate::story::hunk(file.0, 2 * number..2 * number + 2, &line())],
+            Terms { after: vec![deepest], ..Terms::default() },
+        );
+        let edit = Edit::Content { file: file.0, hunks, settles: Vec::new(), keeps: Vec::new(), terms };
+        let signed =
+            crate::world::sign_at(Level::FORMAT_2, 1_000 * u64::from(number), Body::Edits(vec![edit]), &[]);
+        deepest = EditId { op: signed.id, index: 0 };
+        assert!(kept.add(signed.patches().remove(&file).unwrap(), true));
+        if number % 50 == 49 {
+            let update = kept.image.since(Some(picture.version())).unwrap();
+            sent += codec::size(&update);
+            picture = Picture::updated(Some(&picture), &update).unwrap();
+        }
+    }
+    assert!(sent < 1_400 * 170, "{sent}");
+    let (track, image) = kept.states();
+    for lines in [None, Some(2_000..2_100)] {
+        let wanted = Wanted { lines, ..Wanted::default() };
+        let view = picture.fill(image.head(&wanted).unwrap().unwrap(), wanted.lines.clone()).unwrap();
+        assert_eq!(spelt_out(&view), spelt_out(&track.view(&wanted).unwrap()));
+        assert_eq!(spelt_out(&view), spelt_out(&image.view(&wanted).unwrap().unwrap()));
+    }
+}

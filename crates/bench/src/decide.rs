@@ -30,7 +30,7 @@ pub enum Way {
     Merge,
 }
 
-/// Reads a conflict's sides and decides it. Gives `None` if it had been closed.
+/// Reads a conflict's sides and decides it. Gives `None` if it had been closed, or has lost the contender to keep.
 pub async fn decide(
     run: &Arc<Run>,
     agent: &Agent,
@@ -48,6 +48,7 @@ pub async fn decide(
     }
     let choice = match way {
         Way::Tree => keeping_the_tree(&conflict),
+        Way::Keep(edit) if conflict.contenders.iter().all(|each| each.edit != edit) => return Ok(None),
         Way::Keep(edit) => Choice::Keep(edit.to_string()),
         Way::All => Choice::All,
         Way::Merge => merged(agent, &conflict, rng).await?,

@@ -93,12 +93,16 @@ impl Running {
     /// Starts a node on each disk. `start` must differ from that of earlier starts on them.
     pub async fn on(disks: &[MemoryDisk], start: u8) -> Result<Self> {
         let (running, layout) = (Self(Cluster::default()), layout(disks.len()).sign(&ADMIN));
+        let (first, grant) =
+            (Signed::decode(layout.layout.genesis.clone()).unwrap().id, ogv_node::node_grant(&[0; 32]));
+        let grant = Operation::new(first, first, 0, Body::Grant(grant), &[]).sign(&ADMIN).unwrap().bytes;
         for (id, disk) in (0..).zip(disks) {
             let (commit_interval, audit_interval) = (Duration::from_secs(1), Duration::from_secs(2));
             let node = Node::start(Config {
                 id: NodeId(id.into()),
                 layout: layout.clone(),
                 secret: [0; 32],
+                grant: Some(grant.clone()),
                 disk: Arc::new(disk.clone()),
                 network: Arc::new(running.0.clone()),
                 seed: [id + 16 * start; 32],

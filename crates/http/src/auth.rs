@@ -1,7 +1,7 @@
 //! Signed requests. A signature covers the cluster, the method, the target, the body and the time.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::body::HttpBody;
 use axum::extract::{Request, State};
@@ -10,7 +10,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use ogv_client::Client;
 use ogv_core::api::Call;
-use ogv_core::{NodeId, PublicKey, Purpose, Result, SecretKey, Signature, fail};
+use ogv_core::{Code, NodeId, OpId, PublicKey, Purpose, Result, SecretKey, Signature, fail};
 use ogv_net::Pin;
 use ogv_node::Node;
 use ogv_transport::Embedded;
@@ -73,9 +73,15 @@ pub async fn admit(
         let answering = tokio::spawn(async move { node.answer(key, request).await });
         async { answering.await.map_err(std::io::Error::from)? }
     });
+    let mut revoked = None;
     if !body.0.is_end_stream() {
-        // Only a granted key gets room for a body.
-        client.call(Call::Authors { grants: Vec::new() }).await?;
+        // Only a granted key gets room for a body. One that is revoked may ask whether its last writes were saved.
+        match client.call(Call::Authors { grants: vec![OpId::default()] }).await {
+            Err(error) if error.code == Code::RevokedKey && request.uri().path() == "/v1/operations" => {
+                revoked = Some(error)
+            }
+            outcome => drop(outcome?),
+        }
     }
     let (bytes, _room) = guard.room.read(body).await?;
     if hex::encode(sha256(&bytes)) != body_hash {
@@ -86,6 +92,8 @@ pub async fn admit(
     let mut response = next.run(request).await;
     if response.status().is_success() {
         response.extensions_mut().insert(Proved);
+    } else if let Some(error) = revoked {
+        return Err(error.into());
     }
     Ok(response)
 }
@@ -105,12 +113,12 @@ impl Guard {
                 "sign the request, with the header `Authorization: Ogv KEY.TIME.BODY.SIGNATURE`"
             );
         };
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let now = Duration::from_millis(self.node.news().clock);
         if now.abs_diff(Duration::from_millis(time)) > CLOCK_SKEW {
             let now = now.as_millis();
             fail!(
                 BadSignature,
-                "the request's time is {time} and this node's is {now}; check the clock, and sign again"
+                "the request's time is {time} and the cluster's clock says {now}"; "check both clocks, and sign again"
             );
         }
         let (method, target) =

@@ -4,16 +4,19 @@
 //!
 //! | Part | Its job |
 //! |---|---|
+//! | `scheduler` | Decides which work is taken now |
 //! | `cluster` | Who the other nodes are, and calls to them |
 //! | `views` | Opens this node's views, and says how far they are |
 //! | `feed` | Brings saved packs to views |
 //! | `query` | Answers reads |
 //! | `ingest` | Checks operations, and seals them into packs for `ogv_store` |
-//! | `scheduler` | Decides which requests are taken now |
+//! | `duties` | The work that a node signs itself |
 //! | `health` | Status and self-audit |
 //! | `rpc` | Takes calls from connections to the part that answers them |
 
+mod clock;
 mod cluster;
+mod duties;
 mod feed;
 mod health;
 mod ingest;
@@ -26,9 +29,9 @@ mod views;
 mod vitals;
 mod work;
 
-pub use cluster::{node_grant, node_key};
+pub use clock::WallClock;
 pub use feed::Tuning as FeedTuning;
 pub use health::Gauges;
+pub use ingest::node_grant;
 pub use node::{Config, Node};
-pub use rpc::Clock;
 pub use tuning::Tuning;

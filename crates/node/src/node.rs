@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ogv_core::api::{News, NodeStatus, Request, Response};
 use ogv_core::{NodeId, PublicKey, ReceiptKey, Result, Signed, SignedLayout};
 use ogv_disk::Disk;
@@ -11,12 +12,14 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::Semaphore;
 
+use crate::clock::{Clock, WallClock};
 use crate::cluster::{Agreement, Membership, Pace, Peers, Topology};
+use crate::duties::Duties;
 use crate::feed::{Decoded, Feeds};
-use crate::health::{Auditor, Gauges, Status};
-use crate::ingest::{Admission, Keys, Packer, STAGING_BYTES};
+use crate::health::{Auditor, Gauges, Status, keep_comparing_clocks};
+use crate::ingest::{Admission, Keys, Packer, Signer, node_key};
 use crate::query::Query;
-use crate::rpc::{Clock, Service, TicketKey};
+use crate::rpc::{Service, TicketKey};
 use crate::scheduler::Scheduler;
 use crate::tuning::Tuning;
 use crate::views::{ViewManager, Views};
@@ -34,7 +37,9 @@ pub struct Config {
     pub seed: [u8; 32],
     pub tuning: Tuning,
     pub gauges: Gauges,
-    pub clock: Clock,
+    pub clock: WallClock,
+    /// An operation that grants [`node_grant`](crate::node_grant). It is saved when a node first has to sign.
+    pub grant: Option<Bytes>,
 }
 
 pub struct Node(Arc<Service>);
@@ -42,7 +47,8 @@ pub struct Node(Arc<Service>);
 impl Node {
     /// Starts the node's tasks, and returns before it has caught up.
     pub async fn start(config: Config) -> Result<Arc<Node>> {
-        let Config { id, layout, secret, disk, network, seed, tuning, gauges, clock } = config;
+        let Config { id, layout, secret, disk, network, seed, tuning, gauges, clock, grant } = config;
+        let clock = Arc::new(Clock::new(clock));
         let mut random = StdRng::from_seed(seed);
         let topology = Topology::load(id, layout, &*disk)?;
         let genesis = Arc::new(Signed::decode(topology.layout().genesis.clone())?);
@@ -80,25 +86,28 @@ impl Node {
             checking_out: Semaphore::new(tuning.checkout_jobs),
         });
 
-        let keys = Arc::new(Keys::new(feeds.clone()));
-        let admission = Admission {
-            packer: Packer::start(
-                store.clone(),
-                peers.clone(),
-                (feeds.clone(), handed),
-                pace,
-                vitals.clone(),
-                fork(),
-            ),
-            keys: keys.clone(),
-            query: query.clone(),
-            peers: peers.clone(),
+        let packer = Packer::start(
+            store.clone(),
+            peers.clone(),
+            (feeds.clone(), handed),
+            pace,
+            vitals.clone(),
+            fork(),
+        );
+        let signer = Arc::new(Signer {
+            key: node_key(&secret),
             repository: genesis.id,
-            receipts,
+            spare_grant: grant.into(),
+            packer,
+            clock: clock.clone(),
             vitals: vitals.clone(),
-            staging: Semaphore::new(STAGING_BYTES),
-        };
+        });
+        let keys = Arc::new(Keys::new(feeds.clone(), clock.clone(), signer.key.public()));
+        let admission =
+            Admission::new(signer.clone(), keys.clone(), query.clone(), feeds.clone(), scheduler.clone());
+        let duties = Duties::start(signer, query.clone(), feeds.clone(), scheduler.clone(), fork().r#gen())?;
 
+        tokio::spawn(keep_comparing_clocks(clock.clone(), peers.clone(), vitals.clone()));
         let auditor =
             Arc::new(Auditor { peers: peers.clone(), views: views.clone(), vitals: vitals.clone() });
         let status = Status {
@@ -108,6 +117,7 @@ impl Node {
             feeds: feeds.clone(),
             scheduler: scheduler.clone(),
             vitals: vitals.clone(),
+            clock: clock.clone(),
             gauges,
         };
         let service = Arc::new(Service {
@@ -125,6 +135,7 @@ impl Node {
             status,
             tickets: TicketKey(blake3::derive_key("ogv 2 tickets", &secret)),
             clock,
+            duties,
             vitals: vitals.clone(),
         });
         peers.set_loopback(Arc::<Service>::downgrade(&service));

@@ -60,6 +60,8 @@ macro_rules! vitals {
 vitals!(
     requests,
     client_calls,
+    holds,
+    voided_claims,
     client_bytes_received,
     client_bytes_sent,
     overloads,

@@ -37,6 +37,8 @@ pub struct Config {
 pub(crate) struct Secrets {
     /// Shared by the cluster's nodes.
     pub secret: Hash,
+    /// The operation that grants the nodes' key, in hexadecimal.
+    pub grant: Option<String>,
     pub identity: Identity,
 }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use ogv_disk::RealDisk;
 use ogv_net::{Acceptor, Network, Shaped, Tls, Url};
 use ogv_node::{Node, Tuning};
@@ -37,7 +37,7 @@ pub struct Server {
 impl Server {
     /// Returns once it listens. It may still be catching up.
     pub async fn start(config: Config) -> Result<Self> {
-        let Secrets { secret, identity } = files::read_secret(&config.folder.join(SECRETS))?;
+        let Secrets { secret, grant, identity } = files::read_secret(&config.folder.join(SECRETS))?;
         let layout = files::read_layout(&config.folder.join(LAYOUT))?;
         let (id, version) = (node_named(&layout.layout, &config.name)?, layout.layout.version);
         let (data, listener) = patiently(|| async {
@@ -67,6 +67,11 @@ impl Server {
             id,
             layout,
             secret: secret.0,
+            grant: grant
+                .map(hex::decode)
+                .transpose()
+                .context("the grant in secrets.toml is damaged")?
+                .map(Into::into),
             disk: Arc::new(RealDisk::new(&config.data)?),
             network: if config.local { Arc::new(faults.clone()) } else { tls },
             seed: rand::random(),

@@ -212,10 +212,13 @@ impl World {
             (self.now, self.processes[&pid].runtime.block_on(async { tokio::time::Instant::now() }));
         let layouts: Vec<_> =
             self.layouts.iter().filter(|it| it.layout.nodes.len() > usize::from(id.0)).collect();
+        let grant = ogv_core::Body::Grant(ogv_node::node_grant(&self.genesis.id.0));
+        let grant = Operation::new(self.genesis.id, self.genesis.id, 0, grant, &[]);
         let config = ogv_node::Config {
             id,
             layout: (*layouts.choose(&mut self.rng).expect("the node is in a layout")).clone(),
             secret: self.genesis.id.0,
+            grant: Some(grant.sign(&self.admin)?.bytes),
             disk: Arc::new(disk),
             network: self.network.socket(pid),
             seed: self.rng.r#gen(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ogv_core::api::Pace;
 use ogv_net::{HEDGE_DELAY, Link, Rpc};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::health::HedgeBudget;
 use crate::peer::Peer;
@@ -21,6 +21,8 @@ pub(crate) struct Watch<'a> {
     pub(crate) pace: Pace,
     /// `None` unless it saves something.
     pub(crate) bytes_saved: Option<usize>,
+    /// If it waits for something to happen, the time by which it is answered.
+    pub(crate) poll: Option<Duration>,
     pub(crate) sent: Instant,
     /// If two nodes are slow, so most likely is a third.
     pub(crate) is_first: bool,
@@ -28,7 +30,14 @@ pub(crate) struct Watch<'a> {
 
 impl Watch<'_> {
     pub(crate) async fn overdue(self) {
-        sleep_until(self.sent + self.expected()).await;
+        let due = self.sent + self.expected();
+        // Pings for every idle subscriber would be most of a node's packets. The client's other calls stand in for them.
+        while self.poll.is_some() && Instant::now() + MEMORY < due && !self.peer.reads.is_suspect() {
+            sleep(MEMORY).await;
+        }
+        if self.poll.is_none() || !self.peer.reads.is_suspect() {
+            sleep_until(due).await;
+        }
         Box::pin(async {
             tokio::select! {
                 biased;
@@ -46,7 +55,7 @@ impl Watch<'_> {
     fn expected(&self) -> Duration {
         let usual = match self.pace {
             Pace::Quick => self.peer.reads.usual().unwrap_or(FIRST_GUESS[0]),
-            Pace::Poll => return POLL_PING,
+            Pace::Poll => return self.poll.unwrap_or_default(),
             _ => self.peer.writes.usual().unwrap_or(FIRST_GUESS[1]),
         };
         (usual + usual / 4 + LATE).min(HEDGE_DELAY) + self.sending()

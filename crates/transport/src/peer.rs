@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ogv_core::api::{Answers, Approach, Call, Chain, Envelope, Pace, Proof, Ticket};
+use ogv_core::api::{Answers, Approach, Call, Chain, Envelope, NOTICE_WAIT, Pace, Proof, Ticket};
 use ogv_core::{NodeId, PublicKey, Purpose, Result, SecretKey, Token, codec};
 use ogv_net::{Link, Rpc};
 use parking_lot::Mutex;
@@ -112,8 +112,7 @@ impl Line {
         chain: &Chain,
         spacing: Duration,
     ) -> Result<Answers> {
-        let is_poll = chain.calls.iter().any(|call| call.aim().1 == Pace::Poll);
-        let between_pings = if is_poll { POLL_PING } else { CALL_PING };
+        let between_pings = patience_for_poll(chain).unwrap_or(CALL_PING);
         let send = async |frame| -> Result<Answers> {
             let mut call = pin!(rpc.call_spaced(frame, spacing));
             // An unanswered ping makes the link try a new connection.
@@ -159,6 +158,12 @@ impl Line {
         })
         .await
     }
+}
+
+/// If `chain` waits for something to happen, the time by which a sound node has answered it.
+pub(crate) fn patience_for_poll(chain: &Chain) -> Option<Duration> {
+    let poll = chain.calls.iter().find(|call| call.aim().1 == Pace::Poll)?;
+    Some(if matches!(poll, Call::Wait) { POLL_PING } else { NOTICE_WAIT + POLL_PING })
 }
 
 /// The bytes of the operations that `chain` saves.

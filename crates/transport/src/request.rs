@@ -10,7 +10,7 @@ use rand::Rng;
 use tokio::time::{Instant, sleep};
 
 use crate::overdue::Watch;
-use crate::peer::{Attempt, Peer, bytes_saved};
+use crate::peer::{Attempt, Peer, bytes_saved, patience_for_poll};
 use crate::retry::{Retry, overloaded};
 use crate::routes::{Route, Routes, Turn};
 use crate::tuning::{FRESH_DELAY, LAYOUT_AGE, LONG_DELAY, MEMORY, SMALL_WRITE, WORTH_A_DETOUR};
@@ -123,6 +123,7 @@ impl Client {
                 bytes_saved: plan.bytes_saved,
                 sent,
                 is_first: rank == 0,
+                poll: patience_for_poll(chain),
             };
             let waited_ms = (sent - retry.began).as_millis() as u32;
             let approach = Approach { waited_ms, has_choice: retry.rounds == 0 && rank + 1 < nodes.len() };

@@ -3,7 +3,6 @@
 mod agreement;
 mod ask;
 mod ballot;
-mod key;
 mod membership;
 mod message;
 mod pace;
@@ -13,7 +12,6 @@ mod topology;
 
 pub use agreement::Agreement;
 pub use ask::Ask;
-pub use key::{node_grant, node_key};
 pub use membership::Membership;
 pub use message::{FeedRequest, PeerCall, Question, reply};
 pub use pace::Pace;

@@ -2,233 +2,381 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::future::{OptionFuture, join_all, select_all};
-use ogv_core::api::{Ack, Reply, Response, Submission};
+use futures::future::join_all;
+use ogv_core::api::{Ack, IfStale, Reply, Response, Saved, Saving, Submission};
 use ogv_core::{
-    Body, Code, Cut, Error, OpId, Position, PublicKey, Purpose, Receipt, ReceiptKey, Result, Signed, Token,
-    fail, limits,
+    Body, Code, Cut, Driver, Error, OpId, Placement, Position, PublicKey, Purpose, Receipt, ReceiptKey,
 };
-use ogv_view::{Located, Standing};
+use ogv_core::{Result, Signed, Step, Token, fail, limits};
+use ogv_net::Need;
+use ogv_view::Standing;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::cluster::Peers;
-use crate::feed::Entrant;
+use crate::feed::{Entrant, Feeds, Wait};
 use crate::ingest::keys::Keys;
 use crate::ingest::packer::{Packer, bad_signature, missing_parents};
+use crate::ingest::parents::{Finder, Parents};
+use crate::ingest::rights::{Context, Rights};
+use crate::ingest::signer::Signer;
+use crate::ingest::staleness::{Checker, Finding};
+use crate::ingest::tuning::{BYTES_PER_EDIT, DECODED_RATIO, FRESH_CHECK_MS, STAGING_BYTES};
 use crate::query::Query;
+use crate::scheduler::Scheduler;
 use crate::views::LiveView;
 use crate::vitals::Vitals;
-use crate::work::sized;
-
-/// How long an operation that came before its parents waits for them, unacknowledged.
-const PARENTS_WAIT: Duration = Duration::from_secs(2);
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(160);
-/// The staged parts that this node has let in and not yet applied cost no more than this, as small packs wait
-/// behind them in every view. An edit costs as much to apply as some bytes of text.
-pub const STAGING_BYTES: usize = 4 << 20;
-const BYTES_PER_EDIT: usize = 1 << 10;
-
-/// An operation whose author may make it, on its way to having all its parents.
-struct Candidate {
-    signed: Signed,
-    edits: usize,
-    key: PublicKey,
-    /// Where the parents that have been found are stored.
-    needs: Cut,
-    /// The parents that are, or are about to be, earlier in this node's stream.
-    earlier: Vec<OpId>,
-    missing: Vec<OpId>,
-}
-
-impl Candidate {
-    fn take_located(&mut self, located: &BTreeMap<OpId, Located>) {
-        let published: &[OpId] = if let Body::Publish(parts) = &self.signed.op.body { parts } else { &[] };
-        self.missing.retain(|parent| {
-            let position = located.get(parent).and_then(|found| match found.standing {
-                Standing::Counts(position) => Some(position),
-                Standing::Unpublished => published.binary_search(parent).is_ok().then_some(found.position),
-            });
-            position.inspect(|&position| self.needs.add(position)).is_none()
-        });
-    }
-
-    fn refusal(self) -> Error {
-        if !self.key.verifies(Purpose::Operation, &self.signed.id.0, &self.signed.signature) {
-            return bad_signature(self.signed.id);
-        }
-        missing_parents(self.signed.id, self.missing)
-    }
-}
-
-/// An operation within the limits, less its edits: admission is done with those, and they can take fifty
-/// times their bytes. Gives their number too.
-fn outline(bytes: bytes::Bytes) -> Result<(Signed, usize)> {
-    let mut signed = Signed::decode(bytes)?;
-    signed.op.check_limits()?;
-    let count = signed.op.edits().len();
-    if let Body::Edits(edits) | Body::Staged(edits) = &mut signed.op.body {
-        *edits = Vec::new();
-    }
-    Ok((signed, count))
-}
+use crate::work::{INLINE_BYTES, sized};
 
 pub struct Admission {
-    pub packer: Arc<Packer>,
-    pub keys: Arc<Keys>,
-    pub query: Arc<Query>,
-    pub peers: Arc<Peers>,
-    pub repository: OpId,
-    pub receipts: ReceiptKey,
-    pub vitals: Arc<Vitals>,
-    pub staging: Semaphore,
+    finder: Finder,
+    rights: Rights,
+    checker: Checker,
+    packer: Arc<Packer>,
+    query: Arc<Query>,
+    feeds: Arc<Feeds>,
+    peers: Arc<Peers>,
+    scheduler: Arc<Scheduler>,
+    repository: OpId,
+    receipts: ReceiptKey,
+    vitals: Arc<Vitals>,
+    staging: Semaphore,
+}
+
+/// An operation whose author may make it, on its way to the packer.
+struct Candidate {
+    signed: Arc<Signed>,
+    key: PublicKey,
+    parents: Parents,
+    /// Its receipt for a claim shows that it is that claim's driver, so there is nothing to look up.
+    drives: bool,
+    /// `None` until it has been vetted.
+    finding: Option<Finding>,
+}
+
+/// A saved claim that its author has left to a node.
+pub struct Posted {
+    pub claim: Arc<Signed>,
+    /// No node had it before this call, as far as this one can tell.
+    pub is_new: bool,
+}
+
+/// One call's operations, and what they are judged by.
+struct Batch<'a> {
+    live: &'a LiveView,
+    ops: BTreeMap<OpId, Arc<Signed>>,
+    token: &'a Token,
+    if_stale: IfStale,
+    is_checked: bool,
 }
 
 impl Admission {
-    pub async fn submit(
+    pub fn new(
+        signer: Arc<Signer>,
+        keys: Arc<Keys>,
+        query: Arc<Query>,
+        feeds: Arc<Feeds>,
+        scheduler: Arc<Scheduler>,
+    ) -> Self {
+        let (packer, peers, vitals) = (signer.packer.clone(), query.peers.clone(), signer.vitals.clone());
+        Self {
+            finder: Finder { packer: packer.clone(), query: query.clone(), vitals: vitals.clone() },
+            rights: Rights { keys, query: query.clone(), peers: peers.clone() },
+            repository: signer.repository,
+            receipts: query.receipts,
+            checker: Checker { signer, query: query.clone(), feeds: feeds.clone() },
+            staging: Semaphore::new(STAGING_BYTES),
+            packer,
+            query,
+            feeds,
+            peers,
+            scheduler,
+            vitals,
+        }
+    }
+
+    /// Saves operations for a `caller`. One whose key has stopped working hears only of those that are saved already.
+    pub async fn save(
         &self,
         live: &LiveView,
-        submissions: &[Submission],
+        caller: Result<OpId>,
+        saving: &Saving,
         token: &Token,
-    ) -> Result<Response> {
+    ) -> Result<(Response, Vec<Posted>)> {
         let topology = self.peers.topology();
-        if submissions.len() > limits::SUBMISSIONS {
-            fail!(TooLarge, "one call carries at most {} operations; split it", limits::SUBMISSIONS);
+        if saving.ops.len() > limits::SUBMISSIONS {
+            fail!(TooLarge, "one call carries at most {} operations", limits::SUBMISSIONS; "split it");
         }
-        if topology.layout().placement == ogv_core::Placement::Regional {
+        let is_import = saving.if_stale == IfStale::Ignore;
+        if is_import && !live.view.catalog().author(caller.clone()?).is_some_and(|it| it.grant.admin) {
+            fail!(Forbidden, "only an admin may save operations without their checks");
+        }
+        if topology.layout().placement == Placement::Regional {
             // Both sides of a cut take writes, and no region could serve a token with packs of both.
             live.reach(&token.packs).await?;
         }
-        let mut candidates = Vec::with_capacity(submissions.len());
-        for submission in submissions {
-            candidates.push(self.examine(live, submission).await);
+        let bytes: usize = saving.ops.iter().map(|it| it.op.len()).sum();
+        let _room = match bytes {
+            ..=INLINE_BYTES => None,
+            _ => Some(self.scheduler.room(Need::Part, DECODED_RATIO * bytes).await?),
+        };
+        let mut decoded = Vec::with_capacity(saving.ops.len());
+        for Submission { op, .. } in &saving.ops {
+            let (op, repository) = (op.clone(), self.repository);
+            decoded.push(sized(op.len(), move || decode(op, repository)).await);
         }
-        // One look-up serves the whole call. Parents within it are found as they enter the packer's queue.
-        let own: BTreeSet<OpId> = candidates.iter().flatten().map(|it| it.signed.id).collect();
-        let unknown = candidates.iter().flatten().flat_map(|it| &it.missing).filter(|id| !own.contains(id));
-        let unknown: BTreeSet<OpId> = unknown.copied().collect();
-        if !unknown.is_empty() {
-            let located = Box::pin(self.look_up(unknown.into_iter().collect(), &Token::default())).await;
-            candidates.iter_mut().flatten().for_each(|candidate| candidate.take_located(&located));
-        }
-        let outcomes =
-            join_all(candidates.into_iter().map(async |it| self.save(live, it?, &own).await)).await;
+        let ops = decoded.iter().flatten().map(|signed| (signed.id, signed.clone())).collect();
+        let is_checked = saving.checked_ms_ago.is_some_and(|age| age <= FRESH_CHECK_MS);
+        let batch = Batch { live, ops, token, if_stale: saving.if_stale, is_checked };
 
-        if let [Err(error), ..] = &outcomes[..]
-            && outcomes.iter().all(|it| it.as_ref().is_err_and(|error| error.code == Code::Unavailable))
-        {
-            return Err(error.clone());
+        let mut candidates = Vec::with_capacity(decoded.len());
+        for (signed, submission) in decoded.iter().zip(&saving.ops) {
+            candidates.push(match caller.as_ref().and(signed.as_ref()) {
+                Ok(signed) => self.examine(&batch, signed.clone(), &submission.receipts).await,
+                Err(error) => Err(error.clone()),
+            });
         }
+        let mut posted = if is_import { Vec::new() } else { self.posted(&batch).await? };
+        self.prepare(&batch, &mut candidates).await;
+        let pack_ends = BTreeSet::from_iter(saving.pack_ends.iter().map(|&end| end as usize));
+        let entering = candidates.into_iter().enumerate();
+        let mut outcomes = join_all(
+            entering.map(async |(place, it)| self.enter(&batch, it?, pack_ends.contains(&place)).await),
+        )
+        .await;
+        if outcomes.iter().any(is_refused) {
+            Box::pin(self.acknowledge_saved(live, &decoded, &mut outcomes)).await;
+        }
+
+        let is_unavailable =
+            |it: &Result<Saved>| it.as_ref().is_err_and(|error| error.code == Code::Unavailable);
+        match (&outcomes[..], caller) {
+            ([Err(error), ..], _) if outcomes.iter().all(is_unavailable) => return Err(error.clone()),
+            (_, Err(error)) if outcomes.iter().all(is_refused) => return Err(error),
+            _ => {}
+        }
+        let saved =
+            outcomes.iter().filter_map(|it| if let Ok(Saved::Acked(ack)) = it { Some(ack) } else { None });
         let mut token = Token { cluster: topology.layout().cluster, packs: token.packs.clone() };
-        token.packs.extend(outcomes.iter().flatten().map(|ack| ack.receipt.position));
-        let saved = outcomes.iter().flatten().count();
-        self.vitals.acknowledged.add(saved);
-        self.vitals.refused.add(outcomes.len() - saved);
-        Ok(Response { token, reply: Reply::Submit(outcomes) })
+        token.packs.extend(saved.clone().map(|ack| ack.receipt.position));
+        self.vitals.acknowledged.add(saved.clone().count());
+        self.vitals.refused.add(outcomes.len() - saved.count());
+        let is_saved = |it: &Posted| {
+            outcomes.iter().any(|saved| matches!(saved, Ok(Saved::Acked(ack)) if ack.op == it.claim.id))
+        };
+        posted.retain(is_saved);
+        Ok((Response { token, reply: Reply::Save(outcomes) }, posted))
+    }
+
+    /// The claims in `batch` that are for a node to drive.
+    async fn posted(&self, batch: &Batch<'_>) -> Result<Vec<Posted>> {
+        let mut posted = Vec::new();
+        for claim in
+            batch.ops.values().filter(|it| it.op.claim().is_some_and(|claim| claim.driver == Driver::Node))
+        {
+            let is_new = async {
+                batch.live.reach(&*self.feeds.news().await).await?;
+                self.query.set(claim.id, &batch.live.view.now()?.token).await.map(|found| found.is_none())
+            };
+            posted.push(Posted { claim: claim.clone(), is_new: Box::pin(is_new).await? });
+        }
+        Ok(posted)
     }
 
     /// Everything that needs no other node, but for the signature, which the packer checks in a batch.
-    async fn examine(&self, live: &LiveView, submission: &Submission) -> Result<Candidate> {
-        let bytes = submission.op.clone();
-        let (signed, edits) = sized(bytes.len(), || outline(bytes)).await?;
-        if signed.op.repository != self.repository {
-            let (theirs, ours) = (signed.op.repository, self.repository);
-            fail!(WrongRepository, "the operation is for repository {theirs}, and this is {ours}");
-        }
-        ogv_core::Features::default().admits(&signed.op)?;
-        let is_known = || live.view.catalog().name(signed.op.author).is_some();
-        if !is_known() {
-            Box::pin(self.keys.learn(live, is_known)).await?;
-        }
-        let (key, granted_at) = live.view.catalog().authorise(&signed)?;
-        let (mut needs, mut missing) = (Cut::from_iter([granted_at]), Vec::new());
-        let receipts = submission.receipts.iter().map(Some).chain(std::iter::repeat(None));
-        for (&parent, receipt) in signed.op.parents.iter().zip(receipts) {
-            match receipt.filter(|receipt| self.receipts.accepts(parent, receipt)) {
-                Some(receipt) => needs.add(receipt.position),
-                None => missing.push(parent),
+    async fn examine(
+        &self,
+        batch: &Batch<'_>,
+        signed: Arc<Signed>,
+        receipts: &[Receipt],
+    ) -> Result<Candidate> {
+        let (op, is_import) = (&signed.op, batch.if_stale == IfStale::Ignore);
+        let (key, granted_at) = self.rights.of_author(batch.live, &signed, is_import).await?;
+        let (mut parents, mut drives) = (Parents::default(), false);
+        parents.needs.add(granted_at);
+        for (&parent, receipt) in
+            op.parents.iter().zip(receipts.iter().map(Some).chain(std::iter::repeat(None)))
+        {
+            match receipt {
+                Some(receipt) if self.receipts.accepts(parent, receipt) => {
+                    parents.needs.add(receipt.position)
+                }
+                Some(receipt) if self.receipts.accepts(as_driven_by(parent, op.author), receipt) => {
+                    drives |= matches!(op.body, Body::Step { claim, step: Step::Publish | Step::Renew } if claim == parent);
+                    parents.needs.add(receipt.position);
+                }
+                _ => parents.missing.push(parent),
             }
         }
-        if let Body::Tag(tag) = &signed.op.body {
-            needs.join(&tag.cut.meet(&live.view.cut()));
+        // The packs that these name may be another cluster's.
+        if let Body::Tag(tag) = &op.body {
+            parents.needs.join(&tag.cut.meet(&batch.live.view.cut()));
         }
-        let earlier = self.packer.take_known(&mut missing);
-        Ok(Candidate { signed, edits, key, needs, earlier, missing })
+        match is_import {
+            true => parents.needs.join(&op.rests_on.meet(&batch.live.view.cut())),
+            false => parents.needs.join(&op.rests_on),
+        }
+        parents.earlier = self.packer.take_known(&mut parents.missing);
+        Ok(Candidate { signed, key, parents, drives, finding: None })
     }
 
-    /// What the index has of `ops`, at `token` or later. A shard that cannot be reached leaves its operations missing,
-    /// and a lone one that meanwhile comes to this node is not waited for.
-    async fn look_up(&self, ops: Vec<OpId>, token: &Token) -> BTreeMap<OpId, Located> {
-        self.vitals.look_ups.add(ops.len());
-        let arrival = if let [only] = ops[..] { Some(self.packer.arrival(only)) } else { None };
-        let located = tokio::select! {
-            biased;
-            Some(_) = OptionFuture::from(arrival) => Vec::new(),
-            located = timeout(PARENTS_WAIT, self.query.locate(&ops, token, false)) => located.unwrap_or_default(),
+    /// Looks up parents, and vets together the operations that lack none, so that they enter in the call's order.
+    async fn prepare(&self, batch: &Batch<'_>, candidates: &mut [Result<Candidate>]) {
+        let missing = candidates.iter().flatten().flat_map(|it| &it.parents.missing);
+        let unknown = BTreeSet::from_iter(missing.filter(|id| !batch.ops.contains_key(id)).copied());
+        if !unknown.is_empty() {
+            let located =
+                Box::pin(self.finder.look_up(unknown.into_iter().collect(), &Token::default())).await;
+            candidates.iter_mut().flatten().for_each(|it| it.parents.take_located(&it.signed, &located));
+        }
+        let is_ready = |it: &Candidate| it.parents.missing.iter().all(|id| batch.ops.contains_key(id));
+        let mut ready = Vec::from_iter(candidates.iter_mut().filter(|it| it.as_ref().is_ok_and(is_ready)));
+        let findings = self.vet(batch, &Vec::from_iter(ready.iter().flat_map(|it| it.as_ref()))).await;
+        for (candidate, finding) in ready.iter_mut().zip(findings) {
+            match (candidate.as_mut(), finding) {
+                (Ok(candidate), Ok(finding)) => candidate.finding = Some(finding),
+                (_, finding) => **candidate = Err(finding.err().expect("only candidates are vetted")),
+            }
+        }
+    }
+
+    /// The checks that need the parents.
+    async fn vet(&self, batch: &Batch<'_>, candidates: &[&Candidate]) -> Vec<Result<Finding>> {
+        let (live, mut token) = (batch.live, batch.token.clone());
+        token.cluster = self.peers.topology().layout().cluster;
+        candidates.iter().for_each(|it| token.packs.join(&it.parents.needs));
+        let context =
+            Context { live, beside: &batch.ops, token: &token, is_import: batch.if_stale == IfStale::Ignore };
+        let ops = Vec::from_iter(candidates.iter().map(|it| &*it.signed));
+        let mut findings = self.checker.check(&ops, batch.if_stale, batch.is_checked, context).await;
+        for (candidate, finding) in candidates.iter().zip(&mut findings) {
+            if !candidate.drives
+                && Rights::must_look(live, &candidate.signed)
+                && let Err(error) = Box::pin(self.rights.of_body(&candidate.signed, context)).await
+            {
+                *finding = Err(error);
+            }
+        }
+        findings
+    }
+
+    async fn enter(&self, batch: &Batch<'_>, mut candidate: Candidate, ends_pack: bool) -> Result<Saved> {
+        let Candidate { signed, parents, key, .. } = &mut candidate;
+        if !parents.missing.is_empty() {
+            let are_expected = parents.missing.iter().all(|id| batch.ops.contains_key(id));
+            Box::pin(self.finder.await_parents(batch.live, signed, parents, are_expected)).await;
+        }
+        if !parents.missing.is_empty() {
+            return Err(match key.verifies(Purpose::Operation, &signed.id.0, &signed.signature) {
+                true => missing_parents(signed.id, std::mem::take(&mut parents.missing)),
+                false => bad_signature(signed.id),
+            });
+        }
+        let finding = match candidate.finding.take() {
+            Some(finding) => finding,
+            None => Box::pin(self.vet(batch, &[&candidate])).await.remove(0)?,
         };
-        ops.into_iter().zip(located).filter_map(|(op, found)| Some((op, found.ok()??))).collect()
+        let Candidate { signed, key, parents: Parents { mut needs, earlier, .. }, .. } = candidate;
+        let riders = match finding {
+            Finding::Current => Vec::new(),
+            Finding::Stale(files) => return Ok(Saved::Stale(files)),
+            Finding::Held(holds) => {
+                let (riders, granted_at) =
+                    Box::pin(self.checker.sign_holds(batch.live, signed.id, holds)).await?;
+                self.vitals.holds.add(1);
+                needs.add(granted_at);
+                riders
+            }
+        };
+        let seen = batch.live.reach(&needs).await?;
+        let (Signed { id: op, signature, .. }, bytes, body) =
+            (&*signed, signed.bytes.clone(), &signed.op.body);
+        let (op, signature, is_chunk) = (*op, *signature, matches!(body, Body::Chunk(_)));
+        let (is_staged, is_part) =
+            (matches!(body, Body::Staged(_)), matches!(body, Body::Staged(_) | Body::Part(_)));
+        let cost = STAGING_BYTES.min(bytes.len() + body.edits().len() * BYTES_PER_EDIT) as u32;
+        let _room = if is_part { Some(self.staging.acquire_many(cost).await) } else { None };
+        let entrant = Entrant {
+            op,
+            bytes,
+            signature,
+            key,
+            is_staged,
+            is_chunk,
+            ends_pack,
+            riders,
+            needs,
+            seen,
+            earlier,
+        };
+        let position = self.packer.enter(entrant).await?;
+        if is_part {
+            batch.live.reach(&Cut::from_iter([position])).await.ok();
+        }
+        Ok(self.ack(&signed, position))
     }
 
-    async fn save(&self, live: &LiveView, mut candidate: Candidate, own: &BTreeSet<OpId>) -> Result<Ack> {
-        if !candidate.missing.is_empty() {
-            Box::pin(self.await_parents(live, &mut candidate, own)).await;
-        }
-        if !candidate.missing.is_empty() {
-            return Err(candidate.refusal());
-        }
-        let Candidate { signed, edits, key, needs, earlier, .. } = candidate;
-        let seen = live.reach(&needs).await?;
-        let (op, is_staged) = (signed.id, matches!(signed.op.body, Body::Staged(_)));
-        let is_chunk = matches!(signed.op.body, Body::Chunk(_));
-        let Signed { bytes, signature, .. } = signed;
-        let cost = STAGING_BYTES.min(bytes.len() + edits * BYTES_PER_EDIT) as u32;
-        let _room = if is_staged { Some(self.staging.acquire_many(cost).await) } else { None };
-        let position: Position = self
-            .packer
-            .enter(Entrant {
-                op,
-                bytes,
-                signature,
-                key,
-                is_staged,
-                is_chunk,
-                ends_pack: false,
-                riders: Vec::new(),
-                needs,
-                seen,
-                earlier,
-            })
-            .await?;
-        if is_staged {
-            live.reach(&Cut::from_iter([position])).await.ok();
-        }
-        let receipt = if is_staged { Receipt::unsealed(position) } else { self.receipts.issue(op, position) };
-        Ok(Ack { op, receipt })
+    fn ack(&self, signed: &Signed, position: Position) -> Saved {
+        let receipt = match &signed.op.body {
+            Body::Staged(_) => Receipt::unsealed(position),
+            Body::Claim(claim) if claim.driver == Driver::Author => {
+                self.receipts.issue(as_driven_by(signed.id, signed.op.author), position)
+            }
+            _ => self.receipts.issue(signed.id, position),
+        };
+        Saved::Acked(Ack { op: signed.id, receipt })
     }
 
-    /// A parent that comes to this node wakes its children at once. One that goes elsewhere is polled for, at
-    /// this view's cut: an index that has fallen behind would go on saying that it is not there.
-    async fn await_parents(&self, live: &LiveView, candidate: &mut Candidate, own: &BTreeSet<OpId>) {
-        let deadline = Instant::now() + PARENTS_WAIT;
-        let mut pause =
-            if candidate.missing.iter().all(|id| own.contains(id)) { LONGEST_PAUSE } else { FIRST_PAUSE };
-        let mut next_poll = Instant::now() + pause;
-        while Instant::now() < deadline {
-            let arrivals: Vec<_> =
-                candidate.missing.iter().take(4).map(|&id| self.packer.arrival(id)).collect();
-            candidate.earlier.extend(self.packer.take_known(&mut candidate.missing));
-            if candidate.missing.is_empty() {
-                return;
-            }
-            if timeout_at(next_poll, select_all(arrivals)).await.is_err() {
-                let token = live.view.now().map(|now| now.token).unwrap_or_default();
-                candidate.take_located(&self.look_up(candidate.missing.clone(), &token).await);
-                pause = LONGEST_PAUSE.min(2 * pause);
-                next_poll = Instant::now() + pause;
+    /// An operation that is saved is acknowledged again, whatever has changed since.
+    async fn acknowledge_saved(
+        &self,
+        live: &LiveView,
+        decoded: &[Result<Arc<Signed>>],
+        outcomes: &mut [Result<Saved>],
+    ) {
+        let refused = decoded.iter().zip(outcomes).filter(|(_, outcome)| is_refused(outcome));
+        let refused =
+            Vec::from_iter(refused.filter_map(|(signed, outcome)| Some((signed.as_ref().ok()?, outcome))));
+        if refused.is_empty() {
+            return;
+        }
+        let latest = self.feeds.latest(Wait::Briefly).await;
+        live.reach(&latest.cut).await.ok();
+        let token = live.view.now().map(|now| now.token).unwrap_or_default();
+        let ids = Vec::from_iter(refused.iter().map(|(signed, _)| signed.id));
+        for ((signed, outcome), found) in
+            refused.into_iter().zip(self.query.locate(&ids, &token, false).await)
+        {
+            match found {
+                Ok(Some(found)) => {
+                    let position =
+                        if let Standing::Counts(counts) = found.standing { counts } else { found.position };
+                    *outcome = Ok(self.ack(signed, position));
+                }
+                Ok(None) => {}
+                Err(error) => *outcome = Err(error),
             }
         }
     }
+}
+
+fn decode(bytes: bytes::Bytes, repository: OpId) -> Result<Arc<Signed>> {
+    let signed = Signed::decode(bytes)?;
+    signed.op.check_limits()?;
+    if signed.op.repository != repository {
+        let theirs = signed.op.repository;
+        fail!(WrongRepository, "the operation is for repository {theirs}, and this is {repository}");
+    }
+    Ok(Arc::new(signed))
+}
+
+/// Whether it is refused for good, for a reason that an earlier copy may not have met.
+fn is_refused(outcome: &Result<Saved>) -> bool {
+    use Code::*;
+    matches!(outcome, Err(Error { code: RevokedKey | Forbidden | Invalid | UnsupportedVersion, .. }))
+}
+
+/// What the receipt for a claim names in place of its id, so that it also says who drives the claim.
+fn as_driven_by(claim: OpId, author: OpId) -> OpId {
+    OpId(blake3::keyed_hash(&author.0, &claim.0).into())
 }

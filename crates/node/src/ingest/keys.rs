@@ -3,34 +3,54 @@
 use std::sync::Arc;
 
 use ogv_core::{Code, OpId, PublicKey, Result, fail};
+use ogv_view::Catalog;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
+use crate::clock::Clock;
 use crate::feed::{Feeds, Wait};
 use crate::views::LiveView;
 
 pub struct Keys {
     feeds: Arc<Feeds>,
+    clock: Arc<Clock>,
+    /// The nodes' key, which may read before it has a grant.
+    own: PublicKey,
     /// When the node last set out to learn of new grants, and whether it heard of all.
     asked: Mutex<Option<(Instant, bool)>>,
 }
 
 impl Keys {
-    pub fn new(feeds: Arc<Feeds>) -> Self {
-        Self { feeds, asked: Mutex::default() }
+    pub fn new(feeds: Arc<Feeds>, clock: Arc<Clock>, own: PublicKey) -> Self {
+        Self { feeds, clock, own, asked: Mutex::default() }
     }
 
     /// The grant that `key` acts under.
     pub async fn authenticate(&self, live: &LiveView, key: PublicKey) -> Result<OpId> {
-        let caller = live.view.catalog().caller(key);
-        if caller.as_ref().is_err_and(|error| error.code == Code::UnknownKey) {
-            Box::pin(self.learn(live, || live.view.catalog().caller(key).is_ok())).await?;
-            return live.view.catalog().caller(key);
+        let caller = || {
+            let catalog = live.view.catalog();
+            catalog.caller(key).and_then(|grant| self.check_expiry(&catalog, grant).map(|()| grant))
+        };
+        match caller() {
+            Err(_) if key == self.own => Ok(OpId::default()),
+            Err(error) if error.code == Code::UnknownKey => {
+                Box::pin(self.learn(live, || live.view.catalog().caller(key).is_ok())).await?;
+                caller()
+            }
+            found => found,
         }
-        caller
     }
 
-    /// A key may have been granted a moment ago in another region. All who wait share one round of asking.
+    pub fn check_expiry(&self, catalog: &Catalog, grant: OpId) -> Result<()> {
+        match catalog.limits(grant).and_then(|limits| limits.expires) {
+            Some(end) if self.clock.now() >= end => {
+                fail!(Forbidden, "the key of {:?} has expired", catalog.name(grant).unwrap_or_default(); "ask for a new one")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A key may have been granted, or the level raised, a moment ago in another region. All who wait share one round of asking.
     /// Fails, retryably, if the wanted grant is still unknown and could be where this node cannot see.
     pub async fn learn(&self, live: &LiveView, is_known: impl Fn() -> bool) -> Result<()> {
         let arrived = Instant::now();
@@ -42,7 +62,7 @@ impl Keys {
         if !asked.is_some_and(|(_, heard_all)| heard_all) && !is_known() {
             fail!(
                 Unavailable,
-                "this node knows no grant of the key, and cannot reach every replica group to be sure; try again"
+                "this node knows no grant of the key, and cannot reach every replica group to be sure"; "try again"
             );
         }
         Ok(())

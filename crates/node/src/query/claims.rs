@@ -24,7 +24,6 @@ const BYTES_PER_EDIT: usize = 4096;
 
 impl Query {
     /// Compares operations that are sent together, and are not saved yet, with views that have reached `cut`.
-    #[allow(dead_code)]
     pub async fn check(&self, operations: &[&Signed], cut: &Cut) -> Result<Vec<Checked>> {
         let live = self.views.any()?;
         live.reach(cut).await?;

@@ -4,8 +4,8 @@ use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::api::{Call, Pace, Reply, Request, Response, Welcome};
-use ogv_core::{Code, NodeId, OpId, PublicKey, Result, SignedLayout, Token, fail};
+use ogv_core::api::{Call, Pace, Reply, Request, Response, Saving, Welcome};
+use ogv_core::{Code, NodeId, OpId, PublicKey, Result, SignedLayout, Token, error, fail};
 use ogv_net::Need;
 use tokio::time::timeout;
 
@@ -67,14 +67,25 @@ impl Service {
 
     async fn answer_here(&self, key: PublicKey, request: &Request) -> Result<Response> {
         let live = self.views.any()?;
-        let caller = self.keys.authenticate(&live, key).await?;
-        self.query.check_token(&request.token)?;
-        self.feeds.losses.check_token(&request.token.packs)?;
-        match &request.call {
-            Call::Save(saving) => {
-                self.admission.submit(&live, &saving.ops, &request.token).await.map(v1::saved)
+        let caller = self.keys.authenticate(&live, key).await;
+        // A key that has stopped working may still ask whether its last writes were saved.
+        let has_stopped =
+            caller.as_ref().is_err_and(|error| matches!(error.code, Code::RevokedKey | Code::Forbidden));
+        let caller = match &request.call {
+            Call::Save(saving) if has_stopped || caller.is_ok() => {
+                return Box::pin(self.save(&live, caller, saving, request)).await;
             }
-            Call::Submit(ops) => self.admission.submit(&live, ops, &request.token).await,
+            Call::Submit(ops) if has_stopped || caller.is_ok() => {
+                let saving = Saving::from(ops.clone());
+                return Box::pin(self.save(&live, caller, &saving, request)).await.map(v1::submitted);
+            }
+            Call::Authors { grants } if has_stopped && grants.is_empty() => {
+                return Ok(Response { token: request.token.clone(), reply: Reply::Authors(Vec::new()) });
+            }
+            _ => caller?,
+        };
+        self.check_token(&request.token)?;
+        match &request.call {
             Call::Read { target, wanted } => self.query.read(live, request, target, wanted).await,
             Call::Query(query) => {
                 let is_large = query.aim().1 == Pace::Sweep;
@@ -84,6 +95,28 @@ impl Service {
             }
             _ => Box::pin(self.answer_rarer(live, caller, request)).await,
         }
+    }
+
+    fn check_token(&self, token: &Token) -> Result<()> {
+        self.query.check_token(token)?;
+        self.feeds.losses.check_token(&token.packs)
+    }
+
+    async fn save(
+        &self,
+        live: &LiveView,
+        caller: Result<OpId>,
+        saving: &Saving,
+        request: &Request,
+    ) -> Result<Response> {
+        self.check_token(&request.token)?;
+        let (mut response, posted) = self.admission.save(live, caller, saving, &request.token).await?;
+        let drives =
+            Vec::from_iter(posted.into_iter().map(|it| self.duties.see_through(it, response.token.clone())));
+        for drive in drives.into_iter().filter(|_| saving.drive) {
+            response.token.packs.join(&drive.await.map_err(std::io::Error::from)??.packs);
+        }
+        Ok(response)
     }
 
     async fn answer_rarer(&self, live: Arc<LiveView>, caller: OpId, request: &Request) -> Result<Response> {
@@ -103,8 +136,11 @@ impl Service {
             Call::Wait => Reply::Done,
             Call::Status => Reply::Status(self.status.of_cluster().await),
             Call::Welcome => {
-                let caller =
-                    live.view.catalog().author(caller).expect("the caller's grant is in the catalog");
+                let caller = live
+                    .view
+                    .catalog()
+                    .author(caller)
+                    .ok_or_else(|| error!(UnknownKey, "the key has no grant"))?;
                 let layout = SignedLayout::clone(&self.membership.layout());
                 Reply::Welcome(Box::new(Welcome { layout, node: self.peers.me, caller }))
             }

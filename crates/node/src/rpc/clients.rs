@@ -139,7 +139,12 @@ impl Service {
     }
 
     pub fn news(&self) -> News {
-        News { clock: (self.clock)(), level: 0, layout_version: self.peers.topology().layout().version }
+        let level = self.views.newest().map_or(0, |live| live.view.catalog().features().level().0);
+        News {
+            clock: self.clock.now(),
+            level: level.into(),
+            layout_version: self.peers.topology().layout().version,
+        }
     }
 
     /// Answers a call that begins something, unless the client had better wait or go elsewhere.

@@ -11,7 +11,9 @@ use std::sync::Arc;
 pub use clients::TicketKey;
 use ogv_store::Store;
 
+use crate::clock::Clock;
 use crate::cluster::{Agreement, Membership, Peers};
+use crate::duties::Duties;
 use crate::feed::Feeds;
 use crate::health::{Auditor, Status};
 use crate::ingest::{Admission, Keys};
@@ -19,9 +21,6 @@ use crate::query::Query;
 use crate::scheduler::Scheduler;
 use crate::views::Views;
 use crate::vitals::Vitals;
-
-/// Milliseconds since 1970.
-pub type Clock = Arc<dyn Fn() -> u64 + Send + Sync>;
 
 /// The parts that answer calls.
 pub struct Service {
@@ -38,6 +37,7 @@ pub struct Service {
     pub auditor: Arc<Auditor>,
     pub status: Status,
     pub tickets: TicketKey,
-    pub clock: Clock,
+    pub clock: Arc<Clock>,
+    pub duties: Arc<Duties>,
     pub vitals: Arc<Vitals>,
 }

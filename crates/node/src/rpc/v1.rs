@@ -1,7 +1,7 @@
 //! Clients of the first release, which prove each key on each connection and then send one call at a time.
 
-use ogv_core::api::{Call, Frame, Reply, Request, Response, Saved};
-use ogv_core::{PublicKey, Result, Token, fail};
+use ogv_core::api::{Call, Frame, Page, Reply, Request, Response, Saved};
+use ogv_core::{Kind, OpId, PublicKey, Result, Token, fail};
 use parking_lot::RwLock;
 use tokio::time::Instant;
 
@@ -45,25 +45,39 @@ impl Service {
         match frame {
             Frame::Hello { key, signature } => {
                 session.check(key, &signature)?;
-                let call = Call::Authors { grants: Vec::new() };
+                let call = Call::Authors { grants: vec![OpId::default()] };
                 let nothing = Request { token: Token::default(), exact: false, call };
                 self.answer_or_forward(Caller::new(key), nothing).await?;
                 let slot = session.slots.add(key)?;
                 session.gate.open();
                 Ok(Response { token: Token::default(), reply: Reply::Slot(slot) })
             }
-            Frame::Request { slot, approach, request } => {
-                self.receive(Caller::new(session.slots.key(slot)?), approach, request, arrived).await
-            }
+            Frame::Request { slot, approach, request } => self
+                .receive(Caller::new(session.slots.key(slot)?), approach, request, arrived)
+                .await
+                .map(with_released_kinds),
             Frame::Chain(..) => unreachable!("a chain has an answer of its own"),
         }
     }
 }
 
-/// The answer to a `Save`, from that to a `Submit` of its operations.
-pub(super) fn saved(Response { token, reply }: Response) -> Response {
-    let Reply::Submit(outcomes) = reply else { unreachable!("a submit has its own reply") };
-    Response { token, reply: Reply::Save(outcomes.into_iter().map(|it| it.map(Saved::Acked)).collect()) }
+/// The answer to a `Submit`, from that to the `Save` which it stands for.
+pub(super) fn submitted(Response { token, reply }: Response) -> Response {
+    let Reply::Save(outcomes) = reply else { unreachable!("a save has its own reply") };
+    let ack = |saved| match saved {
+        Saved::Acked(ack) => ack,
+        Saved::Stale(_) => unreachable!("a stale operation is held"),
+    };
+    Response { token, reply: Reply::Submit(outcomes.into_iter().map(|outcome| outcome.map(ack)).collect()) }
+}
+
+/// A released client knows only people and agents.
+fn with_released_kinds(mut response: Response) -> Response {
+    if let Reply::Authors(authors) | Reply::Grants(Page { items: authors, .. }) = &mut response.reply {
+        let nodes = authors.iter_mut().filter(|author| author.grant.kind == Kind::Node);
+        nodes.for_each(|author| author.grant.kind = Kind::Agent);
+    }
+    response
 }
 
 /// Each line is a call as commit `6c05f0f` encoded it. Nodes of that release send these during an upgrade.

@@ -94,6 +94,11 @@ impl Scheduler {
         }
     }
 
+    /// How long new work must have waited.
+    pub fn delay(&self) -> Duration {
+        self.delay.level()
+    }
+
     pub fn metrics(&self) -> [(&'static str, f64); 4] {
         [
             ("requests_in_hand", self.shares.requests() as f64),

@@ -8,7 +8,9 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use ogv_bundle::{Part, Reader, replay};
-use ogv_core::{ClusterId, Hash, Layout, Operation, Pack, Placement, SecretKey, StreamId, fail};
+use ogv_core::{
+    Body, ClusterId, Hash, Layout, Operation, Pack, Placement, SecretKey, Signed, StreamId, fail,
+};
 use ogv_disk::{RealDisk, blocking};
 use ogv_net::Authority;
 use ogv_store::Restorer;
@@ -88,7 +90,14 @@ async fn build(path: &Path, Founding { origin, key, placement, hosts, local }: F
         }
         Origin::Bundle(bundle) => restore(&path.join(NODES), &mut layout, &bundle).await?,
     }
-    let root = Root { local, secret: Hash(rand::random()), authority: Authority::generate()? };
+    // After a restore this key may not be the first admin's. The nodes then ask for `ogv cluster upgrade`.
+    let (secret, first) = (Hash(rand::random()), Signed::decode(layout.genesis.clone())?);
+    let grant = Body::Grant(ogv_node::node_grant(&secret.0));
+    let grant = Operation::new(first.id, first.id, UNIX_EPOCH.elapsed()?.as_millis() as u64, grant, &[])
+        .sign(&key)?;
+    let grant =
+        first.op.grant().is_some_and(|admin| admin.key == key.public()).then(|| hex::encode(grant.bytes));
+    let root = Root { local, secret, grant, authority: Authority::generate()? };
     files::write_toml(&path.join(AUTHORITY), &root)?;
     files::write(&path.join(CERTIFICATE), root.authority.certificate.as_bytes())?;
     files::write_layout(&path.join(LAYOUT), &layout.sign(&key))?;

@@ -29,6 +29,7 @@ const DATA: &str = "data";
 struct Root {
     local: bool,
     secret: Hash,
+    grant: Option<String>,
     authority: Authority,
 }
 
@@ -127,8 +128,11 @@ impl ClusterDir {
         for Host { name, address, monitor, .. } in hosts.iter().cloned() {
             let folder = self.folder(&name);
             files::make_private_directory(&folder)?;
-            let secrets =
-                Secrets { secret: self.root.secret, identity: self.root.authority.issue(&address)? };
+            let secrets = Secrets {
+                secret: self.root.secret,
+                grant: self.root.grant.clone(),
+                identity: self.root.authority.issue(&address)?,
+            };
             files::write_toml(&folder.join(SECRETS), &secrets)?;
             files::write_layout(&folder.join(LAYOUT), &self.layout)?;
             let config = Config {

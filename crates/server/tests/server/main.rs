@@ -5,4 +5,5 @@ mod fixture;
 mod http;
 mod jobs;
 mod leaves;
+mod links;
 mod refusals;

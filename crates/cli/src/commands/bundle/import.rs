@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
 use ogv_client::Client;
-use ogv_core::api::Submission;
+use ogv_core::api::{IfStale, Saving, Submission};
 use ogv_core::{Body, Code, Cut, Pack, Position, Signed, Tag, fail};
 use serde_json::json;
 
@@ -155,7 +155,11 @@ impl Sender<'_> {
     }
 
     async fn flush(&mut self) -> Result<()> {
-        let answers = self.client.submit_each(self.batch.iter().map(submission).collect()).await;
+        // History must arrive as it was, so no node may hold an edit of it. Only an admin can ask for that.
+        let is_admin = self.client.welcome().await?.caller.grant.admin;
+        let if_stale = if is_admin { IfStale::Ignore } else { IfStale::Hold };
+        let ops = self.batch.iter().map(submission).collect();
+        let answers = self.client.save(Saving { ops, if_stale, ..Saving::default() }).await;
         self.bytes = 0;
         for (Signed { id, .. }, answer) in self.batch.drain(..).zip(answers) {
             // What a key wrote before it was revoked is refused now, and may well be there.

@@ -1,0 +1,63 @@
+//! The work that a node signs itself, with the same code as any client: it drives and voids claims, and keeps the
+//! entries of lists.
+
+mod claims;
+mod tuning;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ogv_core::api::{News, Request};
+use ogv_core::{OpId, Result};
+use ogv_repo::Client;
+use ogv_transport::{Embedded, Options};
+use parking_lot::Mutex;
+
+use crate::cluster::{PeerCall, Peers};
+use crate::duties::tuning::TIMEOUT;
+use crate::feed::Feeds;
+use crate::ingest::Signer;
+use crate::query::Query;
+use crate::scheduler::Scheduler;
+use crate::views::{LiveView, Views};
+
+pub struct Duties {
+    signer: Arc<Signer>,
+    views: Arc<Views>,
+    peers: Arc<Peers>,
+    feeds: Arc<Feeds>,
+    scheduler: Arc<Scheduler>,
+    clients: Embedded,
+    /// The claims that this node is driving.
+    driven: Mutex<BTreeSet<OpId>>,
+}
+
+impl Duties {
+    pub fn start(
+        signer: Arc<Signer>,
+        query: Arc<Query>,
+        feeds: Arc<Feeds>,
+        scheduler: Arc<Scheduler>,
+        seed: u64,
+    ) -> Result<Arc<Self>> {
+        let (views, peers, clock) = (query.views.clone(), query.peers.clone(), signer.clock.clone());
+        let options =
+            Options { timeout: TIMEOUT, wait_for_node: false, clock: Arc::new(move || clock.now()), seed };
+        let clients = Embedded::with_options((*peers.topology().signed).clone(), peers.me, options)?;
+        let duties =
+            Arc::new(Self { signer, views, peers, feeds, scheduler, clients, driven: Mutex::default() });
+        tokio::spawn(duties.clone().keep_voiding());
+        Ok(duties)
+    }
+
+    /// A client that signs under `grant`. It can read without one.
+    fn client(&self, live: &LiveView, grant: OpId) -> Client {
+        let (peers, key) = (self.peers.clone(), self.signer.key.public());
+        self.clients.hear(News { level: live.view.catalog().features().level().0.into(), ..News::default() });
+        let answer = move |request: Request| {
+            let peers = peers.clone();
+            async move { peers.call(peers.me, &PeerCall::Answer { key, request, hops: 2 }).await }
+        };
+        self.clients.client_as(self.signer.key.clone(), grant, answer).into()
+    }
+}

@@ -1,0 +1,226 @@
+//! Whether an operation's author may make it, given all else that the repository holds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::stream::{self, StreamExt};
+use ogv_core::api::{NodeStatus, SetFacts};
+use ogv_core::{Body, Claimant, Code, Credited, Driver, Edit, EditId, Error, Kind, Level, OpId, Position};
+use ogv_core::{PublicKey, Raise, RepoPath, Result, Signed, Step, Token, error, fail};
+
+use crate::cluster::{PeerCall, Peers};
+use crate::ingest::keys::Keys;
+use crate::ingest::tuning::SUPPORT_WAIT;
+use crate::query::Query;
+use crate::views::LiveView;
+use crate::work::sized;
+
+/// The figure in a node's status that gives the highest level of its release. The first release has none.
+const SUPPORTED_LEVEL: &str = "supported_level";
+
+pub struct Rights {
+    pub keys: Arc<Keys>,
+    pub query: Arc<Query>,
+    pub peers: Arc<Peers>,
+}
+
+/// Where the operations that one names are found: in its own call, or else at a cut.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub live: &'a LiveView,
+    pub beside: &'a BTreeMap<OpId, Arc<Signed>>,
+    pub token: &'a Token,
+    /// An admin is importing history, so the present state of the repository is no objection.
+    pub is_import: bool,
+}
+
+impl Rights {
+    /// What the catalog alone decides. Gives the key that must have signed, and where its grant is stored.
+    pub async fn of_author(
+        &self,
+        live: &LiveView,
+        signed: &Signed,
+        is_import: bool,
+    ) -> Result<(PublicKey, Position)> {
+        let is_known = || {
+            let catalog = live.view.catalog();
+            catalog.name(signed.op.author).is_some() && catalog.features().reaches(signed.op.level()).is_ok()
+        };
+        if !is_known() {
+            Box::pin(self.keys.learn(live, is_known)).await?;
+        }
+        let catalog = live.view.catalog();
+        let found = catalog.authorise(signed)?;
+        if is_import && !matches!(signed.op.body, Body::Level(_)) {
+            return catalog.features().reaches(signed.op.level()).map(|()| found);
+        }
+        catalog.features().admits(&signed.op)?;
+        self.keys.check_expiry(&catalog, signed.op.author)?;
+        let is_person = |id: &OpId| catalog.author(*id).is_some_and(|it| it.grant.kind == Kind::Person);
+        if let Some(new) = signed.op.grant().filter(|new| new.kind == Kind::Agent)
+            && catalog.named(&new.name).iter().any(is_person)
+        {
+            fail!(Forbidden, "{:?} is a person's name, so an agent cannot take it", new.name; "choose another");
+        }
+        Ok(found)
+    }
+
+    /// Whether [`Rights::of_body`] has anything to do.
+    pub fn must_look(live: &LiveView, signed: &Signed) -> bool {
+        let names_others = match &signed.op.body {
+            Body::Level(_) | Body::Step { .. } => true,
+            Body::Claim(claim) => claim.first.is_some() || !claim.lists.is_empty(),
+            _ => false,
+        };
+        names_others
+            || signed.op.edits().iter().any(|edit| !edit.terms().credits.is_empty())
+            || live.view.catalog().limits(signed.op.author).is_some_and(|limits| limits.write.is_some())
+    }
+
+    /// What depends on other operations, or on other nodes. Its parents are saved.
+    pub async fn of_body(&self, signed: &Arc<Signed>, context: Context<'_>) -> Result<()> {
+        let author = context.live.view.catalog().author(signed.op.author).expect("it has been authorised");
+        match &signed.op.body {
+            Body::Level(Raise { level, .. }) => self.check_support(*level).await?,
+            Body::Step { claim, step } => {
+                let claimant = self.claimant(*claim, context).await?;
+                author.grant.permits_step(author.id, *step, &claimant)?;
+                let is_node = author.grant.kind == Kind::Node;
+                let drives = if claimant.driver == Some(Driver::Node) {
+                    is_node
+                } else {
+                    author.id == claimant.author
+                };
+                if matches!(step, Step::Void | Step::Withdraw) && !context.is_import {
+                    self.check_void(*claim, drives, context).await?;
+                }
+            }
+            Body::Claim(claim) => {
+                let mut earlier = Vec::from_iter(
+                    claim.lists.iter().map(|it| it.op).chain(claim.first.map(|age| age.first)),
+                );
+                earlier.dedup();
+                for op in earlier {
+                    author.grant.permits_listing(author.id, &self.claimant(op, context).await?)?;
+                }
+            }
+            _ => {}
+        }
+        self.check_paths(signed, &author.grant.name, context).await?;
+        self.check_credits(signed, context).await
+    }
+
+    /// A level is raised only once every node has said that it supports it.
+    async fn check_support(&self, level: Level) -> Result<()> {
+        let topology = self.peers.topology();
+        let ask =
+            async |id| (id, self.peers.call_within::<NodeStatus>(SUPPORT_WAIT, id, &PeerCall::Status).await);
+        let mut answers = stream::iter(Vec::from_iter(topology.layout().members().map(ask))).buffered(128);
+        while let Some((id, answer)) = answers.next().await {
+            let name = &topology.layout().node(id).name;
+            let Ok(status) = answer else {
+                fail!(Invalid, "node {name} does not answer, so it is not known to support feature level {level}"; "start it, or remove it from the cluster");
+            };
+            let supported = status.metrics.get(SUPPORTED_LEVEL).copied().unwrap_or(0.0);
+            if supported < level.0.into() {
+                fail!(UnsupportedVersion, "node {name} supports feature level {supported}, and not {level}"; "upgrade every node first");
+            }
+        }
+        Ok(())
+    }
+
+    /// Only a claim's driver may end it at once. Nodes void an idle claim within seconds, and anyone else waits for that.
+    async fn check_void(&self, claim: OpId, drives: bool, context: Context<'_>) -> Result<()> {
+        let facts = self.set(claim, context).await?;
+        let steps = Vec::from_iter(facts.iter().flat_map(|facts| &facts.steps).map(|(step, _)| *step));
+        if steps.iter().any(|step| matches!(step, Step::Void | Step::Withdraw)) {
+            Ok(())
+        } else if steps.contains(&Step::Publish) {
+            fail!(Invalid, "the claim {claim} is published, so it cannot be voided"; "undo the change instead")
+        } else if drives {
+            Ok(())
+        } else {
+            fail!(Behind, "the driver of the claim {claim} may still publish it"; "try again in a few seconds")
+        }
+    }
+
+    /// A key that is limited to paths changes only files that are under them now.
+    async fn check_paths(&self, signed: &Signed, name: &str, context: Context<'_>) -> Result<()> {
+        let view = &context.live.view;
+        let limits = view.catalog().limits(signed.op.author).filter(|it| it.write.is_some()).cloned();
+        let Some(limits) = limits.filter(|_| !context.is_import) else { return Ok(()) };
+        if let Body::Publish(parts) = &signed.op.body {
+            for part in parts {
+                if self.claimant(*part, context).await?.author != signed.op.author {
+                    fail!(Forbidden, "the key of {name:?} may publish only its own parts");
+                }
+            }
+        }
+        let now = view.now()?;
+        for (index, edit) in
+            (0..).zip(signed.op.edits()).filter(|(_, edit)| !matches!(edit, Edit::Create { .. }))
+        {
+            let file = edit.file(EditId { op: signed.id, index });
+            let created = context
+                .beside
+                .get(&file.0.op)
+                .and_then(|it| it.op.edits().get(file.0.index as usize)?.entry());
+            let path = match (view.whereabouts(file, &RepoPath::default(), &now), created) {
+                (Ok((path, _)), _) if !path.0.is_empty() => path,
+                (_, Some(entry)) => entry.path.clone(),
+                _ => {
+                    fail!(Behind, "this node does not know the path of a file that the operation changes"; "try again")
+                }
+            };
+            if !limits.may_write(&path) {
+                fail!(Forbidden, "the key of {name:?} may not change {path:?}"; "ask for a wider one");
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_credits(&self, signed: &Arc<Signed>, context: Context<'_>) -> Result<()> {
+        let credited = Credited::new(signed.op.edits());
+        let (beside, mut stored): (Vec<_>, Vec<_>) =
+            credited.writers().into_iter().partition(|id| context.beside.contains_key(id));
+        beside.iter().try_for_each(|id| credited.check(&context.beside[id]))?;
+        while !stored.is_empty() {
+            let writers = fetch(&self.query, &stored, context).await?;
+            stored.drain(..writers.len());
+            writers.iter().try_for_each(|writer| credited.check(writer))?;
+        }
+        Ok(())
+    }
+
+    async fn claimant(&self, op: OpId, context: Context<'_>) -> Result<Claimant> {
+        match context.beside.get(&op) {
+            Some(signed) => Ok(signed.op.claimant()),
+            None => match self.set(op, context).await? {
+                Some(facts) => Ok(facts.claimant),
+                None => Ok(fetch(&self.query, &[op], context).await?[0].op.claimant()),
+            },
+        }
+    }
+
+    async fn set(&self, op: OpId, context: Context<'_>) -> Result<Option<SetFacts>> {
+        self.query.set(op, &context.live.snapshot(context.token, false).await?.token).await
+    }
+}
+
+/// At least the first of `ops`.
+pub async fn fetch(query: &Query, ops: &[OpId], context: Context<'_>) -> Result<Vec<Signed>> {
+    let snapshot = context.live.snapshot(context.token, false).await?;
+    let stored = query.operations(ops, &snapshot).await.map_err(not_yet)?;
+    let bytes = stored.iter().map(|it| it.op.len()).sum();
+    sized(bytes, || stored.into_iter().map(|it| Signed::decode(it.op)).collect()).await
+}
+
+/// A parent that is not in the index is on its way there.
+fn not_yet(error: Error) -> Error {
+    match error.code {
+        Code::NotFound => {
+            error!(Behind, "an operation that this one names is still being saved"; "try again")
+        }
+        _ => error,
+    }
+}

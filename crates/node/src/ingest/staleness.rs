@@ -1,0 +1,139 @@
+//! The node's check: an edit of lines or names that someone else has changed must not displace their work.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ogv_core::api::IfStale;
+use ogv_core::{Body, Edit, FileId, Held, Level, Manner, OpId, Position, Result, Signed, fail};
+use ogv_view::Checked;
+
+use crate::feed::Feeds;
+use crate::ingest::rights::{Context, fetch};
+use crate::ingest::signer::Signer;
+use crate::query::Query;
+use crate::views::LiveView;
+
+/// The most edits that one `Hold` names.
+const HELD_EDITS: usize = 16_384;
+
+/// What becomes of an operation.
+#[derive(Clone)]
+pub enum Finding {
+    Current,
+    /// It is not saved.
+    Stale(Vec<FileId>),
+    /// It is saved, with a `Hold` for these edits.
+    Held(Vec<Held>),
+}
+
+pub struct Checker {
+    pub signer: Arc<Signer>,
+    pub query: Arc<Query>,
+    pub feeds: Arc<Feeds>,
+}
+
+impl Checker {
+    /// A finding for each of `ops`. If their client `has_checked` them just now, that is believed.
+    pub async fn check(
+        &self,
+        ops: &[&Signed],
+        if_stale: IfStale,
+        has_checked: bool,
+        context: Context<'_>,
+    ) -> Vec<Result<Finding>> {
+        let level = context.live.view.catalog().features().level();
+        let acts = |signed: &Signed| match (if_stale, &signed.op.body) {
+            _ if has_checked => false,
+            (IfStale::Refuse, Body::Claim(_) | Body::Part(_) | Body::Edits(_) | Body::Publish(_)) => true,
+            (IfStale::Hold, Body::Edits(_) | Body::Publish(_)) => level >= Level::FORMAT_2,
+            _ => false,
+        };
+        let may_settle_a_claim = |signed: &Signed| {
+            let settles = |edit: &Edit| !edit.settles().is_empty();
+            level >= Level::CLAIMS
+                && !context.is_import
+                && !signed.op.is_claimed()
+                && signed.op.edits().iter().any(settles)
+        };
+        let mut findings = vec![Ok(Finding::Current); ops.len()];
+        let (places, asked): (Vec<usize>, Vec<&Signed>) =
+            ops.iter().copied().enumerate().filter(|(_, it)| acts(it) || may_settle_a_claim(it)).unzip();
+        if asked.is_empty() {
+            return findings;
+        }
+        match self.stale_edits(&asked, context).await {
+            Err(error) => places.into_iter().for_each(|place| findings[place] = Err(error.clone())),
+            Ok(all) => {
+                for (place, stale) in places.into_iter().zip(all) {
+                    findings[place] = stale.map(|stale| match if_stale {
+                        _ if stale.is_empty() || !acts(ops[place]) => Finding::Current,
+                        IfStale::Refuse => {
+                            let mut files = Vec::from_iter(stale.iter().map(|held| held.file));
+                            files.dedup();
+                            Finding::Stale(files)
+                        }
+                        _ => Finding::Held(stale),
+                    });
+                }
+            }
+        }
+        findings
+    }
+
+    /// Ascending, for each of `ops`. A `Publish` has those of its staged parts.
+    async fn stale_edits(&self, ops: &[&Signed], context: Context<'_>) -> Result<Vec<Result<Vec<Held>>>> {
+        let mut cut = context.token.packs.clone();
+        cut.join(&*self.feeds.news().await);
+        let mut all = Vec::with_capacity(ops.len());
+        for (signed, checked) in ops.iter().zip(self.query.check(ops, &cut).await?) {
+            let mut stale = stale_of(signed, checked);
+            if let (Body::Publish(parts), Ok(stale)) = (&signed.op.body, &mut stale) {
+                let mut parts = &parts[..];
+                while !parts.is_empty() {
+                    let fetched = Box::pin(fetch(&self.query, parts, context)).await?;
+                    parts = &parts[fetched.len()..];
+                    let checked = Box::pin(self.query.check(&Vec::from_iter(&fetched), &cut)).await?;
+                    for (part, checked) in fetched.iter().zip(checked) {
+                        stale.extend(stale_of(part, checked)?);
+                    }
+                }
+                stale.sort_unstable();
+            }
+            all.push(stale);
+        }
+        Ok(all)
+    }
+
+    /// The operations that make `edits` wait, which follow `op` in its pack, and where their grant is stored.
+    pub async fn sign_holds(
+        &self,
+        live: &LiveView,
+        op: OpId,
+        edits: Vec<Held>,
+    ) -> Result<(Vec<Bytes>, Position)> {
+        let (mut holds, mut granted_at) = (Vec::new(), Position::default());
+        for edits in edits.chunks(HELD_EDITS) {
+            let hold;
+            (hold, granted_at) = self.signer.sign(live, Body::Hold(edits.to_vec()), &[op]).await?;
+            holds.push(hold.bytes);
+        }
+        Ok((holds, granted_at))
+    }
+}
+
+/// An operation that is saved already is never held.
+fn stale_of(signed: &Signed, checked: Checked) -> Result<Vec<Held>> {
+    if checked.is_saved {
+        return Ok(Vec::new());
+    }
+    if checked.settles_claimed && !signed.op.is_claimed() {
+        fail!(UnsupportedVersion, "the operation decides part of a whole change, which only a claim may do"; "upgrade the client");
+    }
+    let waits = |held: &Held| {
+        signed.op.edits().get(held.edit.index as usize).is_some_and(|it| it.terms().manner == Manner::Waits)
+    };
+    let mut stale = Vec::from_iter(checked.stale.into_iter().filter(|held| !waits(held)));
+    stale.sort_unstable();
+    stale.dedup();
+    Ok(stale)
+}

@@ -1,0 +1,19 @@
+//! Admission's sizes and periods.
+
+use std::time::Duration;
+
+/// How long an operation that came before its parents waits for them, unacknowledged.
+pub const PARENTS_WAIT: Duration = Duration::from_secs(2);
+/// The first and the longest pause between two look-ups meanwhile.
+pub const FIRST_PAUSE: Duration = Duration::from_millis(10);
+pub const LONGEST_PAUSE: Duration = Duration::from_millis(160);
+/// A client's own check is believed if it is no older than this. It is part of the promise, so it is not to be tuned.
+pub const FRESH_CHECK_MS: u32 = 500;
+/// The parts that this node has let in and not yet applied cost no more than this, as small packs wait
+/// behind them in every view. An edit costs as much to apply as some bytes of text.
+pub const STAGING_BYTES: usize = 4 << 20;
+pub const BYTES_PER_EDIT: usize = 1 << 10;
+/// Decoded operations take about this many times their bytes.
+pub const DECODED_RATIO: usize = 8;
+/// How long a node is waited for that is asked which level it supports.
+pub const SUPPORT_WAIT: Duration = Duration::from_secs(2);

@@ -1,0 +1,81 @@
+//! The steps of a claim, and the node's part in them.
+
+use std::time::Duration;
+
+use ogv_core::api::*;
+use ogv_core::*;
+use ogv_transport::Client;
+use tokio::time::sleep;
+
+use crate::cluster::*;
+
+fn claim(driver: Driver, edits: Vec<Edit>) -> Body {
+    Body::Claim(Box::new(Claim { driver, ..Claim::new(edits) }))
+}
+
+async fn step(client: &Client, claim: OpId, step: Step) -> Result<Ack> {
+    client.latest().await?;
+    let op = Operation { rests_on: client.token().packs, ..operation(client, Body::Step { claim, step }) };
+    send(&client.without_retries(), &op.sign(client.key())?).await
+}
+
+async fn steps(client: &Client, claim: OpId) -> Vec<Step> {
+    client.latest().await.unwrap();
+    client.set(claim).await.unwrap().unwrap().steps.into_iter().map(|(step, _)| step).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_its_driver_ends_a_claim_and_a_published_one_is_not_voided() {
+    let cluster = Cluster::at(Level::CLAIMS).await;
+    let (author, other) = (cluster.agent("author").await, cluster.agent("other").await);
+    let not_a_claim = cluster.file("f").await.file.0.op;
+    let ack = land(&author, claim(Driver::Author, vec![creation("a"), creation("b")])).await.unwrap();
+    assert_refused(step(&author, not_a_claim, Step::Publish).await, Code::Malformed, "must be a claim");
+    for kind in [Step::Publish, Step::Void, Step::Withdraw, Step::Renew] {
+        assert_refused(step(&other, ack.op, kind).await, Code::Forbidden, "may not take the step");
+    }
+    let borrowed = sign(&other, Body::Step { claim: ack.op, step: Step::Publish });
+    let borrowed = Submission { op: borrowed.bytes, receipts: vec![ack.receipt] };
+    assert_refused(other.submit(vec![borrowed]).await, Code::Forbidden, "only its driver");
+    let lists = vec![Listing { op: ack.op, start: 0, count: 1 }];
+    let stolen = Body::Claim(Box::new(Claim { lists, ..Claim::new(Vec::new()) }));
+    assert_refused(land(&other, stolen).await, Code::Forbidden, "edits of another key");
+    assert_refused(step(&cluster.admin, ack.op, Step::Void).await, Code::Behind, "may still publish");
+
+    step(&author, ack.op, Step::Publish).await.unwrap();
+    assert_refused(step(&author, ack.op, Step::Void).await, Code::Invalid, "is published");
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(
+        (steps(&author, ack.op).await, cluster.text("b").await),
+        (vec![Step::Publish], "a\nb\nc\n".into())
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_is_voided_once_within_seconds_of_its_drivers_last_word() {
+    let cluster = Cluster::at(Level::CLAIMS).await;
+    let (author, file) = (cluster.agent("author").await, cluster.file("f").await);
+    let id = land(&author, claim(Driver::Author, vec![rewrite(&file, "x"), creation("g")])).await.unwrap().op;
+    for _ in 0..5 {
+        sleep(Duration::from_millis(1500)).await;
+        step(&author, id, Step::Renew).await.unwrap();
+    }
+    sleep(Duration::from_millis(1900)).await;
+    assert_eq!(steps(&author, id).await, []);
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(steps(&author, id).await, [Step::Void]);
+
+    let settles = vec![EditId { op: id, index: 0 }];
+    let drop = Edit::Content {
+        file: file.file.0,
+        hunks: Vec::new(),
+        settles,
+        keeps: Vec::new(),
+        terms: Terms::default(),
+    };
+    assert_refused(
+        land(&author, Body::Edits(vec![drop])).await,
+        Code::UnsupportedVersion,
+        "upgrade the client",
+    );
+}

@@ -1,0 +1,6 @@
+//! What nodes admit, hold and sign themselves: three of them in memory, on a clock that skips every wait.
+
+mod claims;
+mod cluster;
+mod rights;
+mod stale;

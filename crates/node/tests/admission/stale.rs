@@ -1,0 +1,63 @@
+//! The node's check.
+
+use ogv_core::api::*;
+use ogv_core::*;
+
+use crate::cluster::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_edit_of_either_format_waits_although_it_would_have_won() {
+    for format in [Level::FORMAT_1, Level::FORMAT_2] {
+        let cluster = Cluster::at(Level::FORMAT_2).await;
+        let (file, late) = (cluster.file("f").await, cluster.agent("late").await);
+        // The first by its stamp, and by its format.
+        let edit = Operation { stamp: 1, ..operation(&late, Body::Edits(vec![rewrite(&file, "stale")])) };
+        let stale = edit.at_level(format).sign(late.key()).unwrap();
+        let hotfix = sign(&cluster.admin, Body::Edits(vec![rewrite(&file, "hotfix")]));
+        send(&cluster.admin, &hotfix).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+
+        let wanted = Wanted { fates: vec![stale.id], ..Wanted::default() };
+        let read = Call::Read { target: Target::File(file.file), wanted };
+        let (saved, replies) = late.in_region("r1").unwrap().save_then(saving(&stale), vec![read]).await;
+        let ([Ok(Saved::Acked(_))], [Ok(Reply::Read(view))]) = (&saved[..], &replies[..]) else {
+            panic!("{saved:?}")
+        };
+        assert!(matches!(view.fates[..], [(_, Fate::Open(_))]) && view.lines.text == "a\nhotfix\nc\n");
+
+        // The edit in the tree is contested now, but it is saved, so sending it again holds nothing.
+        let before = cluster.operations().await;
+        send(&cluster.admin.in_region("r2").unwrap(), &hotfix).await.unwrap();
+        assert_eq!((cluster.text("f").await, cluster.operations().await), ("a\nhotfix\nc\n".into(), before));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_may_have_a_stale_edit_refused_and_an_admin_may_skip_the_check() {
+    let cluster = Cluster::at(Level::FORMAT_2).await;
+    let (file, late) = (cluster.file("f").await, cluster.agent("late").await);
+    let stale = sign(&late, Body::Edits(vec![rewrite(&file, "stale")]));
+    land(&cluster.admin, Body::Edits(vec![rewrite(&file, "hotfix")])).await.unwrap();
+    let before = cluster.operations().await;
+    late.latest().await.unwrap();
+
+    let with = |if_stale| Saving { if_stale, ..saving(&stale) };
+    assert_eq!(late.save(with(IfStale::Refuse)).await, [Ok(Saved::Stale(vec![file.file]))]);
+    assert_refused(late.save(with(IfStale::Ignore)).await.remove(0), Code::Forbidden, "only an admin");
+    assert_eq!(cluster.operations().await, before);
+    cluster.admin.save(with(IfStale::Ignore)).await.remove(0).unwrap();
+    assert_eq!(cluster.operations().await, before + 1, "no hold and no grant come with it");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pack_ends_where_its_caller_says() {
+    let cluster = Cluster::at(Level::FORMAT_2).await;
+    let ops =
+        ["a", "b", "c"].map(|path| saving(&sign(&cluster.admin, Body::Edits(vec![creation(path)]))).ops);
+    let saved =
+        cluster.admin.save(Saving { ops: ops.concat(), pack_ends: vec![0], ..Saving::default() }).await;
+    let pack = |saved: &Result<Saved>| {
+        if let Ok(Saved::Acked(ack)) = saved { ack.receipt.position.number } else { 0 }
+    };
+    assert!(saved.iter().map(pack).eq([1, 2, 2]), "{saved:?}");
+}

@@ -61,18 +61,6 @@ impl Client {
         Ok(self.read_with_token(target, wanted).await?.0)
     }
 
-    /// Also gives the cut that was read: reading exactly at it gives the same view.
-    pub async fn read_with_token(&self, target: Target, wanted: Wanted) -> Result<(FileView, Token)> {
-        let path = match &target {
-            Target::Path(path) => Some(path.clone()),
-            Target::File(_) => None,
-        };
-        let response = self.call(Call::Read { target, wanted }).await?;
-        let view = *reply!(response.reply, Read);
-        path.inspect(|path| self.cluster.remember_shard(path, Shard::of_file(view.file)));
-        Ok((view, response.token))
-    }
-
     /// The whole file at `path`, ready to be edited.
     pub async fn read_path(&self, path: impl Into<RepoPath>) -> Result<FileView> {
         self.read(Target::Path(path.into()), Wanted::default()).await

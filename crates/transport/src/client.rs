@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use crate::Cluster;
 use crate::embedded::Answerer;
 use crate::peer::Bearer;
+use crate::pictures::Pictures;
 use crate::routes::Turn;
 
 /// Reads see at least all that this client has read or written. Clones, and the variants made by
@@ -32,12 +33,13 @@ pub(crate) struct Session {
     grant: OpId,
     pub(crate) token: Mutex<Token>,
     pub(crate) missed_a_group: AtomicBool,
+    pub(crate) pictures: Mutex<Pictures>,
 }
 
 impl Client {
     pub(crate) fn new(cluster: Cluster, bearer: Bearer, grant: OpId, turn: Turn) -> Self {
-        let (token, missed_a_group) = Default::default();
-        let session = Arc::new(Session { bearer, grant, token, missed_a_group });
+        let (token, missed_a_group, pictures) = Default::default();
+        let session = Arc::new(Session { bearer, grant, token, missed_a_group, pictures });
         let timeout = cluster.0.options.timeout;
         Self { cluster, session, turn, timeout, retries: true, node: None, exact: None, answerer: None }
     }

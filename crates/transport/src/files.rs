@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{Call, Content, Listed};
-use ogv_core::{Blob, Body, Entry, FileId, Hash, Lines, RepoPath, Result, Shard, fail};
+use ogv_core::api::{Call, Content, Listed, Target};
+use ogv_core::{Blob, Body, Code, Entry, FileId, Hash, Lines, RepoPath, Result, Shard, Wanted, fail};
 
 use crate::calls::{PARALLEL, in_order};
 use crate::{Client, Stream, reply, start, wrong_reply};
@@ -107,6 +107,20 @@ impl Client {
         found.map_ok(move |found| found.into_iter().map(checked_out).collect()).boxed()
     }
 
+    /// The contents of at least the first file.
+    async fn first_contents(&self, mut files: Vec<FileId>) -> Result<Vec<Content>> {
+        loop {
+            match (self.call(Call::Contents { files: files.clone() }).await, &files[..]) {
+                (Err(error), &[only]) if error.code == Code::TooLarge => {
+                    let (view, _) = self.read_in_ranges(Target::File(only), Wanted::default()).await?;
+                    return Ok(vec![view.lines.blob.map_or(Content::Text(view.lines.text), Content::Blob)]);
+                }
+                (Err(error), _) if error.code == Code::TooLarge => files.truncate(files.len() / 2),
+                (response, _) => return Ok(reply!(response?.reply, Contents)),
+            }
+        }
+    }
+
     /// A stream for each batch of files that one node serves. It yields each answer as it comes, which
     /// bounds the memory however large the files are.
     fn content_batches<T: Clone + Send + 'static>(
@@ -121,8 +135,8 @@ impl Client {
                     if batch.is_empty() {
                         return Ok(None);
                     }
-                    let call = Call::Contents { files: batch.iter().map(|(file, _)| *file).collect() };
-                    let contents = reply!(client.call(call).await?.reply, Contents);
+                    let contents =
+                        client.first_contents(batch.iter().map(|(file, _)| *file).collect()).await?;
                     if !(1..=batch.len()).contains(&contents.len()) {
                         return Err(wrong_reply());
                     }

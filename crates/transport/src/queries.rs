@@ -1,6 +1,7 @@
 //! A typed method for each [`Query`].
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -9,7 +10,9 @@ use ogv_core::api::{
     Notices, OpenConflict, Page, Query, Reading, Reply, Request, SetFacts, Subject, Subscription, Summary,
     Target, Verdict,
 };
-use ogv_core::{ConflictId, FileView, OpId, RepoPath, Result, Shard, ShardSet, Token, Wanted};
+use ogv_core::{Code, ConflictId, FileView, OpId, RepoPath, Result, Shard, ShardSet, Token, Wanted};
+
+use ogv_reduce::Picture;
 
 use crate::calls::{in_order, items};
 use crate::{Client, Stream, start, wrong_reply};
@@ -31,17 +34,25 @@ macro_rules! answer {
 }
 
 /// A read of some files that is about to be sent, alone or in a chain.
-pub struct FileReads(Vec<Reading>);
+pub struct FileReads(Vec<(Reading, Option<Arc<Picture>>)>);
 
 impl FileReads {
     pub fn call(&self, at_one_cut: bool) -> Call {
-        Call::Query(Query::Files { readings: self.0.clone(), at_one_cut })
+        Call::Query(Query::Files {
+            readings: self.0.iter().map(|(reading, _)| reading.clone()).collect(),
+            at_one_cut,
+        })
     }
 }
 
 impl Client {
     pub fn prepare_reads(&self, files: impl IntoIterator<Item = (Target, Wanted)>) -> FileReads {
-        FileReads(files.into_iter().map(|(target, wanted)| Reading { target, wanted, known: None }).collect())
+        let pictures = self.session.pictures.lock();
+        let prepare = |(target, wanted)| {
+            let old = pictures.get(&target);
+            (Reading { target, wanted, known: old.as_deref().map(Picture::version) }, old)
+        };
+        FileReads(files.into_iter().map(prepare).collect())
     }
 
     /// The files of `reads`, given the reply to its call if that came. What is missing is asked for.
@@ -59,17 +70,49 @@ impl Client {
             if !(1..=rest.len()).contains(&answers.len()) {
                 return Err(wrong_reply());
             }
-            views.extend(rest.iter().zip(answers).map(|(reading, answer)| self.open(reading, answer?)));
+            for (read, answer) in rest.iter().zip(answers) {
+                views.push(self.open(read, answer).await.map(|(view, _)| view));
+            }
         }
         Ok(views)
     }
 
-    fn open(&self, reading: &Reading, answer: FileAnswer) -> Result<FileView> {
-        let FileAnswer::View(view) = answer;
+    /// Also gives the cut that was read: reading exactly at it gives the same view.
+    pub async fn read_with_token(&self, target: Target, wanted: Wanted) -> Result<(FileView, Token)> {
+        let reads = self.prepare_reads([(target, wanted)]);
+        let response = self.call(reads.call(false)).await?;
+        let answer = answer!(response.reply, Files).pop().ok_or_else(wrong_reply)?;
+        let (view, token) = self.open(&reads.0[0], answer).await?;
+        Ok((view, token.unwrap_or(response.token)))
+    }
+
+    /// A file that was too large is read again, at a cut that this gives too.
+    async fn open(
+        &self,
+        (reading, old): &(Reading, Option<Arc<Picture>>),
+        answer: Result<FileAnswer>,
+    ) -> Result<(FileView, Option<Token>)> {
+        let (view, token) = match answer {
+            Ok(FileAnswer::View(view)) => (*view, None),
+            Ok(FileAnswer::Image { head, update }) => {
+                let picture = match old {
+                    Some(old) if old.version() == update.version => old.clone(),
+                    _ => Arc::new(Picture::updated(old.as_deref(), &update)?),
+                };
+                self.session.pictures.lock().keep(&reading.target, head.file, picture.clone());
+                (picture.fill(*head, reading.wanted.lines.clone())?, None)
+            }
+            Err(error) if error.code == Code::TooLarge => {
+                let (view, token) =
+                    Box::pin(self.read_in_ranges(reading.target.clone(), reading.wanted.clone())).await?;
+                (view, Some(token))
+            }
+            Err(error) => return Err(error),
+        };
         if let Target::Path(path) = &reading.target {
             self.cluster.remember_shard(path, Shard::of_file(view.file));
         }
-        Ok(*view)
+        Ok((view, token))
     }
 
     /// Some files in the order asked, with one call to each node that has any. Each is at least as new as this client's

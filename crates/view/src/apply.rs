@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::View;
 use crate::auth::Event;
 use crate::chain::{Incoming, with_edits};
+use crate::conflicts::Stir;
 use crate::files::{File, Place};
 use crate::sets::{Effect, Member};
 use crate::slice::{ClaimOutline, Item, Piece, Slice, TrackPatch};
@@ -104,18 +105,12 @@ impl Batch<'_> {
                 let mut members = sets.add_step(claim, step, op, pack)?;
                 members.sort_by_key(|member| (member.ix, member.track));
                 for same in members.chunk_by(|a, b| (a.ix, a.track) == (b.ix, b.track)) {
-                    let Member { ix, track, at, effect, .. } = same[0];
+                    let Member { ix, track, effect, .. } = same[0];
                     let effect =
                         if same.iter().all(|it| it.effect == effect) { effect } else { Effect::Unknown };
                     let edits = same.iter().flat_map(|member| &member.edits);
                     let edits = edits.map(|&(op, index)| (track, EditId { op: op.unwrap_or(claim), index }));
-                    self.link(
-                        ix,
-                        track,
-                        effect,
-                        Incoming::of(Patch::step(claim, step, edits.collect())),
-                        Some(at),
-                    );
+                    self.link(ix, track, effect, Incoming::of(Patch::step(claim, step, edits.collect())));
                 }
             }
             Item::Event(event) => self.events.push(*event),
@@ -153,7 +148,7 @@ impl Batch<'_> {
         let at = if is_staged {
             chains.park(file.track(ix, track), &patch)
         } else {
-            self.link(ix, track, effect, patch, None)
+            self.link(ix, track, effect, patch)
         };
         if is_staged || !claimed.is_empty() {
             self.gathered.entry(op).or_default().push(Member {
@@ -195,7 +190,7 @@ impl Batch<'_> {
             let listing = Patch::listing(claim.id, claim.age(), edits.clone());
             let patch = Incoming::of(Patch { author: claim.author, stamp: claim.stamp, ..listing });
             let edits = edits.into_iter().map(|(_, edit)| (Some(edit.op), edit.index)).collect();
-            let at = self.link(ix, track, effect, patch, None);
+            let at = self.link(ix, track, effect, patch);
             members.push(Member { ix, track, at, edits, effect });
         }
         self.view.sets.add_claim(claim, members, self.pack)
@@ -225,19 +220,12 @@ impl Batch<'_> {
         file
     }
 
-    /// Logs a patch at the end of its chain, and gives its offset. `earlier` is a link of the same operation.
-    fn link(
-        &mut self,
-        ix: FileIx,
-        track: TrackKind,
-        effect: Effect,
-        patch: Incoming,
-        earlier: Option<u64>,
-    ) -> u64 {
-        let (View { chains, files, .. }, pack, own) = (self.view, self.pack, patch.head.op);
+    /// Logs a patch at the end of its chain, and gives its offset.
+    fn link(&mut self, ix: FileIx, track: TrackKind, effect: Effect, patch: Incoming) -> u64 {
+        let (View { chains, files, .. }, pack) = (self.view, self.pack);
         let file = self.touch(ix, track, effect);
         let (id, chain) = (file.track(ix, track), file.chain_mut(track));
-        chains.link(id, chain, pack, &patch, |op| earlier.filter(|_| op == own));
+        chains.link(id, chain, pack, &patch);
         if files.serves(id.file) && !matches!(effect, Effect::Creates(_)) {
             chains.keep_fresh(id, chain.tail, patch);
         }
@@ -259,14 +247,14 @@ impl Batch<'_> {
             if view.serves(new.id) {
                 table.note_change(ix, tick);
                 if may_conflict {
-                    index.queue.push(ix, has_content, before);
+                    index.queue.push(ix, Stir { has_content, is_renamed: new.renamed > before }, before);
                 }
             }
         }
         stirred
             .into_iter()
             .filter(|&ix| view.serves(table.get(ix).id))
-            .for_each(|ix| index.queue.push(ix, false, before));
+            .for_each(|ix| index.queue.push(ix, Stir { has_content: false, is_renamed: true }, before));
         view.timeline.publish(advance);
     }
 }

@@ -38,7 +38,7 @@ impl View {
             }
         }
         let replayed = Replay::new(file.id, &patches).leaves(self.namespace.rival(ix, &now)?.as_ref());
-        if replayed != self.contents.visit(ix, &now)?.state().leaves()? {
+        if replayed != self.digests.leaves(ix, &now)? {
             fail!(Corrupt, "file {} differs from a full replay of its patches", file.id);
         }
         Ok(true)

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ogv_core::{
     Edit, EditId, FileId, Held, Hunk, Manner, OpId, Rename, RepoPath, Result, Signed, TrackKind, Wanted,
 };
-use ogv_reduce::Paths;
+use ogv_reduce::{ImageState, Paths};
 use serde::{Deserialize, Serialize};
 
 use crate::content::{Effort, Seen};
@@ -90,45 +90,29 @@ impl View {
 
     /// Compares edits of a file of this view's shards with that file as it is now.
     pub fn check(&self, checking: &Checking, effort: Effort) -> Result<Option<Checked>> {
-        let ix = self.files.read().find(checking.file);
-        let Some(seen) = ix
-            .map(|ix| self.contents.read(ix, None, effort))
-            .transpose()?
-            .map_or(Some(None), |seen| seen.map(Some))
-        else {
-            return Ok(None);
+        let Some(ix) = self.files.read().find(checking.file) else {
+            return check_tracks(None, checking).map(Some);
         };
-        let seen = seen.filter(|seen| seen.state().content.exists());
-        for (track, archive) in seen.iter().flat_map(|seen| TrackKind::BOTH.map(|kind| seen.track(kind))) {
-            if track.has(checking.op, archive)? {
-                return Ok(Some(Checked { is_saved: true, ..Checked::default() }));
+        let by_image = |state: ImageState| {
+            let mut is_free = checking.taken.is_empty() && state.names.has_path();
+            for (_, edit) in checking
+                .edits
+                .iter()
+                .filter(|(_, edit)| edit.terms().manner == Manner::Plain || !edit.settles().is_empty())
+            {
+                is_free = is_free
+                    && edit.settles().is_empty()
+                    && match edit {
+                        Edit::Name { change: Some(Rename { entry: None, .. }), .. } => false,
+                        Edit::Name { .. } => !state.names.contests(edit, state.names_archive)?,
+                        _ => state.image.is_free(edit),
+                    };
             }
-        }
-        let mut stale = Vec::new();
-        for (index, edit) in checking.edits.iter().filter(|(_, edit)| edit.terms().manner == Manner::Plain) {
-            let track = if matches!(edit, Edit::Name { .. }) { TrackKind::Name } else { TrackKind::Content };
-            let is_stale =
-                seen.as_ref().map_or(Ok(false), |seen| meets_unseen(seen, checking, track, edit))?
-                    || checking.taken.binary_search(index).is_ok();
-            stale.extend(is_stale.then_some(Held {
-                file: checking.file,
-                track,
-                edit: EditId { op: checking.op, index: *index },
-            }));
-        }
-        let mut settles_claimed = false;
-        for (seen, (_, edit)) in seen
-            .iter()
-            .filter(|_| !checking.is_claimed)
-            .flat_map(|seen| checking.edits.iter().map(move |it| (seen, it)))
-        {
-            let (track, archive) =
-                seen.track(if edit.is_on(TrackKind::Name) { TrackKind::Name } else { TrackKind::Content });
-            for &settled in edit.settles() {
-                settles_claimed |= track.is_claimed(settled, archive)?;
-            }
-        }
-        Ok(Some(Checked { is_saved: false, stale, settles_claimed }))
+            Ok(is_free.then(Checked::default))
+        };
+        self.contents.ask(ix, (None, effort), by_image, |seen| {
+            check_tracks(Some(seen).filter(|it| it.state().content.exists()), checking)
+        })
     }
 
     /// Whether a file that stays where it is has `path` in the tree, or a path that clashes with it.
@@ -151,6 +135,33 @@ impl View {
         let beneath = self.list(path, true, None, leaving.len() + 2, now)?.items;
         Ok(beneath.iter().filter_map(|listed| listed.file).any(|(file, _)| stays(file)))
     }
+}
+
+/// `seen` is `None` for a file that the view does not have yet.
+fn check_tracks(seen: Option<&Seen>, checking: &Checking) -> Result<Checked> {
+    let mut checked = Checked::default();
+    for (track, archive) in seen.iter().flat_map(|seen| TrackKind::BOTH.map(|kind| seen.track(kind))) {
+        if track.has(checking.op, archive)? {
+            return Ok(Checked { is_saved: true, ..checked });
+        }
+    }
+    for (index, edit) in &checking.edits {
+        let kind = if matches!(edit, Edit::Name { .. }) { TrackKind::Name } else { TrackKind::Content };
+        let is_stale = edit.terms().manner == Manner::Plain
+            && (checking.taken.binary_search(index).is_ok()
+                || seen.map_or(Ok(false), |seen| meets_unseen(seen, checking, kind, edit))?);
+        checked.stale.extend(is_stale.then_some(Held {
+            file: checking.file,
+            track: kind,
+            edit: EditId { op: checking.op, index: *index },
+        }));
+        for ((track, archive), &settled) in
+            seen.iter().flat_map(|seen| edit.settles().iter().map(|it| (seen.track(kind), it)))
+        {
+            checked.settles_claimed |= !checking.is_claimed && track.is_claimed(settled, archive)?;
+        }
+    }
+    Ok(checked)
 }
 
 fn meets_unseen(seen: &Seen, checking: &Checking, track: TrackKind, edit: &Edit) -> Result<bool> {

@@ -20,9 +20,7 @@ use crate::storage::{FileIx, Key, Storage};
 use crate::timeline::{Head, Timeline};
 use crate::{Catalog, Config, View};
 
-/// The part of the memory for caches that is for records which tracks have put out of theirs.
-const RECALLED_SHARE: u64 = 64;
-/// And the part for notices.
+/// The part of the memory for caches that is for notices.
 const NOTICES_SHARE: u64 = 64;
 
 /// What the parts keep in memory alone. It is committed with the rows, after the logs are synced.
@@ -44,12 +42,7 @@ impl View {
         let (storage, saved) = Storage::open::<Manifest>(disk, directory)?;
         let (saved, rows, storage) = (saved.unwrap_or_default(), storage.rows.clone(), Arc::new(storage));
         let timeline = Arc::new(Timeline::new(storage.clone(), cluster, saved.head));
-        let chains = Arc::new(Chains::new(
-            storage.clone(),
-            receipts,
-            checkpoint_patches,
-            cache_bytes / RECALLED_SHARE,
-        ));
+        let chains = Arc::new(Chains::new(storage.clone(), receipts, checkpoint_patches, cache_bytes));
         let files = Arc::new(Files::load(storage.clone(), shards, saved.files, timeline.tick())?);
         let operations = Operations::new(
             storage.clone(),

@@ -7,7 +7,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::content::Contents;
+use crate::content::{Contents, Effort};
 use crate::files::{File, Files};
 use crate::namespace::Namespace;
 use crate::operations::Operations;
@@ -127,6 +127,16 @@ impl Digests {
         self.state.digesting.try_read().map_or(Ok(()), |_no_digest| self.rehash(files, &self.timeline.now()))
     }
 
+    pub fn leaves(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Leaves> {
+        let leaves = self.contents.ask(
+            ix,
+            (Some(snapshot), Effort::Sweep),
+            |image| image.leaves(),
+            |seen| seen.state().leaves(),
+        );
+        Ok(leaves?.expect("only a quick look gives up"))
+    }
+
     /// Moves these files' part of the sums to `snapshot`.
     fn rehash(&self, files: &[FileIx], snapshot: &Snapshot) -> Result<()> {
         for &ix in files {
@@ -134,7 +144,7 @@ impl Digests {
             if self.is_hashed(ix, &file, snapshot) {
                 continue;
             }
-            let leaves = self.contents.visit(ix, snapshot)?.state().leaves()?;
+            let leaves = self.leaves(ix, snapshot)?;
             let tick = (self.version(ix, &file) <= snapshot.lower).then_some(snapshot.lower);
             let mut running = self.running();
             let (_, old) = self.rows.get::<Row>(Key::Leaves(ix))?.unwrap_or_default();

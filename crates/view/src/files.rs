@@ -10,7 +10,7 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-use crate::chain::{Chain, Prepared, Reduced, TrackId};
+use crate::chain::{Chain, Prepared, Progress, TrackId};
 use crate::storage::{FileIx, Key, Storage};
 use crate::timeline::Tick;
 
@@ -195,13 +195,13 @@ impl Files {
     }
 
     /// Puts a checkpoint in its chain, unless another has come first. A commit has all of it or none.
-    pub fn install(&self, Prepared { reduced, previous, rows }: Prepared) -> Option<Reduced> {
+    pub fn install(&self, Prepared { progress, previous, rows }: Prepared) -> Option<Progress> {
         let mut table = self.write();
-        let chain = table.change(reduced.id.ix).chain_mut(reduced.id.kind);
+        let chain = table.change(progress.id.ix).chain_mut(progress.id.kind);
         (chain.head == previous).then(|| {
             rows.into_iter().for_each(|key| self.storage.rows.put(key, &()));
-            chain.head = reduced.head;
-            reduced
+            chain.head = progress.head;
+            progress
         })
     }
 

@@ -63,7 +63,7 @@ pub use slice::{Piece, Slice, pieces};
 pub use timeline::Snapshot;
 
 /// A view in another format is rebuilt from the stores.
-pub const FORMAT: (u32, u32) = (6, ogv_reduce::CHECKPOINT_FORMAT);
+pub const FORMAT: (u32, u32) = (7, ogv_reduce::CHECKPOINT_FORMAT);
 
 #[derive(Clone)]
 pub struct Config {
@@ -258,8 +258,10 @@ impl View {
         self.digests.hash_ahead(files)
     }
 
-    pub fn metrics(&self) -> [(&'static str, f64); 9] {
-        let (cached_files, cache_bytes) = self.contents.load();
+    pub fn metrics(&self) -> [(&'static str, f64); 12] {
+        let [(cached_files, image_bytes), (cached_tracks, track_bytes)] = self.contents.load();
+        let [saved_images, saved_tracks] =
+            self.chains.checkpoint_bytes.each_ref().map(|it| it.load(Ordering::Relaxed));
         let (files, open_conflicts) = (self.files.read().len(), self.conflicts.index.lock().len());
         [
             ("view_files", files.into()),
@@ -268,8 +270,11 @@ impl View {
             ("view_open_conflicts", open_conflicts as f64),
             ("view_log_bytes", self.log_bytes() as f64),
             ("view_table_bytes", self.storage.table_bytes() as f64),
-            ("view_checkpoint_bytes_total", self.chains.checkpoint_bytes.load(Ordering::Relaxed) as f64),
-            ("view_cache_bytes", cache_bytes as f64),
+            ("view_checkpoint_bytes_total", (saved_images + saved_tracks) as f64),
+            ("view_image_checkpoint_bytes_total", saved_images as f64),
+            ("view_cache_bytes", (image_bytes + track_bytes) as f64),
+            ("view_track_cache_bytes", track_bytes as f64),
+            ("view_cached_tracks", cached_tracks as f64),
             ("view_cached_files", cached_files as f64),
         ]
     }

@@ -1,24 +1,34 @@
 //! Questions about files that take several parts of the view.
 
+use bytes::Bytes;
 use ogv_core::api::{Changed, Content, FileAnswer, OPERATIONS_PER_CHANGE, Page, Reading, Target};
 use ogv_core::{
-    Edit, Entry, FileId, FileView, OpId, Patch, Piece, RepoPath, Result, Role, TrackKind, Wanted,
-    WantedConflicts, fail,
+    Edit, Entry, FileId, FileView, ImageUpdate, ImageVersion, OpId, Patch, Piece, RepoPath, Result, Role,
+    TrackKind, Wanted, WantedConflicts, fail,
 };
+use ogv_reduce::ImageState;
 
 use crate::chain::{Link, plain_create};
-use crate::content::Effort;
+use crate::content::{Effort, Looked, Seen};
 use crate::storage::FileIx;
 use crate::{Snapshot, View};
 
 /// Among how many conflicts a quick read will look.
 const QUICK_CONFLICTS: u32 = 8;
+/// A reader who wants only some lines gets an image if that takes no more than this.
+const SMALL_UPDATE: usize = 2 << 10;
+/// Unpacking a heavier image for each read would cost more than keeping the file's track.
+const SMALL_IMAGE: usize = 64 << 10;
 /// One answer must hold a file. Only many edits together can make one so large.
 const LARGEST_TEXT: u64 = 48 << 20;
 /// Finding out where a file was costs as much as passing over this many paths.
 const PATHS_PER_FILE: usize = 128;
 /// A sweep of all files costs as much as passing over one path for so many.
 const FILES_PER_PATH: usize = 16;
+
+fn too_large<T>(file: FileId) -> Result<T> {
+    fail!(TooLarge, "file {file} has more than {LARGEST_TEXT} bytes of lines"; "read it in ranges")
+}
 
 impl View {
     pub fn resolve(&self, target: &Target, snapshot: &Snapshot) -> Result<FileId> {
@@ -59,20 +69,8 @@ impl View {
         snapshot: Option<&Snapshot>,
         effort: Effort,
     ) -> Result<Option<(Snapshot, FileView)>> {
-        loop {
-            let ix = self.find_served(target, snapshot.unwrap_or(&self.timeline.now()))?;
-            let Some(seen) = self.contents.read(ix, snapshot, effort)? else { return Ok(None) };
-            let (state, wants_conflicts) = (seen.state(), wanted.conflicts != WantedConflicts::None);
-            if effort == Effort::Quick && wants_conflicts && state.open_conflicts()? > QUICK_CONFLICTS {
-                return Ok(None);
-            }
-            let view = state.view(wanted)?;
-            let has_moved =
-                matches!(target, Target::Path(path) if !view.in_tree || view.last_entry.path != *path);
-            if snapshot.is_some() || !has_moved {
-                return Ok(Some((seen.snapshot, view)));
-            }
-        }
+        let read = self.read_as(target, wanted, None, (snapshot, effort))?;
+        Ok(read.map(|(snapshot, view, _)| (snapshot, view)))
     }
 
     /// As [`View::read`], in the form that is cheapest to send.
@@ -82,8 +80,67 @@ impl View {
         snapshot: Option<&Snapshot>,
         effort: Effort,
     ) -> Result<Option<(Snapshot, FileAnswer)>> {
-        let read = self.read(&reading.target, &reading.wanted, snapshot, effort)?;
-        Ok(read.map(|(snapshot, view)| (snapshot, FileAnswer::View(Box::new(view)))))
+        let read = self.read_as(&reading.target, &reading.wanted, Some(reading.known), (snapshot, effort))?;
+        Ok(read.map(|(snapshot, view, update)| match update {
+            Some(update) => (snapshot, FileAnswer::Image { head: Box::new(view), update }),
+            None => (snapshot, FileAnswer::View(Box::new(view))),
+        }))
+    }
+
+    /// `known` is given for a reader that can unpack images. If the answer has one, its view has no lines.
+    fn read_as(
+        &self,
+        target: &Target,
+        wanted: &Wanted,
+        known: Option<Option<ImageVersion>>,
+        (snapshot, effort): (Option<&Snapshot>, Effort),
+    ) -> Result<Option<(Snapshot, FileView, Option<ImageUpdate>)>> {
+        loop {
+            let ix = self.find_served(target, snapshot.unwrap_or(&self.timeline.now()))?;
+            let mut update = None;
+            let by_image = |state: ImageState| {
+                let is_worth_sending = |it: &ImageUpdate| {
+                    wanted.lines.is_none()
+                        || it.base.as_ref().map_or(0, Bytes::len) + it.steps.len() <= SMALL_UPDATE
+                };
+                update = known.and_then(|known| state.image.since(known)).filter(is_worth_sending);
+                match update {
+                    Some(_) => state.head(wanted),
+                    None if self.contents.has_track(ix) || state.image.weight() > SMALL_IMAGE => Ok(None),
+                    None => state.view(wanted),
+                }
+            };
+            let (at, view) = match self.contents.look(ix, snapshot, effort, by_image)? {
+                None => return Ok(None),
+                Some(Looked::Image(view, at)) => (at, view),
+                Some(Looked::Track(seen)) => {
+                    let is_survey =
+                        !matches!(wanted.conflicts, WantedConflicts::None | WantedConflicts::Own(_));
+                    if effort == Effort::Quick
+                        && is_survey
+                        && seen.state().open_conflicts()? > QUICK_CONFLICTS
+                    {
+                        return Ok(None);
+                    }
+                    let head = update.is_some().then(|| Wanted { lines: Some(0..0), ..wanted.clone() });
+                    let wanted = head.as_ref().unwrap_or(wanted);
+                    let is_large = seen.state().content.text_size() > LARGEST_TEXT;
+                    if is_large && wanted.lines.is_none() {
+                        return too_large(self.files.get(ix).id);
+                    }
+                    let view = seen.state().view(wanted)?;
+                    if view.lines.text.len() as u64 > LARGEST_TEXT {
+                        return too_large(view.file);
+                    }
+                    (seen.snapshot, view)
+                }
+            };
+            let has_moved =
+                matches!(target, Target::Path(path) if !view.in_tree || view.last_entry.path != *path);
+            if snapshot.is_some() || !has_moved {
+                return Ok(Some((at, view, update)));
+            }
+        }
     }
 
     /// The bytes of a file.
@@ -105,15 +162,18 @@ impl View {
                 Some(Piece::Copy(_)) | None => Content::Text(Default::default()),
             });
         }
-        let seen = self.contents.visit(ix, snapshot)?;
-        let content = seen.state().content;
-        match content.exists() {
-            true if content.text_size() > LARGEST_TEXT => {
-                fail!(TooLarge, "file {id} has grown past {LARGEST_TEXT} bytes of lines"; "read it in ranges, or cut it down")
-            }
-            true => Ok(content.content()),
-            false => fail!(NotFound, "there is no file {id} at this cut"),
-        }
+        let by_tracks = |seen: &Seen| match seen.state().content {
+            content if !content.exists() => fail!(NotFound, "there is no file {id} at this cut"),
+            content if content.text_size() > LARGEST_TEXT => too_large(id),
+            content => Ok(content.content()),
+        };
+        let content = self.contents.ask(
+            ix,
+            (Some(snapshot), Effort::Sweep),
+            |state| Ok(state.image.content()),
+            by_tracks,
+        )?;
+        Ok(content.expect("only a quick look gives up"))
     }
 
     /// The files within `scope`, then or now, that may differ between `since` and `snapshot`, by ascending id.

@@ -8,7 +8,7 @@ use ogv_core::{
 };
 use ogv_reduce::{Obstacle, claims_clash, path_obstacles};
 
-use crate::content::Effort;
+use crate::content::{Effort, Seen};
 use crate::sets::{Effect, Move, Set};
 use crate::storage::FileIx;
 use crate::{Snapshot, View};
@@ -144,9 +144,16 @@ impl Trial<'_> {
         );
         let (contents, mut changed) = (&self.view.contents, BTreeSet::new());
         for ix in files {
-            let Some(seen) = contents.read(ix, Some(self.snapshot), effort)? else { return Ok(None) };
-            self.rivals.extend(seen.state().rivals(self.claim)?);
-            let trial = seen.state().trial(self.claim)?;
+            let by_tracks =
+                |seen: &Seen| Ok((seen.state().rivals(self.claim)?, seen.state().trial(self.claim)?));
+            let tried = contents.ask(
+                ix,
+                (Some(self.snapshot), effort),
+                |image| image.trial(self.claim),
+                by_tracks,
+            )?;
+            let Some((rivals, trial)) = tried else { return Ok(None) };
+            self.rivals.extend(rivals);
             changed.extend(trial.changes.then_some(ix));
             if let Some(obstacle) = trial.obstacle {
                 self.hinder(self.view.files.get(ix).id, hindrance(obstacle));

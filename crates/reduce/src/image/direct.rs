@@ -293,7 +293,12 @@ impl Image {
         let ages = alloc::collections::BTreeSet::<Age>::from_iter(
             self.pending.iter().filter_map(|pending| pending.age),
         );
-        self.contest.as_ref().map_or(0, |contest| contest.open) + ages.len() as u32
+        self.tracked_conflicts() + ages.len() as u32
+    }
+
+    /// How many of those are not just claims that it has taken itself.
+    pub fn tracked_conflicts(&self) -> u32 {
+        self.contest.as_ref().map_or(0, |contest| contest.open)
     }
 
     /// The fate of the one edit that this operation has on the content track, if the image knows of it.

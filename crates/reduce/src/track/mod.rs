@@ -212,7 +212,7 @@ impl Track {
     }
 
     /// Of a name track: whether it has a [`claim`](Self::claim).
-    pub(crate) fn has_path(&self) -> bool {
+    pub fn has_path(&self) -> bool {
         self.named_by()
             .is_some_and(|edit| self.records.kept(edit).shape.name.as_ref().is_some_and(|name| !name.deletes))
     }

@@ -1,11 +1,13 @@
 //! Holds what the clients were told against the packs that the healed cluster has, and their replay.
 
 mod kept;
+mod numbering;
 mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
+use numbering::comparable;
 use ogv_core::api::{Content, Target};
 use ogv_core::{
     Body, Cut, Digests, Edit, Fate, Features, FileId, FileView, Format, Level, OpId, Pack, Placement,
@@ -162,7 +164,7 @@ impl<'a> Truth<'a> {
                     let is_true = self.is_vouched_for(source.edit.op, source.receipt.position);
                     ensure!(is_true, "Causal: {source:?} has a false receipt");
                 }
-                same(&without_receipts(view), &self.repository(&cut)?.read(target, wanted)?)?;
+                same(&comparable(view), &comparable(&self.repository(&cut)?.read(target, wanted)?))?;
                 self.check_nothing_dropped(view, wanted, &cut)
             }
             // Without an exact token the file may have gone from its path since, but an id is for good.
@@ -259,12 +261,6 @@ impl<'a> Truth<'a> {
         }
         Ok(())
     }
-}
-
-fn without_receipts(view: &FileView) -> FileView {
-    let mut view = view.clone();
-    view.sources.iter_mut().for_each(|source| source.receipt = Receipt::default());
-    view
 }
 
 fn same<T: PartialEq + std::fmt::Debug>(told: &T, replayed: &T) -> Result<()> {

@@ -38,7 +38,7 @@ impl Chains {
     }
 
     pub fn archive(&self, reduced: &Reduced) -> LogArchive<'_> {
-        LogArchive { chains: self, id: reduced.id, head: reduced.head }
+        LogArchive { chains: self, id: reduced.progress.id, head: reduced.progress.head }
     }
 }
 

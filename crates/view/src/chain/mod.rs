@@ -1,6 +1,9 @@
 //! A track in the logs: a backward chain of patches, and another of checkpoints.
 
 mod archive;
+mod checkpoint;
+mod image;
+mod recent;
 mod record;
 mod replay;
 
@@ -10,11 +13,14 @@ use std::sync::atomic::AtomicU64;
 pub use archive::LogArchive;
 use archive::Recalled;
 use bytes::Bytes;
-use ogv_core::{FileId, OpId, Patch, ReceiptKey, Result, Shard, TrackKind};
+pub use checkpoint::{Prepared, Progress};
+pub use image::{Imaged, Refused};
+use ogv_core::{FileId, Patch, ReceiptKey, Result, Shard, TrackKind};
 use parking_lot::Mutex;
+use recent::RecentOperations;
 use record::Decoder;
 pub use record::{Link, plain_create, with_edits};
-pub use replay::{Changes, Prepared, Reduced};
+pub use replay::{Changes, Reduced};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +29,9 @@ use crate::timeline::{Applied, Snapshot, Tick};
 
 /// Enough for the patches that come between two rounds of materialising.
 const FRESH_BYTES: usize = 2 << 20;
+/// The parts of the memory for caches that are for spilled records, and for finding the links of operations.
+const RECALLED_SHARE: u64 = 64;
+const RECENT_SHARE: u64 = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Chain {
@@ -82,8 +91,9 @@ pub struct Chains {
     checkpoint_patches: u32,
     fresh: Mutex<Fresh>,
     recalled: Recalled,
-    /// Of the checkpoints written since the view was opened.
-    pub checkpoint_bytes: AtomicU64,
+    recent: Mutex<RecentOperations>,
+    /// Of the images and of the tracks that have been saved since the view was opened.
+    pub checkpoint_bytes: [AtomicU64; 2],
 }
 
 impl Chains {
@@ -94,23 +104,20 @@ impl Chains {
         cache_bytes: u64,
     ) -> Self {
         let (fresh, checkpoint_bytes) = Default::default();
-        let recalled = archive::new_recalled(cache_bytes);
-        Self { storage, receipts, checkpoint_patches, fresh, recalled, checkpoint_bytes }
+        let recalled = archive::new_recalled(cache_bytes / RECALLED_SHARE);
+        let recent = Mutex::new(RecentOperations::new(&receipts, cache_bytes / RECENT_SHARE));
+        Self { storage, receipts, checkpoint_patches, fresh, recalled, recent, checkpoint_bytes }
     }
 
-    /// Logs a patch at the end of `chain`. `locate` may know where the track has a link of an operation.
-    pub fn link(
-        &self,
-        id: TrackId,
-        chain: &mut Chain,
-        pack: Applied,
-        patch: &Incoming,
-        locate: impl Fn(OpId) -> Option<u64>,
-    ) {
-        let head = record::link_head(&self.storage, chain.tail, pack);
-        let head = record::append_patch(head, &self.storage, id, &patch.head, locate);
+    /// Logs a patch at the end of `chain`.
+    pub fn link(&self, id: TrackId, chain: &mut Chain, pack: Applied, patch: &Incoming) {
+        let (head, mut recent) = (record::link_head(&self.storage, chain.tail, pack), self.recent.lock());
+        let head = record::append_patch(head, &self.storage, id, &patch.head, |op| recent.find(id, op));
         (chain.tail, chain.tick) =
             (self.storage.logs.append(id.space(), &[&head, &patch.compressed]), pack.tick);
+        if patch.head.op != id.file.0.op {
+            recent.note(id, patch.head.op, chain.tail);
+        }
     }
 
     /// Keeps the patch that was just linked at `offset` at hand, for whoever reduces it first.

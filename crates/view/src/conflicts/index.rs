@@ -9,7 +9,7 @@ use ogv_core::api::ConflictFilter;
 use ogv_core::{ConflictId, EditId, OpId, RepoPath, Result, Source, TrackKind};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::queue::Queue;
+use super::queue::{Queue, Stir};
 use crate::storage::keys::path_and_file;
 use crate::storage::{FileIx, Key, Rows};
 use crate::timeline::Tick;
@@ -22,8 +22,8 @@ pub type Seat = (Option<TrackKind>, EditId);
 pub struct Party {
     pub edit: Source,
     pub id: ConflictId,
-    /// The author of the edit that has the place.
-    pub holder: Option<OpId>,
+    /// The edit that has the place, and its author.
+    pub holder: Option<(EditId, OpId)>,
 }
 
 /// What a look at a file has found.
@@ -82,7 +82,7 @@ impl Index {
         })?;
         let (mut queue, by_tick) =
             (Queue::default(), contested.iter().map(|(&ix, &tick)| (tick, ix)).collect());
-        waiting.iter().for_each(|&ix| queue.push(ix, true, 0));
+        waiting.iter().for_each(|&ix| queue.push(ix, Stir { has_content: true, is_renamed: true }, 0));
         let (open, by_id, by_path, by_author) = Default::default();
         Ok(Index {
             rows,
@@ -117,7 +117,7 @@ impl Index {
         ix: FileIx,
         tick: Tick,
         update: Update,
-    ) -> Vec<(Source, [Option<ConflictId>; 2])> {
+    ) -> Vec<(Party, [Option<ConflictId>; 2])> {
         let (mut file, mut moved) = (self.open.remove(&ix).unwrap_or_default(), Vec::new());
         let outdated = file.parties.keys().take_while(|(track, _)| update.is_whole || track.is_none());
         let parties = BTreeMap::from_iter(outdated.map(|&seat| (seat, None)).chain(update.parties));
@@ -135,23 +135,27 @@ impl Index {
                         self.by_id.remove(&(party.id, ix))
                     };
                 }
-                for author in party.holder.into_iter().chain([party.edit.author]) {
+                for author in party.holder.map(|(_, author)| author).into_iter().chain([party.edit.author]) {
                     count(&mut self.by_author, (author, party.id, ix), is_added);
                 }
             }
             let ids = [&old, &new].map(|party| party.as_ref().map(|party| party.id));
-            moved.extend(new.or(old).filter(|_| ids[0] != ids[1]).map(|party| (party.edit, ids)));
+            moved.extend(new.or(old).filter(|_| ids[0] != ids[1]).map(|party| (party, ids)));
         }
         self.by_path.remove(&(file.path, ix));
-        let is_open = !file.parties.is_empty();
-        if is_open {
+        if !file.parties.is_empty() {
             self.by_path.insert((update.path.clone(), ix));
             self.open.insert(ix, OpenFile { path: update.path, ..file });
         }
-        self.rows.put(Key::Contested(ix), &(tick, is_open));
+        self.note_contested(ix, tick);
+        moved
+    }
+
+    /// Notes that the file's conflicts may differ between cuts up to `tick`.
+    pub fn note_contested(&mut self, ix: FileIx, tick: Tick) {
+        self.rows.put(Key::Contested(ix), &(tick, self.is_open(ix)));
         self.contested.insert(ix, tick).inspect(|&before| _ = self.by_tick.remove(&(before, ix)));
         self.by_tick.insert((tick, ix));
-        moved
     }
 
     /// The files whose conflicts may be other than the index has them, at a cut which has every pack up to `tick`.

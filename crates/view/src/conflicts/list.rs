@@ -97,7 +97,11 @@ impl Conflicts {
             if filter.scope.0.is_empty()
                 || self.namespace.named(ix, snapshot)?.last_path.is_within(&filter.scope)
             {
-                let seen = Rc::new(self.contents.visit(ix, snapshot)?);
+                let Some(seen) =
+                    self.contents.visit_conflicted(ix, snapshot, filter.pending_before > 0)?.map(Rc::new)
+                else {
+                    continue;
+                };
                 for id in passing(&seen, filter, first, most)? {
                     found.entry(id).or_default().insert(self.files.get(ix).id, (ix, Some(seen.clone())));
                 }
@@ -132,7 +136,11 @@ impl Conflicts {
         let (limit, mut items, mut bytes) = (limit as usize, Vec::new(), 0);
         for (_, ix) in self.files.by_id(candidates, after) {
             let path = self.namespace.named(ix, snapshot)?.last_path.clone();
-            let Some(seen) = path.is_within(scope).then(|| self.contents.visit(ix, snapshot)).transpose()?
+            let Some(seen) = path
+                .is_within(scope)
+                .then(|| self.contents.visit_conflicted(ix, snapshot, false))
+                .transpose()?
+                .flatten()
             else {
                 continue;
             };

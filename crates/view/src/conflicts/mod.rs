@@ -6,7 +6,7 @@ mod list;
 mod notices;
 mod queue;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use index::Index;
@@ -16,13 +16,14 @@ pub use notices::{From, Heard, Notices};
 use ogv_core::api::Notice;
 use ogv_core::{ConflictId, ConflictKind, Fate, OpId, Result, Source, TrackKind, Wanted};
 use parking_lot::Mutex;
+pub use queue::Stir;
 
 use crate::chain::Changes;
-use crate::content::{Contents, Seen};
+use crate::content::{Contents, News, Seen};
 use crate::files::Files;
 use crate::namespace::Namespace;
 use crate::storage::FileIx;
-use crate::timeline::Timeline;
+use crate::timeline::{Tick, Timeline};
 
 pub struct Conflicts {
     pub timeline: Arc<Timeline>,
@@ -41,7 +42,11 @@ fn update_for(seen: &Seen, changes: Changes) -> Result<Update> {
         let open = id.zip(outline).filter(|(_, outline)| outline.kind != ConflictKind::PendingChange);
         Ok((
             (Some(kind), edit.edit),
-            open.map(|(id, outline)| Party { edit, id, holder: outline.holder.map(|it| it.author) }),
+            open.map(|(id, outline)| Party {
+                edit,
+                id,
+                holder: outline.holder.map(|it| (it.edit, it.author)),
+            }),
         ))
     };
     let (is_whole, mut parties) = (changes.is_none(), Vec::new());
@@ -60,7 +65,7 @@ fn update_for(seen: &Seen, changes: Changes) -> Result<Update> {
         }
     }
     if let Some(clash) = seen.state().clash()? {
-        let (id, holder) = (clash.id, Some(clash.holder.author));
+        let (id, holder) = (clash.id, Some((clash.holder.edit, clash.holder.author)));
         parties.extend(
             clash.waiting.into_iter().map(|edit| ((None, edit.edit), Some(Party { edit, id, holder }))),
         );
@@ -73,8 +78,8 @@ impl Conflicts {
     pub fn materialise(&self, most: usize) -> Result<Vec<OpId>> {
         let (now, mut authors) = (self.timeline.now(), Vec::new());
         for _ in 0..most {
-            let Some((ix, has_content)) = self.index.lock().queue.take() else { break };
-            self.materialise_file(ix, has_content, &mut authors)?;
+            let Some((ix, stir)) = self.index.lock().queue.take() else { break };
+            self.materialise_file(ix, stir, &mut authors)?;
         }
         if self.index.lock().queue.is_done_by(now.lower) {
             let done = &mut self.notices.lock().done;
@@ -83,59 +88,72 @@ impl Conflicts {
         Ok(authors)
     }
 
-    fn materialise_file(&self, ix: FileIx, has_content: bool, authors: &mut Vec<OpId>) -> Result<()> {
-        if !has_content && !self.contents.is_loaded(ix) && !self.index.lock().is_open(ix) {
-            let now = self.timeline.now();
-            let named = self.namespace.named(ix, &now)?;
-            // A file that has a path and no rival has no conflict between its tracks.
-            if named.claim.is_some() && !named.has_open_conflicts && self.namespace.rival(ix, &now)?.is_none()
-            {
-                let mut index = self.index.lock();
-                index.update(
-                    ix,
-                    now.lower,
-                    Update { path: named.last_path.clone(), parties: Vec::new(), is_whole: true },
-                );
-                index.queue.finish(ix);
-                return Ok(());
-            }
-        }
-        let (seen, changes) = self.contents.take_changes(ix)?;
-        let (update, tick) = (update_for(&seen, changes)?, seen.snapshot.lower);
-        let path = update.path.clone();
+    fn materialise_file(&self, ix: FileIx, stir: Stir, authors: &mut Vec<OpId>) -> Result<()> {
         let mut index = self.index.lock();
-        let (moved, is_restored, is_open) =
-            (index.update(ix, tick, update), index.take_restored(ix), index.is_open(ix));
+        let (is_open, is_restored) = (index.is_open(ix), index.take_restored(ix));
         drop(index);
-        let closed = moved.iter().filter(|(_, [_, after])| after.is_none()).map(|(edit, _)| edit.edit.op);
+        let news = match self.calm_by_names(ix, stir, is_open)? {
+            Some(tick) => News::Quiet(tick),
+            None => self.contents.take_news(ix, is_open, stir.is_renamed)?,
+        };
+        let tick = match news {
+            News::Quiet(tick) => tick,
+            News::Stirred(ref seen, _) => seen.snapshot.lower,
+        };
+        if is_restored {
+            self.notices.lock().miss(tick);
+        }
+        let mut is_gone = false;
+        match news {
+            News::Stirred(seen, changes) => is_gone = self.tell(ix, &seen, changes, authors)?,
+            News::Quiet(_) if stir.is_renamed => self.index.lock().note_contested(ix, tick),
+            News::Quiet(_) => {}
+        }
+        self.index.lock().queue.finish(ix);
+        self.contents.checkpoint(ix)?;
+        // Few ever read a deleted file again, though it has just been as busy as any.
+        if is_gone {
+            self.contents.forget(ix);
+        }
+        Ok(())
+    }
+
+    /// The tick as of which a file is known to have no conflict, if that can be told without loading its content.
+    fn calm_by_names(&self, ix: FileIx, stir: Stir, is_open: bool) -> Result<Option<Tick>> {
+        if stir.has_content || is_open || self.contents.is_loaded(ix) {
+            return Ok(None);
+        }
+        let now = self.timeline.now();
+        let named = self.namespace.named(ix, &now)?;
+        // A file that has a path and no rival has no conflict between its tracks.
+        let is_calm =
+            named.claim.is_some() && !named.has_open_conflicts && self.namespace.rival(ix, &now)?.is_none();
+        Ok(is_calm.then_some(now.lower))
+    }
+
+    /// Brings the index up to date with a file, and makes the notices. Says whether it is deleted and has no conflict.
+    fn tell(&self, ix: FileIx, seen: &Seen, changes: Changes, authors: &mut Vec<OpId>) -> Result<bool> {
+        let (update, tick, state) = (update_for(seen, changes)?, seen.snapshot.lower, seen.state());
+        let path = update.path.clone();
+        let moved = self.index.lock().update(ix, tick, update);
+        let closed =
+            moved.iter().filter(|(_, [_, after])| after.is_none()).map(|(party, _)| party.edit.edit.op);
         let wanted = Wanted { lines: Some(0..0), fates: closed.collect(), ..Wanted::default() };
         let fates = if wanted.fates.is_empty() {
             BTreeMap::new()
         } else {
-            seen.state().view(&wanted)?.fates.into_iter().collect()
+            state.view(&wanted)?.fates.into_iter().collect()
         };
-        let (file, mut notices) = (self.files.get(ix).id, self.notices.lock());
-        if is_restored {
-            notices.miss(tick);
-        }
-        let mut told = std::collections::BTreeSet::new();
-        for (edit, [before, after]) in moved.into_iter().filter(|(edit, ids)| told.insert((edit.edit, *ids)))
+        let (file, mut notices, mut told) = (self.files.get(ix).id, self.notices.lock(), BTreeSet::new());
+        for (Party { edit, holder, .. }, [before, after]) in
+            moved.into_iter().filter(|(it, ids)| told.insert((it.edit.edit, *ids)))
         {
             let fate =
                 after.map(Fate::Open).or_else(|| fates.get(&edit.edit).copied()).unwrap_or(Fate::Withdrawn);
-            authors.push(edit.author);
-            notices.push(Notice { file, path: path.clone(), edit, before, fate }, tick);
+            authors.extend(holder.map(|(_, author)| author).into_iter().chain([edit.author]));
+            notices.push(Notice { file, path: path.clone(), edit, before, fate, holder }, tick);
         }
         drop(notices);
-        self.index.lock().queue.finish(ix);
-        let is_deleted =
-            seen.state().names.claim().is_none() && seen.state().names.pending_claims().next().is_none();
-        drop(seen);
-        self.contents.checkpoint(ix)?;
-        // Few ever read a deleted file again, though it has just been as busy as any.
-        if is_deleted && !is_open {
-            self.contents.forget(ix);
-        }
-        Ok(())
+        Ok(!state.names.has_path() && state.open_conflicts()? == 0)
     }
 }

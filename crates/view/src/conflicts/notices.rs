@@ -35,8 +35,8 @@ struct Kept {
     notice: Notice,
     /// Of the view, when it was made. It never falls from one notice to the next.
     tick: Tick,
-    /// The number of the one before it by the same author.
-    previous: Option<u64>,
+    /// The number of the one before it that names its edit's author, and the same for its holder's.
+    previous: [Option<u64>; 2],
 }
 
 pub struct Notices {
@@ -67,7 +67,9 @@ impl Notices {
             self.forgotten = self.forgotten.max(self.kept.pop_front().map_or(0, |oldest| oldest.tick));
             self.first += 1;
         }
-        let previous = self.last_by_author.insert(notice.edit.author, self.next());
+        let (number, own) = (self.next(), notice.edit.author);
+        let authors = [Some(own), notice.holder.map(|(_, author)| author).filter(|&author| author != own)];
+        let previous = authors.map(|author| self.last_by_author.insert(author?, number));
         let tick = tick.max(self.kept.back().map_or(0, |last| last.tick));
         self.kept.push_back(Kept { notice, tick, previous });
     }
@@ -89,8 +91,9 @@ impl Notices {
         let mut numbers = Vec::new();
         match subject {
             Subject::Author(author) => {
+                let before = |it: &Kept| it.previous[usize::from(it.notice.edit.author != *author)];
                 let theirs =
-                    std::iter::successors(self.last_by_author.get(author).copied(), |&it| kept(it)?.previous);
+                    std::iter::successors(self.last_by_author.get(author).copied(), |&it| before(kept(it)?));
                 numbers.extend(theirs.take_while(|&number| number >= start));
                 is_complete &= numbers.last().is_none_or(|&oldest| oldest >= self.first);
                 numbers.reverse();

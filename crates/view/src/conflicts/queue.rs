@@ -7,14 +7,22 @@ use rustc_hash::FxHashMap;
 use crate::storage::FileIx;
 use crate::timeline::Tick;
 
+/// What has happened to a file.
+#[derive(Clone, Copy, Default)]
+pub struct Stir {
+    /// Its content has a new link.
+    pub has_content: bool,
+    /// Its path or its rivals may have changed.
+    pub is_renamed: bool,
+}
+
 #[derive(Clone, Copy, Default)]
 struct Waiting {
     /// The index reflects the file as of this tick. `None` unless it waits to be looked at.
     queued: Option<Tick>,
     /// The same, while someone is looking at it.
     taken: Option<Tick>,
-    /// More than its name has changed.
-    has_content: bool,
+    stir: Stir,
 }
 
 #[derive(Default)]
@@ -26,26 +34,27 @@ pub struct Queue {
 
 impl Queue {
     /// Notes that something has happened to a file after the tick `since`.
-    pub fn push(&mut self, ix: FileIx, has_content: bool, since: Tick) {
+    pub fn push(&mut self, ix: FileIx, stir: Stir, since: Tick) {
         let waiting = self.waiting.entry(ix).or_default();
         if waiting.queued.is_none() && waiting.taken.is_none() {
             self.order.push_back(ix);
         }
         waiting.queued.get_or_insert(since);
-        waiting.has_content |= has_content;
+        waiting.stir.has_content |= stir.has_content;
+        waiting.stir.is_renamed |= stir.is_renamed;
     }
 
-    /// The file that has waited longest, and whether more than its name has changed. Follow with [`Queue::finish`].
-    pub fn take(&mut self) -> Option<(FileIx, bool)> {
+    /// The file that has waited longest. Follow with [`Queue::finish`].
+    pub fn take(&mut self) -> Option<(FileIx, Stir)> {
         let ix = self.order.pop_front()?;
         let waiting = self.waiting.get_mut(&ix)?;
         let before = std::mem::replace(waiting, Waiting { taken: waiting.queued, ..Waiting::default() });
-        Some((ix, before.has_content))
+        Some((ix, before.stir))
     }
 
     pub fn finish(&mut self, ix: FileIx) {
-        if let Some(Waiting { queued: Some(since), has_content, .. }) = self.waiting.remove(&ix) {
-            self.push(ix, has_content, since);
+        if let Some(Waiting { queued: Some(since), stir, .. }) = self.waiting.remove(&ix) {
+            self.push(ix, stir, since);
         }
     }
 

@@ -1,24 +1,29 @@
 //! The files of this view's shards, reduced, at any cut. Each is reduced under its own lock, so none holds up another.
+//!
+//! A question about a file goes to its image first. Only if that cannot tell is the file's track brought to the same cut.
 
 mod cache;
+mod current;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cache::{Cache, Cached, Loaded};
-use ogv_core::{Result, TrackKind};
-use ogv_reduce::{Archive, FileState, PathClaim, Track};
-use parking_lot::MutexGuard;
+use cache::{ByFile, Cached, Loaded, Tracked};
+use ogv_core::{ConflictKind, Result, TrackKind};
+use ogv_reduce::{Archive, FileState, Image, ImageState, PathClaim, Track};
 
-use crate::chain::{Chain, Chains, Changes, LogArchive, Reduced};
+use crate::chain::{Chains, Changes, LogArchive, Reduced};
 use crate::files::{File, Files};
 use crate::namespace::Namespace;
 use crate::storage::FileIx;
-use crate::timeline::{Snapshot, Timeline};
+use crate::timeline::{Snapshot, Tick, Timeline};
 
 /// What a quick look will wait for.
 const QUICK_WAIT: Duration = Duration::from_micros(300);
+/// Tracks get this part of the memory, and images the rest.
+const TRACKS_SHARE: u64 = 4;
+const IMAGE_SHARDS: usize = 8;
 
 /// How much work a read may do on the caller's thread.
 #[derive(Clone, Copy, PartialEq)]
@@ -26,12 +31,21 @@ pub enum Effort {
     /// Give up, with `None`, rather than hold up the other requests on this thread.
     Quick,
     Full,
+    /// As `Full`, for one of many files: it is not added to what is in memory.
+    Sweep,
 }
 
-/// A file at some cut. It holds no lock.
+/// What a look at a file has come to.
+pub enum Looked<'a, T> {
+    /// What its image said, and at which cut.
+    Image(T, Snapshot),
+    Track(Box<Seen<'a>>),
+}
+
+/// A file's tracks at some cut. It holds no lock.
 pub struct Seen<'a> {
     pub snapshot: Snapshot,
-    pub rival: Option<PathClaim>,
+    rival: Option<PathClaim>,
     names: (Arc<Reduced>, LogArchive<'a>),
     content: (Arc<Reduced>, LogArchive<'a>),
 }
@@ -54,12 +68,20 @@ impl Seen<'_> {
     }
 }
 
+/// What has happened to a file since the index of conflicts last asked.
+pub enum News<'a> {
+    /// Nothing that could have opened or closed a conflict, but for pending claims, as of this tick.
+    Quiet(Tick),
+    Stirred(Box<Seen<'a>>, Changes),
+}
+
 pub struct Contents {
     files: Arc<Files>,
     timeline: Arc<Timeline>,
     chains: Arc<Chains>,
     namespace: Arc<Namespace>,
-    cache: Cache,
+    images: ByFile<Cached>,
+    tracks: ByFile<Tracked>,
 }
 
 impl Contents {
@@ -70,60 +92,37 @@ impl Contents {
         namespace: Arc<Namespace>,
         bytes: u64,
     ) -> Self {
-        Self { files, timeline, chains, namespace, cache: cache::new_cache(bytes) }
+        let (images, tracks) = (
+            cache::new_cache(bytes - bytes / TRACKS_SHARE, IMAGE_SHARDS),
+            cache::new_cache(bytes / TRACKS_SHARE, 1),
+        );
+        Self { files, timeline, chains, namespace, images, tracks }
     }
 
-    /// How many files are in memory, and their weight.
-    pub fn load(&self) -> (usize, u64) {
-        (self.cache.len(), self.cache.weight())
+    /// How many images and how many tracks are in memory, each with their weight.
+    pub fn load(&self) -> [(usize, u64); 2] {
+        [(self.images.len(), self.images.weight()), (self.tracks.len(), self.tracks.weight())]
     }
 
     pub fn is_loaded(&self, ix: FileIx) -> bool {
-        self.cache.peek(&ix).is_some_and(|cached| cached.weight > 0)
+        self.images.peek(&ix).is_some_and(|cached| cached.weight > 0)
+    }
+
+    pub fn has_track(&self, ix: FileIx) -> bool {
+        self.tracks.contains_key(&ix)
     }
 
     pub fn forget(&self, ix: FileIx) {
-        self.cache.remove(&ix);
+        self.images.remove(&ix);
+        self.tracks.remove(&ix);
     }
 
-    fn cached(&self, ix: FileIx) -> Cached {
-        let Ok(cached) = self.cache.get_or_insert_with(&ix, || Ok::<_, Infallible>(Cached::default()));
-        cached
-    }
-
-    /// A file at `snapshot`, or else as it is now. It stays in memory.
-    pub fn read(&self, ix: FileIx, snapshot: Option<&Snapshot>, effort: Effort) -> Result<Option<Seen<'_>>> {
-        let cached = self.cached(ix);
-        let loaded = match effort {
-            Effort::Quick => cached.loaded.try_lock_for(QUICK_WAIT),
-            Effort::Full => Some(cached.loaded.lock()),
-        };
-        let Some(loaded) = loaded else { return Ok(None) };
-        // The cut is chosen with the file locked, so no other reader has taken it further.
-        let (file, now) = self.now(ix);
-        let snapshot = snapshot.cloned().unwrap_or(now);
-        let is_quick =
-            file.tick() <= snapshot.lower && (loaded.is_some() || file.content.tick == file.names.tick);
-        if effort == Effort::Quick && !is_quick {
-            return Ok(None);
+    fn cached(&self, ix: FileIx, effort: Effort) -> Cached {
+        if effort == Effort::Sweep {
+            return self.images.peek(&ix).unwrap_or_default();
         }
-        self.see(&cached, loaded, (ix, file), snapshot).map(Some)
-    }
-
-    /// A file, which is not added to the cache, as suits a sweep over many.
-    pub fn visit(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Seen<'_>> {
-        let cached = self.cache.peek(&ix).unwrap_or_default();
-        let loaded = cached.loaded.lock();
-        self.see(&cached, loaded, (ix, self.files.get(ix)), snapshot.clone())
-    }
-
-    /// A file as it is now, and what has happened in its conflicts since the last call.
-    pub fn take_changes(&self, ix: FileIx) -> Result<(Seen<'_>, Changes)> {
-        let cached = self.cached(ix);
-        let mut loaded = cached.loaded.lock();
-        let (file, now) = self.now(ix);
-        let changes = self.catch_up(&mut loaded, ix, &file)?.changes.replace(Vec::new());
-        Ok((self.see(&cached, loaded, (ix, file), now)?, changes))
+        let Ok(cached) = self.images.get_or_insert_with(&ix, || Ok::<_, Infallible>(Cached::default()));
+        cached
     }
 
     /// A file, and the cut that it has all its links in.
@@ -132,100 +131,173 @@ impl Contents {
         (*table.get(ix), self.timeline.now())
     }
 
-    /// `file` must have been taken with `loaded` locked.
-    fn see(
+    /// Looks at a file at `snapshot`, or else as it is now. If `ask` gets no answer from its image, or there is none of
+    /// that cut at hand, this gives its tracks. `ask` must be quick, as the file may be locked.
+    pub fn look<T>(
         &self,
-        cached: &Cached,
-        mut loaded: MutexGuard<Option<Loaded>>,
-        (ix, file): (FileIx, File),
-        snapshot: Snapshot,
-    ) -> Result<Seen<'_>> {
-        let (chains, kinds) = (&self.chains, [TrackKind::Name, TrackKind::Content]);
-        let is_whole = |kind| chains.is_whole_at(file.track(ix, kind), file.chain(kind), &snapshot);
-        let is_whole = is_whole(kinds[0])? && is_whole(kinds[1])?;
-        let tracks = if is_whole || loaded.is_some() {
-            let current = self.catch_up(&mut loaded, ix, &file)?;
-            self.reweigh(ix, cached, current);
-            let tracks = [current.names.clone(), current.content.clone()];
-            drop(loaded);
-            tracks.map(|now| {
-                if is_whole {
-                    Ok(now)
-                } else {
-                    chains.rewind(now.clone(), file.chain(now.id.kind), &snapshot)
-                }
-            })
+        ix: FileIx,
+        snapshot: Option<&Snapshot>,
+        effort: Effort,
+        ask: impl FnOnce(ImageState) -> Result<Option<T>>,
+    ) -> Result<Option<Looked<'_, T>>> {
+        let cached = self.cached(ix, effort);
+        let loaded = if effort == Effort::Quick {
+            cached.loaded.try_lock_for(QUICK_WAIT)
         } else {
-            drop(loaded);
-            kinds
-                .map(|kind| chains.reduce_at(file.track(ix, kind), file.chain(kind), &snapshot).map(Arc::new))
+            Some(cached.loaded.lock())
         };
-        let [names, content] = tracks.map(|reduced| reduced.map(|it| (it.clone(), chains.archive(&it))));
-        Ok(Seen { rival: self.namespace.rival(ix, &snapshot)?, snapshot, names: names?, content: content? })
+        let Some(mut loaded) = loaded else { return Ok(None) };
+        // The cut is chosen with the file locked, so no other reader has taken it further.
+        let (file, now) = self.now(ix);
+        let (snapshot, chains) = (snapshot.cloned().unwrap_or(now), &self.chains);
+        let is_whole = |kind| chains.is_whole_at(file.track(ix, kind), file.chain(kind), &snapshot);
+        if is_whole(TrackKind::Name)? && is_whole(TrackKind::Content)? {
+            let Some(current) = self.catch_up(&mut loaded, ix, &file, effort)? else { return Ok(None) };
+            self.reweigh(ix, &cached, current);
+            let rival = self.namespace.rival(ix, &snapshot)?;
+            if let Some(answer) =
+                ask_image(chains, &current.names, &current.content.image, rival.as_ref(), ask)?
+            {
+                return Ok(Some(Looked::Image(answer, snapshot)));
+            }
+            let content = self.track(current, &file, effort, effort != Effort::Sweep)?;
+            return Ok(content
+                .map(|content| Looked::Track(self.seen(current.names.clone(), content, rival, snapshot))));
+        }
+        if effort == Effort::Quick {
+            return Ok(None);
+        }
+        let mut latest = None;
+        if loaded.is_some() && self.has_track(ix) {
+            let current = self.catch_up(&mut loaded, ix, &file, effort)?.expect("only a quick look gives up");
+            latest = self.track(current, &file, effort, true)?;
+        }
+        drop(loaded);
+        self.look_back(ix, &file, latest, snapshot, ask).map(Some)
     }
 
-    /// Brings `loaded` to the ends of the chains of `file`.
-    fn catch_up<'a>(
+    /// `latest` is the content's track with all the links of `file`, if that is at hand.
+    fn look_back<T>(
         &self,
-        loaded: &'a mut Option<Loaded>,
         ix: FileIx,
         file: &File,
-    ) -> Result<&'a mut Loaded> {
-        if let Some(old) = loaded {
-            self.move_on(old, file).inspect_err(|_| *loaded = None)?;
-        } else {
-            let reduce = |kind| self.chains.reduce(file.track(ix, kind), file.chain(kind)).map(Arc::new);
-            let (names, content) = (reduce(TrackKind::Name)?, reduce(TrackKind::Content)?);
-            *loaded = Some(Loaded { names, content, spare: None, changes: None });
-        }
-        Ok(loaded.as_mut().expect("it was just loaded"))
-    }
-
-    fn move_on(&self, loaded: &mut Loaded, file: &File) -> Result<()> {
-        if loaded.content.through != file.content.tail {
-            let reached = loaded.content.chain();
-            loaded.step_around_readers();
-            self.chains.update(&mut loaded.content, &reached, &mut None)?;
-        }
-        self.chains.update(&mut loaded.names, &file.names, &mut loaded.changes)?;
-        self.chains.update(&mut loaded.content, &file.content, &mut loaded.changes)
-    }
-
-    fn reweigh(&self, ix: FileIx, cached: &Cached, loaded: &Loaded) {
-        let weight = loaded.weight();
-        if weight.abs_diff(cached.weight) > cached.weight / 8 {
-            self.cache.replace(ix, Cached { loaded: cached.loaded.clone(), weight }, true).ok();
-        }
-    }
-
-    /// Saves a checkpoint of each of the file's tracks that is in memory and due one. It works on a copy, as a busy
-    /// file's takes tens of milliseconds.
-    pub fn checkpoint(&self, ix: FileIx) -> Result<()> {
-        let Some(cached) = self.cache.peek(&ix) else { return Ok(()) };
-        let tracks = cached.loaded.lock().as_ref().map(|it| [&it.names, &it.content].map(|it| self.due(it)));
-        for reduced in tracks.into_iter().flatten().flatten() {
-            let prepared = self.chains.prepare_checkpoint(Arc::unwrap_or_clone(reduced));
-            let mut loaded = cached.loaded.lock();
-            if let Some((reduced, current)) = self.files.install(prepared).zip(loaded.as_mut()) {
-                current.spare = None;
-                let track = if reduced.id.kind == TrackKind::Name {
-                    &mut current.names
-                } else {
-                    &mut current.content
-                };
-                // What has come meanwhile is among the changes already.
-                let (reached, mut saved) = (Chain { head: reduced.head, ..track.chain() }, Arc::new(reduced));
-                if saved.through <= reached.tail {
-                    self.chains.update(&mut saved, &reached, &mut None)?;
-                    *track = saved;
-                }
-                self.reweigh(ix, &cached, current);
+        latest: Option<Arc<Reduced>>,
+        snapshot: Snapshot,
+        ask: impl FnOnce(ImageState) -> Result<Option<T>>,
+    ) -> Result<Looked<'_, T>> {
+        let (chains, id, rival) =
+            (&self.chains, file.track(ix, TrackKind::Content), self.namespace.rival(ix, &snapshot)?);
+        let names = Arc::new(chains.reduce_at(file.track(ix, TrackKind::Name), &file.names, &snapshot)?);
+        let mut content =
+            latest.map(|latest| chains.rewind(&latest, &file.content, &snapshot)).transpose()?.flatten();
+        if content.is_none() {
+            let image = chains.image_at(id, &file.content, &snapshot)?;
+            if let Some(answer) = image
+                .map(|image| ask_image(chains, &names, &image, rival.as_ref(), ask))
+                .transpose()?
+                .flatten()
+            {
+                return Ok(Looked::Image(answer, snapshot));
             }
+            content = Some(Arc::new(chains.reduce_at(id, &file.content, &snapshot)?));
         }
-        Ok(())
+        Ok(Looked::Track(self.seen(names, content.expect("it has been reduced"), rival, snapshot)))
     }
 
-    fn due(&self, reduced: &Arc<Reduced>) -> Option<Arc<Reduced>> {
-        self.chains.checkpoint_is_due(reduced).then(|| reduced.clone())
+    fn seen(
+        &self,
+        names: Arc<Reduced>,
+        content: Arc<Reduced>,
+        rival: Option<PathClaim>,
+        snapshot: Snapshot,
+    ) -> Box<Seen<'_>> {
+        let [names, content] =
+            [names, content].map(|reduced| (reduced.clone(), self.chains.archive(&reduced)));
+        Box::new(Seen { snapshot, rival, names, content })
     }
+
+    /// What a file says at `snapshot`, by its image or else by its tracks.
+    pub fn ask<T>(
+        &self,
+        ix: FileIx,
+        (snapshot, effort): (Option<&Snapshot>, Effort),
+        by_image: impl FnOnce(ImageState) -> Result<Option<T>>,
+        by_tracks: impl FnOnce(&Seen) -> Result<T>,
+    ) -> Result<Option<T>> {
+        match self.look(ix, snapshot, effort, by_image)? {
+            Some(Looked::Image(answer, _)) => Ok(Some(answer)),
+            Some(Looked::Track(seen)) => by_tracks(&seen).map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// A file's tracks at `snapshot`, as one of many.
+    pub fn visit(&self, ix: FileIx, snapshot: &Snapshot) -> Result<Seen<'_>> {
+        match self.look(ix, Some(snapshot), Effort::Sweep, |_| Ok(None::<Infallible>))? {
+            Some(Looked::Track(seen)) => Ok(*seen),
+            None => unreachable!("only a quick look gives up"),
+        }
+    }
+
+    /// The same, unless its image shows that it has no open conflict, or only pending claims that do not count.
+    pub fn visit_conflicted(
+        &self,
+        ix: FileIx,
+        snapshot: &Snapshot,
+        counts_pending: bool,
+    ) -> Result<Option<Seen<'_>>> {
+        let is_calm = |state: ImageState| Ok(is_calm(&state, counts_pending)?.then_some(()));
+        Ok(match self.look(ix, Some(snapshot), Effort::Sweep, is_calm)? {
+            Some(Looked::Track(seen)) => Some(*seen),
+            _ => None,
+        })
+    }
+
+    /// `is_open` says that the index has conflicts of the file, and `is_renamed` that its path or rivals may have changed.
+    pub fn take_news(&self, ix: FileIx, is_open: bool, is_renamed: bool) -> Result<News<'_>> {
+        let cached = self.cached(ix, Effort::Full);
+        let mut loaded = cached.loaded.lock();
+        let (file, now) = self.now(ix);
+        let current =
+            self.catch_up(&mut loaded, ix, &file, Effort::Full)?.expect("only a quick look gives up");
+        self.reweigh(ix, &cached, current);
+        let Loaded { names, content, changes, was_contested } = current;
+        let (changes, rival) = (changes.replace(Vec::new()), self.namespace.rival(ix, &now)?);
+        let is_quiet = match is_open {
+            _ if std::mem::take(was_contested) => false,
+            true => !is_renamed && names.track.has_path() && changes.as_ref().is_some_and(Vec::is_empty),
+            false => ask_image(&self.chains, names, &content.image, rival.as_ref(), |state| {
+                is_calm(&state, false)
+            })?,
+        };
+        if is_quiet {
+            return Ok(News::Quiet(now.lower));
+        }
+        let content = self.track(current, &file, Effort::Full, true)?.expect("only a quick look gives up");
+        Ok(News::Stirred(self.seen(current.names.clone(), content, rival, now), changes))
+    }
+}
+
+fn ask_image<T>(
+    chains: &Chains,
+    names: &Reduced,
+    image: &Image,
+    rival: Option<&PathClaim>,
+    ask: impl FnOnce(ImageState) -> T,
+) -> T {
+    ask(ImageState { names: &names.track, image, rival, names_archive: &chains.archive(names) })
+}
+
+/// Whether a file is known to have no open conflict, or only pending claims that do not count.
+fn is_calm(
+    &ImageState { names, image, rival, names_archive }: &ImageState,
+    counts_pending: bool,
+) -> Result<bool> {
+    let mut counted = if counts_pending { image.open_conflicts() } else { image.tracked_conflicts() };
+    for id in names.conflict_ids().take(2) {
+        let is_pending =
+            names.outline(id, names_archive)?.is_some_and(|it| it.kind == ConflictKind::PendingChange);
+        counted += u32::from(counts_pending || !is_pending);
+    }
+    Ok(counted == 0 && rival.is_none() && names.has_path() && names.conflict_ids().nth(2).is_none())
 }

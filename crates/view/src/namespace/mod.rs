@@ -84,11 +84,20 @@ impl Namespace {
             let (last_path, has_open_conflicts) =
                 (track.last_path().unwrap_or_default(), track.has_open_conflicts());
             let named = Named { claim: track.claim(), last_path, has_open_conflicts };
-            if is_whole && self.chains.checkpoint_is_due(&reduced) {
-                self.files.install(self.chains.prepare_checkpoint(reduced));
+            if is_whole {
+                self.checkpoint(reduced)?;
             }
             Ok(Arc::new(named))
         })
+    }
+
+    /// Saves a name track that has every link up to its last, if that is due.
+    pub fn checkpoint(&self, mut names: Reduced) -> Result<()> {
+        if self.chains.checkpoint_is_due(&names.progress) {
+            let chain = self.files.get(names.progress.id.ix).names;
+            self.chains.prepare_track(&mut names, &chain)?.and_then(|prepared| self.files.install(prepared));
+        }
+        Ok(())
     }
 
     /// The path that the file claims, whether or not it gets it.

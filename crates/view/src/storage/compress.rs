@@ -40,10 +40,10 @@ pub struct Compressor {
 /// As the edits of a patch travel to a view.
 pub fn for_sending(bytes: Vec<u8>) -> Bytes {
     let sent = compressed(&bytes, LONG, None);
-    sent.unwrap_or_else(|| plain(bytes)).into()
+    sent.unwrap_or_else(|| uncompressed(bytes)).into()
 }
 
-fn plain(mut bytes: Vec<u8>) -> Vec<u8> {
+pub fn uncompressed(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.push(PLAIN);
     bytes
 }
@@ -77,7 +77,7 @@ impl Compressor {
 
     /// For what is not like a patch.
     pub fn compress(&self, bytes: Vec<u8>) -> Vec<u8> {
-        compressed(&bytes, WORTH_TRYING, None).unwrap_or_else(|| plain(bytes))
+        compressed(&bytes, WORTH_TRYING, None).unwrap_or_else(|| uncompressed(bytes))
     }
 
     /// Finishes what [`for_sending`] began.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use compress::Compressor;
-pub use compress::for_sending;
+pub use compress::{for_sending, uncompressed};
 pub use keys::{FileIx, Key};
 pub use log::Space;
 use log::{Ends, Logs};

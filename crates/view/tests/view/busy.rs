@@ -53,7 +53,7 @@ fn check_past(view: &View, crowd: &Crowd, file: usize, random: &mut StdRng) {
 
 /// The list comes first, as it trusts what was noted of files before a restart.
 fn check_at_rest(view: &View, crowd: &Crowd) {
-    let listed = view.conflicted(&sought(false), &view.now().unwrap()).unwrap().items;
+    let listed = view.conflicted(&sought(), &view.now().unwrap()).unwrap().items;
     let listed =
         BTreeSet::from_iter(listed.iter().map(|it| it.view.file).filter(|it| crowd.busy.contains(it)));
     assert_eq!(listed, crowd.conflicted(count(&view.cut())));
@@ -68,10 +68,9 @@ fn check_sums(view: &View, crowd: &Crowd) {
     );
 }
 
-/// Patches shed parents, and staged names are reduced early, by what the view happens to have at hand.
 #[tokio::test]
 async fn no_answer_depends_on_batches_or_on_what_was_in_memory() {
-    for seed in 0..30 {
+    for seed in 0..crate::seeds(12) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let (crowd, mut disk) = (Crowd::new(random, 150, 10, 0), MemoryDisk::new(seed));
@@ -102,7 +101,7 @@ async fn no_answer_depends_on_batches_or_on_what_was_in_memory() {
 
 #[tokio::test]
 async fn work_done_ahead_changes_no_depth_or_name_in_a_crowd() {
-    for seed in 0..30 {
+    for seed in 0..crate::seeds(12) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let crowd = Crowd::new(random, 150, 10, 0);

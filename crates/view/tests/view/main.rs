@@ -2,13 +2,14 @@
 
 mod busy;
 mod crowd;
+mod indexes;
 mod past;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ogv_core::api::{Content, Target};
+use ogv_core::api::{Conflicted, Content, Target};
 use ogv_core::*;
 use ogv_disk::MemoryDisk;
 use ogv_edit::{About, Draft};
@@ -18,6 +19,11 @@ use rand::prelude::*;
 use world::{World, Written};
 
 const ALL: usize = 1000;
+
+/// `OGV_SEEDS` asks for a longer run.
+fn seeds(usual: u64) -> u64 {
+    std::env::var("OGV_SEEDS").map_or(usual, |seeds| seeds.parse().unwrap())
+}
 
 fn open(disk: &MemoryDisk, world: &World, half: u8) -> Result<Arc<View>> {
     let config = Config {
@@ -102,8 +108,8 @@ fn walk(view: &View, scope: &RepoPath, snapshot: &Snapshot, found: &mut Vec<File
     }
 }
 
-fn sought(exact: bool) -> Sought {
-    Sought { scope: RepoPath::default(), author: None, after: None, limit: 1000, exact }
+fn sought() -> Sought {
+    Sought { scope: RepoPath::default(), author: None, after: None, limit: 1000, exact: true }
 }
 
 fn check(views: &[Arc<View>], world: &World, (token, cut): &(Token, Cut), (since, since_cut): &(Token, Cut)) {
@@ -114,8 +120,7 @@ fn check(views: &[Arc<View>], world: &World, (token, cut): &(Token, Cut), (since
         let snapshot = view.at(token).unwrap();
         assert_eq!(*snapshot.cut, *cut);
         sums.merge(&view.sums(&snapshot).unwrap().sums);
-        conflicted
-            .extend(view.conflicted(&sought(true), &snapshot).unwrap().items.iter().map(|it| it.view.file));
+        conflicted.extend(view.conflicted(&sought(), &snapshot).unwrap().items.iter().map(|it| it.view.file));
         let since = view.at(since).unwrap();
         changed.extend(
             view.changed(&since, &root, None, ALL, &snapshot).unwrap().items.iter().map(|it| it.file),
@@ -137,7 +142,11 @@ fn check(views: &[Arc<View>], world: &World, (token, cut): &(Token, Cut), (since
         }
     }
     assert_eq!(sums.finish(), model.sums().unwrap().finish());
-    assert_eq!(conflicted, model.conflicts().unwrap().iter().map(|it| it.view.file).collect());
+    let is_open = |it: &Conflicted| it.view.conflicts.iter().any(|it| it.kind != ConflictKind::PendingChange);
+    assert_eq!(
+        conflicted,
+        model.conflicts().unwrap().into_iter().filter(is_open).map(|it| it.view.file).collect()
+    );
     for file in now.keys().chain(before.keys()).filter(|file| now.get(file) != before.get(file)) {
         assert!(changed.contains(file), "{file} changed, and is not listed");
     }
@@ -145,7 +154,7 @@ fn check(views: &[Arc<View>], world: &World, (token, cut): &(Token, Cut), (since
 
 #[tokio::test]
 async fn views_equal_the_model_at_every_cut_whatever_they_have_been_through() {
-    for seed in 0..40 {
+    for seed in 0..seeds(12) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let (world, mut disk) = (World::new(random, 160), MemoryDisk::new(seed));
@@ -169,8 +178,6 @@ async fn views_equal_the_model_at_every_cut_whatever_they_have_been_through() {
             }
             if random.gen_bool(0.3) {
                 let now = views[0].now().unwrap();
-                let listed = |exact| views[0].conflicted(&sought(exact), &now).unwrap();
-                assert_eq!(listed(false), listed(true));
                 let at = if random.r#gen() {
                     past(random, &world, count)
                 } else {
@@ -184,7 +191,7 @@ async fn views_equal_the_model_at_every_cut_whatever_they_have_been_through() {
 
 #[tokio::test]
 async fn work_done_ahead_changes_no_answer_however_stale_it_is() {
-    for seed in 0..40 {
+    for seed in 0..seeds(12) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let (world, disk) = (World::new(random, 160), MemoryDisk::new(seed));

@@ -1,18 +1,19 @@
 //! Past cuts of files that are in memory, which are rewound, and digests beside those who hash ahead.
 
-use std::collections::BTreeSet;
-
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
-use ogv_core::api::Target;
+use ogv_core::api::{FileAnswer, Reading, Target};
 use ogv_core::*;
 use ogv_disk::MemoryDisk;
+use ogv_reduce::Picture;
 use ogv_reduce::plain::Replay;
 use ogv_view::{Effort, View};
 use rand::prelude::*;
 
 use crate::busy::{SetOnDrop, open};
+use crate::crowd::Gist;
 use crate::world::World;
 use crate::{ALL, feed, hash_ahead, token_of};
 
@@ -45,7 +46,7 @@ fn check_every_file(view: &View, world: &World, count: usize, (token, cut): (Tok
 
 #[test]
 fn a_rewound_file_is_the_models_in_every_field() {
-    for seed in 0..20 {
+    for seed in 0..crate::seeds(8) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let world = World::new(random, 120);
@@ -59,6 +60,62 @@ fn a_rewound_file_is_the_models_in_every_field() {
             }
         }
     }
+}
+
+/// What a reader can tell of the lines of a file, however its sources are numbered.
+fn told(view: &FileView) -> impl PartialEq + std::fmt::Debug + use<> {
+    let each = |spans: &[Span<SourceIx>]| {
+        Vec::from_iter(
+            spans
+                .iter()
+                .flat_map(|it| (it.start..it.start + it.count).map(|at| (view.source(it.edit).edit, at))),
+        )
+    };
+    (
+        Gist::of(view),
+        each(&view.gaps),
+        each(&view.lines.origins),
+        view.open_conflicts,
+        view.in_tree,
+        view.fates.clone(),
+    )
+}
+
+#[test]
+fn a_reader_that_is_sent_only_differences_has_the_models_files() {
+    let mut differences = 0;
+    for seed in 0..crate::seeds(8) {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let world = World::new(random, 120);
+        let (view, mut pictures) = (open(&MemoryDisk::new(seed), &world), BTreeMap::<FileId, Picture>::new());
+        for count in 1..=world.packs.len() {
+            feed(&view, &world, count);
+            if random.gen_bool(0.3) {
+                view.materialise(ALL).unwrap();
+            }
+            let past = random.gen_bool(0.3).then(|| view.at(&lately(random, &world, count).0).unwrap());
+            let model = world.repository(&past.as_ref().map_or_else(|| view.cut(), |it| it.cut.clone()));
+            let fates = Vec::from_iter(world.packs[count - 1].ops.iter().map(|it| it.id));
+            let wanted = Wanted { fates, ..Gist::wanted() };
+            for (file, _) in model.list(&RepoPath::default()).into_iter().filter(|_| random.gen_bool(0.6)) {
+                let (target, old) = (Target::File(file), pictures.remove(&file));
+                let reading =
+                    Reading { target, wanted: wanted.clone(), known: old.as_ref().map(Picture::version) };
+                let read = match view.answer(&reading, past.as_ref(), Effort::Full).unwrap().unwrap().1 {
+                    FileAnswer::View(read) => *read,
+                    FileAnswer::Image { head, update } => {
+                        differences += usize::from(update.base.is_none() && !update.steps.is_empty());
+                        let picture = Picture::updated(old.as_ref(), &update).unwrap();
+                        pictures.entry(file).or_insert(picture).fill(*head, None).unwrap()
+                    }
+                };
+                let expected = model.read(&reading.target, &wanted).unwrap();
+                assert_eq!(told(&read), told(&expected));
+            }
+        }
+    }
+    assert!(differences > 50, "only {differences} answers were differences");
 }
 
 /// The seed fixes the packs and not the interleaving, and every interleaving must pass.

@@ -1,15 +1,17 @@
-//! Writers that edit, rename, delete and repeat themselves on stale cuts, and the packs that this makes.
+//! Writers that edit, rename, delete, claim and repeat themselves on stale cuts, and the packs that this makes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ogv_core::api::Target;
 use ogv_core::*;
-use ogv_edit::{About, Draft, Signer};
-use ogv_reduce::Repository;
+use ogv_edit::Signer;
+use ogv_reduce::{ClaimState, Repository};
 use rand::prelude::*;
 
-const PATHS: [&str; 8] = ["a", "a.txt", "a/b", "a/b/c", "a/d", "a0", "e", "f/g"];
+pub const AUTHORS: [OpId; 3] = [OpId([1; 32]), OpId([2; 32]), OpId([3; 32])];
+pub const LABELS: [&str; 2] = ["task", "model"];
+pub const PATHS: [&str; 8] = ["a", "a.txt", "a/b", "a/b/c", "a/d", "a0", "e", "f/g"];
 
 pub struct Written {
     pub position: Position,
@@ -35,7 +37,6 @@ impl World {
     pub fn new(random: &mut StdRng, packs: usize) -> World {
         let key = SecretKey::from_seed(KEY);
         let genesis = Arc::new(Operation::genesis(key.public(), "admin", 0, 0).sign(&key).unwrap());
-        let signer = signer(&genesis);
         let mut world = World { genesis, packs: Vec::new() };
         let mut known: BTreeMap<StreamId, Cut> = BTreeMap::new();
         for stamp in 1..=packs as u64 {
@@ -58,7 +59,22 @@ impl World {
                 {
                     old.ops.clone()
                 }
-                _ => change(random, &world.repository(cut), &signer, stamp),
+                _ => {
+                    let known = world.operations(cut).map(|(_, signed)| signed).collect();
+                    // The level rises early, and some writers never hear of it.
+                    let level =
+                        if stamp > 12 && random.gen_bool(0.85) { Level::CLAIMS } else { Level::FORMAT_1 };
+                    let claims = level == Level::CLAIMS && random.gen_bool(0.45);
+                    let mut writer = Writer {
+                        random,
+                        repository: world.repository(cut),
+                        known,
+                        genesis: world.genesis.id,
+                        stamp,
+                        level,
+                    };
+                    if claims { writer.claimed() } else { writer.unclaimed() }
+                }
             };
             let position = Position { stream, number: cut.get(stream) + 1 };
             cut.add(position);
@@ -67,47 +83,173 @@ impl World {
         world
     }
 
+    /// Every copy in a cut, parents first.
+    pub fn operations<'a>(&'a self, cut: &'a Cut) -> impl Iterator<Item = (&'a Written, &'a Signed)> {
+        let inside = self.packs.iter().filter(|pack| cut.contains(pack.position));
+        inside.flat_map(|pack| pack.ops.iter().map(move |signed| (pack, signed)))
+    }
+
     pub fn repository(&self, cut: &Cut) -> Repository {
         let mut repository = Repository::default();
         repository.add(&self.genesis).unwrap();
-        for pack in self.packs.iter().filter(|pack| cut.contains(pack.position)) {
-            pack.ops.iter().for_each(|op| repository.add(op).unwrap());
-        }
+        self.operations(cut).for_each(|(_, signed)| repository.add(signed).unwrap());
         repository
     }
 }
 
-fn change(random: &mut StdRng, repository: &Repository, signer: &Signer, stamp: u64) -> Vec<Signed> {
-    let (mut draft, files) = (Draft::new(), repository.list(&RepoPath::default()));
-    let path = RepoPath::from(*PATHS.choose(random).unwrap());
-    if files.len() < 2 || random.gen_bool(0.08) {
-        draft
-            .create(Entry { path: path.clone(), mode: Mode::File }, format!("one\ntwo\nthree\n{stamp}\n"))
-            .unwrap();
+/// Makes operations by hand, so that it can also make what no careful client would.
+struct Writer<'a> {
+    random: &'a mut StdRng,
+    repository: Repository,
+    /// The operations in its cut.
+    known: Vec<&'a Signed>,
+    genesis: OpId,
+    stamp: u64,
+    level: Level,
+}
+
+impl Writer<'_> {
+    fn sign(&mut self, body: Body, after: &[OpId]) -> Signed {
+        let author = *AUTHORS.choose(self.random).unwrap();
+        let stamp = (400 * self.stamp).saturating_sub(*[0, 0, 0, 5000].choose(self.random).unwrap());
+        let mut op = Operation::new(self.genesis, author, stamp, body, after).at_level(self.level);
+        op.labels.extend(
+            LABELS.iter().filter(|_| self.random.gen_bool(0.4)).map(|&key| (key.into(), "yes".into())),
+        );
+        op.message = self.stamp.to_string();
+        op.sign(&SecretKey::from_seed(KEY)).unwrap()
     }
-    let count = random.gen_range(1..3);
-    for (file, _) in files.choose_multiple(random, count) {
-        let view = repository.read(&Target::File(*file), &Wanted::default()).unwrap();
-        let start = random.gen_range(0..=view.total_lines);
-        let lines = start..view.total_lines.min(start + random.gen_range(0..2));
-        match random.gen_range(0..30) {
-            0 => draft.delete(&view),
-            1 | 2 => draft.rename(&view, path.clone()),
-            _ => draft.splice(&view, lines, format!("line {stamp}\n")),
+
+    fn entry(&mut self) -> Entry {
+        Entry { path: RepoPath::from(*PATHS.choose(self.random).unwrap()), mode: Mode::File }
+    }
+
+    fn edits_of(&mut self, view: &FileView, is_claimed: bool) -> Vec<Edit> {
+        let (file, id) = (view.file.0, |source| view.source(source).edit);
+        let terms = |deepest| Terms { after: vec![id(deepest)], ..Terms::default() };
+        let content = |hunks, settles| Edit::Content {
+            file,
+            hunks,
+            settles,
+            keeps: vec![],
+            terms: terms(view.deepest_content),
+        };
+        let name = |change, settles, keeps| Edit::Name {
+            file,
+            change,
+            settles,
+            keeps,
+            terms: terms(view.deepest_name),
+        };
+        let mut contenders = view.conflicts.iter().flat_map(|it| &it.contenders);
+        if let Some(held) =
+            contenders.find(|it| !it.in_tree && (is_claimed || !it.claimed) && self.random.gen_bool(0.3))
+        {
+            let settles = vec![id(held.source)];
+            return vec![if held.track == TrackKind::Name {
+                name(None, settles, vec![])
+            } else {
+                content(vec![], settles)
+            }];
         }
-        .unwrap();
+        let gaps = view.gaps.iter().flat_map(|run| {
+            (0..run.count).map(move |at| Span { edit: id(run.edit), start: run.start + at, count: 1 })
+        });
+        let rename = |entry| {
+            let seen = Vec::from_iter(view.gaps.iter().map(|run| id(run.edit)));
+            name(Some(Rename { spends: id(view.named_by), entry, seen, seen_short: vec![] }), vec![], vec![])
+        };
+        match self.random.gen_range(0..30) {
+            0 => vec![rename(None)],
+            1 | 2 => vec![rename(Some(self.entry()))],
+            _ => {
+                let first = self.random.gen_range(0..=view.total_lines as usize);
+                let spends = gaps.skip(first).take(self.random.gen_range(1..3)).collect();
+                let hunk = Hunk { spends, lines: vec![Piece::Text(format!("line {}\n", self.stamp).into())] };
+                let keep = (is_claimed && !view.firm).then(|| name(None, vec![], vec![id(view.named_by)]));
+                [content(vec![hunk], vec![])].into_iter().chain(keep).collect()
+            }
+        }
     }
-    if draft.is_empty() {
-        return change(random, repository, signer, stamp);
+
+    fn edits(&mut self, is_claimed: bool) -> (Vec<Edit>, Vec<OpId>) {
+        let (files, mut edits) = (self.repository.list(&RepoPath::default()), Vec::new());
+        if files.len() < 2 || self.random.gen_bool(0.08) {
+            let content = Some(Piece::Text(format!("one\ntwo\nthree\n{}\n", self.stamp).into()));
+            edits.push(Edit::Create { entry: self.entry(), content, terms: Terms::default() });
+        }
+        let (count, wanted) = (
+            self.random.gen_range(1..3),
+            Wanted { conflicts: WantedConflicts::Outline, ..Wanted::default() },
+        );
+        for (file, _) in Vec::from_iter(files.choose_multiple(self.random, count)) {
+            edits.extend(
+                self.edits_of(&self.repository.read(&Target::File(*file), &wanted).unwrap(), is_claimed),
+            );
+        }
+        let after = edits.iter().flat_map(|edit| &edit.terms().after).map(|edit| edit.op).collect();
+        (edits, after)
     }
-    let about = About { stamp, ..About::default() };
-    if random.gen_bool(0.9) {
-        return draft.seal(signer, &about).unwrap().operations().cloned().collect();
+
+    fn unclaimed(&mut self) -> Vec<Signed> {
+        let (edits, after) = self.edits(false);
+        if self.random.gen_bool(0.9) {
+            let signed = self.sign(Body::Edits(edits), &after);
+            let first = EditId { op: signed.id, index: 0 };
+            let track = if signed.op.edits()[0].is_on(TrackKind::Content) {
+                TrackKind::Content
+            } else {
+                TrackKind::Name
+            };
+            let hold = Body::Hold(vec![Held { file: signed.op.edits()[0].file(first), track, edit: first }]);
+            let hold =
+                (self.level > Level::FORMAT_1 && self.random.gen_bool(0.1)).then(|| self.sign(hold, &[]));
+            return [signed].into_iter().chain(hold).collect();
+        }
+        let part = self.sign(Body::Staged(edits), &after);
+        // One staged change in five is never published.
+        let publish = self.random.gen_bool(0.8).then(|| self.sign(Body::Publish(vec![part.id]), &[]));
+        [part].into_iter().chain(publish).collect()
     }
-    let mut ops: Vec<Signed> = draft.seal_staged(signer, &about).unwrap().operations().cloned().collect();
-    // One staged change in five is never published.
-    if random.gen_bool(0.8) {
-        ops.push(signer.publish(ops.iter().map(|op| op.id), &about).unwrap().signed);
+
+    fn claimed(&mut self) -> Vec<Signed> {
+        let claims = Vec::from_iter(self.known.iter().copied().filter(|it| it.op.claim().is_some()));
+        let is_pending = |it: &&Signed| self.repository.claim_state(it.id) == Some(ClaimState::Pending);
+        let (pending, any) =
+            (claims.iter().copied().filter(is_pending).choose(self.random), claims.choose(self.random));
+        let all =
+            |signed: &Signed| Listing { op: signed.id, start: 0, count: signed.op.edits().len() as u32 };
+        match (self.random.gen_range(0..12), pending, any) {
+            (0..5, Some(claim), _) | (5, _, Some(&claim)) => {
+                let step =
+                    *[Step::Publish, Step::Publish, Step::Publish, Step::Void, Step::Withdraw, Step::Renew]
+                        .choose(self.random)
+                        .unwrap();
+                vec![self.sign(Body::Step { claim: claim.id, step }, &[])]
+            }
+            (6, _, Some(earlier)) if !earlier.op.edits().is_empty() => {
+                vec![self.sign(
+                    Body::Claim(Box::new(Claim {
+                        first: earlier.age(),
+                        lists: vec![all(earlier)],
+                        ..Claim::new(vec![])
+                    })),
+                    &[],
+                )]
+            }
+            (7, ..) => {
+                let (edits, after) = self.edits(true);
+                let part = self.sign(Body::Part(edits), &after);
+                let claim = self.sign(
+                    Body::Claim(Box::new(Claim { lists: vec![all(&part)], ..Claim::new(vec![]) })),
+                    &[],
+                );
+                vec![part, claim]
+            }
+            _ => {
+                let (edits, after) = self.edits(true);
+                vec![self.sign(Body::Claim(Box::new(Claim::new(edits))), &after)]
+            }
+        }
     }
-    ops
 }

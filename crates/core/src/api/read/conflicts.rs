@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ConflictId, Fate, FileId, FileView, OpId, RepoPath, ShardSet, Source, Token};
+use crate::{ConflictId, EditId, Fate, FileId, FileView, OpId, RepoPath, ShardSet, Source, Token};
 
 /// A conflict passes if it meets every condition in some file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +38,7 @@ pub const NOTICE_WAIT: Duration = Duration::from_secs(120);
 /// Whose conflicts to hear of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Subject {
-    /// The edits of this grant.
+    /// The edits of this grant, and those that contend for their places.
     Author(OpId),
     /// The edits of the files within this.
     Scope(RepoPath),
@@ -82,4 +82,6 @@ pub struct Notice {
     /// The conflict that it waited in until now.
     pub before: Option<ConflictId>,
     pub fate: Fate,
+    /// The edit that has the place which it contends for, or had that until this one ceased to wait, and its author.
+    pub holder: Option<(EditId, OpId)>,
 }

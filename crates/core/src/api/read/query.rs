@@ -91,14 +91,19 @@ pub const FILES_PER_READ: usize = 4096;
 pub struct Reading {
     pub target: Target,
     pub wanted: Wanted,
-    /// The caller has the text that the packs of this cut wrote, as far as that was in the file, so it may be left out.
-    pub known: Option<Cut>,
+    /// The version of the file's image that the caller has, so that only what is new need be sent.
+    pub known: Option<ImageVersion>,
 }
 
 /// A file, in the form that was cheapest to send.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FileAnswer {
     View(Box<FileView>),
+    /// The file with no lines, and an image to take those from.
+    Image {
+        head: Box<FileView>,
+        update: ImageUpdate,
+    },
 }
 
 /// What has happened to one file between two cuts.

@@ -1,0 +1,109 @@
+//! Reads a file that is too large for one answer, in ranges of lines.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ogv_core::api::{Call, Target};
+use ogv_core::{Carried, Code, EditId, FileView, Result, SourceIx, Span, Token, Wanted};
+
+use crate::{Client, reply};
+
+const FIRST_PIECES: u32 = 4;
+
+impl Client {
+    pub(crate) async fn read_in_ranges(&self, target: Target, wanted: Wanted) -> Result<(FileView, Token)> {
+        let (exact, lines) = (self.snapshot().await?, wanted.lines.clone().unwrap_or(0..u32::MAX));
+        let read = async |target, lines: Range<u32>, wanted| {
+            let response =
+                exact.call(Call::Read { target, wanted: Wanted { lines: Some(lines), ..wanted } }).await?;
+            Ok::<_, ogv_core::Error>((*reply!(response.reply, Read), response.token))
+        };
+        let (head, token) = read(target, lines.start..lines.start, wanted).await?;
+        let (file, mut next, end) = (head.file, head.first_line, lines.end.min(head.total_lines));
+        let (mut whole, mut step) = (Whole::new(head), end.saturating_sub(next).div_ceil(FIRST_PIECES));
+        while next < end {
+            let past = end.min(next.saturating_add(step));
+            match read(Target::File(file), next..past, Wanted::default()).await {
+                Ok((piece, _)) => {
+                    whole.append(piece);
+                    next = past;
+                }
+                Err(error) if error.code == Code::TooLarge && step > 1 => step = step.div_ceil(2),
+                Err(error) => return Err(error),
+            }
+        }
+        whole.view.lines.text = whole.text.into();
+        Ok((whole.view, token))
+    }
+}
+
+/// An edit, and for a writer that is credited, the edit that carries its lines and by how far.
+type SourceKey = (EditId, Option<(EditId, u32)>);
+
+struct Whole {
+    view: FileView,
+    text: Vec<u8>,
+    numbers: BTreeMap<SourceKey, SourceIx>,
+}
+
+fn carrier(view: &FileView, source: SourceIx) -> Option<&Carried> {
+    view.carried.binary_search_by_key(&source, |it| it.writer).ok().map(|at| &view.carried[at])
+}
+
+fn key(view: &FileView, source: SourceIx) -> SourceKey {
+    (view.source(source).edit, carrier(view, source).map(|it| (view.source(it.by).edit, it.shift)))
+}
+
+fn push_span(spans: &mut Vec<Span<SourceIx>>, span: Span<SourceIx>) {
+    match spans.last_mut() {
+        Some(last) if last.edit == span.edit && last.start + last.count == span.start => {
+            last.count += span.count
+        }
+        _ if span.count > 0 => spans.push(span),
+        _ => {}
+    }
+}
+
+impl Whole {
+    fn new(view: FileView) -> Self {
+        let numbers =
+            (0..view.sources.len() as SourceIx).map(|source| (key(&view, source), source)).collect();
+        Self { view, text: Vec::new(), numbers }
+    }
+
+    /// The number here of a source of `piece`.
+    fn number(&mut self, piece: &FileView, source: SourceIx) -> SourceIx {
+        if let Some(&number) = self.numbers.get(&key(piece, source)) {
+            return number;
+        }
+        let credit = carrier(piece, source).map(|it| (self.number(piece, it.by), it.shift));
+        let writer = self.view.sources.len() as SourceIx;
+        self.view.sources.push(piece.source(source).clone());
+        self.view.carried.extend(credit.map(|(by, shift)| Carried { writer, by, shift }));
+        self.numbers.insert(key(piece, source), writer);
+        writer
+    }
+
+    fn append(&mut self, piece: FileView) {
+        for (place, span) in piece.gaps.iter().enumerate() {
+            // The gap before its first line is here already.
+            let (edit, known) = (self.number(&piece, span.edit), u32::from(place == 0));
+            push_span(
+                &mut self.view.gaps,
+                Span { edit, start: span.start + known, count: span.count - known },
+            );
+        }
+        for span in &piece.lines.origins {
+            let edit = self.number(&piece, span.edit);
+            push_span(&mut self.view.lines.origins, Span { edit, ..*span });
+        }
+        for &(applied, copy) in &piece.quiet_copies {
+            let pair = (self.number(&piece, applied), self.number(&piece, copy));
+            if !self.view.quiet_copies.contains(&pair) {
+                self.view.quiet_copies.push(pair);
+            }
+        }
+        self.text.extend_from_slice(&piece.lines.text);
+        self.view.lines.blob = piece.lines.blob;
+    }
+}

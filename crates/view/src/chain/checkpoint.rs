@@ -1,0 +1,174 @@
+//! A track's checkpoints: a backward chain of saved tracks and saved images, by ascending link.
+
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use ogv_core::{Result, codec};
+use serde::{Deserialize, Serialize};
+
+use super::{Chain, Chains, Link, TrackId};
+use crate::storage::{Key, decode};
+use crate::timeline::{Snapshot, Tick};
+
+/// A checkpoint waits until the patches since the last take this many times its size, which bounds the
+/// disk that checkpoints take.
+const PATCH_BYTES_PER_HEAD_BYTE: usize = 3;
+/// Past this many, a read at a past cut would replay for too long, and it waits only for twice its size.
+const MANY_PATCHES: u32 = 1024;
+
+/// The state of a track after the link at `through`, which has `tick`. It is logged at `state`.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Head {
+    #[serde(skip)]
+    pub offset: u64,
+    previous: u64,
+    /// The newest checkpoint before it that is a track, or 0.
+    previous_track: u64,
+    /// If not, it is an image.
+    pub is_track: bool,
+    pub through: u64,
+    pub tick: Tick,
+    /// No link since the checkpoint before is lower.
+    lowest: u64,
+    state: u64,
+}
+
+impl Head {
+    fn track(&self) -> u64 {
+        if self.is_track { self.offset } else { self.previous_track }
+    }
+}
+
+/// How far along its chain something has got, and what it has taken since the checkpoint that it grew from.
+#[derive(Clone, Copy)]
+pub struct Progress {
+    pub id: TrackId,
+    pub through: u64,
+    pub tick: Tick,
+    /// That checkpoint, or 0.
+    pub head: u64,
+    pub patches: u32,
+    bytes: usize,
+    lowest: u64,
+    /// The size of that checkpoint, or else of the first patch.
+    pub(super) head_bytes: usize,
+}
+
+impl Progress {
+    pub(super) fn from(id: TrackId, head: &Head, head_bytes: usize) -> Self {
+        let (through, tick) = (head.through, head.tick);
+        Self { id, through, tick, head: head.offset, patches: 0, bytes: 0, lowest: u64::MAX, head_bytes }
+    }
+
+    pub(super) fn pass(&mut self, link: &Link) {
+        self.head_bytes += if link.previous == 0 { link.body.len() } else { 0 };
+        (self.patches, self.bytes) = (self.patches + 1, self.bytes + link.body.len());
+        (self.through, self.tick, self.lowest) =
+            (link.offset, link.pack.tick, self.lowest.min(link.pack.height));
+    }
+
+    /// Takes it that a checkpoint of another kind has just been saved here.
+    pub fn restart(&mut self, saved: &Progress) {
+        if saved.through == self.through {
+            *self = Progress { head_bytes: self.head_bytes, ..*saved };
+        }
+    }
+}
+
+/// A checkpoint that is in the log, and not yet in its chain.
+pub struct Prepared {
+    /// Of what was saved, once it is.
+    pub progress: Progress,
+    pub previous: u64,
+    pub rows: Vec<Key<'static>>,
+}
+
+impl Chains {
+    /// The one at offset 0 is the empty track.
+    fn head(&self, id: TrackId, offset: u64) -> Result<Head> {
+        match offset {
+            0 => Ok(Head { is_track: true, ..Head::default() }),
+            _ => Ok(Head { offset, ..decode(&self.storage.logs.read(id.space(), offset)?)? }),
+        }
+    }
+
+    /// The newest checkpoint, or the newest that is a track, that is not past the link at `through`.
+    pub(super) fn head_by(&self, id: TrackId, chain: &Chain, through: u64, is_track: bool) -> Result<Head> {
+        let mut head = self.head(id, chain.head)?;
+        while head.through > through || is_track && !head.is_track {
+            head = self.head(id, if is_track { head.previous_track } else { head.previous })?;
+        }
+        Ok(head)
+    }
+
+    /// The newest checkpoint inside `snapshot`, and the last link that may be in it.
+    pub(super) fn head_at(&self, id: TrackId, chain: &Chain, snapshot: &Snapshot) -> Result<(Head, u64)> {
+        let (mut head, mut tail) = (self.head(id, chain.head)?, chain.tail);
+        while head.tick > snapshot.lower {
+            tail = if head.tick > snapshot.upper { head.through } else { tail };
+            head = self.head(id, head.previous)?;
+        }
+        Ok((head, tail))
+    }
+
+    /// That checkpoint if it is a track, and otherwise the newest before it that is.
+    pub(super) fn track_head(&self, id: TrackId, head: Head) -> Result<Head> {
+        if head.is_track { Ok(head) } else { self.head(id, head.previous_track) }
+    }
+
+    /// What a checkpoint has saved, and where that stands.
+    pub(super) fn saved(&self, id: TrackId, head: &Head) -> Result<(Bytes, Progress)> {
+        let state = self.storage.logs.read(id.space(), head.state)?;
+        Ok((self.storage.compressor.expand(&state)?, Progress::from(id, head, state.len())))
+    }
+
+    /// The links of `chain`, newest first, less most of those that are above the height `highest`.
+    pub fn links_down_from(
+        &self,
+        id: TrackId,
+        chain: &Chain,
+        highest: u64,
+    ) -> Result<impl Iterator<Item = Result<Link>>> {
+        let (mut stretches, mut offset, mut tail) = (Vec::new(), chain.head, Some(chain.tail));
+        while offset != 0 {
+            let head = self.head(id, offset)?;
+            stretches.extend(tail.map(|tail| (tail, head.through)));
+            // From a checkpoint on whose tick is that low, so are all heights.
+            let is_low = head.tick <= highest;
+            (tail, offset) = (
+                (is_low || head.lowest <= highest).then_some(head.through),
+                if is_low { 0 } else { head.previous },
+            );
+        }
+        stretches.extend(tail.map(|tail| (tail, 0)));
+        Ok(stretches.into_iter().flat_map(move |(tail, through)| self.links(id, tail, through)))
+    }
+
+    pub fn checkpoint_is_due(&self, progress: &Progress) -> bool {
+        let ratio = if progress.patches >= MANY_PATCHES { 2 } else { PATCH_BYTES_PER_HEAD_BYTE };
+        progress.patches >= self.checkpoint_patches && progress.bytes / ratio >= progress.head_bytes
+    }
+
+    /// Logs what `save` gives: a state that has every link as far as `progress`, and the rows of what it has spilled.
+    /// It does not if `chain` has a later checkpoint, or if a track did not grow from the newest that was saved.
+    pub(super) fn prepare(
+        &self,
+        progress: &Progress,
+        chain: &Chain,
+        is_track: bool,
+        save: impl FnOnce() -> (Vec<u8>, Vec<Key<'static>>),
+    ) -> Result<Option<Prepared>> {
+        let (&Progress { id, through, tick, lowest, .. }, logs) = (progress, &self.storage.logs);
+        let last = self.head(id, chain.head)?;
+        if last.through > through || is_track && last.track() != progress.head {
+            return Ok(None);
+        }
+        let ((state, rows), (previous, previous_track)) = (save(), (last.offset, last.track()));
+        self.checkpoint_bytes[usize::from(is_track)].fetch_add(state.len() as u64, Ordering::Relaxed);
+        let at = logs.append(id.space(), &[&state]);
+        let mut head =
+            Head { offset: 0, previous, previous_track, is_track, through, tick, lowest, state: at };
+        head.offset = logs.append(id.space(), &[&codec::encode(&head)]);
+        Ok(Some(Prepared { progress: Progress::from(id, &head, state.len()), previous, rows }))
+    }
+}

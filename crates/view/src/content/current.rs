@@ -1,0 +1,184 @@
+//! Keeping a file in memory up to date. Its image takes what it can, and its track is brought along only for the rest.
+
+use std::sync::Arc;
+
+use ogv_core::{Result, TrackKind};
+
+use super::cache::{Cached, Loaded, Tracked};
+use super::{Contents, Effort};
+use crate::chain::{Chain, Link, Progress, Reduced, Refused};
+use crate::files::File;
+use crate::storage::FileIx;
+
+/// A quick look adds at most so many links.
+const QUICK_LINKS: usize = 16;
+/// With so many conflicts open, a file's track is needed again at once, so it takes every patch as that comes.
+const CROWDED: u32 = 4;
+
+impl Contents {
+    /// Brings `loaded` to the ends of the chains of `file`, unless that takes more than `effort`.
+    pub(super) fn catch_up<'a>(
+        &self,
+        loaded: &'a mut Option<Loaded>,
+        ix: FileIx,
+        file: &File,
+        effort: Effort,
+    ) -> Result<Option<&'a mut Loaded>> {
+        let content = file.track(ix, TrackKind::Content);
+        let links = match loaded {
+            Some(old) => {
+                self.chains.links_between(content, old.content.progress.through, file.content.tail, None)?
+            }
+            None if effort == Effort::Quick && file.content.tick != file.renamed => return Ok(None),
+            None => {
+                let names = Arc::new(self.chains.reduce(
+                    file.track(ix, TrackKind::Name),
+                    &file.names,
+                    file.names.tail,
+                )?);
+                let (content, links, reduced) = self.chains.load_image(content, &file.content)?;
+                // One that has only made the image of a new file is as quickly made again.
+                reduced
+                    .filter(|it| it.progress.head != 0)
+                    .into_iter()
+                    .for_each(|it| self.tracks.insert(ix, Tracked::new(it)));
+                *loaded = Some(Loaded { names, content, changes: None, was_contested: false });
+                links
+            }
+        };
+        let current = loaded.as_mut().expect("it is loaded");
+        let is_done = self.move_on(current, file, &links, effort).inspect_err(|_| *loaded = None)?;
+        Ok(loaded.as_mut().filter(|_| is_done))
+    }
+
+    fn move_on(&self, loaded: &mut Loaded, file: &File, links: &[Link], effort: Effort) -> Result<bool> {
+        if loaded.names.progress.through != file.names.tail {
+            self.chains.advance(Arc::make_mut(&mut loaded.names), file.names.tail, &mut loaded.changes)?;
+        }
+        if links.is_empty() || effort == Effort::Quick && links.len() > QUICK_LINKS {
+            return Ok(links.is_empty());
+        }
+        let refused = match loaded.content.image.open_conflicts() {
+            CROWDED.. => Some(Refused(links, None)),
+            _ => self.chains.add_to_image(&mut loaded.content, links)?,
+        };
+        let Some(refused) = refused else { return Ok(true) };
+        let Some(mut tracked) = self.take_track(&loaded.content.progress, &file.content, effort, true)?
+        else {
+            return Ok(false);
+        };
+        loaded.was_contested = true;
+        self.chains.add_to_both(&mut loaded.content, tracked.unshared(), refused, &mut loaded.changes)?;
+        self.tracks.insert(loaded.content.progress.id.ix, tracked);
+        Ok(true)
+    }
+
+    /// The content's track, as far as an image has got. Call it with the file locked, and put it back afterwards.
+    fn take_track(
+        &self,
+        image: &Progress,
+        chain: &Chain,
+        effort: Effort,
+        will_change: bool,
+    ) -> Result<Option<Tracked>> {
+        let (id, through) = (image.id, image.through);
+        let is_near = |tracked: &Tracked| {
+            self.chains.links(id, through, tracked.current.progress.through).nth(QUICK_LINKS).is_none()
+        };
+        if effort == Effort::Quick
+            && !self
+                .tracks
+                .peek(&id.ix)
+                .is_some_and(|it| it.current.progress.through <= through && is_near(&it))
+        {
+            return Ok(None);
+        }
+        match self
+            .tracks
+            .remove(&id.ix)
+            .map(|(_, tracked)| tracked)
+            .filter(|it| it.current.progress.through <= through)
+        {
+            Some(mut tracked) => {
+                if will_change || tracked.current.progress.through < through {
+                    self.chains.advance(tracked.unshared(), through, &mut None)?;
+                }
+                Ok(Some(tracked))
+            }
+            None => Ok(Some(Tracked::new(self.chains.reduce(id, chain, through)?))),
+        }
+    }
+
+    /// The same, to be read. Unless `keep`, one that was not in memory does not stay there.
+    pub(super) fn track(
+        &self,
+        loaded: &Loaded,
+        file: &File,
+        effort: Effort,
+        keep: bool,
+    ) -> Result<Option<Arc<Reduced>>> {
+        let (image, kept) = (&loaded.content.progress, self.tracks.get(&loaded.content.progress.id.ix));
+        let keep = keep || kept.is_some();
+        if let Some(current) =
+            kept.map(|tracked| tracked.current).filter(|it| it.progress.through == image.through)
+        {
+            return Ok(Some(current));
+        }
+        let Some(tracked) = self.take_track(image, &file.content, effort, false)? else { return Ok(None) };
+        let current = tracked.current.clone();
+        if keep {
+            self.tracks.insert(image.id.ix, tracked);
+        }
+        Ok(Some(current))
+    }
+
+    pub(super) fn reweigh(&self, ix: FileIx, cached: &Cached, loaded: &Loaded) {
+        let weight = loaded.weight();
+        if weight.abs_diff(cached.weight) > cached.weight / 8 {
+            self.images.replace(ix, Cached { loaded: cached.loaded.clone(), weight }, true).ok();
+        }
+    }
+
+    /// Saves a checkpoint of a file in memory, if one is due: of its track if that is up to date, and else of its image.
+    pub fn checkpoint(&self, ix: FileIx) -> Result<()> {
+        let Some(cached) = self.images.peek(&ix) else { return Ok(()) };
+        let mut guard = cached.loaded.lock();
+        let Some(loaded) = guard.as_mut() else { return Ok(()) };
+        let (chains, file) = (&self.chains, self.files.get(ix));
+        if chains.checkpoint_is_due(&loaded.names.progress) {
+            let (id, tail) = (loaded.names.progress.id, loaded.names.progress.through);
+            self.namespace.checkpoint(chains.reduce(id, &file.names, tail)?)?;
+            loaded.names = Arc::new(chains.reduce(id, &self.files.get(ix).names, tail)?);
+        }
+        let track = self.tracks.peek(&ix).map(|tracked| tracked.current);
+        match track.filter(|track| track.progress.through == loaded.content.progress.through) {
+            Some(track) if chains.checkpoint_is_due(&track.progress) => {
+                drop(guard);
+                self.checkpoint_track(&cached, Arc::unwrap_or_clone(track), &file.content)
+            }
+            None if chains.checkpoint_is_due(&loaded.content.progress) => {
+                let prepared = chains.prepare_image(&loaded.content, &file.content)?;
+                prepared
+                    .and_then(|it| self.files.install(it))
+                    .into_iter()
+                    .for_each(|saved| loaded.content.progress = saved);
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Works on a copy and with no lock, as a busy file's takes tens of milliseconds.
+    fn checkpoint_track(&self, cached: &Cached, mut reduced: Reduced, chain: &Chain) -> Result<()> {
+        let (ix, prepared) = (reduced.progress.id.ix, self.chains.prepare_track(&mut reduced, chain)?);
+        let mut loaded = cached.loaded.lock();
+        match prepared.and_then(|prepared| self.files.install(prepared)) {
+            Some(progress) => {
+                loaded.iter_mut().for_each(|loaded| loaded.content.progress.restart(&progress));
+                self.tracks.insert(ix, Tracked::new(Reduced { progress, ..reduced }));
+            }
+            None => _ = self.tracks.remove(&ix),
+        }
+        Ok(())
+    }
+}

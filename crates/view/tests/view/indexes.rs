@@ -1,0 +1,286 @@
+//! Lists of conflicts, notices, trials and logs, against the model.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ogv_core::api::{By, ConflictFilter, LogCursor, LogFilter, Subject};
+use ogv_core::*;
+use ogv_disk::{DiskFaults, MemoryDisk};
+use ogv_reduce::{ClaimState, Repository};
+use ogv_view::{Effort, From, View};
+use rand::prelude::*;
+
+use crate::world::{AUTHORS, LABELS, PATHS, World};
+use crate::{ALL, check, feed, open, past, seeds, token_of};
+
+/// Feeds two views that share the shards, through restarts and uneven upkeep, and looks at them at some cuts.
+async fn at_cuts(usual_seeds: u64, look: impl Fn(&[Arc<View>; 2], &World, &(Token, Cut), &mut StdRng)) {
+    for seed in 0..seeds(usual_seeds) {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (world, mut disk) = (World::new(random, 140), MemoryDisk::new(seed));
+        let mut views = [0, 1].map(|half| open(&disk, &world, half).unwrap());
+        for count in 1..=world.packs.len() {
+            if random.gen_bool(0.02) {
+                disk = disk.after_power_loss();
+                views = [0, 1].map(|half| open(&disk, &world, half).unwrap());
+            }
+            for view in &views {
+                feed(view, &world, count);
+                match random.gen_range(0..10) {
+                    0 => view.commit().await.unwrap(),
+                    1..7 => drop(view.materialise(random.gen_range(1..6)).unwrap()),
+                    _ => {}
+                }
+            }
+            let (now, lately) = (views[0].now().unwrap(), &world.packs[count.saturating_sub(6)..count]);
+            let at = match random.gen_range(0..6) {
+                0 => past(random, &world, count),
+                1 => token_of(lately.choose_multiple(random, 2).collect()),
+                2 => ((*now.token).clone(), (*now.cut).clone()),
+                _ => continue,
+            };
+            look(&views, &world, &at, random);
+        }
+    }
+}
+
+/// Each open conflict in each file, with its file's view.
+fn open_in(model: &Repository) -> Vec<(Conflict, FileView)> {
+    let files = model.conflicts().unwrap().into_iter();
+    files
+        .flat_map(|it| it.view.conflicts.clone().into_iter().map(move |conflict| (conflict, it.view.clone())))
+        .collect()
+}
+
+fn listed(view: &View, filter: &ConflictFilter, token: &Token, limit: usize) -> Vec<(ConflictId, FileId)> {
+    let (snapshot, mut found) = (view.at(token).unwrap(), Vec::<(ConflictId, FileId)>::new());
+    loop {
+        let page =
+            view.conflicts(filter, view.shards(), found.last().map(|it| it.0), limit, &snapshot).unwrap();
+        for conflict in page.items {
+            assert!(
+                conflict.files.iter().all(|it| it.conflicts[0].id == conflict.id)
+                    && conflict.file_count as usize == conflict.files.len()
+            );
+            found.extend(conflict.files.iter().map(|it| (conflict.id, it.file)));
+        }
+        if !page.more {
+            return found;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_list_of_conflicts_is_the_models_by_any_filter_at_any_cut() {
+    at_cuts(8, |views, world, (token, cut), random| {
+        let open = open_in(&world.repository(cut));
+        let filter = ConflictFilter {
+            scope: RepoPath::from(*["", "", "a", "a/b", "f"].choose(random).unwrap()),
+            author: AUTHORS.choose(random).copied().filter(|_| random.gen_bool(0.4)),
+            ids: open.choose(random).filter(|_| random.gen_bool(0.2)).map(|(it, _)| it.id..=it.id),
+            pending_before: *[0, u64::MAX, 30_000].choose(random).unwrap(),
+        };
+        let passing = |with_any_rival: bool| {
+            let passes = |(conflict, view): &&(Conflict, FileView)| {
+                let mut authors = conflict
+                    .contenders
+                    .iter()
+                    .filter(|it| with_any_rival || !it.in_tree)
+                    .map(|it| view.source(it.source).author);
+                let is_young =
+                    conflict.change.as_ref().is_some_and(|it| it.age.stamp >= filter.pending_before);
+                view.last_entry.path.is_within(&filter.scope)
+                    && filter.author.is_none_or(|author| authors.any(|it| it == author))
+                    && filter.ids.as_ref().is_none_or(|ids| ids.contains(&conflict.id))
+                    && !(conflict.kind == ConflictKind::PendingChange && is_young)
+            };
+            BTreeSet::from_iter(open.iter().filter(passes).map(|(conflict, view)| (conflict.id, view.file)))
+        };
+        let found = BTreeSet::from_iter(
+            views.iter().flat_map(|view| listed(view, &filter, token, random.gen_range(1..5))),
+        );
+        assert!(
+            passing(false).is_subset(&found) && found.is_subset(&passing(true)),
+            "{filter:?}: {found:?} against {:?}",
+            passing(true)
+        );
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_trial_on_the_views_is_the_models_verdict() {
+    at_cuts(8, |views, world, (token, cut), _| {
+        let model = world.repository(cut);
+        for (_, claim) in world.operations(cut).filter(|(_, it)| it.op.claim().is_some()) {
+            let own = views.iter().find(|view| view.shards().contains(Shard::of_op(claim.id))).unwrap();
+            let facts = own.set(claim.id, &own.at(token).unwrap()).unwrap().unwrap();
+            let later = world.operations(cut).filter(|(_, it)| {
+                it.op.claim().is_some_and(|it| {
+                    it.first.is_some_and(|age| age.first == claim.id)
+                        || it.lists.iter().any(|it| it.op == claim.id)
+                })
+            });
+            assert_eq!(BTreeSet::from_iter(facts.claims), later.map(|(_, it)| it.id).collect());
+            assert_eq!(
+                (facts.age, facts.steps.is_empty()),
+                (claim.age(), model.claim_state(claim.id) == Some(ClaimState::Pending))
+            );
+            if !facts.steps.is_empty() {
+                continue;
+            }
+            let (mut rivals, mut obstacles) = (BTreeSet::new(), BTreeMap::new());
+            for view in views {
+                let verdict = view
+                    .trial(claim.id, view.shards(), None, &view.at(token).unwrap(), Effort::Full)
+                    .unwrap()
+                    .unwrap();
+                rivals.extend(verdict.rivals);
+                for (file, hindrance) in verdict.obstacles {
+                    obstacles.insert(file, obstacles.get(&file).cloned().max(Some(hindrance)).unwrap());
+                }
+            }
+            let expected = model.verdict(claim.id).unwrap();
+            assert_eq!(
+                (rivals, format!("{obstacles:?}")),
+                (expected.rivals, format!("{:?}", expected.obstacles))
+            );
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_search_finds_every_copy_that_passes_newest_first() {
+    at_cuts(4, |views, world, (token, cut), random| {
+        let mut filter = LogFilter {
+            by: random
+                .gen_bool(0.4)
+                .then(|| By { grants: AUTHORS.choose_multiple(random, 2).copied().collect(), vouched: None }),
+            labels: LABELS
+                .iter()
+                .filter(|_| random.gen_bool(0.25))
+                .map(|&key| (key.into(), "yes".into()))
+                .collect(),
+            stamps: random.gen_bool(0.3).then(|| 8000..random.gen_range(8000..50_000)),
+            scope: RepoPath::default(),
+        };
+        if filter.by.is_none() && filter.labels.is_empty() && random.gen_bool(0.7) {
+            filter.scope = RepoPath::from(*PATHS.choose(random).unwrap());
+        }
+        let everything = views[0].cut();
+        let named = world.operations(&everything).flat_map(|(_, it)| {
+            (0..).zip(it.op.edits()).map(|(index, edit)| (EditId { op: it.id, index }, edit))
+        });
+        let within = BTreeSet::from_iter(
+            named
+                .filter(|(_, edit)| edit.entry().is_some_and(|it| it.path.is_within(&filter.scope)))
+                .map(|(id, edit)| edit.file(id)),
+        );
+        let passes = |signed: &Signed| {
+            filter.by.as_ref().is_none_or(|by| by.grants.contains(&signed.op.author))
+                && filter.labels.keys().all(|key| signed.op.labels.contains_key(key))
+                && filter.stamps.as_ref().is_none_or(|stamps| stamps.contains(&signed.op.stamp))
+                && (filter.scope.0.is_empty() || signed.patches().keys().any(|file| within.contains(file)))
+        };
+        let mut found = BTreeSet::new();
+        for view in views {
+            let (snapshot, mut before) = (view.at(token).unwrap(), None::<LogCursor>);
+            loop {
+                let page = view.search(&filter, before, random.gen_range(1..20), &snapshot).unwrap();
+                assert!(before.iter().chain(&page.operations).is_sorted_by(|a, b| a > b));
+                let pack =
+                    |at: &LogCursor| world.packs.iter().find(|pack| pack.position == at.position).unwrap();
+                found.extend(
+                    page.operations.iter().map(|at| (at.position.stream, pack(at).ops[at.place as usize].id)),
+                );
+                let Some(rest) = page.rest else { break };
+                before = Some(rest);
+            }
+        }
+        assert_eq!(
+            found,
+            world
+                .operations(cut)
+                .filter(|(_, it)| passes(it))
+                .map(|(pack, it)| (pack.position.stream, it.id))
+                .collect(),
+            "{filter:?}"
+        );
+    })
+    .await;
+}
+
+#[test]
+fn an_author_who_follows_the_notices_knows_which_of_their_edits_are_open() {
+    for seed in 0..seeds(8) {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let world = World::new(random, 140);
+        let view = crate::busy::open(&MemoryDisk::new(seed), &world);
+        let (mut open, mut next) = (BTreeSet::new(), 0);
+        for count in 1..=world.packs.len() {
+            feed(&view, &world, count);
+            if random.gen_bool(0.3) {
+                continue;
+            }
+            let woken = view.materialise(ALL).unwrap();
+            let heard = view.notices(From::Number(next), &Subject::Author(AUTHORS[0]), view.shards());
+            assert_eq!((heard.is_complete, heard.notices.is_empty()), (true, !woken.contains(&AUTHORS[0])));
+            assert_eq!(heard.since, Some(view.now().unwrap().token));
+            for notice in heard.notices.into_iter().filter(|it| it.edit.author == AUTHORS[0]) {
+                notice.before.inspect(|&id| _ = open.remove(&(notice.edit.edit, id)));
+                open.extend(if let Fate::Open(id) = notice.fate {
+                    Some((notice.edit.edit, id))
+                } else {
+                    None
+                });
+            }
+            next = heard.next;
+            let theirs = |pending: bool| {
+                let conflicts = open_in(&world.repository(&view.cut())).into_iter();
+                let edits = conflicts.filter(|(it, _)| pending || it.change.is_none()).flat_map(
+                    |(conflict, view)| {
+                        let waiting = conflict
+                            .contenders
+                            .into_iter()
+                            .filter(|it| !it.in_tree)
+                            .map(move |it| view.source(it.source).clone());
+                        waiting.filter(|it| it.author == AUTHORS[0]).map(move |it| (it.edit, conflict.id))
+                    },
+                );
+                BTreeSet::from_iter(edits)
+            };
+            assert!(
+                theirs(false).is_subset(&open) && open.is_subset(&theirs(true)),
+                "after {count} packs: {open:?} against {:?}",
+                theirs(true)
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_view_on_a_full_disk_goes_on_answering_and_is_saved_once_there_is_room() {
+    let random = &mut StdRng::seed_from_u64(5);
+    let (world, disk) = (World::new(random, 120), MemoryDisk::new(5));
+    let views = [0, 1].map(|half| open(&disk, &world, half).unwrap());
+    for (count, full) in [(30, false), (60, true), (90, true), (120, false)] {
+        disk.set_faults(DiskFaults { full, ..DiskFaults::default() });
+        for view in &views {
+            feed(view, &world, count);
+            view.materialise(ALL).unwrap();
+            assert_eq!(
+                view.commit().await.map_err(|error| error.code),
+                if full { Err(Code::Io) } else { Ok(()) }
+            );
+        }
+        check(&views, &world, &past(random, &world, count), &past(random, &world, count));
+        let disk = disk.after_power_loss();
+        let views = [0, 1].map(|half| open(&disk, &world, half).unwrap());
+        let saved = if full { 30 } else { count };
+        assert_eq!(views[0].cut().iter().map(|last| last.number as usize).sum::<usize>(), saved);
+        check(&views, &world, &past(random, &world, saved), &past(random, &world, saved));
+    }
+}

@@ -167,9 +167,10 @@ fn connection(stream: TlsStream, authenticated: bool) -> Result<Connection> {
 
 #[allow(deprecated)] // For lacking post-quantum key exchange. The provider that has it is a far larger build.
 fn provider() -> Arc<CryptoProvider> {
-    use ring::kx_group::{SECP256R1, SECP384R1, X25519};
-    // The library puts P-384 first, which costs each connection a millisecond.
-    Arc::new(CryptoProvider { kx_groups: vec![X25519, SECP256R1, SECP384R1], ..ring::default_provider() })
+    use ring::kx_group::{SECP256R1, X25519};
+    // These are as strong as the pin and the certificates. A server that has P-384 too asks for it whatever the
+    // order, which costs each connection a round trip and a millisecond.
+    Arc::new(CryptoProvider { kx_groups: vec![X25519, SECP256R1], ..ring::default_provider() })
 }
 
 fn roots(authority: CertificateDer<'_>) -> Result<RootCertStore, rustls::Error> {

@@ -22,6 +22,19 @@ async fn client_and_node() -> (Connection, Connection) {
 }
 
 #[tokio::test]
+async fn a_handshake_takes_one_round_trip() {
+    let (authority, listener) =
+        (Authority::generate().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (address, tls) =
+        (listener.local_addr().unwrap().to_string(), Tls::http(authority.pin().unwrap(), "h2"));
+    let acceptor = Acceptor::new(&authority.issue(&address).unwrap()).unwrap();
+    let (stream, _) = tokio::join!(tls.stream(&address), async {
+        acceptor.accept(listener.accept().await.unwrap().0).await
+    });
+    assert_eq!(stream.unwrap().get_ref().1.handshake_kind(), Some(rustls::HandshakeKind::Full));
+}
+
+#[tokio::test]
 async fn messages_of_every_size_arrive_whole() {
     let (near, far) = client_and_node().await;
     assert_eq!(near.binding, far.binding);

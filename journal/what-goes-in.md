@@ -29,3 +29,18 @@ published `{{cookiecutter.name}}/local.py` against a rule that names it, and `*.
 
 The check is on the bytes as they are read to be sent, so it covers every name, and both commands. It knows only ogv's own files: a
 key file whose secret gives its public key, and a cluster's two files of secrets. Guessing at other secrets would refuse test data.
+
+## What we changed our minds on
+
+Two choices above leaked under defaults, and are reversed. A directory with no Git now obeys its `.gitignore`: a release that loses a named file is repaired with `--ignored`, and a leak never is.
+And plain secrets are now left out. The fear was refusing test data, but leaving a file out and naming it refuses nothing, and a file that is committed or already tracked is never in question. Only sure signs
+count: a customary name, or a file that *is* a private key. Looking for tokens inside source files would be guessing.
+
+A plain `mv` can part a file from its rule with no command of ours running. Two things catch that. If tracked files show that a directory has moved, each new file in it is tried against the rules at its old path.
+And the index keeps the inode of each untracked name, so a hidden file that turns up elsewhere is known again. ext4 hands a freed inode to the very next file, so the time of birth must be older than the sighting too.
+
+## Equal files
+
+Files with equal bytes were paired in the order of their paths, so moving `api` and `web` at once could swap two of them, and a concurrent edit went to the wrong service. Now a pair needs evidence that
+picks it out, and files that did move with certainty say where their directories went. With no evidence there is no move, and a concurrent edit is held. The inode would tell more for a plain `mv`, but not after a
+copy, or in Git's history, so we did not add it.

@@ -52,3 +52,49 @@ the power to a working copy.
 A sync checked the old file and then renamed over it, so a save in between was lost. Now it exchanges the two, hashes what came out, and exchanges them
 back if that has changed. A killed sync may leave either file under the staged name, so each step records the hash of what it staged. We did not use the
 inode for that, as it changes when a working copy is copied.
+
+## Leaving LMDB
+
+Three faults had one cause. A cut index gave SIGBUS, since LMDB maps its file. One flipped bit in a page pointer hid a directory's record, so 60 untouched
+files looked new and a land opened 60 conflicts: our checksums covered records, and nothing covered the way to them. And LMDB does not support NFS.
+
+| Option | Why not |
+|---|---|
+| Keep LMDB, check the file's length, and require a record for each listed directory | A pointer can still lead to an old version of a page, or outside the map. NFS stays. Not built. |
+| redb | It maps nothing, but checks its checksums only in a repair. Not built. |
+| **Our own file, in which each pointer holds the checksum of its record** | Chosen. It is 170 lines, since the tree of directories is the only structure that we need. |
+
+Records are appended, and a header of one sector is rewritten last. We did not put the root at the file's end, as a log would, because a file that was cut short would then pass for an
+older index, and landed files would look new. A unit test cuts and flips every byte. In 60,000 files `status` took 27.5 ms before and after.
+
+Format 1 is read by 60 lines that trust no pointer, and not by LMDB, or the migration would have kept the first two faults.
+
+## Whole or absent
+
+A clone wrote each file at its real path, so Ctrl-C left a shortened one. For 60,000 files of 5 KB, in a small C program:
+
+| Way | CPU |
+|---|---|
+| At the real path | 1.9 s |
+| `O_TMPFILE`, then `linkat` | 2.5 s |
+| A temporary name, then a rename | 2.6 s |
+| **The whole tree in `.ogv/incoming`, then one rename for each name at the top** | As the first |
+
+The last also made resuming simpler: nothing in there can be the user's, so we no longer ask whether a file is the start of its content.
+
+## Flushing only what is ours
+
+`syncfs` waits for everything that other programs have written, which on a machine full of building agents is gigabytes. I first replaced it by a flush of each file, on 64 threads, having
+started each file's write-out early. The C program promised equal wall time. In the product, a clone of 60,000 files went from 1.0 s to 1.8 s, and its system time from 2.4 s to 6.6 s.
+So both ways are kept. If under 32 MiB is waiting to be written when a command begins, flushing the disk harms nobody, and we do that. Otherwise we flush file by file.
+
+## A copy of each file
+
+`diff`, `sync --discard` and finding a moved file all fetched the old version. To work offline they need it here, and it must be kept at the clone, since the user may go offline before editing.
+It is one file of LZ4 blocks, which is never flushed and is checked as it is read. It takes 37% of the tree's size for the benchmark's random text. It costs a clone of 60,000 files 0.7 s of
+CPU and about a tenth of its wall time, on eight cores of a shared machine. Zstandard's fast levels were no quicker on that text, at 230 to 280 MB/s.
+
+## Programs that keep a file open
+
+Linux grants a lease for reading only if nobody has the file open for writing, so one `fcntl` tells. We ask before a sync plans its steps, and again once the old file is out of the tree, when
+nobody can open it any more. On a disk with no exchange, the old file is moved aside and checked, and the new one is then linked in, which fails if the user has saved meanwhile.

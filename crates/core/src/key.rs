@@ -92,14 +92,27 @@ pub fn verify_batch(
     items: &[(PublicKey, crate::OpId, Signature)],
     rng: impl RngCore + CryptoRng,
 ) -> Vec<bool> {
+    verify_all(
+        Purpose::Operation,
+        &Vec::from_iter(items.iter().map(|(key, id, signature)| (*key, id.0, *signature))),
+        rng,
+    )
+}
+
+/// As [`verify_batch`], for signatures of any hashes.
+pub fn verify_all(
+    purpose: Purpose,
+    items: &[(PublicKey, [u8; 32], Signature)],
+    rng: impl RngCore + CryptoRng,
+) -> Vec<bool> {
     if items.len() > 1 {
         let mut verifier = batch::Verifier::new();
-        for (key, id, signature) in items {
-            verifier.queue((key.0.into(), signature.inner(), &Purpose::Operation.message(&id.0)));
+        for (key, hash, signature) in items {
+            verifier.queue((key.0.into(), signature.inner(), &purpose.message(hash)));
         }
         if verifier.verify(rng).is_ok() {
             return vec![true; items.len()];
         }
     }
-    items.iter().map(|(key, id, signature)| key.verifies(Purpose::Operation, &id.0, signature)).collect()
+    items.iter().map(|(key, hash, signature)| key.verifies(purpose, hash, signature)).collect()
 }

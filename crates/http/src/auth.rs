@@ -6,23 +6,26 @@ use std::time::Duration;
 use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
+use futures::future::BoxFuture;
 use ogv_client::Client;
-use ogv_core::api::Call;
+use ogv_core::api::{self, Call};
 use ogv_core::{Code, NodeId, OpId, PublicKey, Purpose, Result, SecretKey, Signature, fail};
 use ogv_net::Pin;
 use ogv_node::Node;
 use ogv_transport::Embedded;
 use ring::digest::{SHA256, digest};
 
+use crate::batch::Batcher;
 use crate::body::{Room, Unread};
 use crate::error::Failure;
 
 /// Also how long a header can be used again, so no longer than clocks need.
 const CLOCK_SKEW: Duration = Duration::from_secs(30);
 
-/// On a successful response: its connection belongs to a granted key.
+/// On a successful response, and on later requests: their connection belongs to a granted key.
 #[derive(Clone)]
 pub struct Proved;
 
@@ -30,6 +33,9 @@ pub struct Guard {
     node: Arc<Node>,
     pin: Pin,
     clients: Embedded,
+    /// Signs drafts, whose signatures are thrown away. The salts of their text come from it, so it is secret.
+    drafting_key: SecretKey,
+    signatures: Batcher,
     room: Room,
 }
 
@@ -60,24 +66,23 @@ fn sha256(bytes: &[u8]) -> [u8; 32] {
 /// Gives the handler a [`Client`] that acts as the request's key. The node checks its grant at each call.
 pub async fn admit(
     State(guard): State<Arc<Guard>>,
-    mut request: Request,
+    request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
-    let body = Unread(std::mem::take(request.body_mut()));
-    let (key, body_hash) = guard.verify(&request)?;
+    let (mut head, body) = request.into_parts();
+    let body = Unread(body);
+    let (key, body_hash) = guard.verify(&head).await?;
     let node = guard.node.clone();
     guard.clients.hear(node.news());
-    let client = guard.clients.client(move |request| {
-        let node = node.clone();
-        // In a task of its own, as on a binary connection, so that a caller who leaves interrupts nothing.
-        let answering = tokio::spawn(async move { node.answer(key, request).await });
-        async { answering.await.map_err(std::io::Error::from)? }
+    let client = guard.clients.client_as(guard.drafting_key.clone(), OpId::default(), move |request| {
+        answer(node.clone(), key, request)
     });
-    let mut revoked = None;
-    if !body.0.is_end_stream() {
+    let (client, mut revoked) = (client.without_retries(), None);
+    let is_ordinary = head.extensions.get::<Proved>().is_some() && body.is_small();
+    if !body.0.is_end_stream() && !is_ordinary {
         // Only a granted key gets room for a body. One that is revoked may ask whether its last writes were saved.
-        match client.call(Call::Authors { grants: vec![OpId::default()] }).await {
-            Err(error) if error.code == Code::RevokedKey && request.uri().path() == "/v1/operations" => {
+        match Box::pin(client.call(Call::Authors { grants: vec![OpId::default()] })).await {
+            Err(error) if error.code == Code::RevokedKey && head.uri.path() == "/v1/operations" => {
                 revoked = Some(error)
             }
             outcome => drop(outcome?),
@@ -87,9 +92,8 @@ pub async fn admit(
     if hex::encode(sha256(&bytes)) != body_hash {
         fail!(BadSignature, "the body does not have the SHA-256 that was signed; sign just what is sent");
     }
-    *request.body_mut() = bytes.into();
-    request.extensions_mut().insert(Client::from(client));
-    let mut response = next.run(request).await;
+    head.extensions.insert(Client::from(client));
+    let mut response = next.run(Request::from_parts(head, bytes.into())).await;
     if response.status().is_success() {
         response.extensions_mut().insert(Proved);
     } else if let Some(error) = revoked {
@@ -98,15 +102,36 @@ pub async fn admit(
     Ok(response)
 }
 
+fn answer(
+    node: Arc<Node>,
+    key: PublicKey,
+    request: api::Request,
+) -> BoxFuture<'static, Result<api::Response>> {
+    let is_write = matches!(request.call, Call::Save(_));
+    let answering = Box::pin(async move { node.answer(key, request).await });
+    match is_write {
+        // In a task of its own, so that a caller who leaves interrupts nothing.
+        true => Box::pin(async { tokio::spawn(answering).await.map_err(std::io::Error::from)? }),
+        false => answering,
+    }
+}
+
 impl Guard {
     pub fn new(node: Arc<Node>, id: NodeId, pin: Pin) -> Result<Self> {
         let clients = Embedded::new((*node.layout()).clone(), id)?;
-        Ok(Self { node, pin, clients, room: Room::default() })
+        Ok(Self {
+            node,
+            pin,
+            clients,
+            drafting_key: SecretKey::from_seed(rand::random()),
+            signatures: Batcher::default(),
+            room: Room::default(),
+        })
     }
 
     /// The key that signed, and the hash that it gave for the body.
-    fn verify(&self, request: &Request) -> Result<(PublicKey, String)> {
-        let header = request.headers().get(AUTHORIZATION).and_then(|header| header.to_str().ok());
+    async fn verify(&self, request: &Parts) -> Result<(PublicKey, String)> {
+        let header = request.headers.get(AUTHORIZATION).and_then(|header| header.to_str().ok());
         let Some((key, time, body, signature)) = header.and_then(parse) else {
             fail!(
                 BadSignature,
@@ -122,8 +147,12 @@ impl Guard {
             );
         }
         let (method, target) =
-            (request.method().as_str(), request.uri().path_and_query().map_or("", |it| it.as_str()));
-        if !key.verifies(Purpose::Request, &request_hash(self.pin, method, target, body, time), &signature) {
+            (request.method.as_str(), request.uri.path_and_query().map_or("", |it| it.as_str()));
+        if !self
+            .signatures
+            .verifies((key, request_hash(self.pin, method, target, body, time), signature))
+            .await
+        {
             fail!(
                 BadSignature,
                 "the signature is not for {method} {target} in cluster {}; sign just what is sent",

@@ -29,6 +29,12 @@ impl Default for Room {
 /// read and thrown away.
 pub struct Unread(pub Body);
 
+impl Unread {
+    pub fn is_small(&self) -> bool {
+        self.0.size_hint().upper().is_some_and(|size| size <= SMALL_BYTES as u64)
+    }
+}
+
 impl Drop for Unread {
     fn drop(&mut self) {
         if !self.0.is_end_stream() {

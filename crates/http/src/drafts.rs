@@ -178,8 +178,11 @@ impl Wish {
         let (message, dry_run) = (std::mem::take(&mut self.message), self.dry_run);
         let takes_away = self.undo.is_some() || self.change.iter().any(|change| change.decide.is_some());
         let plan = self.plan(&client).await?;
-        let foreseen =
-            if dry_run || takes_away { Some(client.dry_run(plan.clone()).await?.into()) } else { None };
+        let foreseen = if dry_run || takes_away {
+            Some(Box::pin(client.dry_run(plan.clone())).await?.into())
+        } else {
+            None
+        };
         let parcel = (!dry_run).then(|| client.sign(plan, &message)).transpose()?;
         let operations =
             parcel.iter().flat_map(|it| &it.sealed.stages).flatten().map(Envelope::unsigned).collect();
@@ -196,7 +199,7 @@ impl Wish {
                 .into_iter()
                 .map(|path| path.into_bytes().map(RepoPath::as_typed))
                 .collect::<Result<_>>()?;
-            return client.plan_undo(&Undo { op, author, labels, paths }).await;
+            return Box::pin(client.plan_undo(&Undo { op, author, labels, paths })).await;
         }
         let (decisions, edits): (Vec<_>, Vec<_>) =
             change.into_iter().partition(|change| change.decide.is_some());
@@ -231,9 +234,12 @@ impl Wish {
             else {
                 fail!(Malformed, "{ONE_KIND}");
             };
-            client
-                .add_decision(&mut plan, &Seen::at(decide.conflict.parse()?, at.parse()?), decide.choice()?)
-                .await?;
+            Box::pin(client.add_decision(
+                &mut plan,
+                &Seen::at(decide.conflict.parse()?, at.parse()?),
+                decide.choice()?,
+            ))
+            .await?;
         }
         plan.each_file = each_file;
         Ok(plan)

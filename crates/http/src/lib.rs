@@ -1,6 +1,7 @@
 //! The HTTP API: JSON over the same calls, and the same jobs, as the Rust client's.
 
 mod auth;
+mod batch;
 mod body;
 mod conflicts;
 mod drafts;
@@ -70,7 +71,10 @@ impl Api {
     /// Serves HTTP/1.1 or HTTP/2 until the connection ends.
     pub async fn serve(&self, stream: Box<TlsStream>) {
         let (router, proved) = (TowerToHyperService::new(self.0.clone()), Arc::new(AtomicBool::new(false)));
-        let service = service_fn(|request| {
+        let service = service_fn(|mut request: hyper::Request<_>| {
+            if proved.load(Relaxed) {
+                request.extensions_mut().insert(Proved);
+            }
             let (response, proved) = (router.call(request), proved.clone());
             async move {
                 response.await.inspect(|response| {

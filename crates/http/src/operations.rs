@@ -3,15 +3,15 @@
 use axum::Json;
 use axum::body::Bytes;
 use axum::response::{IntoResponse, Response};
-use ogv_client::reply;
-use ogv_core::api::{Call, Submission};
-use ogv_core::{Result, codec};
+use ogv_core::api::{self, Saving, Submission};
+use ogv_core::{Result, codec, error};
 use ogv_edit::Outgoing;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::error::{Failure, Problem, malformed, refusal};
 use crate::json::{from_base64, to_base64};
+use crate::outcomes::Outcome;
 use crate::query::{Caller, When, parse_body};
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -53,6 +53,9 @@ impl Envelope {
 pub struct Batch {
     /// Parents first, and 4,096 at most.
     operations: Vec<Envelope>,
+    /// Also reads back what became of the last of them, which saves a call.
+    #[serde(default)]
+    outcome: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -61,6 +64,9 @@ pub struct Saved {
     results: Vec<Verdict>,
     /// Has `after` and the saved operations. Pass it as `after` to read them back.
     token: String,
+    /// If it was asked for, and could be read in time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    outcome: Option<Outcome>,
     /// The first refusal, if there is one.
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<Problem>,
@@ -81,17 +87,29 @@ enum Verdict {
 #[utoipa::path(post, path = "/v1/operations", params(When), request_body = Batch, responses((status = OK, body = Saved)))]
 pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Failure> {
     let batch: Batch = parse_body(body).await?;
-    let submissions = batch.operations.iter().map(Envelope::submission).collect::<Result<_>>()?;
-    let response = client.call(Call::Submit(submissions)).await?;
-    let results = reply!(response.reply, Submit);
+    let ops: Vec<_> = batch.operations.iter().map(Envelope::submission).collect::<Result<_>>()?;
+    // The caller has signed once and for all, so the node sees a change to several files through.
+    let results =
+        client.live().save(Saving { drive: true, ..ops.into() }).await.into_iter().map(
+            |saved| match saved? {
+                api::Saved::Acked(ack) => Ok(ack.op),
+                api::Saved::Stale(_) => Err(error!(Invalid, "its files have changed"; "draft it again")),
+            },
+        );
+    let results = Vec::from_iter(results);
     let error = results.iter().find_map(|result| result.as_ref().err()).cloned();
+    let outcome = match results.last() {
+        Some(Ok(op)) if batch.outcome && error.is_none() => client.outcome(*op).await.ok().map(Outcome::from),
+        _ => None,
+    };
     let verdicts = results.into_iter().map(|result| match result {
-        Ok(ack) => Verdict::Op(ack.op.to_string()),
+        Ok(op) => Verdict::Op(op.to_string()),
         Err(error) => Verdict::Error(error.into()),
     });
     let saved = Saved {
         results: verdicts.collect(),
-        token: response.token.to_string(),
+        token: client.live().token().to_string(),
+        outcome,
         error: error.clone().map(Problem::from),
     };
     Ok(match error {

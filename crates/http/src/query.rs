@@ -79,7 +79,7 @@ impl<S: Sync> FromRequestParts<S> for Caller {
             client.observe(&after.parse()?)?;
         }
         Ok(Self(match at {
-            Some(at) => client.at_named(&at).await?,
+            Some(at) => Box::pin(client.at_named(&at)).await?,
             None => client,
         }))
     }

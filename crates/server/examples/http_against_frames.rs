@@ -24,6 +24,8 @@ const RUN: Duration = Duration::from_secs(3);
 struct Agent {
     client: Client,
     http: Option<Http>,
+    /// With a fourth request, in place of asking for the outcome in the third.
+    reads_back_apart: bool,
     path: String,
     lines: Vec<String>,
 }
@@ -37,7 +39,7 @@ impl Agent {
         let (lines, mut draft) = (Vec::from_iter((0..200).map(line)), Draft::new());
         draft.create(Entry { path: path.as_str().into(), mode: Mode::File }, lines.concat())?;
         client.land(draft, "").await?;
-        Ok(Self { client, http, path, lines })
+        Ok(Self { client, http, reads_back_apart: false, path, lines })
     }
 
     async fn read(&mut self) -> Result<()> {
@@ -55,7 +57,7 @@ impl Agent {
 
     /// Reads, changes one line, and reads its fate back.
     async fn land(&mut self, turn: usize) -> Result<()> {
-        let (at, new) = (turn % 10, line(1000 + turn));
+        let (at, new) = (turn % 10, line(1000 + turn + 500_000 * usize::from(self.reads_back_apart)));
         self.lines[at].clone_from(&new);
         let Some(http) = &mut self.http else {
             let (view, mut draft) = (self.client.read_path(self.path.as_str()).await?, Draft::new());
@@ -69,11 +71,16 @@ impl Agent {
             let (token, splice) =
                 (&http.get(&file).await?["token"], json!({ "start": at, "end": at + 1, "text": new }));
             let change = json!({ "path": self.path, "at": token, "splices": [splice] });
-            let landed = http.land(json!({ "message": "", "change": [change] })).await?;
-            http.get(&format!("{file}&end=0&fates={}&after={}", text(&landed["op"]), text(&landed["token"])))
-                .await
+            let change = json!({ "message": "", "change": [change] });
+            if self.reads_back_apart {
+                let landed = http.land(change).await?;
+                let back =
+                    format!("{file}&end=0&fates={}&after={}", text(&landed["op"]), text(&landed["token"]));
+                return Ok(http.get(&back).await?["fates"][0]["fate"].take());
+            }
+            Ok::<_, String>(http.land_asking(change, true).await?["outcome"]["files"][0]["fate"].take())
         };
-        ensure!(landing.await.map_err(|code| anyhow!(code))?["fates"][0]["fate"] == "applied");
+        ensure!(landing.await.map_err(|code| anyhow!(code))? == "applied");
         Ok(())
     }
 }
@@ -129,7 +136,11 @@ async fn main() -> Result<()> {
             };
             agents.push(Agent::new(admin.clone(), http, key).await?);
         }
-        measure(&admin, way, measure(&admin, way, agents, false).await?, true).await?;
+        let mut agents = measure(&admin, way, measure(&admin, way, agents, false).await?, true).await?;
+        if way == "http/1.1" {
+            agents.iter_mut().for_each(|agent| agent.reads_back_apart = true);
+            measure(&admin, "4 calls", agents, true).await?;
+        }
     }
     Ok(())
 }

@@ -85,13 +85,20 @@ impl Http {
 
     /// Drafts, signs and submits. Gives the operation and the token.
     pub async fn land(&mut self, wish: Value) -> Outcome {
+        self.land_asking(wish, false).await
+    }
+
+    /// With `outcome`, it gives that too.
+    pub async fn land_asking(&mut self, wish: Value, outcome: bool) -> Outcome {
         let mut draft = self.post("/v1/drafts", wish).await?;
         for operation in draft["operations"].as_array_mut().unwrap() {
             let id: OpId = text(&operation["id"]).parse().unwrap();
             operation["signature"] = hex::encode(self.key.sign(Purpose::Operation, &id.0).as_bytes()).into();
         }
-        let saved = self.post("/v1/operations", json!({ "operations": draft["operations"] })).await?;
-        Ok(json!({ "op": draft["op"], "token": saved["token"] }))
+        let saved = self
+            .post("/v1/operations", json!({ "operations": draft["operations"], "outcome": outcome }))
+            .await?;
+        Ok(json!({ "op": draft["op"], "token": saved["token"], "outcome": saved["outcome"] }))
     }
 }
 

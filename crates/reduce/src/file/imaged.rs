@@ -41,19 +41,23 @@ impl ImageState<'_> {
 
     /// All that is wanted but the lines and gaps, which a [`Picture`](crate::Picture) fills in.
     pub fn head(&self, wanted: &Wanted) -> Result<Option<FileView>> {
-        let is_applied = |op: &OpId| self.image.fate(*op).is_some_and(|(_, fate)| fate == Fate::Applied);
+        // The name track has the `Create` too.
+        let on_content = |op: OpId| match self.image.fate(op) {
+            None if op == self.names.records.file.0.op => Ok(Some(None)),
+            None => Ok(self.names.has_since(op, self.image.latest(), self.names_archive)?.then_some(None)),
+            found => Ok(Some(found)),
+        };
+        let fates_of = |ops: &[OpId]| ops.iter().copied().map(on_content).collect::<Result<Option<Vec<_>>>>();
         let has_none = match &wanted.conflicts {
             WantedConflicts::None => true,
             WantedConflicts::Undoing(_) => false,
-            WantedConflicts::Own(ops) if ops.iter().all(is_applied) => true,
-            _ => self.image.open_conflicts() == 0,
+            _ if self.image.open_conflicts() == 0 => true,
+            WantedConflicts::Own(ops) => {
+                fates_of(ops)?.is_some_and(|all| all.iter().flatten().all(|it| it.1 == Fate::Applied))
+            }
+            _ => false,
         };
-        // The name track has the `Create` too.
-        let ops = wanted.fates.iter().filter(|op| **op != self.names.records.file.0.op);
-        let Some(fates) = ops.map(|op| self.image.fate(*op)).collect::<Option<Vec<_>>>().filter(|_| has_none)
-        else {
-            return Ok(None);
-        };
+        let Some(fates) = fates_of(&wanted.fates)?.filter(|_| has_none) else { return Ok(None) };
         self.names_alone(|_, mut reading| {
             let mut head = reading.view(wanted)?;
             head.open_conflicts += self.image.open_conflicts();
@@ -62,7 +66,7 @@ impl ImageState<'_> {
                 head.deepest_content = head.sources.len() as u32;
                 head.sources.push(deepest.clone());
             }
-            head.fates.extend(fates);
+            head.fates.extend(fates.into_iter().flatten().filter(|(edit, _)| *edit != head.file.0));
             if head.fates.len() > 1 {
                 let places = crate::Map::from_iter(wanted.fates.iter().zip(0..wanted.fates.len()).rev());
                 head.fates.sort_by_key(|(edit, _)| (places[&edit.op], edit.index));

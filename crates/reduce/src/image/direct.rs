@@ -101,6 +101,7 @@ impl Image {
         if !is_new || patch.is_claimed() && !has_room {
             return None;
         }
+        self.latest = self.latest.max(patch.stamp);
         let source = source_of(patch, index, receipt);
         let key = Depth::of(depth, false, &source);
         if self.deepest.as_ref().is_some_and(|deepest| key > deepest.key) {
@@ -310,6 +311,11 @@ impl Image {
                 .filter(|known| known.is_alone)
                 .map(|known| (known.source.edit, Fate::Applied)),
         }
+    }
+
+    /// The greatest stamp of any edit that it has had.
+    pub(crate) fn latest(&self) -> u64 {
+        self.latest
     }
 
     pub(crate) fn deepest(&self) -> Option<&Source> {

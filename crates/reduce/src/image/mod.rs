@@ -9,6 +9,7 @@
 mod direct;
 mod packing;
 mod picture;
+mod seeding;
 mod step;
 mod tracked;
 
@@ -60,6 +61,8 @@ pub struct Image {
     /// The greatest depth and the greatest stamp of the edits that the track has had outside the tree. A patch that
     /// exceeds either is not one of those, come again.
     held: Option<(u32, u64)>,
+    /// The greatest stamp of any edit.
+    latest: u64,
     contest: Option<Box<Contest>>,
     /// The claimed edits that it has taken, and that are not published yet.
     pending: Vec<Pending>,

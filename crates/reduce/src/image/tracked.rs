@@ -46,7 +46,8 @@ impl Image {
     /// Of a content track, which need not have been kept until the image is next given a patch that it cannot take.
     pub fn of(track: &Track, archive: &dyn Archive) -> Result<Image> {
         let (base, tail, gaps, pending) = Default::default();
-        let (first_offset, after_base, splices, size, created, deepest, held, contest) = Default::default();
+        let (first_offset, after_base, splices, size, created, deepest, held, latest, contest) =
+            Default::default();
         let (file, ending) = (track.records.file, Ending::Whole);
         let mut image = Image {
             file,
@@ -61,6 +62,7 @@ impl Image {
             created,
             deepest,
             held,
+            latest,
             contest,
             pending,
         };
@@ -99,7 +101,7 @@ impl Image {
         let last = track.runs.line_count().checked_sub(1).and_then(|last| u32::try_from(last).ok());
         let last = last.and_then(|last| reader.window(last, 1).first().copied());
         self.ending = last.map_or(Ending::Whole, |run| ending_of(track.pool.bytes(run.at, 1)));
-        (self.held, self.pending, self.contest) = (track.held, Vec::new(), None);
+        (self.held, self.latest, self.pending, self.contest) = (track.held, track.latest, Vec::new(), None);
         if !track.ledger.is_empty() || !track.pending.is_empty() {
             self.contest = Some(Box::new(Contest {
                 open: track.ledger.conflicts.len() as u32,
@@ -126,8 +128,7 @@ fn with_sources(reader: &mut Reader, sources: Sources) -> Result<Step<'static>> 
     let mut known = Vec::with_capacity(edits.len());
     for (source, edit) in sources.list.into_iter().zip(edits) {
         let header = edit.map(|edit| reader.header(edit)).transpose()?;
-        let (depth, is_alone) =
-            header.map_or((0, false), |header| (header.depth, header.siblings.len() == 1));
+        let (depth, is_alone) = header.map_or((0, false), |header| (header.depth, header.is_alone()));
         known.push(Known { source, depth, is_alone });
     }
     Ok(Step { sources: known, carried: sources.carried, ..Step::default() })

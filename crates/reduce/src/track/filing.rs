@@ -40,8 +40,7 @@ impl Work<'_> {
     pub fn refile(&mut self, edit: Ref) -> Result<()> {
         let record = self.load(edit)?;
         if !record.applied() {
-            let (depth, stamp) = self.track.held.unwrap_or_default();
-            self.track.held = Some((depth.max(record.header.depth), stamp.max(record.header.source.stamp)));
+            self.note_held(edit)?;
         }
         let (status, twin) = self.status(&record)?;
         let followed = !record.applied() && self.track.ledger.followers(edit).next().is_some();
@@ -61,6 +60,12 @@ impl Work<'_> {
         if old.and_then(|entry| entry.filing) != new.and_then(|entry| entry.filing) {
             self.touched.extend(self.track.ledger.followers(edit));
         }
+        Ok(())
+    }
+
+    pub fn note_held(&mut self, edit: Ref) -> Result<()> {
+        let ((depth, stamp), header) = (self.track.held.unwrap_or_default(), &self.load(edit)?.header);
+        self.track.held = Some((depth.max(header.depth), stamp.max(header.source.stamp)));
         Ok(())
     }
 

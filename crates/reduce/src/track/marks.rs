@@ -6,6 +6,7 @@ use ogv_core::{Age, EditId, OpId, Patch, Result, Role, Step};
 use serde::{Deserialize, Serialize};
 
 use super::record::{CREATE, Record, Ref, Standing};
+use super::seed::require_known;
 use super::work::Work;
 
 /// All are counts, so that a rewind can take one back although it came twice.
@@ -134,14 +135,18 @@ impl Record {
 impl Work<'_> {
     /// Takes in a listing, a step or a hold, or with `by` of -1 takes one back.
     pub fn mark_all(&mut self, patch: &Patch, by: i32) -> Result<()> {
-        for id in patch.marked(self.track.records.kind) {
+        for id in patch
+            .marked(self.track.records.kind)
+            .filter(|_| !matches!(patch.role, Role::Step(Step::Renew, _)))
+        {
             self.mark_by_id(id, patch, by)?;
         }
         Ok(())
     }
 
     fn mark_by_id(&mut self, id: EditId, patch: &Patch, by: i32) -> Result<()> {
-        let Some(edit) = self.track.records.find(id, self.archive)? else { return Ok(()) };
+        let Some(edit) = self.track.find(id, self.archive)? else { return Ok(()) };
+        require_known(!self.load(edit)?.header.class.is_stub())?;
         if self.load(edit)?.header.class.is_in_claim() != matches!(patch.role, Role::Hold(_)) {
             self.mark(edit, patch, by)?;
             self.reconsider(edit)?;

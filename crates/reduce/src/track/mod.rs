@@ -11,6 +11,7 @@ pub(crate) mod record;
 mod records;
 mod rewind;
 pub(crate) mod runs;
+mod seed;
 mod spending;
 mod warm;
 pub(crate) mod work;
@@ -30,12 +31,14 @@ use record::{CREATE, RIGHT, Record, Ref, right_of};
 use records::Records;
 pub use rewind::Recent;
 use runs::{Run, Runs};
+pub use seed::needs_history;
+pub(crate) use seed::{Seed, require_known};
 use work::Work;
 
 use crate::{Archive, PathClaim, Set};
 
 /// The version of heads and spilled records. They are caches: discard those of any other version.
-pub const CHECKPOINT_FORMAT: u32 = 5;
+pub const CHECKPOINT_FORMAT: u32 = 6;
 
 /// A track as bytes. Store `spilled` in its archive before using the track again.
 #[derive(Clone, Debug)]
@@ -56,6 +59,10 @@ pub struct Track {
     pub(crate) pending: BTreeMap<(OpId, Ref), Age>,
     /// The greatest depth and the greatest stamp of the edits that have been outside the tree.
     pub(crate) held: Option<(u32, u64)>,
+    /// The greatest stamp of any edit.
+    pub(crate) latest: u64,
+    /// If it started from an image.
+    pub(crate) seed: Option<Seed>,
     /// Not always the strongest edit: a firm one can be shallow.
     pub(crate) deepest: Ref,
 }
@@ -63,7 +70,17 @@ pub struct Track {
 impl Track {
     pub fn new(file: FileId, kind: TrackKind) -> Self {
         let (runs, pool, ledger, pending) = Default::default();
-        Self { records: Records::new(file, kind), runs, pool, ledger, pending, held: None, deepest: CREATE }
+        Self {
+            records: Records::new(file, kind),
+            runs,
+            pool,
+            ledger,
+            pending,
+            held: None,
+            latest: 0,
+            seed: None,
+            deepest: CREATE,
+        }
     }
 
     /// Patches come parents first, and a repeated one is ignored. So is one on a file that was never created.
@@ -147,7 +164,12 @@ impl Track {
             self.contested_lines().into_iter().filter_map(|lines| Some((lines, self.pool.find(lines)?)));
         let small =
             |&(lines, at): &(Span<Ref>, u32)| self.pool.bytes(at, lines.count).len() <= DEAD_SEGMENT_BYTES;
-        let dead = written.chain(replaced).filter(small);
+        // The lines of stubs could not be fetched again.
+        let of_stubs = self
+            .pool
+            .segments()
+            .take_while(|(lines, _)| self.seed.is_some_and(|seed| lines.edit < seed.stubs));
+        let dead = written.chain(replaced).filter(small).chain(of_stubs);
         self.pool =
             self.pool.keeping(dead.chain(self.line_runs().map(|run| (run.lines(), run.at))).collect());
         for run in self.runs.iter_mut().filter(|run| run.has_lines()) {
@@ -158,7 +180,7 @@ impl Track {
     /// The lines of the `Create` at and beside the gaps that held edits spend. Fetching one would take the whole file.
     fn contested_lines(&self) -> Vec<Span<Ref>> {
         let mut lines = Vec::new();
-        if self.ledger.is_empty() {
+        if self.ledger.is_empty() || self.seed.is_some() {
             return lines;
         }
         let total = self.records.kept(CREATE).shape.gap_count() - 1;

@@ -181,6 +181,7 @@ impl Work<'_> {
             self.unapply(edit)?;
         }
         self.change(edit)?.standing = Standing::Barred;
+        self.note_held(edit)?;
         self.touched.insert(edit);
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use ogv_core::*;
 use ogv_reduce::plain::Replay;
-use ogv_reduce::{FileState, Image, ImageState, MemoryArchive, Picture, Track};
+use ogv_reduce::{FileState, Image, ImageState, MemoryArchive, Picture, Recent, Track, needs_history};
 use rand::prelude::*;
 
 use crate::random::seeds;
@@ -21,10 +21,16 @@ fn spelt_out(view: &FileView) -> impl PartialEq + std::fmt::Debug + use<> {
                 (source(it.edit), it.start, source(view.copyable(it).edit), view.copyable(it).start)
             }))
         };
-    let contenders = view
-        .conflicts
-        .iter()
-        .flat_map(|it| it.contenders.iter().map(|each| (it.id, it.kind, source(each.source))));
+    let lines = |lines: &Lines| (lines.text.clone(), lines.blob.clone(), runs(&lines.origins));
+    let contender = |it: &Contender| {
+        let sides = if let Proposal::Hunks(sides) = &it.proposal { &sides[..] } else { &[] };
+        let sides = sides
+            .iter()
+            .map(|side| (side.at.clone(), lines(&side.base), lines(&side.lines), side.own.clone()));
+        (source(it.source), it.in_tree, it.cause, std::mem::discriminant(&it.proposal), Vec::from_iter(sides))
+    };
+    let contenders =
+        view.conflicts.iter().map(|it| (it.id, it.kind, Vec::from_iter(it.contenders.iter().map(contender))));
     (
         (
             view.entry.clone(),
@@ -150,6 +156,75 @@ fn an_image_and_its_readers_agree_with_the_track_and_the_definition() {
         }
     }
     assert!(counts.iter().all(|&count| count > 100) && 4 * counts[0] > counts[1], "{counts:?}");
+}
+
+#[test]
+fn a_track_that_starts_from_an_image_agrees_with_a_whole_one_or_asks_for_history() {
+    // Patches taken and refused; reads answered, with a conflict too, and refused; and rewinds.
+    let mut counts = [0; 6];
+    for seed in seeds(400) {
+        let (world, mut rng) = (World::calm(seed), StdRng::seed_from_u64(seed));
+        let (file, order) = (world.files()[0], shuffled(&world.log, &mut rng));
+        let (mut kept, mut seeded) = (Kept::new(file), Vec::<(Track, MemoryArchive, Image)>::new());
+        for (count, signed) in (1..).zip(&order) {
+            let repeat = rng.gen_bool(0.1).then(|| order[rng.gen_range(0..count)]);
+            for patch in [*signed].into_iter().chain(repeat).flat_map(|it| patches_of(&world.log, it, file)) {
+                let before = kept.content.clone();
+                kept.add(patch.clone(), true);
+                seeded.retain_mut(|(track, archive, image)| {
+                    let locator = archive.push(patch.clone());
+                    let added = track.add_with_image(image, [(&patch, receipt(&patch), locator)], archive);
+                    counts[usize::from(added.is_err())] += 1;
+                    if let (Ok(_), Ok(Some(rewound))) =
+                        (&added, track.rewound(&[Recent { locator, stays: false }], archive))
+                    {
+                        let state =
+                            FileState { content: &rewound, content_archive: archive, ..kept.states().0 };
+                        assert_eq!(
+                            state.leaves(),
+                            FileState { content: &before, ..kept.states().0 }.leaves(),
+                            "seed {seed}"
+                        );
+                        counts[5] += 1;
+                    }
+                    if added.is_ok() && rng.gen_bool(0.2) {
+                        archive.spill(track.checkpoint_keeping(rng.gen_range(0..3)).spilled);
+                    }
+                    added.inspect_err(|error| assert!(needs_history(error), "{error}")).is_ok()
+                });
+            }
+            let whole = kept.states().0;
+            let ops = Vec::from_iter(rng.gen_bool(0.5).then(|| order[rng.gen_range(0..count)].id));
+            let conflicts =
+                if rng.gen_bool(0.5) { WantedConflicts::All } else { WantedConflicts::Naming(ops.clone()) };
+            let wanted = Wanted { lines: None, conflicts, fates: ops };
+            for (track, archive, image) in &seeded {
+                let state = FileState { content: track, content_archive: archive, ..whole };
+                assert_eq!(
+                    (state.leaves(), track.content()),
+                    (whole.leaves(), kept.content.content()),
+                    "seed {seed}"
+                );
+                assert_eq!(image.content(), kept.image.content());
+                match state.view(&wanted) {
+                    Ok(view) => {
+                        assert_eq!(spelt_out(&view), spelt_out(&whole.view(&wanted).unwrap()), "seed {seed}");
+                        counts[2 + usize::from(!view.conflicts.is_empty())] += 1;
+                    }
+                    Err(error) if needs_history(&error) => counts[4] += 1,
+                    Err(error) => panic!("{error}"),
+                }
+            }
+            // Half start from an image that has itself come from such a track.
+            let image = seeded.last().filter(|_| rng.gen_bool(0.5)).map_or(&kept.image, |it| &it.2).clone();
+            if let Some(track) = (seeded.len() < 4).then(|| image.track()).flatten() {
+                let mut archive = MemoryArchive::default();
+                kept.patches.iter().for_each(|patch| _ = archive.push(patch.clone()));
+                seeded.push((track, archive, image));
+            }
+        }
+    }
+    assert!(counts.iter().all(|&count| count > 100) && counts[0] > 5 * counts[1], "{counts:?}");
 }
 
 /// Long enough for many folds, of a base large enough that the tail before it is kept.

@@ -1,8 +1,11 @@
 //! Lines that keep their writer although another edit carries their bytes.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Edit, EditId, OpId, Piece, Receipt, Result, Signed, Source, Span, fail, split_lines};
+use crate::{
+    Edit, EditId, Hash, OpId, Patch, Piece, Receipt, Result, Signed, Source, Span, fail, split_lines,
+};
 
 /// Says that some of the lines which an edit writes were first written by another, in any file.
 ///
@@ -40,19 +43,22 @@ impl Credit {
 }
 
 /// One of an edit's new lines.
-#[derive(Clone, Copy)]
-enum Line<'a> {
-    Text(&'a [u8]),
-    Blob(&'a Blob),
+#[derive(Clone, Serialize, Deserialize)]
+enum Line {
+    Text(Bytes),
+    /// Its size and hash.
+    Blob(u64, Hash),
 }
 
 /// An edit's lines that have their bytes in it, each with its number.
-fn written(edit: &Edit) -> Vec<(u32, Line<'_>)> {
+fn written(edit: &Edit) -> Vec<(u32, Line)> {
     let (mut lines, mut number) = (Vec::new(), 0u32);
     for piece in edit.pieces() {
         match piece {
-            Piece::Text(text) => lines.extend((number..u32::MAX).zip(split_lines(text).map(Line::Text))),
-            Piece::Blob(blob) => lines.push((number, Line::Blob(blob))),
+            Piece::Text(text) => lines.extend(
+                (number..u32::MAX).zip(split_lines(text).map(|line| Line::Text(text.slice_ref(line)))),
+            ),
+            Piece::Blob(blob) => lines.push((number, Line::Blob(blob.size, blob.hash))),
             Piece::Copy(_) => {}
         }
         number = number.saturating_add(piece.line_count());
@@ -61,18 +67,20 @@ fn written(edit: &Edit) -> Vec<(u32, Line<'_>)> {
 }
 
 /// `None` unless all of these lines are among them.
-fn stretch<'a, 'b>(lines: &'b [(u32, Line<'a>)], start: u32, count: u32) -> Option<&'b [(u32, Line<'a>)]> {
+fn stretch(lines: &[(u32, Line)], start: u32, count: u32) -> Option<&[(u32, Line)]> {
     let from = &lines[lines.partition_point(|(number, _)| *number < start)..];
     from.get(..count as usize).filter(|all| all.last().is_some_and(|(last, _)| last - start == count - 1))
 }
 
-fn is_same(a: Line, b: Line) -> bool {
+fn is_same(a: &Line, b: &Line) -> bool {
     let finishes = |short: &[u8], long: &[u8]| {
         !short.ends_with(b"\n") && matches!(long.strip_prefix(short), Some(b"\n" | b"\r\n"))
     };
     match (a, b) {
         (Line::Text(a), Line::Text(b)) => a == b || finishes(a, b) || finishes(b, a),
-        (Line::Blob(a), Line::Blob(b)) => (a.size, a.hash) == (b.size, b.hash),
+        (Line::Blob(size, hash), Line::Blob(other_size, other_hash)) => {
+            (size, hash) == (other_size, other_hash)
+        }
         _ => false,
     }
 }
@@ -97,19 +105,20 @@ impl Edit {
 }
 
 /// The credits of one operation, ready to be compared with the operations that they name.
-pub struct Credited<'a> {
+#[derive(Serialize, Deserialize)]
+pub struct Credited {
     /// By the edit that is credited.
-    credits: Vec<(&'a Credit, Vec<Line<'a>>)>,
+    credits: Vec<(Credit, Vec<Line>)>,
 }
 
-impl<'a> Credited<'a> {
-    pub fn new(edits: impl IntoIterator<Item = &'a Edit>) -> Self {
+impl Credited {
+    pub fn new<'a>(edits: impl IntoIterator<Item = &'a Edit>) -> Self {
         let mut credits = Vec::new();
         for edit in edits.into_iter().filter(|edit| !edit.terms().credits.is_empty()) {
             let own = written(edit);
             for credit in &edit.terms().credits {
                 let lines = stretch(&own, credit.first, credit.lines.count).unwrap_or_default();
-                credits.push((credit, lines.iter().map(|(_, line)| *line).collect()));
+                credits.push((credit.clone(), lines.iter().map(|(_, line)| line.clone()).collect()));
             }
         }
         credits.sort_by_key(|(credit, _)| credit.lines.edit);
@@ -123,21 +132,49 @@ impl<'a> Credited<'a> {
         ops
     }
 
+    /// The credits to each edit, apart.
+    pub fn by_edit(&self) -> impl Iterator<Item = (EditId, Credited)> {
+        let same_edit = self.credits.chunk_by(|a, b| a.0.lines.edit == b.0.lines.edit);
+        same_edit.map(|credits| (credits[0].0.lines.edit, Self { credits: credits.to_vec() }))
+    }
+
+    /// The credits of several operations together.
+    pub fn merge(others: impl IntoIterator<Item = Credited>) -> Self {
+        let mut credits = Vec::from_iter(others.into_iter().flat_map(|other| other.credits));
+        credits.sort_by_key(|(credit, _)| credit.lines.edit);
+        Self { credits }
+    }
+
     /// Refuses a credit to `writer` for lines that it did not write, or in another name than its own.
     pub fn check(&self, writer: &Signed) -> Result<()> {
-        let from = self.credits.partition_point(|(credit, _)| credit.lines.edit.op < writer.id);
-        let past = self.credits.partition_point(|(credit, _)| credit.lines.edit.op <= writer.id);
+        let op = &writer.op;
+        self.check_with(writer.id, (op.author, &op.vouched, op.stamp), |index| op.edits().get(index as usize))
+    }
+
+    /// The same, given a patch that has every edit of that operation which is credited.
+    pub fn check_patch(&self, writer: &Patch) -> Result<()> {
+        let edit = |index| Some(&writer.edits[writer.edits.binary_search_by_key(&index, |it| it.0).ok()?].1);
+        self.check_with(writer.op, (writer.author, &writer.vouched, writer.stamp), edit)
+    }
+
+    fn check_with<'a>(
+        &self,
+        writer: OpId,
+        signer: (OpId, &Option<String>, u64),
+        edit: impl Fn(u32) -> Option<&'a Edit>,
+    ) -> Result<()> {
+        let from = self.credits.partition_point(|(credit, _)| credit.lines.edit.op < writer);
+        let past = self.credits.partition_point(|(credit, _)| credit.lines.edit.op <= writer);
         for same_edit in self.credits[from..past].chunk_by(|a, b| a.0.lines.edit == b.0.lines.edit) {
             let id = same_edit[0].0.lines.edit;
-            let edit = writer.op.edits().get(id.index as usize);
+            let edit = edit(id.index);
             let theirs = edit.map(written).unwrap_or_default();
             for (Credit { lines: Span { start, count, .. }, author, vouched, stamp, .. }, own) in same_edit {
                 let equal = stretch(&theirs, *start, *count).is_some_and(|theirs| {
-                    own.len() == theirs.len() && own.iter().zip(theirs).all(|(a, (_, b))| is_same(*a, *b))
+                    own.len() == theirs.len() && own.iter().zip(theirs).all(|(a, (_, b))| is_same(a, b))
                 });
-                let named =
-                    (*author, vouched, *stamp) == (writer.op.author, &writer.op.vouched, writer.op.stamp);
-                if !equal || !named || edit.is_some_and(|edit| edit.credits_any(*start, *count)) {
+                let is_first = edit.is_some_and(|edit| !edit.credits_any(*start, *count));
+                if !equal || !is_first || (*author, vouched, *stamp) != signer {
                     fail!(
                         Forbidden,
                         "lines are credited to the edit {id}, which did not write them";

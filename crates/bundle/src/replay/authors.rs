@@ -1,6 +1,9 @@
 //! Checks that each operation is signed by a granted key that may sign it.
 
-use ogv_core::{Body, Error, Grant, OpId, PublicKey, Purpose, Result, Signature, Signed, fail, verify_batch};
+use ogv_core::{
+    Body, Error, Features, Grant, Level, Limits, OpId, PublicKey, Purpose, Result, Signature, Signed, fail,
+    verify_batch,
+};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -10,7 +13,10 @@ pub type Unverified = (PublicKey, OpId, Signature);
 
 pub struct Authors {
     repository: OpId,
-    grants: FxHashMap<OpId, Grant>,
+    grants: FxHashMap<OpId, (Grant, Limits)>,
+    features: Features,
+    /// The highest level that any operation needs, and one that does.
+    needed: (Level, OpId),
 }
 
 impl Authors {
@@ -21,14 +27,35 @@ impl Authors {
         if !admin.key.verifies(Purpose::Operation, &genesis.id.0, &genesis.signature) {
             fail!(BadSignature, "the genesis {} is not signed by its admin", genesis.id);
         }
-        Ok(Self { repository: genesis.id, grants: [(genesis.id, admin.clone())].into_iter().collect() })
+        let grants = [(genesis.id, (admin.clone(), Limits::default()))].into_iter().collect();
+        Ok(Self {
+            repository: genesis.id,
+            grants,
+            features: Features::of(genesis),
+            needed: Default::default(),
+        })
     }
 
-    /// Notes a grant before it is checked. If it is bad, the whole replay fails.
+    /// Notes a grant or a level before it is checked. If it is bad, the whole replay fails.
     pub fn note(&mut self, signed: &Signed) {
-        if let Body::Grant(grant) = &signed.op.body {
-            self.grants.insert(signed.id, grant.clone());
+        if let Some(grant) = signed.op.grant() {
+            self.grants.insert(signed.id, (grant.clone(), signed.op.limits().cloned().unwrap_or_default()));
         }
+        self.features.merge(Features::of(signed));
+        self.needed = self.needed.max((signed.op.level(), signed.id));
+    }
+
+    /// Call this once every operation has been noted.
+    pub fn check_level(&self) -> Result<()> {
+        self.features.reaches(self.needed.0).map_err(about(self.needed.1))
+    }
+
+    /// The grant of the author of the operation `of`.
+    pub fn grant(&self, author: OpId, of: OpId) -> Result<&(Grant, Limits)> {
+        let Some(found) = self.grants.get(&author) else {
+            fail!(UnknownKey, "operation {of} comes without its author's grant, {author}");
+        };
+        Ok(found)
     }
 
     /// Checks all but the signatures, and gives those.
@@ -38,15 +65,17 @@ impl Authors {
             if op.repository != self.repository {
                 fail!(WrongRepository, "operation {id} belongs to another repository, {}", op.repository);
             }
-            let Some(author) = self.grants.get(&op.author) else {
-                fail!(UnknownKey, "operation {id} comes without its author's grant, {}", op.author);
-            };
-            let admitted = author.permits(op).and_then(|()| op.check_limits());
-            admitted.map_err(|cause| Error::new(cause.code, format!("operation {id}: {cause}")))?;
+            let (author, limits) = self.grant(op.author, *id)?;
+            author.permits_within(limits, op).and_then(|()| op.check_limits()).map_err(about(*id))?;
             signatures.push((author.key, *id, *signature));
         }
         Ok(signatures)
     }
+}
+
+/// Says which operation an error is about.
+pub fn about(op: OpId) -> impl Fn(Error) -> Error {
+    move |cause| Error::new(cause.code, format!("operation {op}: {}", cause.message))
 }
 
 /// A batch costs about half as much when few keys made it, so give this many at once.

@@ -1,29 +1,38 @@
 //! The full replay: every signature checked, and every file reduced by the plain definition.
 //!
 //! One pass sorts the operations by file into temporary files, and a second reduces file by file. Memory
-//! holds the grants, each file's path and, on each core, one file's history, but never the whole.
+//! holds the grants, each file's path and, on each core, one file's history in a compact form, but never the whole.
 
 mod authors;
+mod claims;
+mod credits;
+mod files;
 mod part;
 mod spill;
 
 use bytes::Bytes;
-use ogv_core::{Body, FileId, Hash, Leaves, OpId, Pack, Patch, Result, Signed, Sums, TrackKind, codec, fail};
-use ogv_reduce::Claim;
-use ogv_reduce::plain::Replay;
+use ogv_core::{Body, OpId, Pack, Result, Signed, Sums, codec, fail};
 use rayon::prelude::*;
-use rustc_hash::FxHashSet;
 
 use self::authors::{Authors, Unverified, verify};
+use self::claims::Claims;
+use self::credits::Credits;
+use self::files::{Files, Turn};
 pub use self::part::Part;
-use self::spill::{Key, Spill};
+use self::spill::{Key, Spill, Values};
 
 const BATCH_BYTES: usize = 16 << 20;
 /// 32 MiB of them.
 const SIGNATURES_GATHERED: usize = 1 << 18;
 
-/// Marks an id as an operation's own, rather than a parent's.
-const PRESENT: &[u8] = &[1];
+/// An id is met, at some turn, as an operation's own or as a parent's.
+#[derive(serde::Serialize, serde::Deserialize)]
+enum Met {
+    /// With how many edits it has.
+    Itself(usize),
+    /// With how many it must have, by what its child credits to it.
+    Parent(usize),
+}
 
 /// The sums of `part` of the operations in `packs`, which come parents first, with any repeats.
 pub fn replay(
@@ -35,12 +44,13 @@ pub fn replay(
         part,
         authors: Authors::new(genesis)?,
         unverified: Vec::new(),
-        published: FxHashSet::default(),
+        batches: 0,
         ids: Spill::new()?,
-        names: Spill::new()?,
-        files: Spill::new()?,
+        files: Files::new(part)?,
+        claims: Claims::new()?,
+        credits: Credits::new()?,
     };
-    sorter.sort(genesis)?;
+    sorter.sort(genesis, (0, 0))?;
     let mut batch = next_batch(&mut packs)?;
     while !batch.is_empty() {
         let (added, next) = rayon::join(|| sorter.add(batch), || next_batch(&mut packs));
@@ -64,13 +74,12 @@ struct Sorter {
     part: Part,
     authors: Authors,
     unverified: Vec<Unverified>,
-    published: FxHashSet<OpId>,
+    batches: u32,
     /// This part's ids, wherever they occur.
     ids: Spill,
-    /// Every part's name tracks, since any file may take another's path.
-    names: Spill,
-    /// This part's files.
-    files: Spill,
+    files: Files,
+    claims: Claims,
+    credits: Credits,
 }
 
 impl Sorter {
@@ -78,8 +87,9 @@ impl Sorter {
         let operations = batch.into_par_iter().map(Signed::decode).collect::<Result<Vec<_>>>()?;
         for signed in &operations {
             self.authors.note(signed);
+            self.credits.note(signed);
             if let Body::Publish(parts) = &signed.op.body {
-                self.published.extend(parts);
+                self.files.published.extend(parts);
             }
         }
         let own: Vec<_> = operations.iter().filter(|signed| self.part.holds(&signed.id.0)).collect();
@@ -88,68 +98,57 @@ impl Sorter {
         if self.unverified.len() >= SIGNATURES_GATHERED {
             verify(std::mem::take(&mut self.unverified))?;
         }
-        operations.into_par_iter().try_for_each(|signed| self.sort(&signed))
+        self.batches += 1;
+        let numbered = operations.into_par_iter().enumerate();
+        numbered.try_for_each(|(number, signed)| self.sort(&signed, (self.batches, number as u32)))
     }
 
-    fn sort(&self, signed: &Signed) -> Result<()> {
-        let parents = signed.op.parents.iter().map(|parent| (parent, &[][..]));
-        for (id, mark) in parents.chain([(&signed.id, PRESENT)]).filter(|(id, _)| self.part.holds(&id.0)) {
-            self.ids.push(&id.0, mark)?;
+    fn sort(&self, signed: &Signed, turn: Turn) -> Result<()> {
+        let parents = signed.op.parents.iter().map(|&parent| (parent, Met::Parent(0)));
+        let credits = signed.op.edits().iter().flat_map(|edit| &edit.terms().credits).map(|it| it.lines.edit);
+        let credited = credits.map(|edit| (edit.op, Met::Parent(edit.index as usize + 1)));
+        let all = parents.chain(credited).chain([(signed.id, Met::Itself(signed.op.edits().len()))]);
+        for (id, met) in all.filter(|(id, _)| self.part.holds(&id.0)) {
+            self.ids.push(&id.0, &codec::encode(&(turn, met)))?;
         }
-        let staged = matches!(signed.op.body, Body::Staged(_));
-        for (file, patch) in signed.patches() {
-            let key = Hash::of(&codec::encode(&file)).0;
-            if patch.touches(TrackKind::Name) {
-                self.names.push(&key, &codec::encode(&(file, staged, patch.names_only())))?;
-            }
-            if self.part.holds(&key) {
-                self.files.push(&key, &codec::encode(&(file, staged, patch)))?;
-            }
-        }
-        Ok(())
+        let is_staged = matches!(signed.op.body, Body::Staged(_));
+        signed
+            .patches()
+            .into_iter()
+            .try_for_each(|(file, patch)| self.files.push(turn, file, is_staged, &patch))?;
+        self.credits.push(signed)?;
+        self.claims.push(signed)
     }
 
     fn reduce(self) -> Result<Sums> {
+        self.authors.check_level()?;
         verify(self.unverified)?;
-        let add = |mut sums: Sums, other: Sums| {
-            sums.merge(&other);
-            sums
-        };
-        let count = |sums: &mut Sums, id: &Key, marks: &[&[u8]]| {
-            if !marks.contains(&PRESENT) {
-                fail!(Corrupt, "the operations lack {}, which one of them has as a parent", OpId(*id));
-            }
-            sums.add_operation(OpId(*id));
-            Ok(())
-        };
-        let frontier = self.ids.fold(count, add)?;
-
-        let claim = |claims: &mut Vec<Claim>, _: &Key, records: &[&[u8]]| {
-            claims.extend(reduce_file(records, &self.published)?.1.claim());
-            Ok(())
-        };
-        let rivals = Replay::rivals(self.names.fold(claim, |mut claims, others| {
-            claims.extend(others);
-            claims
-        })?);
-
-        let digest = |sums: &mut Sums, _: &Key, records: &[&[u8]]| {
-            let (file, replay) = reduce_file(records, &self.published)?;
-            sums.replace_file(&Leaves::default(), &replay.leaves(rivals.get(&file)));
-            Ok(())
-        };
-        Ok(add(frontier, self.files.fold(digest, add)?))
+        let frontier = self.ids.fold(count, files::add_sums)?;
+        self.claims.reach_files(&self.authors, &self.files, (self.batches + 1, 0))?;
+        let files = self.files.reduce(|patch| self.credits.offer(patch))?;
+        self.credits.check()?;
+        Ok(files::add_sums(frontier, files))
     }
 }
 
-fn reduce_file(records: &[&[u8]], published: &FxHashSet<OpId>) -> Result<(FileId, Replay)> {
-    let (mut file, mut patches) = (FileId::default(), Vec::with_capacity(records.len()));
-    for record in records {
-        let (staged, patch): (bool, Patch);
-        (file, staged, patch) = codec::decode(record)?;
-        if !staged || published.contains(&patch.op) {
-            patches.push(patch);
+/// Counts an operation, which must have come before its children.
+fn count(sums: &mut Sums, id: &Key, meetings: Values) -> Result<()> {
+    let (id, mut itself, mut as_parent, mut credited) = (OpId(*id), None, (u32::MAX, 0), 0);
+    for meeting in meetings {
+        match codec::decode::<(Turn, Met)>(&meeting?)? {
+            (turn, Met::Itself(edits)) => itself = itself.into_iter().chain([(turn, edits)]).min(),
+            (turn, Met::Parent(edits)) => (as_parent, credited) = (as_parent.min(turn), credited.max(edits)),
         }
     }
-    Ok((file, Replay::new(file, &patches)))
+    match itself {
+        None => fail!(Corrupt, "the operations lack {id}, which one of them has as a parent"),
+        Some((turn, _)) if turn > as_parent => {
+            fail!(Corrupt, "the operation {id} comes after one of its children")
+        }
+        Some((_, edits)) if edits < credited => {
+            fail!(Forbidden, "lines are credited to an edit that {id} does not have")
+        }
+        Some(_) => sums.add_operation(id),
+    }
+    Ok(())
 }

@@ -5,6 +5,7 @@ use std::mem;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use ogv_core::{Code, Error, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -33,7 +34,13 @@ struct Bucket {
     blocks: Vec<(u64, usize, bool)>,
     tail: Vec<u8>,
     bytes: usize,
+    /// That of its first record, and whether it has had another.
+    key: Option<Key>,
+    has_several_keys: bool,
 }
+
+/// One key's values, in the order in which they were pushed.
+pub type Values<'a> = &'a mut dyn Iterator<Item = Result<Bytes>>;
 
 fn scratch_failed(cause: impl std::fmt::Display) -> Error {
     let place = std::env::temp_dir();
@@ -48,20 +55,19 @@ impl Spill {
     }
 
     pub fn push(&self, key: &Key, value: &[u8]) -> Result<()> {
-        let shared = &self.buckets[usize::from(key[self.depth])];
-        let mut bucket = shared.lock();
+        let mut bucket = self.buckets[usize::from(key[self.depth])].lock();
+        bucket.has_several_keys |= bucket.key.get_or_insert(*key) != key;
         for part in [key, &(value.len() as u32).to_le_bytes()[..], value] {
             bucket.tail.extend_from_slice(part);
             bucket.bytes += part.len();
         }
         if bucket.tail.len() >= BLOCK_BYTES {
             let full = mem::replace(&mut bucket.tail, Vec::with_capacity(BLOCK_BYTES + BLOCK_BYTES / 4));
-            drop(bucket);
             let compressed = self.end.load(Ordering::Relaxed) > PLAIN_BYTES;
             let block = if compressed { lz4_flex::compress_prepend_size(&full) } else { full };
             let offset = self.end.fetch_add(block.len() as u64, Ordering::Relaxed);
             self.file.write_all_at(&block, offset).map_err(scratch_failed)?;
-            shared.lock().blocks.push((offset, block.len(), compressed));
+            bucket.blocks.push((offset, block.len(), compressed));
         }
         Ok(())
     }
@@ -69,42 +75,46 @@ impl Spill {
     /// On all cores, calls `visit` once for each key with all its values. Returns what the calls built up.
     pub fn fold<T: Default + Send>(
         self,
-        visit: impl Fn(&mut T, &Key, &[&[u8]]) -> Result<()> + Sync,
+        visit: impl Fn(&mut T, &Key, Values) -> Result<()> + Sync,
         merge: impl Fn(T, T) -> T + Sync + Send,
     ) -> Result<T> {
         let fold = |bucket| {
             let mut folded = T::default();
-            self.drain(bucket, usize::MAX, &mut |key, values| visit(&mut folded, key, values))?;
+            self.drain(bucket, &mut |key, values| visit(&mut folded, key, values))?;
             Ok(folded)
         };
         self.buckets.par_iter().with_max_len(1).map(fold).try_reduce(T::default, |a, b| Ok(merge(a, b)))
     }
 
-    /// `whole` is the size of the bucket that this one was split from.
     fn drain(
         &self,
         bucket: &Mutex<Bucket>,
-        whole: usize,
-        visit: &mut impl FnMut(&Key, &[&[u8]]) -> Result<()>,
+        visit: &mut impl FnMut(&Key, Values) -> Result<()>,
     ) -> Result<()> {
-        let Bucket { blocks, tail, bytes } = mem::take(&mut *bucket.lock());
+        let Bucket { blocks, tail, bytes, key, has_several_keys } = mem::take(&mut *bucket.lock());
         let runs = blocks.into_iter().map(|block| self.read(block)).chain([Ok(tail)]);
-        // A bucket that a split left whole is one key's, which has to be in memory at once.
-        if bytes > BUCKET_BYTES && bytes < whole {
+        let runs = runs.map(|run| run.map(Bytes::from));
+        if let Some(key) = key.filter(|_| !has_several_keys) {
+            let values_in = |run: Result<Bytes>| match run {
+                Ok(run) => Vec::from_iter(records(&run).map(|(_, value)| Ok(run.slice_ref(value)))),
+                Err(error) => vec![Err(error)],
+            };
+            return visit(&key, &mut runs.flat_map(values_in));
+        }
+        if bytes > BUCKET_BYTES {
             let finer = Self { depth: self.depth + 1, ..Self::new()? };
             for run in runs {
                 records(&run?).try_for_each(|(key, value)| finer.push(key, value))?;
             }
-            return finer.buckets.iter().try_for_each(|bucket| finer.drain(bucket, bytes, visit));
+            return finer.buckets.iter().try_for_each(|bucket| finer.drain(bucket, visit));
         }
         let runs = runs.collect::<Result<Vec<_>>>()?;
-        let mut sorted: Vec<_> = runs.iter().flat_map(|run| records(run)).collect();
-        sorted.sort_unstable_by_key(|(key, _)| *key);
-        let mut values = Vec::new();
+        let mut sorted = Vec::from_iter(
+            runs.iter().flat_map(|run| records(run).map(move |(key, value)| (key, run, value))),
+        );
+        sorted.sort_by_key(|(key, ..)| *key);
         for group in sorted.chunk_by(|a, b| a.0 == b.0) {
-            values.clear();
-            values.extend(group.iter().map(|(_, value)| *value));
-            visit(group[0].0, &values)?;
+            visit(group[0].0, &mut group.iter().map(|(_, run, value)| Ok(run.slice_ref(value))))?;
         }
         Ok(())
     }
@@ -139,7 +149,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_key_is_visited_once_with_all_its_values_however_skewed() {
+    fn each_key_is_visited_once_with_all_its_values_in_order_however_skewed() {
         let (spill, mut expected) = (Spill::new().unwrap(), BTreeMap::<Key, Vec<Vec<u8>>>::new());
         for number in 0..20_000u32 {
             let name = if number % 3 == 0 { 0 } else { number % 2_000 };
@@ -147,9 +157,8 @@ mod tests {
             spill.push(&key, &value).unwrap();
             expected.entry(key).or_default().push(value.to_vec());
         }
-        let note = |found: &mut Vec<_>, key: &Key, values: &[&[u8]]| {
-            let mut values: Vec<_> = values.iter().map(|value| value.to_vec()).collect();
-            values.sort();
+        let note = |found: &mut Vec<_>, key: &Key, values: Values| {
+            let values: Vec<_> = values.map(|value| value.unwrap().to_vec()).collect();
             found.push((*key, values));
             Ok(())
         };

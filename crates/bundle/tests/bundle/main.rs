@@ -1,4 +1,5 @@
 mod files;
+mod format_2;
 mod replays;
 
 use ogv_core::*;
@@ -19,12 +20,17 @@ struct History {
 
 impl History {
     fn new() -> Self {
-        let genesis = Operation::genesis(key(1).public(), "ada", 1, 2).sign(&key(1)).unwrap();
+        Self::at(Level::FORMAT_1)
+    }
+
+    fn at(level: Level) -> Self {
+        let genesis = Operation::genesis_at(level, key(1).public(), "ada", 1, 2).sign(&key(1)).unwrap();
         Self { genesis, ops: Vec::new() }
     }
 
     fn add_by(&mut self, author: OpId, key: &SecretKey, body: Body) -> EditId {
-        let op = Operation::new(self.genesis.id, author, self.ops.len() as u64, body, &[]).sign(key).unwrap();
+        let op = Operation::new(self.genesis.id, author, self.ops.len() as u64, body, &[]);
+        let op = op.at_level(Features::of(&self.genesis).level()).sign(key).unwrap();
         let first = EditId { op: op.id, index: 0 };
         self.ops.push(op);
         first

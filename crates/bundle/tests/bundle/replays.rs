@@ -4,13 +4,13 @@ use ogv_reduce::Repository;
 
 use crate::{History, create, key};
 
-fn replayed(history: &History, part: Part) -> Result<Sums> {
+pub fn replayed(history: &History, part: Part) -> Result<Sums> {
     replay(&history.genesis, history.packs().into_iter().map(Ok), part)
 }
 
 /// Checks that the whole replay fails with `code`, and that a split one does not miss the fault.
 #[track_caller]
-fn assert_refused(history: &History, code: Code) {
+pub fn assert_refused(history: &History, code: Code) {
     assert_eq!(replayed(history, Part::WHOLE).unwrap_err().code, code);
     let parts = "1/3".parse::<Part>().unwrap().siblings();
     assert!(parts.filter_map(|part| replayed(history, part).err()).any(|error| error.code == code));
@@ -36,6 +36,13 @@ fn a_replay_equals_incremental_reduction_with_repeats_and_in_parts() {
 fn a_missing_parent_is_refused() {
     let mut history = History::varied(10);
     history.ops.remove(0);
+    assert_refused(&history, Code::Corrupt);
+}
+
+#[test]
+fn a_parent_that_comes_after_its_child_is_refused() {
+    let mut history = History::varied(10);
+    history.ops.swap(0, 1);
     assert_refused(&history, Code::Corrupt);
 }
 

@@ -83,7 +83,10 @@ impl Image {
         let writers = (0..).zip(&picture.sources).filter(|(index, _)| picture.carrier_of(*index).is_none());
         all.extend(writers.map(|(_, known)| (known.clone(), Class::Opaque)));
         let makers = picture.gaps.iter().map(|run| &picture.sources[run.edit as usize]);
-        all.extend(makers.map(|known| (known.clone(), if known.is_alone { Class::Stub } else { Class::OneOfSeveral })));
+        all.extend(
+            makers
+                .map(|known| (known.clone(), if known.is_alone { Class::Stub } else { Class::OneOfSeveral })),
+        );
         if let Some((op, depth, stamp)) = deepest.previous
             && all.iter().all(|(known, _)| known.source.edit.op != op)
         {

@@ -2,8 +2,9 @@
 
 use alloc::vec::Vec;
 
-use ogv_core::{Age, Edit, EditId, Manner, OpId, Patch, Role, Step, TrackKind};
+use ogv_core::{Age, EditId, Manner, OpId, Patch, Role, Step, TrackKind};
 
+use super::edits::Node;
 use crate::{Map, Set};
 
 #[derive(Default)]
@@ -15,53 +16,51 @@ pub struct Marks {
     held: Set<EditId>,
 }
 
-/// How an edit takes part.
-#[derive(Clone, Copy, Default)]
-pub struct Class {
-    /// It is in a part or a claim, and is not loose.
-    pub claimed: bool,
-    pub barred: bool,
-    /// It is barred, and every claim that lists it is withdrawn.
-    pub withdrawn: bool,
-    /// The change in whose conflict it is filed.
-    pub change: Option<Age>,
-}
-
 impl Marks {
-    pub fn new(track: TrackKind, patches: &[Patch]) -> Self {
-        let mut marks = Self::default();
-        for patch in patches {
-            let own = patch.edits_on_tracks().filter(|(on, _)| *on == track).map(|(_, edit)| edit);
-            match patch.role {
-                Role::Edits | Role::Part => {}
-                Role::Claim(age) | Role::Listing(age, _) => {
-                    for edit in own.chain(patch.marked(track)) {
-                        marks.listings.entry(edit).or_default().push((patch.op, age));
-                    }
+    /// Patches come in any order.
+    pub fn add(&mut self, track: TrackKind, patch: &Patch) {
+        let own = patch.edits_on_tracks().filter(|(on, _)| *on == track).map(|(_, edit)| edit);
+        match patch.role {
+            Role::Edits | Role::Part => {}
+            Role::Claim(age) | Role::Listing(age, _) => {
+                for edit in own.chain(patch.marked(track)) {
+                    self.listings.entry(edit).or_insert_with(|| Vec::with_capacity(1)).push((patch.op, age));
                 }
-                Role::Step(step, _) => drop(marks.steps.insert((patch.op, step as u8))),
-                Role::Hold(_) => marks.held.extend(patch.marked(track)),
             }
+            Role::Step(step, _) => self.steps.extend(patch.touches(track).then_some((patch.op, step as u8))),
+            Role::Hold(_) => self.held.extend(patch.marked(track)),
         }
-        marks
     }
 
-    pub fn class(&self, id: EditId, patch: &Patch, edit: &Edit) -> Class {
-        let manner = edit.terms().manner;
-        if !patch.is_claimed() {
-            let barred = manner == Manner::Waits || self.held.contains(&id);
-            let is_new_file = barred && matches!(edit, Edit::Create { .. });
-            let change = is_new_file.then_some(Age { stamp: patch.stamp, first: patch.op });
-            return Class { claimed: false, barred, withdrawn: false, change };
+    fn claims(&self, node: &Node) -> impl Iterator<Item = (OpId, Age)> {
+        self.listings.get(&node.id).into_iter().flatten().copied()
+    }
+
+    fn has(&self, claim: OpId, step: Step) -> bool {
+        self.steps.contains(&(claim, step as u8))
+    }
+
+    pub fn is_barred(&self, node: &Node) -> bool {
+        let is_published = |(claim, _)| {
+            self.has(claim, Step::Publish) && !self.has(claim, Step::Void) && !self.has(claim, Step::Withdraw)
+        };
+        match node.in_claim {
+            true => !self.claims(node).any(is_published),
+            false => node.manner == Manner::Waits || self.held.contains(&node.id),
         }
-        let claims = self.listings.get(&id).map_or(&[][..], Vec::as_slice);
-        let has = |claim: OpId, step: Step| self.steps.contains(&(claim, step as u8));
-        let barred = !claims.iter().any(|&(claim, _)| {
-            has(claim, Step::Publish) && !has(claim, Step::Void) && !has(claim, Step::Withdraw)
-        });
-        let withdrawn =
-            claims.iter().all(|&(claim, _)| has(claim, Step::Withdraw) && !has(claim, Step::Publish));
-        let change = claims.iter().map(|&(_, age)| age).min().filter(|_| barred && !withdrawn);
-        Class { claimed: manner != Manner::Loose, barred, withdrawn, change }
+    }
+
+    pub fn is_withdrawn(&self, node: &Node) -> bool {
+        let is_withdrawn = |(claim, _)| self.has(claim, Step::Withdraw) && !self.has(claim, Step::Publish);
+        node.in_claim && self.claims(node).all(is_withdrawn)
+    }
+
+    /// The change that an edit belongs to.
+    pub fn change(&self, node: &Node, is_create: bool) -> Option<Age> {
+        let age = match node.in_claim {
+            true => self.claims(node).map(|(_, age)| age).min(),
+            false => is_create.then_some(Age { stamp: node.stamp, first: node.id.op }),
+        };
+        age.filter(|_| self.is_barred(node) && !self.is_withdrawn(node))
     }
 }

@@ -10,13 +10,18 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use ogv_core::{
-    Body, Edit, EditId, FileId, Hash, Leaves, Mode, OpId, Patch, Receipt, RepoPath, Signed, Source, Step,
-    Sums, TrackKind,
+    Body, Edit, EditId, FileId, Hash, Leaves, Mode, OpId, Patch, RepoPath, Signed, Step, Sums, TrackKind,
 };
 
-use crate::PathClaim;
-use edits::{Edits, Line};
+use crate::{Map, PathClaim};
+use edits::{Bytes, Edits};
+use marks::Marks;
 use rule::{Contenders, Outcome, Place};
+
+/// One file's patches, taken in one at a time and kept in a few hundred bytes each, beside their text.
+pub struct History {
+    tracks: [(Edits, Marks); 2],
+}
 
 /// One file, reduced.
 ///
@@ -44,16 +49,27 @@ fn conflict_id(kind: u8, file: FileId, maker: EditId, slot: u32) -> Hash {
     hash_of(&[b"ogv1 id:", &[kind], &edit_bytes(file.0), &edit_bytes(maker), &slot.to_le_bytes()])
 }
 
-impl Replay {
-    /// Takes all the patches of one file, in any order and with any repeats.
-    pub fn new(file: FileId, patches: &[Patch]) -> Self {
-        let [content, names] =
-            TrackKind::BOTH.map(|track| Outcome::new(track, Edits::new(file, track, patches)));
+impl History {
+    pub fn new(file: FileId) -> Self {
+        Self { tracks: TrackKind::BOTH.map(|track| (Edits::new(file, track), Marks::default())) }
+    }
+
+    /// Patches that have edits come parents first. The others come in any order, and any may come again.
+    pub fn add(&mut self, patch: &Patch) {
+        for (edits, marks) in &mut self.tracks {
+            marks.add(edits.track, patch);
+            edits.add(patch);
+        }
+    }
+
+    pub fn reduce(self) -> Replay {
+        let [content, names] = self.tracks.map(|(edits, marks)| Outcome::new(edits, marks));
+        let file = content.edits.file;
         let mut conflicts = BTreeMap::<Hash, Contenders>::new();
         for (kind, track) in [(0, &content), (1, &names)] {
             for (place, Contenders { in_tree, waiting }) in track.conflicts() {
                 let conflict = conflicts.entry(match place {
-                    Place::Slot(maker, slot) => conflict_id(kind, file, maker, slot),
+                    Place::Slot((maker, slot)) => conflict_id(kind, file, maker, slot),
                     Place::Change(age) => {
                         hash_of(&[b"ogv1 id:", &[4], &age.stamp.to_le_bytes(), &age.first.0])
                     }
@@ -64,54 +80,69 @@ impl Replay {
             }
         }
 
-        let naming = names.live_gaps().next().map(|(maker, _)| (maker, names.edits.node(maker)));
-        let claim = naming.and_then(|(maker, node)| {
-            let Patch { author, stamp, .. } = *node.patch;
-            let (vouched, receipt) = (node.patch.vouched.clone(), Receipt::default());
-            let source = Source { edit: node.id, author, vouched, stamp, receipt };
-            Some(PathClaim {
-                file,
-                entry: node.edit.entry()?.clone(),
-                source,
-                firm: names.is_kept_firm(maker),
-            })
+        let naming = names.makers_of_live_gaps().next().map(|maker| (maker, names.edits.node(maker).whole()));
+        let claim = naming.and_then(|(maker, (source, edit))| {
+            let (entry, firm) = (edit.entry()?.clone(), names.is_kept_firm(maker));
+            Some(PathClaim { file, entry, source: source.clone(), firm })
         });
-        if let Some((_, delete)) = naming.filter(|_| claim.is_none())
-            && let Edit::Name { change: Some(change), .. } = delete.edit
+        if let Some((_, (delete, Edit::Name { change: Some(change), .. }))) =
+            naming.filter(|_| claim.is_none())
         {
-            let makers: BTreeSet<EditId> =
-                content.live_gaps().map(|(maker, _)| content.edits.node(maker).id).collect();
+            let makers =
+                BTreeSet::from_iter(content.makers_of_live_gaps().map(|maker| content.edits.node(maker).id));
             let mut waiting = &makers - &change.seen.iter().copied().collect();
             waiting.retain(|maker| change.seen_short.binary_search(&maker.short_id()).is_err());
             if !waiting.is_empty() {
-                let in_tree = [delete.id].into();
-                conflicts.insert(conflict_id(2, file, delete.id, 0), Contenders { in_tree, waiting });
+                let in_tree = [delete.edit].into();
+                conflicts.insert(conflict_id(2, file, delete.edit, 0), Contenders { in_tree, waiting });
             }
         }
 
         let lines = content.lines();
-        let op = |line| content.edits.writer(line);
-        let stretches = lines.chunk_by(|a, b| op(a.1) == op(b.1));
-        let authors = stretches.map(|stretch| (op(stretch[0].1), stretch.len() as u64)).collect();
-        let content = match lines[..] {
-            [(Line::Blob(blob), _)] => blob.hash,
-            _ => {
-                // BLAKE3 is several times faster on large pieces than on single lines.
-                let (mut hasher, mut piece) = (blake3::Hasher::new(), Vec::new());
-                for (line, _) in &lines {
-                    if let Line::Text(text) = line {
-                        piece.extend_from_slice(text);
-                    }
-                    if piece.len() >= 1 << 20 {
-                        hasher.update(&piece);
-                        piece.clear();
-                    }
-                }
-                hasher.update(&piece);
-                Hash(hasher.finalize().into())
+        let writers = Vec::from_iter(lines.iter().map(|&line| content.edits.writer(line)));
+        let authors =
+            writers.chunk_by(|a, b| a == b).map(|stretch| (stretch[0], stretch.len() as u64)).collect();
+        let content = hash_of_lines(lines.iter().map(|&line| content.edits.bytes(line)));
+        Replay { file, claim, content, authors, conflicts }
+    }
+}
+
+fn hash_of_lines<'a>(lines: impl Iterator<Item = Bytes<'a>>) -> Hash {
+    // BLAKE3 is several times faster on large pieces than on single lines.
+    let (mut hasher, mut piece) = (blake3::Hasher::new(), Vec::new());
+    for line in lines {
+        match line {
+            Bytes::Blob(_, hash) => return hash,
+            Bytes::Text(text) => piece.extend_from_slice(text),
+        }
+        if piece.len() >= 1 << 20 {
+            hasher.update(&piece);
+            piece.clear();
+        }
+    }
+    Hash(hasher.update(&piece).finalize().into())
+}
+
+impl Replay {
+    /// Takes all the patches of one file, in any order and with any repeats.
+    pub fn new(file: FileId, patches: &[Patch]) -> Self {
+        let (with_edits, marking): (Vec<_>, Vec<_>) =
+            patches.iter().partition(|patch| !patch.edits.is_empty());
+        let (mut history, mut waiting) = (History::new(file), Map::<OpId, Vec<&Patch>>::default());
+        with_edits.iter().for_each(|&patch| waiting.entry(patch.op).or_default().push(patch));
+        // An operation is met once on the way down, when its parents are put on top of it, and once on the way back.
+        let mut todo = Vec::from_iter(with_edits.iter().rev().map(|patch| (patch.op, Vec::new())));
+        while let Some((op, ready)) = todo.pop() {
+            ready.into_iter().for_each(|patch| history.add(patch));
+            if let Some(own) = waiting.remove(&op) {
+                let parents = Vec::from_iter(
+                    own.iter().flat_map(|patch| &patch.parents).map(|&parent| (parent, Vec::new())),
+                );
+                todo.extend([(op, own)].into_iter().chain(parents));
             }
-        };
-        Self { file, claim, content, authors, conflicts }
+        }
+        marking.into_iter().for_each(|patch| history.add(patch));
+        history.reduce()
     }
 
     /// `None` if the file is deleted or was never created.

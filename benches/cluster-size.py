@@ -21,7 +21,9 @@ WARM_UP_S, WINDOW_S = 5, 8
 
 
 def packets_between_nodes(cluster: Cluster) -> int:
-    listing = subprocess.run(["ss", "-tinpOH", "state", "established"], capture_output=True, text=True, check=True)
+    listing = subprocess.run(
+        ["ss", "-tinpOH", "state", "established"], capture_output=True, text=True, check=True
+    )
     pids = {str(node["pid"]) for node in cluster.nodes}
     found = re.findall(r"(\S+:\d+) +(\S+:\d+) .*?pid=(\d+).*? segs_out:(\d+)", listing.stdout)
     sent = {(here, there): int(segments) for here, there, pid, segments in found if pid in pids}

@@ -14,7 +14,7 @@ REST_S = 2
 
 
 def with_upgrade(plan: Plan, old: str, shape: Shape, kinds: list[str], bench: int) -> None:
-    """The last half of `plan.seconds` has the faults of `kinds`, and clients of both builds."""
+    """The last half of `plan.seconds` is at the highest level, with the faults of `kinds` and both builds' clients."""
     with local_cluster(dataclasses.replace(plan, ogv=old), shape) as (cluster, target):
         load = plan.load(target)
         faults = Faults(cluster, load.probe, plan.seed)
@@ -28,6 +28,7 @@ def with_upgrade(plan: Plan, old: str, shape: Shape, kinds: list[str], bench: in
             for person in load.people[1::2]:
                 person.shell.program = plan.ogv
             time.sleep(REST_S)
+            cluster.command("upgrade")
             with load.running_workshop(plan.authors, plan.seconds / 2):
                 faults.run(plan.seconds / 2, kinds)
         Ending(load).record()

@@ -10,8 +10,8 @@ use futures::future::try_join_all;
 use ogv_client::{Client, Options};
 use ogv_core::api::Target;
 use ogv_core::{
-    Body, Cut, Entry, FileId, Grant, Kind, Layout, Level, Mode, OpId, Operation, Pack, SecretKey, Signed,
-    Token, Wanted, WantedConflicts,
+    Body, Cut, Entry, Features, FileId, Grant, Kind, Layout, Level, Mode, OpId, Operation, Pack, Raise,
+    SecretKey, Signed, Token, Wanted, WantedConflicts,
 };
 use ogv_edit::Draft;
 use rand::rngs::StdRng;
@@ -52,6 +52,12 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
     let rng = StdRng::seed_from_u64(world.layout().cluster.0);
     let looking = world.spawn(0, looking::keep_looking(admins[0].clone(), world.history.clone(), rng));
 
+    let is_raised = cast == Cast::Users && Features::of(&world.genesis).level() < Level::SUPPORTED;
+    let raising = is_raised.then(|| {
+        let delay = Duration::from_millis(world.rng.gen_range(0..5000));
+        world.spawn(0, raise_level(admins[0].clone(), delay))
+    });
+
     world.cut_off_without_a_copy()?;
     let mut nemesis = Nemesis::new(admins[0].clone());
     nemesis.pauses_clients = cast == Cast::Users;
@@ -63,6 +69,7 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
     world.history.lock().is_closing = true;
     working.into_iter().try_for_each(|agent| world.finish("an agent's work", agent))?;
     let looks = world.finish("asking for the latest", looking)?;
+    raising.map(|task| world.finish("raising the level", task)).transpose()?;
     nemesis.last_blow(world)?;
     world.converge()?;
     if idle > 0 {
@@ -70,6 +77,15 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
         world.converge()?;
     }
     audit(world, admins[0].clone(), cast, &looks)
+}
+
+/// While the users work, and with no regard for the faults.
+async fn raise_level(admin: Client, delay: Duration) -> Result<()> {
+    tokio::time::sleep(delay).await;
+    let raise = Body::Level(Raise { level: Level::SUPPORTED, admits_format_1: true });
+    let outgoing = admin.signer().sign(raise, &admin.about(""))?;
+    admin.submit(vec![outgoing.submission()]).await?;
+    Ok(())
 }
 
 /// Gives a world that has not started another genesis.

@@ -10,7 +10,6 @@ use ogv_net::{Budget, Connection, Network};
 use ogv_store::Store;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::sync::Semaphore;
 
 use crate::clock::{Clock, WallClock};
 use crate::cluster::{Agreement, Membership, Pace, Peers, Topology};
@@ -56,7 +55,7 @@ impl Node {
         let layout = Arc::new(topology.layout().clone());
         let (vitals, views) = (Arc::<Vitals>::default(), Arc::<Views>::default());
 
-        let scheduler = Scheduler::start(tuning.work_bytes);
+        let scheduler = Scheduler::start(tuning.work_bytes, tuning.cores);
         let peers = Arc::new(Peers::new(id, network, topology));
         let store = ogv_store::Config {
             me: id,
@@ -83,7 +82,6 @@ impl Node {
             genesis: genesis.clone(),
             receipts,
             vitals: vitals.clone(),
-            checking_out: Semaphore::new(tuning.checkout_jobs),
         });
 
         let packer = Packer::start(
@@ -130,7 +128,7 @@ impl Node {
             query,
             keys,
             admission,
-            scheduler,
+            scheduler: scheduler.clone(),
             auditor: auditor.clone(),
             status,
             tickets: TicketKey(blake3::derive_key("ogv 2 tickets", &secret)),
@@ -143,7 +141,8 @@ impl Node {
         tokio::spawn(auditor.run(tuning.audit_interval, fork()));
         let feed = Arc::new(move |live, tasks: &mut _| feeds.follow(live, tasks));
         let random = fork().into();
-        let manager = ViewManager { views, feed, peers, disk, genesis, receipts, tuning, vitals, random };
+        let manager =
+            ViewManager { scheduler, views, feed, peers, disk, genesis, receipts, tuning, vitals, random };
         tokio::spawn(Arc::new(manager).run());
         Ok(Arc::new(Node(service)))
     }

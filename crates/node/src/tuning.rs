@@ -17,8 +17,8 @@ pub struct Tuning {
     pub audit_interval: Duration,
     /// So much of one stream's slices, if they come together, is worked on by another thread before it is applied.
     pub ahead_bytes: usize,
-    /// Parts of checkouts that are read at once. A burst of them takes no more cores than this.
-    pub checkout_jobs: usize,
+    /// How many the node may use.
+    pub cores: usize,
     pub feed: crate::feed::Tuning,
     pub store: ogv_store::Tuning,
 }
@@ -32,7 +32,7 @@ impl Default for Tuning {
             commit_interval: Duration::from_secs(20),
             audit_interval: Duration::from_secs(1800),
             ahead_bytes: 64 << 10,
-            checkout_jobs: 2,
+            cores: 4,
             feed: Default::default(),
             store: Default::default(),
         }

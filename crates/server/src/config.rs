@@ -26,6 +26,8 @@ pub struct Config {
     pub data: PathBuf,
     /// Memory for reduced files, in MiB.
     pub cache_mib: Option<u32>,
+    /// The most memory that the node may take, in MiB, if that is less than its machine and its limits allow.
+    pub memory_mib: Option<u32>,
     /// Whether `cluster up` runs it, and may cut it off.
     #[serde(default)]
     pub local: bool,

@@ -113,7 +113,7 @@ impl World {
                 probation: Duration::from_millis([0, 1000][(seed % 17 % 2) as usize]),
             },
             ahead_bytes: [1, 1000, 64 << 10][(seed % 7 % 3) as usize],
-            checkout_jobs: 2,
+            cores: 4,
             work_bytes: 1 << 30,
             store: ogv_store::Tuning {
                 run_bytes: pick([1, 1500, 128 << 10]) as usize,

@@ -258,6 +258,11 @@ impl View {
         self.digests.hash_ahead(files)
     }
 
+    /// Lets the caches of files fill only so many eighths of their memory.
+    pub fn limit_caches(&self, eighths: u64) {
+        self.contents.limit_caches(eighths);
+    }
+
     pub fn metrics(&self) -> [(&'static str, f64); 12] {
         let [(cached_files, image_bytes), (cached_tracks, track_bytes)] = self.contents.load();
         let [saved_images, saved_tracks] =

@@ -30,9 +30,12 @@ pub struct Overrides {
     /// Serve /metrics, /livez, /readyz and /healthz on this host:port, over plain HTTP
     #[arg(long, value_name = "ADDR")]
     pub monitor: Option<String>,
-    /// Memory for reduced files [default: 1024 a core, up to a quarter of the machine's]
+    /// Memory for reduced files [default: 1024 a core, up to a quarter of the node's memory]
     #[arg(long, env = "OGV_CACHE_MIB", value_name = "MIB")]
     pub cache_mib: Option<u32>,
+    /// The most memory that the node may take [default: the machine's, or the limit on the process]
+    #[arg(long, env = "OGV_MEMORY_MIB", value_name = "MIB")]
+    pub memory_mib: Option<u32>,
 }
 
 impl Overrides {
@@ -41,6 +44,7 @@ impl Overrides {
             listen: self.listen.unwrap_or(config.listen),
             monitor: self.monitor.or(config.monitor),
             cache_mib: self.cache_mib.or(config.cache_mib),
+            memory_mib: self.memory_mib.or(config.memory_mib),
             ..config
         }
     }

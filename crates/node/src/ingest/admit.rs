@@ -11,7 +11,6 @@ use ogv_core::{
 use ogv_core::{Result, Signed, Step, Token, fail, limits};
 use ogv_net::Need;
 use ogv_view::Standing;
-use tokio::sync::Semaphore;
 
 use crate::cluster::Peers;
 use crate::feed::{Entrant, Feeds, Wait};
@@ -21,9 +20,9 @@ use crate::ingest::parents::{Finder, Parents};
 use crate::ingest::rights::{Context, Rights};
 use crate::ingest::signer::Signer;
 use crate::ingest::staleness::{Checker, Finding};
-use crate::ingest::tuning::{BYTES_PER_EDIT, DECODED_RATIO, FRESH_CHECK_MS, STAGING_BYTES};
+use crate::ingest::tuning::{BYTES_PER_EDIT, DECODED_RATIO, FRESH_CHECK_MS};
 use crate::query::Query;
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Scheduler, Work};
 use crate::views::LiveView;
 use crate::vitals::Vitals;
 use crate::work::{INLINE_BYTES, sized};
@@ -40,7 +39,6 @@ pub struct Admission {
     repository: OpId,
     receipts: ReceiptKey,
     vitals: Arc<Vitals>,
-    staging: Semaphore,
 }
 
 /// An operation whose author may make it, on its way to the packer.
@@ -85,7 +83,6 @@ impl Admission {
             repository: signer.repository,
             receipts: query.receipts,
             checker: Checker { signer, query: query.clone(), feeds: feeds.clone() },
-            staging: Semaphore::new(STAGING_BYTES),
             packer,
             query,
             feeds,
@@ -294,8 +291,9 @@ impl Admission {
         let (op, signature, is_chunk) = (*op, *signature, matches!(body, Body::Chunk(_)));
         let (is_staged, is_part) =
             (matches!(body, Body::Staged(_)), matches!(body, Body::Staged(_) | Body::Part(_)));
-        let cost = STAGING_BYTES.min(bytes.len() + body.edits().len() * BYTES_PER_EDIT) as u32;
-        let _room = if is_part { Some(self.staging.acquire_many(cost).await) } else { None };
+        let cost = bytes.len() + body.edits().len() * BYTES_PER_EDIT;
+        let _room =
+            if is_part { Some(Box::pin(self.scheduler.turn(Work::Stage(cost))).await?) } else { None };
         let entrant = Entrant {
             op,
             bytes,

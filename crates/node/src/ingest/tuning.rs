@@ -9,9 +9,7 @@ pub const FIRST_PAUSE: Duration = Duration::from_millis(10);
 pub const LONGEST_PAUSE: Duration = Duration::from_millis(160);
 /// A client's own check is believed if it is no older than this. It is part of the promise, so it is not to be tuned.
 pub const FRESH_CHECK_MS: u32 = 500;
-/// The parts that this node has let in and not yet applied cost no more than this, as small packs wait
-/// behind them in every view. An edit costs as much to apply as some bytes of text.
-pub const STAGING_BYTES: usize = 4 << 20;
+/// An edit costs as much to apply as this many bytes of text.
 pub const BYTES_PER_EDIT: usize = 1 << 10;
 /// Decoded operations take about this many times their bytes.
 pub const DECODED_RATIO: usize = 8;

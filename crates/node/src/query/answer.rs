@@ -11,6 +11,7 @@ use ogv_view::{Snapshot, Sought, View};
 use crate::query::Query;
 use crate::query::bounds::page;
 use crate::query::gather::Reach;
+use crate::scheduler::Work;
 use crate::views::LiveView;
 
 impl Query {
@@ -121,7 +122,7 @@ impl Query {
                 Reply::Tags(live.view.catalog().tags(name.as_deref(), after, page(1000), snapshot))
             }
             Call::List { scope, recursive, after, limit } => {
-                let _turn = if recursive { Some(self.checking_out.acquire().await) } else { None };
+                let _turn = if recursive { Some(live.turn(Work::Checkout).await?) } else { None };
                 Reply::List(
                     live.slowly(move |view| view.list(&scope, recursive, after.as_ref(), page(limit), &at))
                         .await?,

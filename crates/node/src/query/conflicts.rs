@@ -1,22 +1,20 @@
 //! Lists of open conflicts, and notices of them.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use ogv_core::api::{
     ConflictFilter, LISTED_FILES, NOTICE_WAIT, NoticeCursor, Notices, OpenConflict, Page, Subscription,
 };
 use ogv_core::{ConflictId, Result, Shard, ShardSet, Token, fail};
 use ogv_view::{From, Heard, Snapshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::cluster::Ask;
 use crate::cluster::SLOW_HEDGE_DELAY;
 use crate::query::Query;
-use crate::views::LiveView;
+use crate::scheduler::Work;
 
 const CONFLICTS_PER_PAGE: u32 = 1000;
-const LIST_WAIT: Duration = Duration::from_secs(5);
 /// Each view is asked for its share of a page and this many more, as conflicts' ids are spread evenly.
 const SPARE_CONFLICTS: u32 = 16;
 
@@ -82,7 +80,7 @@ impl Query {
         token: &Token,
     ) -> Result<Page<OpenConflict>> {
         let live = self.views.covering(shards)?;
-        let (snapshot, _turn) = (live.snapshot(token, true).await?, turn_to_list(&live).await?);
+        let (snapshot, _turn) = (live.snapshot(token, true).await?, live.turn(Work::List).await?);
         live.slowly(move |view| view.conflicts(&filter, shards, after, limit as usize, &snapshot)).await
     }
 
@@ -118,13 +116,5 @@ impl Query {
             next = Some(number);
             tokio::time::timeout_at(deadline, listener.changed()).await.ok();
         }
-    }
-}
-
-/// Lists at an old cut may each take a core for seconds.
-pub(super) async fn turn_to_list(live: &LiveView) -> Result<Option<tokio::sync::SemaphorePermit<'_>>> {
-    match timeout(LIST_WAIT, live.lists.acquire()).await {
-        Ok(turn) => Ok(turn.ok()),
-        Err(_) => fail!(Overloaded, "too many are listing conflicts"; "wait a moment and try again"),
     }
 }

@@ -7,13 +7,13 @@ use ogv_core::api::{Answer, FILES_PER_READ, FileAnswer, Reading, Reply, Request,
 use ogv_core::{Code, Result, Shard, Token, Wanted, codec, fail};
 use ogv_net::HEDGE_DELAY;
 use ogv_view::{Effort, Snapshot, View};
-use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
 use crate::cluster::Ask;
 use crate::cluster::SLOW_HEDGE_DELAY;
 use crate::query::Query;
 use crate::query::bounds::{ANSWER_BYTES, in_order};
+use crate::scheduler::{Turn, Work};
 use crate::views::LiveView;
 
 const LOAD_WAIT: Duration = Duration::from_millis(25);
@@ -232,14 +232,14 @@ impl Query {
         live: &'a LiveView,
         target: &Target,
         wanted: &Wanted,
-    ) -> Result<[Option<SemaphorePermit<'a>>; 2]> {
+    ) -> Result<[Option<Turn<'a>>; 2]> {
         let lane = live.turn_for(target, wanted).await?;
         if !live.view.is_cold(target) {
             return Ok([lane, None]);
         }
         let is_alone = self.peers.topology().layout().regions().len() == 1;
-        match timeout(if is_alone { Duration::MAX } else { LOAD_WAIT }, live.loads.acquire()).await {
-            Ok(turn) => Ok([lane, turn.ok()]),
+        match timeout(if is_alone { Duration::MAX } else { LOAD_WAIT }, live.turn(Work::Load)).await {
+            Ok(turn) => Ok([lane, Some(turn?)]),
             Err(_) => fail!(Unavailable, "this node is busy loading files"; "try again, or ask another"),
         }
     }

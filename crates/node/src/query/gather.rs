@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::cluster::{PeerCall, Question, SLOW_HEDGE_DELAY, all_of};
 use crate::query::Query;
 use crate::query::bounds::{in_order, merge, page, up_to_answer_size};
-use crate::query::conflicts::turn_to_list;
+use crate::scheduler::Work;
 
 const FILES_PER_CALL: usize = 4096;
 const CONFLICTED_FILES_PER_PAGE: u32 = 1000;
@@ -82,7 +82,7 @@ impl Query {
                 Ok(Part { changed: found.items, more: found.more, ..Part::default() })
             }
             Question::Conflicts(sought) => {
-                let _turn = turn_to_list(&live).await?;
+                let _turn = live.turn(Work::List).await?;
                 let found = live.slowly(move |view| view.conflicted(&sought, &snapshot)).await?;
                 Ok(Part { conflicted: found.items, more: found.more, ..Part::default() })
             }
@@ -204,7 +204,7 @@ impl Query {
     pub async fn contents_here(&self, files: Vec<FileId>, token: &Token) -> Result<Vec<Content>> {
         let live = self.views.covering(files.iter().map(|&file| Shard::of_file(file)).collect())?;
         let snapshot = live.snapshot(token, true).await?;
-        let _turn = self.checking_out.acquire().await;
+        let _turn = live.turn(Work::Checkout).await?;
         live.gently(move |view| {
             up_to_answer_size(files.iter().map(|&file| view.content(file, &snapshot)), content_bytes)
         })

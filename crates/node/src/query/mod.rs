@@ -17,7 +17,6 @@ use std::sync::Arc;
 pub use gather::Part;
 use ogv_core::{ReceiptKey, Signed};
 use ogv_store::Store;
-use tokio::sync::Semaphore;
 
 use crate::cluster::Peers;
 use crate::feed::Decoded;
@@ -32,5 +31,4 @@ pub struct Query {
     pub genesis: Arc<Signed>,
     pub receipts: ReceiptKey,
     pub vitals: Arc<Vitals>,
-    pub checking_out: Semaphore,
 }

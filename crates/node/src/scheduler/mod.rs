@@ -3,6 +3,7 @@
 mod delay;
 mod shares;
 mod tuning;
+mod turns;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -18,9 +19,14 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::scheduler::delay::AdmissionDelay;
 use crate::scheduler::shares::{Share, Shares};
 use crate::scheduler::tuning::*;
+use crate::scheduler::turns::Turns;
+pub use crate::scheduler::turns::{Turn, Work};
 
 pub struct Scheduler {
     pub budget: Arc<Budget>,
+    /// The budget's room while memory is not short.
+    full_room: usize,
+    turns: Turns,
     shares: Arc<Shares>,
     delay: AdmissionDelay,
     /// How long a task that became ready lately waited for a thread, in microseconds.
@@ -44,9 +50,17 @@ pub enum Start {
 
 impl Scheduler {
     /// For work that may take `bytes` of memory.
-    pub fn start(bytes: usize) -> Arc<Self> {
+    pub fn start(bytes: usize, cores: usize) -> Arc<Self> {
         let (shares, delay, thread_wait, arrived) = Default::default();
-        let scheduler = Arc::new(Self { budget: Budget::new(bytes), shares, delay, thread_wait, arrived });
+        let scheduler = Arc::new(Self {
+            budget: Budget::new(bytes),
+            full_room: bytes,
+            turns: Turns::new(cores),
+            shares,
+            delay,
+            thread_wait,
+            arrived,
+        });
         tokio::spawn(scheduler.clone().keep_probing());
         scheduler
     }
@@ -74,6 +88,16 @@ impl Scheduler {
     /// Notes the time of a read that waited for nothing but this node's threads and disk.
     pub fn note_service(&self, time: Duration) {
         self.delay.note_service(time);
+    }
+
+    /// Waits until `work` may run. It may for as long as the result is kept.
+    pub async fn turn(&self, work: Work) -> Result<Turn<'_>> {
+        self.turns.take(work).await
+    }
+
+    /// How many eighths of their size caches may fill. They shrink with the budget.
+    pub fn cache_eighths(&self) -> u64 {
+        (8 * self.budget.room()).div_ceil(self.full_room.max(1)).clamp(1, 8) as u64
     }
 
     /// Waits for the memory to build a large answer in.

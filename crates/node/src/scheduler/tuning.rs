@@ -18,6 +18,15 @@ pub const LONGEST_HOLD: Duration = Duration::from_millis(40);
 /// While requests come, the wait for a thread is measured this often.
 pub const PROBE: Duration = Duration::from_millis(10);
 
+/// How many jobs run off the threads that answer requests, and how many files are loaded, at once.
+pub const SLOW_JOBS: usize = 32;
+pub const LOADS: usize = 8;
+/// The parts of large changes that this node has let in and not yet applied cost no more than this.
+pub const STAGING_BYTES: usize = 4 << 20;
+/// Files share this many queues for reading their conflicts, and a read waits this long in one.
+pub const FILE_LANES: usize = 64;
+pub const FILE_WAIT: Duration = Duration::from_secs(1);
+
 /// How often the admission delay is steered.
 pub const TICK: Duration = Duration::from_millis(50);
 /// The wait in the queue that it aims for, in seconds. About as much again is spent unseen, in the socket.

@@ -9,9 +9,10 @@ use ogv_core::{Code, Cut, Error, Hash, Result, Token, Wanted, WantedConflicts, c
 use ogv_disk::{background, blocking};
 use ogv_view::{Slice, Snapshot, View};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
+use crate::scheduler::{Scheduler, Turn, Work};
 use crate::views::lag::Lag;
 use crate::views::listeners::Listeners;
 use crate::views::waiters::Waiters;
@@ -23,12 +24,6 @@ const REACH_WAIT: Duration = Duration::from_secs(1);
 const FAR: u64 = 256;
 /// And so many a quarter of a second, which is more than regions differ by.
 const BEHIND: u64 = 32;
-/// Files that are loaded from the log at once, for reads.
-const LOADS: usize = 8;
-/// Slow jobs at once, so that they cannot take all the threads that packs are synced on.
-const SLOW_JOBS: usize = 32;
-const LISTS: usize = 3;
-const LANES: usize = 64;
 
 pub struct LiveView {
     pub view: Arc<View>,
@@ -36,23 +31,16 @@ pub struct LiveView {
     pub listeners: Listeners,
     applied: Notify,
     waiters: Waiters,
-    slow_jobs: Semaphore,
-    /// Each lets two slow reads of conflicts run at a time. A file always has the same one.
-    lanes: [Semaphore; LANES],
-    /// Lists of conflicts at an old cut, and digests, may each take a core for seconds.
-    pub lists: Semaphore,
-    pub(super) digests: Semaphore,
-    pub(super) hashing_ahead: Semaphore,
+    pub(super) scheduler: Arc<Scheduler>,
     /// Whether an audit has asked for that since this node last considered one of its own.
     pub was_audited: AtomicBool,
-    pub loads: Semaphore,
     is_ready: AtomicBool,
     failure: Mutex<Option<Error>>,
     failed: Notify,
 }
 
 impl LiveView {
-    pub(super) fn new(view: View, random: u64) -> Self {
+    pub(super) fn new(view: View, scheduler: Arc<Scheduler>, random: u64) -> Self {
         let (applied, is_ready, failure, failed) = Default::default();
         Self {
             view: Arc::new(view),
@@ -60,13 +48,8 @@ impl LiveView {
             listeners: Listeners::new(random),
             applied,
             waiters: Waiters::default(),
-            slow_jobs: Semaphore::new(SLOW_JOBS),
-            lists: Semaphore::new(LISTS),
-            digests: Semaphore::new(1),
-            hashing_ahead: Semaphore::new(1),
+            scheduler,
             was_audited: AtomicBool::new(false),
-            loads: Semaphore::new(LOADS),
-            lanes: std::array::from_fn(|_| Semaphore::new(2)),
             is_ready,
             failure,
             failed,
@@ -138,7 +121,7 @@ impl LiveView {
         &self,
         read: impl FnOnce(&View) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (view, _turn) = (self.view.clone(), self.slow_jobs.acquire().await);
+        let (view, _turn) = (self.view.clone(), self.turn(Work::Slow).await?);
         self.watch(blocking(move || read(&view)).await)
     }
 
@@ -152,19 +135,17 @@ impl LiveView {
     }
 
     /// A read of many conflicts waits for its file's lane, so that one contested file cannot take the node.
-    pub async fn turn_for(&self, target: &Target, wanted: &Wanted) -> Result<Option<SemaphorePermit<'_>>> {
+    pub async fn turn_for(&self, target: &Target, wanted: &Wanted) -> Result<Option<Turn<'_>>> {
         if wanted.conflicts == WantedConflicts::None {
             return Ok(None);
         }
         // Those who decide a few conflicts do not wait behind those who read them all.
         let is_survey = matches!(wanted.conflicts, WantedConflicts::Outline | WantedConflicts::All);
-        let lane = usize::from(Hash::of(&codec::encode(&(target, is_survey))).0[0]) % LANES;
-        match timeout(REACH_WAIT, self.lanes[lane].acquire()).await {
-            Ok(turn) => Ok(turn.ok()),
-            Err(_) => {
-                fail!(Overloaded, "too many are reading this file's conflicts; wait a moment and try again")
-            }
-        }
+        self.turn(Work::Contest(Hash::of(&codec::encode(&(target, is_survey))).0[0])).await.map(Some)
+    }
+
+    pub async fn turn(&self, work: Work) -> Result<Turn<'_>> {
+        self.scheduler.turn(work).await
     }
 
     pub async fn until(&self, is_enough: impl Fn(&Cut) -> bool) -> Arc<Cut> {

@@ -15,6 +15,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::cluster::{PeerCall, Peers};
+use crate::scheduler::Scheduler;
 use crate::tuning::Tuning;
 use crate::views::live::LiveView;
 use crate::views::set::Views;
@@ -28,6 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub struct ViewManager {
     pub views: Arc<Views>,
     pub feed: Feed,
+    pub scheduler: Arc<Scheduler>,
     pub peers: Arc<Peers>,
     pub disk: Arc<dyn Disk>,
     pub genesis: Arc<Signed>,
@@ -138,7 +140,7 @@ impl ViewManager {
     /// Returns why the view failed, once its last reader has let go of it.
     async fn serve_view(&self, view: View) -> Error {
         let random = self.random.lock().next_u64();
-        let live = Arc::new(LiveView::new(view, random));
+        let live = Arc::new(LiveView::new(view, self.scheduler.clone(), random));
         let view = Arc::downgrade(&live.view);
         let listed = self.views.list(live.clone());
         let upkeep = Upkeep {

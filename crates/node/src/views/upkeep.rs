@@ -79,8 +79,13 @@ impl LiveView {
     async fn keep_committing(self: Arc<Self>, upkeep: Upkeep, random: u64) -> Result<()> {
         let mut due = Instant::now() + upkeep.commit_interval / 16 * (1 + random as u32 % 16);
         let mut is_failing = false;
+        let mut eighths = 8;
         loop {
             sleep(TICK).await;
+            if std::mem::replace(&mut eighths, self.scheduler.cache_eighths()) != eighths {
+                let view = self.view.clone();
+                blocking(move || view.limit_caches(eighths)).await;
+            }
             if self.view.can_learn() {
                 let view = self.view.clone();
                 background(move || view.learn()).await;

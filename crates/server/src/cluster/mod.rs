@@ -141,6 +141,7 @@ impl ClusterDir {
                 monitor,
                 data: DATA.into(),
                 cache_mib: None,
+                memory_mib: None,
                 local: self.root.local,
                 folder,
             };

@@ -82,6 +82,7 @@ pub struct Contents {
     namespace: Arc<Namespace>,
     images: ByFile<Cached>,
     tracks: ByFile<Tracked>,
+    cache_bytes: u64,
 }
 
 impl Contents {
@@ -96,7 +97,14 @@ impl Contents {
             cache::new_cache(bytes - bytes / TRACKS_SHARE, IMAGE_SHARDS),
             cache::new_cache(bytes / TRACKS_SHARE, 1),
         );
-        Self { files, timeline, chains, namespace, images, tracks }
+        Self { files, timeline, chains, namespace, images, tracks, cache_bytes: bytes }
+    }
+
+    /// Lets the caches fill only so many eighths of their memory.
+    pub fn limit_caches(&self, eighths: u64) {
+        let bytes = self.cache_bytes / 8 * eighths;
+        self.images.set_capacity(bytes - bytes / TRACKS_SHARE);
+        self.tracks.set_capacity(bytes / TRACKS_SHARE);
     }
 
     /// How many images and how many tracks are in memory, each with their weight.

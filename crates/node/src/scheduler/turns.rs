@@ -1,0 +1,64 @@
+//! How much slow work of each class runs at once. The rest waits its turn, in the order of arrival.
+
+use std::time::Duration;
+
+use ogv_core::{Result, fail};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+use crate::scheduler::tuning::{FILE_LANES, FILE_WAIT, LOADS, ROOM_WAIT, SLOW_JOBS, STAGING_BYTES};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Work {
+    /// Any job off the threads that answer requests. They must not take all the threads that packs are synced on.
+    Slow,
+    /// Reading a file that is not in memory.
+    Load,
+    /// A part of a checkout. A burst of them takes half of the cores at most.
+    Checkout,
+    /// A list of conflicts, which at an old cut may take a core for seconds.
+    List,
+    Digest,
+    /// Hashing files ahead of an audit.
+    Audit,
+    /// Saving and applying a part of a large change, which costs as much as so many bytes of text. Small packs
+    /// wait behind it in every view.
+    Stage(usize),
+    /// Reading the conflicts of the file with this hash, so that one contested file cannot take the node.
+    Contest(u8),
+}
+
+pub struct Turns {
+    classes: [Semaphore; 7],
+    files: [Semaphore; FILE_LANES],
+}
+
+pub type Turn<'a> = SemaphorePermit<'a>;
+
+impl Turns {
+    pub fn new(cores: usize) -> Self {
+        let at_once = [SLOW_JOBS, LOADS, cores.div_ceil(2), cores.clamp(2, 3), 1, 1, STAGING_BYTES];
+        Self { classes: at_once.map(Semaphore::new), files: std::array::from_fn(|_| Semaphore::new(2)) }
+    }
+
+    /// Work that clients can pile up is refused after a while.
+    pub async fn take(&self, work: Work) -> Result<Turn<'_>> {
+        let [slow, load, checkout, list, digest, audit, stage] = &self.classes;
+        let (class, count, patience) = match work {
+            Work::Slow => (slow, 1, Duration::MAX),
+            Work::Load => (load, 1, Duration::MAX),
+            Work::Checkout => (checkout, 1, Duration::MAX),
+            Work::List => (list, 1, ROOM_WAIT),
+            Work::Digest => (digest, 1, Duration::MAX),
+            Work::Audit => (audit, 1, Duration::MAX),
+            Work::Stage(bytes) => (stage, bytes.min(STAGING_BYTES) as u32, Duration::MAX),
+            Work::Contest(hash) => (&self.files[usize::from(hash) % FILE_LANES], 1, FILE_WAIT),
+        };
+        match timeout(patience, class.acquire_many(count)).await {
+            Ok(turn) => Ok(turn.expect("no semaphore is closed")),
+            Err(_) => {
+                fail!(Overloaded, "too many are reading conflicts on this node"; "wait a moment and try again")
+            }
+        }
+    }
+}

@@ -33,6 +33,8 @@ pub struct Traced {
     /// The decision that settled it, unless it is applied.
     pub taken_by: Option<SourceIx>,
     pub hunks: Vec<TracedHunk>,
+    /// Whether it keeps any edit.
+    pub keeps: bool,
     pub settles: Vec<Dropped>,
     /// The edits that made the same change, and were dropped in its favour.
     pub twins: Vec<Dropped>,

@@ -10,10 +10,13 @@ mod leaves;
 mod listing;
 pub(crate) mod reader;
 mod sides;
+mod trace;
 
 use alloc::{format, sync::Arc, vec::Vec};
 
-use ogv_core::{Entry, Excerpt, FileId, FileView, Leaves, Result, SourceIx, TrackKind, Wanted, fail};
+use ogv_core::{
+    Entry, Excerpt, FileId, FileView, Leaves, Result, SourceIx, TrackKind, Wanted, WantedConflicts, fail,
+};
 
 use crate::track::record::{CREATE, Record, Ref};
 use crate::{Archive, PathClaim, Set, Track};
@@ -124,7 +127,10 @@ impl<'a> Reading<'a> {
             conflicts: self.conflicts(&wanted.conflicts, &mut sources)?,
             fates: self.fates(&wanted.fates)?,
             firm: self.naming.applied() && (self.naming.is_claimed() || self.naming.firm_keepers > 0),
-            trace: None,
+            trace: match &wanted.conflicts {
+                WantedConflicts::Undoing(ops) => Some(self.trace(ops, &mut sources)?.into()),
+                _ => None,
+            },
             carried: sources.carried,
             sources: sources.list,
         })

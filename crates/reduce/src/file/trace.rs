@@ -1,0 +1,391 @@
+//! What some operations did to a file, and where the lines that are gone would stand now.
+//!
+//! A line that is gone stays in a gap, and moves on to a new gap whenever its own is spent. Only the hunks that spend
+//! such gaps are visited, so the cost follows the operations and what has happened to their own lines.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::{format, vec, vec::Vec};
+
+use ogv_core::{
+    Dropped, EditId, Gone, Named, OpId, Result, Span, Trace, Traced, TracedHunk, TrackKind, fail,
+};
+
+use super::Reading;
+use super::reader::{Reader, Sources};
+use crate::track::Lookup;
+use crate::track::record::{CREATE, Ending, Hunk, Line, Record, Ref, extend_spans};
+use crate::{Map, Set};
+
+/// How often lines may be moved on, in all.
+const MOVES: usize = 1 << 28;
+/// The lines that are kept at each end of a gap's list, only to place the others if they come back.
+const ANCHORS: usize = 4;
+
+/// The edit that first wrote a line, and its number there.
+type LineId = (EditId, u32);
+
+#[derive(Clone, Copy)]
+struct Ghost {
+    line: Line,
+    id: LineId,
+    by: Ref,
+    is_replaced: bool,
+    /// What replaced it still comes next, so an insertion goes above it.
+    sticks: bool,
+}
+
+#[derive(Default)]
+struct Follower {
+    /// The lines to report.
+    followed: Set<LineId>,
+    /// Hunks to visit. An edit comes after all that it builds on.
+    todo: BTreeSet<(Ref, u32)>,
+    /// By gap, in order.
+    ghosts: BTreeMap<(Ref, u32), Vec<Ghost>>,
+    moves: usize,
+}
+
+impl Reading<'_> {
+    pub fn trace(&mut self, ops: &[OpId], sources: &mut Sources) -> Result<Trace> {
+        let (mut trace, mut follower) = (Trace::default(), Follower::default());
+        let (mut own, mut first_name) = (Set::default(), self.named_by);
+        for kind in TrackKind::BOTH {
+            let reader = self.reader(kind);
+            for (edit, taken_by) in reader.traced(ops)? {
+                trace.edits.push(reader.describe(edit, taken_by, sources)?);
+                match kind {
+                    _ if taken_by.is_some() => {}
+                    TrackKind::Content => {
+                        own.insert(edit);
+                        follower.start(reader, edit)?;
+                    }
+                    TrackKind::Name => first_name = first_name.min(edit),
+                }
+            }
+        }
+        trace.gone = follower.finish(&mut self.content, sources)?;
+        let mut at = self.named_by;
+        loop {
+            let record = self.names.record(at)?;
+            let name = record.shape.name.as_deref().expect("it made a name slot");
+            let mut unseen = Vec::new();
+            if name.deletes {
+                for maker in self.content.unseen(|id| name.has_seen(id), &own)? {
+                    unseen.push(sources.of(&mut self.content, maker)?);
+                }
+            }
+            let source = sources.of(&mut self.names, at)?;
+            trace.names.push(Named { source, entry: name.entry.clone(), deletes: name.deletes, unseen });
+            match record.shape.spends.first() {
+                Some(slot) if at >= first_name => at = slot.edit,
+                _ => break,
+            }
+        }
+        trace.names.reverse();
+        Ok(trace)
+    }
+}
+
+impl Reader<'_> {
+    /// The applied edits of `ops`, and the others that a decision took, each with that decision and before it.
+    fn traced(&mut self, ops: &[OpId]) -> Result<Vec<(Ref, Option<Ref>)>> {
+        let mut found = BTreeSet::new();
+        for &op in ops {
+            for edit in self.edits_of(op)? {
+                let record = self.record(edit)?;
+                match record.settled_by {
+                    _ if record.applied() => found.extend([(edit, true, edit)]),
+                    Some(by) if !self.record(by)?.shape.hunks.is_empty() => {
+                        found.extend([(by, false, edit), (by, true, by)])
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(found.into_iter().map(|(by, is_applied, edit)| (edit, (!is_applied).then_some(by))).collect())
+    }
+
+    fn describe(&mut self, edit: Ref, taken_by: Option<Ref>, sources: &mut Sources) -> Result<Traced> {
+        let (record, mut hunks) = (self.record(edit)?, Vec::new());
+        for (index, hunk) in record
+            .shape
+            .hunks
+            .iter()
+            .enumerate()
+            .filter(|_| self.kind() == TrackKind::Content)
+            .collect::<Vec<_>>()
+        {
+            let (mut old, mut traced) = (Vec::new(), TracedHunk { removed: Vec::new(), added: Vec::new() });
+            for Line { origin: (edit, start), .. } in self.removed_by(&record, hunk)? {
+                extend_spans(&mut old, Span { edit, start, count: 1 });
+            }
+            old.into_iter().try_for_each(|span| sources.extend_origins(self, &mut traced.removed, span))?;
+            let first = hunk.first_gap - index as u32;
+            for span in record.shape.origins(first..first + hunk.lines) {
+                sources.extend_origins(self, &mut traced.added, span)?;
+            }
+            hunks.push(traced);
+        }
+        let (mut settles, mut twins) = (Vec::new(), Vec::new());
+        for subject in self.sorted(record.shape.settles.iter().copied())? {
+            settles.push(self.dropped(subject, edit, sources)?);
+        }
+        for by in self.sorted(record.kept_by.iter().copied())? {
+            for &subject in &self.record(by)?.shape.settles {
+                let other = self.record(subject)?;
+                if edit != CREATE && self.is_twin(&record, &other)? {
+                    twins.push(self.dropped(subject, by, sources)?);
+                }
+            }
+        }
+        let (source, keeps) = (sources.of(self, edit)?, !record.shape.keeps.is_empty());
+        let taken_by = taken_by.map(|by| sources.of(self, by)).transpose()?;
+        Ok(Traced { source, track: self.kind(), taken_by, hunks, keeps, settles, twins })
+    }
+
+    fn is_twin(&mut self, a: &Record, b: &Record) -> Result<bool> {
+        let entries = [a, b].map(|record| record.shape.name.as_deref().map(|name| name.live_entry()));
+        if a.shape.spends != b.shape.spends || entries[0] != entries[1] || !b.shape.settles.is_empty() {
+            return Ok(false);
+        }
+        let mut texts = [Vec::new(), Vec::new()];
+        for (text, record) in texts.iter_mut().zip([a, b]) {
+            for (_, span) in &record.shape.pieces {
+                text.extend_from_slice(self.text(*span)?);
+            }
+        }
+        Ok(texts[0] == texts[1]
+            && a.shape.blob.as_ref().map(|it| it.hash) == b.shape.blob.as_ref().map(|it| it.hash))
+    }
+
+    fn dropped(&mut self, edit: Ref, by: Ref, sources: &mut Sources) -> Result<Dropped> {
+        let mut rival = None;
+        for &span in &self.record(edit)?.shape.spends {
+            rival = rival.or(self.record(span.edit)?.spent_among(span).next().map(|spent| spent.by));
+        }
+        let rival = rival.map(|rival| sources.of(self, rival)).transpose()?;
+        Ok(Dropped { source: sources.of(self, edit)?, by: sources.of(self, by)?, rival })
+    }
+
+    /// The lines between the gaps that a hunk spends.
+    fn removed_by(&mut self, record: &Record, hunk: &Hunk) -> Result<Vec<Line>> {
+        let mut lines = Vec::new();
+        for span in record.shape.spends_of(hunk) {
+            let maker = self.record(span.edit)?;
+            lines.extend(
+                (span.start..span.start + span.count).map(|gap| maker.shape.line_after(span.edit, gap)),
+            );
+        }
+        lines.pop();
+        Ok(lines.into_iter().flatten().collect())
+    }
+
+    fn identify(&mut self, Line { origin: (edit, number), .. }: Line) -> Result<LineId> {
+        let header = self.header(edit)?;
+        Ok(match header.writers(number..number + 1).next() {
+            Some((Some(credit), _)) => (credit.lines.edit, credit.lines.start + (number - credit.first)),
+            _ => (header.source.edit, number),
+        })
+    }
+
+    /// The makers of live gaps that a delete has not seen. One of `own` counts only for what it is built on.
+    fn unseen(&mut self, has_seen: impl Fn(EditId) -> bool, own: &Set<Ref>) -> Result<Vec<Ref>> {
+        let mut hiding = Map::default();
+        for &edit in &BTreeSet::from_iter(own.iter().copied()) {
+            let mut hides = false;
+            for span in &self.record(edit)?.shape.spends {
+                let known = hiding.get(&span.edit).copied();
+                hides |= !has_seen(self.header(span.edit)?.source.edit) && known.unwrap_or(true);
+            }
+            hiding.insert(edit, hides);
+        }
+        let mut unseen = Vec::new();
+        for maker in self.sorted(Vec::from_iter(self.track.runs.iter().map(|run| run.maker)))? {
+            if !has_seen(self.header(maker)?.source.edit) && hiding.get(&maker).is_none_or(|hides| *hides) {
+                unseen.push(maker);
+            }
+        }
+        Ok(unseen)
+    }
+}
+
+impl Follower {
+    /// Follows all that an applied edit removed and added.
+    fn start(&mut self, reader: &mut Reader, edit: Ref) -> Result<()> {
+        let record = reader.record(edit)?;
+        for (hunk, index) in record.shape.hunks.iter().zip(0..) {
+            for line in reader.removed_by(&record, hunk)? {
+                self.followed.insert(reader.identify(line)?);
+                self.todo.insert((edit, index));
+            }
+            for gap in (hunk.first_gap..hunk.last_gap()).filter(|_| !record.spent.is_empty()) {
+                let line =
+                    record.shape.line_after(edit, gap).expect("only a hunk's last gap may end the file");
+                if self.visit_remover(reader, &record, line)? {
+                    self.followed.insert(reader.identify(line)?);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether one of `maker`'s lines has been taken out.
+    fn visit_remover(&mut self, reader: &mut Reader, maker: &Record, line: Line) -> Result<bool> {
+        self.visit_spender(reader, maker.front_of(line.maker, line.number))
+    }
+
+    fn visit_spender(&mut self, reader: &mut Reader, (edit, start): (Ref, u32)) -> Result<bool> {
+        let spender = reader
+            .record(edit)?
+            .spent_among(Span { edit, start, count: 1 })
+            .next()
+            .map(|it| (it.by, it.hunk));
+        self.todo.extend(spender);
+        Ok(spender.is_some())
+    }
+
+    /// Moves what was in the gaps that a hunk spends, and the lines that it removes, into the gaps that it makes.
+    fn visit(&mut self, reader: &mut Reader, edit: Ref, index: u32) -> Result<()> {
+        let record = reader.record(edit)?;
+        let hunk = &record.shape.hunks[index as usize];
+        let (removed, last) = (reader.removed_by(&record, hunk)?, hunk.lines as usize);
+        // Each with the new gap that it goes to, unless a line comes back.
+        let (mut moved, count) = (Vec::new(), removed.len());
+        let spent = record.shape.spends_of(hunk).iter();
+        for (at, gap) in
+            spent.flat_map(|it| (it.start..it.start + it.count).map(|gap| (it.edit, gap))).enumerate()
+        {
+            let place = |ghost: &Ghost| match at {
+                _ if count == 0 => usize::from(ghost.sticks) * last,
+                _ if count == last => at,
+                _ => usize::from(at == count) * last,
+            };
+            for ghost in self.ghosts.remove(&gap).into_iter().flatten() {
+                let sticks = if at == count {
+                    ghost.sticks
+                } else {
+                    last > 0 && (ghost.sticks || at > 0 && count != last)
+                };
+                moved.push((place(&ghost), Ghost { sticks, ..ghost }));
+            }
+            if let Some(&line) = removed.get(at) {
+                let ghost = Ghost {
+                    line,
+                    id: reader.identify(line)?,
+                    by: edit,
+                    is_replaced: last > 0,
+                    sticks: last > 0,
+                };
+                moved.push((place(&ghost), ghost));
+            }
+        }
+        self.moves += moved.len();
+        if self.moves > MOVES {
+            fail!(TooLarge, "the lines to take back have been changed too often to follow"; "undo fewer operations");
+        }
+        let first = hunk.first_gap - index;
+        if !record.header.credits.is_empty()
+            || record.shape.origins(first..first + hunk.lines).any(|it| it.edit != edit)
+        {
+            moved = self.bring_back(reader, &record, edit, hunk, moved)?;
+        }
+        for group in moved.chunk_by(|a, b| a.0 == b.0) {
+            let is_followed =
+                Vec::from_iter(group.iter().map(|(_, ghost)| self.followed.contains(&ghost.id)));
+            let is_kept = |at: &usize| {
+                let beside = &is_followed[at.saturating_sub(1)..group.len().min(at + 2)];
+                beside.contains(&true) || *at < ANCHORS || at + ANCHORS >= group.len()
+            };
+            if is_followed.contains(&true) {
+                let gap = (edit, hunk.first_gap + group[0].0 as u32);
+                self.ghosts
+                    .entry(gap)
+                    .or_default()
+                    .extend((0..group.len()).filter(is_kept).map(|at| group[at].1));
+                self.visit_spender(reader, gap)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes out of `moved` the lines that the hunk brings back in their order, and puts the others beside those.
+    fn bring_back(
+        &mut self,
+        reader: &mut Reader,
+        record: &Record,
+        edit: Ref,
+        hunk: &Hunk,
+        moved: Vec<(usize, Ghost)>,
+    ) -> Result<Vec<(usize, Ghost)>> {
+        let places: Map<_, _> =
+            moved.iter().map(|(_, it)| (it.id, it.line.ending == Ending::Unfinished)).zip(0..).collect();
+        // Each line that comes back: its place in `moved`, and the gap before it.
+        let (mut back, mut news) = (Vec::<(usize, usize)>::new(), vec![0]);
+        for gap in 0..hunk.lines {
+            let line = record.shape.line_after(edit, hunk.first_gap + gap).expect("a hunk has its lines");
+            let id = reader.identify(line)?;
+            match places.get(&(id, line.ending == Ending::Unfinished)) {
+                Some(&at) if back.last().is_none_or(|last| last.0 < at) => {
+                    back.push((at, gap as usize));
+                    news.push(0);
+                }
+                _ => *news.last_mut().expect("it starts with one") += 1,
+            }
+            if self.followed.contains(&id) {
+                self.visit_remover(reader, record, line)?;
+            }
+        }
+        if back.is_empty() {
+            return Ok(moved);
+        }
+        let mut rest = Vec::new();
+        for (at, (_, mut ghost)) in moved.into_iter().enumerate() {
+            let next = back.partition_point(|(place, _)| *place < at);
+            if back.get(next).is_none_or(|(place, _)| *place != at) {
+                ghost.is_replaced &= ghost.by != edit || news[next] > 0;
+                ghost.sticks &= ghost.is_replaced;
+                rest.push((next.checked_sub(1).map_or(0, |previous| back[previous].1 + 1), ghost));
+            }
+        }
+        Ok(rest)
+    }
+
+    fn finish(mut self, reader: &mut Reader, sources: &mut Sources) -> Result<Vec<Gone>> {
+        while let Some((edit, index)) = self.todo.pop_first() {
+            self.visit(reader, edit, index)?;
+        }
+        let runs = &reader.track.runs;
+        let live = self
+            .ghosts
+            .into_iter()
+            .filter_map(|((maker, gap), ghosts)| Some((runs.position(maker, gap)?, ghosts)));
+        let mut gone = Vec::new();
+        for (at, mut ghosts) in BTreeMap::from_iter(live) {
+            ghosts.retain(|ghost| self.followed.contains(&ghost.id));
+            let goes_on = |a: &Ghost, b: &Ghost| {
+                (a.by, a.is_replaced, a.line.ending) == (b.by, b.is_replaced, Ending::Whole)
+                    && (a.line.origin.0, a.line.origin.1 + 1) == b.line.origin
+            };
+            for run in ghosts.chunk_by(goes_on) {
+                let (Ghost { line: Line { origin: (edit, start), .. }, by, is_replaced, .. }, mut spans) =
+                    (run[0], Vec::new());
+                let (count, by, at) = (run.len() as u32, sources.of(reader, by)?, at as u32);
+                sources.extend_origins(reader, &mut spans, Span { edit, start, count })?;
+                gone.extend(spans.into_iter().map(|lines| Gone {
+                    lines,
+                    at,
+                    by,
+                    is_replaced,
+                    unfinished: None,
+                }));
+                if let Some(last) =
+                    gone.last_mut().filter(|_| run[run.len() - 1].line.ending != Ending::Whole)
+                {
+                    last.unfinished =
+                        Some(reader.text(Span { edit, start: start + count - 1, count: 1 })?.to_vec().into());
+                }
+            }
+        }
+        Ok(gone)
+    }
+}

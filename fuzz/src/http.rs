@@ -88,7 +88,7 @@ pub fn requests() -> Vec<Vec<u8>> {
         format!("/v1/drafts\n{{\"message\":\"m\",\"change\":[{{\"path\":\"a\",\"at\":\"$T\",{how}}}]}}")
     };
     let drafts = [
-        r#""text":"oak\nash\n","move_to":"b/c","mode":"symlink""#,
+        r#""text":"oak","move_to":"b/c","mode":"symlink""#,
         r#""splices":[{"start":0,"end":1,"text":"x\n"},{"start":3,"end":3,"text":"y"}]"#,
         r#""delete":true"#,
         r#""decide":{"conflict":"$C","keep":"$E"}"#,

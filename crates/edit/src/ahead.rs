@@ -16,11 +16,11 @@ pub fn view_after(view: &FileView, sealed: &Sealed) -> Result<FileView> {
         let Some(places) = places(&next, edit.hunks()) else {
             fail!(Invalid, "the change was made against another version of {:?}", view.last_entry.path);
         };
-        let (old, mut text, mut done) = (lines_of(&next.lines), Vec::new(), 0);
-        let by_origin =
-            old.iter().filter_map(|line| Some(((next.source(line.origin?.0).edit, line.origin?.1), line)));
-        let by_origin =
-            FxHashMap::from_iter(by_origin.filter(|_| edit.pieces().any(|it| matches!(it, Piece::Copy(_)))));
+        let (old, mut text, mut done) = (lines_of(&next, &next.lines), Vec::new(), 0);
+        let copies = old.iter().filter(|_| edit.pieces().any(|it| matches!(it, Piece::Copy(_))));
+        let by_origin = FxHashMap::from_iter(
+            copies.filter_map(|line| Some(((next.source(line.copy?.0).edit, line.copy?.1), line))),
+        );
         for (hunk, at) in edit.hunks().iter().zip(places) {
             text.extend(join(&old[done..at.start]));
             done = at.end;

@@ -1,187 +1,298 @@
-//! The text that a decision leaves: one side, every block, or a merge. Lines keep their authors.
+//! The text that a decision leaves: one side, every block, or a merge. Lines keep their writers.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use bytes::Bytes;
-use ogv_core::{
-    Code, Contender, Error, FileView, Piece, Proposal, Result, Side, SourceIx, Span, split_lines,
-};
+use ogv_core::{Contender, EditId, Error, FileView, Proposal, Result, Side, error, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Grain;
-use crate::contest::{require_sides, sides};
-use crate::diff::diff;
-use crate::hunks::{FileDraft, Replacement, require_lines, require_whole};
-use crate::line::{Line, Origin, is_opaque, join, lines_of, own_lines};
+use crate::contest::{copies_lines, ends, require_sides, sides};
+use crate::hunks::require_whole;
+use crate::line::{Line, LineId, ending, ids, is_opaque, is_same_text, lines_of, own_lines};
 use crate::merge::{merge_by, merge_lines};
+use crate::rewrite::Rewrite;
+use crate::{Grain, diff_lines};
 
 /// What some stretches of a file should become.
 pub(crate) struct Blend<'a> {
+    pub rewrite: Rewrite<'a>,
     view: &'a FileView,
-    /// The view's lines.
-    standing: Vec<Line<'a>>,
-    /// In order, and not overlapping.
-    stretches: Vec<(Range<u32>, Vec<Line<'a>>)>,
-    /// Lines that come back, and that no edit which the decision settles wrote.
-    revived: FxHashSet<Origin>,
+    /// What the decision settles. Only it can place the lines that these wrote.
+    settled: FxHashSet<EditId>,
+    /// The lines that are in the file, or will be.
+    present: FxHashSet<LineId>,
+}
+
+/// A side, ready to be compared.
+struct Version<'a> {
+    at: Range<u32>,
+    base: Vec<Line<'a>>,
+    lines: Vec<Line<'a>>,
+    /// False for a lost decision. What that removed, it chose against, and nobody else has.
+    removes: bool,
+}
+
+impl<'a> Version<'a> {
+    fn of(view: &'a FileView, side: &'a Side) -> Self {
+        Self {
+            at: side.at.clone(),
+            base: lines_of(view, &side.base),
+            lines: lines_of(view, &side.lines),
+            removes: true,
+        }
+    }
 }
 
 impl<'a> Blend<'a> {
-    pub fn new(view: &'a FileView) -> Self {
-        Self { view, standing: lines_of(&view.lines), stretches: Vec::new(), revived: FxHashSet::default() }
+    pub fn new(view: &'a FileView, settled: &[&Contender]) -> Self {
+        let rewrite = Rewrite::new(view);
+        let (present, settled) = (ids(&rewrite.standing).collect(), settled.iter());
+        Self { view, rewrite, present, settled: settled.map(|each| view.source(each.source).edit).collect() }
     }
 
-    /// Puts a held edit's version in place of its rivals'. Lines that others have since added beside the
-    /// rivals' lines stay.
+    /// Puts the versions of `taken` in place of their rivals'. Lines that others have since added beside the
+    /// rivals' lines stay. `carried` has them, and the open edits under them.
     pub fn take(
-        mut self,
-        taken: &'a Contender,
+        &mut self,
+        taken: &[&'a Contender],
         carried: &[&Contender],
         rivals: &[&'a Contender],
-    ) -> Result<Self> {
+    ) -> Result<()> {
         // Its sides also show the edits under it, of which a decision may have dropped or placed some.
+        let mut hunks =
+            Vec::from_iter(carried.iter().flat_map(|edit| sides(edit)).filter(|it| !it.own.is_empty()));
+        hunks.sort_by_key(|side| side.at.start);
+        let is_unknown = carried.iter().any(|edit| edit.proposal == Proposal::Omitted);
         let is_open = |side: &&Side| {
-            let has_hunk = |edit: &&Contender| {
-                edit.proposal == Proposal::Omitted
-                    || sides(edit).iter().any(|inner| !inner.own.is_empty() && covers(side, inner))
-            };
-            !side.own.is_empty() || carried.iter().any(has_hunk)
+            let within = hunks[hunks.partition_point(|it| it.at.start < side.at.start)..].iter();
+            is_unknown
+                || !side.own.is_empty()
+                || within.take_while(|it| it.at.start <= side.at.end).any(|it| it.at.end <= side.at.end)
         };
-        let taken_sides = Vec::from_iter(require_sides(taken)?.iter().filter(is_open));
-        // It may have lines of other edits, which a decision or an undo has put somewhere else by now.
-        let mut elsewhere = FxHashSet::default();
-        if taken_sides.iter().flat_map(|side| &side.lines.origins).any(|run| run.edit != taken.source) {
-            let numbered = (self.view.first_line..).zip(&self.standing);
-            let outside = numbered.filter(|(at, _)| !taken_sides.iter().any(|side| side.at.contains(at)));
-            elsewhere.extend(outside.filter_map(|(_, line)| line.origin));
+        let mut versions = Vec::new();
+        for contender in taken {
+            versions.extend(
+                require_sides(contender)?.iter().filter(is_open).map(|it| Version::of(self.view, it)),
+            );
         }
-        let settled = FxHashSet::from_iter(carried.iter().map(|edit| edit.source));
-        let mut placed = FxHashSet::default();
-        for side in taken_sides {
-            let (now, mut lines) = (self.stretch(&side.at)?, lines_of(&side.lines));
-            lines.retain(|line| line.origin.is_none_or(|origin| !elsewhere.contains(&origin)));
-            if let Some(rival) =
-                rivals.iter().flat_map(|rival| sides(rival)).find(|other| covers(side, other))
-                && ![&self.view.lines, &side.lines, &rival.lines].into_iter().any(is_opaque)
+        self.replace(versions, rivals)
+    }
+
+    /// Puts back what stood before these applied edits.
+    pub fn revert(&mut self, applied: &[&'a Contender]) -> Result<()> {
+        let mut versions = Vec::new();
+        for contender in applied {
+            let reversed = require_sides(contender)?.iter().map(|side| Version::of(self.view, side));
+            versions.extend(reversed.map(|it| Version { base: it.lines, lines: it.base, ..it }));
+        }
+        self.replace(versions, applied)
+    }
+
+    fn replace(&mut self, mut versions: Vec<Version<'a>>, rivals: &[&'a Contender]) -> Result<()> {
+        versions.sort_by_key(|version| (version.at.start, version.at.end));
+        for version in &versions {
+            ids(self.rewrite.now(&version.at)?).for_each(|id| _ = self.present.remove(&id));
+        }
+        let mut theirs = Vec::from_iter(rivals.iter().flat_map(|rival| sides(rival)));
+        theirs.sort_by_key(|side| side.at.start);
+        let overlaps = |a: &Version, b: &Version| b.at.start < a.at.end || a.at == b.at;
+        for group in versions.chunk_by(overlaps) {
+            let (first, end) = (&group[0], group.iter().map(|version| version.at.end).max().unwrap_or(0));
+            let (at, now) = (first.at.start..end, self.rewrite.now(&first.at)?);
+            let mut within = theirs[theirs.partition_point(|it| it.at.start < at.start)..].iter();
+            let mut lines = first.lines.clone();
+            if let Some(rival) = within.next().filter(|rival| rival.at.end <= first.at.end)
+                && !is_opaque(&self.view.lines)
+                && !is_opaque(&rival.lines)
+                && lines.iter().all(|line| line.blob.is_none() && !crate::is_binary(&line.text))
             {
-                let contested = substitute(now, &side.at, &rival.at, lines_of(&rival.lines));
+                let mut contested = substitute(now, &first.at, &rival.at, &lines_of(self.view, &rival.lines));
+                // The two may share lines, and those that have gone since are to come back.
+                let (known, own) = (
+                    FxHashSet::from_iter(ids(&first.base).chain(ids(now))),
+                    FxHashSet::from_iter(ids(&lines)),
+                );
+                contested.retain(|line| line.id().is_none_or(|id| known.contains(&id) || !own.contains(&id)));
                 let merged =
                     merge_by([&contested, now, &lines], |line| line, false, |_, _, own| Some(own.to_vec()));
                 lines = merged.expect("every clash is settled");
             }
-            // An earlier decision may have brought back a line that this side has too.
-            lines.retain(|line| line.origin.is_none_or(|origin| placed.insert(origin)));
-            let standing = FxHashSet::from_iter(origins(now));
-            self.revived
-                .extend(origins(&lines).filter(|it| !standing.contains(it) && !settled.contains(&it.0)));
-            self.stretches.push((side.at.clone(), lines));
+            lines.extend_from_slice(self.rewrite.now(&(first.at.end..end))?);
+            // A decision or an undo may have put one of its lines somewhere else by now.
+            lines.retain(|line| line.id().is_none_or(|id| self.present.insert(id)));
+            let others = group[1..].iter().map(|version| (0..lines.len(), version));
+            let lines = keep_blocks(&lines, others, false, &mut |id| self.present.insert(id));
+            self.set(&at, &lines)?;
         }
-        Ok(self)
+        Ok(())
     }
 
-    /// Adds the changes of all of `originals`: merged at a grain, or else with every block kept whole.
-    pub fn combine(mut self, originals: &[&'a Contender], grain: Option<Grain>) -> Result<Self> {
-        let mut unplaced = FxHashSet::default();
-        for original in originals {
-            let own = require_sides(original)?.iter().flat_map(own_lines);
-            unplaced.extend(own.filter_map(|line| line.origin));
-        }
-        if originals.iter().any(|original| copies_lines(original)) {
+    /// Adds the changes of all of `edits`, which have hunks: merged at a grain, or else with every block kept whole.
+    pub fn combine(&mut self, edits: &[&'a Contender], grain: Option<Grain>) -> Result<()> {
+        let (view, ends) = (self.view, ends(edits));
+        let mut theirs = FxHashSet::default();
+        if edits.iter().any(|edit| copies_lines(view, edit)) {
             // A line that it brings back may stand anywhere by now.
-            require_whole(self.view)?;
-            origins(&self.standing).for_each(|origin| _ = unplaced.remove(&origin));
+            require_whole(view)?;
+            theirs.extend(
+                edits
+                    .iter()
+                    .flat_map(|edit| sides(edit))
+                    .flat_map(|it| own_lines(view, it))
+                    .filter_map(|it| it.id()),
+            );
         }
-        for (at, cluster) in clusters(originals) {
-            if is_opaque(&self.view.lines) || cluster.iter().any(|side| is_opaque(&side.lines)) {
-                return Err(clash("the file is binary or large"));
-            }
-            let now = self.stretch(&at)?;
-            let lines = match grain {
-                Some(grain) => merge_cluster(now, &at, &cluster, &unplaced, grain),
-                None => Some(keep_blocks(now, &at, &cluster, &mut unplaced, self.view.total_lines)),
-            };
-            self.stretches.push((at, lines.ok_or_else(|| clash("their changes overlap"))?));
-        }
-        Ok(self)
-    }
-
-    /// The least that must be replaced, but all of a stretch in which a line comes back. Any other edit that
-    /// revives that line spends one of the stretch's gaps, so only one of them can apply.
-    pub fn replacements(self, draft: &mut FileDraft) -> Vec<Replacement> {
-        let (mut replacements, first) = (Vec::new(), self.view.first_line);
-        for (at, mut lines) in self.stretches {
-            let revives = origins(&lines).any(|origin| self.revived.contains(&origin));
-            let followed = lines.len().saturating_sub(usize::from(at.end == self.view.total_lines));
-            lines[..followed].iter_mut().for_each(Line::finish);
-            if revives {
-                replacements.push(Replacement { at, pieces: pieces(self.view, draft, &lines) });
-                continue;
-            }
-            let now = &self.standing[(at.start - first) as usize..(at.end - first) as usize];
-            for change in diff(now.iter().map(|line| line.origin), lines.iter().map(|line| line.origin)) {
-                replacements.push(Replacement {
-                    at: at.start + change.before.start as u32..at.start + change.before.end as u32,
-                    pieces: pieces(self.view, draft, &lines[change.after]),
+        let mut versions = Vec::new();
+        for end in ends {
+            for side in require_sides(end)? {
+                if is_opaque(&view.lines) || is_opaque(&side.lines) {
+                    return Err(clash("the file is binary or large"));
+                }
+                versions.push(Version {
+                    removes: end.settles.is_empty() || end.claimed,
+                    ..Version::of(view, side)
                 });
             }
         }
-        replacements
-    }
-
-    fn stretch(&self, at: &Range<u32>) -> Result<&[Line<'a>]> {
-        let first = self.view.first_line;
-        if at.start < first || (at.end - first) as usize > self.standing.len() {
-            require_lines(self.view, at)?;
+        for (at, cluster) in clusters(versions) {
+            let now = self.rewrite.now(&at)?;
+            // Any other line is from an edit that it was built on, and that a decision has dropped.
+            let is_open = |id: LineId| self.settled.contains(&id.0) || theirs.contains(&id);
+            let lines = match grain {
+                Some(grain) => {
+                    let merged = merge_cluster(now, &at, &cluster, is_open, grain);
+                    let mut merged = merged.ok_or_else(|| clash("their changes overlap"))?;
+                    ids(now).for_each(|id| _ = self.present.remove(&id));
+                    merged.retain(|line| line.id().is_none_or(|id| self.present.insert(id)));
+                    merged
+                }
+                None => {
+                    let within =
+                        |it: &Version| (it.at.start - at.start) as usize..(it.at.end - at.start) as usize;
+                    let (versions, ends_file) =
+                        (cluster.iter().map(|it| (within(it), it)), at.end == view.total_lines);
+                    keep_blocks(now, versions, ends_file, &mut |id| is_open(id) && self.present.insert(id))
+                }
+            };
+            self.set(&at, &lines)?;
         }
-        Ok(&self.standing[(at.start - first) as usize..(at.end - first) as usize])
+        Ok(())
+    }
+
+    /// Makes the file into `merged`. Each line that a side of `shown` has, or `elsewhere` does, keeps its writer.
+    pub fn write(
+        &mut self,
+        merged: &'a [u8],
+        shown: &[&'a Contender],
+        elsewhere: Vec<Line<'a>>,
+    ) -> Result<()> {
+        let view = self.view;
+        let (changes, new) = (diff_lines(&view.lines.text, merged), Vec::from_iter(split_lines(merged)));
+        let replaced = changes.iter().flat_map(|change| &self.rewrite.standing[change.before.clone()]);
+        let replaced = Vec::from_iter(replaced.cloned());
+        ids(&replaced).for_each(|id| _ = self.present.remove(&id));
+        let all = shown.iter().flat_map(|each| sides(each));
+        let offered = (all.clone().map(|side| (side, own_lines(view, side))))
+            .chain(all.flat_map(|side| [&side.lines, &side.base].map(|lines| (side, lines_of(view, lines)))))
+            .flat_map(|(side, lines)| lines.into_iter().map(|line| (line, Some(side.at.clone()))));
+        let mut pool = Pool::default();
+        for (line, from) in replaced.into_iter().chain(elsewhere).map(|line| (line, None)).chain(offered) {
+            if line.id().is_some_and(|id| self.present.insert(id)) {
+                pool.add(line, from);
+            }
+        }
+        for change in changes {
+            let mut lines: Vec<Line> = Vec::new();
+            for &text in &new[change.after] {
+                let (line, from) = pool.take(text, lines.last()).unwrap_or((Line::new(text), None));
+                if let Some(at) = from.filter(|_| line.id().is_some_and(|id| !self.settled.contains(&id.0))) {
+                    self.rewrite.spend(at);
+                }
+                lines.push(line);
+            }
+            self.rewrite.put(change.before.start as u32..change.before.end as u32, lines);
+        }
+        self.present = ids(&self.rewrite.standing).chain(self.rewrite.placed()).collect();
+        Ok(())
+    }
+
+    /// Takes the sides of `edits` that nothing has changed, in the tree or in this decision. Gives the first
+    /// line of each contested one that the decision has passed over.
+    pub fn take_the_rest(&mut self, edits: &[&'a Contender]) -> Result<Vec<u32>> {
+        let mut passed = Vec::new();
+        for side in ends(edits).into_iter().flat_map(sides).filter(|side| !side.own.is_empty()) {
+            let Version { at, base, mut lines, .. } = Version::of(self.view, side);
+            let now = self.rewrite.now(&at)?;
+            if self.rewrite.touches(&at) {
+                continue;
+            } else if now == base {
+                ids(now).for_each(|id| _ = self.present.remove(&id));
+                lines.retain(|line| line.id().is_none_or(|id| self.present.insert(id)));
+                self.set(&at, &lines)?;
+            } else {
+                passed.push(at.start);
+            }
+        }
+        Ok(passed)
+    }
+
+    /// The least that must be replaced, but all of a stretch in which a line comes back.
+    fn set(&mut self, at: &Range<u32>, lines: &[Line<'a>]) -> Result<()> {
+        let standing = FxHashSet::from_iter(ids(self.rewrite.now(at)?));
+        if ids(lines).any(|id| !standing.contains(&id) && !self.settled.contains(&id.0)) {
+            self.rewrite.spend(at.clone());
+        }
+        self.rewrite.set(at, lines)
     }
 }
 
-/// Whether its own hunks bring back lines that others wrote, as an undo's do.
-pub(crate) fn copies_lines(contender: &Contender) -> bool {
-    let mut own = sides(contender).iter().flat_map(own_lines);
-    own.any(|line| line.origin.is_some_and(|(writer, _)| writer != contender.source))
+/// Lines that a merged file may have taken, by their text without its ending, each with the stretch that it is from.
+#[derive(Default)]
+struct Pool<'a> {
+    by_text: FxHashMap<Vec<u8>, VecDeque<LineId>>,
+    unused: FxHashMap<LineId, (Line<'a>, Option<Range<u32>>)>,
 }
 
-fn covers(outer: &Side, inner: &Side) -> bool {
-    outer.at.start <= inner.at.start && inner.at.end <= outer.at.end
+impl<'a> Pool<'a> {
+    fn key(text: &[u8]) -> &[u8] {
+        &text[..text.len() - ending(text).map_or(0, <[u8]>::len)]
+    }
+
+    fn add(&mut self, line: Line<'a>, from: Option<Range<u32>>) {
+        let Some(id) = line.id() else { return };
+        self.by_text.entry(Self::key(&line.text).into()).or_default().push_back(id);
+        self.unused.insert(id, (line, from));
+    }
+
+    /// Of equal lines, it prefers the one that came after `previous`.
+    fn take(&mut self, text: &'a [u8], previous: Option<&Line>) -> Option<(Line<'a>, Option<Range<u32>>)> {
+        let equal = self.by_text.get_mut(Self::key(text))?;
+        while equal.pop_front_if(|id| !self.unused.contains_key(id)).is_some() {}
+        let next = previous.and_then(Line::id).map(|(writer, number)| (writer, number + 1));
+        let fits = |id: &LineId| self.unused.get(id).is_some_and(|(line, _)| is_same_text(&line.text, text));
+        let id = next.into_iter().chain(equal.front().copied()).find(fits)?;
+        self.unused.remove(&id).map(|(line, from)| (line.with_text(text), from))
+    }
 }
 
 fn clash(cause: &str) -> Error {
-    let message = format!("the contenders cannot be merged, as {cause}; keep one, or give the merged file");
-    Error::new(Code::Ambiguous, message)
+    error!(Ambiguous, "the contenders cannot be merged, as {cause}"; "keep one, or give the merged file")
 }
 
-/// The sides that hold the originals' own hunks, grouped by the stretches that they overlap or touch.
-/// Within a group they keep the order of `originals`.
-fn clusters<'a>(originals: &[&'a Contender]) -> Vec<(Range<u32>, Vec<&'a Side>)> {
-    let own = |contender: &'a Contender| sides(contender).iter().filter(|side| !side.own.is_empty());
-    let mut built_on: FxHashMap<SourceIx, Vec<&Side>> = FxHashMap::default();
-    for &original in originals {
-        for &earlier in &original.builds_on {
-            built_on.entry(earlier).or_default().extend(own(original));
-        }
-    }
-    let mut all = Vec::new();
-    for &original in originals {
-        // A later edit's side shows this one's lines as that edit left them.
-        let later = built_on.get(&original.source).map_or(&[][..], Vec::as_slice);
-        let shown = |side: &Side| later.iter().any(|by| covers(by, side));
-        all.extend(own(original).filter(|side| !shown(side)));
-    }
-    let mut spans = Vec::from_iter(all.iter().map(|side| side.at.clone()));
+/// Groups versions by the stretches that they overlap or touch. Within a group they keep their order.
+fn clusters(versions: Vec<Version>) -> Vec<(Range<u32>, Vec<Version>)> {
+    let mut spans = Vec::from_iter(versions.iter().map(|version| version.at.clone()));
     spans.sort_by_key(|at| at.start);
-    let mut clusters: Vec<(Range<u32>, Vec<&Side>)> = Vec::new();
+    let mut clusters: Vec<(Range<u32>, Vec<Version>)> = Vec::new();
     for at in spans {
         match clusters.last_mut() {
             Some((last, _)) if at.start <= last.end => last.end = last.end.max(at.end),
             _ => clusters.push((at, Vec::new())),
         }
     }
-    for side in all {
-        let index = clusters.partition_point(|(at, _)| at.end < side.at.start);
-        clusters[index].1.push(side);
+    for version in versions {
+        let index = clusters.partition_point(|(at, _)| at.end < version.at.start);
+        clusters[index].1.push(version);
     }
     clusters
 }
@@ -191,29 +302,24 @@ fn substitute<'a>(
     now: &[Line<'a>],
     at: &Range<u32>,
     inner: &Range<u32>,
-    lines: Vec<Line<'a>>,
+    lines: &[Line<'a>],
 ) -> Vec<Line<'a>> {
-    [&now[..(inner.start - at.start) as usize], &lines, &now[(inner.end - at.start) as usize..]].concat()
-}
-
-fn origins(lines: &[Line]) -> impl Iterator<Item = Origin> {
-    lines.iter().filter_map(|line| line.origin)
+    [&now[..(inner.start - at.start) as usize], lines, &now[(inner.end - at.start) as usize..]].concat()
 }
 
 fn merge_cluster<'a>(
     now: &[Line<'a>],
     at: &Range<u32>,
-    cluster: &[&'a Side],
-    open: &FxHashSet<Origin>,
+    cluster: &[Version<'a>],
+    is_open: impl Fn(LineId) -> bool,
     grain: Grain,
 ) -> Option<Vec<Line<'a>>> {
     let mut merged = now.to_vec();
-    for side in cluster {
+    for version in cluster {
         let [base, theirs] =
-            [&side.base, &side.lines].map(|lines| substitute(now, at, &side.at, lines_of(lines)));
-        // Any other line is from an edit that it was built on, and that a decision has dropped.
-        let known: FxHashSet<Origin> = origins(&base).chain(origins(now)).collect();
-        if !origins(&theirs).all(|origin| known.contains(&origin) || open.contains(&origin)) {
+            [&version.base, &version.lines].map(|lines| substitute(now, at, &version.at, lines));
+        let known: FxHashSet<LineId> = ids(&base).chain(ids(now)).collect();
+        if !ids(&theirs).all(|id| known.contains(&id) || is_open(id)) {
             return None;
         }
         merged = merge_lines(&base, &merged, &theirs, grain)?;
@@ -221,89 +327,48 @@ fn merge_cluster<'a>(
     Some(merged)
 }
 
-/// Each line of `unplaced` is placed once, and no other line is added.
-fn keep_blocks<'a>(
+/// `now`, without the lines that the versions remove, and with each of their new lines that `place` allows.
+/// Each version comes with the part of `now` that it is a version of.
+fn keep_blocks<'a: 'v, 'v>(
     now: &[Line<'a>],
-    at: &Range<u32>,
-    cluster: &[&'a Side],
-    unplaced: &mut FxHashSet<Origin>,
-    total_lines: u32,
+    versions: impl Iterator<Item = (Range<usize>, &'v Version<'a>)>,
+    ends_file: bool,
+    place: &mut impl FnMut(LineId) -> bool,
 ) -> Vec<Line<'a>> {
-    let places: FxHashMap<Origin, usize> = origins(now).zip(0..).collect();
-    let mut is_new =
-        |line: &Line| line.origin.is_some_and(|it| !places.contains_key(&it) && unplaced.remove(&it));
-    let (insertions, others): (Vec<&Side>, Vec<&Side>) =
-        cluster.iter().partition(|side| side.base.origins.is_empty());
-    let mut blocks: BTreeMap<usize, Vec<Line>> = BTreeMap::new();
-    for side in insertions {
+    let places: FxHashMap<LineId, usize> = ids(now).zip(0..).collect();
+    let (mut blocks, mut removed) = (BTreeMap::<usize, Vec<Line>>::new(), FxHashSet::default());
+    for (within, Version { base, lines, removes, .. }) in versions {
+        let (old, new) = (FxHashSet::from_iter(ids(base)), FxHashSet::from_iter(ids(lines)));
+        // Without credit, each appender has rewritten a last line that lacked its newline.
+        let ended =
+            base.last().filter(|last| last.is_unfinished() && last.id().is_some_and(|id| !new.contains(&id)));
+        let is_ended = |line: &Line| ended.is_some_and(|last| is_same_text(&last.text, &line.text));
+        let mut stand_in =
+            ended.and_then(|_| now.iter().position(is_ended)).filter(|_| lines.iter().any(is_ended));
+        let mut lacks =
+            base.iter().filter(|line| !(stand_in.is_some() && is_ended(line))).filter_map(Line::id);
+        let lacks = Vec::from_iter(lacks.by_ref().filter(|id| !new.contains(id)));
         // Appenders keep contending for a file's last gap, but none wants the gap above the winner's lines.
-        let edge = if side.at.end == total_lines { side.at.start } else { side.at.end };
-        let mut place = (edge - at.start) as usize;
-        for line in lines_of(&side.lines) {
-            match line.origin.and_then(|origin| places.get(&origin)) {
-                Some(standing) => place = standing + 1,
-                None if is_new(&line) => blocks.entry(place).or_default().push(line),
+        let goes_first = ends_file && within.end == now.len() && lacks.is_empty();
+        removed.extend(lacks.into_iter().filter(|_| *removes));
+        let (mut block, mut after) = (Vec::new(), within.start);
+        for line in lines {
+            let Some(id) = line.id() else { continue };
+            match places.get(&id).copied().or_else(|| stand_in.take_if(|_| is_ended(line))) {
+                Some(standing) => {
+                    blocks.entry(standing).or_default().append(&mut block);
+                    after = standing + 1;
+                }
+                None if !old.contains(&id) && place(id) => block.push(line.clone()),
                 None => {}
             }
         }
+        blocks.entry(if goes_first { after } else { within.end }).or_default().append(&mut block);
     }
-    let mut kept = now.to_vec();
-    for (place, block) in blocks.into_iter().rev() {
-        kept.splice(place..place, block);
-    }
-    for side in others {
-        let (base, mut theirs) = (lines_of(&side.base), lines_of(&side.lines));
-        let old: FxHashSet<Origin> = origins(&base).collect();
-        let standing = |origin| old.contains(&origin) || places.contains_key(&origin);
-        theirs.retain(|line| line.origin.is_some_and(standing) || is_new(line));
-        let [base, theirs] = [base, theirs].map(|lines| substitute(now, at, &side.at, lines));
-        let both = |_: &[Line], ours: &[Line<'a>], theirs: &[Line<'a>]| {
-            Some(
-                ours.iter()
-                    .chain(theirs.iter().filter(|line| !line.origin.is_some_and(standing)))
-                    .cloned()
-                    .collect(),
-            )
-        };
-        kept = merge_by([&base, &kept, &theirs], |line| line, false, both).expect("every clash is settled");
+    let mut kept = Vec::with_capacity(now.len());
+    for at in 0..=now.len() {
+        kept.extend(blocks.remove(&at).into_iter().flatten());
+        kept.extend(now.get(at).filter(|line| line.id().is_none_or(|id| !removed.contains(&id))).cloned());
     }
     kept
-}
-
-/// Turns each new line that one of `contenders` has too into a copy, so that it keeps its author.
-pub(crate) fn credit<'a>(
-    view: &FileView,
-    draft: &mut FileDraft,
-    replacements: &mut [Replacement],
-    contenders: impl Iterator<Item = &'a Contender> + Clone,
-) {
-    let all = contenders.flat_map(sides);
-    let candidates = all.clone().flat_map(own_lines).chain(all.flat_map(|side| lines_of(&side.base)));
-    let (mut seen, mut written) = (FxHashSet::default(), FxHashMap::<_, VecDeque<Origin>>::default());
-    for line in candidates.filter(|line| seen.insert(line.origin)) {
-        written.entry(line.text).or_default().extend(line.origin);
-    }
-    for replacement in replacements {
-        let [Piece::Text(text)] = &replacement.pieces[..] else { continue };
-        let mut lines: Vec<Line> = Vec::new();
-        for text in split_lines(text) {
-            let follows = lines.last().and_then(|line| line.origin).map(|(edit, number)| (edit, number + 1));
-            let origin = written.get_mut(text).and_then(|unused| {
-                unused.remove(unused.iter().position(|&origin| Some(origin) == follows).unwrap_or(0))
-            });
-            lines.push(Line { text: text.into(), origin });
-        }
-        replacement.pieces = pieces(view, draft, &lines);
-    }
-}
-
-fn pieces(view: &FileView, draft: &mut FileDraft, lines: &[Line]) -> Vec<Piece> {
-    let runs = lines.chunk_by(|a, b| a.origin.map(|(edit, number)| (edit, number + 1)) == b.origin);
-    let piece = |run: &[Line]| match run[0].origin {
-        Some((edit, start)) => {
-            Piece::Copy(Span { edit: draft.refer(view, edit), start, count: run.len() as u32 })
-        }
-        None => Piece::Text(Bytes::from(join(run))),
-    };
-    runs.map(piece).collect()
 }

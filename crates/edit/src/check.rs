@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ogv_core::{Edit, EditId, Fate, FileId, FileView, OpId, Span};
+use ogv_core::{Edit, Fate, FileId, FileView, OpId, RepoPath, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::Draft;
@@ -19,6 +19,7 @@ pub enum Why {
     DirectoryMoved,
     Equal,
     Decided,
+    Changed,
     WithChange,
 }
 
@@ -34,6 +35,7 @@ impl Why {
             Self::DirectoryMoved => "its directory has been moved",
             Self::Equal => "someone else made the very same change",
             Self::Decided => "someone else decided the conflict first",
+            Self::Changed => "it has changed since it was read",
             Self::WithChange => "it waits with the rest of its change",
         }
     }
@@ -50,6 +52,11 @@ impl Draft {
         self.changed.values().flat_map(|file| &file.edits).chain(&self.created)
     }
 
+    /// The path that a file whose lines it changes had.
+    pub fn path_of(&self, file: FileId) -> Option<&RepoPath> {
+        self.changed.get(&file)?.path.as_ref()
+    }
+
     /// Takes out all that it does to one file.
     pub fn forget(&mut self, file: FileId) {
         self.changed.remove(&file);
@@ -58,7 +65,7 @@ impl Draft {
     /// The operations whose fates [`Draft::stale`] needs.
     pub fn subjects(&self, file: FileId) -> Vec<OpId> {
         let edits = self.changed.get(&file).into_iter().flat_map(|file| &file.edits);
-        edits.flat_map(settles).map(|edit| edit.op).collect()
+        edits.flat_map(Edit::settles).map(|edit| edit.op).collect()
     }
 
     /// What stands in its way in `now`, a view of a whole file with the fates of its [`Draft::subjects`].
@@ -74,26 +81,19 @@ impl Draft {
         let fates = BTreeMap::from_iter(now.fates.iter().copied());
         let is_closed = |edit| matches!(fates.get(edit), Some(Fate::Applied | Fate::Settled(_)));
         file.edits.iter().find_map(|edit| match edit {
-            _ if settles(edit).iter().any(is_closed) => Some(Why::Decided),
+            _ if edit.settles().iter().any(is_closed) => Some(Why::Decided),
             Edit::Name { change: Some(rename), .. } if rename.spends != now.source(now.named_by).edit => {
                 Some(Why::Renamed)
             }
             Edit::Name { change: Some(rename), .. } if rename.entry.is_none() => {
-                let is_seen = |run: &Span<_>| file.seen.contains(&now.source(run.edit).edit);
-                (!now.gaps.iter().all(is_seen)).then_some(Why::Edited)
+                let is_seen = |run: &Span<_>| rename.seen.binary_search(&now.source(run.edit).edit).is_ok();
+                (!now.gaps.iter().all(is_seen) && !self.tolerant.contains(&now.file)).then_some(Why::Edited)
             }
             _ if edit.hunks().is_empty() => None,
-            _ if now.entry.is_none() && file.entry().is_none() && settles(edit).is_empty() => {
+            _ if now.entry.is_none() && file.entry().is_none() && edit.settles().is_empty() => {
                 Some(Why::Deleted)
             }
             _ => (!edit.hunks().iter().flat_map(|hunk| &hunk.spends).all(is_live)).then_some(Why::Contested),
         })
-    }
-}
-
-pub(crate) fn settles(edit: &Edit) -> &[EditId] {
-    match edit {
-        Edit::Content { settles, .. } | Edit::Name { settles, .. } => settles,
-        Edit::Create { .. } => &[],
     }
 }

@@ -26,6 +26,11 @@ pub fn is_blob(start: &[u8], size: u64) -> bool {
     size > limits::TEXT_FILE_BYTES as u64 || (size > INLINE_BINARY_BYTES && is_binary(start))
 }
 
+/// As [`is_blob`], for a draft that may be signed as a claim, whose parts can hold much more text.
+pub fn lacks_lines(start: &[u8], size: u64) -> bool {
+    size > limits::CHAINED_TEXT_FILE_BYTES as u64 || (size > INLINE_BINARY_BYTES && is_binary(start))
+}
+
 /// The distinct `Chunk` operations of some content, signed one at a time, so that it is never all in memory.
 pub struct Chunks<R: Read> {
     signer: Signer,

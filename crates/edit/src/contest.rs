@@ -1,121 +1,117 @@
 //! The open edits of one file, and how they are related.
 //!
-//! An *attempt* is a held decision. What it tried to settle is still open unless another decision got
-//! there, so text is only ever taken from the *originals*, and an attempt is dropped.
+//! An *attempt* is a held decision. What it tried to settle, its *subjects*, are still open unless another
+//! decision got there. Any other held edit is an *original*.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    Conflict, ConflictId, ConflictKind, Contender, EditId, FileView, Proposal, Result, Side, SourceIx,
+    Conflict, ConflictId, ConflictKind, Contender, FileView, Lines, Proposal, Result, Side, SourceIx,
     TrackKind, fail,
 };
 
 use crate::hunks::FileDraft;
-use crate::line::own_lines;
-
-#[derive(Clone, Copy)]
-pub(crate) struct Held<'a> {
-    pub contender: &'a Contender,
-    pub conflict: &'a Conflict,
-    pub track: TrackKind,
-}
+use crate::line::{is_opaque, is_same_text, lines_of, own_lines};
 
 pub(crate) struct Contest<'a> {
     pub view: &'a FileView,
     /// Without those that the draft has settled already.
-    pub held: BTreeMap<SourceIx, Held<'a>>,
+    open: BTreeMap<(SourceIx, TrackKind), (&'a Contender, &'a Conflict)>,
 }
 
 impl<'a> Contest<'a> {
     pub fn new(view: &'a FileView, draft: &FileDraft) -> Self {
-        let mut held = BTreeMap::new();
-        for conflict in &view.conflicts {
-            let ConflictKind::Contended(track) = conflict.kind else { continue };
-            let open = conflict.contenders.iter().filter(|each| !each.in_tree);
-            let open = open.filter(|each| !draft.is_settled(view, each.source));
-            held.extend(open.map(|contender| (contender.source, Held { contender, conflict, track })));
+        // An edit that is behind a conflict because a drop keeps it may be applied or settled.
+        let drops = contenders(view).filter(|each| each.proposal == Proposal::Drop);
+        let kept = BTreeSet::from_iter(drops.flat_map(|each| each.keeps.iter().copied()));
+        let subjects = contenders(view).flat_map(|each| &each.settles).filter(|(_, is_open)| *is_open);
+        let (subjects, mut open) =
+            (BTreeSet::from_iter(subjects.map(|(subject, _)| *subject)), BTreeMap::new());
+        for conflict in view.conflicts.iter().filter(|it| it.kind.track().is_some() || is_change(it)) {
+            let behind = conflict
+                .behind
+                .iter()
+                .filter(|each| !kept.contains(&each.source) || subjects.contains(&each.source));
+            let held = conflict.contenders.iter().filter(|each| !each.in_tree).chain(behind);
+            let held = held.filter(|each| !draft.is_settled(view, each.source, each.track));
+            open.extend(held.map(|each| ((each.source, each.track), (each, conflict))));
         }
-        Self { view, held }
+        Self { view, open }
     }
 
-    pub fn find(&self, edit: EditId) -> Option<Held<'a>> {
-        self.held.iter().find(|(source, _)| self.view.source(**source).edit == edit).map(|(_, held)| *held)
+    /// Every open edit, and its conflict.
+    pub fn all(&self) -> impl Iterator<Item = (&'a Contender, &'a Conflict)> {
+        self.open.values().copied()
     }
 
-    pub fn held_in(&self, conflict: &Conflict) -> Vec<SourceIx> {
-        let sources = conflict.contenders.iter().map(|each| each.source);
-        sources.filter(|source| self.held.contains_key(source)).collect()
+    pub fn is_open(&self, contender: &Contender) -> bool {
+        self.open.contains_key(&(contender.source, contender.track))
     }
 
-    /// `edits`, with the open edits that they are built on or are attempts at: all whose text they carry.
-    pub fn carried(&self, edits: &[SourceIx]) -> Result<BTreeSet<SourceIx>> {
-        let (mut found, mut todo) = (BTreeSet::new(), edits.to_vec());
-        while let Some(source) = todo.pop() {
-            let Some(held) = self.held.get(&source).filter(|_| found.insert(source)) else { continue };
-            todo.extend(&held.contender.builds_on);
-            todo.extend(held.contender.settles.iter().filter(|(_, open)| *open).map(|(source, _)| source));
-        }
-        let unseen = |source: &SourceIx| {
-            !self.held.contains_key(source) && contenders(self.view).all(|each| each.source != *source)
-        };
-        let settles = found.iter().flat_map(|source| &self.held[source].contender.settles);
-        if self.view.conflicts.len() < self.view.open_conflicts as usize
-            && settles.filter(|(_, open)| *open).any(|(source, _)| unseen(source))
-        {
-            fail!(
-                Invalid,
-                "a contender decides an edit in another conflict; read all of the file's conflicts"
-            );
-        }
-        Ok(found)
-    }
-
-    /// The held attempts at `edits`, and at those attempts.
-    pub fn attempts_at(&self, edits: impl IntoIterator<Item = SourceIx>) -> BTreeSet<SourceIx> {
-        let mut by_subject: BTreeMap<SourceIx, Vec<SourceIx>> = BTreeMap::new();
-        for (&attempt, held) in &self.held {
-            for (subject, _) in &held.contender.settles {
-                by_subject.entry(*subject).or_default().push(attempt);
+    /// `edits`, with the open edits whose text they carry: those that they are built on, and their subjects.
+    /// Earliest first. A held change is settled whole or not at all, so only another one carries it.
+    pub fn carried(&self, edits: &[&'a Contender]) -> Vec<&'a Contender> {
+        let (mut found, mut todo) = (BTreeMap::new(), edits.to_vec());
+        while let Some(each) = todo.pop() {
+            if found.insert((each.source, each.track), each).is_none() {
+                let subjects = each.settles.iter().map(|(subject, _)| (subject, each.claimed));
+                let under = each.builds_on.iter().map(|under| (under, false)).chain(subjects);
+                todo.extend(under.filter_map(|(source, may_be_claimed)| {
+                    self.open
+                        .get(&(*source, each.track))
+                        .map(|it| it.0)
+                        .filter(|it| may_be_claimed || !it.claimed)
+                }));
             }
         }
-        let (mut found, mut todo) = (BTreeSet::new(), Vec::from_iter(edits));
-        while let Some(source) = todo.pop() {
-            todo.extend(by_subject.remove(&source).into_iter().flatten().filter(|&each| found.insert(each)));
-        }
-        found
-    }
-
-    /// Those of `edits` that are no attempts, earliest first.
-    pub fn originals(&self, edits: &BTreeSet<SourceIx>) -> Vec<&'a Contender> {
-        let all = edits.iter().map(|source| self.held[source].contender);
-        let mut originals: Vec<_> = all.filter(|each| each.settles.is_empty()).collect();
-        originals.sort_by_key(|each| {
+        let mut carried = Vec::from_iter(found.into_values());
+        carried.sort_by_key(|each| {
             let source = self.view.source(each.source);
             (source.stamp, source.edit)
         });
-        originals
-    }
-
-    /// Drops those of `edits` that the draft has not settled. A drop needs what it `keeps`, and so can
-    /// pull that back into the tree or be held with it: name only what the decider chose.
-    pub fn drop_all(
-        &self,
-        draft: &mut FileDraft,
-        edits: impl IntoIterator<Item = SourceIx>,
-        keeps: &[SourceIx],
-    ) {
-        for source in edits {
-            draft.drop_edit(self.view, self.held[&source].track, source, keeps);
-        }
+        carried
     }
 }
 
+/// Those of `edits` that none of the others is built on. Their sides show the rest.
+pub(crate) fn ends<'a>(edits: &[&'a Contender]) -> Vec<&'a Contender> {
+    let under = BTreeSet::from_iter(edits.iter().flat_map(|each| &each.builds_on));
+    edits.iter().copied().filter(|each| !under.contains(&each.source)).collect()
+}
+
+pub(crate) fn is_change(conflict: &Conflict) -> bool {
+    matches!(conflict.kind, ConflictKind::HeldChange | ConflictKind::PendingChange)
+}
+
 pub(crate) fn contenders(view: &FileView) -> impl Iterator<Item = &Contender> {
-    view.conflicts.iter().flat_map(|conflict| &conflict.contenders)
+    view.conflicts.iter().flat_map(|conflict| conflict.contenders.iter().chain(&conflict.behind))
 }
 
 pub(crate) fn in_tree(conflict: &Conflict) -> impl Iterator<Item = &Contender> {
     conflict.contenders.iter().take_while(|each| each.in_tree)
+}
+
+/// Whether an applied edit is in the way of its held ones, or of what those are built on.
+pub(crate) fn has_rivals(view: &FileView, conflict: &Conflict) -> bool {
+    let count = |lines: &Lines| lines.origins.iter().map(|run| run.count).sum::<u32>();
+    let is_disturbed = |side: &Side| {
+        let base = lines_of(view, &side.base);
+        let now = conflict
+            .standing
+            .iter()
+            .find(|it| (it.first_line..=it.first_line + count(&it.lines)).contains(&side.at.start));
+        now.is_some_and(|now| {
+            let now = lines_of(view, &now.lines).into_iter().skip((side.at.start - now.first_line) as usize);
+            !now.take(side.at.len()).eq(base)
+        })
+    };
+    in_tree(conflict).next().is_some()
+        || conflict
+            .contenders
+            .iter()
+            .filter(|each| !each.builds_on.is_empty())
+            .flat_map(sides)
+            .any(is_disturbed)
 }
 
 pub(crate) fn sides(contender: &Contender) -> &[Side] {
@@ -125,29 +121,68 @@ pub(crate) fn sides(contender: &Contender) -> &[Side] {
     }
 }
 
+pub(crate) fn has_hunks(contender: &Contender) -> bool {
+    matches!(contender.proposal, Proposal::Hunks(_) | Proposal::Omitted)
+}
+
 /// The sides of a contender whose change is about to be applied.
 pub(crate) fn require_sides(contender: &Contender) -> Result<&[Side]> {
     match &contender.proposal {
         Proposal::Hunks(sides) if sides.is_empty() => {
-            fail!(Invalid, "only an outline of the conflict was read; read it with its text")
+            fail!(Invalid, "only an outline of the conflict was read"; "read it with its text")
         }
         Proposal::Hunks(sides) => Ok(sides),
         Proposal::Omitted => {
-            fail!(TooLarge, "a contender's lines did not fit in one read; decide others first")
+            fail!(TooLarge, "a contender's lines did not fit in one read"; "keep one contender")
         }
-        _ => fail!(Invalid, "a contender is malformed, so it cannot be applied; keep another"),
+        _ => fail!(Invalid, "a contender is malformed, so it cannot be applied"; "keep another"),
     }
 }
 
 pub(crate) fn find_conflict(view: &FileView, id: ConflictId) -> Result<&Conflict> {
     match view.conflict(id) {
         Some(conflict) => Ok(conflict),
-        None => fail!(NotFound, "conflict {} is not open; list the conflicts again", id.short()),
+        None => fail!(NotFound, "conflict {} is not open", id.short(); "list the conflicts again"),
     }
 }
 
 /// Whether this is a held decision with lines that its decider wrote, which no original has.
-pub fn is_written_merge(contender: &Contender) -> bool {
-    let writes = |side| own_lines(side).any(|line| line.origin.is_some_and(|(by, _)| by == contender.source));
-    !contender.in_tree && !contender.settles.is_empty() && sides(contender).iter().any(writes)
+pub fn is_written_merge(view: &FileView, contender: &Contender) -> bool {
+    !contender.in_tree && !contender.settles.is_empty() && writes(view, contender)
+}
+
+fn writes(view: &FileView, contender: &Contender) -> bool {
+    let own = view.source(contender.source).edit;
+    sides(contender).iter().flat_map(|side| &side.lines.origins).any(|run| view.source(run.edit).edit == own)
+}
+
+/// Whether a contender has its sides, and removes no line of text. Ending the file's last line is no removal.
+pub fn only_adds(view: &FileView, contender: &Contender) -> bool {
+    let adds = |side: &Side| {
+        let mut lines = lines_of(view, &side.lines).into_iter();
+        !is_opaque(&side.base)
+            && !is_opaque(&side.lines)
+            && lines_of(view, &side.base).iter().all(|old| {
+                lines.any(|new| {
+                    new.id() == old.id() || old.is_unfinished() && is_same_text(&old.text, &new.text)
+                })
+            })
+    };
+    !sides(contender).is_empty() && sides(contender).iter().all(adds)
+}
+
+/// Whether its own hunks bring back lines that others wrote, as an undo's do.
+pub(crate) fn copies_lines(view: &FileView, contender: &Contender) -> bool {
+    let own = view.source(contender.source).edit;
+    sides(contender).iter().any(|side| {
+        let copies = own_lines(view, side).into_iter().filter_map(|line| line.id()).filter(|id| id.0 != own);
+        let mut copies = BTreeSet::from_iter(copies);
+        if !copies.is_empty() {
+            lines_of(view, &side.base)
+                .iter()
+                .filter_map(|line| line.id())
+                .for_each(|id| _ = copies.remove(&id));
+        }
+        !copies.is_empty()
+    })
 }

@@ -1,21 +1,24 @@
 //! Decisions on conflicts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::{
-    Conflict, ConflictId, ConflictKind, Contender, EditId, FileId, FileView, Lines, OpId, Proposal, Result,
-    Side, SourceIx, TrackKind, fail, split_lines,
+    Conflict, ConflictId, ConflictKind, Contender, EditId, Entry, FileId, FileView, Lines, Mode, Proposal,
+    RepoPath, Result, Side, SourceIx, TrackKind, fail, split_lines,
 };
+use rustc_hash::FxHashSet;
 
-use crate::blend::{Blend, copies_lines, credit};
-use crate::contest::{Contest, Held, contenders, find_conflict, in_tree, require_sides, sides};
+use crate::blend::Blend;
+use crate::contest::{
+    Contest, contenders, copies_lines, ends, find_conflict, has_hunks, in_tree, require_sides, sides,
+};
 use crate::draft::has_lines;
-use crate::hunks::{FileDraft, Replacement, require_whole};
-use crate::line::is_opaque;
-use crate::tie::chain_to_pause_for;
-use crate::{Draft, Grain, is_written_merge};
+use crate::hunks::{Replacement, require_whole};
+use crate::line::{Line, LineId, ids, lines_of, own_lines};
+use crate::routine::with_sides;
+use crate::{Case, Draft, Grain, Left, is_written_merge};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Decision {
@@ -27,6 +30,12 @@ pub enum Decision {
     File(Bytes),
     /// Merges every contender three ways.
     Merge(Grain),
+    /// Drops every held contender.
+    Drop,
+    /// As `File`, but what the held contenders change away from the contest is taken too.
+    Amend(FileId, Bytes),
+    /// As `File`, for some files of a held change. Its others are taken as they are.
+    Files(BTreeMap<RepoPath, Bytes>),
 }
 
 /// The whole file three ways, for a merge tool.
@@ -40,18 +49,21 @@ pub struct Versions {
 /// The file before the contest, as it is, and with this held contender's change.
 pub fn versions(view: &FileView, contender: EditId) -> Result<Versions> {
     require_whole(view)?;
-    let sides = require_sides(find_contender(view, contenders(view), contender)?)?;
+    let known = contenders(view).filter(|each| each.track == TrackKind::Content);
+    let sides = require_sides(find_contender(view, known, contender)?)?;
     if view.lines.blob.is_some()
         || sides.iter().any(|side| side.base.blob.is_some() || side.lines.blob.is_some())
     {
-        fail!(Invalid, "the file is too large to merge; keep one contender");
+        fail!(Invalid, "the file is too large to merge"; "keep one contender");
     }
+    let now = Vec::from_iter(split_lines(&view.lines.text));
     let with = |version: fn(&Side) -> &Lines| {
-        let mut parts = Vec::from_iter(split_lines(&view.lines.text));
-        for side in sides.iter().rev() {
-            parts.splice(side.at.start as usize..side.at.end as usize, [&version(side).text[..]]);
+        let (mut parts, mut done) = (Vec::new(), 0);
+        for side in sides {
+            parts.extend(now[done..side.at.start as usize].iter().copied().chain([&version(side).text[..]]));
+            done = side.at.end as usize;
         }
-        Bytes::from(parts.concat())
+        Bytes::from([parts.concat(), now[done..].concat()].concat())
     };
     Ok(Versions {
         base: with(|side| &side.base),
@@ -63,213 +75,347 @@ pub fn versions(view: &FileView, contender: EditId) -> Result<Versions> {
 /// The held edits for a merge tool to bring in, one after another, before [`Decision::File`]. Between them
 /// they carry the text of all that the decision will settle, and none twice.
 pub fn edits_to_merge(view: &FileView, conflict: ConflictId) -> Result<Vec<EditId>> {
-    let contest = Contest::new(view, &FileDraft::default());
-    let carried = contest.carried(&contest.held_in(find_conflict(view, conflict)?))?;
-    let mut edits = Vec::from_iter(carried.iter().map(|source| contest.held[source].contender));
-    edits.retain(|each| matches!(each.proposal, Proposal::Hunks(_) | Proposal::Omitted));
-    edits.retain(|each| is_written_merge(each) || each.settles.iter().all(|(_, open)| !open));
-    let under =
-        edits.iter().flat_map(|each| each.settles.iter().map(|(source, _)| source).chain(&each.builds_on));
-    let under = BTreeSet::from_iter(under);
-    Ok(edits
-        .iter()
-        .filter(|each| !under.contains(&each.source))
-        .map(|each| view.source(each.source).edit)
-        .collect())
+    let held =
+        find_conflict(view, conflict)?.contenders.iter().filter(|each| !each.in_tree && has_hunks(each));
+    let mut edits = Vec::from_iter(held);
+    let subjects =
+        BTreeSet::from_iter(edits.iter().flat_map(|each| &each.settles).map(|(subject, _)| *subject));
+    edits.retain(|each| !subjects.contains(&each.source));
+    edits.sort_by_key(|each| view.source(each.source).stamp);
+    Ok(ends(&edits).iter().map(|each| view.source(each.source).edit).collect())
 }
 
-/// The files, besides the view's own, whose whole views a decision on this conflict needs.
-pub fn other_files(view: &FileView, conflict: ConflictId) -> Vec<FileId> {
-    let contenders = find_conflict(view, conflict).into_iter().flat_map(|each| &each.contenders);
-    contenders.map(|each| each.file).filter(|file| *file != view.file).collect()
-}
-
-/// The lines that a view must hold for its conflicts to be decided, other than by [`Decision::File`].
+/// The lines that a view must hold for its original edits to be combined.
 pub fn lines_needed(view: &FileView) -> Range<u32> {
-    if view.conflicts.iter().any(|conflict| conflict.kind != ConflictKind::Contended(TrackKind::Content))
-        || contenders(view).any(|each| !each.in_tree && each.settles.is_empty() && copies_lines(each))
+    let held = || contenders(view).filter(|each| !each.in_tree);
+    if view.conflicts.iter().any(|conflict| conflict.kind.track() != Some(TrackKind::Content))
+        || held().any(|each| each.settles.is_empty() && copies_lines(view, each))
     {
         return 0..view.total_lines;
     }
-    let stretches = contenders(view).filter(|each| !each.in_tree).flat_map(sides).map(|side| side.at.clone());
+    let stretches = held().flat_map(sides).map(|side| side.at.start.saturating_sub(1)..side.at.end);
     stretches.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or(0..0)
 }
 
+/// What to do with the held edits of one file's content.
+#[derive(Clone)]
+pub(crate) enum Treatment<'a> {
+    /// Takes these, and drops the others.
+    Take(Vec<&'a Contender>),
+    /// Drops them all, and puts back what stood before their rivals.
+    Revert,
+    /// With `revives`, a lost decision also brings the lines of subjects that another has settled.
+    Combine {
+        grain: Option<Grain>,
+        revives: bool,
+    },
+    Write {
+        merged: &'a Bytes,
+        takes_the_rest: bool,
+    },
+}
+
 impl Draft {
-    /// Closes a conflict. The view has `WantedConflicts::All`, and `others` has the [`other_files`].
+    /// Closes a conflict. The view is of the whole file, and `others` has the [`other_files`](crate::other_files).
     /// Fails with `Code::Ambiguous` where contenders cannot be merged, and then adds nothing.
     pub fn decide(
         &mut self,
         view: &FileView,
         others: &[FileView],
-        conflict: ConflictId,
+        id: ConflictId,
         decision: &Decision,
     ) -> Result<()> {
-        let conflict = find_conflict(view, conflict)?;
-        let contest = Contest::new(view, self.file(view));
-        match (conflict.kind, decision) {
-            (ConflictKind::PathTaken, _) => self.decide_path(view, others, conflict, decision),
-            (ConflictKind::DeletedAndEdited, _) => self.decide_deleted(view, conflict, decision),
-            (_, Decision::Keep(kept)) => {
-                let kept = find_contender(view, &conflict.contenders, *kept)?;
-                match contest.held.get(&kept.source) {
-                    Some(&held) => self.take_held(&contest, held)?,
-                    None if kept.in_tree => {
-                        contest.drop_all(self.file(view), contest.held_in(conflict), &[kept.source])
-                    }
-                    None => {}
+        self.close(&Case { id, view, others, operations: &BTreeMap::new(), covered: None }, decision)
+    }
+
+    /// As [`Draft::decide`], with all that is known of the conflict.
+    pub fn close(&mut self, case: &Case, decision: &Decision) -> Result<()> {
+        let conflict = find_conflict(case.view, case.id)?;
+        match conflict.kind {
+            ConflictKind::PathTaken => self.apart(|draft| draft.decide_path(case, conflict, decision)),
+            ConflictKind::DeletedAndEdited => self.decide_deleted(case.view, conflict, decision),
+            ConflictKind::HeldChange | ConflictKind::PendingChange => {
+                self.apart(|draft| draft.decide_change(case, decision))
+            }
+            ConflictKind::Contended(track) | ConflictKind::Equal(track) | ConflictKind::Overruled(track) => {
+                self.decide_track(case, conflict, track, decision)
+            }
+        }
+    }
+
+    fn decide_track(
+        &mut self,
+        case: &Case,
+        conflict: &Conflict,
+        track: TrackKind,
+        decision: &Decision,
+    ) -> Result<()> {
+        let (view, contest) = (case.view, Contest::new(case.view, self.file(case.view)));
+        let held = case.held(&contest, conflict);
+        let treatment = match (decision, case.merged(view, decision)?) {
+            (Decision::Keep(edit), _) => match find_contender(view, &conflict.contenders, *edit) {
+                Ok(kept) if !kept.in_tree => return self.keep_held(&contest, conflict, &held, kept),
+                Ok(kept) => {
+                    self.drop_all(view, &held, &[kept.source]);
+                    return Ok(());
                 }
-                self.drop_with_attempts(&contest, contest.held_in(conflict));
+                Err(_) if case.implied(view).iter().any(|it| it.source().edit == *edit) => {
+                    self.drop_all(view, &held, &[]);
+                    return Ok(());
+                }
+                Err(error) => return Err(error),
+            },
+            (Decision::Drop, _) => {
+                self.drop_all(view, &held, &[]);
+                return Ok(());
+            }
+            _ if track == TrackKind::Name => {
+                fail!(Ambiguous, "the contenders give the file different names or modes"; "keep one of them")
+            }
+            (_, Some(treatment)) => treatment,
+            (Decision::Merge(grain), _) => Treatment::Combine { grain: Some(*grain), revives: false },
+            _ => Treatment::Combine { grain: None, revives: true },
+        };
+        // What did not fit in the read stays open, for the next decision.
+        let held = if let Treatment::Combine { .. } = treatment { with_sides(held) } else { held };
+        self.treat(&contest, conflict, &held, treatment)?;
+        self.revive(view)
+    }
+
+    fn keep_held<'a>(
+        &mut self,
+        contest: &Contest<'a>,
+        conflict: &'a Conflict,
+        held: &[&'a Contender],
+        kept: &'a Contender,
+    ) -> Result<()> {
+        let view = contest.view;
+        if !contest.is_open(kept) {
+            self.drop_all(view, held, &[]);
+            return Ok(());
+        }
+        // To keep a lost drop is to keep what it chose, or else to be without what it dropped.
+        let known = |source: &SourceIx| contenders(view).find(|each| each.source == *source);
+        let chosen = kept.keeps.iter().find_map(known).filter(|_| kept.proposal == Proposal::Drop);
+        match (&chosen.unwrap_or(kept).proposal, kept.track) {
+            // It is as that contender wanted, and deleting it again would close a conflict that nobody has shown.
+            (Proposal::Name(None), _) if view.entry.is_none() => {
+                self.settle_quietly(view, &contest.carried(held));
                 Ok(())
             }
-            (ConflictKind::Contended(TrackKind::Name), _) => {
-                fail!(Ambiguous, "the contenders give the file different names or modes; keep one of them")
+            (Proposal::Name(entry), _) => {
+                let taken = contest.carried(&[kept]);
+                self.rename_by(view, entry.clone(), &taken)?;
+                self.tolerant.insert(view.file);
+                self.drop_all(view, held, &[]);
+                self.fit_link(view)
             }
-            (_, Decision::File(bytes)) => self.record_merge(&contest, conflict, bytes.clone()),
-            (_, Decision::All | Decision::Merge(_)) => {
-                let held = contest.held_in(conflict);
-                if let Some(merge) = held.iter().find(|each| is_written_merge(contest.held[each].contender)) {
-                    let op = view.source(*merge).edit.op.short();
-                    fail!(
-                        Ambiguous,
-                        "{op} is a merge with text of its own; keep one contender, or give the file"
-                    );
-                }
-                let grain = if let Decision::Merge(grain) = decision { Some(*grain) } else { None };
-                self.combine(&contest, &held, grain)
+            (_, TrackKind::Name) => {
+                self.drop_all(view, &contest.carried(held), &[]);
+                Ok(())
+            }
+            _ => {
+                let taken = chosen.unwrap_or(kept);
+                let is_reverted = taken.proposal == Proposal::Drop || taken.in_tree;
+                let treatment = if is_reverted { Treatment::Revert } else { Treatment::Take(vec![taken]) };
+                self.treat(contest, conflict, held, treatment)?;
+                // The subjects of a drop were decided against, by whoever signed it.
+                self.drop_all(view, &contest.carried(&[kept]), &[]);
+                if is_reverted { Ok(()) } else { self.revive(view) }
             }
         }
     }
 
-    /// Puts one held edit in the tree, and leaves the other contenders open. The view has
-    /// `WantedConflicts::Naming` its operation, or `All`. Does nothing unless the edit is open, and only
-    /// drops a held decision whose subject another has settled.
+    /// Settles `held`, which are on the content track. One edit spends the rights of all whose text it places,
+    /// so that text can land only once.
+    pub(crate) fn treat<'a>(
+        &mut self,
+        contest: &Contest<'a>,
+        conflict: &'a Conflict,
+        held: &[&'a Contender],
+        treatment: Treatment<'a>,
+    ) -> Result<()> {
+        let view = contest.view;
+        let rivals = Vec::from_iter(in_tree(conflict).filter(|each| each.track == TrackKind::Content));
+        let mut settled = match &treatment {
+            Treatment::Take(taken) => contest.carried(taken),
+            Treatment::Combine { .. } => contest.carried(held),
+            Treatment::Revert | Treatment::Write { .. } => held.to_vec(),
+        };
+        let carried = settled.clone();
+        settled.retain(|each| contest.is_open(each));
+        let (mut blend, mut passed) = (Blend::new(view, &settled), Vec::new());
+        match &treatment {
+            Treatment::Take(taken) => blend.take(taken, &carried, &rivals)?,
+            Treatment::Revert => {
+                blend.revert(&Vec::from_iter(rivals.iter().copied().filter(|it| has_hunks(it))))?
+            }
+            Treatment::Combine { grain, revives } => {
+                if self.mode(view) == Mode::Symlink {
+                    fail!(Ambiguous, "the contenders cannot be merged, as the file is now a link"; "keep one");
+                }
+                blend.combine(&with_text(view, &settled, *revives), *grain)?
+            }
+            Treatment::Write { merged, .. } if !has_lines(view, merged) => {
+                let whole = self.rewrite(view, Bytes::clone(merged))?;
+                self.account.remove(view, if whole.is_empty() { &[] } else { &blend.rewrite.standing });
+                self.account.drop(view, &settled, &FxHashSet::default());
+                return self.settle_by(view, whole, &settled, &rivals);
+            }
+            Treatment::Write { merged, takes_the_rest } => {
+                require_whole(view)?;
+                let shown = Vec::from_iter(held.iter().chain(&rivals).copied());
+                blend.write(merged, &shown, Vec::new())?;
+                if *takes_the_rest {
+                    passed = blend.take_the_rest(held)?;
+                }
+            }
+        }
+        let rewrite = blend.rewrite;
+        let (removed, is_target) =
+            (Vec::from_iter(rewrite.removed()?.into_iter().cloned()), rewrite.leaves_a_target());
+        let mut present: FxHashSet<LineId> = ids(&rewrite.standing).chain(rewrite.placed()).collect();
+        ids(&removed).for_each(|id| _ = present.remove(&id));
+        let replacements =
+            if rewrite.is_empty() { Vec::new() } else { rewrite.replacements(self.file(view))? };
+        self.settle_by(view, replacements, &settled, &rivals)?;
+        self.account.remove(view, &removed);
+        if matches!(treatment, Treatment::Write { .. } | Treatment::Revert) {
+            self.account.drop(view, &settled, &present);
+        }
+        for line in passed {
+            let reason =
+                format!("a held edit also contends at line {}, where the tree's lines were kept", line + 1);
+            self.account
+                .left
+                .push((Left { path: view.last_entry.path.clone(), line: Some(line), reason }, None));
+        }
+        self.drop_all(view, held, &[]);
+        self.file(view).leaves_a_target = Some(is_target);
+        self.fit_link(view)
+    }
+
+    fn settle_by(
+        &mut self,
+        view: &FileView,
+        change: Vec<Replacement>,
+        edits: &[&Contender],
+        rivals: &[&Contender],
+    ) -> Result<()> {
+        self.file(view).is_claimed |= edits.iter().any(|each| each.claimed);
+        if !change.is_empty() {
+            return self.replace(view, change, &Vec::from_iter(edits.iter().map(|each| each.source)));
+        }
+        // With nothing to change, their text is in the tree by the grace of their rivals, which must stay.
+        let rivals = Vec::from_iter(rivals.iter().map(|each| each.source));
+        edits.iter().for_each(|edit| self.file(view).drop_edit(view, edit.track, edit.source, &rivals));
+        Ok(())
+    }
+
+    /// Gives the file a name or none, in place of some held edits.
+    pub(crate) fn rename_by(
+        &mut self,
+        view: &FileView,
+        entry: Option<Entry>,
+        taken: &[&Contender],
+    ) -> Result<()> {
+        if entry.is_none() && view.entry.is_some() {
+            self.account.remove(view, &lines_of(view, &view.lines));
+        }
+        self.file(view).is_claimed |= taken.iter().any(|each| each.claimed);
+        self.file(view).name(view, entry, &Vec::from_iter(taken.iter().map(|each| each.source)))
+    }
+
+    /// Drops those of `edits` that the draft has not settled. A drop needs what it `keeps`, and so is held
+    /// with it: name only what the decider chose.
+    pub(crate) fn drop_all(&mut self, view: &FileView, edits: &[&Contender], keeps: &[SourceIx]) {
+        for &edit in edits {
+            if !self.file(view).is_settled(view, edit.source, edit.track) {
+                self.account.drop(view, &[edit], &FxHashSet::default());
+                self.file(view).is_claimed |= edit.claimed;
+                self.file(view).drop_edit(view, edit.track, edit.source, keeps);
+            }
+        }
+    }
+
+    /// Lines that are kept in a deleted file bring it back. If another has its path by now, they contend for it.
+    pub(crate) fn revive(&mut self, view: &FileView) -> Result<()> {
+        if view.entry.is_none() && self.file(view).entry().is_none() {
+            self.tolerant.insert(view.file);
+            self.file(view).name(view, Some(view.last_entry.clone()), &[])?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn mode(&mut self, view: &FileView) -> Mode {
+        self.file(view).entry().and_then(Option::as_ref).unwrap_or(&view.last_entry).mode
+    }
+
+    /// A link whose lines have become a document is a regular file.
+    pub(crate) fn fit_link(&mut self, view: &FileView) -> Result<()> {
+        if self.mode(view) != Mode::Symlink
+            || self.file(view).entry() == Some(&None)
+            || require_whole(view).is_err()
+            || self.leaves_a_target(view)
+        {
+            return Ok(());
+        }
+        self.revive(view)?;
+        self.chmod(view, Mode::File)
+    }
+
+    /// Puts one held edit in the tree, and leaves the other contenders open. The view has its conflict, with
+    /// sides. Does nothing unless the edit is open, and only drops a held decision whose subject another has settled.
     pub fn take(&mut self, view: &FileView, held: EditId) -> Result<()> {
         let contest = Contest::new(view, self.file(view));
-        let Some(found) = contest.find(held) else { return Ok(()) };
-        if found.contender.settles.iter().all(|(_, open)| *open) {
-            self.take_held(&contest, found)
-        } else {
-            self.give_up(view, held)
+        let is_it = |(each, conflict): &(&Contender, &Conflict)| {
+            view.source(each.source).edit == held && conflict.kind.track().is_some()
+        };
+        match contest.all().find(is_it) {
+            Some((found, conflict)) if found.settles.iter().all(|(_, open)| *open) => {
+                self.keep_held(&contest, conflict, &[found], found)
+            }
+            _ => self.give_up(view, held),
         }
     }
 
-    /// Withdraws one held edit and the held attempts at it, whatever becomes of its rivals. The view may be an outline with no lines.
+    /// Withdraws one held edit, whatever becomes of its rivals. The view may be an outline with no lines.
     /// Does nothing unless the edit is open.
     pub fn give_up(&mut self, view: &FileView, held: EditId) -> Result<()> {
         self.give_up_all(view, [held]);
         Ok(())
     }
 
-    /// [`Draft::give_up`] for many edits at once, as an author who has fallen behind should.
+    /// [`Draft::give_up`] for many edits at once.
     pub fn give_up_all(&mut self, view: &FileView, held: impl IntoIterator<Item = EditId>) {
-        let contest = Contest::new(view, self.file(view));
-        let open = held.into_iter().filter_map(|edit| contest.find(edit)).map(|it| it.contender.source);
-        self.drop_with_attempts(&contest, open.collect());
-    }
-
-    /// For an author who waits on a held insertion: with n held at its gap, keeps them all if
-    /// `chance`, drawn evenly from 0 to 1, is under 2/n. Returns whether it did.
-    pub fn absorb(&mut self, view: &FileView, mine: OpId, chance: f64) -> Result<bool> {
-        let is_original = |each: &&Contender| !each.in_tree && each.settles.is_empty();
-        let is_mine = |each: &Contender| view.source(each.source).edit.op == mine;
-        let originals = view.conflicts.iter().map(|conflict| conflict.contenders.iter().filter(is_original));
-        let Some(here) = originals.into_iter().find(|here| here.clone().any(is_mine)) else {
-            return Ok(false);
-        };
-        let odds = chance * here.clone().count() as f64;
-        // A decision is deeper than what it settles, so it would spoil a pause. But the other chain may end.
-        if odds >= 2.0 || odds >= 2.0 / 16.0 && chain_to_pause_for(view).is_some() {
-            return Ok(false);
-        }
-        let contest = Contest::new(view, self.file(view));
-        let inserts = |side: &Side| side.base.origins.is_empty() && !is_opaque(&side.lines);
-        let insertions = here.filter(|each| !sides(each).is_empty() && sides(each).iter().all(inserts));
+        let (contest, held) = (Contest::new(view, self.file(view)), BTreeSet::from_iter(held));
         let open =
-            Vec::from_iter(insertions.map(|each| each.source).filter(|it| contest.held.contains_key(it)));
-        self.combine(&contest, &open, None)?;
-        Ok(!open.is_empty())
-    }
-
-    fn take_held(&mut self, contest: &Contest, Held { contender, conflict, track }: Held) -> Result<()> {
-        let (view, carried) = (contest.view, contest.carried(&[contender.source])?);
-        let originals = contest.originals(&carried);
-        let mut settles = sources(&originals);
-        if !settles.contains(&contender.source) {
-            settles.push(contender.source);
-        }
-        match &contender.proposal {
-            Proposal::Name(entry) => self.file(view).name(view, entry.clone(), &settles)?,
-            // Said again from deeper down, the drop displaces the edit that overruled it.
-            Proposal::Drop => {
-                for &(dropped, _) in &contender.settles {
-                    self.file(view).drop_edit(view, track, dropped, &contender.keeps);
-                }
-                self.file(view).drop_edit(view, track, contender.source, &[]);
-            }
-            _ => {
-                let blend =
-                    Blend::new(view).take(contender, &originals, &Vec::from_iter(in_tree(conflict)))?;
-                let replacements = blend.replacements(self.file(view));
-                self.settle_by(contest, replacements, &settles)?;
-            }
-        }
-        self.drop_with_attempts(contest, Vec::from_iter(carried));
-        Ok(())
-    }
-
-    fn combine(&mut self, contest: &Contest, held: &[SourceIx], grain: Option<Grain>) -> Result<()> {
-        // What did not fit in the read stays open, for the next decision.
-        let was_read = |each: &SourceIx| contest.held[each].contender.proposal != Proposal::Omitted;
-        let (view, mut carried) = (contest.view, contest.carried(held)?);
-        carried.retain(was_read);
-        if let ([first, ..], true) = (held, carried.is_empty()) {
-            require_sides(contest.held[first].contender)?;
-        }
-        let mut originals = contest.originals(&carried);
-        originals.retain(|each| each.proposal != Proposal::Malformed);
-        if !originals.is_empty() {
-            let replacements = Blend::new(view).combine(&originals, grain)?.replacements(self.file(view));
-            self.settle_by(contest, replacements, &sources(&originals))?;
-        }
-        let spent = &contest.attempts_at(carried.iter().copied()) | &carried;
-        let routine =
-            spent.into_iter().filter(was_read).filter(|each| !is_written_merge(contest.held[each].contender));
-        contest.drop_all(self.file(view), routine, &[]);
-        Ok(())
-    }
-
-    fn record_merge(&mut self, contest: &Contest, conflict: &Conflict, bytes: Bytes) -> Result<()> {
-        let (view, carried) = (contest.view, contest.carried(&contest.held_in(conflict))?);
-        let by_lines = has_lines(view, &bytes);
-        let mut replacements = self.rewrite(view, bytes)?;
-        if by_lines {
-            let writers = carried.iter().map(|source| contest.held[source].contender);
-            credit(view, self.file(view), &mut replacements, writers);
-        }
-        self.settle_by(contest, replacements, &sources(&contest.originals(&carried)))?;
-        self.drop_with_attempts(contest, Vec::from_iter(carried));
-        Ok(())
-    }
-
-    /// One edit spends all their rights to apply, so that their text can land only once.
-    fn settle_by(&mut self, contest: &Contest, change: Vec<Replacement>, edits: &[SourceIx]) -> Result<()> {
-        // With nothing to change, their text is in the tree by the grace of their rivals, which must stay.
-        for &edit in if change.is_empty() { edits } else { &[] } {
-            let rivals = Vec::from_iter(in_tree(contest.held[&edit].conflict).map(|each| each.source));
-            contest.drop_all(self.file(contest.view), [edit], &rivals);
-        }
-        self.replace(contest.view, change, edits)
-    }
-
-    pub(crate) fn drop_with_attempts(&mut self, contest: &Contest, edits: Vec<SourceIx>) {
-        let attempts = contest.attempts_at(edits.iter().copied());
-        contest.drop_all(self.file(contest.view), &BTreeSet::from_iter(edits) | &attempts, &[]);
+            contest.all().map(|(each, _)| each).filter(|each| held.contains(&view.source(each.source).edit));
+        self.drop_all(view, &Vec::from_iter(open), &[]);
     }
 }
 
-fn sources(contenders: &[&Contender]) -> Vec<SourceIx> {
-    contenders.iter().map(|each| each.source).collect()
+/// Those of `edits` whose lines are to be combined. An attempt adds only what no open subject has, and a later
+/// attempt at a change takes the place of an earlier one.
+fn with_text<'a>(view: &FileView, edits: &[&'a Contender], revives: bool) -> Vec<&'a Contender> {
+    let remade = edits.iter().filter(|each| each.claimed).flat_map(|each| &each.settles);
+    let remade = BTreeSet::from_iter(remade.map(|(subject, _)| *subject));
+    let adds = |each: &Contender| {
+        each.settles.is_empty()
+            || each.claimed
+            || is_written_merge(view, each)
+            || revives && each.settles.iter().any(|(_, open)| !open)
+    };
+    edits
+        .iter()
+        .copied()
+        .filter(|each| has_hunks(each) && adds(each) && !remade.contains(&each.source))
+        .collect()
+}
+
+/// The lines that a held edit puts in the file.
+pub(crate) fn lines_by<'a>(view: &'a FileView, edit: &'a Contender) -> impl Iterator<Item = Line<'a>> {
+    sides(edit).iter().flat_map(|side| own_lines(view, side))
 }
 
 pub(crate) fn find_contender<'a>(
@@ -279,6 +425,8 @@ pub(crate) fn find_contender<'a>(
 ) -> Result<&'a Contender> {
     match among.into_iter().find(|each| view.source(each.source).edit == edit) {
         Some(contender) => Ok(contender),
-        None => fail!(NotFound, "{} is not a contender; choose one that the conflict names", edit.op.short()),
+        None => {
+            fail!(NotFound, "{} is not a contender", edit.op.short(); "choose one that the conflict names")
+        }
     }
 }

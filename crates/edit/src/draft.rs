@@ -5,17 +5,16 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::{
-    Blob, ConflictKind, Contender, Edit, Entry, FileId, FileView, Hash, Mode, OpId, Piece, Receipt, RepoPath,
-    Result, SourceIx, TrackKind, fail, limits, split_lines,
+    Blob, Contender, Edit, Entry, FileId, FileView, Hash, Manner, Mode, OpId, Piece, Receipt, RepoPath,
+    Result, SourceIx, Span, TrackKind, fail, limits, split_lines,
 };
 
 use crate::contest::in_tree;
 use crate::hunks::{FileDraft, Replacement, require_lines, require_whole};
-use crate::tie::chain_to_pause_for;
-use crate::{Account, Change, diff_lines, is_binary, is_blob};
-
-/// Past this, a diff's hunks could outgrow an operation, and it is sent as one hunk.
-const MOST_HUNKS: usize = 50_000;
+use crate::line::{Line, ending, is_same_text, lines_of};
+use crate::rewrite::{Rewrite, replacement};
+use crate::swaps::{moved_records, spending};
+use crate::{Account, Change, Claiming, diff_lines, is_binary, lacks_lines};
 
 /// What will become one visible change. Calls about one file's content must share one view of it.
 /// A call that changes nothing adds nothing.
@@ -26,6 +25,11 @@ pub struct Draft {
     /// The bytes of blobs whose chunks are still to be cut and signed.
     pub(crate) unchunked: BTreeMap<Hash, Bytes>,
     pub(crate) receipts: BTreeMap<OpId, Receipt>,
+    /// Settled edits that an undo signs again, to wait in a conflict. Those of a held change are under its decision.
+    pub(crate) reopened: BTreeMap<Option<OpId>, Vec<Edit>>,
+    /// Files that may end up in a conflict over their path or their deletion, because the draft means them to.
+    pub tolerant: BTreeSet<FileId>,
+    pub claiming: Claiming,
     pub account: Account,
 }
 
@@ -40,7 +44,9 @@ impl Draft {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.created.is_empty() && self.changed.values().all(|file| file.edits.is_empty())
+        self.created.is_empty()
+            && self.reopened.is_empty()
+            && self.changed.values().all(|file| file.edits.is_empty())
     }
 
     /// Adds a file. The caller has checked that no file has its path.
@@ -64,8 +70,18 @@ impl Draft {
 
     /// Gives a file new bytes. Lines that stay keep their authors. Needs a view of the whole file.
     pub fn write(&mut self, view: &FileView, bytes: impl Into<Bytes>) -> Result<()> {
-        let replacements = self.rewrite(view, bytes.into())?;
-        self.replace(view, replacements, &[])
+        let bytes = bytes.into();
+        let replacements = self.rewrite(view, bytes.clone())?;
+        self.replace(view, replacements, &[])?;
+        if bytes.len() > limits::TEXT_FILE_BYTES && self.changes(view.file) {
+            let gaps = view.gaps.iter().map(|run| Span {
+                edit: view.source(run.edit).edit,
+                start: run.start,
+                count: run.count,
+            });
+            self.file(view).whole = Some((bytes, gaps.collect()));
+        }
+        Ok(())
     }
 
     /// Replaces a file by one whose chunks the caller sends. Needs a view of the whole file.
@@ -74,11 +90,7 @@ impl Draft {
         if view.lines.blob.as_ref().is_some_and(|old| old.hash == blob.hash) {
             return Ok(());
         }
-        self.replace(
-            view,
-            vec![Replacement { at: 0..view.total_lines, pieces: vec![Piece::Blob(blob)] }],
-            &[],
-        )
+        self.replace(view, vec![Replacement::new(0..view.total_lines, vec![Piece::Blob(blob)])], &[])
     }
 
     /// Replaces some lines, counted from 0 in the whole file, with no diff. The view needs only those
@@ -109,18 +121,17 @@ impl Draft {
                 require_lines(view, &(end - 1..end))?;
                 let old = &view.lines.text;
                 if !old.ends_with(b"\n") {
-                    let last = &old[memchr::memrchr(b'\n', old).map_or(0, |at| at + 1)..];
-                    let pieces = vec![Piece::Text([last, b"\n"].concat().into())];
-                    replacements.push(Replacement { at: end - 1..end, pieces });
+                    let start = memchr::memrchr(b'\n', old).map_or(0, |at| at + 1);
+                    let ending = ending(&old[..start]).or(split_lines(&text).next().and_then(ending));
+                    let finished = [&old[start..], ending.unwrap_or(b"\n")].concat();
+                    replacements.push(Replacement::new(end - 1..end, vec![Piece::Text(finished.into())]));
                 }
             }
-            replacements.push(Replacement { at, pieces: Vec::from_iter(text_piece(text)) });
+            replacements.push(Replacement::new(at, Vec::from_iter(text_piece(text))));
         }
-        let appends = matches!(&replacements[..], [only] if only.at.start == end) && !self.changes(view.file);
-        match appends.then(|| chain_to_pause_for(view)).flatten() {
-            Some(rival) => self.file(view).append_behind(view, replacements, rival),
-            None => self.replace(view, replacements, &[]),
-        }
+        let file = self.file(view);
+        let replacements = replacements.into_iter().map(|it| with_ending_credited(view, file, it)).collect();
+        self.replace(view, replacements, &[])
     }
 
     /// Like [`Draft::splice_all`], in order, for a caller that knows which lines to copy and sees to the
@@ -130,7 +141,11 @@ impl Draft {
         view: &FileView,
         splices: impl IntoIterator<Item = (Range<u32>, Vec<Piece>)>,
     ) -> Result<()> {
-        self.replace(view, splices.into_iter().map(|(at, pieces)| Replacement { at, pieces }).collect(), &[])
+        self.replace(
+            view,
+            splices.into_iter().map(|(at, pieces)| Replacement::new(at, pieces)).collect(),
+            &[],
+        )
     }
 
     /// Moves a file. It keeps its id, so concurrent edits follow it. The view needs no lines.
@@ -162,10 +177,44 @@ impl Draft {
         let spans = file.edits.iter().flat_map(Edit::hunks).flat_map(|hunk| &hunk.spends);
         let makers = BTreeSet::from_iter(spans.map(|span| span.edit));
         let is_under = |each: &Contender| !each.in_tree && makers.contains(&now.source(each.source).edit);
-        let on_lines =
-            now.conflicts.iter().filter(|it| it.kind == ConflictKind::Contended(TrackKind::Content));
+        let on_lines = now.conflicts.iter().filter(|it| it.kind.track() == Some(TrackKind::Content));
         let rivals = on_lines.filter(|conflict| conflict.contenders.iter().any(is_under)).flat_map(in_tree);
         file.keep(now, &BTreeSet::from_iter(rivals.map(|rival| rival.source)));
+    }
+
+    /// Keeps its edits of one file out of the tree until a decision, as they are known to be contested.
+    /// A claim takes no notice, and nor does a repository at level 0.
+    pub fn wait(&mut self, file: FileId) {
+        let edits = self.changed.get_mut(&file).into_iter().flat_map(|file| &mut file.edits);
+        edits.for_each(|edit| edit.terms_mut().manner = Manner::Waits);
+    }
+
+    /// Whether it leaves a whole file as one line with no newline, which is what a link holds.
+    pub fn leaves_a_target(&self, view: &FileView) -> bool {
+        self.changed
+            .get(&view.file)
+            .and_then(|file| file.leaves_a_target)
+            .unwrap_or_else(|| Rewrite::new(view).leaves_a_target())
+    }
+
+    /// Makes a change to other files, and adds it only if it succeeds.
+    pub(crate) fn apart(&mut self, make: impl FnOnce(&mut Draft) -> Result<()>) -> Result<()> {
+        let mut other = Draft::new();
+        make(&mut other).and_then(|()| self.join(other))
+    }
+
+    /// Adds a draft of other files.
+    pub fn join(&mut self, other: Draft) -> Result<()> {
+        if other.files().any(|file| self.changed.get(&file).is_some_and(|it| !it.edits.is_empty())) {
+            fail!(Invalid, "a file is both decided and changed"; "do one, and then the other");
+        }
+        self.created.extend(other.created);
+        self.changed.extend(other.changed.into_iter().filter(|(_, file)| !file.edits.is_empty()));
+        self.unchunked.extend(other.unchunked);
+        self.receipts.extend(other.receipts);
+        self.tolerant.extend(other.tolerant);
+        self.account.join(other.account);
+        Ok(())
     }
 
     /// Notes the receipt of a parent that came from no view, such as a chunk that the caller sent.
@@ -174,6 +223,8 @@ impl Draft {
     }
 
     pub(crate) fn file(&mut self, view: &FileView) -> &mut FileDraft {
+        // It has lost its path already.
+        self.tolerant.extend((view.entry.is_some() && !view.in_tree).then_some(view.file));
         self.changed.entry(view.file).or_default()
     }
 
@@ -216,47 +267,85 @@ impl Draft {
         }
         if !has_lines(view, &bytes) {
             let pieces = Vec::from_iter(self.whole(bytes)?);
-            return Ok(vec![Replacement { at: 0..view.total_lines, pieces }]);
+            return Ok(vec![Replacement::new(0..view.total_lines, pieces)]);
         }
-        let mut changes = diff_lines(&old.text, &bytes);
-        if let [first, .., last] = &changes[..]
-            && changes.len() > MOST_HUNKS
-        {
-            let (before, after) = (first.before.start..last.before.end, first.after.start..last.after.end);
-            changes = vec![Change { before, after }];
-        }
+        let changes = diff_lines(&old.text, &bytes);
+        let moved = moved_records(&old.text, &bytes, &changes);
         let (mut lines, mut line, mut offset) = (split_lines(&bytes), 0, 0);
         let mut offset_of = |wanted: usize| {
             offset += lines.by_ref().take(wanted - line).map(<[u8]>::len).sum::<usize>();
             line = wanted;
             offset
         };
-        let replacement = |Change { before, after }| Replacement {
-            at: before.start as u32..before.end as u32,
-            pieces: Vec::from_iter(text_piece(bytes.slice(offset_of(after.start)..offset_of(after.end)))),
+        let plain = |Change { before, after }| {
+            let text = bytes.slice(offset_of(after.start)..offset_of(after.end));
+            Replacement::new(before.start as u32..before.end as u32, Vec::from_iter(text_piece(text)))
         };
-        Ok(changes.into_iter().map(replacement).collect())
+        let file = self.file(view);
+        let replacements =
+            changes.into_iter().map(plain).map(|it| with_ending_credited(view, file, it)).collect();
+        Ok(spending(view, file, replacements, &moved))
     }
 
     /// A whole file as one piece, or none if it is empty.
     fn whole(&mut self, bytes: Bytes) -> Result<Option<Piece>> {
-        let size = bytes.len() as u64;
-        if !is_blob(&bytes, size) {
-            return Ok(text_piece(bytes));
-        }
-        if size > limits::FILE_BYTES {
-            fail!(TooLarge, "a file has {size} bytes, and the limit is {}; leave it out", limits::FILE_BYTES);
-        }
-        let hash = Hash::of(&bytes);
-        self.unchunked.insert(hash, bytes);
-        Ok(Some(Piece::Blob(Blob { size, hash, chunks: Vec::new() })))
+        if is_whole(&bytes) { blob_of(&mut self.unchunked, bytes).map(Some) } else { Ok(text_piece(bytes)) }
     }
+}
+
+/// A blob whose chunks are cut when the draft is signed.
+pub(crate) fn blob_of(unchunked: &mut BTreeMap<Hash, Bytes>, bytes: Bytes) -> Result<Piece> {
+    let (size, hash) = (bytes.len() as u64, Hash::of(&bytes));
+    if size > limits::FILE_BYTES {
+        fail!(TooLarge, "a file has {size} bytes, and the limit is {}", limits::FILE_BYTES; "leave it out");
+    }
+    unchunked.insert(hash, bytes);
+    Ok(Piece::Blob(Blob { size, hash, chunks: Vec::new() }))
 }
 
 /// Whether the view and `bytes` are both text, and so can be compared by lines.
 pub(crate) fn has_lines(view: &FileView, bytes: &[u8]) -> bool {
-    let whole = |bytes: &[u8]| is_binary(bytes) || is_blob(bytes, bytes.len() as u64);
+    let whole = |bytes: &[u8]| is_binary(bytes) || is_whole(bytes);
     view.lines.blob.is_none() && !is_binary(&view.lines.text) && !whole(bytes)
+}
+
+/// Whether these bytes go as a blob. No operation can hold a line of several megabytes.
+fn is_whole(bytes: &[u8]) -> bool {
+    let is_long = |line: &[u8]| line.len() > limits::TEXT_FILE_BYTES;
+    lacks_lines(bytes, bytes.len() as u64) || is_long(bytes) && split_lines(bytes).any(is_long)
+}
+
+/// The text at the end of a file. If it only gives the last line its newline, or takes away that of the line
+/// which is now last, that line keeps its writer.
+fn with_ending_credited(view: &FileView, draft: &mut FileDraft, plain: Replacement) -> Replacement {
+    let [Piece::Text(text)] = &plain.pieces[..] else { return plain };
+    if plain.at.end < view.total_lines
+        || plain.at.is_empty()
+        || text.ends_with(b"\n") && view.lines.text.ends_with(b"\n")
+    {
+        return plain;
+    }
+    let mut old = lines_of(view, &view.lines);
+    old.drain(..old.len().saturating_sub(plain.at.len()));
+    let mut new = Vec::from_iter(split_lines(text).map(Line::new));
+    let is_same = |a: &Line, b: &Line| is_same_text(&a.text, &b.text);
+    let finished = old
+        .last()
+        .filter(|last| last.is_unfinished())
+        .and_then(|last| new.iter().position(|it| is_same(it, last)));
+    if let (Some(at), Some(last)) = (finished, old.pop_if(|_| finished.is_some())) {
+        new[at] = last.with_text(new[at].text.clone());
+    }
+    if let Some(last) = new.last_mut().filter(|last| last.is_unfinished() && last.origin.is_none())
+        && let Some(same) = old.iter().rfind(|it| is_same(it, last))
+    {
+        *last = same.with_text(last.text.clone());
+    }
+    if new.iter().all(|line| line.origin.is_none()) {
+        plain
+    } else {
+        replacement(view, draft, plain.at.clone(), &new)
+    }
 }
 
 fn text_piece(text: Bytes) -> Option<Piece> {

@@ -3,39 +3,69 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use bytes::Bytes;
 use ogv_core::{
-    Edit, EditId, Entry, FileView, Hunk, OpId, Piece, Receipt, Rename, Result, SourceIx, Span, TrackKind,
-    fail,
+    Credit, Edit, EditId, Entry, FileView, Hunk, Mode, OpId, Piece, Receipt, Rename, RepoPath, Result,
+    Source, SourceIx, Span, Terms, TrackKind, fail,
 };
+
+use crate::insertion::Insertion;
 
 /// Lines `at` of the file become `pieces`.
 pub(crate) struct Replacement {
     pub at: Range<u32>,
     pub pieces: Vec<Piece>,
+    /// Their lines are counted from the first of `pieces`.
+    pub credits: Vec<Credit>,
+}
+
+impl Replacement {
+    pub fn new(at: Range<u32>, pieces: Vec<Piece>) -> Self {
+        Self { at, pieces, credits: Vec::new() }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct FileDraft {
     pub edits: Vec<Edit>,
-    /// Every operation that the edits rest on.
-    pub parents: BTreeMap<OpId, Receipt>,
+    /// Of the operations that the edits name.
+    pub receipts: BTreeMap<OpId, Receipt>,
     /// The first and last of each run of gaps that the edits spend.
     spent: BTreeMap<u32, u32>,
-    settled: BTreeSet<EditId>,
-    /// For a delete, the makers of the gaps that its author saw.
-    pub seen: BTreeSet<EditId>,
+    settled: BTreeSet<(EditId, TrackKind)>,
+    /// It settles a claimed edit, which only a claim may do.
+    pub is_claimed: bool,
+    /// For a claim that changes the lines of a file that is not firm: the edit that keeps its name.
+    pub keeps_name: Option<Edit>,
+    /// Its insertions need not apply for its claim to be published.
+    pub is_loose: bool,
+    /// If all that it does is to insert lines: where, so that it can be done again.
+    pub insertions: Vec<Insertion>,
+    /// Its path, if the draft changes its lines.
+    pub path: Option<RepoPath>,
+    /// Whether the lines that a decision leaves could be the target of a link.
+    pub leaves_a_target: Option<bool>,
+    /// It becomes a link or ceases to be one, which must not happen without the change to its lines.
+    pub is_retyped: bool,
+    /// For a large text: its new bytes, and the file's gaps. Without claims it may have to go as a blob.
+    pub whole: Option<(Bytes, Vec<Span>)>,
 }
 
 impl FileDraft {
     /// An edit of the view, which becomes a parent.
     pub fn refer(&mut self, view: &FileView, source: SourceIx) -> EditId {
-        let source = view.source(source);
-        self.parents.insert(source.edit.op, source.receipt);
+        self.note(view.source(source))
+    }
+
+    pub fn note(&mut self, source: &Source) -> EditId {
+        let known = self.receipts.entry(source.edit.op).or_default();
+        // A credited writer comes with no receipt.
+        *known = if *known == Receipt::default() { source.receipt } else { *known };
         source.edit
     }
 
-    pub fn is_settled(&self, view: &FileView, source: SourceIx) -> bool {
-        self.settled.contains(&view.source(source).edit)
+    pub fn is_settled(&self, view: &FileView, source: SourceIx, track: TrackKind) -> bool {
+        self.settled.contains(&(view.source(source).edit, track))
     }
 
     /// Whether a hunk at these lines would contend with one that the draft has already.
@@ -62,9 +92,15 @@ impl FileDraft {
         if self.entry() == Some(&None) {
             fail!(Invalid, "a file cannot be both deleted and changed; do one or the other");
         }
+        self.path = Some(view.last_entry.path.clone());
+        self.insertions =
+            if self.edits.is_empty() { Insertion::all(view, &replacements) } else { Vec::new() };
         let (mut hunks, mut makers) = (Vec::new(), BTreeSet::new());
         let (mut runs, mut first) = (&view.gaps[..], view.first_line);
-        for Replacement { at, pieces } in replacements {
+        let (mut credits, mut lines) = (Vec::new(), 0);
+        for Replacement { at, pieces, credits: own } in replacements {
+            credits.extend(own.into_iter().map(|it| Credit { first: it.first + lines, ..it }));
+            lines += pieces.iter().map(Piece::line_count).sum::<u32>();
             let mut spends = Vec::new();
             while let [run, rest @ ..] = runs {
                 let (from, to) = (at.start.max(first), (at.end + 1).min(first + run.count));
@@ -81,8 +117,14 @@ impl FileDraft {
             self.spent.insert(at.start, at.end);
             hunks.push(Hunk { spends, lines: pieces });
         }
-        let (file, settles) = (self.begin(view, TrackKind::Content), self.settle(view, settles));
-        self.edits.push(Edit::Content { file, hunks, settles, keeps: Vec::new(), terms: Default::default() });
+        let (terms, settles) =
+            (self.begin(view, TrackKind::Content), self.settle(view, settles, TrackKind::Content));
+        let (file, terms) = (view.file.0, Terms { credits, ..terms });
+        self.edits.push(Edit::Content { file, hunks, settles, keeps: Vec::new(), terms });
+        if !view.firm && view.in_tree {
+            let (terms, keeps) = (self.begin(view, TrackKind::Name), vec![self.refer(view, view.named_by)]);
+            self.keeps_name = Some(Edit::Name { file, change: None, settles: Vec::new(), keeps, terms });
+        }
         Ok(makers)
     }
 
@@ -98,20 +140,6 @@ impl FileDraft {
         }
     }
 
-    /// Makes this draft's only edit an append that waits in `rival`'s conflict, and adds no depth of its own.
-    pub fn append_behind(
-        &mut self,
-        view: &FileView,
-        append: Vec<Replacement>,
-        rival: SourceIx,
-    ) -> Result<()> {
-        let makers = self.replace(view, append, &[])?;
-        self.parents.clear();
-        makers.into_iter().chain([0]).for_each(|source| _ = self.refer(view, source));
-        self.keep(view, &BTreeSet::from([rival]));
-        Ok(())
-    }
-
     /// Drops the quiet copies of `makers`, which would otherwise open as conflicts once those are built on.
     pub fn drop_copies(&mut self, view: &FileView, track: TrackKind, makers: &BTreeSet<SourceIx>) {
         for &(applied, copy) in view.quiet_copies.iter().filter(|(applied, _)| makers.contains(applied)) {
@@ -121,16 +149,15 @@ impl FileDraft {
 
     /// One edit for each, so that a rival drop of one costs none of the others.
     pub fn drop_edit(&mut self, view: &FileView, track: TrackKind, dropped: SourceIx, keeps: &[SourceIx]) {
-        if self.is_settled(view, dropped) {
+        if self.is_settled(view, dropped, track) {
             return;
         }
-        let (file, settles) = (self.begin(view, track), self.settle(view, &[dropped]));
+        let (file, terms, settles) =
+            (view.file.0, self.begin(view, track), self.settle(view, &[dropped], track));
         let keeps = keeps.iter().map(|&kept| self.refer(view, kept)).collect();
         self.edits.push(match track {
-            TrackKind::Content => {
-                Edit::Content { file, hunks: Vec::new(), settles, keeps, terms: Default::default() }
-            }
-            TrackKind::Name => Edit::Name { file, change: None, settles, keeps, terms: Default::default() },
+            TrackKind::Content => Edit::Content { file, hunks: Vec::new(), settles, keeps, terms },
+            TrackKind::Name => Edit::Name { file, change: None, settles, keeps, terms },
         });
     }
 
@@ -144,6 +171,8 @@ impl FileDraft {
 
     /// Gives the file a name, or none, in place of any that the draft gave it before.
     pub fn name(&mut self, view: &FileView, entry: Option<Entry>, settles: &[SourceIx]) -> Result<()> {
+        let is_link = |entry: &Entry| entry.mode == Mode::Symlink;
+        self.is_retyped = entry.as_ref().is_some_and(|entry| is_link(entry) != is_link(&view.last_entry));
         let mut seen = BTreeSet::new();
         match &entry {
             Some(entry) => entry.path.check()?,
@@ -155,7 +184,8 @@ impl FileDraft {
                 seen.extend(view.gaps.iter().map(|run| self.refer(view, run.edit)));
             }
         }
-        let (file, mut settles) = (self.begin(view, TrackKind::Name), self.settle(view, settles));
+        let (terms, mut settles) =
+            (self.begin(view, TrackKind::Name), self.settle(view, settles, TrackKind::Name));
         self.edits.retain(|edit| match edit {
             Edit::Name { change: Some(_), settles: earlier, .. } => {
                 settles.extend(earlier);
@@ -163,7 +193,6 @@ impl FileDraft {
             }
             _ => true,
         });
-        self.seen.clone_from(&seen);
         let change = Rename {
             spends: self.refer(view, view.named_by),
             entry,
@@ -171,26 +200,36 @@ impl FileDraft {
             seen_short: Vec::new(),
         };
         self.edits.push(Edit::Name {
-            file,
+            file: view.file.0,
             change: Some(change),
             settles,
             keeps: Vec::new(),
-            terms: Default::default(),
+            terms,
         });
         Ok(())
     }
 
+    /// Makes its delete one that has not seen these makers, so that their lines contend with it.
+    pub fn unsee(&mut self, view: &FileView, makers: &[SourceIx]) {
+        let unseen = BTreeSet::from_iter(makers.iter().map(|&maker| view.source(maker).edit));
+        for edit in &mut self.edits {
+            if let Edit::Name { change: Some(rename), .. } = edit {
+                rename.seen.retain(|maker| !unseen.contains(maker));
+            }
+        }
+    }
+
     /// Rests the draft on the file's creation, and on the deepest edit of the track.
-    fn begin(&mut self, view: &FileView, track: TrackKind) -> EditId {
+    pub fn begin(&mut self, view: &FileView, track: TrackKind) -> Terms {
         let deepest = if track == TrackKind::Content { view.deepest_content } else { view.deepest_name };
-        self.refer(view, deepest);
-        self.refer(view, 0)
+        self.refer(view, 0);
+        Terms { after: vec![self.refer(view, deepest)], ..Terms::default() }
     }
 
     /// Sorted, so that two deciders who agree make equal edits, of which one is quiet.
-    fn settle(&mut self, view: &FileView, sources: &[SourceIx]) -> Vec<EditId> {
+    fn settle(&mut self, view: &FileView, sources: &[SourceIx], track: TrackKind) -> Vec<EditId> {
         let mut edits: Vec<EditId> = sources.iter().map(|&source| self.refer(view, source)).collect();
-        edits.retain(|&edit| self.settled.insert(edit));
+        edits.retain(|&edit| self.settled.insert((edit, track)));
         edits.sort_unstable();
         edits
     }
@@ -205,6 +244,10 @@ fn join_touching(replacements: Vec<Replacement>) -> Result<Vec<Replacement>> {
             }
             Some(last) if last.at.end == next.at.start => {
                 last.at.end = next.at.end;
+                let lines: u32 =
+                    if next.credits.is_empty() { 0 } else { last.pieces.iter().map(Piece::line_count).sum() };
+                last.credits
+                    .extend(next.credits.into_iter().map(|it| Credit { first: it.first + lines, ..it }));
                 last.pieces.extend(next.pieces);
             }
             _ => joined.push(next),

@@ -2,46 +2,99 @@
 
 use std::borrow::Cow;
 
-use ogv_core::{Lines, Side, SourceIx, split_lines};
+use ogv_core::{Blob, EditId, FileView, Lines, Side, Source, SourceIx, Span, split_lines};
 
 use crate::is_binary;
 
-/// The edit that first wrote a line, and the line's number among those that the edit wrote.
-pub(crate) type Origin = (SourceIx, u32);
+/// What makes a line the same line, wherever it is copied: the edit that first wrote it, and its number there.
+pub(crate) type LineId = (EditId, u32);
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug)]
 pub(crate) struct Line<'a> {
     /// Empty for a blob.
     pub text: Cow<'a, [u8]>,
+    pub blob: Option<&'a Blob>,
     /// `None` for a line that no edit has written yet.
-    pub origin: Option<Origin>,
+    pub origin: Option<(&'a Source, u32)>,
+    /// Where an edit of the file in hand has just these bytes.
+    pub copy: Option<(SourceIx, u32)>,
 }
 
 impl<'a> Line<'a> {
     pub fn new(text: impl Into<Cow<'a, [u8]>>) -> Self {
-        Self { text: text.into(), origin: None }
+        Self { text: text.into(), blob: None, origin: None, copy: None }
+    }
+
+    pub fn id(&self) -> Option<LineId> {
+        self.origin.map(|(writer, number)| (writer.edit, number))
     }
 
     pub fn is_unfinished(&self) -> bool {
         !self.text.ends_with(b"\n")
     }
 
-    /// Ends the line so that another may follow, which makes it a new line.
-    pub fn finish(&mut self) {
-        if self.is_unfinished() {
-            self.text.to_mut().push(b'\n');
-            self.origin = None;
+    /// The same line with other bytes, which differ only in the final newline.
+    pub fn with_text(&self, text: impl Into<Cow<'a, [u8]>>) -> Self {
+        let text = text.into();
+        Self { copy: self.copy.filter(|_| text == self.text), text, ..*self }
+    }
+
+    /// The same line, for another file.
+    pub fn carried(self) -> Self {
+        Self { copy: None, ..self }
+    }
+}
+
+impl PartialEq for Line<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.id() == other.id() && self.text == other.text
+    }
+}
+
+impl Eq for Line<'_> {}
+
+impl std::hash::Hash for Line<'_> {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        match self.id() {
+            Some(id) => id.hash(state),
+            None => self.text.hash(state),
         }
     }
 }
 
-pub(crate) fn lines_of(lines: &Lines) -> Vec<Line<'_>> {
-    let origins =
-        lines.origins.iter().flat_map(|run| (run.start..run.start + run.count).map(|n| (run.edit, n)));
+/// Whether two lines are the same, but perhaps for a final newline that one of them lacks.
+pub(crate) fn is_same_text(a: &[u8], b: &[u8]) -> bool {
+    let ends = |short: &[u8], long: &[u8]| {
+        !short.ends_with(b"\n") && matches!(long.strip_prefix(short), Some(b"\n" | b"\r\n"))
+    };
+    a == b || ends(a, b) || ends(b, a)
+}
+
+/// The ending of a line that has one.
+pub(crate) fn ending(line: &[u8]) -> Option<&'static [u8]> {
+    [&b"\r\n"[..], b"\n"].into_iter().find(|ending| line.ends_with(ending))
+}
+
+/// The lines of a run of origins, without their text.
+pub(crate) fn run_of(view: &FileView, run: Span<SourceIx>) -> impl Iterator<Item = Line<'_>> {
+    let (writer, copy) = (view.source(run.edit), view.copyable(run));
+    (0..run.count).map(move |offset| Line {
+        origin: Some((writer, run.start + offset)),
+        copy: Some((copy.edit, copy.start + offset)),
+        ..Line::new(&[][..])
+    })
+}
+
+/// `lines` is some part of `view`.
+pub(crate) fn lines_of<'a>(view: &'a FileView, lines: &'a Lines) -> Vec<Line<'a>> {
     let mut texts = split_lines(&lines.text);
-    origins
-        .map(|origin| Line { text: texts.next().unwrap_or_default().into(), origin: Some(origin) })
+    let all = lines.origins.iter().flat_map(|&run| run_of(view, run));
+    all.map(|line| Line { text: texts.next().unwrap_or_default().into(), blob: lines.blob.as_ref(), ..line })
         .collect()
+}
+
+pub(crate) fn ids<'a>(lines: &'a [Line]) -> impl Iterator<Item = LineId> + 'a {
+    lines.iter().filter_map(|line| line.id())
 }
 
 pub(crate) fn join(lines: &[Line]) -> Vec<u8> {
@@ -49,9 +102,9 @@ pub(crate) fn join(lines: &[Line]) -> Vec<u8> {
 }
 
 /// The lines that a contender's own hunks put in this stretch.
-pub(crate) fn own_lines(side: &Side) -> impl Iterator<Item = Line<'_>> {
-    let numbered = (0..).zip(lines_of(&side.lines));
-    numbered.filter(|(number, _)| side.own.iter().any(|own| own.contains(number))).map(|(_, line)| line)
+pub(crate) fn own_lines<'a>(view: &'a FileView, side: &'a Side) -> Vec<Line<'a>> {
+    let lines = if side.own.is_empty() { Vec::new() } else { lines_of(view, &side.lines) };
+    side.own.iter().flat_map(|own| &lines[own.start as usize..own.end as usize]).cloned().collect()
 }
 
 /// Whether these are a blob or a binary, which is only ever replaced whole.

@@ -57,10 +57,29 @@ pub(crate) fn merge_lines<'a>(
 }
 
 fn merge_words(base: &[u8], ours: &[u8], theirs: &[u8]) -> Option<Vec<u8>> {
-    let in_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_' || !byte.is_ascii();
-    let [base, ours, theirs] =
-        [base, ours, theirs].map(|text| Vec::from_iter(text.chunk_by(|a, b| in_word(a) && in_word(b))));
+    let [base, ours, theirs] = [base, ours, theirs].map(words);
     merge_by([&base, &ours, &theirs], |word| *word, true, |_, _, _| None).map(|words| words.concat())
+}
+
+/// Words, and each byte between them. A number, a version or an address is one word, as two changes to different
+/// parts of it would make one that nobody wrote.
+fn words(text: &[u8]) -> Vec<&[u8]> {
+    let is_in_word = |at: usize| {
+        let beside_digits =
+            || at > 0 && text[at - 1].is_ascii_digit() && text.get(at + 1).is_some_and(u8::is_ascii_digit);
+        match text[at] {
+            b',' | b' ' => beside_digits(),
+            byte => byte.is_ascii_alphanumeric() || !byte.is_ascii() || b"_.-+:/@%~^#?&*\\".contains(&byte),
+        }
+    };
+    let (mut words, mut start) = (Vec::new(), 0);
+    for at in 1..=text.len() {
+        if at == text.len() || !is_in_word(at - 1) || !is_in_word(at) {
+            words.push(&text[start..at]);
+            start = at;
+        }
+    }
+    words
 }
 
 /// Merges sequences whose items are the same when their keys are. Where the sides changed one stretch in

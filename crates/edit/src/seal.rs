@@ -1,18 +1,11 @@
-//! Turns a draft into signed operations, of sizes that the cluster handles well.
+//! Signed operations, and who signs them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{Ack, Submission};
 use ogv_core::{
-    Body, Edit, EditId, FileId, OpId, Operation, Piece, Receipt, RepoPath, Result, SecretKey, Signed, fail,
-    limits,
+    Body, Cut, Edit, EditId, FileId, Level, OpId, Operation, Receipt, RepoPath, Result, SecretKey, Signed,
 };
-
-use crate::Draft;
-
-const PART_BYTES: usize = 1 << 20;
-/// Existing files in one operation. Each is told all of its parents, so their cost is quadratic.
-const PART_FILES: usize = 16;
 
 /// A granted key, in one repository.
 #[derive(Clone)]
@@ -33,6 +26,10 @@ pub struct About {
     pub vouched: Option<String>,
     /// Further parents, such as the author's previous operation. A receipt may be the default.
     pub after: Vec<Ack>,
+    /// The repository's. What is signed is lowered to what that admits.
+    pub level: Level,
+    /// Packs that every cut with the operation must hold.
+    pub rests_on: Cut,
 }
 
 /// A signed operation, with the receipts that are known for its parents.
@@ -47,7 +44,7 @@ pub struct Outgoing {
 pub struct Sealed {
     /// The operation that makes the change visible: the last of the last stage.
     pub op: OpId,
-    /// Chunks, if any; then staged parts, if any; then the edits, or what publishes the parts.
+    /// Chunks, if any; then parts, if any; then the edits, their claim, or what publishes the parts.
     pub stages: Vec<Vec<Outgoing>>,
 }
 
@@ -78,6 +75,11 @@ impl Sealed {
         Ok(Self { op, stages: stages.collect::<Result<_>>()? })
     }
 
+    /// Its claim, if it ends in one. Saving that is not enough: it must be driven to its end.
+    pub fn claim(&self) -> Option<&Signed> {
+        self.operations().last().filter(|last| last.op.claim().is_some())
+    }
+
     /// Every operation, parents first.
     pub fn operations(&self) -> impl Iterator<Item = &Signed> {
         self.stages.iter().flatten().map(|outgoing| &outgoing.signed)
@@ -102,7 +104,7 @@ impl Sealed {
 impl Signer {
     /// Signs any body, such as a grant or a tag.
     pub fn sign(&self, body: Body, about: &About) -> Result<Outgoing> {
-        self.sign_part(body, about, about.after.iter().map(|ack| (ack.op, ack.receipt)).collect(), None)
+        self.sign_with(body, about, &about.after, &BTreeMap::new())
     }
 
     /// Makes staged parts count, all at once.
@@ -110,151 +112,50 @@ impl Signer {
         self.sign(Body::Publish(Vec::from_iter(BTreeSet::from_iter(parts))), about)
     }
 
-    fn sign_part(
+    /// The one place where edits become an operation, and are lowered to the repository's level.
+    pub(crate) fn sign_with(
         &self,
-        body: Body,
+        mut body: Body,
         about: &About,
-        parents: BTreeMap<OpId, Receipt>,
-        known: Option<&BTreeMap<OpId, Receipt>>,
+        after: &[Ack],
+        receipts: &BTreeMap<OpId, Receipt>,
     ) -> Result<Outgoing> {
-        let others = Vec::from_iter(parents.keys().copied());
+        let mut rests_on = about.rests_on.clone();
+        if about.level >= Level::FORMAT_2 {
+            shorten_deletes(&mut body, receipts, &mut rests_on);
+        }
+        let others = Vec::from_iter(after.iter().map(|ack| ack.op));
         let op = Operation {
             vouched: about.vouched.clone(),
             message: about.message.clone(),
             labels: about.labels.clone(),
+            rests_on,
             ..Operation::new(self.repository, self.author, about.stamp, body, &others)
         };
+        let op = op.at_level(about.level);
         op.check_limits()?;
-        let receipt = |op| parents.get(op).or_else(|| known?.get(op)).copied().unwrap_or_default();
+        let after = BTreeMap::from_iter(after.iter().map(|ack| (ack.op, ack.receipt)));
+        let receipt = |op| receipts.get(op).or(after.get(op)).copied().unwrap_or_default();
         let receipts = op.parents.iter().map(receipt).collect();
         Ok(Outgoing { signed: op.sign(&self.key)?, receipts })
     }
 }
 
-/// The edits of one operation.
-#[derive(Default)]
-struct Part {
-    edits: Vec<Edit>,
-    parents: BTreeMap<OpId, Receipt>,
-    chunks: usize,
-    bytes: usize,
-    existing_files: usize,
-}
-
-impl Part {
-    fn of_file(edits: Vec<Edit>, parents: BTreeMap<OpId, Receipt>) -> Self {
-        let chunks = edits.iter().flat_map(Edit::blobs).map(|blob| blob.chunks.len()).sum();
-        let bytes = edits.iter().map(rough_size).sum::<usize>() + 40 * parents.len() + 66 * chunks;
-        Self { existing_files: usize::from(!parents.is_empty()), edits, parents, chunks, bytes }
-    }
-
-    fn has_room_for(&self, next: &Part) -> bool {
-        let files = self.existing_files + next.existing_files;
-        let parents = self.parents.len() + self.chunks + next.parents.len() + next.chunks;
-        self.bytes + next.bytes <= PART_BYTES
-            && files <= PART_FILES
-            && files * parents <= limits::FILES_TIMES_PARENTS / 2
-    }
-
-    fn add(&mut self, next: Part) {
-        self.edits.extend(next.edits);
-        self.parents.extend(next.parents);
-        self.chunks += next.chunks;
-        self.bytes += next.bytes;
-        self.existing_files += next.existing_files;
-    }
-}
-
-fn rough_size(edit: &Edit) -> usize {
-    let text = edit.pieces().map(|piece| if let Piece::Text(text) = piece { text.len() + 4 } else { 12 });
-    let spans = edit.hunks().iter().map(|hunk| 12 * hunk.spends.len());
-    24 + edit.entry().map_or(0, |entry| entry.path.0.len()) + text.chain(spans).sum::<usize>()
-}
-
-impl Draft {
-    /// Signs the draft as one change, which becomes visible all at once.
-    pub fn seal(self, signer: &Signer, about: &About) -> Result<Sealed> {
-        let parts = self.stages(signer, about, |parts| parts > 1)?;
-        if parts.stages.last().is_some_and(|last| last.len() == 1) {
-            return Ok(parts);
+/// A delete names the edits that it has seen. Past a few, it names them by short ids, which are no parents.
+fn shorten_deletes(body: &mut Body, receipts: &BTreeMap<OpId, Receipt>, rests_on: &mut Cut) {
+    const NAMED: usize = 32;
+    let edits = match body {
+        Body::Edits(edits) | Body::Staged(edits) | Body::Part(edits) => edits,
+        Body::Claim(claim) => &mut claim.edits,
+        _ => return,
+    };
+    for edit in edits {
+        let Edit::Name { change: Some(rename), .. } = edit else { continue };
+        if rename.seen.len() > NAMED {
+            let position = |edit: &EditId| Some(receipts.get(&edit.op)?.position).filter(|it| it.number > 0);
+            let short = Vec::from_iter(rename.seen.extract_if(.., |edit| position(edit).is_some()));
+            short.iter().filter_map(position).for_each(|position| rests_on.add(position));
+            rename.seen_short = Vec::from_iter(BTreeSet::from_iter(short.iter().map(EditId::short_id)));
         }
-        let ids = parts.stages.last().into_iter().flatten().map(|part| part.signed.id);
-        let publish = signer.publish(ids, about)?;
-        Ok(Sealed {
-            op: publish.signed.id,
-            stages: parts.stages.into_iter().chain([vec![publish]]).collect(),
-        })
-    }
-
-    /// Signs the draft as staged parts, for a change too large to hold in memory. The last stages of
-    /// all its drafts go to [`Signer::publish`].
-    pub fn seal_staged(self, signer: &Signer, about: &About) -> Result<Sealed> {
-        self.stages(signer, about, |_| true)
-    }
-
-    /// Signs the draft as operations that each count as soon as they land, as suits an import.
-    pub fn seal_unstaged(self, signer: &Signer, about: &About) -> Result<Sealed> {
-        self.stages(signer, about, |_| false)
-    }
-
-    fn stages(mut self, signer: &Signer, about: &About, is_staged: fn(usize) -> bool) -> Result<Sealed> {
-        if self.is_empty() {
-            fail!(Invalid, "there is nothing to land; change a file first");
-        }
-        let chunks = self.cut_chunks(signer)?;
-        let mut stages = Vec::from_iter((!chunks.is_empty()).then_some(chunks));
-        let changed = self.changed.into_values().filter(|file| !file.edits.is_empty());
-        let changed = changed.map(|file| Part::of_file(file.edits, file.parents));
-        let created = self.created.into_iter().map(|edit| Part::of_file(vec![edit], BTreeMap::new()));
-        let mut parts: Vec<Part> = Vec::new();
-        for file in changed.chain(created) {
-            match parts.last_mut() {
-                Some(part) if part.has_room_for(&file) => part.add(file),
-                _ => parts.push(file),
-            }
-        }
-        let staged = is_staged(parts.len());
-        let sign = |mut part: Part| {
-            for ack in about.after.iter().filter(|_| !staged) {
-                part.parents.entry(ack.op).or_insert(ack.receipt);
-            }
-            let body = if staged { Body::Staged(part.edits) } else { Body::Edits(part.edits) };
-            signer.sign_part(body, about, part.parents, Some(&self.receipts))
-        };
-        stages.push(parts.into_iter().map(sign).collect::<Result<_>>()?);
-        let op = stages.iter().flatten().last().expect("the draft is not empty").signed.id;
-        Ok(Sealed { op, stages })
-    }
-
-    /// Signs the chunks of the blobs that were given as bytes, and names them in their edits.
-    fn cut_chunks(&mut self, signer: &Signer) -> Result<Vec<Outgoing>> {
-        let (mut signed, mut blobs) = (BTreeMap::new(), BTreeMap::new());
-        for (hash, bytes) in std::mem::take(&mut self.unchunked) {
-            let mut chunks = signer.chunks(&bytes[..]);
-            for chunk in &mut chunks {
-                let mut chunk = chunk?;
-                // Share the encoding's copy of the data, rather than keep a second.
-                if let Body::Chunk(data) = &mut chunk.signed.op.body {
-                    let end = chunk.signed.bytes.len() - chunk.signed.signature.as_bytes().len();
-                    *data = chunk.signed.bytes.slice(end - data.len()..end);
-                }
-                signed.insert(chunk.signed.id, chunk);
-            }
-            blobs.insert(hash, chunks.finish()?);
-        }
-        let edits = self.changed.values_mut().flat_map(|file| &mut file.edits).chain(&mut self.created);
-        for edit in edits.filter(|_| !blobs.is_empty()) {
-            let piece = match edit {
-                Edit::Create { content, .. } => content.as_mut(),
-                Edit::Content { hunks, .. } => hunks.first_mut().and_then(|hunk| hunk.lines.first_mut()),
-                Edit::Name { .. } => None,
-            };
-            if let Some(Piece::Blob(blob)) = piece
-                && let Some(cut) = blobs.get(&blob.hash)
-            {
-                blob.clone_from(cut);
-            }
-        }
-        Ok(signed.into_values().collect())
     }
 }

@@ -1,205 +1,342 @@
 //! Taking operations back, while everyone else's later work stays.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    ConflictKind, Edit, EditId, Entry, FileView, OpId, Piece, Result, Signed, Span, TrackKind, fail,
-    split_lines,
+    ConflictKind, Entry, FileView, Gone, Mode, Named, OpId, Result, Signed, Source, SourceIx, Span, Trace,
+    Traced, TracedHunk, TrackKind, fail,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Draft;
 use crate::contest::Contest;
-use crate::diff::diff;
-use crate::hunks::{Replacement, require_whole};
-use crate::line::is_opaque;
-use crate::weave::{Weave, Written, length, lookup};
+use crate::hunks::require_whole;
+use crate::line::{Line, LineId, ids, is_opaque, run_of};
+use crate::rewrite::Rewrite;
+use crate::{Draft, Left};
 
-/// One file's edits, and the operations to take back.
+/// The operations to take back, each with the change that it is a part of.
+pub type Undone = BTreeMap<OpId, OpId>;
+
+/// What to take back in one file.
 struct Undo<'a> {
-    edits: FxHashMap<EditId, &'a Edit>,
-    undone: &'a BTreeSet<OpId>,
+    view: &'a FileView,
+    trace: &'a Trace,
+    undone: &'a Undone,
+}
+
+/// Whether undoing in a view that has its trace takes the whole file. Taking back a move does not.
+pub fn needs_lines(view: &FileView) -> bool {
+    view.trace.as_ref().is_none_or(|trace| {
+        let is_moved = |named: &Named| !named.deletes && named.entry.mode == view.last_entry.mode;
+        trace.edits.iter().any(|edit| edit.track == TrackKind::Content) || !trace.names.iter().all(is_moved)
+    })
 }
 
 impl Draft {
-    /// Takes back what is left of `undone` in one file, and gives restored lines their earlier authors.
-    /// The view has every line and conflict, and `history` is every operation on the file.
-    pub fn undo<'a>(
+    /// Takes back what is left of `undone` in one file, and gives restored lines their earlier writers.
+    /// The view is of the whole file, with `WantedConflicts::Undoing`, and `operations` has those [`reopened`](crate::reopened).
+    pub fn undo(
         &mut self,
         view: &FileView,
-        history: impl IntoIterator<Item = &'a Signed>,
-        undone: &BTreeSet<OpId>,
+        undone: &Undone,
+        operations: &BTreeMap<OpId, Signed>,
     ) -> Result<()> {
-        require_whole(view)?;
-        let numbered = history.into_iter().flat_map(|signed| {
-            (0..).zip(signed.op.edits()).map(|(index, edit)| (EditId { op: signed.id, index }, edit))
-        });
-        let undo =
-            Undo { edits: numbered.filter(|(id, edit)| edit.file(*id) == view.file).collect(), undone };
-        let is_undone = |source| undone.contains(&view.source(source).edit.op);
-        let weave = Weave::new(view, &undo.edits)?;
-        let lines = undo.lines(&weave, is_opaque(&view.lines));
-        let entry = undo.entry(view)?.filter(|_| !(is_undone(0) && lines.is_empty()));
-
-        let edited_by_undone_only = view.conflicts.iter().any(|conflict| {
-            let mut unseen = conflict.contenders.iter().filter(|each| !each.in_tree);
-            conflict.kind == ConflictKind::DeletedAndEdited && unseen.all(|each| is_undone(each.source))
-        });
-        // Quiet copies are not dropped: another author made the same change, and has not taken it back.
-        if entry.is_some() {
-            let standing = weave.order().map(|at| &weave.strands[at]).filter(|strand| strand.standing);
-            let before = Vec::from_iter(standing.map(|it| it.written));
-            let mut replacements = undo.replacements(&before, &lines)?;
-            claim_former_places(&weave, &before, &lines, &mut replacements);
-            if !replacements.is_empty() {
-                self.file(view).replace(view, replacements, &[])?;
-            }
+        if needs_lines(view) {
+            require_whole(view)?;
         }
-        if entry != view.entry || edited_by_undone_only {
-            self.file(view).name(view, entry, &[])?;
+        let Some(trace) = &view.trace else { fail!(Invalid, "the file was read without its trace") };
+        let undo = Undo { view, trace, undone };
+        // A file that was never in the tree has only held edits.
+        if !view.gaps.is_empty() {
+            self.undo_applied(&undo)?;
         }
-        for &(applied, copy) in view.quiet_copies.iter().filter(|(_, copy)| is_undone(*copy)) {
-            let names = matches!(lookup(&undo.edits, view.source(copy).edit)?, Edit::Name { .. });
-            let track = if names { TrackKind::Name } else { TrackKind::Content };
-            self.file(view).drop_edit(view, track, copy, &[applied]);
+        self.open_again(view, undone, operations)?;
+        // The copies of others are not dropped: they made the same change, and have not taken it back.
+        for &(applied, copy) in view.quiet_copies.iter().filter(|(_, copy)| undo.is_undone(*copy)) {
+            let track = if applied == view.named_by { TrackKind::Name } else { TrackKind::Content };
+            self.file(view).drop_edit(view, track, copy, &[]);
         }
         let contest = Contest::new(view, self.file(view));
-        self.drop_with_attempts(&contest, contest.held.keys().copied().filter(|&it| is_undone(it)).collect());
+        let held = contest.all().map(|(each, _)| each).filter(|each| undo.is_undone(each.source));
+        self.drop_all(view, &Vec::from_iter(held), &[]);
+        Ok(())
+    }
+
+    fn undo_applied(&mut self, undo: &Undo) -> Result<()> {
+        let view = undo.view;
+        let mut lines = Lines::new(undo);
+        undo.trace.edits.iter().rev().for_each(|edit| lines.take_back(edit));
+        let (rewrite, mut left, is_emptied) = lines.finish();
+        let (entry, delete) = undo.name(&mut left);
+        // A file goes with its creator's lines, and so does one that a decision made of them.
+        let is_theirs = undo.is_undone(0) || !rewrite.is_empty() && view.carried.iter().any(|it| it.by == 0);
+        let goes = is_theirs && is_emptied;
+        match entry.filter(|_| !goes) {
+            Some(mut entry) => {
+                let removed = Vec::from_iter(rewrite.removed()?.into_iter().cloned());
+                let becomes_link = !rewrite.is_empty() || view.last_entry.mode != Mode::Symlink;
+                if entry.mode == Mode::Symlink && becomes_link && !rewrite.leaves_a_target() {
+                    entry.mode = Mode::File;
+                }
+                match rewrite.replacements(self.file(view)) {
+                    Ok(replacements) if replacements.is_empty() => {}
+                    Ok(replacements) => {
+                        self.file(view).replace(view, replacements, &[])?;
+                        self.account.remove(view, &removed);
+                    }
+                    Err(cause) => left.push((undo.left(None, cause.message), None)),
+                }
+                if Some(&entry) != view.entry.as_ref() {
+                    self.file(view).name(view, Some(entry), &[])?;
+                }
+            }
+            None => {
+                let unseen = delete.filter(|_| !goes).map_or(&[][..], |delete| &delete.unseen);
+                let is_last = delete.is_some_and(|delete| delete.source == view.named_by);
+                let is_edited = view.conflicts.iter().any(|it| {
+                    it.kind == ConflictKind::DeletedAndEdited
+                        && it.contenders.iter().any(|each| !each.in_tree && undo.is_undone(each.source))
+                });
+                if view.entry.is_some() || is_edited || !is_last && !unseen.is_empty() {
+                    self.file(view).name(view, None, &[])?;
+                    self.file(view).unsee(view, unseen);
+                    self.tolerant.extend((!unseen.is_empty()).then_some(view.file));
+                    self.account.remove(view, if view.entry.is_some() { &rewrite.standing } else { &[] });
+                }
+                // What came with the file's return may go with it again.
+                let returned =
+                    BTreeSet::from_iter(undo.trace.names.iter().map(|it| view.source(it.source).edit.op));
+                let mut edits = undo.trace.edits.iter().filter(|edit| !edit.hunks.is_empty());
+                let is_more = edits.any(|edit| !returned.contains(&view.source(edit.source).edit.op));
+                if is_more && !rewrite.is_empty() && !goes {
+                    left = vec![(
+                        undo.left(None, "the file has been deleted".into()),
+                        delete.map(|delete| view.source(delete.source).clone()),
+                    )];
+                }
+            }
+        }
+        self.account.left.extend(left);
         Ok(())
     }
 }
 
-/// Spends the gap at every other place where a restored line once stood. Another undo or a decision could put
-/// it back there, and must contend with this one.
-fn claim_former_places(weave: &Weave, before: &[Written], after: &[Written], change: &mut Vec<Replacement>) {
-    let restored = &FxHashSet::from_iter(after) - &FxHashSet::from_iter(before);
-    let (mut gap, mut unspent) = (0, BTreeSet::new());
-    for strand in weave.order().map(|at| &weave.strands[at]) {
-        gap += u32::from(strand.standing);
-        let next = change.get(change.partition_point(|each| each.at.end < gap));
-        if restored.contains(&strand.written) && next.is_none_or(|each| each.at.start > gap) {
-            unspent.insert(gap);
-        }
+impl<'a> Undo<'a> {
+    fn is_undone(&self, source: SourceIx) -> bool {
+        self.undone.contains_key(&self.view.source(source).edit.op)
     }
-    change.extend(unspent.into_iter().map(|gap| Replacement { at: gap..gap, pieces: Vec::new() }));
-    change.sort_by_key(|each| each.at.start);
-}
 
-impl Undo<'_> {
     /// A decision that only put undone edits in the tree goes with them.
-    fn covers(&self, edit: EditId) -> bool {
-        let (Edit::Content { settles, .. } | Edit::Name { settles, .. }) = self.edits[&edit] else {
-            return self.undone.contains(&edit.op);
+    fn covers(&self, edit: &Traced) -> bool {
+        let own = self.view.source(edit.source).edit;
+        let mut added = edit.hunks.iter().flat_map(|hunk| &hunk.added);
+        self.is_undone(edit.source)
+            || !edit.settles.is_empty()
+                && edit.settles.iter().all(|settled| self.is_undone(settled.source))
+                && added.all(|run| self.view.source(run.edit).edit != own)
+    }
+
+    fn left(&self, line: Option<u32>, reason: String) -> Left {
+        Left { path: self.view.last_entry.path.clone(), line, reason }
+    }
+
+    /// The path and the mode, each as the last change that stays left it; or else the delete that stays.
+    fn name(&self, left: &mut Vec<(Left, Option<Source>)>) -> (Option<Entry>, Option<&'a Named>) {
+        let Some((first, later)) = self.trace.names.split_first() else {
+            return (self.view.entry.clone(), None);
         };
-        self.undone.contains(&edit.op)
-            || (!settles.is_empty() && settles.iter().all(|settled| self.undone.contains(&settled.op)))
-    }
-
-    /// The lines that the file should have.
-    fn lines(&self, weave: &Weave, opaque: bool) -> Vec<Written> {
-        let written = |at: usize| weave.strands[at].written;
-        let mut shown = Vec::from_iter(weave.strands.iter().map(|strand| strand.standing));
-        let mut places: FxHashMap<Written, usize> =
-            (0..shown.len()).filter(|&at| shown[at]).map(|at| (written(at), at)).collect();
-        // A deleted line may have come back some other way, and been rewritten since.
-        let mut rewritten = BTreeSet::new();
-        for step in weave.steps.iter().rev() {
-            if !self.covers(step.edit) {
-                rewritten
-                    .extend(step.removed.iter().filter(|_| !step.added.is_empty()).map(|&at| written(at)));
-                continue;
-            }
-            let left = Vec::from_iter(step.added.clone().map(|at| places.remove(&written(at))));
-            left.iter().flatten().for_each(|&at| shown[at] = false);
-            let any_left = left.iter().any(Option::is_some);
-            for (number, &at) in step.removed.iter().enumerate() {
-                let due = match left.len() {
-                    0 => !opaque && !rewritten.contains(&written(at)),
-                    // Where it replaced line for line, a line that another has changed since is theirs now.
-                    added if added == step.removed.len() => left[number].is_some(),
-                    _ => any_left,
-                };
-                if due && !places.contains_key(&written(at)) {
-                    places.insert(written(at), at);
-                    shown[at] = true;
-                }
-            }
-        }
-        let lines = weave.order().filter(|&at| shown[at]).map(written);
-        lines.filter(|(writer, _)| !self.undone.contains(&writer.op)).collect()
-    }
-
-    /// The path, the mode and whether the file exists, each as the last change that stays left it.
-    fn entry(&self, view: &FileView) -> Result<Option<Entry>> {
-        let (mut chain, mut at) = (Vec::new(), view.source(view.named_by).edit);
-        while let Edit::Name { change: Some(rename), .. } = lookup(&self.edits, at)? {
-            chain.push((at, &rename.entry));
-            at = rename.spends;
-        }
-        let mut before = lookup(&self.edits, at)?.entry().expect("a name starts at a creation");
-        let (mut entry, mut exists, mut existed) = (before.clone(), true, true);
+        let on_names = self.trace.edits.iter().filter(|edit| edit.track == TrackKind::Name);
+        let covered = BTreeSet::from_iter(on_names.filter(|edit| self.covers(edit)).map(|edit| edit.source));
+        let (mut before, mut entry, mut delete) =
+            (first, first.entry.clone(), first.deletes.then_some(first));
         // What the last undone change left, and what takes its place. Later changes that end up there again,
         // such as a move and its undo, cancel out.
-        let (mut left, mut instead) = (before, before.clone());
-        for (edit, after) in chain.into_iter().rev() {
-            let stays = !self.covers(edit);
+        let (mut undone, mut instead, mut mover) = (&first.entry, first.entry.clone(), None);
+        for named in later {
+            let (after, stays) = (&named.entry, !covered.contains(&named.source));
             // Deleting again only closes a conflict, and must not put the first delete beyond undo.
-            if stays && after.is_some() != existed {
-                exists = after.is_some();
+            if stays && (named.deletes != before.deletes || named.deletes && delete.is_some()) {
+                delete = named.deletes.then_some(named);
             }
-            existed = after.is_some();
-            let Some(after) = after else { continue };
-            if stays && after.path != before.path {
-                entry.path = if after.path == left.path { &instead } else { after }.path.clone();
+            if stays && after.path != before.entry.path {
+                entry.path = if after.path == undone.path { &instead } else { after }.path.clone();
+                mover = (after.path != undone.path && undone.path != instead.path).then_some(named.source);
             }
-            if stays && after.mode != before.mode {
-                entry.mode = if after.mode == left.mode { &instead } else { after }.mode;
+            if stays && after.mode != before.entry.mode {
+                entry.mode = if after.mode == undone.mode { &instead } else { after }.mode;
             }
             if !stays {
-                (left, instead) = (after, entry.clone());
+                (undone, instead) = (after, entry.clone());
             }
-            before = after;
+            before = named;
         }
-        Ok(exists.then_some(entry))
+        let reason = || "the file has since been moved again".into();
+        left.extend(mover.map(|by| (self.left(None, reason()), Some(self.view.source(by).clone()))));
+        (delete.is_none().then_some(entry), delete)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Standing(usize),
+    Gone(usize),
+}
+
+/// A file's lines, as edits are taken back, newest first.
+struct Lines<'a> {
+    undo: &'a Undo<'a>,
+    rewrite: Rewrite<'a>,
+    standing: FxHashMap<LineId, usize>,
+    gone: Vec<(Line<'a>, &'a Gone)>,
+    /// By line and the edit that took it out, and by line alone.
+    gone_by: FxHashMap<(LineId, Option<SourceIx>), usize>,
+    /// Where each line that the file should have is.
+    shown: FxHashMap<LineId, Place>,
+    /// The edits that are taken back whole.
+    covered: FxHashSet<SourceIx>,
+    /// Each line that had to stay as another edit made it, and that edit.
+    rewritten: BTreeSet<(u32, SourceIx)>,
+    /// The gaps where a line cannot come back, as what replaced it is gone.
+    lacking: BTreeMap<LineId, u32>,
+}
+
+impl<'a> Lines<'a> {
+    fn new(undo: &'a Undo<'a>) -> Self {
+        let (rewrite, mut gone, mut gone_by) = (Rewrite::new(undo.view), Vec::new(), FxHashMap::default());
+        for run in &undo.trace.gone {
+            // A copy needs no text, but it must be known where one has no newline.
+            gone.extend(run_of(undo.view, run.lines).map(|line| (Line { text: b"\n".into(), ..line }, run)));
+            if let (Some(text), Some((last, _))) = (&run.unfinished, gone.last_mut()) {
+                last.text = text[..].into();
+            }
+        }
+        for (at, (line, run)) in gone.iter().enumerate() {
+            gone_by.extend(line.id().into_iter().flat_map(|id| [((id, Some(run.by)), at), ((id, None), at)]));
+        }
+        let standing = FxHashMap::from_iter(ids(&rewrite.standing).zip(0..));
+        let shown = standing.iter().map(|(&id, &at)| (id, Place::Standing(at))).collect();
+        let covered = undo.trace.edits.iter().filter(|it| it.taken_by.is_none() && undo.covers(it));
+        let covered = covered.map(|edit| edit.source).collect();
+        Self {
+            undo,
+            rewrite,
+            standing,
+            gone,
+            gone_by,
+            shown,
+            covered,
+            rewritten: BTreeSet::new(),
+            lacking: BTreeMap::new(),
+        }
     }
 
-    fn replacements(&self, before: &[Written], after: &[Written]) -> Result<Vec<Replacement>> {
-        // A line that once ended the file may lack its newline. If others follow it now, it gets one.
-        let (mut finished, mut ends) = (FxHashMap::default(), FxHashMap::default());
-        for (at, &(writer, number)) in after.iter().enumerate() {
-            let edit = lookup(&self.edits, writer)?;
-            let end =
-                ends.entry(writer).or_insert_with(|| (edit.pieces().map(length).sum(), edit.pieces().last()));
-            match *end {
-                (_, Some(Piece::Blob(_))) if after.len() > 1 => {
-                    fail!(
-                        Invalid,
-                        "others have added lines to what was a large or binary file; undo those too"
-                    )
+    fn ids(&self, runs: &'a [Span<SourceIx>]) -> impl Iterator<Item = LineId> + use<'a> {
+        let view = self.undo.view;
+        runs.iter().flat_map(|run| {
+            (run.start..run.start + run.count).map(|number| (view.source(run.edit).edit, number))
+        })
+    }
+
+    fn take_back(&mut self, edit: &'a Traced) {
+        // Of an edit that a decision took along with others, it takes back what that decision did for it.
+        let remover = edit.taken_by.unwrap_or(edit.source);
+        // The lines that a lost decision copied are its subjects', which stay.
+        if self.covered.contains(&remover) == edit.taken_by.is_some()
+            || edit.taken_by.is_some() && !edit.settles.is_empty()
+        {
+            return;
+        }
+        let all = |runs: fn(&TracedHunk) -> &Vec<Span<SourceIx>>| {
+            FxHashSet::from_iter(edit.hunks.iter().flat_map(|hunk| self.ids(runs(hunk))))
+        };
+        let (removed, added) = (all(|hunk| &hunk.removed), all(|hunk| &hunk.added));
+        for hunk in &edit.hunks {
+            let new = Vec::from_iter(self.ids(&hunk.added).filter(|id| !removed.contains(id)));
+            let (moved, old): (Vec<_>, Vec<_>) = self.ids(&hunk.removed).partition(|id| added.contains(id));
+            for id in moved.into_iter().filter(|id| self.shown.contains_key(id)).collect::<Vec<_>>() {
+                self.shown.extend(self.gone_by.get(&(id, Some(remover))).map(|&at| (id, Place::Gone(at))));
+            }
+            let are_left = Vec::from_iter(new.iter().map(|id| self.shown.remove(id).is_some()));
+            let (is_any_left, mut is_whole) = (are_left.contains(&true), true);
+            for (number, &id) in old.iter().enumerate() {
+                let own = self.gone_by.get(&(id, Some(remover))).copied();
+                let last = own.or(self.gone_by.get(&(id, None)).copied());
+                let is_due = match new.len() {
+                    // A deleted line may have come back some other way, and been rewritten since.
+                    0 => {
+                        !is_opaque(&self.undo.view.lines) && last.is_none_or(|at| self.rewriter(at).is_none())
+                    }
+                    // Where it replaced line for line, a line that another has changed since is theirs now.
+                    count if count == old.len() => are_left[number],
+                    _ => is_any_left,
+                };
+                let standing =
+                    self.standing.get(&id).filter(|_| own.is_none()).map(|&at| Place::Standing(at));
+                match standing.or(last.map(Place::Gone)) {
+                    _ if self.shown.contains_key(&id) => {}
+                    Some(place) if is_due && (own.is_some() || edit.taken_by.is_none()) => {
+                        _ = self.shown.insert(id, place)
+                    }
+                    _ => {
+                        is_whole = false;
+                        self.lacking.extend(
+                            last.filter(|_| edit.taken_by.is_none()).map(|at| (id, self.gone[at].1.at)),
+                        );
+                        self.rewritten
+                            .extend(last.filter(|_| new.is_empty()).and_then(|at| self.rewriter(at)));
+                    }
                 }
-                (count, Some(Piece::Text(text))) if number + 1 == count && at + 1 < after.len() => {
-                    let last = split_lines(text).last().filter(|_| !text.ends_with(b"\n"));
-                    finished.extend(last.map(|last| (at, Piece::Text([last, b"\n"].concat().into()))));
-                }
-                _ => {}
+            }
+            for (id, _) in new.iter().zip(are_left).filter(|(_, is_left)| !is_left) {
+                let Some(&at) = self.gone_by.get(&(*id, None)) else { continue };
+                let gone = self.gone[at].1;
+                let is_lacking = !is_whole && !self.covered.contains(&gone.by);
+                let is_rewritten = old.is_empty() || is_any_left;
+                self.rewritten.extend(
+                    self.rewriter(at).filter(|_| is_rewritten).or(is_lacking.then_some((gone.at, gone.by))),
+                );
             }
         }
-        let wanted = after.iter().enumerate().map(|(at, line)| (!finished.contains_key(&at)).then_some(line));
-        let changes = diff(before.iter().map(Some), wanted);
-        let replacements = changes.into_iter().map(|change| {
-            let mut pieces = Vec::new();
-            for at in change.after {
-                let (edit, start) = after[at];
-                match (finished.remove(&at), pieces.last_mut()) {
-                    (Some(text), _) => pieces.push(text),
-                    (_, Some(Piece::Copy(run))) if (run.edit, run.start + run.count) == after[at] => {
-                        run.count += 1
-                    }
-                    _ => pieces.push(Piece::Copy(Span { edit, start, count: 1 })),
-                }
-            }
-            Replacement { at: change.before.start as u32..change.before.end as u32, pieces }
+    }
+
+    /// Where a gone line was, and the edit that put others in its place, unless that is taken back too.
+    fn rewriter(&self, gone: usize) -> Option<(u32, SourceIx)> {
+        let gone = self.gone[gone].1;
+        (gone.is_replaced && !self.covered.contains(&gone.by)).then_some((gone.at, gone.by))
+    }
+
+    /// The edit that gives the file those lines, what it has to leave, and whether no line remains.
+    fn finish(mut self) -> (Rewrite<'a>, Vec<(Left, Option<Source>)>, bool) {
+        let undo = self.undo;
+        self.shown.retain(|(writer, _), _| !undo.undone.contains_key(&writer.op));
+        let is_shown = |line: &Line, place| line.id().is_some_and(|id| self.shown.get(&id) == Some(&place));
+        let going = self
+            .rewrite
+            .standing
+            .iter()
+            .enumerate()
+            .filter(|(at, line)| !is_shown(line, Place::Standing(*at)));
+        for at in Vec::from_iter(going.map(|(at, _)| at as u32)) {
+            self.rewrite.put(at..at + 1, Vec::new());
+        }
+        let coming = self.gone.iter().enumerate().filter(|(at, (line, _))| is_shown(line, Place::Gone(*at)));
+        for (_, (line, gone)) in coming {
+            self.rewrite.put(gone.at..gone.at, vec![line.clone()]);
+        }
+        let left = self.rewritten.iter().map(|&(at, by)| {
+            let reason = format!("line {} has since been changed", at + 1);
+            (undo.left(Some(at), reason), Some(undo.view.source(by).clone()))
         });
-        Ok(replacements.collect())
+        self.lacking.retain(|id, _| !self.shown.contains_key(id) && !undo.undone.contains_key(&id.0.op));
+        let lacking =
+            BTreeSet::from_iter(self.lacking.into_values()).into_iter().filter(|_| self.rewritten.is_empty());
+        let lacking = lacking.map(|at| {
+            let reason = format!(
+                "what it replaced at line {} stays out, as others have since changed the lines there",
+                at + 1
+            );
+            (undo.left(Some(at), reason), None)
+        });
+        (self.rewrite, left.chain(lacking).collect(), self.shown.is_empty())
     }
 }

@@ -62,7 +62,7 @@ pub(crate) fn about(commit: &Commit, number: u64, exact: bool) -> About {
         message: clip(commit.message.trim_end_matches('\n'), limits::MESSAGE_BYTES),
         labels,
         vouched: Some(name(author)),
-        after: Vec::new(),
+        ..About::default()
     }
 }
 

@@ -7,8 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{Call, Listed, Target};
-use ogv_core::{Entry, FileId, FileView, Mode, RepoPath, Result, Wanted, count_lines, fail, split_lines};
-use ogv_edit::{Draft, diff_lines};
+use ogv_core::{
+    DirectoryMove, Entry, FileId, FileView, Mode, RepoPath, Result, Wanted, count_lines, fail, split_lines,
+};
+use ogv_edit::{Draft, Left, diff_lines, is_binary};
 
 use crate::{Client, Plan, reply};
 
@@ -54,7 +56,8 @@ impl Client {
     pub async fn plan(&self, changes: Vec<Change>) -> Result<Plan> {
         let (mut plan, mut claimed, mut vacated) = (Plan::default(), Vec::new(), BTreeSet::new());
         let mut files: BTreeMap<FileId, (Arc<FileView>, Vec<Wish>)> = BTreeMap::new();
-        let mut directories = Vec::new();
+        let (mut directories, mut changes) = (Vec::new(), changes);
+        self.follow_directories(&mut changes, &mut plan).await?;
         for change in changes {
             match change {
                 Change::Create(entry, bytes) => {
@@ -73,12 +76,19 @@ impl Client {
             }
         }
         for (from, to) in directories {
+            plan.draft.claiming.moves.push(DirectoryMove { from: from.clone(), to: to.clone() });
             for (view, path) in self.moving(&from, &to).await? {
                 files.entry(view.file).or_insert((Arc::new(view), Vec::new())).1.push(Wish::Move(path));
             }
         }
         for (view, wishes) in files.values() {
             apply_wishes(&mut plan.draft, view, wishes)?;
+            let read = view.lines.origins.iter().map(|run| run.count).sum::<u32>();
+            if read < view.total_lines {
+                let end = view.first_line + read;
+                plan.windows
+                    .insert(view.file, view.first_line..if end == view.total_lines { u32::MAX } else { end });
+            }
             for wish in wishes {
                 match wish {
                     Wish::Move(path) => claimed.push(path.clone()),
@@ -88,8 +98,35 @@ impl Client {
                 vacated.extend(matches!(wish, Wish::Move(_) | Wish::Delete).then_some(view.file));
             }
         }
-        self.require_free(claimed, &vacated).await?;
+        let staying = files
+            .values()
+            .filter(|(view, _)| !vacated.contains(&view.file))
+            .map(|(view, _)| &view.last_entry.path);
+        refuse_clashes(claimed.iter().chain(staying.filter(|_| !claimed.is_empty())))?;
+        if let Some((_, path)) =
+            self.live().occupants(claimed.into_iter().collect(), &vacated, 1).await?.first()
+        {
+            fail!(Invalid, "the file {path:?} exists"; "read it to change it, or choose another path");
+        }
         Ok(plan)
+    }
+
+    /// A new path in a directory that has been moved since this client last looked goes where that is now.
+    async fn follow_directories(&self, changes: &mut [Change], plan: &mut Plan) -> Result<()> {
+        let paths = changes.iter_mut().filter_map(|change| match change {
+            Change::Create(Entry { path, .. }, _) | Change::To(_, Wish::Move(path)) => Some(path),
+            _ => None,
+        });
+        let paths =
+            Vec::from_iter(paths.filter(|path| path.check().is_ok() && path.directories().next().is_some()));
+        let moved =
+            self.live().moved(paths.iter().map(|path| RepoPath::clone(path)).collect(), self.token()).await?;
+        for (path, to) in paths.into_iter().zip(moved).filter_map(|(path, to)| Some((path, to?))) {
+            let reason = format!("its directory has been moved, so it is here and not at {path:?}");
+            plan.draft.account.left.push((Left { path: to.clone(), line: None, reason }, None));
+            *path = to;
+        }
+        Ok(())
     }
 
     /// Each file under a directory, without its lines, and its new path.
@@ -113,26 +150,26 @@ impl Client {
         Ok(exact.read_all(reads.collect()).await?.into_iter().map(moved).collect())
     }
 
-    async fn require_free(&self, claimed: Vec<RepoPath>, vacated: &BTreeSet<FileId>) -> Result<()> {
-        let directories = BTreeSet::from_iter(claimed.iter().flat_map(RepoPath::directories));
-        let mut files = BTreeSet::new();
-        for path in claimed {
-            if directories.contains(&path) || !files.insert(path.clone()) {
-                fail!(Invalid, "two of the changes need the path {path:?}; give one of them another");
-            }
-        }
+    /// The files that are in the way of others at these paths, but for those that leave. Of the files under one
+    /// of the paths, it gives at least `limit`.
+    pub(crate) async fn occupants(
+        &self,
+        mut files: BTreeSet<RepoPath>,
+        vacated: &BTreeSet<FileId>,
+        limit: u32,
+    ) -> Result<Vec<(FileId, RepoPath)>> {
+        let directories = BTreeSet::from_iter(files.iter().flat_map(RepoPath::directories));
         let mut above = self.first_within(directories, 1).await?;
         // Every path in a directory that is new is free.
         files.retain(|path| path.directories().last().is_none_or(|parent| !above[&parent].is_empty()));
         above.iter_mut().for_each(|(directory, found)| found.retain(|listed| listed.path == *directory));
-        let at = self.first_within(files, vacated.len() as u32 + 1).await?;
-        let mut found = above.into_values().chain(at.into_values()).flatten();
-        match found.find(|listed| listed.file.is_some_and(|(file, _)| !vacated.contains(&file))) {
-            Some(Listed { path, .. }) => {
-                fail!(Invalid, "the file {path:?} exists; read it to change it, or choose another path")
-            }
-            None => Ok(()),
-        }
+        let at = self.first_within(files, vacated.len() as u32 + limit).await?;
+        let found = above
+            .into_values()
+            .chain(at.into_values())
+            .flatten()
+            .filter_map(|it| Some((it.file?.0, it.path)));
+        Ok(found.filter(|(file, _)| !vacated.contains(file)).collect())
     }
 
     async fn first_within(
@@ -141,7 +178,7 @@ impl Client {
         limit: u32,
     ) -> Result<BTreeMap<RepoPath, Vec<Listed>>> {
         let look = |scope: RepoPath| {
-            let client = self.live();
+            let client = self.clone();
             async move {
                 let call = Call::List { scope: scope.clone(), recursive: true, after: None, limit };
                 Ok((scope, reply!(client.call(call).await?.reply, List).items))
@@ -152,7 +189,17 @@ impl Client {
     }
 }
 
+fn refuse_clashes<'a>(paths: impl Iterator<Item = &'a RepoPath> + Clone) -> Result<()> {
+    let (directories, mut files) =
+        (BTreeSet::from_iter(paths.clone().flat_map(RepoPath::directories)), BTreeSet::new());
+    match paths.into_iter().find(|&path| directories.contains(path) || !files.insert(path)) {
+        Some(path) => fail!(Invalid, "two of the changes need the path {path:?}"; "give one of them another"),
+        None => Ok(()),
+    }
+}
+
 pub(crate) fn apply_wishes(draft: &mut Draft, view: &FileView, wishes: &[Wish]) -> Result<()> {
+    refuse_garbling(view, wishes)?;
     change_content(draft, view, wishes)?;
     let mut names = wishes.iter().filter(|wish| matches!(wish, Wish::Move(_) | Wish::Delete));
     match (names.next(), names.next()) {
@@ -164,6 +211,38 @@ pub(crate) fn apply_wishes(draft: &mut Draft, view: &FileView, wishes: &[Wish]) 
     wishes
         .iter()
         .try_for_each(|wish| if let Wish::Chmod(mode) = wish { draft.chmod(view, *mode) } else { Ok(()) })
+}
+
+/// Lines mean nothing in a binary file, or in UTF-16. And a link holds a path, which is one line with no newline.
+fn refuse_garbling(view: &FileView, wishes: &[Wish]) -> Result<()> {
+    let (path, old) = (&view.last_entry.path, &view.lines.text);
+    let splices = Vec::from_iter(
+        wishes.iter().filter_map(|it| if let Wish::Splice(at, text) = it { Some((at, text)) } else { None }),
+    );
+    let is_utf16 = view.first_line == 0 && (old.starts_with(b"\xff\xfe") || old.starts_with(b"\xfe\xff"));
+    if !splices.is_empty() && (is_utf16 || is_binary(old)) {
+        fail!(Invalid, "{path:?} is binary or in UTF-16, so it has no lines to replace"; "write it whole");
+    }
+    let mode =
+        wishes.iter().rev().find_map(|wish| if let Wish::Chmod(mode) = wish { Some(*mode) } else { None });
+    if mode.unwrap_or(view.last_entry.mode) != Mode::Symlink {
+        return Ok(());
+    }
+    let is_target = |text: &[u8]| !text.is_empty() && !text.contains(&b'\n') && !text.contains(&0);
+    let is_sound = match (rewritten(view, old, wishes)?, &splices[..]) {
+        (Some(new), _) => is_target(&new),
+        (None, []) => {
+            view.last_entry.mode == Mode::Symlink
+                || old.is_empty() && view.total_lines == 1
+                || is_target(old) && view.total_lines == 1
+        }
+        (None, [(at, text)]) => **at == (0..view.total_lines) && is_target(text),
+        _ => false,
+    };
+    if !is_sound {
+        fail!(Invalid, "{path:?} would be a link to no path"; "give it one line with no newline, or make it a regular file");
+    }
+    Ok(())
 }
 
 /// Lines that stay keep their authors, so only what differs is replaced. Splices are taken as they are.

@@ -1,4 +1,4 @@
-//! Compares a plan with the files as they are now.
+//! Compares a plan with the files as they are now, and makes again what is stale.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,57 +8,107 @@ use ogv_core::{EditId, FileId, FileView, Result, Wanted};
 use ogv_edit::{Draft, Why, predict};
 
 use crate::change::apply_wishes;
-use crate::{Client, Landed, Outcome, Plan};
+use crate::{Client, Landed, Outcome, Plan, Standing};
+
+/// The lines that are read to make an append again.
+const TAIL: u32 = 8;
+
+impl Plan {
+    /// Whether a stale file's edit might be made again.
+    pub(crate) fn can_be_remade(&self) -> bool {
+        self.remake.is_some()
+            || self.draft.claiming.read.is_some()
+            || self.draft.files().any(|file| self.draft.only_inserts(file))
+    }
+}
 
 impl Client {
     /// What landing the plan would do now. Nothing is saved.
     pub async fn dry_run(&self, plan: impl Into<Plan>) -> Result<Landed> {
         let mut plan = plan.into();
-        if let Some(refusal) = self.refresh(&mut plan).await? {
-            return Ok(refusal);
-        }
         let mut files = self.check(&plan.draft).await?;
+        let stale = Vec::from_iter(files.iter().filter(|file| file.is_held()).map(|file| file.view.file));
+        if !stale.is_empty() {
+            if plan.decides.is_empty() {
+                self.remake(&mut plan, &stale).await?;
+            } else if !self.decide_again(&mut plan).await? {
+                return self.too_late(&plan, &stale).await;
+            }
+            files = self.check(&plan.draft).await?;
+        }
         let created = plan.draft.edits().filter_map(|edit| predict::created(EditId::default(), edit));
         files.extend(created.map(|view| Outcome::foreseen(view, None)));
         let held = files.iter().any(Outcome::is_held);
-        for file in files.iter_mut().filter(|file| held && !plan.each_file && !file.is_held()) {
-            (file.fate, file.why) = (crate::Standing::Held, Some(Why::WithChange));
+        let is_whole = !plan.each_file && plan.draft.is_claimed(self.level());
+        for file in files.iter_mut().filter(|file| held && is_whole && !file.is_held()) {
+            (file.fate, file.why) = (Standing::Held, Some(Why::WithChange));
         }
         Ok(Landed { held, files, ..self.accounted(&plan.draft.account).await? })
     }
 
-    /// Makes again what is stale and can be. Gives the result of a decision that has come too late.
-    pub(crate) async fn refresh(&self, plan: &mut Plan) -> Result<Option<Landed>> {
-        if plan.decides.is_empty() && plan.remake.is_none() {
-            return Ok(None);
+    /// Makes the edits of some files again, from those as they are now. Returns whether it could for all.
+    pub(crate) async fn remake(&self, plan: &mut Plan, stale: &[FileId]) -> Result<bool> {
+        let (client, mut reads) = (self.live(), Vec::new());
+        let rules = client.rules().await?;
+        for &file in stale {
+            let is_listed = plan.draft.path_of(file).is_some_and(|path| rules.keeps_all(path));
+            // A new file cannot be made again.
+            if !plan.draft.changes(file) || plan.remake.is_none() && !is_listed {
+                return Ok(false);
+            }
+            let end = plan.draft.appends_at(file).filter(|_| is_listed);
+            let lines = end.map(|end| end.saturating_sub(TAIL)..u32::MAX);
+            reads.push((Target::File(file), Wanted { lines, ..Wanted::default() }));
         }
-        let mut stale = self.check(&plan.draft).await?;
-        stale.retain(Outcome::is_held);
-        if !stale.is_empty() && !plan.decides.is_empty() {
-            let conflicts = Vec::from_iter(plan.decides.iter().map(|each| each.seen.conflict));
-            let token = self.live().token();
-            return Ok(Some(Landed {
-                token,
-                held: true,
-                conflicts,
-                files: stale,
-                read_back: true,
-                ..Landed::default()
-            }));
+        let mut is_whole = true;
+        for now in client.read_all(reads).await? {
+            let (file, mut again) = (now.file, Draft::new());
+            if client.remake_file(plan, Arc::new(now), &mut again).await? {
+                plan.draft.forget(file);
+                plan.draft.join(again)?;
+            } else {
+                is_whole = false;
+            }
         }
-        for Outcome { view, .. } in stale {
-            self.remake(plan, Arc::new(view)).await?;
-        }
-        Ok(None)
+        Ok(is_whole)
     }
 
-    /// Returns whether the plan's function has made this file's edit again.
-    async fn remake(&self, plan: &mut Plan, now: Arc<FileView>) -> Result<bool> {
-        let Some(remake) = plan.remake.clone().filter(|_| now.in_tree) else { return Ok(false) };
+    /// Adds to `again` what the plan does to a file, made from the file as it is `now`. Returns whether it could.
+    pub(crate) async fn remake_file(
+        &self,
+        plan: &Plan,
+        now: Arc<FileView>,
+        again: &mut Draft,
+    ) -> Result<bool> {
+        if !now.in_tree {
+            return Ok(false);
+        }
+        if plan.draft.only_inserts(now.file) && self.rules().await?.keeps_all(&now.last_entry.path) {
+            return Ok(plan.draft.insert_again(&now, again));
+        }
+        let Some(remake) = &plan.remake else { return Ok(false) };
         let Some(wishes) = remake(now.clone()).await? else { return Ok(false) };
-        plan.draft.forget(now.file);
-        apply_wishes(&mut plan.draft, &now, &wishes)?;
-        Ok(true)
+        apply_wishes(again, &now, &wishes).map(|()| true)
+    }
+
+    /// A new file whose directory has moved away since its author looked must be held, and only a claim's look sees that.
+    pub(crate) async fn claim_if_moved(&self, plan: &mut Plan) -> Result<()> {
+        if let Some(seen) = plan.seen.clone().filter(|_| !plan.draft.is_claimed(self.level())) {
+            let paths = plan.draft.edits().filter_map(|edit| Some(edit.entry()?.path.clone()));
+            let paths = Vec::from_iter(paths.filter(|path| path.directories().next().is_some()));
+            plan.draft.claiming.always = self.live().moved(paths, seen).await?.iter().any(Option::is_some);
+        }
+        Ok(())
+    }
+
+    /// Lets a claim land whatever becomes of its entries in lists, as far as this session has read the rules.
+    pub(crate) fn loosen(&self, draft: &mut Draft) {
+        if let Some(rules) = self.session.rules.last() {
+            let is_listed = |file: &FileId| draft.path_of(*file).is_some_and(|path| rules.keeps_all(path));
+            Vec::from_iter(draft.files().filter(is_listed))
+                .into_iter()
+                .for_each(|file| _ = draft.loosen(file));
+        }
     }
 
     /// Each existing file of a draft as it is now, and whether its edits would be held.
@@ -73,5 +123,20 @@ impl Client {
             Outcome::foreseen(view, why)
         };
         Ok(views.into_iter().map(outcome).collect())
+    }
+
+    /// The result of a change that left nothing behind, because these files had changed.
+    pub(crate) async fn unsaved(&self, stale: &[FileId]) -> Result<Landed> {
+        let no_lines = Wanted { lines: Some(0..0), ..Wanted::default() };
+        let reads = stale.iter().map(|&file| (Target::File(file), no_lines.clone()));
+        let views = self.live().read_each(reads.collect()).await?;
+        let files = views.into_iter().flatten().map(|view| Outcome::foreseen(view, Some(Why::Changed)));
+        Ok(Landed {
+            token: self.live().token(),
+            held: true,
+            files: files.collect(),
+            read_back: true,
+            ..Landed::default()
+        })
     }
 }

@@ -7,14 +7,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::{Request, Response};
-use ogv_core::{NodeId, OpId, Result, SecretKey, SignedLayout, Token};
+use ogv_core::{FileId, Level, NodeId, OpId, Result, SecretKey, SignedLayout, Token};
 use ogv_edit::Signer;
 use ogv_net::Network;
 use parking_lot::Mutex;
 
 use crate::Options;
+use crate::claim::Claims;
 use crate::land::Previous;
 use crate::outbox::Outbox;
+use crate::rules::KnownRules;
 
 /// Reads see at least all that this client has read or written. Clones, and the variants made by
 /// [`Client::at`] and its like, share that token. The plain calls come through `Deref`.
@@ -32,12 +34,18 @@ pub(crate) struct Session {
     signer: Signer,
     pub(crate) previous: Arc<Mutex<Previous>>,
     pub(crate) outbox: Outbox,
+    pub(crate) claims: Arc<Claims>,
+    pub(crate) rules: Arc<KnownRules>,
+    /// For each list that it decides in, the line above which no conflict reached last time.
+    pub(crate) lists: Mutex<BTreeMap<FileId, u32>>,
+    /// It drafts for a caller who signs once and posts, so a node must drive its claims.
+    pub(crate) is_proxy: bool,
 }
 
 impl From<ogv_transport::Client> for Client {
     fn from(calls: ogv_transport::Client) -> Self {
         let author = calls.author();
-        Self::signing_as(calls, author)
+        Self::signing_as(calls, author, false)
     }
 }
 
@@ -50,27 +58,35 @@ impl Deref for Client {
 }
 
 impl Client {
-    fn signing_as(calls: ogv_transport::Client, author: OpId) -> Self {
+    fn signing_as(calls: ogv_transport::Client, author: OpId, is_proxy: bool) -> Self {
         let cluster = Cluster(calls.cluster().clone());
         let signer = Signer { repository: cluster.repository(), author, key: calls.key().clone() };
-        let (previous, outbox) = Default::default();
-        let session = Arc::new(Session { cluster, signer, previous, outbox });
+        let (previous, outbox, claims, rules, lists) = Default::default();
+        let session = Arc::new(Session { cluster, signer, previous, outbox, claims, rules, lists, is_proxy });
         Self { calls, session, labels: Arc::default(), outbox: None }
     }
 
     /// The same client with an empty outbox of its own, for one of many callers that share a key. It neither
     /// sends their unconfirmed changes nor waits for them.
     pub fn apart(&self) -> Client {
-        let Session { cluster, signer, previous, .. } = &*self.session;
-        let (cluster, signer, previous) = (cluster.clone(), signer.clone(), previous.clone());
-        let session = Arc::new(Session { cluster, signer, previous, outbox: Outbox::default() });
+        let shared = &*self.session;
+        let session = Arc::new(Session {
+            cluster: shared.cluster.clone(),
+            signer: shared.signer.clone(),
+            previous: shared.previous.clone(),
+            outbox: Outbox::default(),
+            claims: shared.claims.clone(),
+            rules: shared.rules.clone(),
+            lists: Mutex::default(),
+            is_proxy: shared.is_proxy,
+        });
         Client { session, outbox: None, ..self.clone() }
     }
 
     /// A client whose [`Client::sign`] makes the operations of another grant, for its holder to sign again and
     /// send. An id does not cover its signature.
     pub fn drafting_for(&self, grant: OpId) -> Client {
-        Client { labels: self.labels.clone(), ..Self::signing_as(self.calls.clone(), grant) }
+        Client { labels: self.labels.clone(), ..Self::signing_as(self.calls.clone(), grant, true) }
     }
 
     /// Connects through the first of `addresses` that answers, whose region becomes the client's own.
@@ -86,6 +102,11 @@ impl Client {
 
     pub fn cluster(&self) -> &Cluster {
         &self.session.cluster
+    }
+
+    /// The repository's feature level, as this client last heard it.
+    pub fn level(&self) -> Level {
+        Level(self.calls.level() as u8)
     }
 
     pub fn signer(&self) -> &Signer {

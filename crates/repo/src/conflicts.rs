@@ -4,16 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::api::{Call, Target};
+use ogv_core::api::{ConflictFilter, OpenConflict, Target};
 use ogv_core::{
     ConflictId, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted, WantedConflicts, fail,
 };
 
-use crate::report::{Conflict, Reporter, text_of};
-use crate::{Authors, Client, Seen, Sight, Stream, reply};
+use crate::reading::Reading;
+use crate::report::Conflict;
+use crate::reporter::Reporter;
+use crate::{Authors, Client, Seen, Sight, Stream, wrong_reply};
 
-/// Files in one page of a listing that its caller does not page.
+/// The most conflicts in one page. A listing starts with fewer, as its reader may want only some.
 const PAGE: u32 = 1000;
+const FIRST_PAGE: u32 = 200;
+/// A change that has been landing for less than this, in milliseconds, is nobody's business yet.
+const LANDING: u64 = 2000;
 
 /// A whole file with its open conflicts and their sides.
 #[derive(Clone, Debug)]
@@ -42,13 +47,6 @@ pub struct ConflictPage {
     pub token: Token,
 }
 
-/// All that a decision on one conflict is made from, at one cut.
-pub(crate) struct Reading {
-    pub view: FileView,
-    /// Where two files claim a path, the one that has it.
-    pub others: Vec<FileView>,
-}
-
 impl Client {
     /// Open conflicts in outline, all at one cut.
     pub fn list_conflicts(&self, listing: Listing) -> Stream<Conflict> {
@@ -56,7 +54,8 @@ impl Client {
             let listing = listing.clone();
             async move {
                 let Some((client, after)): Option<(Client, Option<String>)> = next else { return Ok(None) };
-                let page = client.conflict_page(&listing, after.as_deref(), PAGE).await?;
+                let limit = if after.is_none() { FIRST_PAGE } else { PAGE };
+                let page = client.conflict_page(&listing, after.as_deref(), limit).await?;
                 let next = page.next.map(|after| (client.at(page.token), Some(after)));
                 Result::<_>::Ok(Some((stream::iter(page.conflicts).map(Ok), next)))
             }
@@ -64,55 +63,93 @@ impl Client {
         pages.try_flatten().boxed()
     }
 
-    /// One page of [`Client::list_conflicts`], of about `limit`.
+    /// One page of [`Client::list_conflicts`], of at most `limit`.
     pub async fn conflict_page(
         &self,
         listing: &Listing,
         after: Option<&str>,
         limit: u32,
     ) -> Result<ConflictPage> {
-        let (Listing { scope, author }, after) = (listing.clone(), after.map(str::parse).transpose()?);
-        let response = self.call(Call::Conflicts { scope, author, after: after.map(FileId), limit }).await?;
-        let (page, token) = (reply!(response.reply, Conflicts), response.token);
-        let grants = page.items.iter().flat_map(|file| &file.view.sources).map(|source| source.author);
-        let (authors, mut conflicts) = (self.authors(Vec::from_iter(grants)).await?, Vec::new());
-        for view in page.items.iter().map(|file| &file.view) {
-            let reporter = Reporter::outlines(view, &authors);
-            let all = view
-                .conflicts
-                .iter()
-                .map(|it| reporter.conflict(it, Seen::outline(it.id, token.clone(), view.file)));
-            conflicts.extend(all.filter(|conflict| author.is_none_or(|author| conflict.names(author))));
+        let (Listing { scope, author }, pending_before) =
+            (listing.clone(), self.cluster().now().saturating_sub(LANDING));
+        let filter = ConflictFilter { scope, author, ids: None, pending_before };
+        let (page, token) =
+            self.open_conflict_page(filter, after.map(str::parse).transpose()?, limit).await?;
+        let files = page.items.iter().flat_map(|open| &open.files);
+        self.authors(Vec::from_iter(files.flat_map(|view| &view.sources).map(|source| source.author)))
+            .await?;
+        let mut conflicts = Vec::with_capacity(page.items.len());
+        for OpenConflict { id, files, file_count } in &page.items {
+            conflicts.push(self.outline(*id, &Vec::from_iter(files), *file_count as usize, &token).await?);
         }
-        let next = page.items.last().filter(|_| page.more).map(|last| last.view.file.to_string());
+        let next = page.items.last().filter(|_| page.more).map(|last| last.id.to_string());
         Ok(ConflictPage { conflicts, next, token })
+    }
+
+    /// From the views that have a conflict at `token`, of `count` files in all.
+    pub(crate) async fn outline(
+        &self,
+        id: ConflictId,
+        files: &[&FileView],
+        count: usize,
+        token: &Token,
+    ) -> Result<Conflict> {
+        let has_rival = |view: &FileView| {
+            view.conflict(id).is_some_and(|it| it.contenders.iter().any(|each| each.in_tree))
+        };
+        let mut files = files.to_vec();
+        files.sort_by_key(|view| !has_rival(view));
+        let first = *files.first().ok_or_else(wrong_reply)?;
+        let seen = Seen::outline(id, token.clone(), first.file);
+        // What it has met is then no contender in its own file, and takes some finding.
+        let is_unexplained = !has_rival(first)
+            || first.entry.is_none() && first.conflict(id).is_some_and(|it| it.kind.track().is_some());
+        if is_unexplained && count <= crate::reading::WHOLE_FILES {
+            let reading = self.at(token.clone()).read_conflict(first.file, id, Vec::new()).await?.0;
+            return self.report(&reading, Seen { file: Some(reading.view.file), ..seen }, false).await;
+        }
+        let contenders = files.iter().flat_map(|view| {
+            view.conflict(id).into_iter().flat_map(|it| &it.contenders).map(|it| view.source(it.source))
+        });
+        let authors = self.authors(Vec::from_iter(contenders.map(|source| source.author))).await?;
+        Ok(Reporter { id, files, count, authors: &authors, reading: None, operations: None }.report(seen))
     }
 
     /// The one open conflict whose id starts with these hexadecimal digits, with its sides.
     pub async fn conflict(&self, prefix: &str) -> Result<Conflict> {
         let (file, id) = self.find_conflict(prefix).await?;
-        let (reading, token) = self.read_conflict(file, id).await?;
-        self.report(Seen { file: Some(file), reading: Some(reading), ..Seen::at(id, token) }).await
+        let (reading, token) = self.read_conflict(file, id, Vec::new()).await?;
+        self.sides(&Seen { file: Some(file), reading: Some(Arc::new(reading)), ..Seen::at(id, token) }).await
     }
 
     /// A conflict with its sides, as it was when it was listed.
     pub async fn sides(&self, seen: &Seen) -> Result<Conflict> {
-        self.report(Seen { reading: Some(self.as_seen(seen).await?), ..seen.with_sight(Sight::File) }).await
+        let reading = self.as_seen(seen).await?;
+        self.report(&reading, Seen { reading: Some(reading.clone()), ..seen.with_sight(Sight::File) }, true)
+            .await
     }
 
-    async fn report(&self, seen: Seen) -> Result<Conflict> {
-        let reading = self.as_seen(&seen).await?;
-        let (view, conflict) = (&reading.view, open(&reading.view, seen.conflict)?);
-        let ops =
-            BTreeSet::from_iter(conflict.contenders.iter().map(|each| view.source(each.source).edit.op));
-        let (authors, operations) = futures::try_join!(self.authors_of(view), self.by_id(ops))?;
-        let report = Reporter::with_sides(view, &authors, &operations).conflict(conflict, seen);
-        Ok(Conflict { text: text_of(&reading.others.last().unwrap_or(view).lines), ..report })
-    }
-
-    pub(crate) async fn by_id(&self, ops: BTreeSet<OpId>) -> Result<BTreeMap<OpId, Signed>> {
-        let found = self.operations(&Vec::from_iter(ops)).await?;
-        Ok(found.into_iter().map(|(signed, _)| (signed.id, signed)).collect())
+    pub(crate) async fn report(&self, reading: &Reading, seen: Seen, has_sides: bool) -> Result<Conflict> {
+        let (case, mut ops, mut grants) = (reading.case(), BTreeSet::new(), Vec::new());
+        for (view, conflict) in case.files() {
+            let implied = case.implied(view).into_iter().map(|it| it.source());
+            for source in conflict.contenders.iter().map(|each| view.source(each.source)).chain(implied) {
+                ops.extend(
+                    (has_sides && !reading.operations.contains_key(&source.edit.op))
+                        .then_some(source.edit.op),
+                );
+                grants.push(source.author);
+            }
+            let standing = conflict.standing.iter().flat_map(|excerpt| &excerpt.lines.origins);
+            grants.extend(standing.map(|run| view.source(run.edit).author));
+        }
+        let (authors, mut operations) = futures::try_join!(self.authors(grants), self.by_id(ops))?;
+        operations.extend(
+            reading.operations.iter().filter(|_| has_sides).map(|(id, signed)| (*id, signed.clone())),
+        );
+        let files = Vec::from_iter(case.files().map(|(view, _)| view));
+        let (id, count, operations) = (reading.id, files.len(), has_sides.then_some(&operations));
+        Ok(Reporter { id, files, count, authors: &authors, reading: Some(reading), operations }.report(seen))
     }
 
     pub(crate) async fn as_seen(&self, seen: &Seen) -> Result<Arc<Reading>> {
@@ -125,20 +162,13 @@ impl Client {
             Some(file) => file,
             None => then.find_conflict(&seen.conflict.to_string()).await?.0,
         };
-        Ok(then.read_conflict(file, seen.conflict).await?.0)
-    }
-
-    pub(crate) async fn read_conflict(&self, file: FileId, id: ConflictId) -> Result<(Arc<Reading>, Token)> {
-        let wanted = Wanted { conflicts: WantedConflicts::All, ..Wanted::default() };
-        let (view, token) = self.read_with_token(Target::File(file), wanted).await?;
-        open(&view, id)?;
-        let others = self.at(token.clone()).other_files(&view, id).await?;
-        Ok((Arc::new(Reading { view, others }), token))
+        Ok(Arc::new(then.read_conflict(file, seen.conflict, Vec::new()).await?.0))
     }
 
     /// All of a file's open conflicts, or only one.
     pub async fn conflicts(&self, target: Target, only: Option<ConflictId>) -> Result<Conflicts> {
-        let conflicts = only.map_or(WantedConflicts::All, WantedConflicts::Only);
+        let conflicts =
+            only.map_or(WantedConflicts::All, |id| WantedConflicts::Deciding { id, first: Vec::new() });
         let (view, token) = self.read_with_token(target, Wanted { conflicts, ..Wanted::default() }).await?;
         let contenders = view.conflicts.iter().flat_map(|conflict| &conflict.contenders);
         let ops = BTreeSet::from_iter(contenders.map(|each| view.source(each.source).edit.op));
@@ -151,31 +181,26 @@ impl Client {
         if prefix.is_empty() {
             fail!(Invalid, "the conflict's id is empty"; "give the start of one");
         }
-        let (digits, mut found) = (prefix.to_ascii_lowercase(), Vec::new());
-        let mut files = self.conflicted(RepoPath::default(), None);
-        while let Some(file) = files.try_next().await? {
-            let ids = file.view.conflicts.iter().map(|conflict| (file.view.file, conflict.id));
-            found.extend(ids.filter(|(_, id)| id.to_string().starts_with(&digits)));
-        }
-        match found[..] {
-            [only] => Ok(only),
+        let bound = |digit: char| {
+            format!("{prefix}{}", String::from(digit).repeat(64usize.saturating_sub(prefix.len())))
+        };
+        let found = match [bound('0'), bound('f')].map(|id| id.to_ascii_lowercase().parse()) {
+            [Ok(first), Ok(last)] => {
+                let filter = ConflictFilter {
+                    ids: Some(first..=last),
+                    pending_before: u64::MAX,
+                    ..ConflictFilter::default()
+                };
+                self.open_conflict_page(filter, None, 2).await?.0.items
+            }
+            _ => Vec::new(),
+        };
+        match &found[..] {
+            [only] => Ok((only.files.first().ok_or_else(wrong_reply)?.file, only.id)),
             [] => {
                 fail!(NotFound, "no open conflict's id starts with {prefix:?}"; "it may be decided already")
             }
-            _ => fail!(Ambiguous, "{} open conflicts start with {prefix:?}", found.len(); "give more digits"),
+            _ => fail!(Ambiguous, "several open conflicts start with {prefix:?}"; "give more digits"),
         }
-    }
-
-    /// The views, besides the conflict's own file, that a decision on it needs.
-    pub async fn other_files(&self, view: &FileView, conflict: ConflictId) -> Result<Vec<FileView>> {
-        let others = ogv_edit::other_files(view, conflict).into_iter();
-        self.read_all(others.map(|file| (Target::File(file), Wanted::default())).collect()).await
-    }
-}
-
-pub(crate) fn open(view: &FileView, id: ConflictId) -> Result<&ogv_core::Conflict> {
-    match view.conflict(id) {
-        Some(conflict) => Ok(conflict),
-        None => fail!(NotFound, "conflict {} is not open", id.short(); "it may be decided already"),
     }
 }

@@ -14,7 +14,7 @@ impl Client {
             Some(beside) => fail!(
                 Invalid,
                 "the file also differs from the tree at line {}, outside the conflict, and may undo work there",
-                beside.line + 1;
+                beside.start + 1;
                 "merge again from the file as it is, or give the token of the version that you started from"
             ),
             None => Ok(()),

@@ -21,7 +21,20 @@ impl Client {
         wait: Duration,
     ) -> Result<Option<Update>> {
         let live = self.live();
-        if let Ok(update) = timeout(wait, live.watch_for(since.clone(), watching.clone()).try_next()).await {
+        let first = async {
+            let (patient, mut from) = (live.with_timeout(Duration::MAX), since.clone());
+            loop {
+                let update = match watching.author {
+                    Some(_) => patient.next_update(from, watching.clone()).await?,
+                    None => return patient.watch_for(from, watching.clone()).try_next().await,
+                };
+                if !update.is_empty() {
+                    return Ok(Some(Update { since: since.clone(), ..update }));
+                }
+                from = update.token;
+            }
+        };
+        if let Ok(update) = timeout(wait, first).await {
             return update;
         }
         live.observe(&since)?;

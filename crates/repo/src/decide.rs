@@ -1,18 +1,16 @@
 //! Decisions, each on a conflict as its decider saw it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use ogv_core::api::Target;
-use ogv_core::{Body, Code, Conflict, ConflictId, ConflictKind, EditId, FileId, FileView, OpId, Proposal};
-use ogv_core::{RepoPath, Result, Source, Token, TrackKind, Wanted, fail};
-use ogv_edit::{Decision, Draft, Grain, Versions, changes_beside, edits_to_merge, versions};
+use ogv_core::{
+    Code, Conflict, ConflictId, EditId, FileId, FileView, Proposal, RepoPath, Result, Source, fail,
+};
+use ogv_edit::{Case, Decision, Draft, Grain, Versions, Why, edits_to_merge, versions};
 
-use crate::conflicts::{Reading, open};
+use crate::reading::{Reading, open};
 use crate::{Client, Landed, Plan, Seen, Sight, Tool, Wish, rewritten};
-
-/// The most contenders that a refusal names.
-const LISTED: usize = 10;
 
 /// How to close a conflict.
 #[derive(Clone)]
@@ -32,12 +30,20 @@ pub enum Choice {
     Replace { old: Bytes, new: Bytes },
     /// Has a tool merge in each held edit.
     Tool(Tool),
+    /// Drops every held contender, and leaves the tree as it is.
+    Drop,
 }
 
 /// One decision of a plan.
 #[derive(Clone)]
 pub(crate) struct Deciding {
-    pub seen: Seen,
+    /// As its decider saw it.
+    reading: Arc<Reading>,
+    decision: Decision,
+    /// Some contenders' lines did not fit in the read, so it takes more than one operation.
+    is_partial: bool,
+    /// How many edits the draft had with it. Any more are its caller's own.
+    edits: usize,
 }
 
 impl Client {
@@ -56,156 +62,145 @@ impl Client {
 
     /// Adds a decision to a plan that does not change its files yet.
     pub async fn add_decision(&self, plan: &mut Plan, seen: &Seen, choice: Choice) -> Result<()> {
-        let reading = self.as_seen(seen).await?;
-        let (view, conflict) = (&reading.view, open(&reading.view, seen.conflict)?);
-        let decision = self.decision(&reading, conflict, choice).await?;
+        let mut reading = self.as_seen(seen).await?;
+        let decision = self.decision(&reading, choice).await?;
+        if let Decision::Keep(kept) = decision
+            && contenders(&reading)
+                .any(|(source, each)| source.edit == kept && each.proposal == Proposal::Omitted)
+        {
+            let then = self.at(seen.token.clone());
+            reading = Arc::new(then.read_conflict(reading.view.file, reading.id, vec![kept.op]).await?.0);
+        }
         if let (Decision::File(merged), true) = (&decision, seen.sight < Sight::File) {
-            self.refuse_stale_merge(view, conflict, merged).await?;
+            self.refuse_stale_merge(&reading, merged).await?;
         }
-        plan.draft.decide(view, &reading.others, conflict.id, &decision)?;
+        let before = plan.draft.account.removed.len();
+        plan.decide(reading.clone(), decision)?;
         if seen.sight == Sight::Outline {
-            self.refuse_unseen_lines(view, conflict, &plan.draft).await?;
+            self.refuse_unseen_lines(&reading, &plan.draft.account.removed[before..]).await?;
         }
-        let how = match &decision {
-            Decision::Keep(kept) => format!("Keep {}", kept.op.short()),
-            Decision::All => "Keep every block".into(),
-            _ => "Merge".into(),
-        };
-        plan.summary = format!("{how} in {}", view.last_entry.path);
-        plan.decides.push(Deciding { seen: seen.clone() });
         Ok(())
     }
 
-    async fn decision(&self, reading: &Reading, conflict: &Conflict, choice: Choice) -> Result<Decision> {
-        let (view, tree) = (&reading.view, reading.others.last().unwrap_or(&reading.view));
+    async fn decision(&self, reading: &Reading, choice: Choice) -> Result<Decision> {
         Ok(match choice {
-            Choice::Keep(name) => Decision::Keep(self.contender(view, conflict, &name).await?),
+            Choice::Keep(name) => Decision::Keep(self.meant(reading, &name).await?),
             Choice::All => Decision::All,
+            Choice::Drop => Decision::Drop,
             Choice::Merge(grain) => Decision::Merge(grain),
             Choice::File(bytes) => Decision::File(bytes),
-            Choice::Files(mut files) => {
-                match files.remove(&view.last_entry.path).filter(|_| files.is_empty()) {
-                    Some(bytes) => Decision::File(bytes),
-                    None => {
-                        fail!(Invalid, "this conflict is in {:?} alone", view.last_entry.path; "give that file")
-                    }
-                }
-            }
+            Choice::Files(files) => Decision::Files(files),
             Choice::Replace { old, new } => {
+                // In a held change, it is in the first contested file that has the text.
+                let (case, has_it) = (reading.case(), |view: &&FileView| {
+                    memchr::memmem::find(&view.lines.text, &old).is_some()
+                });
+                let other = case
+                    .files()
+                    .skip(1)
+                    .map(|(view, _)| view)
+                    .filter(|view| case.is_contested(view))
+                    .find(has_it);
+                let other = other.filter(|_| !has_it(&reading.tree()));
+                let (file, tree) =
+                    other.map_or((reading.view.file, reading.tree()), |view| (view.file, view));
                 let wish = Wish::Replace { old, new, every: false };
-                Decision::File(rewritten(tree, &tree.lines.text, &[wish])?.unwrap_or_default())
+                Decision::Amend(file, rewritten(tree, &tree.lines.text, &[wish])?.unwrap_or_default())
             }
-            Choice::Tool(tool) => match merge_with(&tool, view, conflict).await? {
-                Some(merged) => Decision::File(merged),
-                None => {
-                    fail!(Invalid, "the merge tool failed, so nothing was decided"; "run it again, or keep a side")
+            Choice::Tool(tool) => {
+                let (case, mut merged) = (reading.case(), BTreeMap::new());
+                let is_change = open(&reading.view, reading.id)?.change.is_some();
+                for (view, conflict) in case.files().filter(|(view, _)| !is_change || case.is_contested(view))
+                {
+                    let Some(file) = merge_with(&tool, view, sides_to_merge(view, conflict)?).await? else {
+                        fail!(Invalid, "the merge tool failed, so nothing was decided"; "run it again, or keep a side");
+                    };
+                    merged.insert(view.last_entry.path.clone(), file);
                 }
-            },
+                Decision::Files(merged)
+            }
         })
     }
 
-    /// For an interface that remembers what it showed: the conflict as it is now, if it has the contenders
-    /// that it had in `last`. One that was never shown passes if it has only two, or if all are to be kept.
-    pub async fn unchanged(
+    /// Makes a stale decision again, on the conflict as it is now. It still covers only the contenders that its
+    /// author saw, and removes only the lines that it did. Returns whether that is possible.
+    pub(crate) async fn decide_again(&self, plan: &mut Plan) -> Result<bool> {
+        let [Deciding { reading: then, decision, edits, .. }] = &plan.decides[..] else { return Ok(false) };
+        if !matches!(decision, Decision::Keep(_) | Decision::All | Decision::Merge(_) | Decision::Drop)
+            || plan.is_mixed
+            || plan.draft.edits().count() != *edits
+        {
+            return Ok(false);
+        }
+        let first = if let Decision::Keep(kept) = decision { vec![kept.op] } else { Vec::new() };
+        let now = match self.live().read_conflict(then.view.file, then.id, first).await {
+            Err(error) if error.code == Code::NotFound => return Ok(false),
+            read => read?.0,
+        };
+        let place = |reading| {
+            let kept = contenders(reading).find(|(source, _)| *decision == Decision::Keep(source.edit));
+            kept.map(|(_, each)| each.in_tree)
+        };
+        let covered = BTreeSet::from_iter(
+            contenders(then).filter(|(_, it)| !it.in_tree).map(|(source, _)| source.edit),
+        );
+        let mut draft = Draft::new();
+        if place(then) != place(&now)
+            || draft.close(&Case { covered: Some(&covered), ..now.case() }, decision).is_err()
+        {
+            return Ok(false);
+        }
+        let was = BTreeMap::from_iter(
+            plan.draft.account.removed.iter().map(|it| ((&it.path, it.source.edit.op), it.lines)),
+        );
+        let is_seen = |it: &ogv_edit::Loss| {
+            was.get(&(&it.path, it.source.edit.op)).is_some_and(|&lines| it.lines <= lines)
+        };
+        // Keeping all removes only what the contenders themselves did.
+        if draft.is_empty()
+            || !matches!(decision, Decision::All | Decision::Merge(_))
+                && !draft.account.removed.iter().all(is_seen)
+        {
+            return Ok(false);
+        }
+        revert_type(&mut draft, &now, decision)?;
+        plan.decides[0].is_partial = is_partial(&now, &plan.decides[0].decision);
+        plan.decides[0].edits = draft.edits().count();
+        plan.draft = draft;
+        Ok(true)
+    }
+
+    /// After a decision on a conflict that is too crowded for one read, goes on with its other contenders.
+    pub(crate) async fn decide_the_rest(
         &self,
-        file: FileId,
-        id: ConflictId,
-        last: Option<Seen>,
-        choice: &Choice,
-    ) -> Result<Seen> {
-        let (reading, token) = self.read_conflict(file, id).await?;
-        let now = Seen { reading: Some(reading.clone()), ..Seen::outline(id, token, file) };
-        let contenders = |view: &FileView| -> BTreeMap<EditId, Source> {
-            let all = view.conflict(id).into_iter().flat_map(|it| &it.contenders);
-            all.map(|it| (view.source(it.source).edit, view.source(it.source).clone())).collect()
+        landed: Landed,
+        plan: Option<Plan>,
+        message: &str,
+    ) -> Result<Landed> {
+        let Some(mut plan) = plan.filter(|plan| !landed.held && plan.decides.iter().any(|it| it.is_partial))
+        else {
+            return Ok(landed);
         };
-        let mut unseen = contenders(&reading.view);
-        let trouble = match (last, choice) {
-            // A tool is shown each held edit as it is now.
-            (_, Choice::Tool(_)) => return Ok(now.with_sight(Sight::File)),
-            (Some(last), _) => {
-                let then = match self.as_seen(&Seen { file: Some(file), ..last.clone() }).await {
-                    Err(error) if error.code == Code::NotFound => None,
-                    read => Some(read?),
-                };
-                let seen = then.as_ref().map(|then| contenders(&then.view)).unwrap_or_default();
-                if seen.keys().eq(unseen.keys()) {
-                    let last = Seen { file: Some(file), reading: then, ..last };
-                    return self.still_as_seen(last, now, choice).await;
-                }
-                unseen.retain(|edit, _| !seen.contains_key(edit));
-                "has changed since you saw it"
+        if !self.decide_again(&mut plan).await? {
+            return Ok(landed);
+        }
+        let mut rest = Box::pin(self.land_plan(plan, message, None)).await?;
+        rest.removed.extend(landed.removed);
+        Ok(rest)
+    }
+
+    /// The result of a decision that no longer fits.
+    pub(crate) async fn too_late(&self, plan: &Plan, stale: &[FileId]) -> Result<Landed> {
+        let mut landed = self.unsaved(stale).await?;
+        for Deciding { reading, .. } in &plan.decides {
+            match self.live().find_conflict(&reading.id.to_string()).await {
+                Err(error) if error.code == Code::NotFound => {}
+                found => landed.conflicts.push(found?.1),
             }
-            (None, Choice::All) => return Ok(now),
-            (None, _) if unseen.len() <= 2 => return Ok(now),
-            (None, _) => "has more than two contenders, and was not shown to you here",
-        };
-        let names = self.listed(unseen.values()).await?;
-        fail!(Invalid, "nothing was decided: conflict {} {trouble}{names}", id.short(); "look at it, then decide again")
-    }
-
-    /// A merged file may be newer than what was shown, so it is compared with the file as it is now.
-    async fn still_as_seen(&self, last: Seen, now: Seen, choice: &Choice) -> Result<Seen> {
-        if !matches!(choice, Choice::File(_) | Choice::Files(_)) {
-            return Ok(last);
         }
-        let stretches = |report: crate::report::Conflict| {
-            Vec::from_iter(report.contenders.into_iter().flat_map(|each| each.sides).map(|side| side.now))
-        };
-        let is_same = stretches(self.sides(&last).await?) == stretches(self.sides(&now).await?);
-        Ok(now.with_sight(if is_same { last.sight } else { Sight::Outline }))
-    }
-
-    async fn listed<'a>(&self, unseen: impl IntoIterator<Item = &'a Source>) -> Result<String> {
-        let unseen = Vec::from_iter(unseen);
-        let authors = self.authors(Vec::from_iter(unseen.iter().map(|source| source.author))).await?;
-        let line = |it: &&Source| format!("\n  not seen: {} by {}", it.edit.op.short(), authors.name(it));
-        let more = (unseen.len() > LISTED).then(|| format!("\n  and {} more", unseen.len() - LISTED));
-        Ok(unseen.iter().take(LISTED).map(line).chain(more).collect())
-    }
-
-    /// Whoever knows only the contenders may remove no lines that others have written since.
-    async fn refuse_unseen_lines(&self, view: &FileView, conflict: &Conflict, draft: &Draft) -> Result<()> {
-        let sides = conflict.contenders.iter().flat_map(|each| match &each.proposal {
-            Proposal::Hunks(sides) => &sides[..],
-            _ => &[],
-        });
-        let writers = sides.flat_map(|side| side.base.origins.iter().chain(&side.lines.origins));
-        let known = writers.map(|run| run.edit).chain(conflict.contenders.iter().map(|each| each.source));
-        let known = BTreeSet::from_iter(known.map(|source| view.source(source).edit));
-        let removed = draft.account.removed.iter().map(|loss| &loss.source);
-        let unseen = Vec::from_iter(removed.filter(|source| !known.contains(&source.edit)));
-        if conflict.kind != ConflictKind::Contended(TrackKind::Content) || unseen.is_empty() {
-            return Ok(());
-        }
-        let (id, names) = (conflict.id.short(), self.listed(unseen).await?);
-        fail!(
-            Invalid,
-            "nothing was decided: others have since rewritten the lines of conflict {id}{names}";
-            "look at it, then decide again"
-        )
-    }
-
-    /// A whole file says nothing of the version that it was made from, so it could undo work that its author
-    /// never saw. Away from the conflict, it may change only what has stood still since that opened.
-    async fn refuse_stale_merge(&self, view: &FileView, conflict: &Conflict, merged: &[u8]) -> Result<()> {
-        let beside = changes_beside(view, conflict.id, merged)?;
-        if beside.is_empty() {
-            return Ok(());
-        }
-        let mut opened = Token { cluster: self.token().cluster, ..Token::default() };
-        let positions = conflict.contenders.iter().map(|each| view.source(each.source).receipt.position);
-        positions.for_each(|position| opened.packs.add(position));
-        let then = self.at(opened).read(Target::File(view.file), Wanted::default()).await?;
-        if let Some(lines) = beside.iter().find(|lines| !ogv_edit::stood_in(view, lines, &then)) {
-            fail!(
-                Invalid,
-                "the file also differs from the tree at line {}, outside the conflict, and may undo work there",
-                lines.line + 1;
-                "merge again from the file as it is, or give the token of the version that you started from"
-            );
-        }
-        Ok(())
+        let why = if landed.conflicts.is_empty() { Why::Decided } else { Why::Contested };
+        landed.files.iter_mut().for_each(|file| file.why = Some(why));
+        Ok(landed)
     }
 
     /// Closes a conflict as it stands now.
@@ -216,7 +211,10 @@ impl Client {
         decision: &Decision,
         message: &str,
     ) -> Result<Landed> {
-        self.decide_seen(&self.read_conflict(file, conflict).await?.0.view, conflict, decision, message).await
+        let first = if let Decision::Keep(kept) = decision { vec![kept.op] } else { Vec::new() };
+        let mut plan = Plan::default();
+        plan.decide(Arc::new(self.read_conflict(file, conflict, first).await?.0), decision.clone())?;
+        self.land(plan, message).await
     }
 
     /// Closes a conflict as it stood in `view`, a whole file from [`Client::conflicts`].
@@ -227,83 +225,140 @@ impl Client {
         decision: &Decision,
         message: &str,
     ) -> Result<Landed> {
-        let seen = Seen::outline(conflict, self.token(), view.file);
-        let draft = self.deciding(view, conflict, decision).await?;
-        self.land(Plan { decides: vec![Deciding { seen }], ..draft.into() }, message).await
+        let mut plan = Plan::default();
+        plan.decide(Arc::new(self.reading_of(view.clone(), conflict).await?), decision.clone())?;
+        self.land(plan, message).await
     }
 
-    /// The draft that [`Client::decide_seen`] lands.
-    pub async fn deciding(
-        &self,
-        view: &FileView,
-        conflict: ConflictId,
-        decision: &Decision,
-    ) -> Result<Draft> {
-        let others = self.other_files(view, conflict).await?;
-        let mut draft = Draft::new();
-        draft.decide(view, &others, conflict, decision)?;
-        Ok(draft)
-    }
-
-    /// The contender that `name` means: its edit; the start of its operation's id, or of the id of the large change that
-    /// it is a part of; or its author's name.
+    /// The contender that `name` means: its edit, the start of the id of its operation or of its whole change,
+    /// or its author's name.
     pub async fn contender(&self, view: &FileView, conflict: &Conflict, name: &str) -> Result<EditId> {
-        let mut edits = conflict.contenders.iter().map(|each| view.source(each.source).edit);
-        if let Some(edit) = name.parse().ok().filter(|edit| edits.any(|each| each == *edit)) {
-            return Ok(edit);
+        self.meant(&self.reading_of(view.clone(), conflict.id).await?, name).await
+    }
+
+    async fn meant(&self, reading: &Reading, name: &str) -> Result<EditId> {
+        let case = reading.case();
+        let implied = case.files().flat_map(|(view, _)| case.implied(view)).map(|it| (it.source(), None));
+        let all =
+            Vec::from_iter(contenders(reading).map(|(source, each)| (source, Some(each))).chain(implied));
+        if let Some((source, _)) =
+            name.parse().ok().and_then(|edit| all.iter().find(|(source, _)| source.edit == edit))
+        {
+            return Ok(source.edit);
         }
-        let (authors, digits) = (self.authors_of(view).await?, name.to_ascii_lowercase());
+        let (authors, digits) = (
+            self.authors(Vec::from_iter(all.iter().map(|it| it.0.author))).await?,
+            name.to_ascii_lowercase(),
+        );
         let is_named = |source: &Source| {
+            let sponsor = authors.get(source.author).sponsor.as_ref();
             !name.is_empty() && source.edit.op.to_string().starts_with(&digits)
                 || authors.name(source) == name
+                || sponsor.is_some_and(|sponsor| format!("{sponsor}/{}", authors.name(source)) == name)
         };
-        let is_listed = conflict.contenders.iter().any(|each| is_named(view.source(each.source)));
-        let parts = if is_listed { Vec::new() } else { self.parts_of(name).await? };
-        let is_meant = |source: &Source| is_named(source) || parts.contains(&source.edit.op);
-        let named = conflict.contenders.iter().filter(|each| is_meant(view.source(each.source)));
-        // The end of a held chain stands for all of it.
-        let under = BTreeSet::from_iter(named.clone().flat_map(|each| &each.builds_on));
-        let ends = named.filter(|each| !under.contains(&each.source));
-        let mut meant =
-            Vec::from_iter(ends.map(|each| (each.proposal == Proposal::Drop, view.source(each.source).edit)));
+        let mut parts = BTreeSet::new();
+        if !all.iter().any(|(source, _)| is_named(source)) {
+            match self.find(name).await {
+                Err(error) if !error.retryable() => {}
+                found => {
+                    parts.extend(self.change_of(found?).await?.operations.iter().map(|signed| signed.id))
+                }
+            }
+        }
+        let named = Vec::from_iter(
+            all.iter().filter(|(source, _)| is_named(source) || parts.contains(&source.edit.op)),
+        );
+        // The end of a held chain stands for all of it, and any edit of a held change for the whole.
+        let is_change = open(&reading.view, reading.id)?.change.is_some();
+        let under =
+            named.iter().flat_map(|(_, each)| *each).flat_map(|each| &each.builds_on).filter(|_| !is_change);
+        let under = BTreeSet::from_iter(under);
+        let ends = named.iter().filter(|(_, each)| each.is_none_or(|each| !under.contains(&each.source)));
         // One operation may be here as a change and as the drops that go with it.
+        let mut meant = Vec::from_iter(ends.map(|(source, each)| {
+            let side = if is_change { Err(each.is_none_or(|each| each.in_tree)) } else { Ok(source.edit.op) };
+            (each.is_some_and(|each| each.proposal == Proposal::Drop), source.edit, side)
+        }));
         meant.sort();
         match meant.first() {
-            Some((_, first)) if meant.iter().all(|(_, other)| other.op == first.op) => Ok(*first),
+            Some((_, edit, side)) if meant.iter().all(|other| other.2 == *side) => Ok(*edit),
             Some(_) => {
-                fail!(
-                    Ambiguous,
-                    "{name:?} could be {} contenders; give more of an operation's id",
-                    meant.len()
-                )
+                fail!(Ambiguous, "{name:?} could be {} contenders", meant.len(); "give more of an operation's id")
             }
-            None => fail!(NotFound, "{name:?} is no contender in this conflict; choose one that it lists"),
+            None => fail!(NotFound, "{name:?} is no contender in this conflict"; "choose one that it lists"),
         }
-    }
-
-    /// The parts of the large change whose id starts with `prefix`, if there is one.
-    async fn parts_of(&self, prefix: &str) -> Result<Vec<OpId>> {
-        let op = match self.find(prefix).await {
-            Err(error) if !error.retryable() => return Ok(Vec::new()),
-            found => found?,
-        };
-        let (signed, _) = self.operations(&[op]).await?.remove(0);
-        Ok(if let Body::Publish(parts) = signed.op.body { parts } else { Vec::new() })
     }
 }
 
+impl Plan {
+    fn decide(&mut self, reading: Arc<Reading>, decision: Decision) -> Result<()> {
+        self.is_mixed |= !self.draft.is_empty();
+        self.draft.close(&reading.case(), &decision)?;
+        revert_type(&mut self.draft, &reading, &decision)?;
+        let how = match &decision {
+            Decision::Keep(kept) => format!("Keep {}", kept.op.short()),
+            Decision::All => "Keep every block".into(),
+            Decision::Drop => "Drop what is held".into(),
+            _ => "Merge".into(),
+        };
+        self.summary = format!("{how} in {}", reading.view.last_entry.path);
+        self.decides.push(Deciding {
+            is_partial: is_partial(&reading, &decision),
+            reading,
+            decision,
+            edits: self.draft.edits().count(),
+        });
+        Ok(())
+    }
+}
+
+/// Every contender in every file of a conflict.
+pub(crate) fn contenders(reading: &Reading) -> impl Iterator<Item = (&Source, &ogv_core::Contender)> {
+    reading
+        .case()
+        .files()
+        .flat_map(|(view, conflict)| conflict.contenders.iter().map(|each| (view.source(each.source), each)))
+}
+
+fn is_partial(reading: &Reading, decision: &Decision) -> bool {
+    matches!(decision, Decision::All | Decision::Merge(_))
+        && contenders(reading).any(|(_, each)| !each.in_tree && each.proposal == Proposal::Omitted)
+}
+
+/// A file's type goes with its lines: if the contender that changed both is not kept, it has its old type again.
+fn revert_type(draft: &mut Draft, reading: &Reading, decision: &Decision) -> Result<()> {
+    let Some((op, before)) = reading.retyped.filter(|_| reading.view.entry.is_some()) else { return Ok(()) };
+    let is_in_tree = contenders(reading).any(|(source, each)| source.edit.op == op && each.in_tree);
+    let kept_is_held =
+        |kept: &EditId| contenders(reading).any(|(source, each)| source.edit == *kept && !each.in_tree);
+    let has_lost = match decision {
+        Decision::Keep(kept) => kept.op != op && (!is_in_tree || kept_is_held(kept)),
+        Decision::Drop => !is_in_tree,
+        _ => false,
+    };
+    if has_lost && (before != ogv_core::Mode::Symlink || draft.leaves_a_target(&reading.view)) {
+        draft.chmod(&reading.view, before)?;
+    }
+    Ok(())
+}
+
 /// The file once the tool has merged in the held edits, or `None` if it fails.
-pub(crate) async fn merge_with(tool: &Tool, view: &FileView, conflict: &Conflict) -> Result<Option<Bytes>> {
-    let on_lines = conflict.kind == ConflictKind::Contended(TrackKind::Content);
+pub(crate) async fn merge_with(tool: &Tool, view: &FileView, sides: Vec<Versions>) -> Result<Option<Bytes>> {
+    let mut ours = view.lines.text.clone();
+    for side in sides {
+        let Some(merged) = tool(view.last_entry.path.clone(), Versions { ours, ..side }).await? else {
+            return Ok(None);
+        };
+        ours = merged;
+    }
+    Ok(Some(ours))
+}
+
+pub(crate) fn sides_to_merge(view: &FileView, conflict: &Conflict) -> Result<Vec<Versions>> {
+    let on_lines = conflict.kind.track().is_some() || conflict.change.is_some() && !view.gaps.is_empty();
     let held = if on_lines { edits_to_merge(view, conflict.id)? } else { Vec::new() };
     if held.is_empty() {
         fail!(Invalid, "this conflict has no lines for a tool to merge"; "keep a side, or give the file");
     }
-    let mut ours = view.lines.text.clone();
-    for edit in held {
-        let versions = Versions { ours, ..versions(view, edit)? };
-        let Some(merged) = tool(view.last_entry.path.clone(), versions).await? else { return Ok(None) };
-        ours = merged;
-    }
-    Ok(Some(ours))
+    held.into_iter().map(|edit| versions(view, edit)).collect()
 }

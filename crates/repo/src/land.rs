@@ -3,23 +3,44 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ogv_core::api::Ack;
-use ogv_core::{Body, FileId, Grant, Hash, PublicKey, Result};
-use ogv_edit::{About, Draft, Sealed};
+use ogv_core::api::{Ack, Call, IfStale, Reply, Saved, Saving, Submission};
+use ogv_core::{Body, EditId, FileId, Grant, Hash, Level, OpId, PublicKey, Receipt, Result};
+use ogv_edit::{About, Draft, Outgoing, Sealed};
 use rustc_hash::FxHashMap;
 
 use crate::outbox::Unconfirmed;
+use crate::outcome::{ReadBack, files_of};
 use crate::plan::Notes;
 use crate::{Client, Landed, Parcel, Plan, Staged, wrong_reply};
+
+/// How often a plan is made again before it is left to be held.
+const TRIES: usize = 4;
 
 /// The last acknowledged operation of a session, and the files that it changed.
 pub(crate) type Previous = Option<(Ack, BTreeSet<FileId>)>;
 
+/// How a signed change is sent.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Manner<'a> {
+    pub if_stale: IfStale,
+    /// Its edits were made just now, from the files as they are.
+    pub is_checked: bool,
+    /// What can make its stale files again.
+    pub plan: Option<&'a Plan>,
+}
+
+/// What came of sending a change.
+pub(crate) enum Sent {
+    Landed(Box<Landed>),
+    /// Nothing is saved, or all of it is withdrawn.
+    Stale(Vec<FileId>),
+}
+
 impl Client {
-    /// The time, `message` and this client's labels.
+    /// The time, `message`, this client's labels and the repository's level.
     pub fn about(&self, message: &str) -> About {
-        let (stamp, labels) = (self.cluster().now(), (*self.labels).clone());
-        About { stamp, message: message.into(), labels, ..About::default() }
+        let (stamp, labels, level) = (self.cluster().now(), (*self.labels).clone(), self.level());
+        About { stamp, message: message.into(), labels, level, ..About::default() }
     }
 
     /// Lands a [`Plan`] or a [`Draft`], and reads back its outcome. An empty message stands for the plan's own.
@@ -30,42 +51,99 @@ impl Client {
         self.unless_sent(None, self.land_plan(plan.into(), message, None)).await
     }
 
+    /// The node checks a plan as it saves it. If it is stale and can be made again, the node refuses it instead.
     pub(crate) async fn land_plan(
         &self,
         mut plan: Plan,
         message: &str,
         request: Option<Hash>,
     ) -> Result<Landed> {
-        if let Some(refusal) = self.refresh(&mut plan).await? {
-            return Ok(refusal);
+        let (mut tries, mut is_checked) = (0, false);
+        self.claim_if_moved(&mut plan).await?;
+        loop {
+            // A wide claim is made again by later attempts, which need not send its other files.
+            let is_wide = plan.draft.files().nth(64).is_some() || !plan.staged.is_empty();
+            let is_claimed = plan.draft.is_claimed(self.level());
+            let may_refuse =
+                plan.is_routine || !plan.decides.is_empty() || tries < TRIES && plan.can_be_remade();
+            let refuses =
+                may_refuse && !is_checked && plan.draft.tolerant.is_empty() && !(is_wide && is_claimed);
+            let kept =
+                (refuses || is_claimed && may_refuse || !plan.decides.is_empty()).then(|| plan.clone());
+            let change = Unconfirmed { parcel: Arc::new(self.sign(plan, message)?), request };
+            let if_stale = if refuses { IfStale::Refuse } else { IfStale::Hold };
+            let manner = Manner { if_stale, is_checked, plan: kept.as_ref() };
+            let (in_flight, Parcel { sealed, notes }) = (self.in_flight(change.clone()), &*change.parcel);
+            let stale = match in_flight.answered(self.send_change(sealed, notes, manner).await)? {
+                Sent::Landed(landed) => return self.decide_the_rest(*landed, kept, message).await,
+                Sent::Stale(files) => files,
+            };
+            let Some(kept) = kept else { return self.unsaved(&stale).await };
+            (plan, tries) = (kept, tries + 1);
+            if !plan.decides.is_empty() {
+                if tries > TRIES || !self.decide_again(&mut plan).await? {
+                    return self.too_late(&plan, &stale).await;
+                }
+            } else if plan.is_routine || plan.draft.claiming.read.is_some() {
+                return self.unsaved(&stale).await;
+            } else if self.remake(&mut plan, &stale).await? {
+                // A list takes any entry, so a second check could only delay it.
+                is_checked = plan.remake.is_none() && !is_claimed;
+            } else {
+                tries = TRIES;
+            }
+            if plan.is_empty() {
+                return Ok(Landed { token: self.live().token(), read_back: true, ..Landed::default() });
+            }
         }
-        self.send_kept(Unconfirmed { parcel: Arc::new(self.sign(plan, message)?), request }).await
     }
 
     /// Signs a plan as it is, for a caller that keeps the bytes and gives them to [`Client::deliver`].
     /// If it is stale by then, it is held.
     pub fn sign(&self, plan: impl Into<Plan>, message: &str) -> Result<Parcel> {
-        let Plan { mut draft, summary, reads_lines, staged, sweeps, .. } = plan.into();
+        let Plan {
+            mut draft,
+            summary,
+            each_file,
+            reads_lines,
+            staged,
+            sweeps,
+            decides,
+            is_undo,
+            is_routine,
+            windows,
+            seen,
+            ..
+        } = plan.into();
         let mut about = self.about(if message.is_empty() { &summary } else { message });
-        // If both change one file, the draft's view may be the older, and must not borrow its depth.
+        // In format 1, if both change one file, the draft's view may be the older and must not borrow its depth.
         if let Some((ack, files)) = &*self.session.previous.lock() {
-            about.after.extend((!files.iter().any(|&file| draft.changes(file))).then_some(*ack));
+            let lends_depth = about.level == Level::FORMAT_1 && files.iter().any(|&file| draft.changes(file));
+            about.after.extend((!lends_depth).then_some(*ack));
         }
-        let account = std::mem::take(&mut draft.account);
-        let sealed = match &staged[..] {
-            [] => draft.seal(self.signer(), &about)?,
-            _ => {
-                let last =
-                    (!draft.is_empty()).then(|| draft.seal_staged(self.signer(), &about)).transpose()?;
-                let mut stages = last.map(|it| it.stages).unwrap_or_default();
-                let parts = stages.last().into_iter().flatten().map(|part| part.signed.id);
-                let publish = self.signer().publish(parts.chain(staged.iter().map(|it| it.op)), &about)?;
-                let op = publish.signed.id;
-                stages.push(vec![publish]);
-                Sealed { op, stages }
-            }
+        let edits = |part: &Staged| {
+            (0..part.files.len() as u32).map(|index| EditId { op: part.op, index }).collect::<Vec<_>>()
         };
-        Ok(Parcel { sealed, notes: Notes { account, reads_lines, staged, sweeps } })
+        draft.claiming.listed.extend(staged.iter().flat_map(edits));
+        draft.claiming.each_file |= each_file && staged.iter().all(|part| !part.is_claimed);
+        draft.claiming.by_node = self.session.is_proxy;
+        self.loosen(&mut draft);
+        let notes = Notes {
+            account: std::mem::take(&mut draft.account),
+            tolerant: std::mem::take(&mut draft.tolerant),
+            is_decision: is_routine || !decides.is_empty(),
+            seen,
+            is_undo,
+            reads_lines,
+            windows,
+            staged,
+            sweeps,
+        };
+        let sealed = draft.seal(self.signer(), &about)?;
+        if sealed.claim().is_some() && !self.session.is_proxy {
+            self.session.claims.signed(sealed.op);
+        }
+        Ok(Parcel { sealed, notes })
     }
 
     /// The operations of [`Client::sign`].
@@ -74,12 +152,17 @@ impl Client {
     }
 
     /// Saves a part of a change outside the tree. It counts once a plan that lists it in `staged` lands.
+    /// If that will not be claimed, set `claiming.each_file` here too.
     pub async fn stage(&self, draft: Draft) -> Result<Vec<Staged>> {
-        let sealed = draft.seal_staged(self.signer(), &self.about(""))?;
+        let sealed = draft.seal_parts(self.signer(), &self.about(""))?;
         self.send(&sealed).await?;
         let parts = sealed.operations().filter(|signed| !signed.op.edits().is_empty());
         Ok(parts
-            .map(|part| Staged { op: part.id, files: crate::outcome::files_of(part).collect() })
+            .map(|part| Staged {
+                op: part.id,
+                files: files_of(part).collect(),
+                is_claimed: part.op.is_claimed(),
+            })
             .collect())
     }
 
@@ -94,29 +177,69 @@ impl Client {
     }
 
     async fn deliver_with(&self, sealed: &Sealed, notes: &Notes) -> Result<Landed> {
-        let ack = self.send(sealed).await?;
-        let files = sealed.operations().last().map(|last| last.op.files(last.id)).unwrap_or_default();
-        *self.session.previous.lock() = Some((ack, files));
-        let unread =
-            || Landed { op: sealed.op, token: self.live().token(), saved: true, ..Landed::default() };
-        Ok(self.live().read_back(sealed, notes).await.unwrap_or_else(|_| unread()))
+        match self.send_change(sealed, notes, Manner::default()).await? {
+            Sent::Landed(landed) => Ok(*landed),
+            Sent::Stale(files) => self.unsaved(&files).await,
+        }
     }
 
-    /// Saves a sealed draft stage by stage, and gives the acknowledgement of [`Sealed::op`].
+    async fn send_change(&self, sealed: &Sealed, notes: &Notes, manner: Manner<'_>) -> Result<Sent> {
+        let client = self.live();
+        let (last, earlier) = sealed.stages.split_last().ok_or_else(wrong_reply)?;
+        let receipts = client.save_stages(earlier).await?;
+        let saving = Saving {
+            ops: last.iter().map(|outgoing| with_receipts(outgoing, &receipts)).collect(),
+            checked_ms_ago: manner.is_checked.then_some(0),
+            if_stale: manner.if_stale,
+            ..Saving::default()
+        };
+        let read_back = ReadBack::of(sealed, notes);
+        if sealed.claim().is_some() {
+            return Box::pin(client.land_claim(sealed, saving, read_back, manner.plan)).await;
+        }
+        let (acks, mut replies) = match client.save_and(saving, Vec::from_iter(read_back.call(self))).await? {
+            Ok(saved) => saved,
+            Err(stale) => return Ok(Sent::Stale(stale)),
+        };
+        let files = sealed.operations().last().map(|last| last.op.files(last.id)).unwrap_or_default();
+        *self.session.previous.lock() = acks.last().map(|&ack| (ack, files));
+        Ok(Sent::Landed(Box::new(client.read_back(read_back, replies.pop()).await)))
+    }
+
+    /// Saves operations and makes some calls after that, all in one round trip. Or it names the stale files.
+    pub(crate) async fn save_and(
+        &self,
+        saving: Saving,
+        then: Vec<Call>,
+    ) -> Result<Result<(Vec<Ack>, Vec<Result<Reply>>), Vec<FileId>>> {
+        let ((results, replies), mut acks) = (self.save_then(saving, then).await, Vec::new());
+        for result in results {
+            match result? {
+                Saved::Acked(ack) => acks.push(ack),
+                Saved::Stale(files) => return Ok(Err(files)),
+            }
+        }
+        Ok(Ok((acks, replies)))
+    }
+
+    /// Saves a sealed draft stage by stage and, if it is a claim, sees it to its end. Gives the acknowledgement
+    /// of [`Sealed::op`].
     pub async fn send(&self, sealed: &Sealed) -> Result<Ack> {
-        let mut receipts = FxHashMap::default();
-        for stage in &sealed.stages {
-            let submissions = stage.iter().map(|outgoing| {
-                let mut submission = outgoing.submission();
-                for (receipt, parent) in submission.receipts.iter_mut().zip(&outgoing.signed.op.parents) {
-                    *receipt = receipts.get(parent).copied().unwrap_or(*receipt);
-                }
-                submission
-            });
-            let acks = self.submit_unordered(submissions.collect()).await?;
-            receipts.extend(acks.into_iter().map(|ack| (ack.op, ack.receipt)));
+        let receipts = self.save_stages(&sealed.stages).await?;
+        if sealed.claim().is_some() {
+            self.land_sealed(sealed).await?;
         }
         Ok(Ack { op: sealed.op, receipt: *receipts.get(&sealed.op).ok_or_else(wrong_reply)? })
+    }
+
+    pub(crate) async fn save_stages(&self, stages: &[Vec<Outgoing>]) -> Result<FxHashMap<OpId, Receipt>> {
+        let mut receipts = FxHashMap::default();
+        for stage in stages {
+            let acks =
+                self.submit_unordered(stage.iter().map(|it| with_receipts(it, &receipts)).collect()).await?;
+            receipts.extend(acks.into_iter().map(|ack| (ack.op, ack.receipt)));
+        }
+        Ok(receipts)
     }
 
     /// Binds a key to a name. The new key's client needs no token to start.
@@ -133,4 +256,13 @@ impl Client {
         let outgoing = self.signer().sign(body, &self.about(""))?;
         Ok(self.submit(vec![outgoing.submission()]).await?[0])
     }
+}
+
+/// With the receipts of its parents from earlier stages, which spare the node a look-up.
+pub(crate) fn with_receipts(outgoing: &Outgoing, receipts: &FxHashMap<OpId, Receipt>) -> Submission {
+    let mut submission = outgoing.submission();
+    for (receipt, parent) in submission.receipts.iter_mut().zip(&outgoing.signed.op.parents) {
+        *receipt = receipts.get(parent).copied().unwrap_or(*receipt);
+    }
+    submission
 }

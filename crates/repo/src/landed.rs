@@ -1,6 +1,7 @@
 //! What became of a change.
 
-use ogv_core::{ConflictId, ConflictKind, Fate, FileView, OpId, RepoPath, Token, TrackKind};
+use ogv_core::api::Hindrance;
+use ogv_core::{ConflictId, ConflictKind, EditId, Fate, FileView, OpId, RepoPath, Token, TrackKind};
 use ogv_edit::{Left, Why};
 use serde::{Deserialize, Serialize};
 
@@ -79,21 +80,43 @@ pub struct Lost {
 }
 
 impl Outcome {
-    /// From a view with the fates of the change's edits.
-    pub(crate) fn of(view: FileView) -> Self {
-        let fates = || view.fates.iter().map(|(_, fate)| fate);
-        let open = fates().find_map(|fate| if let Fate::Open(id) = fate { Some(*id) } else { None });
+    /// From a view with the fates of the change's edits, and what the driver of its claim found there.
+    pub(crate) fn of(
+        obstacle: Option<&Hindrance>,
+        view: FileView,
+        is_counted: impl Fn(EditId, Fate) -> bool,
+    ) -> Self {
+        let fates =
+            Vec::from_iter(view.fates.iter().filter(|it| is_counted(it.0, it.1)).map(|(_, fate)| *fate));
+        let open = fates
+            .iter()
+            .find_map(|it| if let Fate::Open(id) | Fate::Pending(id) = it { Some(*id) } else { None });
         let fate = match () {
             () if open.is_some() => Standing::Held,
-            () if fates().any(|fate| matches!(fate, Fate::Settled(_))) => Standing::Settled,
-            () if fates().any(|fate| *fate == Fate::Applied) => Standing::Applied,
+            () if fates.iter().any(|fate| matches!(fate, Fate::Settled(_))) => Standing::Settled,
+            () if fates.is_empty() || fates.contains(&Fate::Applied) => Standing::Applied,
             () => Standing::Quiet,
         };
-        let why = open.map(|id| match view.conflict(id).map(|conflict| conflict.kind) {
-            Some(ConflictKind::Contended(TrackKind::Name)) => Why::Renamed,
-            Some(ConflictKind::DeletedAndEdited) => Why::Deleted,
-            Some(ConflictKind::PathTaken) => Why::PathTaken,
-            _ => Why::Contested,
+        let why = open.map(|id| {
+            let conflict = view.conflict(id);
+            let rival = conflict.and_then(|it| it.contenders.first()).filter(|first| first.in_tree);
+            match (conflict.map(|it| it.kind), obstacle, rival.map(|it| it.track)) {
+                (Some(ConflictKind::Equal(_)), ..) => Why::Equal,
+                (Some(ConflictKind::Overruled(_)), ..) => Why::Decided,
+                (Some(ConflictKind::PathTaken), ..) | (_, Some(Hindrance::PathTaken), _) => Why::PathTaken,
+                (Some(ConflictKind::DeletedAndEdited), ..) | (_, Some(Hindrance::Deleted), _) => Why::Deleted,
+                (_, Some(Hindrance::Unseen), _) => Why::Edited,
+                (_, Some(Hindrance::Moved(_)), _) => Why::DirectoryMoved,
+                (.., Some(TrackKind::Name)) => Why::Renamed,
+                (.., Some(TrackKind::Content)) => Why::Contested,
+                _ if view.entry.is_none() && !view.gaps.is_empty() => Why::Deleted,
+                // A new file that waits by itself has no claim.
+                _ if conflict.and_then(|it| it.change.as_ref()).is_some_and(|it| it.attempts.is_empty()) => {
+                    Why::PathTaken
+                }
+                (Some(ConflictKind::HeldChange | ConflictKind::PendingChange), None, _) => Why::WithChange,
+                _ => Why::Contested,
+            }
         });
         Self { path: view.last_entry.path.clone(), fate, why, view }
     }

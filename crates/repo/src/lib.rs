@@ -3,9 +3,11 @@
 //! A change starts as a [`Plan`], is signed into a [`Parcel`], and ends as a [`Landed`]. The pure rules are
 //! in `ogv-edit`, and the calls in `ogv-transport`. Front ends parse, call this, and render.
 
+mod attempt;
 mod blame;
 mod change;
 mod check;
+mod claim;
 mod client;
 mod conflicts;
 mod copy_merge;
@@ -21,17 +23,23 @@ mod log;
 mod logged;
 mod outbox;
 mod outcome;
+mod own;
 mod plan;
 mod presenting;
 pub mod reader;
+mod reading;
 pub mod report;
+mod reporter;
 mod resolve;
+mod rules;
 mod seen;
 mod tags;
 mod told;
 mod trace;
 mod undo;
+mod unseen;
 mod watch;
+mod whole;
 
 pub use blame::{Blame, BlameLine};
 pub use change::{Change, Wish, rewritten};
@@ -48,6 +56,7 @@ pub use ogv_transport::{Authors, CheckedOut, INCOMPLETE, Options, Stream, reply,
 pub use outbox::Unconfirmed;
 pub use plan::{Parcel, Plan, Remake, Staged};
 pub use resolve::{Remedy, Resolver, Round, Rule, Tool};
+pub use rules::{RULES_PATH, Rules};
 pub use seen::{Seen, Sight, Sightings};
 pub use told::{Telling, Told, ToldEdit};
 pub use trace::{TracedHunk, Tracer};

@@ -20,7 +20,7 @@ pub struct Shown {
     pub signed: Signed,
     pub author: Author,
     pub position: Position,
-    /// The staged operations that it publishes, which hold its edits.
+    /// The operations that it publishes or lists, which hold its edits.
     pub parts: Vec<Signed>,
     /// Each file that it or its parts change, by its path now or the last that it had.
     pub paths: BTreeMap<FileId, RepoPath>,
@@ -112,32 +112,13 @@ impl Client {
         Ok(Summary { id, position, author: id, vouched, parents, stamp, message, labels, kind, files })
     }
 
-    /// The change that `op` belongs to: what published it if it is a part, and otherwise itself.
-    /// Lines and contenders name parts, where a land and the log name the whole.
-    pub async fn whole_of(&self, op: OpId) -> Result<OpId> {
-        let (signed, receipt) = self.operations(&[op]).await?.remove(0);
-        if !matches!(signed.op.body, Body::Staged(_)) {
-            return Ok(op);
-        }
-        // A part's receipt names the pack from which it counts.
-        let (exact, Position { stream, number }) = (self.snapshot().await?, receipt.position);
-        let mut pack = Cursor { stream, packs: number..number + 1, limit: PAGES.end, found: VecDeque::new() };
-        pack.fill(&exact, &Filter::default()).await?;
-        let publishing = pack.found.iter().filter(|each| each.kind == OpKind::Publish);
-        let candidates = exact.operations(&Vec::from_iter(publishing.map(|each| each.id))).await?;
-        let has_it = |each: &&Signed| matches!(&each.op.body, Body::Publish(parts) if parts.contains(&op));
-        Ok(candidates.iter().map(|(each, _)| each).find(has_it).map_or(op, |whole| whole.id))
-    }
-
     /// The operation whose id starts with `prefix`.
     pub async fn show(&self, prefix: &str) -> Result<Shown> {
         let (signed, receipt) = self.operations(&[self.find(prefix).await?]).await?.remove(0);
-        let (grant, parts) = match &signed.op.body {
-            Body::Genesis { .. } => (signed.id, Vec::new()),
-            Body::Publish(parts) => (signed.op.author, self.operations(parts).await?),
-            _ => (signed.op.author, Vec::new()),
-        };
-        let parts = Vec::from_iter(parts.into_iter().map(|(part, _)| part));
+        let grant = if let Body::Genesis { .. } = signed.op.body { signed.id } else { signed.op.author };
+        let parts = Vec::from_iter(
+            self.by_id(crate::whole::parts_of(&signed).into_iter().collect()).await?.into_values(),
+        );
         let files = Vec::from_iter(parts.iter().chain([&signed]).flat_map(|each| each.op.files(each.id)));
         let path_of = |(place, file)| {
             let client = self.clone();

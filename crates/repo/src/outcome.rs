@@ -1,53 +1,148 @@
 //! Reads what became of a change.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use futures::{TryStreamExt, future};
-use ogv_core::api::Target;
-use ogv_core::{Body, EditId, FileId, FileView, OpId, RepoPath, Result, Signed, Wanted, WantedConflicts};
-use ogv_core::{Fate, split_lines};
+use futures::TryStreamExt;
+use ogv_core::api::{Call, ConflictFilter, Hindrance, Reply, Subject, Target};
+use ogv_core::{
+    ConflictId, ConflictKind, Edit, EditId, Fate, FileId, FileView, Level, Manner, OpId, Result, Signed,
+    Wanted,
+};
+use ogv_core::{WantedConflicts, split_lines};
 use ogv_edit::{Account, Left, Loss, Sealed};
+use tokio::time::timeout;
 
+use crate::attempt::Attempts;
 use crate::plan::Notes;
-use crate::report::{Credit, Reporter};
-use crate::{Client, Landed, Lost, Outcome, Seen};
+use crate::report::Credit;
+use crate::{Client, Landed, Lost, Outcome};
 
 /// The files of a change that are each read back. Of a larger one, only those with conflicts are.
 const READ_BACK_FILES: usize = 64;
-
-/// The operations that edit each file of a change.
-type Edited = BTreeMap<FileId, BTreeSet<OpId>>;
+const SECOND_LOOK: Duration = Duration::from_millis(500);
 
 /// The file of each of an operation's edits.
 pub(crate) fn files_of(signed: &Signed) -> impl Iterator<Item = FileId> {
     (0..).zip(signed.op.edits()).map(|(index, edit)| edit.file(EditId { op: signed.id, index }))
 }
 
-fn edited_by<'a>(operations: impl IntoIterator<Item = &'a Signed>) -> Edited {
-    let mut files = Edited::new();
-    for signed in operations {
-        files_of(signed).for_each(|file| _ = files.entry(file).or_default().insert(signed.id));
+/// What to read, to learn what became of a change.
+#[derive(Clone)]
+pub(crate) struct ReadBack<'a> {
+    op: OpId,
+    author: OpId,
+    /// The operations that edit each of its files.
+    files: BTreeMap<FileId, BTreeSet<OpId>>,
+    /// The edits that an undo means to wait.
+    reopened: BTreeSet<EditId>,
+    /// Also the conflicts that it has won, which costs as much as all their contenders.
+    has_won: bool,
+    pub notes: &'a Notes,
+    pub obstacles: BTreeMap<FileId, Hindrance>,
+    left: Vec<Left>,
+}
+
+impl<'a> ReadBack<'a> {
+    fn new<'s>(op: OpId, operations: impl IntoIterator<Item = &'s Signed>, notes: &'a Notes) -> Self {
+        let (files, reopened, obstacles, left) = Default::default();
+        let mut read_back =
+            Self { op, author: OpId::default(), files, reopened, has_won: false, notes, obstacles, left };
+        for signed in operations {
+            files_of(signed).for_each(|file| _ = read_back.files.entry(file).or_default().insert(signed.id));
+            // Without holds, a stale edit may well displace another.
+            read_back.has_won |= signed.op.level() == Level::FORMAT_1;
+            read_back.author = if signed.id == op { signed.op.author } else { read_back.author };
+        }
+        for part in &notes.staged {
+            part.files.iter().for_each(|&file| _ = read_back.files.entry(file).or_default().insert(part.op));
+        }
+        read_back
     }
-    files
+
+    pub fn of(sealed: &Sealed, notes: &'a Notes) -> Self {
+        let mut read_back = Self::new(sealed.op, sealed.operations(), notes);
+        if notes.is_undo {
+            let listed =
+                sealed.claim().and_then(|it| it.op.claim()).into_iter().flat_map(|claim| &claim.lists);
+            let own = BTreeSet::from_iter(listed.map(|it| it.op).chain(sealed.claim().map(|it| it.id)));
+            let claimed =
+                BTreeSet::from_iter(sealed.operations().filter(|it| it.op.is_claimed()).map(|it| it.id));
+            let waits = |(id, edit): &(EditId, &Edit)| {
+                let changes = !edit.hunks().is_empty() || matches!(edit, Edit::Name { change: Some(_), .. });
+                matches!(edit, Edit::Create { .. })
+                    || edit.terms().manner == Manner::Waits
+                    || changes && !edit.keeps().is_empty()
+                    || claimed.contains(&id.op) && !own.contains(&id.op)
+            };
+            read_back.reopened = sealed.edits().filter(waits).map(|(id, _)| id).collect();
+        }
+        read_back
+    }
+
+    /// Returns whether there were later attempts.
+    pub fn add(&mut self, attempts: &Attempts) -> bool {
+        attempts.added.iter().for_each(|&(op, file)| _ = self.files.entry(file).or_default().insert(op));
+        self.left.clone_from(&attempts.left);
+        !attempts.added.is_empty()
+    }
+
+    fn is_wide(&self) -> bool {
+        self.files.len() > READ_BACK_FILES && !self.notes.reads_lines
+    }
+
+    fn reads(&self) -> Vec<(Target, Wanted)> {
+        let swept = BTreeSet::from_iter(self.notes.sweeps.iter().map(|(file, _)| file));
+        let read = |(file, ops): (&FileId, &BTreeSet<OpId>)| {
+            let fates = Vec::from_iter(ops.iter().copied());
+            let conflicts = if self.has_won { WantedConflicts::Naming } else { WantedConflicts::Own };
+            let has_lines = self.notes.reads_lines || swept.contains(file);
+            let lines = if has_lines { self.notes.windows.get(file).cloned() } else { Some(0..0) };
+            (Target::File(*file), Wanted { lines, conflicts: conflicts(fates.clone()), fates })
+        };
+        self.files.iter().map(read).collect()
+    }
+
+    /// The call to make along with the write, unless the change has no files or too many.
+    pub fn call(&self, client: &Client) -> Option<Call> {
+        (!self.files.is_empty() && !self.is_wide()).then(|| client.prepare_reads(self.reads()).call(false))
+    }
 }
 
 impl Client {
     /// What has become of a saved change by now.
     pub async fn outcome(&self, op: OpId) -> Result<Landed> {
-        let (author, files) = self.edited(op).await?;
-        self.live().outcome_in(op, author, files, &Notes::default()).await
+        let (client, notes) = (self.live(), Notes::default());
+        let change = client.change_of(op).await?;
+        client.outcome_now(ReadBack::new(change.id, &change.operations, &notes)).await
     }
 
     /// Waits until no open conflict names a saved change, and gives its outcome then.
     pub async fn wait_for(&self, op: OpId) -> Result<Landed> {
-        let (author, files) = self.edited(op).await?;
+        let (client, notes) = (self.live(), Notes::default());
+        let change = client.change_of(op).await?;
+        let read_back = ReadBack::new(change.id, &change.operations, &notes);
+        let mut news = None;
         loop {
-            let since = self.live().token();
-            let landed = self.live().outcome_in(op, author, files.clone(), &Notes::default()).await?;
+            let since = client.token();
+            let landed = client.outcome_now(read_back.clone()).await?;
             if landed.conflicts.is_empty() {
                 return Ok(landed);
             }
-            futures::join!(self.wait_past(since), tokio::time::sleep(crate::watch::PACE)).0?;
+            // One that is in the tree, or still landing, may be done with no word to its author.
+            let waits = landed.held && landed.met.iter().all(|it| it.kind != ConflictKind::PendingChange);
+            let stream = news.get_or_insert_with(|| client.notices(Subject::Author(read_back.author), since));
+            let hear = async {
+                while let Some(heard) = stream.try_next().await? {
+                    if !heard.is_complete
+                        || heard.notices.iter().any(|it| read_back.files.contains_key(&it.file))
+                    {
+                        return client.observe(&heard.cursor.since);
+                    }
+                }
+                Ok(())
+            };
+            timeout(if waits { Duration::MAX } else { SECOND_LOOK }, hear).await.unwrap_or(Ok(()))?;
         }
     }
 
@@ -56,81 +151,98 @@ impl Client {
         self.wait_for(sealed.op).await
     }
 
-    /// A change's author and its files.
-    async fn edited(&self, op: OpId) -> Result<(OpId, Edited)> {
-        let signed = self.live().operation(op).await?;
-        let parts = if let Body::Publish(parts) = &signed.op.body { &parts[..] } else { &[] };
-        let parts = self.live().operations(parts).await?;
-        Ok((signed.op.author, edited_by(parts.iter().map(|(part, _)| part).chain([&signed]))))
+    async fn outcome_now(&self, read_back: ReadBack<'_>) -> Result<Landed> {
+        let landed = self.outcome_in(ReadBack { has_won: false, ..read_back.clone() }, None).await?;
+        if landed.held {
+            Ok(landed)
+        } else {
+            self.outcome_in(ReadBack { has_won: true, ..read_back }, None).await
+        }
     }
 
-    pub(crate) async fn read_back(&self, sealed: &Sealed, notes: &Notes) -> Result<Landed> {
-        let mut files = edited_by(sealed.operations());
-        for part in &notes.staged {
-            part.files.iter().for_each(|&file| _ = files.entry(file).or_default().insert(part.op));
-        }
-        self.outcome_in(sealed.op, self.signer().author, files, notes).await
+    /// The change is saved whatever happens here, so this cannot fail. `reply` answers [`ReadBack::call`].
+    pub(crate) async fn read_back(&self, read_back: ReadBack<'_>, reply: Option<Result<Reply>>) -> Landed {
+        let unread = Landed { op: read_back.op, saved: true, ..Landed::default() };
+        self.outcome_in(read_back, reply).await.unwrap_or_else(|_| Landed { token: self.token(), ..unread })
     }
 
-    async fn outcome_in(&self, op: OpId, author: OpId, mut files: Edited, notes: &Notes) -> Result<Landed> {
-        let own = BTreeSet::from_iter(files.values().flatten().copied());
-        let swept = BTreeSet::from_iter(notes.sweeps.iter().map(|(file, _)| *file));
-        if files.len() > READ_BACK_FILES {
-            let mine = self.conflicted(RepoPath::default(), Some(author));
-            let mine: BTreeSet<FileId> =
-                mine.and_then(|each| future::ok(each.view.file)).try_collect().await?;
-            files.retain(|file, _| mine.contains(file) || swept.contains(file));
-        }
-        let reads = files.into_iter().map(|(file, ops)| {
-            let (fates, has_lines) = (Vec::from_iter(ops), notes.reads_lines || swept.contains(&file));
-            let conflicts = WantedConflicts::Naming(fates.clone());
-            (Target::File(file), Wanted { lines: (!has_lines).then_some(0..0), conflicts, fates })
-        });
-        let views = self.read_all(reads.collect()).await?;
-        let mut landed = self.accounted(&notes.account).await?;
-        (landed.op, landed.saved) = (op, true);
-        for view in views {
-            let names_it = |conflict: &&ogv_core::Conflict| {
-                view.fates.iter().any(|(_, fate)| *fate == Fate::Open(conflict.id))
-                    || conflict.contenders.iter().any(|each| own.contains(&view.source(each.source).edit.op))
+    async fn outcome_in(&self, mut read_back: ReadBack<'_>, reply: Option<Result<Reply>>) -> Result<Landed> {
+        let own = BTreeSet::from_iter(read_back.files.values().flatten().copied());
+        if read_back.is_wide() {
+            let filter = ConflictFilter {
+                author: Some(read_back.author),
+                pending_before: u64::MAX,
+                ..Default::default()
             };
-            for conflict in view.conflicts.iter().filter(names_it) {
-                let grants =
-                    Vec::from_iter(conflict.contenders.iter().map(|each| view.source(each.source).author));
-                let (authors, seen) =
-                    (self.authors(grants).await?, Seen::outline(conflict.id, self.token(), view.file));
-                landed.met.push(Reporter::outlines(&view, &authors).conflict(conflict, seen));
-            }
-            let outcome = Outcome::of(view);
-            for (_, old) in
-                notes.sweeps.iter().filter(|(file, _)| *file == outcome.view.file && !outcome.is_held())
-            {
-                landed.left.extend(missed(&outcome.view, old, &own));
-            }
+            let mine: Vec<_> = self.open_conflicts(filter).try_collect().await?;
+            let mut kept =
+                BTreeSet::from_iter(mine.iter().flat_map(|open| &open.files).map(|view| view.file));
+            kept.extend(
+                read_back.notes.sweeps.iter().map(|(file, _)| file).chain(read_back.obstacles.keys()),
+            );
+            read_back.files.retain(|file, _| kept.contains(file));
+        }
+        let views = match reply.transpose()? {
+            None => self.read_files(read_back.reads()).await?,
+            reply => self.finish_reads(self.prepare_reads(read_back.reads()), reply).await?,
+        };
+        let views = views.into_iter().collect::<Result<Vec<_>>>()?;
+        let mut landed = self.accounted(&read_back.notes.account).await?;
+        (landed.op, landed.saved) = (read_back.op, true);
+        landed.left.append(&mut read_back.left);
+        let mut met: BTreeMap<ConflictId, Vec<&FileView>> = BTreeMap::new();
+        for view in &views {
+            let names_it = |conflict: &&ogv_core::Conflict| {
+                conflict.contenders.iter().any(|each| own.contains(&view.source(each.source).edit.op))
+            };
+            view.conflicts.iter().filter(names_it).for_each(|it| met.entry(it.id).or_default().push(view));
+        }
+        for (id, mut files) in met {
+            files.sort_by_key(|view| !read_back.obstacles.contains_key(&view.file));
+            landed.conflicts.push(id);
+            landed
+                .met
+                .push(self.outline(id, &files, read_back.files.len().max(files.len()), &landed.token).await?);
+        }
+        for view in views {
+            let is_counted = |edit: EditId, fate: Fate| {
+                !read_back.reopened.contains(&edit)
+                    && !matches!(fate, Fate::Settled(by) if own.contains(&by.op))
+            };
+            let outcome = Outcome::of(read_back.obstacles.get(&view.file), view, is_counted);
+            let sweeps = read_back
+                .notes
+                .sweeps
+                .iter()
+                .filter(|(file, _)| *file == outcome.view.file && !outcome.is_held());
+            sweeps.for_each(|(_, old)| landed.left.extend(missed(&outcome.view, old, &own)));
             landed.held |= outcome.is_held();
             landed.files.push(outcome);
         }
-        landed.conflicts = Vec::from_iter(BTreeSet::from_iter(landed.met.iter().map(|each| each.id)));
         Ok(landed)
     }
 
     /// A result that has only what a draft does to others' work.
     pub(crate) async fn accounted(&self, account: &Account) -> Result<Landed> {
-        let losses = account.removed.iter().chain(&account.dropped);
-        let authors = self.authors(Vec::from_iter(losses.map(|loss| loss.source.author))).await?;
+        let mut landed = Landed { token: self.token(), read_back: true, ..Landed::default() };
+        if *account == Account::default() {
+            return Ok(landed);
+        }
+        let losses = account.removed.iter().chain(&account.dropped).map(|loss| &loss.source);
+        let sources = losses.chain(account.left.iter().flat_map(|(_, by)| by));
+        let authors = self.authors(Vec::from_iter(sources.map(|source| source.author))).await?;
         let lost = |loss: &Loss| Lost {
             path: loss.path.clone(),
             credit: Credit::of(&loss.source, &authors),
             lines: loss.lines,
         };
-        Ok(Landed {
-            token: self.token(),
-            removed: account.removed.iter().map(lost).collect(),
-            dropped: account.dropped.iter().map(lost).collect(),
-            left: account.left.clone(),
-            read_back: true,
-            ..Landed::default()
-        })
+        landed.removed = account.removed.iter().map(lost).collect();
+        landed.dropped = account.dropped.iter().map(lost).collect();
+        for (left, by) in &account.left {
+            let by = by.as_ref().map(|by| format!(" by {}, in {}", authors.name(by), by.edit.op.short()));
+            landed.left.push(Left { reason: left.reason.clone() + &by.unwrap_or_default(), ..left.clone() });
+        }
+        Ok(landed)
     }
 }
 
@@ -149,8 +261,11 @@ fn missed(view: &FileView, old: &[u8], own: &BTreeSet<OpId>) -> Vec<Left> {
     let theirs = found.filter(|lines| writers[lines.clone()].iter().all(|by| !own.contains(&by.edit.op)));
     let left = theirs.map(|lines| Left {
         path: view.last_entry.path.clone(),
-        line: Some(*lines.start() as u32),
-        reason: format!("line {} has the text too, and landed after the file was read", lines.start() + 1),
+        line: Some(view.first_line + *lines.start() as u32),
+        reason: format!(
+            "line {} has the text too, and landed after the file was read",
+            view.first_line as usize + lines.start() + 1
+        ),
     });
     left.collect()
 }

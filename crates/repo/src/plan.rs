@@ -1,11 +1,13 @@
 //! A change on its way: planned, then signed.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use ogv_core::api::Submission;
-use ogv_core::{FileId, FileView, OpId, Result, codec, fail};
+use ogv_core::{FileId, FileView, OpId, Result, Token, codec, fail};
 use ogv_edit::{Account, Draft, Sealed};
 use serde::{Deserialize, Serialize};
 
@@ -27,9 +29,18 @@ pub struct Plan {
     pub reads_lines: bool,
     /// Parts of the same change that are saved already.
     pub staged: Vec<Staged>,
+    /// The cut that its author worked on. A new path in a directory that has been moved since is then held.
+    pub seen: Option<Token>,
     pub(crate) decides: Vec<crate::decide::Deciding>,
+    /// It has something besides one decision, and so cannot be made again.
+    pub(crate) is_mixed: bool,
+    /// A bot's decisions. If they are stale nothing is saved, and the bot looks again.
+    pub(crate) is_routine: bool,
+    pub(crate) is_undo: bool,
     /// Text that was to be replaced everywhere in a file.
     pub(crate) sweeps: Vec<(FileId, Bytes)>,
+    /// The lines that were read of each file that was not read whole.
+    pub(crate) windows: BTreeMap<FileId, Range<u32>>,
 }
 
 /// A part of a change that is too large to hold in memory, from [`Client::stage`](crate::Client::stage).
@@ -38,6 +49,7 @@ pub struct Staged {
     pub op: OpId,
     /// The file of each of its edits.
     pub files: Vec<FileId>,
+    pub is_claimed: bool,
 }
 
 impl From<Draft> for Plan {
@@ -64,7 +76,12 @@ pub struct Parcel {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Notes {
     pub account: Account,
+    pub tolerant: BTreeSet<FileId>,
+    pub is_decision: bool,
+    pub is_undo: bool,
+    pub seen: Option<Token>,
     pub reads_lines: bool,
+    pub windows: BTreeMap<FileId, Range<u32>>,
     pub staged: Vec<Staged>,
     pub sweeps: Vec<(FileId, Bytes)>,
 }

@@ -1,12 +1,10 @@
 //! Conflicts as plain data, the same for every interface.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ogv_core::api::Author;
-use ogv_core::{ConflictId, ConflictKind, EditId, Entry, FileId, FileView, Kind, Lines, OpId, Proposal};
-use ogv_core::{RepoPath, Signed, Source, TrackKind, split_lines};
-use ogv_edit::is_binary;
+use ogv_core::{ConflictId, ConflictKind, EditId, Entry, FileId, Kind, OpId, RepoPath, Source};
 use serde::{Deserialize, Serialize};
 
 use crate::{Authors, Seen};
@@ -59,7 +57,9 @@ pub struct Conflict {
     pub path: RepoPath,
     /// Every contested file's.
     pub paths: Vec<RepoPath>,
-    /// Those in the tree first. An outline of a crowded conflict may have only some.
+    /// How many files a held change has, contested or not. For any other conflict, one.
+    pub files: u32,
+    /// Those in the tree first. A held change is one contender. An outline of a crowded conflict may have only some.
     pub contenders: Vec<Contender>,
     /// How many contenders it has.
     pub total: u32,
@@ -156,168 +156,4 @@ impl Conflict {
     pub fn names(&self, grant: OpId) -> bool {
         self.contenders.iter().any(|each| each.credit.grant == grant)
     }
-}
-
-/// Puts the conflicts of one view into reports.
-pub(crate) struct Reporter<'a> {
-    view: &'a FileView,
-    authors: &'a Authors,
-    /// With none, reports are outlines.
-    operations: Option<&'a BTreeMap<OpId, Signed>>,
-    /// Where each line of the view starts in its text, and where the last ends.
-    offsets: Vec<usize>,
-    /// The line after each run of origins.
-    run_ends: Vec<u32>,
-}
-
-impl<'a> Reporter<'a> {
-    pub fn outlines(view: &'a FileView, authors: &'a Authors) -> Self {
-        Self { view, authors, operations: None, offsets: Vec::new(), run_ends: Vec::new() }
-    }
-
-    /// The view is of the whole file.
-    pub fn with_sides(
-        view: &'a FileView,
-        authors: &'a Authors,
-        operations: &'a BTreeMap<OpId, Signed>,
-    ) -> Self {
-        let ends = split_lines(&view.lines.text).scan(0, |end, line| {
-            *end += line.len();
-            Some(*end)
-        });
-        let run_ends = view.lines.origins.iter().scan(0, |end, run| {
-            *end += run.count;
-            Some(*end)
-        });
-        let offsets = [0].into_iter().chain(ends).collect();
-        Self { view, authors, operations: Some(operations), offsets, run_ends: run_ends.collect() }
-    }
-
-    pub fn conflict(&self, conflict: &ogv_core::Conflict, seen: Seen) -> Conflict {
-        let (view, has_sides) = (self.view, self.operations.is_some());
-        let ops =
-            BTreeSet::from_iter(conflict.contenders.iter().map(|each| view.source(each.source).edit.op));
-        Conflict {
-            id: conflict.id,
-            kind: conflict.kind,
-            file: view.file,
-            path: view.last_entry.path.clone(),
-            paths: vec![view.last_entry.path.clone()],
-            contenders: conflict.contenders.iter().map(|each| self.contender(each, &ops)).collect(),
-            total: conflict.contenders.len() as u32,
-            has_sides,
-            text: text_of(&view.lines).filter(|_| has_sides),
-            suggested: if only_adds(conflict) { Suggested::All } else { Suggested::Keep },
-            seen,
-        }
-    }
-
-    fn contender(&self, contender: &ogv_core::Contender, contending: &BTreeSet<OpId>) -> Contender {
-        let source = self.view.source(contender.source);
-        let operation = self.operations.and_then(|all| all.get(&source.edit.op)).map(|signed| &signed.op);
-        let settles =
-            Vec::from_iter(contender.settles.iter().map(|(each, _)| self.view.source(*each).edit.op));
-        let (proposes, entry, sides) = match &contender.proposal {
-            Proposal::Hunks(sides) => (Proposes::Lines, None, &sides[..]),
-            Proposal::Name(Some(entry)) => (Proposes::Name, Some(entry.clone()), &[][..]),
-            Proposal::Name(None) => (Proposes::Delete, None, &[][..]),
-            Proposal::Drop => (Proposes::Drop, None, &[][..]),
-            Proposal::Malformed => (Proposes::Malformed, None, &[][..]),
-            Proposal::Omitted => (Proposes::Omitted, None, &[][..]),
-        };
-        let does = match proposes {
-            Proposes::Lines => sides.is_empty().then(|| "changed".into()),
-            Proposes::Name => entry.as_ref().map(naming),
-            Proposes::Delete => Some("deleted".into()),
-            Proposes::Drop => Some(format!(
-                "a decision to drop {}",
-                Vec::from_iter(settles.iter().map(OpId::short)).join(", ")
-            )),
-            Proposes::Malformed => Some("malformed, so it can only be dropped".into()),
-            Proposes::Omitted => Some("too large to show beside the others".into()),
-        };
-        let sides = sides.iter().filter(|_| self.operations.is_some());
-        Contender {
-            edit: source.edit,
-            credit: Credit::of(source, self.authors),
-            in_tree: contender.in_tree,
-            message: operation.map(|op| op.message.clone()),
-            labels: operation.map(|op| op.labels.clone()).unwrap_or_default(),
-            proposes,
-            entry,
-            settles,
-            does,
-            sides: sides.map(|side| self.side(side, contending)).collect(),
-        }
-    }
-
-    fn side(&self, side: &ogv_core::Side, contending: &BTreeSet<OpId>) -> Side {
-        let (view, at) = (self.view, &side.at);
-        let known =
-            BTreeSet::from_iter(side.base.origins.iter().chain(&side.lines.origins).map(|run| run.edit));
-        let first = self.run_ends.partition_point(|&end| end <= at.start);
-        let runs = view.lines.origins[first..].iter().zip(&self.run_ends[first..]);
-        let standing = runs.take_while(|(run, end)| !at.is_empty() && **end - run.count < at.end);
-        let writers = BTreeSet::from_iter(standing.map(|(run, _)| run.edit));
-        let others = writers.difference(&known).map(|&writer| view.source(writer));
-        let others = others.filter(|source| !contending.contains(&source.edit.op));
-        let around = |lines| if is_binary(&view.lines.text) { Bytes::new() } else { self.text(lines) };
-        Side {
-            path: view.last_entry.path.clone(),
-            start: at.start,
-            end: at.end,
-            base: text_of(&side.base),
-            text: text_of(&side.lines),
-            now: view.lines.blob.is_none().then(|| self.text(at.clone())),
-            rewritten_by: others.map(|source| Credit::of(source, self.authors)).collect(),
-            above: around(at.start.saturating_sub(CONTEXT)..at.start),
-            below: around(at.end..at.end + CONTEXT),
-            opaque: [&side.base, &side.lines].map(opaque),
-        }
-    }
-
-    fn text(&self, lines: std::ops::Range<u32>) -> Bytes {
-        let offset = |line: u32| self.offsets[(line as usize).min(self.offsets.len() - 1)];
-        self.view.lines.text.slice(offset(lines.start)..offset(lines.end))
-    }
-}
-
-fn naming(entry: &Entry) -> String {
-    let mode = match entry.mode {
-        ogv_core::Mode::File => "file",
-        ogv_core::Mode::Executable => "executable",
-        ogv_core::Mode::Symlink => "symlink",
-    };
-    format!("named {} ({mode})", entry.path)
-}
-
-pub(crate) fn text_of(lines: &Lines) -> Option<Bytes> {
-    lines.blob.is_none().then(|| lines.text.clone())
-}
-
-fn opaque(lines: &Lines) -> Option<(u64, ogv_core::Hash)> {
-    match &lines.blob {
-        Some(blob) => Some((blob.size, blob.hash)),
-        None => is_binary(&lines.text).then(|| (lines.text.len() as u64, ogv_core::Hash::of(&lines.text))),
-    }
-}
-
-/// Whether the held contenders whose sides are known keep all the text that they found.
-fn only_adds(conflict: &ogv_core::Conflict) -> bool {
-    let held = conflict.contenders.iter().filter(|each| !each.in_tree);
-    let mut sides = held.flat_map(|each| match &each.proposal {
-        Proposal::Hunks(sides) => &sides[..],
-        _ => &[],
-    });
-    // An append to a file with no final newline replaces the last line, to end it.
-    let adds = |side: &ogv_core::Side| {
-        let (base, text) = (&side.base.text, &side.lines.text);
-        let rest =
-            text.strip_prefix(&base[..]).filter(|rest| rest.starts_with(b"\n") || rest.starts_with(b"\r\n"));
-        opaque(&side.base).or(opaque(&side.lines)).is_none()
-            && (base.is_empty() || !base.ends_with(b"\n") && rest.is_some())
-    };
-    conflict.kind == ConflictKind::Contended(TrackKind::Content)
-        && sides.next().is_some_and(adds)
-        && sides.all(adds)
 }

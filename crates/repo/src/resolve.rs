@@ -7,19 +7,21 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use globset::{GlobBuilder, GlobMatcher};
-use ogv_core::api::{Conflicted, Target};
-use ogv_core::{Code, Conflict, ConflictKind, EditId, Error, FileId, FileView, Hash, RepoPath, Result};
-use ogv_core::{TrackKind, Wanted, WantedConflicts, codec};
+use ogv_core::api::{ConflictFilter, Notices, Subject, Target};
+use ogv_core::{Code, ConflictKind, EditId, Error, Fate, FileId, FileView, RepoPath, Result, TrackKind};
+use ogv_core::{Wanted, WantedConflicts};
 use ogv_edit::{
-    Decision, Draft, Grain, Outgoing, TieWatch, Versions, edits_to_merge, is_written_merge, lines_needed,
-    versions,
+    Decision, Draft, Grain, Routine, Versions, is_routine_attempt, is_written_merge, lines_needed,
 };
 use ogv_transport::PARALLEL;
 
-use crate::{Client, Landed};
+use crate::decide::{merge_with, sides_to_merge};
+use crate::{Client, Landed, Plan, Stream};
 
 /// Marks a bot's operations, which any bot may drop once they have lost.
 const LABEL: (&str, &str) = ("resolved-by", "ogv");
+/// The files for which a session remembers where their conflicts were.
+const REMEMBERED: usize = 4096;
 
 /// Merges one file three ways, or gives `None` to leave the conflict open.
 pub type Tool = Arc<dyn Fn(RepoPath, Versions) -> BoxFuture<'static, Result<Option<Bytes>>> + Send + Sync>;
@@ -30,6 +32,8 @@ pub enum Remedy {
     All,
     Merge(Grain),
     Tool(Tool),
+    /// Where several made the very same change, keeps it once.
+    Once,
 }
 
 #[derive(Clone)]
@@ -48,6 +52,10 @@ impl Rule {
             Err(cause) => Err(Error::new(Code::Invalid, format!("{glob:?} is not a glob: {}", cause.kind()))),
         }
     }
+
+    pub(crate) fn matches(&self, path: &RepoPath) -> bool {
+        self.paths.is_match(path.to_string())
+    }
 }
 
 /// What one look at the repository came to.
@@ -57,124 +65,161 @@ pub struct Round {
     pub landed: Vec<(RepoPath, Landed)>,
     /// Files that could not be read or decided, and why.
     pub failed: Vec<(RepoPath, Error)>,
-    /// Conflicts that were open at the start, under any rule or none.
+    /// Conflicts that were open when the bot last listed them, under any rule or none.
     pub open: u64,
 }
 
 pub struct Resolver {
     client: Client,
     rules: Vec<Rule>,
-    /// Only of files that had conflicts in the last round.
-    notes: BTreeMap<FileId, Notes>,
+    /// Of conflicts that have opened since the last listing.
+    news: Option<Stream<Notices>>,
+    /// Files that may have more to decide, whatever the news.
+    unfinished: BTreeMap<FileId, RepoPath>,
+    open: u64,
 }
 
-#[derive(Default)]
-struct Notes {
-    /// No conflict reached above this line, so a growing log need not be read from its start.
-    first_line: u32,
-    /// The state in which the file had nothing to decide. It is not tried again until that changes.
-    given_up: Option<Hash>,
-    ties: TieWatch,
+/// How one file's conflicts are decided.
+#[derive(Clone)]
+enum Means {
+    Routine(Routine),
+    Tool(Tool),
 }
 
 impl Resolver {
-    /// The first rule that matches a path applies.
+    /// The first rule that matches a path applies, and also any [`Remedy::Once`] that does.
     pub fn new(client: &Client, rules: Vec<Rule>) -> Self {
-        let mut labels = (*client.labels).clone();
-        labels.insert(LABEL.0.into(), LABEL.1.into());
-        Self { client: client.live().with_labels(labels), rules, notes: BTreeMap::new() }
+        Self { client: client.as_bot(), rules, news: None, unfinished: BTreeMap::new(), open: 0 }
     }
 
-    /// Decides what it can of the conflicts that are open now.
+    /// Lists the open conflicts, and decides what it can of them.
     pub async fn round(&mut self) -> Result<Round> {
-        let mut outlines = self.client.contested(RepoPath::default(), None);
-        let (mut round, mut jobs, mut before) =
-            (Round::default(), Vec::new(), std::mem::take(&mut self.notes));
-        while let Some(Conflicted { path, view }) = outlines.try_next().await? {
-            round.open += u64::from(view.open_conflicts);
-            let Some(rule) = self.rules.iter().find(|rule| rule.paths.is_match(path.to_string())) else {
-                continue;
-            };
-            let (mut notes, state) = (before.remove(&view.file).unwrap_or_default(), state_of(&view));
-            let job = Job { client: self.client.clone(), remedy: rule.remedy.clone(), path, file: view.file };
-            let work = async move {
-                let outcome =
-                    if notes.given_up == Some(state) { Ok(None) } else { job.run(&mut notes).await };
-                let hopeless = outcome.as_ref().map_or_else(|error| !error.retryable(), Option::is_none);
-                notes.given_up = hopeless.then_some(state);
-                (job, notes, outcome)
-            };
-            jobs.push(work.boxed());
+        let (exact, mut files, mut open) = (self.client.snapshot().await?, BTreeMap::new(), 0);
+        let mut conflicts = exact.open_conflicts(ConflictFilter::default());
+        while let Some(conflict) = conflicts.try_next().await? {
+            open += 1;
+            files.extend(conflict.files.into_iter().take(1).map(|view| (view.file, view.last_entry.path)));
         }
+        (self.news, self.open) =
+            (Some(self.client.notices(Subject::Scope(RepoPath::default()), exact.token())), open);
+        Ok(self.decide(files).await)
+    }
+
+    /// Waits until a conflict opens where a rule applies, and decides what it can there. The first is a [`Resolver::round`].
+    pub async fn next_round(&mut self) -> Result<Round> {
+        let mut files = std::mem::take(&mut self.unfinished);
+        while let Some(news) = &mut self.news {
+            let heard = if files.is_empty() { Some(news.next().await) } else { news.next().now_or_never() };
+            match heard {
+                None => return Ok(self.decide(files).await),
+                Some(Some(Ok(heard))) if heard.is_complete => {
+                    self.client.observe(&heard.cursor.since)?;
+                    let opened = heard.notices.into_iter().filter(|it| matches!(it.fate, Fate::Open(_)));
+                    let ruled = opened.filter(|it| self.rules.iter().any(|rule| rule.matches(&it.path)));
+                    files.extend(ruled.map(|it| (it.file, it.path)));
+                }
+                Some(_) => self.news = None,
+            }
+        }
+        self.round().await
+    }
+
+    async fn decide(&mut self, files: BTreeMap<FileId, RepoPath>) -> Round {
+        let job = |(file, path): (FileId, RepoPath)| {
+            let matching = || self.rules.iter().filter(|rule| rule.matches(&path)).map(|rule| &rule.remedy);
+            let first = matching().find_map(|remedy| match remedy {
+                Remedy::All => Some(Means::Routine(Routine::All)),
+                Remedy::Merge(grain) => Some(Means::Routine(Routine::Merge(*grain))),
+                Remedy::Tool(tool) => Some(Means::Tool(tool.clone())),
+                Remedy::Once => None,
+            });
+            let once =
+                matching().any(|it| matches!(it, Remedy::Once)).then_some(Means::Routine(Routine::Once));
+            let (client, means) = (self.client.clone(), Vec::from_iter(once.into_iter().chain(first)));
+            (!means.is_empty())
+                .then(|| async move { (file, path, client.resolve_file(file, &means).await) }.boxed())
+        };
+        let (jobs, mut round) = (
+            Vec::from_iter(files.into_iter().filter_map(job)),
+            Round { open: self.open, ..Round::default() },
+        );
         let mut finished = stream::iter(jobs).buffer_unordered(PARALLEL);
-        while let Some((Job { path, file, .. }, notes, outcome)) = finished.next().await {
-            self.notes.insert(file, notes);
+        while let Some((file, path, outcome)) = finished.next().await {
+            if outcome.as_ref().map_or_else(Error::retryable, Option::is_some) {
+                self.unfinished.insert(file, path.clone());
+            }
             match outcome {
-                Ok(landed) => round.landed.extend(landed.map(|landed| (path, landed))),
+                Ok(landed) => round.landed.extend(landed.filter(|it| it.saved).map(|landed| (path, landed))),
                 Err(error) => round.failed.push((path, error)),
             }
         }
-        Ok(round)
+        round
     }
 }
 
-/// Changes whenever the file's conflicts or the text around them may have.
-fn state_of(outline: &FileView) -> Hash {
-    let edits = Vec::from_iter(outline.sources.iter().map(|source| source.edit));
-    Hash::of(&codec::encode(&(edits, &outline.conflicts, outline.total_lines)))
-}
-
-/// One file, in one round.
-struct Job {
-    client: Client,
-    remedy: Remedy,
-    path: RepoPath,
-    file: FileId,
-}
-
-impl Job {
-    async fn run(&self, notes: &mut Notes) -> Result<Option<Landed>> {
-        let view = self.read(notes).await?;
-        let mut draft = Draft::new();
-        for lost in self.lost_decisions(&view).await? {
-            draft.give_up(&view, lost)?;
+impl Client {
+    /// If `.ogvrules` names the file, keeps all the insertions that are held in it. Gives `None` if there were none.
+    /// Otherwise there may be more, so call it again.
+    pub async fn decide_by_rules(&self, file: FileId, path: &RepoPath) -> Result<Option<Landed>> {
+        if !self.rules().await?.keeps_all(path) {
+            return Ok(None);
         }
-        for conflict in
-            view.conflicts.iter().filter(|it| it.kind == ConflictKind::Contended(TrackKind::Content))
-        {
-            let decision = match &self.remedy {
-                Remedy::All => Some(Decision::All),
-                Remedy::Merge(grain) => Some(Decision::Merge(*grain)),
+        self.as_bot().resolve_file(file, &[Means::Routine(Routine::Insertions)]).await
+    }
+
+    fn as_bot(&self) -> Client {
+        let mut labels = (*self.labels).clone();
+        labels.insert(LABEL.0.into(), LABEL.1.into());
+        self.live().with_labels(labels)
+    }
+
+    async fn resolve_file(&self, file: FileId, means: &[Means]) -> Result<Option<Landed>> {
+        let view = self.read_contested(file, means.iter().any(|it| matches!(it, Means::Tool(_)))).await?;
+        let mut draft = Draft::new();
+        draft.give_up_all(&view, self.lost_by_bots(&view).await?);
+        // One that cannot be merged stays open, and one that touches another's lines waits a round.
+        let mut tasks = Vec::new();
+        means.iter().for_each(|means| tasks.extend(view.conflicts.iter().map(|conflict| (means, conflict))));
+        for (means, conflict) in tasks {
+            match means {
+                Means::Routine(routine) => _ = draft.resolve(&view, conflict, *routine),
                 // A tool's answer is the whole file, so there is room for one in a round.
-                Remedy::Tool(tool) if draft.is_empty() => {
-                    self.ask(tool, &view, conflict).await?.map(Decision::File)
+                Means::Tool(tool)
+                    if draft.is_empty()
+                        && view.entry.is_some()
+                        && conflict.kind == ConflictKind::Contended(TrackKind::Content)
+                        && !conflict.contenders.iter().any(|each| is_written_merge(&view, each)) =>
+                {
+                    if let Ok(sides) = sides_to_merge(&view, conflict)
+                        && let Some(merged) = merge_with(tool, &view, sides).await?
+                    {
+                        _ = draft.decide(&view, &[], conflict.id, &Decision::File(merged));
+                    }
                 }
-                Remedy::Tool(_) => None,
-            };
-            // One that cannot be merged stays open, and one that touches another's lines waits a round.
-            decision.map(|decision| draft.decide(&view, &[], conflict.id, &decision).ok());
+                Means::Tool(_) => {}
+            }
         }
         if draft.is_empty() {
             return Ok(None);
         }
-        if notes.ties.sees_tie(&view) {
-            let (steps, about) =
-                (2 + (self.client.chance() * 32.0) as usize, self.client.about("End a tie between regions"));
-            let leap = self.client.signer().leap(&view, steps, &about)?;
-            self.client.submit(leap.iter().map(Outgoing::submission).collect()).await?;
-        }
-        self.client.land(draft, &format!("Resolve conflicts in {}", self.path)).await.map(Some)
+        let plan = Plan { is_routine: true, ..draft.into() };
+        self.land(plan, &format!("Resolve conflicts in {}", view.last_entry.path)).await.map(Some)
     }
 
-    async fn read(&self, notes: &mut Notes) -> Result<FileView> {
-        let mut from = if matches!(self.remedy, Remedy::Tool(_)) { 0 } else { notes.first_line };
+    /// With all its conflicts, and its lines from the first that they reach. So a growing log is not read from its start.
+    async fn read_contested(&self, file: FileId, is_whole: bool) -> Result<FileView> {
+        let mut from = self.session.lists.lock().get(&file).copied().filter(|_| !is_whole).unwrap_or(0);
         loop {
             let wanted =
                 Wanted { lines: Some(from..u32::MAX), conflicts: WantedConflicts::All, fates: Vec::new() };
-            let view = self.client.read(Target::File(self.file), wanted).await?;
+            let view = self.read(Target::File(file), wanted).await?;
             let needed = lines_needed(&view);
-            if view.first_line <= needed.start {
-                notes.first_line = needed.start;
+            if view.first_line <= needed.start || needed.is_empty() && view.conflicts.is_empty() {
+                let mut lists = self.session.lists.lock();
+                if lists.len() >= REMEMBERED {
+                    lists.clear();
+                }
+                lists.insert(file, if view.conflicts.is_empty() { from } else { needed.start });
                 return Ok(view);
             }
             from = needed.start.saturating_sub(view.total_lines - needed.start).min(from.saturating_sub(1));
@@ -182,34 +227,16 @@ impl Job {
     }
 
     /// Held decisions that a rule would not drop by itself, and that hold nothing but a bot's own work.
-    async fn lost_decisions(&self, view: &FileView) -> Result<Vec<EditId>> {
-        let attempts = view.conflicts.iter().flat_map(|conflict| &conflict.contenders).filter(|each| {
-            let in_tools_way =
-                matches!(self.remedy, Remedy::Tool(_)) && !each.in_tree && !each.settles.is_empty();
-            in_tools_way || is_written_merge(each)
-        });
+    async fn lost_by_bots(&self, view: &FileView) -> Result<Vec<EditId>> {
+        let held = view
+            .conflicts
+            .iter()
+            .flat_map(|conflict| &conflict.contenders)
+            .filter(|each| !each.in_tree && !each.claimed);
+        let attempts = held.filter(|each| !each.settles.is_empty() && !is_routine_attempt(view, each));
         let mut edits = Vec::from_iter(attempts.map(|each| view.source(each.source).edit));
-        let ops = Vec::from_iter(BTreeSet::from_iter(edits.iter().map(|edit| edit.op)));
-        let signed = self.client.operations(&ops).await?.into_iter().map(|(signed, _)| signed);
-        let by_bots =
-            BTreeSet::from_iter(signed.filter(|it| it.op.labels.contains_key(LABEL.0)).map(|it| it.id));
-        edits.retain(|edit| by_bots.contains(&edit.op));
+        let operations = self.by_id(BTreeSet::from_iter(edits.iter().map(|edit| edit.op))).await?;
+        edits.retain(|edit| operations[&edit.op].op.labels.contains_key(LABEL.0));
         Ok(edits)
-    }
-
-    /// The file once the tool has merged in the held edits.
-    async fn ask(&self, tool: &Tool, view: &FileView, conflict: &Conflict) -> Result<Option<Bytes>> {
-        if conflict.contenders.iter().any(is_written_merge) {
-            return Ok(None);
-        }
-        let mut ours = view.lines.text.clone();
-        for edit in edits_to_merge(view, conflict.id)? {
-            let Ok(versions) = versions(view, edit) else { return Ok(None) };
-            let Some(merged) = tool(self.path.clone(), Versions { ours, ..versions }).await? else {
-                return Ok(None);
-            };
-            ours = merged;
-        }
-        Ok(Some(ours))
     }
 }

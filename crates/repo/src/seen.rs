@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ogv_core::{ConflictId, FileId, Token, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::conflicts::Reading;
+use crate::reading::Reading;
 use crate::{Client, write_private};
 
 /// A conflict at the cut where it was shown. It is small, and can be stored or sent to another process.

@@ -3,16 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
-use ogv_core::api::{Filter, OpKind, Target};
-use ogv_core::{Body, Code, FileId, FileView, OpId, RepoPath, Result, Wanted, WantedConflicts, fail};
-use ogv_edit::Draft;
-use ogv_transport::in_order;
+use ogv_core::api::{Filter, OpKind, Summary, Target};
+use ogv_core::{
+    Code, Edit, Fate, FileId, FileView, Kind, OpId, RepoPath, Result, Signed, Wanted, WantedConflicts, fail,
+};
+use ogv_edit::{Draft, Left, UNDO_LABEL, needs_lines, reopened};
 use serde::Serialize;
 
+use crate::outcome::files_of;
+use crate::whole::id_of;
 use crate::{Client, Landed, Plan};
 
-/// Files whose histories are in memory at once.
-const BATCH: usize = 256;
+/// Files, and operations, that are in memory at once.
+const BATCH: usize = 2048;
+/// What a refusal lists of what had to be left.
+const LISTED: usize = 10;
 
 /// Which operations to take back.
 #[derive(Clone, Debug)]
@@ -34,104 +39,272 @@ pub struct Undo {
     pub paths: Vec<RepoPath>,
 }
 
+/// The chosen operations, and what they touch.
+#[derive(Default)]
+struct Chosen {
+    /// Each with the change that it is a part of.
+    ops: ogv_edit::Undone,
+    /// Those that edit each file.
+    files: BTreeMap<FileId, Vec<OpId>>,
+    /// The files that they are known only to move, whose lines need not be read.
+    only_moved: BTreeMap<FileId, bool>,
+    /// The files that they give each path.
+    named: BTreeMap<RepoPath, BTreeSet<FileId>>,
+}
+
+impl Chosen {
+    fn add(&mut self, signed: &Signed, whole: OpId) {
+        if self.ops.insert(signed.id, whole).is_some() {
+            return;
+        }
+        for (file, edit) in files_of(signed).zip(signed.op.edits()) {
+            self.add_file(file, signed.id, matches!(edit, Edit::Name { .. }) && edit.entry().is_some());
+            edit.entry()
+                .into_iter()
+                .for_each(|entry| _ = self.named.entry(entry.path.clone()).or_default().insert(file));
+        }
+    }
+
+    fn add_file(&mut self, file: FileId, op: OpId, is_moved: bool) {
+        let ops = self.files.entry(file).or_default();
+        ops.extend((ops.last() != Some(&op)).then_some(op));
+        *self.only_moved.entry(file).or_insert(true) &= is_moved;
+    }
+}
+
 impl Client {
-    /// The plan that takes back what is left of some operations, and lists what it has to leave.
+    /// The plan that takes back what is left of some operations, and lists what it has to leave. Everyone
+    /// else's later work stays, and restored lines have their earlier authors.
+    ///
+    /// Unless the client reads at one cut, an undo by author or label fails rather than miss the operations
+    /// of a group that is out of reach.
     pub async fn plan_undo(&self, undo: &Undo) -> Result<Plan> {
-        let (undone, what) = match (&undo.op, undo.author.is_some() || !undo.labels.is_empty()) {
-            (Some(prefix), false) => {
-                let op = self.whole_of(self.find(prefix).await?).await?;
-                (Undone::Operation(op), op.short())
-            }
+        let Undo { op, author, labels, paths } = undo;
+        let (chosen, what) = match (op, author.is_some() || !labels.is_empty()) {
+            (Some(prefix), false) => self.choose_change(self.find(prefix).await?).await?,
             (None, true) => {
-                let by = undo.author.iter().map(|name| format!(" by {name}"));
-                let with = undo.labels.iter().map(|(key, value)| format!(" with {key}={value}"));
-                let filter =
-                    Filter { author: undo.author.clone(), labels: undo.labels.clone(), ..Filter::default() };
-                (Undone::Passing(filter), format!("the operations{}", String::from_iter(by.chain(with))))
+                let by = author.iter().map(|name| format!(" by {name}"));
+                let with = labels.iter().map(|(key, value)| format!(" with {key}={value}"));
+                let filter = Filter { author: author.clone(), labels: labels.clone(), ..Filter::default() };
+                let what = format!("the operations{}", String::from_iter(by.chain(with)));
+                (self.choose_passing(filter).await?, what)
             }
             _ => fail!(Invalid, "an undo takes either an operation, or an author or labels"),
         };
-        Ok(Plan { summary: format!("Undo {what}"), ..self.undoing_within(undone, &undo.paths).await?.into() })
+        self.undoing(chosen, paths, &what).await
     }
 
-    /// Lands one change that takes back what is left of some operations. Everyone else's later work
-    /// stays, and restored lines have their earlier authors.
+    /// Lands one change that takes back what is left of some operations.
     pub async fn undo(&self, undone: Undone, message: &str) -> Result<Landed> {
-        self.land(self.undoing(undone).await?, message).await
+        let (chosen, what) = match undone {
+            Undone::Operation(op) => self.choose_change(op).await?,
+            Undone::Passing(filter) => (self.choose_passing(filter).await?, "some operations".into()),
+        };
+        self.land(self.undoing(chosen, &[], &what).await?, message).await
     }
 
-    /// The draft that [`Client::undo`] lands. Unless the client reads at one cut, a filter fails rather than
-    /// miss the operations of a group that is out of reach.
-    pub async fn undoing(&self, undone: Undone) -> Result<Draft> {
-        self.undoing_within(undone, &[]).await
+    async fn choose_change(&self, op: OpId) -> Result<(Chosen, String)> {
+        let (change, mut chosen) = (self.change_of(op).await?, Chosen::default());
+        if let Some(first) = change.operations.first()
+            && let Some(mark) = first.op.labels.get(UNDO_LABEL)
+        {
+            let labels = BTreeMap::from([(UNDO_LABEL.into(), mark.clone())]);
+            let mut marked: Vec<Summary> =
+                self.log(Filter { labels, ..Filter::default() }).try_collect().await?;
+            marked.retain(|summary| summary.author == first.op.author);
+            chosen = self.choose_logged(marked).await?;
+        }
+        change.operations.iter().for_each(|signed| chosen.add(signed, change.id));
+        Ok((chosen, change.id.short()))
     }
 
-    async fn undoing_within(&self, undone: Undone, paths: &[RepoPath]) -> Result<Draft> {
-        if matches!(undone, Undone::Passing(_)) && !self.is_exact() {
+    async fn choose_passing(&self, filter: Filter) -> Result<Chosen> {
+        if !self.is_exact() {
             self.everything().await?;
         }
-        let exact = self.snapshot().await?;
-        let (ops, files) = exact.select(undone).await?;
-        if files.is_empty() {
-            fail!(NotFound, "no operation that changes a file was chosen; `ogv log` lists them");
+        self.choose_logged(self.snapshot().await?.passing_log(filter).await?).await
+    }
+
+    async fn choose_logged(&self, summaries: Vec<Summary>) -> Result<Chosen> {
+        let mut chosen = Chosen::default();
+        // One that edits a single file needs no closer look.
+        let (plain, others): (Vec<_>, Vec<_>) =
+            summaries.into_iter().partition(|it| it.kind == OpKind::Edits && it.files.len() == 1);
+        for batch in others.chunks(BATCH / 8) {
+            let heads = self.by_id(batch.iter().map(|summary| summary.id).collect()).await?;
+            let parts = heads
+                .values()
+                .flat_map(|head| crate::whole::parts_of(head).into_iter().map(|it| (it, id_of(head))));
+            let wholes = BTreeMap::from_iter(parts);
+            for signed in self.with_parts(heads.into_values()).await?.values() {
+                chosen.add(signed, wholes.get(&signed.id).copied().unwrap_or(id_of(signed)));
+            }
+            chosen.ops.extend(wholes);
         }
+        for Summary { id, files, .. } in plain {
+            if chosen.ops.insert(id, id).is_none() {
+                chosen.add_file(files[0].0, id, false);
+            }
+        }
+        Ok(chosen)
+    }
+
+    /// The operations of one person or agent, however many keys that has had, and never of two with one name.
+    async fn passing_log(&self, filter: Filter) -> Result<Vec<Summary>> {
+        let grants = match &filter.author {
+            None => None,
+            Some(who) => match self.who(who).await {
+                Err(error) if error.code == Code::NotFound => Some(Vec::new()),
+                found => Some(found?),
+            },
+        };
+        let Some(grants) = grants else { return self.log(filter).try_collect().await };
+        let (ids, vouched) = (BTreeSet::from_iter(grants.iter().map(|it| it.id)), filter.author.clone());
+        let mut found = BTreeMap::new();
+        for name in BTreeSet::from_iter(grants.iter().map(|it| it.grant.name.clone()).chain(vouched.clone()))
+        {
+            let mut log = self.log(Filter { author: Some(name), ..filter.clone() });
+            while let Some(summary) = log.try_next().await? {
+                // What an importer has vouched for is its author's work, and not the importer's.
+                if summary
+                    .vouched
+                    .as_ref()
+                    .map_or(ids.contains(&summary.author), |name| Some(name) == vouched.as_ref())
+                {
+                    found.insert(summary.id, summary);
+                }
+            }
+        }
+        let agent = grants
+            .iter()
+            .find(|it| it.grant.kind == Kind::Agent)
+            .filter(|_| found.values().any(|it| it.vouched.is_some()));
+        if let Some(agent) = agent {
+            let (name, sponsor) = (&agent.grant.name, agent.sponsor.as_deref().unwrap_or_default());
+            fail!(Ambiguous, "{name:?} is both an imported author and an agent"; "give {sponsor}/{name} for the agent");
+        }
+        Ok(found.into_values().collect())
+    }
+
+    async fn undoing(&self, mut chosen: Chosen, paths: &[RepoPath], what: &str) -> Result<Plan> {
+        if chosen.files.is_empty() {
+            fail!(NotFound, "no operation that changes a file was chosen"; "the log lists them");
+        }
+        let (mut draft, mut todo) = (Draft::new(), Vec::from_iter(chosen.files.keys().copied()));
+        let (client, mut decisions) =
+            (if todo.len() > BATCH { self.snapshot().await? } else { self.clone() }, BTreeSet::new());
         let is_chosen =
             |view: &FileView| paths.is_empty() || paths.iter().any(|it| view.last_entry.path.is_within(it));
-        let mut draft = Draft::new();
-        for batch in Vec::from_iter(files).chunks(BATCH) {
-            let reads = batch.iter().enumerate().map(|(place, &file)| {
-                let exact = exact.clone();
-                async move { Ok(Vec::from_iter(exact.with_history(file).await?.map(|read| (place, read)))) }
-            });
-            let files = in_order(reads.collect()).await?;
-            let ids = BTreeSet::from_iter(files.iter().flat_map(|(_, history)| history).copied());
-            let fetched = exact.operations(&Vec::from_iter(ids)).await?;
-            let signed = BTreeMap::from_iter(fetched.iter().map(|(signed, _)| (signed.id, signed)));
-            for (view, history) in files.iter().filter(|(view, _)| is_chosen(view)) {
-                draft.undo(view, history.iter().map(|id| signed[id]), &ops)?;
+        while !todo.is_empty() {
+            let mut views = client.traces(&todo.split_off(todo.len().saturating_sub(BATCH)), &chosen).await?;
+            views.retain(is_chosen);
+            let settled = views
+                .iter()
+                .flat_map(|view| reopened(view, &chosen.ops).map(|it| view.source(it.source).edit.op));
+            let operations = client.by_id(settled.collect()).await?;
+            views.iter().try_for_each(|view| draft.undo(view, &chosen.ops, &operations))?;
+            let takers = BTreeSet::from_iter(
+                views.iter().filter_map(|view| taker(view, &chosen)).filter(|&it| decisions.insert(it)),
+            );
+            for signed in client.by_id(takers).await?.values() {
+                let credits = |edit: &Edit| {
+                    edit.terms().credits.iter().any(|it| chosen.ops.contains_key(&it.lines.edit.op))
+                };
+                let carriers =
+                    Vec::from_iter(files_of(signed).zip(signed.op.edits()).filter(|(_, edit)| credits(edit)));
+                todo.extend(
+                    carriers.iter().map(|(file, _)| *file).filter(|file| !chosen.files.contains_key(file)),
+                );
+                carriers.into_iter().for_each(|(file, _)| _ = chosen.files.entry(file).or_default());
             }
         }
+        // A decision gave the path to another file, and undoing it sets the two against each other again.
+        let restored = draft.edits().filter(|edit| matches!(edit, Edit::Name { .. }));
+        let restored = restored
+            .filter_map(|edit| Some((edit.file(Default::default()), chosen.named.get(&edit.entry()?.path)?)));
+        let contending =
+            Vec::from_iter(restored.filter(|(file, named)| named.iter().any(|it| it != file)).map(|it| it.0));
+        draft.tolerant.extend(contending);
+        client.leave_the_blocked(&mut draft).await?;
         if draft.is_empty() {
-            fail!(Invalid, "nothing is left to undo: it was undone or replaced already; see `ogv blame`");
+            let left = self.accounted(&draft.account).await?.left;
+            let listed = String::from_iter(
+                left.iter().take(LISTED).map(|it| format!("\n  {}: {}", it.path, it.reason)),
+            );
+            fail!(Invalid, "nothing is left to undo: it was undone or replaced already{listed}"; "blame shows who has the lines now");
         }
-        Ok(draft)
+        Ok(Plan { summary: format!("Undo {what}"), is_undo: true, ..draft.into() })
     }
 
-    /// The operations, with the parts that they publish, and the files that those change.
-    async fn select(&self, undone: Undone) -> Result<(BTreeSet<OpId>, BTreeSet<FileId>)> {
-        let (mut ops, mut files, mut unread) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-        match undone {
-            Undone::Operation(op) => unread.push(self.whole_of(op).await?),
-            Undone::Passing(filter) => {
-                let mut log = self.log(filter);
-                while let Some(summary) = log.try_next().await? {
-                    ops.insert(summary.id);
-                    files.extend(summary.files.iter().map(|(file, _)| file));
-                    unread.extend((summary.kind == OpKind::Publish).then_some(summary.id));
-                }
+    /// Leaves each file whose old path another has taken, rather than have the whole undo held for it.
+    async fn leave_the_blocked(&self, draft: &mut Draft) -> Result<()> {
+        loop {
+            let names = draft.edits().filter(|edit| matches!(edit, Edit::Name { change: Some(_), .. }));
+            let names = BTreeMap::from_iter(
+                names.map(|edit| (edit.file(Default::default()), edit.entry().map(|it| it.path.clone()))),
+            );
+            let mut wanted = BTreeMap::<RepoPath, Vec<FileId>>::new();
+            for (file, path) in names.iter().filter(|(file, _)| !draft.tolerant.contains(file)) {
+                path.iter().for_each(|path| wanted.entry(path.clone()).or_default().push(*file));
+            }
+            let held =
+                self.occupants(wanted.keys().cloned().collect(), &names.keys().copied().collect(), 1).await?;
+            let above = BTreeSet::from_iter(
+                held.iter()
+                    .flat_map(|(_, path)| path.directories())
+                    .chain(wanted.keys().flat_map(RepoPath::directories)),
+            );
+            let held = BTreeSet::from_iter(held.into_iter().map(|(_, path)| path));
+            let mut blocked = Vec::new();
+            for (path, files) in wanted {
+                let is_taken = above.contains(&path)
+                    || path.directories().chain([path.clone()]).any(|it| held.contains(&it));
+                blocked
+                    .extend(files.into_iter().skip(usize::from(!is_taken)).map(|file| (file, path.clone())));
+            }
+            if blocked.is_empty() {
+                return Ok(());
+            }
+            for (file, path) in blocked {
+                draft.forget(file);
+                draft.account.removed.retain(|loss| loss.path != path);
+                draft
+                    .account
+                    .left
+                    .push((Left { path, line: None, reason: "another file has that path now".into() }, None));
             }
         }
-        while !unread.is_empty() {
-            let batch = unread.split_off(unread.len().saturating_sub(BATCH));
-            for (signed, _) in self.operations(&batch).await? {
-                ops.insert(signed.id);
-                files.extend(signed.op.files(signed.id));
-                if let Body::Publish(parts) = signed.op.body {
-                    unread.extend(parts.into_iter().filter(|part| !ops.contains(part)));
-                }
-            }
-        }
-        Ok((ops, files))
     }
 
-    /// `None` for a file that a staged part created, and that was never published.
-    async fn with_history(&self, file: FileId) -> Result<Option<(FileView, Vec<OpId>)>> {
-        let view = self
-            .read(Target::File(file), Wanted { conflicts: WantedConflicts::Outline, ..Wanted::default() });
-        let history = self.history(Target::File(file)).map_ok(|summary| summary.id).try_collect();
-        match futures::try_join!(view, history) {
-            Err(error) if error.code == Code::NotFound => Ok(None),
-            read => read.map(Some),
+    /// Each file with what has become of the chosen operations in it. A part that no change lists may name a file
+    /// that does not exist.
+    async fn traces(&self, files: &[FileId], chosen: &Chosen) -> Result<Vec<FileView>> {
+        let read = |file: FileId, is_whole: bool| {
+            let (fates, lines) = (chosen.files[&file].clone(), (!is_whole).then_some(0..0));
+            (Target::File(file), Wanted { lines, conflicts: WantedConflicts::Undoing(fates.clone()), fates })
+        };
+        let first = files.iter().map(|&file| read(file, chosen.only_moved.get(&file) != Some(&true)));
+        let (mut views, mut again) = (Vec::new(), Vec::new());
+        for view in self.read_each(first.collect()).await? {
+            match view {
+                Err(error) if error.code == Code::NotFound => {}
+                Ok(view) if needs_lines(&view) && view.lines.origins.is_empty() && view.total_lines > 0 => {
+                    again.push(read(view.file, true))
+                }
+                view => views.push(view?),
+            }
         }
+        views.extend(self.read_all(again).await?);
+        Ok(views)
     }
+}
+
+/// The operation that may have carried the lines of a file into another, if the chosen ones wrote in it.
+fn taker(view: &FileView, chosen: &Chosen) -> Option<OpId> {
+    let created = view.fates.iter().find_map(|(edit, fate)| match fate {
+        Fate::Settled(by) if *edit == view.file.0 => Some(by.op),
+        _ => None,
+    });
+    let deleter = (view.entry.is_none() && !view.gaps.is_empty()).then(|| view.source(view.named_by).edit.op);
+    created.or(deleter).filter(|op| !chosen.ops.contains_key(op))
 }

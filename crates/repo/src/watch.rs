@@ -1,18 +1,20 @@
 //! Follows a repository as it changes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_core::api::{Changed, Conflicted, Filter, OpKind};
-use ogv_core::{ConflictId, FileId, OpId, RepoPath, Result, Token};
+use ogv_core::api::{Changed, FileChanges, Filter, Notices, Subject, Summary, Target};
+use ogv_core::{
+    ConflictId, ConflictKind, FileId, OpId, RepoPath, Result, Shard, Token, Wanted, WantedConflicts,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::report::{Conflict, Credit};
-use crate::{Client, Listing, Stream};
+use crate::{Client, Stream, wrong_reply};
 
 /// The least time between two looks, so that a busy repository gives larger updates rather than more.
-pub(crate) const PACE: Duration = Duration::from_millis(50);
+const PACE: Duration = Duration::from_millis(50);
 
 /// What to watch.
 #[derive(Clone, Debug, Default)]
@@ -32,8 +34,6 @@ pub struct Update {
     pub changed: Vec<Changed>,
     /// Who changed each of those files, oldest first.
     pub ops: BTreeMap<FileId, Vec<Credit>>,
-    /// Those of the changed files that have open conflicts, in outline.
-    pub conflicts: Vec<Conflicted>,
     /// The conflicts that have opened or gained a contender, in outline.
     pub opened: Vec<Conflict>,
     /// With an author: what has happened to its edits.
@@ -82,95 +82,106 @@ impl Client {
         self.watch_for(since, scope.into())
     }
 
-    /// As [`Client::watch`], perhaps for one author's edits alone.
+    /// As [`Client::watch`], perhaps for one author's edits alone. The nodes then push each notice, and one who
+    /// goes on from an update's token may hear some again.
     pub fn watch_for(&self, since: Token, watching: Watching) -> Stream<Update> {
-        let client = self.with_timeout(Duration::MAX);
-        let updates = stream::try_unfold(since, move |since| {
-            let (client, watching) = (client.clone(), watching.clone());
-            async move {
-                let (update, ()) =
-                    futures::join!(client.next_update(since, watching), tokio::time::sleep(PACE));
-                let token = update.as_ref().map_err(Clone::clone)?.token.clone();
-                update.map(|update| Some((update, token)))
+        let client = self.live().with_timeout(Duration::MAX);
+        let updates = match watching.author {
+            Some(author) => client.pushed(since, author, watching.scope),
+            None => {
+                let next = move |since| {
+                    let (client, watching) = (client.clone(), watching.clone());
+                    async move {
+                        let (update, ()) =
+                            futures::join!(client.next_update(since, watching), tokio::time::sleep(PACE));
+                        update.map(|update| Some((update.clone(), update.token)))
+                    }
+                };
+                stream::try_unfold(since, next).boxed()
             }
-        });
+        };
         updates.try_filter(|update| future::ready(!update.is_empty())).boxed()
     }
 
-    /// Waits a few seconds at most for anything after `since`.
+    /// Waits for something after `since`, and gives all that has happened by then. It may turn out to be nothing.
     pub async fn next_update(&self, since: Token, watching: impl Into<Watching>) -> Result<Update> {
         let watching = watching.into();
-        let token = self.wait_past(since.clone()).await?;
-        self.at(token).update_since(since, &watching).await
+        let Some(author) = watching.author else {
+            return self.at(self.wait_past(since.clone()).await?).update_since(since, &watching).await;
+        };
+        let (client, heard) =
+            (self.live(), self.notices(Subject::Author(author), since.clone()).try_next().await?);
+        let heard = heard.ok_or_else(wrong_reply)?;
+        if heard.is_complete && heard.shards == Shard::all().collect() {
+            return client.told(since, author, &watching.scope, heard).await;
+        }
+        client.observe(&heard.cursor.since)?;
+        let pushed = client
+            .told(since.clone(), author, &watching.scope, Notices { is_complete: true, ..heard })
+            .await?;
+        let mut update = client.update_since(since, &watching).await?;
+        // What was held and decided between the two cuts shows in neither.
+        let is_new = |it: &Notice| {
+            !update.notices.iter().any(|known| (known.op, known.happened) == (it.op, it.happened))
+        };
+        update.notices.splice(..0, Vec::from_iter(pushed.notices.into_iter().filter(is_new)));
+        Ok(update)
     }
 
     /// What has happened after `since`, up to this client's cut. It does not wait.
     pub async fn update_since(&self, since: Token, watching: &Watching) -> Result<Update> {
-        let (exact, Watching { scope, author }) = (self.snapshot().await?, watching.clone());
-        let mut update = Update { since: since.clone(), token: exact.token(), ..Update::default() };
-        let filter = Filter { scope: Some(scope.clone()), ..Filter::default() };
-        let mut ops: Vec<_> = exact.log_since(since.clone(), filter).try_collect().await?;
-        if ops.is_empty() {
-            return Ok(update);
-        }
-        ops.reverse();
-        let authors = self.authors(Vec::from_iter(ops.iter().map(|op| op.author))).await?;
-        let mut decisions = BTreeMap::new();
-        for op in &ops {
-            let credit = Credit::new(op.id, authors.get(op.author), op.vouched.as_deref(), op.stamp);
-            for (file, _) in &op.files {
-                update.ops.entry(*file).or_default().push(credit.clone());
-                decisions.extend((op.kind == OpKind::Decision).then(|| (*file, credit.clone())));
-            }
-        }
-        let listing = Listing { scope: scope.clone(), author };
-        let before: Vec<Conflict> =
-            self.at(since.clone()).list_conflicts(listing.clone()).try_collect().await?;
-        let now: Vec<Conflict> = exact.list_conflicts(listing).try_collect().await?;
-        let places = |all: &[Conflict]| -> BTreeSet<_> {
-            all.iter()
-                .flat_map(|it| it.contenders.iter().map(|each| (it.id, each.edit, each.in_tree)))
-                .collect()
-        };
-        let (was, is) = (places(&before), places(&now));
-        for conflict in now {
-            let new = conflict
-                .contenders
-                .iter()
-                .filter(|each| !was.contains(&(conflict.id, each.edit, each.in_tree)));
-            let own = new.clone().filter(|each| Some(each.credit.grant) == author);
-            update.notices.extend(own.map(|each| Notice {
-                op: each.edit.op,
-                path: conflict.path.clone(),
-                happened: if each.in_tree { Happened::Contested } else { Happened::Held },
-                conflict: Some(conflict.id),
-                by: None,
-            }));
-            if new.count() > 0 {
-                update.opened.push(conflict);
-            }
-        }
-        let held = BTreeSet::from_iter(is.iter().filter(|(.., in_tree)| !in_tree).map(|(_, edit, _)| *edit));
-        for conflict in &before {
-            let own =
-                conflict.contenders.iter().filter(|each| Some(each.credit.grant) == author && !each.in_tree);
-            update.notices.extend(own.filter(|each| !held.contains(&each.edit)).map(|each| Notice {
-                op: each.edit.op,
-                path: conflict.path.clone(),
-                happened: Happened::Decided,
-                conflict: Some(conflict.id),
-                by: decisions.get(&conflict.file).cloned(),
-            }));
-        }
-        if author.is_none() {
-            update.changed = exact.changed(since, scope.clone()).try_collect().await?;
-            update.conflicts = exact.conflicted(scope, None).try_collect().await?;
-            let changed = &update.changed;
-            update
-                .conflicts
-                .retain(|each| changed.binary_search_by_key(&each.view.file, |it| it.file).is_ok());
+        let exact = self.snapshot().await?;
+        let mut update = Update { since, token: exact.token(), ..Update::default() };
+        match watching.author {
+            Some(author) => exact.compare_own(&mut update, author, &watching.scope).await?,
+            None => exact.compare_files(&mut update, &watching.scope).await?,
         }
         self.observe(&update.token)?;
         Ok(update)
+    }
+
+    async fn compare_files(&self, update: &mut Update, scope: &RepoPath) -> Result<()> {
+        let changes: Vec<FileChanges> =
+            self.changes(update.since.clone(), scope.clone()).try_collect().await?;
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let filter = Filter { scope: Some(scope.clone()), ..Filter::default() };
+        let log: Vec<Summary> = self.log_since(update.since.clone(), filter).try_collect().await?;
+        let mut known =
+            BTreeMap::from_iter(log.into_iter().map(|it| (it.id, (it.author, it.vouched, it.stamp))));
+        // A claim that has just ended may have been saved long before.
+        let older = changes
+            .iter()
+            .flat_map(|file| &file.operations)
+            .map(|(op, _)| *op)
+            .filter(|op| !known.contains_key(op));
+        let older = self.by_id(older.collect()).await?;
+        known.extend(older.into_iter().map(|(id, it)| (id, (it.op.author, it.op.vouched, it.op.stamp))));
+        let (authors, mut reads) =
+            (self.authors(Vec::from_iter(known.values().map(|it| it.0))).await?, Vec::new());
+        for FileChanges { changed, operations } in changes {
+            let ops = Vec::from_iter(operations.iter().rev().map(|(op, _)| *op));
+            let credit =
+                |op: &OpId| Credit::new(*op, authors.get(known[op].0), known[op].1.as_deref(), known[op].2);
+            update.ops.insert(changed.file, ops.iter().map(credit).collect());
+            // A file that nobody has touched can still lose its path.
+            let conflicts =
+                if ops.is_empty() { WantedConflicts::Outline } else { WantedConflicts::Naming(ops) };
+            reads.push((
+                Target::File(changed.file),
+                Wanted { lines: Some(0..0), conflicts, fates: Vec::new() },
+            ));
+            update.changed.push(changed);
+        }
+        let (views, mut opened) = (self.read_all(reads).await?, BTreeMap::<_, Vec<_>>::new());
+        for view in &views {
+            let open = view.conflicts.iter().filter(|it| it.kind != ConflictKind::PendingChange);
+            open.for_each(|conflict| opened.entry(conflict.id).or_default().push(view));
+        }
+        for (id, files) in opened {
+            update.opened.push(self.outline(id, &files, files.len(), &update.token).await?);
+        }
+        Ok(())
     }
 }

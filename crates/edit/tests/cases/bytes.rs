@@ -1,6 +1,7 @@
 //! Bytes are never altered, and only changed lines change author.
 
 use bytes::Bytes;
+use ogv_core::Level;
 use ogv_core::{Body, Hash};
 use ogv_edit::{Decision, Draft};
 use rand::prelude::*;
@@ -25,7 +26,10 @@ fn keeping_two_unfinished_lines_does_not_run_them_together() {
         let a = s.write("A", &[], "f", "k\nva");
         let b = s.write("B", &[], "f", "k\nvb");
         s.decide("C", &[a, b], a, Decision::All);
-        s.expect_one_of("f", &["k va@C vb@B", "k vb@C va@A"]);
+        match s.level {
+            Level::FORMAT_1 => s.expect_one_of("f", &["k va@C vb@B", "k vb@C va@A"]),
+            _ => s.expect_one_of("f", &["k va@A vb@B", "k vb@B va@A"]),
+        }
     });
 }
 

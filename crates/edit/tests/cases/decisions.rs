@@ -1,9 +1,9 @@
 //! Decisions, and decisions that meet.
 
-use ogv_core::{Code, OpId};
+use ogv_core::{Code, Level, OpId};
 use ogv_edit::{Decision, Draft, Grain, edits_to_merge, versions};
 
-use crate::story::{Story, check, read, text};
+use crate::story::{Story, check, check_deepening, read, signer, text};
 
 fn contested(tell: impl Fn(&mut Story, OpId, OpId)) {
     check(&[("f", "mode=off")], |s| {
@@ -28,12 +28,19 @@ fn d2_opposite_decisions_pick_one_or_are_a_conflict_that_one_more_closes() {
     contested(|s, a, b| {
         let c = s.keep("C", &[a, b], a);
         let d = s.keep("D", &[a, b], b);
-        if s.conflicts().is_empty() {
+        if s.level == Level::FORMAT_1 && s.conflicts().is_empty() {
             return s.expect_one_of("f", &["mode=low@A", "mode=high@B"]);
         }
         s.expect_conflict(&[c, d]);
         s.keep("E", &[c, d], d);
         s.expect("f", "mode=high@B");
+    });
+    contested(|s, a, b| {
+        let (c, d) = (s.keep("C", &[a, b], a), s.keep("D", &[a, b], b));
+        if s.level >= Level::FORMAT_2 {
+            s.keep("E", &[c, d], c);
+            s.expect("f", "mode=low@A");
+        }
     });
 }
 
@@ -62,7 +69,8 @@ fn d4_an_old_parent_rolls_nothing_back() {
 
 #[test]
 fn d5_a_long_fight_ends_with_the_decision_and_rounds_stay_small() {
-    contested(|s, a, b| {
+    check_deepening(&[("f", "mode=off")], |s| {
+        let (a, b) = (s.write("A", &[], "f", "mode=low"), s.write("B", &[], "f", "mode=high"));
         s.keep("C", &[a, b], a);
         let (mut apart, mut first) = (s.seen_by("B", &[]), None);
         for round in 0..200 {
@@ -70,11 +78,13 @@ fn d5_a_long_fight_ends_with_the_decision_and_rounds_stay_small() {
             draft.write(&read(&apart, "f"), text(&format!("mode={round}"))).unwrap();
             s.send("B", draft, &[]);
             apart.add(s.ops.last().unwrap()).unwrap();
+            s.hold_last();
 
             let (view, mut draft) = (read(&s.all, "f"), Draft::new());
+            let b = s.ops.iter().rfind(|it| it.op.author == signer("B").author).unwrap().id;
             let [conflict] = &view.conflicts[..] else { panic!("round {round}: {:?}", view.conflicts) };
             let mut edits = conflict.contenders.iter().map(|each| view.source(each.source).edit);
-            let kept = Decision::Keep(edits.find(|edit| edit.op != s.ops.last().unwrap().id).unwrap());
+            let kept = Decision::Keep(edits.find(|edit| edit.op != b).unwrap());
             draft.decide(&view, &[], conflict.id, &kept).unwrap();
             s.send("C", draft, &[]);
             s.expect("f", "mode=low@A");
@@ -153,7 +163,7 @@ fn keeping_a_held_block_spares_the_lines_added_after_its_rival() {
 
 #[test]
 fn keeping_the_end_of_a_held_chain_brings_all_of_it() {
-    check(&[("f", "p q r s t")], |s| {
+    check_deepening(&[("f", "p q r s t")], |s| {
         for words in ["a q r s t", "a1 q r s t", "a2 q r s t"] {
             s.write("A", &[], "f", words);
         }
@@ -173,13 +183,12 @@ fn a_recorded_merge_credits_each_line_to_its_writer() {
 }
 
 #[test]
-fn keeping_all_does_not_discard_a_merge_that_someone_wrote() {
+fn keeping_all_keeps_a_merge_that_someone_wrote() {
     contested(|s, a, b| {
         let c = s.decide("C", &[a, b], a, Decision::File(text("mode=mid").into()));
         let d = s.decide("D", &[a, b], a, Decision::File(text("mode=auto").into()));
-        assert_eq!(s.try_decide("E", &[c, d], c, Some(Decision::All)).unwrap_err().code, Code::Ambiguous);
-        s.keep("E", &[c, d], d);
-        s.expect("f", "mode=auto@D");
+        s.decide("E", &[c, d], c, Decision::All);
+        s.expect_one_of("f", &["mode=mid@C mode=auto@D", "mode=auto@D mode=mid@C"]);
     });
 }
 
@@ -208,7 +217,7 @@ fn one_line_merges_only_by_words() {
 
 #[test]
 fn a_merge_tool_is_given_a_held_chain_once_and_whole() {
-    check(&[("f", "p q r s t")], |s| {
+    check_deepening(&[("f", "p q r s t")], |s| {
         for words in ["a q r s t", "a1 q r s t", "a2 q r s t"] {
             s.write("A", &[], "f", words);
         }

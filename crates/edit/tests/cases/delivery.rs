@@ -43,7 +43,7 @@ fn r4_operations_stay_small_among_many_heads() {
             draft.write(&read(&s.all, "f"), text(&format!("n={n}"))).unwrap();
             s.send("A", draft, &[]);
             assert_eq!(s.blame("f"), format!("n={n}@A"));
-            assert!(s.ops.last().unwrap().op.parents.len() <= 2);
+            assert!(s.ops.last().unwrap().op.parents.len() <= 2 + usize::from(s.level.0));
         }
         assert_eq!(s.paths().len(), 9001);
     });

@@ -5,7 +5,7 @@ use ogv_core::{Body, Code, Wanted};
 use ogv_edit::{About, Draft};
 use rand::prelude::*;
 
-use crate::story::{check, file, read, signer, text};
+use crate::story::{check, check_format_1, file, read, signer, text};
 
 #[test]
 fn a_splice_needs_only_its_own_lines() {
@@ -57,7 +57,7 @@ fn any_bytes_written_are_read_back() {
 #[test]
 fn a_change_to_many_files_is_staged_and_then_published() {
     let paths = Vec::from_iter((0..40).map(|n| format!("f{n}")));
-    check(&Vec::from_iter(paths.iter().map(|path| (path.as_str(), "old"))), |s| {
+    check_format_1(&Vec::from_iter(paths.iter().map(|path| (path.as_str(), "old"))), |s| {
         let mut draft = Draft::new();
         paths.iter().for_each(|path| draft.write(&read(&s.all, path), text("new")).unwrap());
         let sealed = s.seal("A", draft, &[]);

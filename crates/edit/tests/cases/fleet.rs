@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use ogv_core::api::Target;
 use ogv_core::*;
-use ogv_edit::{About, Decision, Draft, Signer, TieWatch};
+use ogv_edit::{About, Draft, Routine, Signer};
 use ogv_reduce::Repository;
 use ogv_reduce::plain::Replay;
 use rand::prelude::*;
@@ -55,7 +55,8 @@ impl Fleet {
     }
 
     fn send(&mut self, agent: usize, draft: Draft) -> Option<EditId> {
-        let about = About { stamp: self.tick * TICK_MS + self.rng.gen_range(0..TICK_MS), ..About::default() };
+        let stamp = self.tick * TICK_MS + self.rng.gen_range(0..TICK_MS);
+        let about = About { stamp, level: Level::FORMAT_2, ..About::default() };
         let sealed = (!draft.is_empty()).then(|| draft.seal(&self.agents[agent], &about).unwrap())?;
         for region in 0..3 {
             let due = self.landing[agent % 3] + u64::from(region != agent % 3);
@@ -64,18 +65,6 @@ impl Fleet {
         self.busy_until[agent] = self.landing[agent % 3];
         self.ops.extend(sealed.operations().cloned());
         sealed.edits().next().map(|(id, _)| id)
-    }
-
-    /// As `ogv resolve` does when it sees a tie.
-    fn leap(&mut self, agent: usize, view: &FileView) {
-        let about = About { stamp: self.tick * TICK_MS, ..About::default() };
-        for step in self.agents[agent].leap(view, self.rng.gen_range(2..34), &about).unwrap() {
-            for region in 0..3 {
-                let due = self.landing[agent % 3] + u64::from(region != agent % 3);
-                self.arrivals.entry((due, region)).or_default().push(self.ops.len());
-            }
-            self.ops.push(step.signed);
-        }
     }
 
     fn advance(&mut self) {
@@ -200,14 +189,14 @@ fn three_hundred_agents_drain_with_regions_in_lockstep() {
 }
 
 /// Each agent appends a line, waits until it is in the tree, and appends another. `bots`, each in its own
-/// region, keep every block; with none, the waiting authors do.
+/// region, keep every block.
 fn append_at_one_place(bots: usize, latency: RangeInclusive<u64>) {
     const AGENTS: usize = 1200;
     const SECONDS: u64 = 3;
 
     let mut fleet = Fleet::new(AGENTS + bots, "log\n".into(), latency);
     let mut waiting: Vec<Option<String>> = vec![None; AGENTS];
-    let (mut written, mut appends, mut landed) = (Vec::new(), BTreeSet::new(), 0);
+    let (mut written, mut landed) = (Vec::new(), 0);
     let end = fleet.run(SECONDS, |fleet, polled, loaded| {
         let standing = polled.each_ref().map(|(view, _)| distinct_lines(view));
         for (agent, waits) in waiting.iter_mut().enumerate() {
@@ -219,30 +208,15 @@ fn append_at_one_place(bots: usize, latency: RangeInclusive<u64>) {
             if waits.is_none() && loaded {
                 let line = format!("line {}\n", written.len());
                 draft.splice(view, view.total_lines..view.total_lines, line.clone()).unwrap();
-                appends.extend(fleet.send(agent, draft));
+                fleet.send(agent, draft);
                 *waits = Some(line.clone());
                 written.push(line);
             }
         }
         for (region, (view, _)) in polled.iter().enumerate().take(bots) {
-            let mut draft = Draft::new();
-            for conflict in view.conflicts.iter().filter(|_| fleet.busy_until[AGENTS + region] <= fleet.tick)
-            {
-                // One that touches another's lines waits for the next round.
-                draft.decide(view, &[], conflict.id, &Decision::All).ok();
+            if fleet.busy_until[AGENTS + region] <= fleet.tick {
+                fleet.send(AGENTS + region, resolved(view));
             }
-            fleet.send(AGENTS + region, draft);
-        }
-        for (agent, held) in fleet.waiting(polled).into_iter().filter(|_| bots == 0) {
-            let (view, mut draft) = (&polled[agent % 3].0, Draft::new());
-            for edit in held {
-                if appends.contains(&edit) {
-                    draft.absorb(view, edit.op, fleet.rng.r#gen()).ok();
-                } else {
-                    draft.give_up(view, edit).unwrap();
-                }
-            }
-            fleet.send(agent, draft);
         }
     });
     println!("{bots} bots: {} appends landed a simulated second", landed / SECONDS);
@@ -251,9 +225,22 @@ fn append_at_one_place(bots: usize, latency: RangeInclusive<u64>) {
     assert!(distinct_lines(&end) == expected.collect(), "a line is lost");
 }
 
+/// What a bot decides in one round. It knows every lost decision for a bot's.
+fn resolved(view: &FileView) -> Draft {
+    let mut draft = Draft::new();
+    for conflict in &view.conflicts {
+        // One that touches another's lines waits for the next round.
+        draft.resolve(view, conflict, Routine::Insertions).ok();
+    }
+    let lost =
+        view.conflicts.iter().flat_map(|it| &it.contenders).filter(|each| each.proposal == Proposal::Drop);
+    draft.give_up_all(view, lost.map(|each| view.source(each.source).edit));
+    draft
+}
+
 #[test]
-fn twelve_hundred_appenders_absorb_each_other() {
-    append_at_one_place(0, 1..=2);
+fn twelve_hundred_appenders_are_absorbed_in_each_region() {
+    append_at_one_place(3, 1..=2);
 }
 
 #[test]
@@ -263,17 +250,17 @@ fn twelve_hundred_appenders_are_absorbed_by_two_bots() {
 
 #[test]
 fn twelve_hundred_appenders_with_regions_in_lockstep() {
-    append_at_one_place(0, 1..=1);
+    append_at_one_place(3, 1..=1);
 }
 
-/// The appenders read no conflicts, so none gives way, and only the bots can end the tie.
+/// The appenders read no conflicts, and each region hears of its own first. Depth ticks too slowly for that to matter.
 #[test]
-fn bots_end_a_tie_between_regions_in_lockstep() {
+fn regions_in_lockstep_do_not_tie() {
     const AGENTS: usize = 300;
 
     for bots in [1, 3] {
         let mut fleet = Fleet::new(AGENTS + bots, "log\n".into(), 1..=1);
-        let (mut watches, mut written) = (Vec::from_iter((0..bots).map(|_| TieWatch::default())), 0);
+        let mut written = 0;
         let mut longest_chain = 0;
         let end = fleet.run(3, |fleet, polled, loaded| {
             for (region, (view, _)) in polled.iter().enumerate() {
@@ -292,15 +279,9 @@ fn bots_end_a_tie_between_regions_in_lockstep() {
                     _ => None,
                 });
                 longest_chain = lengths.fold(longest_chain, u32::max);
-                let Some(watch) = watches.get_mut(region) else { continue };
-                if watch.sees_tie(view) {
-                    fleet.leap(AGENTS + region, view);
+                if region < bots {
+                    fleet.send(AGENTS + region, resolved(view));
                 }
-                let mut draft = Draft::new();
-                for conflict in &view.conflicts {
-                    draft.decide(view, &[], conflict.id, &Decision::All).ok();
-                }
-                fleet.send(AGENTS + region, draft);
             }
             assert!(longest_chain < 30, "{bots} bots: the regions stay apart");
         });

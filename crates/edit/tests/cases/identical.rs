@@ -1,14 +1,20 @@
 //! Two authors make the same change.
 
-use crate::story::check;
+use ogv_core::Level;
+
+use crate::story::{check, check_format_1};
 
 #[test]
-fn s1_the_same_fix_twice_lands_once() {
+fn s1_the_same_fix_twice_lands_once_and_format_2_says_so() {
     check(&[("f", "port=80")], |s| {
         let a = s.write("A", &[], "f", "port=90");
         let b = s.write("B", &[], "f", "port=90");
         s.create("C", &[a, b], "c", "one");
         s.create("D", &[a, b], "d", "two");
+        if s.level >= Level::FORMAT_2 {
+            s.expect_conflict(&[a, b]);
+            s.keep("E", &s.latest(), a);
+        }
         s.expect_one_of("f", &["port=90@A", "port=90@B"]);
     });
 }
@@ -36,7 +42,7 @@ fn s3_an_edit_to_one_twin_is_not_lost_to_the_other() {
 
 #[test]
 fn an_author_who_saw_both_twins_leaves_no_conflict() {
-    check(&[("f", "begin end")], |s| {
+    check_format_1(&[("f", "begin end")], |s| {
         let a = s.write("A", &[], "f", "begin init() end");
         let b = s.write("B", &[], "f", "begin init() end");
         s.write("C", &[a, b], "f", "begin init(5) end");

@@ -1,5 +1,6 @@
 //! Names, moves and deletes.
 
+use ogv_core::Level;
 use ogv_core::{Code, Mode};
 use ogv_edit::Decision;
 
@@ -152,7 +153,10 @@ fn two_new_files_at_one_path_can_be_joined() {
         let a = s.create("A", &[], "n", "left");
         let b = s.create("B", &[], "n", "right");
         s.decide("C", &[a, b], a, Decision::All);
-        s.expect_one_of("n", &["left@A right@C", "right@B left@C"]);
+        match s.level {
+            Level::FORMAT_1 => s.expect_one_of("n", &["left@A right@C", "right@B left@C"]),
+            _ => s.expect_one_of("n", &["left@A right@B", "right@B left@A"]),
+        }
     });
 }
 

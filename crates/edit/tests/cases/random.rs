@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use ogv_core::{Code, Edit, OpId};
-use ogv_edit::{Decision, Draft, Grain};
+use ogv_edit::{Decision, Grain};
 use rand::prelude::*;
 
 use crate::story::{Story, read};
-use crate::undo::undo;
+use crate::undo::{undo, undoing};
 
 const SEEDS: u64 = 400;
 
@@ -128,8 +128,7 @@ fn rival_decisions_and_undos_bring_no_line_back_twice() {
                         edit(&mut s, &mut rng, &rival, &mut lines);
                     }
                     (1, _) | (_, None) => {
-                        let (mut draft, undone) = (Draft::new(), history[1..].choose(&mut rng).unwrap().id);
-                        draft.undo(&view, &history, &[undone].into()).unwrap();
+                        let draft = undoing(&s, &seen, &[history[1..].choose(&mut rng).unwrap().id]);
                         if !draft.is_empty() {
                             s.send(&rival, draft, &[]);
                         }

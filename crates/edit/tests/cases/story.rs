@@ -14,11 +14,27 @@ const MOST_ORDERS: usize = 120;
 /// Operations delivered over all sampled orders, so that long stories get fewer.
 const MOST_DELIVERIES: usize = 2000;
 
-/// Tells a story three times: with clocks that run forwards, backwards and not at all, so that each
-/// contender gets to win.
+/// Tells a story in each format, and in each three times: with clocks that run forwards, backwards and not at all,
+/// so that each contender gets to win. In format 2 a step takes a second, so that each adds to the depth.
 pub fn check(base: &[(&str, &str)], tell: impl Fn(&mut Story)) {
-    for tick in [1, -1, 0] {
-        let mut story = Story::new(tick);
+    check_with(&CLOCKS, base, tell);
+}
+
+/// Levels, each with how far the clock moves in a step.
+const CLOCKS: [(u8, i64); 6] = [(0, 1), (0, -1), (0, 0), (1, 1000), (1, -1000), (1, 0)];
+
+/// For a story in which the longer chain must win. In format 2, a clock that stands still makes none deeper.
+pub fn check_deepening(base: &[(&str, &str)], tell: impl Fn(&mut Story)) {
+    check_with(&CLOCKS[..5], base, tell);
+}
+
+pub fn check_format_1(base: &[(&str, &str)], tell: impl Fn(&mut Story)) {
+    check_with(&CLOCKS[..3], base, tell);
+}
+
+fn check_with(clocks: &[(u8, i64)], base: &[(&str, &str)], tell: impl Fn(&mut Story)) {
+    for &(level, tick) in clocks {
+        let mut story = Story { level: Level(level), ..Story::new(tick) };
         let mut draft = Draft::new();
         for (path, words) in base {
             draft.create(file(path), text(words)).unwrap();
@@ -68,12 +84,13 @@ pub struct Story {
     previous: BTreeMap<String, OpId>,
     pub stamp: u64,
     tick: i64,
+    pub level: Level,
 }
 
 impl Story {
     pub fn new(tick: i64) -> Self {
         let (ops, all, names, previous) = Default::default();
-        Self { ops, all, base: 0, names, previous, stamp: 1_000_000, tick }
+        Self { ops, all, base: 0, names, previous, stamp: 100_000_000, tick, level: Level::FORMAT_1 }
     }
 
     /// Lets every author see all that has happened.
@@ -102,8 +119,9 @@ impl Story {
     pub fn seal(&mut self, author: &str, draft: Draft, after: &[OpId]) -> Sealed {
         let after = after.iter().chain(self.previous.get(author));
         let after = after.map(|&op| Ack { op, receipt: Receipt::default() }).collect();
-        let sealed =
-            draft.seal(&signer(author), &About { stamp: self.stamp, after, ..About::default() }).unwrap();
+        let sealed = draft
+            .seal(&signer(author), &About { stamp: self.stamp, level: self.level, after, ..About::default() })
+            .unwrap();
         self.stamp = self.stamp.saturating_add_signed(self.tick);
         self.names.insert(signer(author).author, author.into());
         self.previous.insert(author.into(), sealed.op);
@@ -116,6 +134,19 @@ impl Story {
 
     pub fn send(&mut self, author: &str, draft: Draft, after: &[OpId]) -> OpId {
         self.seal(author, draft, after).op
+    }
+
+    /// Makes the last operation's edit wait, as a node does with a stale one once the level allows it.
+    pub fn hold_last(&mut self) {
+        let last = self.ops.last().unwrap();
+        let edit = EditId { op: last.id, index: 0 };
+        let held = Held { file: last.op.edits()[0].file(edit), track: TrackKind::Content, edit };
+        if self.level >= Level::FORMAT_2 {
+            let about = About { level: self.level, ..About::default() };
+            let hold = signer("node").sign(Body::Hold(vec![held]), &about).unwrap().signed;
+            self.all.add(&hold).unwrap();
+            self.ops.push(hold);
+        }
     }
 
     pub fn act(&mut self, author: &str, after: &[OpId], act: impl FnOnce(&mut Draft, &Repository)) -> OpId {
@@ -161,6 +192,8 @@ impl Story {
             for conflict in &view.conflicts {
                 let mut edits = conflict.contenders.iter().map(|each| view.source(each.source).edit);
                 let Some(named) = edits.find(|edit| edit.op == naming) else { continue };
+                let conflicts = WantedConflicts::Deciding { id: conflict.id, first: Vec::new() };
+                let view = seen.read(&Target::File(view.file), &Wanted { conflicts, ..Wanted::default() })?;
                 let read = |file| seen.read(&Target::File(file), &everything()).unwrap();
                 let others = Vec::from_iter(other_files(&view, conflict.id).into_iter().map(read));
                 let mut draft = Draft::new();

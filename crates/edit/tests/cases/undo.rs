@@ -1,19 +1,29 @@
 //! Undo takes back what is left, and restores the earlier authors.
 
-use ogv_core::api::Target;
-use ogv_core::{Mode, OpId, Piece, Span, Wanted};
-use ogv_edit::{Decision, Draft, lines_needed};
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::story::{Story, check, everything, read};
+use ogv_core::api::Target;
+use ogv_core::{Level, Mode, OpId, Piece, Span, Wanted, WantedConflicts};
+use ogv_edit::{Decision, Draft, lines_needed};
+use ogv_reduce::Repository;
+
+use crate::story::{Story, check, check_deepening, everything, read};
+
+/// The draft that takes back some operations, for one who has `seen` them.
+pub fn undoing(s: &Story, seen: &Repository, undone: &[OpId]) -> Draft {
+    let operations = BTreeMap::from_iter(s.ops.iter().map(|signed| (signed.id, signed.clone())));
+    let (mut draft, conflicts) = (Draft::new(), WantedConflicts::Undoing(undone.to_vec()));
+    for file in BTreeSet::from_iter(undone.iter().flat_map(|op| operations[op].op.files(*op))) {
+        let view =
+            seen.read(&Target::File(file), &Wanted { conflicts: conflicts.clone(), ..Wanted::default() });
+        draft.undo(&view.unwrap(), &undone.iter().map(|&op| (op, op)).collect(), &operations).unwrap();
+    }
+    draft
+}
 
 /// `None` if nothing was left to take back.
 pub fn undo(s: &mut Story, undone: &[OpId]) -> Option<OpId> {
-    let mut draft = Draft::new();
-    let ops = s.ops.iter().filter(|signed| undone.contains(&signed.id));
-    for file in ops.flat_map(|signed| signed.op.files(signed.id)).collect::<std::collections::BTreeSet<_>>() {
-        let view = s.all.read(&Target::File(file), &everything()).unwrap();
-        draft.undo(&view, &s.ops, &undone.iter().copied().collect()).unwrap();
-    }
+    let draft = undoing(s, &s.all, undone);
     (!draft.is_empty()).then(|| s.send("U", draft, &[]))
 }
 
@@ -153,23 +163,24 @@ fn two_undos_do_not_restore_one_line_in_two_places() {
         let back = undo(s, &[first]).unwrap();
         s.write("A", &[back], "f", "p gone a q");
         let second = s.write("A", &[], "f", "p a q");
-        let (view, history) = (read(&s.all, "f"), s.ops.clone());
+        let seen = s.all.clone();
         let rivals = [("B", first), ("C", second)].map(|(author, undone)| {
-            let mut draft = Draft::new();
-            draft.undo(&view, &history, &[undone].into()).unwrap();
+            let draft = undoing(s, &seen, &[undone]);
             s.send(author, draft, &[])
         });
         assert_eq!(s.blame("f").matches("gone").count(), 1);
-        s.expect_conflict(&rivals);
+        if s.level >= Level::FORMAT_2 {
+            s.expect_conflict(&rivals);
+        }
     });
 }
 
 #[test]
 fn keeping_all_from_the_lines_needed_sees_a_line_that_is_back_elsewhere() {
-    check(&[("f", "p gone q r s t")], |s| {
+    check_deepening(&[("f", "p gone q r s t")], |s| {
         let removal = s.write("A", &[], "f", "p q r s t");
         s.sync();
-        let (view, history) = (read(&s.all, "f"), s.ops.clone());
+        let draft = undoing(s, &s.all, &[removal]);
         s.write("B", &[], "f", "p b q r s t");
         s.act("B", &[], |draft, seen| {
             let now = read(seen, "f");
@@ -177,8 +188,6 @@ fn keeping_all_from_the_lines_needed_sees_a_line_that_is_back_elsewhere() {
             draft.splice_pieces(&now, [(6..6, vec![gone])]).unwrap();
         });
         s.write("B", &[], "f", "p b2 q r s t gone");
-        let mut draft = Draft::new();
-        draft.undo(&view, &history, &[removal].into()).unwrap();
         s.send("C", draft, &[]);
 
         let wanted = Wanted { lines: Some(lines_needed(&read(&s.all, "f"))), ..everything() };

@@ -21,14 +21,13 @@ use gix::ObjectId;
 use gix::bstr::ByteSlice;
 use ogv_client::Client;
 use ogv_core::api::Target;
-use ogv_core::{Error, OpId, RepoPath, Result, Token, Wanted, WantedConflicts, fail};
+use ogv_core::{Error, RepoPath, Result, Token, Wanted, WantedConflicts, fail};
 use ogv_edit::{About, Draft};
 
 use self::files::Files;
 use self::outbox::Outbox;
 use self::stretch::Stretch;
 use crate::record::{self, Record};
-use crate::remote;
 use crate::source::{Changes, Git, Version};
 
 /// Content in one draft. A larger commit is signed and sent in parts.
@@ -188,13 +187,17 @@ impl Importer<'_> {
 /// Undoes a stretch that was cut short, so that it can be made afresh. The undo is recorded as part of that
 /// stretch, and is undone with it if the next attempt is cut short too.
 async fn take_back(client: &Client, outbox: &mut Outbox, unfinished: &[Record], name: &str) -> Result<()> {
-    let undone: BTreeSet<OpId> = unfinished.iter().map(|record| record.summary.id).collect();
+    let undone: ogv_edit::Undone =
+        unfinished.iter().map(|record| (record.summary.id, record.summary.id)).collect();
     let files = unfinished.iter().flat_map(|record| &record.summary.files).map(|(file, _)| *file);
     let (client, mut draft) = (client.snapshot().await?, Draft::new());
     for file in BTreeSet::from_iter(files) {
-        let wanted = Wanted { conflicts: WantedConflicts::All, ..Wanted::default() };
+        let wanted = Wanted {
+            conflicts: WantedConflicts::Undoing(undone.keys().copied().collect()),
+            ..Wanted::default()
+        };
         let view = client.read(Target::File(file), wanted).await?;
-        draft.undo(&view, &remote::operations_on(&client, file).await?, &undone)?;
+        draft.undo(&view, &undone, &Default::default())?;
     }
     if let (Some(Record { summary, .. }), false) = (unfinished.first(), draft.is_empty()) {
         let about = About {
@@ -202,7 +205,7 @@ async fn take_back(client: &Client, outbox: &mut Outbox, unfinished: &[Record], 
             message: "Take back the part of a merge that an interrupted import left".into(),
             labels: summary.labels.clone(),
             vouched: Some(name.into()),
-            after: Vec::new(),
+            ..client.about("")
         };
         let sealed = outbox.seal(draft, &about, Draft::seal_unstaged)?;
         outbox.follow(sealed).await?;

@@ -42,7 +42,7 @@ async fn rivals_in_two_regions_see_their_conflict_and_decide_it() {
     agents[1].observe(&first.token).unwrap();
     let second = agents[1].land_sealed(&drafts[1]).await.unwrap();
     assert_eq!((first.conflicts.len(), second.conflicts.len(), second.read_back), (0, 1, true));
-    while watch.try_next().await.unwrap().unwrap().conflicts.is_empty() {}
+    while watch.try_next().await.unwrap().unwrap().opened.is_empty() {}
 
     let (file, id) = admin.find_conflict(&second.conflicts[0].short()).await.unwrap();
     let seen = admin.conflicts(Target::File(file), Some(id)).await.unwrap();

@@ -74,21 +74,6 @@ fn a_tool_gets_three_versions_and_only_its_success_decides() {
 }
 
 #[test]
-fn a_leap_changes_nothing_and_can_be_read_like_any_operation() {
-    let (cluster, bob, _) = contested();
-    let before = bob.json(&["digest"]);
-    with_client(&cluster, async |client| {
-        let view = client.read_path("f").await.unwrap();
-        let leap = client.signer().leap(&view, 5, &client.about("Leap")).unwrap();
-        client.submit(leap.iter().map(|step| step.submission()).collect()).await.unwrap();
-    });
-    let after = bob.json(&["verify"]);
-    assert!(["tree", "attribution", "conflicts"].iter().all(|digest| before[digest] == after[digest]));
-    let last = strings(&bob.json(&["log", "f", "-n", "1"])["operations"], "op").remove(0);
-    assert!(bob.ok(&["show", &last]).contains("Leap"));
-}
-
-#[test]
 fn three_hundred_contenders_fit_on_a_screen() {
     let (cluster, _, bob) = story(&[("f", "top off end")]);
     with_client(&cluster, async |client| {

@@ -1,0 +1,159 @@
+//! One conflict with all that bears on it, in however many files.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::{
+    Conflict, ConflictId, ConflictKind, Contender, Edit, EditId, Entry, FileId, FileView, OpId, Proposal,
+    Result, Signed, Source, SourceIx, TrackKind, fail,
+};
+
+use crate::Decision;
+use crate::contest::{Contest, has_rivals, is_change};
+use crate::decide::Treatment;
+
+/// All the views are of whole files, at one cut.
+#[derive(Clone, Copy)]
+pub struct Case<'a> {
+    pub id: ConflictId,
+    /// The conflict's file, or the first contested one of a held change.
+    pub view: &'a FileView,
+    /// The other files of a held change, and after them the files that have the paths in question.
+    pub others: &'a [FileView],
+    /// The operations of the held contenders. Only a held delete needs its own.
+    pub operations: &'a BTreeMap<OpId, Signed>,
+    /// If given, any other held contender stays open.
+    pub covered: Option<&'a BTreeSet<EditId>>,
+}
+
+/// An edit in the tree that stands in a held one's way, although they spend no slot twice.
+#[derive(Clone, Copy)]
+pub enum Implied<'a> {
+    /// It deleted the file.
+    Delete(&'a FileView),
+    /// It wrote in the file, and a held delete has not seen it.
+    Edit(&'a FileView, SourceIx),
+    /// It gave this other file the path.
+    Holder(&'a FileView),
+}
+
+impl<'a> Implied<'a> {
+    pub fn source(self) -> &'a Source {
+        match self {
+            Self::Delete(view) | Self::Holder(view) => view.source(view.named_by),
+            Self::Edit(view, maker) => view.source(maker),
+        }
+    }
+}
+
+/// The files, besides the view's own, that contend in a conflict over a path.
+pub fn other_files(view: &FileView, conflict: ConflictId) -> Vec<FileId> {
+    let contenders = view.conflict(conflict).into_iter().flat_map(|each| &each.contenders);
+    contenders.map(|each| each.file).filter(|file| *file != view.file).collect()
+}
+
+/// The name that a held change would give this file, if it gives one. The inner `None` deletes it.
+pub fn held_name(view: &FileView, id: ConflictId) -> Option<(&Contender, &Option<Entry>)> {
+    let held = || view.conflict(id).into_iter().filter(|it| is_change(it)).flat_map(|it| &it.contenders);
+    let is_remade =
+        |edit: &Contender| held().any(|each| each.settles.iter().any(|(it, _)| *it == edit.source));
+    held().filter(|each| !each.in_tree && !is_remade(each)).find_map(|each| match &each.proposal {
+        Proposal::Name(entry) => Some((each, entry)),
+        _ => None,
+    })
+}
+
+impl<'a> Case<'a> {
+    /// Each file that has the conflict.
+    pub fn files(&self) -> impl Iterator<Item = (&'a FileView, &'a Conflict)> + use<'a> {
+        let id = self.id;
+        [self.view].into_iter().chain(self.others).filter_map(move |view| Some((view, view.conflict(id)?)))
+    }
+
+    /// What stands in the way of the held edits of one of its files, besides their rivals.
+    pub fn implied(&self, view: &'a FileView) -> Vec<Implied<'a>> {
+        let Some(conflict) = view.conflict(self.id) else { return Vec::new() };
+        let is_new = view.gaps.is_empty();
+        match held_name(view, self.id) {
+            Some((_, Some(entry))) => self.holders(view, entry).map(Implied::Holder).collect(),
+            Some((delete, None)) => {
+                self.unseen(view, delete).into_iter().map(|it| Implied::Edit(view, it)).collect()
+            }
+            None if view.entry.is_none()
+                && !is_new
+                && conflict.kind != ConflictKind::DeletedAndEdited
+                && conflict.contenders.iter().any(|each| each.track == TrackKind::Content) =>
+            {
+                vec![Implied::Delete(view)]
+            }
+            None => Vec::new(),
+        }
+    }
+
+    /// Whether anything stands in the way of the held edits of one of its files.
+    pub fn is_contested(&self, view: &'a FileView) -> bool {
+        view.conflict(self.id).is_some_and(|it| has_rivals(view, it)) || !self.implied(view).is_empty()
+    }
+
+    /// The files in the tree whose paths clash with `entry`, and that the change leaves where they are.
+    fn holders(&self, view: &FileView, entry: &Entry) -> impl Iterator<Item = &'a FileView> {
+        let (id, own) = (self.id, view.file);
+        let first = self.others.partition_point(|other| other.conflict(id).is_some());
+        self.others[first..].iter().filter(move |other| {
+            let path = &other.last_entry.path;
+            other.file != own && (path.is_within(&entry.path) || entry.path.is_within(path))
+        })
+    }
+
+    fn unseen(&self, view: &FileView, delete: &Contender) -> BTreeSet<SourceIx> {
+        let id = view.source(delete.source).edit;
+        let edit = self.operations.get(&id.op).and_then(|signed| signed.op.edits().get(id.index as usize));
+        let Some(Edit::Name { change: Some(rename), .. }) = edit else { return BTreeSet::new() };
+        let seen = BTreeSet::from_iter(
+            rename.seen.iter().map(|&edit| edit.short_id()).chain(rename.seen_short.clone()),
+        );
+        view.gaps
+            .iter()
+            .map(|run| run.edit)
+            .filter(|&it| !seen.contains(&view.source(it).edit.short_id()))
+            .collect()
+    }
+
+    /// The held contenders that a decision covers.
+    pub(crate) fn held<'c>(&self, contest: &Contest, conflict: &'c Conflict) -> Vec<&'c Contender> {
+        let is_covered = |each: &Contender| {
+            self.covered.is_none_or(|it| it.contains(&contest.view.source(each.source).edit))
+        };
+        conflict
+            .contenders
+            .iter()
+            .filter(|each| !each.in_tree && contest.is_open(each) && is_covered(each))
+            .collect()
+    }
+
+    /// What a decision writes in this file, if it gives its text.
+    pub(crate) fn merged<'d>(
+        &self,
+        view: &FileView,
+        decision: &'d Decision,
+    ) -> Result<Option<Treatment<'d>>> {
+        let is_first = view.file == self.view.file;
+        let (merged, takes_the_rest) = match decision {
+            Decision::File(merged) if is_first => (merged, false),
+            Decision::Amend(file, merged) if *file == view.file => (merged, true),
+            Decision::Files(files) => {
+                let mut known = BTreeSet::new();
+                known.extend(self.files().filter(|_| is_first).map(|(view, _)| &view.last_entry.path));
+                if let Some(path) = files.keys().find(|path| is_first && !known.contains(path)) {
+                    fail!(Invalid, "{path:?} is not in this conflict"; "give only the files that it names");
+                }
+                match files.get(&view.last_entry.path) {
+                    Some(merged) => (merged, false),
+                    None if self.others.is_empty() => fail!(Invalid, "no merged file was given"),
+                    None => return Ok(None),
+                }
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(Treatment::Write { merged, takes_the_rest }))
+    }
+}

@@ -1,0 +1,326 @@
+//! Decisions on whole files: a path that is taken, an edit to a deleted file, and a held change.
+
+use bytes::Bytes;
+use ogv_core::{
+    Conflict, Contender, Edit, Entry, FileView, Hash, Lines, Piece, Result, Terms, TrackKind, fail,
+};
+use rustc_hash::FxHashSet;
+
+use crate::blend::Blend;
+use crate::case::{Implied, held_name};
+use crate::contest::{Contest, ends, has_hunks, has_rivals, in_tree, require_sides};
+use crate::decide::{Treatment, find_contender};
+use crate::draft::has_lines;
+use crate::hunks::{FileDraft, require_whole};
+use crate::line::{Line, ids, is_opaque, join, lines_of};
+use crate::rewrite::{Rewrite, replacement};
+use crate::{Case, Decision, Draft, Left};
+
+impl Draft {
+    pub(crate) fn decide_deleted(
+        &mut self,
+        view: &FileView,
+        conflict: &Conflict,
+        decision: &Decision,
+    ) -> Result<()> {
+        let restore = match (decision, only_file(view, decision)?) {
+            (Decision::Keep(kept), _) => !find_contender(view, &conflict.contenders, *kept)?.in_tree,
+            (Decision::Drop, _) => false,
+            (Decision::All, _) => true,
+            (_, Some(merged)) => {
+                self.merge_into(view, merged, &Vec::from_iter(&conflict.contenders), None)?;
+                true
+            }
+            _ => fail!(Ambiguous, "the file was deleted and also edited"; "keep one of the two"),
+        };
+        if restore {
+            return self.revive(view);
+        }
+        let unseen =
+            FxHashSet::from_iter(conflict.contenders.iter().map(|each| view.source(each.source).edit));
+        let mut lines = lines_of(view, &view.lines);
+        lines.retain(|line| line.id().is_some_and(|(writer, _)| unseen.contains(&writer)));
+        self.account.remove(view, &lines);
+        self.file(view).name(view, None, &[])
+    }
+
+    pub(crate) fn decide_path(
+        &mut self,
+        case: &Case,
+        conflict: &Conflict,
+        decision: &Decision,
+    ) -> Result<()> {
+        let view = case.view;
+        let is_rival = |other: &&FileView| {
+            other.file != view.file && conflict.contenders.iter().any(|each| each.file == other.file)
+        };
+        let Some(rival) = case.others.iter().find(is_rival) else {
+            fail!(Invalid, "deciding who has a path needs the other file too"; "read it first");
+        };
+        let (mut kept, mut lost) = (rival, view);
+        match decision {
+            Decision::Keep(_) | Decision::Drop => {
+                if let Decision::Keep(edit) = decision
+                    && find_contender(view, &conflict.contenders, *edit)?.file == view.file
+                {
+                    (kept, lost) = (view, rival);
+                }
+                self.rename_by(lost, None, &[])?;
+            }
+            _ => {
+                require_whole(view)?;
+                self.unite(rival, &view.last_entry, view, &view.lines, decision)?;
+                self.file(view).name(view, None, &[])?;
+            }
+        }
+        // The kept file's name is written again, so that the opposite decision contends with this one.
+        // A third file may have the path all the same.
+        self.tolerant.insert(kept.file);
+        let entry = self.file(kept).entry().unwrap_or(&kept.entry).clone();
+        self.file(kept).name(kept, entry, &[])
+    }
+
+    /// Brings the `lines` of another file, which wants `entry`, into the one that has that path.
+    fn unite(
+        &mut self,
+        holder: &FileView,
+        entry: &Entry,
+        from: &FileView,
+        lines: &Lines,
+        decision: &Decision,
+    ) -> Result<()> {
+        let path = &entry.path;
+        if *path != holder.last_entry.path {
+            fail!(Ambiguous, "{path:?} is both a file and a directory"; "move the file, or keep one");
+        }
+        require_whole(holder)?;
+        let hash = |lines: &Lines| lines.blob.as_ref().map_or(Hash::of(&lines.text), |it| it.hash);
+        let is_text = |entry: &Entry, lines| !is_opaque(lines) && entry.mode != ogv_core::Mode::Symlink;
+        match (decision, only_file(holder, decision)?) {
+            (_, Some(merged)) => self.merge_into(holder, merged, &[], Some((from, lines))),
+            _ if hash(lines) == hash(&holder.lines) && *entry == holder.last_entry => Ok(()),
+            (Decision::All, _) if is_text(entry, lines) && is_text(&holder.last_entry, &holder.lines) => {
+                let mut rewrite = Rewrite::new(holder);
+                let standing = FxHashSet::from_iter(ids(&rewrite.standing));
+                let new = lines_of(from, lines)
+                    .into_iter()
+                    .filter(|line| line.id().is_none_or(|id| !standing.contains(&id)));
+                let (end, new) = (holder.total_lines, Vec::from_iter(new.map(Line::carried)));
+                if !new.is_empty() {
+                    rewrite.put(end..end, new);
+                }
+                let replacements = rewrite.replacements(self.file(holder))?;
+                self.replace(holder, replacements, &[])
+            }
+            _ => fail!(Ambiguous, "two different files claim {path:?}"; "keep one, or give the merged file"),
+        }
+    }
+
+    /// Gives a file new bytes. Those that `shown` has, or the lines of another file, keep their writers.
+    fn merge_into<'a>(
+        &mut self,
+        view: &'a FileView,
+        merged: &'a Bytes,
+        shown: &[&'a Contender],
+        other: Option<(&'a FileView, &'a Lines)>,
+    ) -> Result<()> {
+        let mut others = Vec::from_iter(
+            other.into_iter().flat_map(|(from, lines)| lines_of(from, lines)).map(Line::carried),
+        );
+        let from = other.map_or(view, |(from, _)| from);
+        if !has_lines(view, merged) {
+            self.account.remove(from, &others);
+            self.account.remove(view, &lines_of(view, &view.lines));
+            return self.write(view, merged.clone());
+        }
+        require_whole(view)?;
+        let mut blend = Blend::new(view, &[]);
+        blend.write(merged, shown, others.clone())?;
+        let (rewrite, placed) = (&blend.rewrite, blend.rewrite.placed());
+        others.retain(|line| line.id().is_none_or(|id| !placed.contains(&id)));
+        self.account.remove(from, &others);
+        self.account.remove(view, &Vec::from_iter(rewrite.removed()?.into_iter().cloned()));
+        self.file(view).leaves_a_target = Some(rewrite.leaves_a_target());
+        let replacements = blend.rewrite.replacements(self.file(view))?;
+        self.replace(view, replacements, &[])?;
+        self.fit_link(view)
+    }
+
+    /// Takes, merges or drops a held change, in all of its files.
+    pub(crate) fn decide_change(&mut self, case: &Case, decision: &Decision) -> Result<()> {
+        let takes = match decision {
+            Decision::Drop => false,
+            Decision::Keep(kept) => {
+                let side_of = |(view, conflict): (&FileView, &Conflict)| {
+                    let found =
+                        conflict.contenders.iter().find(|each| view.source(each.source).edit == *kept);
+                    let is_implied = || case.implied(view).iter().any(|it| it.source().edit == *kept);
+                    found.map(|each| !each.in_tree).or_else(|| is_implied().then_some(false))
+                };
+                let Some(takes) = case.files().find_map(side_of) else {
+                    fail!(NotFound, "{} is not a contender", kept.op.short(); "choose one that the conflict names");
+                };
+                takes
+            }
+            _ => true,
+        };
+        for (view, conflict) in case.files() {
+            let contest = Contest::new(view, &FileDraft::default());
+            let held = Case { covered: None, ..*case }.held(&contest, conflict);
+            if takes {
+                self.take_file(case, &contest, conflict, &held, decision)?;
+                let settled = contest.carried(&held);
+                self.settle_quietly(view, &settled);
+            } else {
+                self.drop_all(view, &held, &[]);
+            }
+        }
+        Ok(())
+    }
+
+    /// One file's part of a held change.
+    fn take_file<'a>(
+        &mut self,
+        case: &Case<'a>,
+        contest: &Contest<'a>,
+        conflict: &'a Conflict,
+        held: &[&'a Contender],
+        decision: &'a Decision,
+    ) -> Result<()> {
+        let (view, name) = (contest.view, held_name(contest.view, case.id));
+        let (implied, merged) = (case.implied(view), case.merged(view, decision)?);
+        // A merge by hand gives the contested files, and takes the others as they are.
+        let combines = matches!(decision, Decision::All | Decision::Merge(_));
+        let is_merged = combines || merged.is_some();
+        let content = Vec::from_iter(held.iter().copied().filter(|each| each.track == TrackKind::Content));
+        let is_remade =
+            |edit: &Contender| content.iter().any(|it| it.settles.iter().any(|(it, _)| *it == edit.source));
+        let current =
+            Vec::from_iter(content.iter().copied().filter(|each| has_hunks(each) && !is_remade(each)));
+        let holders = Vec::from_iter(
+            implied.iter().filter_map(|it| if let Implied::Holder(view) = it { Some(*view) } else { None }),
+        );
+        let is_by_hand = matches!(decision, Decision::File(_) | Decision::Files(_) | Decision::Amend(..));
+        if is_by_hand && merged.is_none() && case.is_contested(view) {
+            fail!(Ambiguous, "the change is also contested in {:?}", view.last_entry.path; "give each contested file, or keep a side");
+        }
+        let is_new = view.gaps.is_empty();
+        let lines = match ends(&current).last() {
+            Some(end) if is_new => require_sides(end)?.first().map(|side| &side.lines),
+            _ => None,
+        };
+        let lines = lines.unwrap_or(&view.lines);
+        if is_merged && name.is_some() && in_tree(conflict).any(|each| each.track == TrackKind::Name) {
+            fail!(Ambiguous, "the contenders give {:?} different names or modes", view.last_entry.path; "keep one of them");
+        }
+        match (name, &holders[..]) {
+            (Some((_, Some(entry))), [holder, ..]) if is_merged => {
+                if !is_new && !current.is_empty() {
+                    fail!(Ambiguous, "two different files claim {:?}", entry.path; "keep one");
+                }
+                let decision = if let Some(Treatment::Write { merged, .. }) = merged {
+                    &Decision::File(merged.clone())
+                } else {
+                    decision
+                };
+                self.unite(holder, entry, view, lines, decision)?;
+                return if is_new { Ok(()) } else { self.file(view).name(view, None, &[]) };
+            }
+            (Some((_, None)), _) if merged.is_some() || combines && !implied.is_empty() => {
+                if matches!(decision, Decision::Merge(_)) {
+                    fail!(Ambiguous, "{:?} was deleted and also edited", view.last_entry.path; "keep one of the two");
+                }
+                self.tolerant.insert(view.file);
+                let reason = "the file stays, as it was edited before it could be deleted".into();
+                self.account
+                    .left
+                    .push((Left { path: view.last_entry.path.clone(), line: None, reason }, None));
+                let Some(Treatment::Write { merged, .. }) = merged else { return Ok(()) };
+                return self.merge_into(view, merged, &[], None).and_then(|()| self.revive(view));
+            }
+            (Some((_, Some(entry))), _) if is_new => {
+                holders.iter().try_for_each(|holder| self.rename_by(holder, None, &[]))?;
+                return match merged {
+                    Some(Treatment::Write { merged, .. }) => self.create_merged(entry, view, lines, merged),
+                    _ => {
+                        self.create_from(entry, view, &lines_of(view, lines));
+                        Ok(())
+                    }
+                };
+            }
+            (Some((_, None)), _) if view.entry.is_none() => {}
+            (Some((edit, entry)), _) => {
+                holders.iter().try_for_each(|holder| self.rename_by(holder, None, &[]))?;
+                self.rename_by(view, entry.clone(), &contest.carried(&[edit]))?;
+            }
+            (None, _) => {}
+        }
+        let treatment = match (merged, decision) {
+            (Some(treatment), _) => treatment,
+            _ if current.is_empty() => return if name.is_some() { self.fit_link(view) } else { Ok(()) },
+            (_, Decision::All) if has_rivals(view, conflict) => {
+                Treatment::Combine { grain: None, revives: false }
+            }
+            (_, Decision::Merge(grain)) if has_rivals(view, conflict) => {
+                Treatment::Combine { grain: Some(*grain), revives: false }
+            }
+            _ => Treatment::Take(ends(&current)),
+        };
+        self.treat(contest, conflict, &content, treatment)?;
+        self.revive(view)
+    }
+
+    /// Drops what is left of edits whose work the decision has done otherwise.
+    pub(crate) fn settle_quietly(&mut self, view: &FileView, edits: &[&Contender]) {
+        for edit in edits {
+            self.file(view).is_claimed |= edit.claimed;
+            self.file(view).drop_edit(view, edit.track, edit.source, &[]);
+        }
+    }
+
+    /// A new file of lines that keep their writers.
+    fn create_from(&mut self, entry: &Entry, from: &FileView, lines: &[Line]) {
+        let lines = Vec::from_iter(lines.iter().cloned().map(Line::carried));
+        let credits = replacement(from, self.file(from), 0..0, &lines).credits;
+        self.receipts
+            .extend(lines.iter().filter_map(|line| Some(line.origin?.0)).map(|it| (it.edit.op, it.receipt)));
+        let content = lines.first().map(|first| match first.blob {
+            Some(blob) => Piece::Blob(blob.clone()),
+            None => Piece::Text(join(&lines).into()),
+        });
+        self.created.push(Edit::Create {
+            entry: entry.clone(),
+            content,
+            terms: Terms { credits, ..Terms::default() },
+        });
+    }
+
+    fn create_merged(&mut self, entry: &Entry, from: &FileView, lines: &Lines, merged: &Bytes) -> Result<()> {
+        if !has_lines(from, merged) || is_opaque(lines) {
+            return self.create(entry.clone(), merged.clone());
+        }
+        let (old, mut new) =
+            (lines_of(from, lines), Vec::from_iter(ogv_core::split_lines(merged).map(Line::new)));
+        let (mut from_old, mut from_new) = (0, 0);
+        let end = crate::Change { before: old.len()..old.len(), after: new.len()..new.len() };
+        for change in crate::diff_lines(&lines.text, merged).into_iter().chain([end]) {
+            new[from_new..change.after.start].clone_from_slice(&old[from_old..change.before.start]);
+            self.account.remove(from, &old[change.before.clone()]);
+            (from_old, from_new) = (change.before.end, change.after.end);
+        }
+        self.create_from(entry, from, &new);
+        Ok(())
+    }
+}
+
+/// The bytes that a decision gives a conflict of one path.
+fn only_file<'a>(view: &FileView, decision: &'a Decision) -> Result<Option<&'a Bytes>> {
+    match decision {
+        Decision::File(merged) | Decision::Amend(_, merged) => Ok(Some(merged)),
+        Decision::Files(files) => match files.get(&view.last_entry.path).filter(|_| files.len() == 1) {
+            None => fail!(Invalid, "this conflict is in {:?} alone", view.last_entry.path; "give that file"),
+            merged => Ok(merged),
+        },
+        _ => Ok(None),
+    }
+}

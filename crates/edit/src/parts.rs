@@ -1,0 +1,396 @@
+//! Turns a draft into signed operations, of the kinds and sizes that the cluster handles well.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::{
+    Age, Basis, Body, Claim, DirectoryMove, Driver, Edit, EditId, FileId, Hash, Hunk, Level, Listing, Manner,
+    OpId, Piece, Receipt, Result, Step, TrackKind, codec, fail, limits,
+};
+
+use crate::hunks::FileDraft;
+use crate::split::{Link, Size, split};
+use crate::{About, Draft, Outgoing, Sealed, Signer};
+
+/// The label that the operations of one undo share, where there are several.
+pub const UNDO_LABEL: &str = "ogv.undo";
+
+const PART_BYTES: usize = 1 << 20;
+const PART_EDITS: usize = 16_384;
+/// Existing files in one operation of format 1. Each is told all of its parents, so their cost is quadratic.
+const FORMAT_1_FILES: usize = 16;
+
+/// Whether and how a draft is claimed.
+#[derive(Clone, Debug, Default)]
+pub struct Claiming {
+    /// Each file applies or waits alone, so there is no claim unless one cannot be avoided.
+    pub each_file: bool,
+    /// It is claimed even if it only makes one new file.
+    pub always: bool,
+    /// A node is to drive the claim.
+    pub by_node: bool,
+    /// The change's first attempt, unless this is it.
+    pub first: Option<Age>,
+    /// Edits of the change that are saved already: those of its parts, and of earlier attempts.
+    pub listed: Vec<EditId>,
+    pub moves: Vec<DirectoryMove>,
+    pub read: Option<Basis>,
+}
+
+/// The edits of one operation.
+#[derive(Default)]
+struct Part {
+    edits: Vec<Edit>,
+    size: Size,
+    parents: usize,
+    existing_files: usize,
+    /// It goes on with the last edit of the part before it.
+    continues: bool,
+}
+
+impl Part {
+    fn has_room_for(&self, next: &Part, level: Level) -> bool {
+        let (files, parents) = (self.existing_files + next.existing_files, self.parents + next.parents);
+        let size = self.size.plus(next.size);
+        !next.continues
+            && size.bytes + 40 * parents <= PART_BYTES
+            && size.fits(parents)
+            && self.edits.len() + next.edits.len() <= PART_EDITS
+            && (level >= Level::FORMAT_2
+                || files <= FORMAT_1_FILES && files * parents <= limits::FILES_TIMES_PARENTS / 2)
+    }
+
+    fn add(&mut self, next: Part) {
+        self.edits.extend(next.edits);
+        self.size = self.size.plus(next.size);
+        self.parents += next.parents;
+        self.existing_files += next.existing_files;
+    }
+}
+
+/// What each of several parts is.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Alone,
+    Staged,
+    Claimed,
+}
+
+impl Draft {
+    /// Whether [`Draft::seal`] makes a claim: for a change to several files or to a name, and for a decision on one.
+    pub fn is_claimed(&self, level: Level) -> bool {
+        let Claiming { each_file, always, first, listed, read, .. } = &self.claiming;
+        let mut changed = self.changed.values().filter(|file| !file.edits.is_empty());
+        let is_wide = || changed.clone().count() + self.created.len() > 1 || !listed.is_empty();
+        let names = || self.edits().any(|edit| matches!(edit, Edit::Name { change: Some(_), .. }));
+        let is_large = || {
+            let created = self.created.iter().map(|edit| (edit, 0));
+            let edits = self
+                .changed
+                .values()
+                .flat_map(|file| file.edits.iter().map(|edit| (edit, file.receipts.len())));
+            edits.chain(created).any(|(edit, parents)| !Size::of(edit).fits(parents))
+        };
+        level >= Level::CLAIMS
+            && (!each_file && (*always || is_wide() || names())
+                || first.is_some()
+                || read.is_some()
+                || is_large()
+                || changed.any(|file| file.is_claimed || file.is_retyped && file.path.is_some()))
+    }
+
+    /// Signs the draft as one change, which becomes visible all at once.
+    pub fn seal(mut self, signer: &Signer, about: &About) -> Result<Sealed> {
+        if self.is_empty() && self.claiming.listed.is_empty() {
+            fail!(Invalid, "there is nothing to land"; "change a file first");
+        }
+        let is_claimed = self.is_claimed(about.level);
+        let about = &*self.marked(about, is_claimed);
+        let mut stages = self.reopen(signer, about, is_claimed)?;
+        let Claiming { by_node, first, mut listed, moves, read, .. } = std::mem::take(&mut self.claiming);
+        let (mut parts, receipts) = self.parts(signer, about.level, is_claimed, &mut stages)?;
+        let own = parts.pop_if(|last| !last.continues && (is_claimed || listed.is_empty()));
+        let own = match own {
+            Some(last) if !is_claimed && !parts.is_empty() => {
+                parts.push(last);
+                None
+            }
+            own => own.map(|part| part.edits),
+        };
+        let kind = if is_claimed { Kind::Claimed } else { Kind::Staged };
+        listed.extend(sign_parts(signer, about, parts, kind, &receipts, &mut stages)?);
+        let body = match own {
+            _ if is_claimed => {
+                let driver = if by_node { Driver::Node } else { Driver::Author };
+                let (edits, lists) = (own.unwrap_or_default(), Listing::covering(listed));
+                Body::Claim(Box::new(Claim { first, driver, edits, lists, moves, read }))
+            }
+            Some(edits) => Body::Edits(edits),
+            // All that it does is to open a held change again.
+            None if listed.is_empty() => {
+                let claim = stages.iter().flatten().rfind(|it| it.signed.op.claim().is_some());
+                return Ok(Sealed { op: claim.expect("the draft is not empty").signed.id, stages });
+            }
+            None => Body::Publish(Vec::from_iter(BTreeSet::from_iter(listed.iter().map(|edit| edit.op)))),
+        };
+        let last = signer.sign_with(body, about, &about.after, &receipts)?;
+        let op = last.signed.id;
+        stages.push(vec![last]);
+        Ok(Sealed { op, stages })
+    }
+
+    /// Signs the draft as parts of a change that is too large to hold in memory. The edits of all its drafts go
+    /// in [`Claiming::listed`] of the last.
+    pub fn seal_parts(self, signer: &Signer, about: &About) -> Result<Sealed> {
+        let is_claimed = about.level >= Level::CLAIMS && !self.claiming.each_file;
+        self.seal_as(signer, about, if is_claimed { Kind::Claimed } else { Kind::Staged })
+    }
+
+    /// As [`Draft::seal_parts`], for a change with no claim. The last stages go to [`Signer::publish`].
+    pub fn seal_staged(self, signer: &Signer, about: &About) -> Result<Sealed> {
+        self.seal_as(signer, about, Kind::Staged)
+    }
+
+    /// Signs the draft as operations that each count as soon as they land, as suits an import.
+    pub fn seal_unstaged(self, signer: &Signer, about: &About) -> Result<Sealed> {
+        self.seal_as(signer, about, Kind::Alone)
+    }
+
+    fn seal_as(self, signer: &Signer, about: &About, kind: Kind) -> Result<Sealed> {
+        if self.is_empty() {
+            fail!(Invalid, "there is nothing to land"; "change a file first");
+        }
+        let mut stages = Vec::new();
+        let (parts, receipts) = self.parts(signer, about.level, kind == Kind::Claimed, &mut stages)?;
+        sign_parts(signer, about, parts, kind, &receipts, &mut stages)?;
+        let op = stages.iter().flatten().last().expect("the draft is not empty").signed.id;
+        Ok(Sealed { op, stages })
+    }
+
+    /// An undo whose operations are not one change gives them all a label, so that it can be undone whole.
+    fn marked<'a>(&self, about: &'a About, is_claimed: bool) -> Cow<'a, About> {
+        let mut about = Cow::Borrowed(about);
+        if !self.reopened.is_empty() && (is_claimed || self.reopened.keys().any(Option::is_some)) {
+            let mark = Hash::of(&codec::encode(&(about.stamp, &self.reopened))).short();
+            about.to_mut().labels.insert(UNDO_LABEL.into(), mark);
+        }
+        about
+    }
+
+    /// Signs what an undo opens again, where that cannot go in the undo's own operation. It is saved first.
+    fn reopen(&mut self, signer: &Signer, about: &About, is_claimed: bool) -> Result<Vec<Vec<Outgoing>>> {
+        let (mut stages, mut waiting) = (Vec::new(), Vec::new());
+        for (change, mut edits) in std::mem::take(&mut self.reopened) {
+            for edit in edits.iter_mut().filter(|_| about.level >= Level::FORMAT_2) {
+                if let Edit::Content { keeps, .. } | Edit::Name { keeps, .. } = edit {
+                    keeps.clear();
+                }
+            }
+            if change.is_none() || edits.len() == 1 {
+                waiting.extend(edits);
+                continue;
+            }
+            let held = Draft { created: edits, receipts: self.receipts.clone(), ..Draft::new() };
+            let sealed = held.seal(signer, &About { after: Vec::new(), ..about.clone() })?;
+            let void = signer.sign(Body::Step { claim: sealed.op, step: Step::Void }, about)?;
+            stages.extend(sealed.stages.into_iter().chain([vec![void]]));
+        }
+        waiting.iter_mut().for_each(|edit| edit.terms_mut().manner = Manner::Waits);
+        if is_claimed && !waiting.is_empty() {
+            let waiting = Draft { created: waiting, receipts: self.receipts.clone(), ..Draft::new() };
+            stages.extend(waiting.seal_unstaged(signer, about)?.stages);
+        } else {
+            self.created.extend(waiting);
+        }
+        Ok(stages)
+    }
+
+    /// Its edits, packed, and the receipts of what they name. Chunks go to `stages`.
+    fn parts(
+        mut self,
+        signer: &Signer,
+        level: Level,
+        is_claimed: bool,
+        stages: &mut Vec<Vec<Outgoing>>,
+    ) -> Result<(Vec<Part>, BTreeMap<OpId, Receipt>)> {
+        if !is_claimed {
+            self.make_blobs()?;
+        }
+        let chunks = self.cut_chunks(signer)?;
+        stages.extend((!chunks.is_empty()).then_some(chunks));
+        let mut files = Vec::new();
+        for mut file in self.changed.into_values().filter(|file| !file.edits.is_empty()) {
+            if is_claimed {
+                file.fit_for_claim();
+            }
+            files.push((file.edits, file.receipts.len()));
+            self.receipts
+                .extend(file.receipts.into_iter().filter(|(_, receipt)| *receipt != Receipt::default()));
+        }
+        let created = self.created.into_iter().map(|edit| (edit.referenced().len(), edit));
+        let mut parts: Vec<Part> = Vec::new();
+        for (edits, parents) in files.into_iter().chain(created.map(|(parents, edit)| (vec![edit], parents)))
+        {
+            let mut pieces: Vec<Part> = Vec::new();
+            for Link { edit, continues } in edits.into_iter().flat_map(|edit| split(edit, parents)) {
+                let chunks = edit.blobs().map(|blob| blob.chunks.len()).sum::<usize>();
+                let (size, existing_files) =
+                    (Size::of(&edit), usize::from(!matches!(edit, Edit::Create { .. })));
+                // One file's edits share an operation for as long as they fit.
+                match pieces.last_mut() {
+                    Some(last)
+                        if !continues
+                            && last.size.plus(size).fits(parents)
+                            && last.edits.len() < PART_EDITS =>
+                    {
+                        last.add(Part { edits: vec![edit], size, parents: chunks, ..Part::default() })
+                    }
+                    _ => pieces.push(Part {
+                        edits: vec![edit],
+                        size,
+                        parents: parents + chunks,
+                        existing_files,
+                        continues,
+                    }),
+                }
+            }
+            for piece in pieces {
+                match parts.last_mut() {
+                    Some(part) if part.has_room_for(&piece, level) => part.add(piece),
+                    _ => parts.push(piece),
+                }
+            }
+        }
+        Ok((parts, self.receipts))
+    }
+
+    /// Only the parts of a claim can build on each other. Elsewhere, text that would need that goes as a blob.
+    fn make_blobs(&mut self) -> Result<()> {
+        let is_chain = |edit: &Edit, parents| {
+            !Size::of(edit).fits(parents) && split(edit.clone(), parents).iter().any(|link| link.continues)
+        };
+        let mut blob = |bytes| crate::draft::blob_of(&mut self.unchunked, bytes);
+        for edit in self.created.iter_mut().filter(|edit| is_chain(edit, 0)) {
+            if let Edit::Create { content: Some(piece), terms, .. } = edit
+                && let Piece::Text(text) = piece
+            {
+                (*piece, terms.credits) = (blob(text.clone())?, Vec::new());
+            }
+        }
+        for FileDraft { edits, receipts, whole, .. } in self.changed.values_mut() {
+            let Some(edit) = edits.iter_mut().find(|edit| is_chain(edit, receipts.len())) else { continue };
+            let (Edit::Content { hunks, terms, .. }, Some((bytes, spends))) = (edit, whole.take()) else {
+                fail!(TooLarge, "an edit is too large to land without a claim"; "make it in several steps");
+            };
+            (*hunks, terms.credits) = (vec![Hunk { spends, lines: vec![blob(bytes)?] }], Vec::new());
+        }
+        Ok(())
+    }
+
+    /// Makes its edits of one file take the place of those of an earlier attempt at the same change.
+    pub fn supersede(&mut self, file: FileId, track: TrackKind, stale: Vec<EditId>) {
+        let edits = &mut self.changed.entry(file).or_default().edits;
+        let own = edits.iter_mut().find(|edit| edit.is_on(track));
+        let (keeps, terms) = Default::default();
+        match (own, track) {
+            (Some(Edit::Content { settles, .. } | Edit::Name { settles, .. }), _) => {
+                *settles = Vec::from_iter(BTreeSet::from_iter(settles.iter().copied().chain(stale)));
+            }
+            _ if stale.is_empty() => {}
+            (_, TrackKind::Content) => {
+                edits.push(Edit::Content { file: file.0, hunks: Vec::new(), settles: stale, keeps, terms })
+            }
+            (_, TrackKind::Name) => {
+                edits.push(Edit::Name { file: file.0, change: None, settles: stale, keeps, terms })
+            }
+        }
+    }
+
+    /// If all that it does to a file is to insert lines, its claim does not depend on that. Returns whether so.
+    pub fn loosen(&mut self, file: FileId) -> bool {
+        let Some(file) = self.changed.get_mut(&file) else { return false };
+        file.is_loose = file.edits.iter().all(is_insertion);
+        file.is_loose
+    }
+
+    /// Signs the chunks of the blobs that were given as bytes, and names them in their edits.
+    fn cut_chunks(&mut self, signer: &Signer) -> Result<Vec<Outgoing>> {
+        let (mut signed, mut blobs) = (BTreeMap::new(), BTreeMap::new());
+        for (hash, bytes) in std::mem::take(&mut self.unchunked) {
+            let mut chunks = signer.chunks(&bytes[..]);
+            for chunk in &mut chunks {
+                let mut chunk = chunk?;
+                // Share the encoding's copy of the data, rather than keep a second.
+                if let Body::Chunk(data) = &mut chunk.signed.op.body {
+                    let end = chunk.signed.bytes.len() - chunk.signed.signature.as_bytes().len();
+                    *data = chunk.signed.bytes.slice(end - data.len()..end);
+                }
+                signed.insert(chunk.signed.id, chunk);
+            }
+            blobs.insert(hash, chunks.finish()?);
+        }
+        let edits = self.changed.values_mut().flat_map(|file| &mut file.edits).chain(&mut self.created);
+        for edit in edits.filter(|_| !blobs.is_empty()) {
+            let piece = match edit {
+                Edit::Create { content, .. } => content.as_mut(),
+                Edit::Content { hunks, .. } => hunks.first_mut().and_then(|hunk| hunk.lines.first_mut()),
+                Edit::Name { .. } => None,
+            };
+            if let Some(Piece::Blob(blob)) = piece
+                && let Some(cut) = blobs.get(&blob.hash)
+            {
+                blob.clone_from(cut);
+            }
+        }
+        Ok(signed.into_values().collect())
+    }
+}
+
+impl FileDraft {
+    fn fit_for_claim(&mut self) {
+        let manner = if self.is_loose { Manner::Loose } else { Manner::Plain };
+        self.edits.iter_mut().for_each(|edit| edit.terms_mut().manner = manner);
+        if self.entry().is_none() && !self.is_loose {
+            self.edits.extend(self.keeps_name.take());
+        }
+    }
+}
+
+fn is_insertion(edit: &Edit) -> bool {
+    let inserts =
+        |hunk: &Hunk| matches!(hunk.spends[..], [ogv_core::Span { count: 1, .. }]) && !hunk.lines.is_empty();
+    !edit.hunks().is_empty()
+        && edit.settles().is_empty()
+        && edit.keeps().is_empty()
+        && edit.hunks().iter().all(inserts)
+}
+
+/// Adds each part to the first stage after what it builds on. Gives all their edits.
+fn sign_parts(
+    signer: &Signer,
+    about: &About,
+    parts: Vec<Part>,
+    kind: Kind,
+    receipts: &BTreeMap<OpId, Receipt>,
+    stages: &mut Vec<Vec<Outgoing>>,
+) -> Result<Vec<EditId>> {
+    let (first, mut depth, mut signed) = (stages.len(), 0, Vec::<EditId>::new());
+    for Part { mut edits, continues, .. } in parts {
+        if let (true, Some(&id)) = (continues, signed.last()) {
+            let previous = &stages[first + depth].last().expect("it has been signed").signed;
+            crate::split::attach(&mut edits[0], id, &previous.op.edits()[id.index as usize]);
+        }
+        depth = if continues { depth + 1 } else { 0 };
+        let (count, after) = (edits.len() as u32, if kind == Kind::Alone { &about.after[..] } else { &[] });
+        let body = match kind {
+            Kind::Alone => Body::Edits(edits),
+            Kind::Staged => Body::Staged(edits),
+            Kind::Claimed => Body::Part(edits),
+        };
+        let part = signer.sign_with(body, about, after, receipts)?;
+        signed.extend((0..count).map(|index| EditId { op: part.signed.id, index }));
+        stages.resize_with(stages.len().max(first + depth + 1), Vec::new);
+        stages[first + depth].push(part);
+    }
+    Ok(signed)
+}

@@ -1,0 +1,173 @@
+//! One edit of a file, put together from lines that keep their writers.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use ogv_core::{Credit, FileView, Piece, Result, Span, fail};
+use rustc_hash::FxHashSet;
+
+use crate::diff::diff;
+use crate::hunks::{FileDraft, Replacement, require_lines};
+use crate::line::{Line, LineId, ending, ids, join, lines_of};
+
+pub(crate) struct Rewrite<'a> {
+    pub view: &'a FileView,
+    /// The view's lines.
+    pub standing: Vec<Line<'a>>,
+    /// They do not overlap.
+    changes: Vec<(Range<u32>, Vec<Line<'a>>)>,
+    spent: Vec<Range<u32>>,
+}
+
+impl<'a> Rewrite<'a> {
+    pub fn new(view: &'a FileView) -> Self {
+        Self { view, standing: lines_of(view, &view.lines), changes: Vec::new(), spent: Vec::new() }
+    }
+
+    /// The lines that stand there.
+    pub fn now(&self, at: &Range<u32>) -> Result<&[Line<'a>]> {
+        let first = self.view.first_line;
+        if at.start < first || (at.end - first) as usize > self.standing.len() {
+            require_lines(self.view, at)?;
+        }
+        Ok(&self.standing[(at.start - first) as usize..(at.end - first) as usize])
+    }
+
+    /// Replaces just these lines.
+    pub fn put(&mut self, at: Range<u32>, lines: Vec<Line<'a>>) {
+        self.changes.push((at, lines));
+    }
+
+    /// Makes a stretch into `lines`, and replaces no more of it than it must.
+    pub fn set(&mut self, at: &Range<u32>, lines: &[Line<'a>]) -> Result<()> {
+        for change in diff(self.now(at)?.iter(), lines.iter()) {
+            let before = at.start + change.before.start as u32..at.start + change.before.end as u32;
+            self.put(before, lines[change.after].to_vec());
+        }
+        Ok(())
+    }
+
+    /// Spends every gap of a stretch, changed or not. Two edits that bring back one line both do this where
+    /// it belongs, so only one of them can apply.
+    pub fn spend(&mut self, at: Range<u32>) {
+        self.spent.push(at);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty()
+    }
+
+    /// Whether a change is within these lines, or beside them.
+    pub fn touches(&self, at: &Range<u32>) -> bool {
+        self.changes.iter().any(|(changed, _)| changed.start <= at.end && at.start <= changed.end)
+    }
+
+    /// The lines that it puts in.
+    pub fn placed(&self) -> FxHashSet<LineId> {
+        self.changes.iter().flat_map(|(_, lines)| ids(lines)).collect()
+    }
+
+    /// The lines that it takes out, and does not put in again.
+    pub fn removed(&self) -> Result<Vec<&Line<'a>>> {
+        let (placed, mut removed) = (self.placed(), Vec::new());
+        for (at, _) in &self.changes {
+            removed
+                .extend(self.now(at)?.iter().filter(|line| line.id().is_none_or(|id| !placed.contains(&id))));
+        }
+        Ok(removed)
+    }
+
+    /// Whether it leaves what a symbolic link can hold: one line, with no newline.
+    pub fn leaves_a_target(&self) -> bool {
+        let (old, new) =
+            self.changes.iter().fold((0, 0), |sum, (at, lines)| (sum.0 + at.len(), sum.1 + lines.len()));
+        if self.view.total_lines as usize + new - old != 1 {
+            return false;
+        }
+        let replaced = FxHashSet::from_iter(self.changes.iter().flat_map(|(at, _)| at.clone()));
+        let kept = (0..).zip(&self.standing).filter(|(at, _)| !replaced.contains(at)).map(|(_, line)| line);
+        self.changes.iter().flat_map(|(_, lines)| lines).chain(kept).all(Line::is_unfinished)
+    }
+
+    /// Its hunks, in order.
+    pub fn replacements(mut self, draft: &mut FileDraft) -> Result<Vec<Replacement>> {
+        let total = self.view.total_lines;
+        if self.changes.iter().any(|(at, lines)| at.start == total && total > 0 && !lines.is_empty())
+            && self.now(&(total - 1..total))?[0].is_unfinished()
+        {
+            self.spend(total - 1..total);
+        }
+        let mut changes = std::mem::take(&mut self.changes);
+        changes.sort_by_key(|(at, _)| (at.start, at.end));
+        let mut ranges = Vec::from_iter(changes.iter().map(|(at, _)| at).chain(&self.spent).cloned());
+        ranges.sort_by_key(|at| at.start);
+        ranges.dedup_by(|next, last| {
+            let touches = next.start <= last.end;
+            last.end = if touches { last.end.max(next.end) } else { last.end };
+            touches
+        });
+        let (mut changes, mut replacements) = (changes.into_iter().peekable(), Vec::new());
+        for at in ranges {
+            let (mut lines, mut done) = (Vec::new(), at.start);
+            while let Some((changed, new)) = changes.next_if(|(changed, _)| changed.end <= at.end) {
+                if changed.start < done {
+                    fail!(Invalid, "two changes overlap at line {}", changed.start + 1; "make them one");
+                }
+                lines.extend(self.now(&(done..changed.start))?.iter().cloned().chain(new));
+                done = changed.end;
+            }
+            lines.extend_from_slice(self.now(&(done..at.end))?);
+            if lines.iter().any(|line| line.text.is_empty()) && lines.len() + total as usize - at.len() > 1 {
+                fail!(
+                    Ambiguous,
+                    "{:?} cannot hold both lines and a large or binary file",
+                    self.view.last_entry.path
+                );
+            }
+            self.finish(&mut lines, &at);
+            replacements.push(replacement(self.view, draft, at, &lines));
+        }
+        Ok(replacements)
+    }
+
+    /// Gives each line that another follows an ending, like that of the lines near it.
+    fn finish(&self, lines: &mut [Line<'a>], at: &Range<u32>) {
+        let followed = lines.len().saturating_sub(usize::from(at.end == self.view.total_lines));
+        if lines[..followed].iter().any(Line::is_unfinished) {
+            let (above, below) = self.standing.split_at((at.start - self.view.first_line) as usize);
+            let near = above.iter().rev().chain(below).chain(&*lines);
+            let ending = near.into_iter().find_map(|line| ending(&line.text)).unwrap_or(b"\n");
+            for line in lines[..followed].iter_mut().filter(|line| line.is_unfinished()) {
+                *line = line.with_text([&line.text, ending].concat());
+            }
+        }
+    }
+}
+
+/// Copies each line that this file has had, and credits each other one to its writer.
+pub(crate) fn replacement(
+    view: &FileView,
+    draft: &mut FileDraft,
+    at: Range<u32>,
+    lines: &[Line],
+) -> Replacement {
+    let follows = |a: &Line, b: &Line| match (a.copy, b.copy) {
+        (None, None) => a.id().map(|(writer, number)| (writer, number + 1)) == b.id(),
+        (last, next) => last.map(|(edit, number)| (edit, number + 1)) == next,
+    };
+    let (mut made, mut first) = (Replacement::new(at, Vec::new()), 0);
+    for run in lines.chunk_by(follows) {
+        let (line, count) = (&run[0], run.len() as u32);
+        made.pieces.push(match (line.copy, line.blob) {
+            (Some((edit, start)), _) => Piece::Copy(Span { edit: draft.refer(view, edit), start, count }),
+            (None, Some(blob)) => Piece::Blob(blob.clone()),
+            (None, None) => Piece::Text(Bytes::from(join(run))),
+        });
+        if let (None, Some((writer, start))) = (line.copy, line.origin) {
+            draft.note(writer);
+            made.credits.push(Credit::new(first, writer, start, count));
+        }
+        first += count;
+    }
+    made
+}

@@ -1,0 +1,80 @@
+//! What a bot may decide, with nobody looking.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::{Cause, Conflict, Contender, FileView, Proposal, Result, TrackKind};
+
+use crate::contest::{Contest, in_tree, is_written_merge, only_adds};
+use crate::decide::Treatment;
+use crate::{Draft, Grain};
+
+/// Which held edits a bot settles, and how.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Routine {
+    /// Keeps those that only insert lines, equal or not.
+    Insertions,
+    /// Keeps every block.
+    All,
+    Merge(Grain),
+    /// Drops those that make the very same change as one in the tree.
+    Once,
+}
+
+/// Whether this is a lost decision that only tried to add others' lines, so that dropping it loses nothing.
+pub fn is_routine_attempt(view: &FileView, contender: &Contender) -> bool {
+    !contender.settles.is_empty() && only_adds(view, contender) && !is_written_merge(view, contender)
+}
+
+impl Draft {
+    /// Settles what it safely can of one conflict, and leaves the rest open. Fails with `Code::Ambiguous` where
+    /// edits cannot be merged, and then adds nothing.
+    pub fn resolve(&mut self, view: &FileView, conflict: &Conflict, routine: Routine) -> Result<()> {
+        if conflict.kind.track() != Some(TrackKind::Content) || view.entry.is_none() {
+            return Ok(());
+        }
+        let contest = Contest::new(view, self.file(view));
+        let held =
+            Vec::from_iter(conflict.contenders.iter().filter(|each| !each.in_tree && contest.is_open(each)));
+        let is_plain = |each: &Contender| match (&each.proposal, routine) {
+            (_, Routine::Once) => each.cause == Cause::Equal,
+            // Its sides come with those of an edit that is built on it.
+            (Proposal::Omitted, _) => true,
+            (Proposal::Hunks(_), _) if !each.settles.is_empty() => is_routine_attempt(view, each),
+            (Proposal::Hunks(_), Routine::Insertions) => only_adds(view, each),
+            (Proposal::Hunks(_), _) => each.cause != Cause::Equal,
+            _ => false,
+        };
+        let (mut originals, attempts): (Vec<_>, Vec<_>) =
+            held.into_iter().filter(|each| is_plain(each)).partition(|each| each.settles.is_empty());
+        if !contest.carried(&originals).into_iter().all(is_plain) {
+            originals.retain(|each| contest.carried(&[each]).into_iter().all(is_plain));
+        }
+        originals = with_sides(originals);
+        let grain = if let Routine::Merge(grain) = routine { Some(grain) } else { None };
+        if routine == Routine::Once {
+            let twins = Vec::from_iter(in_tree(conflict).map(|each| each.source));
+            self.drop_all(view, &originals, &twins);
+        } else if !originals.is_empty() {
+            self.treat(&contest, conflict, &originals, Treatment::Combine { grain, revives: false })?;
+        }
+        self.settle_quietly(
+            view,
+            &Vec::from_iter(attempts.into_iter().filter(|it| it.proposal != Proposal::Omitted)),
+        );
+        Ok(())
+    }
+}
+
+/// Those of `edits` whose lines were read, with their own sides or with those of one that is built on them.
+pub(crate) fn with_sides(mut edits: Vec<&Contender>) -> Vec<&Contender> {
+    let by_source = BTreeMap::from_iter(edits.iter().map(|each| (each.source, *each)));
+    let mut todo = Vec::from_iter(edits.iter().copied().filter(|each| each.proposal != Proposal::Omitted));
+    let mut known = BTreeSet::new();
+    while let Some(each) = todo.pop() {
+        if known.insert(each.source) {
+            todo.extend(each.builds_on.iter().filter_map(|under| by_source.get(under)));
+        }
+    }
+    edits.retain(|each| known.contains(&each.source));
+    edits
+}

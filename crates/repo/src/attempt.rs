@@ -1,0 +1,154 @@
+//! The attempts at one claimed change. Each lists the edits of the last, but replaces and settles the stale ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ogv_core::api::{Hindrance, Target};
+use ogv_core::{Age, Edit, EditId, FileId, FileView, OpId, RepoPath, Result, Signed, TrackKind, Wanted};
+use ogv_edit::{About, Draft, Left, Sealed};
+use tokio::time::Instant;
+
+use crate::plan::Notes;
+use crate::{Client, Plan};
+
+/// A change to more files than this takes so long to try that one of them has nearly always changed meanwhile.
+const WIDE: usize = 64;
+
+pub(crate) struct Attempts<'a> {
+    first: &'a Sealed,
+    notes: &'a Notes,
+    plan: Option<&'a Plan>,
+    /// What the latest attempt lists, by file. It is worked out only for a second attempt.
+    listed: BTreeMap<FileId, Vec<Listed>>,
+    /// When each file that was made again was read.
+    read: BTreeMap<FileId, Instant>,
+    /// The operations of the later attempts, with the file of each edit.
+    pub added: Vec<(OpId, FileId)>,
+    pub left: Vec<Left>,
+}
+
+struct Listed {
+    id: EditId,
+    track: TrackKind,
+    /// What it settles of earlier attempts.
+    settles: Vec<EditId>,
+}
+
+impl<'a> Attempts<'a> {
+    pub fn new(first: &'a Sealed, notes: &'a Notes, plan: Option<&'a Plan>) -> Self {
+        let (listed, read, added, left) = Default::default();
+        Self { first, notes, plan, listed, read, added, left }
+    }
+
+    pub fn read_at(&self, file: FileId) -> Option<Instant> {
+        self.read.get(&file).copied()
+    }
+
+    pub fn is_wide(&self) -> bool {
+        self.listed.len() > WIDE
+    }
+
+    /// The next attempt, or `None` if an obstacle cannot be got round.
+    pub async fn next(
+        &mut self,
+        client: &Client,
+        age: Age,
+        obstacles: &[(FileId, Hindrance)],
+    ) -> Result<Option<Sealed>> {
+        let is_stale =
+            |it: &Hindrance| matches!(it, Hindrance::Stale | Hindrance::Displaces | Hindrance::Unseen);
+        let can_be_met =
+            |it: &Hindrance| is_stale(it) && self.plan.is_some() || matches!(it, Hindrance::LeftBehind(_));
+        let Some(first) = self.first.claim().filter(|_| obstacles.iter().all(|(_, it)| can_be_met(it)))
+        else {
+            return Ok(None);
+        };
+        if self.listed.is_empty() {
+            self.list_first(client).await?;
+        }
+        let reads = obstacles.iter().map(|(file, _)| (Target::File(*file), Wanted::default()));
+        let (began, mut draft, mut left) = (Instant::now(), Draft::new(), Vec::new());
+        for (view, (file, hindrance)) in client.read_all(reads.collect()).await?.into_iter().zip(obstacles) {
+            let is_made = match (hindrance, self.plan) {
+                (Hindrance::LeftBehind(path), _) => follow(first, &view, path, &mut draft, &mut left)?,
+                (_, Some(plan)) => client.remake_file(plan, Arc::new(view), &mut draft).await?,
+                _ => false,
+            };
+            if !is_made {
+                return Ok(None);
+            }
+            let old = self.listed.entry(*file).or_default();
+            for track in
+                TrackKind::BOTH.into_iter().filter(|&it| is_stale(hindrance) || it == TrackKind::Name)
+            {
+                let stale = old.extract_if(.., |edit| edit.track == track);
+                draft.supersede(
+                    *file,
+                    track,
+                    stale.flat_map(|edit| edit.settles.into_iter().chain([edit.id])).collect(),
+                );
+            }
+            self.read.insert(*file, began);
+        }
+        let claim = first.op.claim().expect("it is one");
+        draft.claiming.first = Some(age);
+        draft.claiming.listed = self.listed.values().flatten().map(|edit| edit.id).collect();
+        draft.claiming.moves.clone_from(&claim.moves);
+        client.loosen(&mut draft);
+        // As a child of the last attempt, it differs from that even if it lists the same.
+        let last = self.added.last().map_or(first.id, |(op, _)| *op);
+        let after = vec![ogv_core::api::Ack { op: last, receipt: Default::default() }];
+        let labels = first.op.labels.clone();
+        let sealed =
+            draft.seal(client.signer(), &About { labels, after, ..client.about(&first.op.message) })?;
+        for signed in sealed.operations() {
+            self.list(signed, true);
+            self.added.extend(crate::outcome::files_of(signed).map(|file| (signed.id, file)));
+        }
+        self.added.extend(self.listed.keys().next().map(|&file| (sealed.op, file)));
+        self.left.extend(left);
+        Ok(Some(sealed))
+    }
+
+    async fn list_first(&mut self, client: &Client) -> Result<()> {
+        let (first, claim) = (self.first, self.first.claim().and_then(|signed| signed.op.claim()));
+        let parts =
+            BTreeSet::from_iter(claim.iter().flat_map(|claim| &claim.lists).map(|listing| listing.op));
+        first
+            .operations()
+            .filter(|it| it.id == first.op || parts.contains(&it.id))
+            .for_each(|it| self.list(it, false));
+        for staged in self.notes.staged.chunks(8) {
+            let found = client.operations(&Vec::from_iter(staged.iter().map(|part| part.op))).await?;
+            found.iter().for_each(|(part, _)| self.list(part, false));
+        }
+        Ok(())
+    }
+
+    fn list(&mut self, signed: &Signed, is_later: bool) {
+        for (index, edit) in (0..).zip(signed.op.edits()) {
+            let id = EditId { op: signed.id, index };
+            let track = if matches!(edit, Edit::Name { .. }) { TrackKind::Name } else { TrackKind::Content };
+            let settles = if is_later { edit.settles().to_vec() } else { Vec::new() };
+            self.listed.entry(edit.file(id)).or_default().push(Listed { id, track, settles });
+        }
+    }
+}
+
+/// Moves a file that came into a directory while the claim was moving that.
+fn follow(
+    claim: &Signed,
+    view: &FileView,
+    path: &RepoPath,
+    draft: &mut Draft,
+    left: &mut Vec<Left>,
+) -> Result<bool> {
+    let moves = claim.op.claim().into_iter().flat_map(|claim| &claim.moves);
+    let Some(moved) = moves.filter(|it| path.is_within(&it.from)).max_by_key(|it| it.from.0.len()) else {
+        return Ok(false);
+    };
+    let to = RepoPath::new([moved.to.as_bytes(), &path.as_bytes()[moved.from.0.len()..]].concat());
+    let reason = format!("it was added to {:?} meanwhile, and has moved with it", moved.from);
+    left.push(Left { path: to.clone(), line: None, reason });
+    draft.rename(view, to).map(|()| true)
+}

@@ -1,0 +1,181 @@
+//! Reads all that a report of one conflict, and a decision on it, are made from.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::api::Target;
+use ogv_core::{
+    ConflictId, ConflictKind, Edit, FileId, FileView, Mode, OpId, Proposal, RepoPath, Result, Signed, Token,
+};
+use ogv_core::{TrackKind, Wanted, WantedConflicts, fail};
+use ogv_edit::{Case, held_name};
+
+use crate::Client;
+use crate::outcome::files_of;
+
+/// Of a wider change, a file that is only moved is read without its lines.
+pub(crate) const WHOLE_FILES: usize = 64;
+/// The files under a path that a held change may take the place of.
+const HOLDERS: u32 = 1000;
+
+/// One conflict, at one cut.
+pub(crate) struct Reading {
+    pub id: ConflictId,
+    /// Its file, or the first contested one of a held change.
+    pub view: FileView,
+    /// The change's other files, and then those that have the paths in question.
+    pub others: Vec<FileView>,
+    /// All those of a held change. For any other conflict, none.
+    pub operations: BTreeMap<OpId, Signed>,
+    /// The contender's operation that turned the file into a link or out of one, and its mode before.
+    pub retyped: Option<(OpId, Mode)>,
+}
+
+impl Reading {
+    pub fn case(&self) -> Case<'_> {
+        Case {
+            id: self.id,
+            view: &self.view,
+            others: &self.others,
+            operations: &self.operations,
+            covered: None,
+        }
+    }
+
+    /// The file that a merge starts from: where two claim a path, the one that has it.
+    pub fn tree(&self) -> &FileView {
+        let holder = self.case().implied(&self.view).into_iter().find_map(|it| match it {
+            ogv_edit::Implied::Holder(holder) => Some(holder),
+            _ => None,
+        });
+        let is_path = self.view.conflict(self.id).is_some_and(|it| it.kind == ConflictKind::PathTaken);
+        holder.or(self.others.last().filter(|_| is_path)).unwrap_or(&self.view)
+    }
+}
+
+pub(crate) fn open(view: &FileView, id: ConflictId) -> Result<&ogv_core::Conflict> {
+    match view.conflict(id) {
+        Some(conflict) => Ok(conflict),
+        None => fail!(NotFound, "conflict {} is not open", id.short(); "it may be decided already"),
+    }
+}
+
+impl Client {
+    /// The sides of the operations in `first` are the last to be left out of a crowded conflict.
+    pub(crate) async fn read_conflict(
+        &self,
+        file: FileId,
+        id: ConflictId,
+        first: Vec<OpId>,
+    ) -> Result<(Reading, Token)> {
+        let wanted = Wanted { conflicts: WantedConflicts::Deciding { id, first }, ..Wanted::default() };
+        let (view, token) = self.read_with_token(Target::File(file), wanted).await?;
+        Ok((self.at(token.clone()).reading_of(view, id).await?, token))
+    }
+
+    /// From a view of a whole file that has the conflict.
+    pub(crate) async fn reading_of(&self, view: FileView, id: ConflictId) -> Result<Reading> {
+        let attempts = open(&view, id)?
+            .change
+            .as_ref()
+            .map(|change| BTreeSet::from_iter(change.attempts.iter().copied()));
+        let mut reading =
+            Reading { id, view, others: Vec::new(), operations: BTreeMap::new(), retyped: None };
+        match attempts {
+            Some(attempts) => self.read_change(&mut reading, attempts).await?,
+            None => {
+                reading.others = self.other_files(&reading.view, id).await?;
+                reading.retyped = self.retyping(&reading.view, id).await?;
+            }
+        }
+        Ok(reading)
+    }
+
+    /// The views, besides the conflict's own file, that contend in a conflict over a path.
+    pub async fn other_files(&self, view: &FileView, conflict: ConflictId) -> Result<Vec<FileView>> {
+        let others = ogv_edit::other_files(view, conflict).into_iter();
+        self.read_all(others.map(|file| (Target::File(file), Wanted::default())).collect()).await
+    }
+
+    async fn read_change(&self, reading: &mut Reading, attempts: BTreeSet<OpId>) -> Result<()> {
+        let id = reading.id;
+        reading.operations = self.with_parts(self.by_id(attempts).await?.into_values()).await?;
+        let mut needs_lines = BTreeMap::new();
+        for signed in reading.operations.values() {
+            for (file, edit) in files_of(signed).zip(signed.op.edits()) {
+                *needs_lines.entry(file).or_default() |=
+                    !matches!(edit, Edit::Name { .. }) || edit.entry().is_none();
+            }
+        }
+        needs_lines.remove(&reading.view.file);
+        let is_wide = needs_lines.len() > WHOLE_FILES;
+        let read = |(file, needs_lines): (FileId, bool)| {
+            let conflicts = WantedConflicts::Deciding { id, first: Vec::new() };
+            (
+                Target::File(file),
+                Wanted { lines: (is_wide && !needs_lines).then_some(0..0), conflicts, ..Wanted::default() },
+            )
+        };
+        let mut views = self.read_all(needs_lines.into_iter().map(read).collect()).await?;
+        views.retain(|view| view.conflict(id).is_some());
+        views.push(reading.view.clone());
+        self.follow_moves(&mut views, id).await?;
+        let named = Vec::from_iter(views.iter().filter_map(|view| Some((view.file, held_name(view, id)?.1))));
+        let paths = named.iter().filter_map(|(_, entry)| Some(entry.as_ref()?.path.clone()));
+        let holders =
+            self.occupants(paths.collect(), &named.iter().map(|(file, _)| *file).collect(), HOLDERS).await?;
+        let holders = BTreeSet::from_iter(holders.into_iter().map(|(file, _)| file));
+        let count = views.len();
+        views.extend(
+            self.read_all(holders.into_iter().map(|it| (Target::File(it), Wanted::default())).collect())
+                .await?,
+        );
+        views[..count].sort_by(|a, b| a.last_entry.path.cmp(&b.last_entry.path));
+        let case =
+            Case { id, view: &views[0], others: &views, operations: &reading.operations, covered: None };
+        let first = views[..count].iter().position(|view| case.is_contested(view)).unwrap_or(0);
+        (reading.view, reading.others) = (views.remove(first), views);
+        Ok(())
+    }
+
+    /// A held file whose directory has moved away is offered the path that it would have had by now.
+    async fn follow_moves(&self, views: &mut [FileView], id: ConflictId) -> Result<()> {
+        let path_of = |view: &FileView| Some(held_name(view, id)?.1.as_ref()?.path.clone());
+        let paths = Vec::from_iter(views.iter().filter_map(path_of));
+        let mut moved: BTreeMap<RepoPath, RepoPath> = BTreeMap::new();
+        for (path, to) in paths.iter().zip(self.moved(paths.clone(), Token::default()).await?) {
+            if let Some(to) = to
+                && !self.has(&path.directories().last().unwrap_or_default()).await?
+            {
+                moved.insert(path.clone(), to);
+            }
+        }
+        let conflicts = views.iter_mut().flat_map(|view| &mut view.conflicts).filter(|_| !moved.is_empty());
+        for held in conflicts.flat_map(|conflict| &mut conflict.contenders).filter(|each| !each.in_tree) {
+            if let Proposal::Name(Some(entry)) = &mut held.proposal {
+                entry.path = moved.get(&entry.path).unwrap_or(&entry.path).clone();
+            }
+        }
+        Ok(())
+    }
+
+    /// A change of type is two edits, on two tracks, and only the one to the lines is a contender.
+    async fn retyping(&self, view: &FileView, id: ConflictId) -> Result<Option<(OpId, Mode)>> {
+        let contending =
+            BTreeSet::from_iter(open(view, id)?.contenders.iter().map(|it| view.source(it.source).edit.op));
+        let is_link = view.last_entry.mode == Mode::Symlink;
+        if view.named_by == 0
+            || open(view, id)?.kind.track() != Some(TrackKind::Content)
+            || !is_link && !contending.contains(&view.source(view.named_by).edit.op)
+        {
+            return Ok(None);
+        }
+        let conflicts = WantedConflicts::Undoing(Vec::from_iter(contending.iter().copied()));
+        let traced = self
+            .read(Target::File(view.file), Wanted { lines: Some(0..0), conflicts, fates: Vec::new() })
+            .await?;
+        let names = traced.trace.as_ref().map_or(&[][..], |trace| &trace.names);
+        let last = names.windows(2).rfind(|pair| (pair[0].entry.mode == Mode::Symlink) != is_link);
+        let found = last.map(|pair| (traced.source(pair[1].source).edit.op, pair[0].entry.mode));
+        Ok(found.filter(|(op, _)| contending.contains(op)))
+    }
+}

@@ -1,0 +1,322 @@
+//! Puts what was read of a conflict into its report.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::Bytes;
+use ogv_core::{
+    ConflictId, ConflictKind, Entry, FileView, Hash, Lines, Mode, OpId, Proposal, Signed, Source,
+};
+use ogv_core::{TrackKind, split_lines};
+use ogv_edit::{Implied, held_name, is_binary, only_adds};
+
+use crate::reading::Reading;
+use crate::report::{CONTEXT, Conflict, Contender, Credit, Proposes, Side, Suggested};
+use crate::{Authors, Seen};
+
+/// The names that a held change's words list.
+const NAMED: usize = 8;
+
+pub(crate) struct Reporter<'a> {
+    pub id: ConflictId,
+    /// Each has the conflict. The first is its own file.
+    pub files: Vec<&'a FileView>,
+    /// How many files it has in all.
+    pub count: usize,
+
+    pub authors: &'a Authors,
+    /// Needed to name what stands in a held edit's way without being its rival.
+    pub reading: Option<&'a Reading>,
+    /// The contenders'. With none, the report is an outline.
+    pub operations: Option<&'a BTreeMap<OpId, Signed>>,
+}
+
+/// A whole file, with the places of its lines.
+struct Page<'a> {
+    view: &'a FileView,
+    /// Where each line starts in the text, and where the last ends.
+    offsets: Vec<usize>,
+    /// The line after each run of origins.
+    run_ends: Vec<u32>,
+}
+
+impl Reporter<'_> {
+    pub fn report(&self, seen: Seen) -> Conflict {
+        let (first, case) = (self.files[0], self.reading.map(Reading::case));
+        let (mut in_tree, mut held, mut paths) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut kind, mut waiting, mut is_all_added) = (ConflictKind::HeldChange, 0, true);
+        let mut cause = None;
+        for (&view, conflict) in self.files.iter().filter_map(|view| Some((view, view.conflict(self.id)?))) {
+            let implied = case.map(|case| case.implied(view)).unwrap_or_default();
+            let page = self
+                .operations
+                .filter(|_| !view.lines.origins.is_empty() || view.total_lines == 0)
+                .map(|_| Page::of(view));
+            let contending =
+                BTreeSet::from_iter(conflict.contenders.iter().map(|each| view.source(each.source).edit.op));
+            let remade =
+                conflict.contenders.iter().filter(|each| each.claimed).flat_map(|each| &each.settles);
+            let remade = BTreeSet::from_iter(remade.map(|(subject, _)| *subject));
+            let rival = conflict.contenders.first().filter(|first| first.in_tree);
+            for each in
+                conflict.contenders.iter().filter(|each| each.in_tree || !remade.contains(&each.source))
+            {
+                let contender = self.contender(view, page.as_ref(), conflict.kind, each, &contending);
+                if each.in_tree { &mut in_tree } else { &mut held }.push(contender);
+            }
+            in_tree.extend(implied.iter().map(|&it| self.implied(it)));
+            if rival.is_some() || case.is_some_and(|case| case.is_contested(view)) {
+                paths.push(path_of(view, self.id));
+                let mut adding = conflict
+                    .contenders
+                    .iter()
+                    .filter(|each| !each.in_tree && each.proposal != Proposal::Drop);
+                is_all_added &= implied.is_empty()
+                    && adding.clone().count() > 0
+                    && adding.all(|each| only_adds(view, each));
+                cause = Some(match implied.first() {
+                    Some(Implied::Holder(_)) => ConflictKind::PathTaken,
+                    Some(_) if rival.is_none() => ConflictKind::DeletedAndEdited,
+                    _ => ConflictKind::Contended(rival.map_or(TrackKind::Content, |it| it.track)),
+                });
+            }
+            (kind, waiting) = (conflict.kind, conflict.waiting);
+        }
+        let change = first.conflict(self.id).and_then(|conflict| conflict.change.as_ref());
+        if let Some(change) = change {
+            (held, waiting) = (Vec::from_iter(as_one(held, change.age.first)), 1);
+            in_tree = by_operation(in_tree);
+        }
+        // What is held in one file is called by what it met there.
+        let is_plain =
+            matches!(kind, ConflictKind::Contended(_)) || kind == ConflictKind::HeldChange && self.count == 1;
+        let kind = cause.filter(|_| is_plain).unwrap_or(kind);
+        let is_all_added = is_all_added && !paths.is_empty() && !matches!(kind, ConflictKind::Equal(_));
+        let path = path_of(first, self.id);
+        Conflict {
+            id: self.id,
+            kind,
+            file: first.file,
+            paths: if paths.is_empty() { vec![path.clone()] } else { paths },
+            path,
+            files: if change.is_some() { self.count as u32 } else { 1 },
+            total: in_tree.len() as u32 + waiting.max(held.len() as u32),
+            contenders: in_tree.into_iter().chain(held).collect(),
+            has_sides: self.operations.is_some(),
+            text: self.operations.and(self.reading).and_then(|reading| text_of(&reading.tree().lines)),
+            suggested: if is_all_added { Suggested::All } else { Suggested::Keep },
+            seen,
+        }
+    }
+
+    fn plain(&self, source: &Source, in_tree: bool, proposal: &Proposal) -> Contender {
+        let operation = self.operations.and_then(|all| all.get(&source.edit.op)).map(|signed| &signed.op);
+        let (proposes, entry, does) = match proposal {
+            Proposal::Hunks(sides) => (Proposes::Lines, None, sides.is_empty().then(|| "changed".into())),
+            Proposal::Name(Some(entry)) => (Proposes::Name, Some(entry.clone()), Some(naming(entry))),
+            Proposal::Name(None) => (Proposes::Delete, None, Some("deleted".into())),
+            Proposal::Drop => (Proposes::Drop, None, None),
+            Proposal::Malformed => {
+                (Proposes::Malformed, None, Some("malformed, so it can only be dropped".into()))
+            }
+            Proposal::Omitted => {
+                (Proposes::Omitted, None, Some("too large to show beside the others".into()))
+            }
+        };
+        Contender {
+            edit: source.edit,
+            credit: Credit::of(source, self.authors),
+            in_tree,
+            message: operation.map(|op| op.message.clone()),
+            labels: operation.map(|op| op.labels.clone()).unwrap_or_default(),
+            proposes,
+            entry,
+            settles: Vec::new(),
+            does,
+            sides: Vec::new(),
+        }
+    }
+
+    fn contender(
+        &self,
+        view: &FileView,
+        page: Option<&Page>,
+        kind: ConflictKind,
+        each: &ogv_core::Contender,
+        contending: &BTreeSet<OpId>,
+    ) -> Contender {
+        let source = view.source(each.source);
+        let mut made = self.plain(source, each.in_tree, &each.proposal);
+        made.settles = each.settles.iter().map(|(subject, _)| view.source(*subject).edit.op).collect();
+        if made.proposes == Proposes::Drop && !made.settles.is_empty() {
+            made.does = Some(format!(
+                "a decision to drop {}",
+                Vec::from_iter(made.settles.iter().map(OpId::short)).join(", ")
+            ));
+        }
+        if let Some((_, before)) =
+            self.reading.and_then(|it| it.retyped).filter(|(op, _)| *op == source.edit.op)
+        {
+            made.does =
+                Some(format!("changes its type from {} to {}", word(before), word(view.last_entry.mode)));
+        }
+        let (Some(page), Some(reading)) = (page, self.reading) else { return made };
+        let (tree, empty) = (reading.tree(), Lines::default());
+        made.sides = match &each.proposal {
+            // The lines of a new file would stand in place of those of the file that has its path.
+            Proposal::Hunks(sides) if view.gaps.is_empty() => {
+                let now = if view.file == reading.view.file { tree } else { view };
+                Vec::from_iter(
+                    sides.first().map(|side| whole(path_of(view, self.id), now, &empty, &side.lines)),
+                )
+            }
+            Proposal::Hunks(sides) => sides.iter().map(|side| self.side(page, side, contending)).collect(),
+            Proposal::Name(None) if !each.in_tree || kind == ConflictKind::DeletedAndEdited => {
+                vec![whole(view.last_entry.path.clone(), view, &view.lines, &empty)]
+            }
+            Proposal::Name(Some(entry)) if kind == ConflictKind::PathTaken => {
+                let own = if each.in_tree { tree } else { view };
+                vec![whole(entry.path.clone(), tree, &empty, &own.lines)]
+            }
+            _ => Vec::new(),
+        };
+        made
+    }
+
+    fn implied(&self, implied: Implied) -> Contender {
+        let empty = Lines::default();
+        let (view, proposal, base, text) = match implied {
+            Implied::Delete(view) => (view, Proposal::Name(None), &view.lines, &empty),
+            Implied::Edit(view, _) => (view, Proposal::Hunks(Vec::new()), &empty, &view.lines),
+            Implied::Holder(view) => (view, Proposal::Name(view.entry.clone()), &empty, &view.lines),
+        };
+        // A held delete shows the file once, for all who have written in it.
+        let is_shown = self.operations.is_some() && !matches!(implied, Implied::Edit(..));
+        let sides = Vec::from_iter(is_shown.then(|| whole(view.last_entry.path.clone(), view, base, text)));
+        Contender { sides, ..self.plain(implied.source(), true, &proposal) }
+    }
+
+    fn side(&self, page: &Page, side: &ogv_core::Side, contending: &BTreeSet<OpId>) -> Side {
+        let (view, at) = (page.view, &side.at);
+        let known = side.base.origins.iter().chain(&side.lines.origins);
+        let known = BTreeSet::from_iter(known.map(|run| view.source(run.edit).edit.op));
+        let first = page.run_ends.partition_point(|&end| end <= at.start);
+        let runs = view.lines.origins[first..].iter().zip(&page.run_ends[first..]);
+        let standing = runs.take_while(|(run, end)| !at.is_empty() && **end - run.count < at.end);
+        let writers = standing.map(|(run, _)| view.source(run.edit)).map(|source| (source.edit.op, source));
+        let others =
+            BTreeMap::from_iter(writers.filter(|(op, _)| !known.contains(op) && !contending.contains(op)));
+        let around = |lines| if is_binary(&view.lines.text) { Bytes::new() } else { page.text(lines) };
+        Side {
+            path: view.last_entry.path.clone(),
+            start: at.start,
+            end: at.end,
+            base: text_of(&side.base),
+            text: text_of(&side.lines),
+            now: view.lines.blob.is_none().then(|| page.text(at.clone())),
+            rewritten_by: others.into_values().map(|source| Credit::of(source, self.authors)).collect(),
+            above: around(at.start.saturating_sub(CONTEXT)..at.start),
+            below: around(at.end..at.end + CONTEXT),
+            opaque: [&side.base, &side.lines].map(opaque),
+        }
+    }
+}
+
+impl<'a> Page<'a> {
+    fn of(view: &'a FileView) -> Self {
+        fn ends<T: Copy + Default + std::ops::AddAssign>(
+            lengths: impl Iterator<Item = T>,
+        ) -> impl Iterator<Item = T> {
+            lengths.scan(T::default(), |end, length| {
+                *end += length;
+                Some(*end)
+            })
+        }
+        let offsets = [0].into_iter().chain(ends(split_lines(&view.lines.text).map(<[u8]>::len))).collect();
+        Self { view, offsets, run_ends: ends(view.lines.origins.iter().map(|run| run.count)).collect() }
+    }
+
+    fn text(&self, lines: Range<u32>) -> Bytes {
+        let offset = |line: u32| self.offsets[(line as usize).min(self.offsets.len() - 1)];
+        self.view.lines.text.slice(offset(lines.start)..offset(lines.end))
+    }
+}
+
+/// A side that is all of a file, in place of all of `now`.
+fn whole(path: ogv_core::RepoPath, now: &FileView, base: &Lines, text: &Lines) -> Side {
+    let (rewritten_by, above, below) = Default::default();
+    let (opaque, end, now) = ([base, text].map(opaque), now.total_lines, text_of(&now.lines));
+    Side {
+        path,
+        start: 0,
+        end,
+        base: text_of(base),
+        text: text_of(text),
+        now,
+        rewritten_by,
+        above,
+        below,
+        opaque,
+    }
+}
+
+/// A new file is called by the path that it would have.
+fn path_of(view: &FileView, id: ConflictId) -> ogv_core::RepoPath {
+    let wanted = held_name(view, id).filter(|_| view.gaps.is_empty()).and_then(|(_, entry)| entry.as_ref());
+    wanted.unwrap_or(&view.last_entry).path.clone()
+}
+
+/// All the held edits of a change, as one contender with the change's own id.
+fn as_one(mut edits: Vec<Contender>, op: OpId) -> Option<Contender> {
+    // An edit that only keeps its file's name says nothing.
+    edits.sort_by_key(|edit| edit.proposes == Proposes::Drop && edit.settles.is_empty());
+    let words = Vec::from_iter(
+        edits.iter().filter(|it| it.proposes != Proposes::Lines).filter_map(|it| it.does.clone()),
+    );
+    let more = (words.len() > NAMED).then(|| format!("and {} more", words.len() - NAMED));
+    let words = Vec::from_iter(words.into_iter().take(NAMED).chain(more)).join("; ");
+    let entry = edits.iter().find_map(|edit| edit.entry.clone());
+    let mut one = edits.into_iter().reduce(joined)?;
+    (one.credit.op, one.entry) = (op, entry);
+    Some(Contender { does: if words.is_empty() { one.does.clone() } else { Some(words) }, ..one })
+}
+
+/// One contender for each operation, in the order in which they first come.
+fn by_operation(edits: Vec<Contender>) -> Vec<Contender> {
+    let (mut places, mut merged) = (BTreeMap::new(), Vec::<Option<Contender>>::new());
+    for edit in edits {
+        let place = *places.entry(edit.edit.op).or_insert(merged.len());
+        merged.resize_with(merged.len().max(place + 1), || None);
+        merged[place] = merged[place].take().into_iter().chain([edit]).reduce(joined);
+    }
+    merged.into_iter().flatten().collect()
+}
+
+fn joined(mut first: Contender, next: Contender) -> Contender {
+    first.sides.extend(next.sides);
+    first.settles.extend(next.settles);
+    first
+}
+
+fn word(mode: Mode) -> &'static str {
+    match mode {
+        Mode::File => "file",
+        Mode::Executable => "executable",
+        Mode::Symlink => "symlink",
+    }
+}
+
+fn naming(entry: &Entry) -> String {
+    format!("named {} ({})", entry.path, word(entry.mode))
+}
+
+fn text_of(lines: &Lines) -> Option<Bytes> {
+    lines.blob.is_none().then(|| lines.text.clone())
+}
+
+fn opaque(lines: &Lines) -> Option<(u64, Hash)> {
+    match &lines.blob {
+        Some(blob) => Some((blob.size, blob.hash)),
+        None => is_binary(&lines.text).then(|| (lines.text.len() as u64, Hash::of(&lines.text))),
+    }
+}

@@ -1,0 +1,72 @@
+//! `.ogvrules`: the lists in which every insertion is kept, with no bot.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ogv_core::{Code, RepoPath, Result};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{Client, Remedy, Rule};
+
+/// The tracked file, at the root.
+pub const RULES_PATH: &str = ".ogvrules";
+/// How long a client goes by the rules that it has read.
+const FRESH: Duration = Duration::from_secs(2);
+
+/// The paths in which insertions at one place are all kept.
+#[derive(Clone, Default)]
+pub struct Rules(Vec<Rule>);
+
+impl Rules {
+    /// Also gives what is wrong with each line that it has to skip.
+    pub fn parse(text: &[u8]) -> (Self, Vec<String>) {
+        let (mut rules, mut faults, text) = (Vec::new(), Vec::new(), String::from_utf8_lossy(text));
+        for (line, number) in text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..) {
+            let rule = match line.rsplit_once('=').map(|(glob, remedy)| (glob.trim(), remedy.trim())) {
+                _ if line.is_empty() || line.starts_with('#') => continue,
+                Some((glob, "all")) if !glob.is_empty() => {
+                    Rule::new(glob, Remedy::All).map_err(|cause| cause.message)
+                }
+                _ => Err("it is not of the form GLOB=all".into()),
+            };
+            match rule {
+                Ok(rule) => rules.push(rule),
+                Err(fault) => faults.push(format!("line {number} of {RULES_PATH}: {fault}")),
+            }
+        }
+        (Self(rules), faults)
+    }
+
+    pub fn keeps_all(&self, path: &RepoPath) -> bool {
+        self.0.iter().any(|rule| rule.matches(path))
+    }
+}
+
+/// The rules as a session last read them.
+#[derive(Default)]
+pub(crate) struct KnownRules(Mutex<Option<(Instant, Arc<Rules>)>>);
+
+impl KnownRules {
+    /// However old.
+    pub fn last(&self) -> Option<Arc<Rules>> {
+        self.0.lock().as_ref().map(|(_, rules)| rules.clone())
+    }
+}
+
+impl Client {
+    /// The repository's rules, as they were at most two seconds ago.
+    pub async fn rules(&self) -> Result<Arc<Rules>> {
+        let known = self.session.rules.0.lock().clone();
+        if let Some((_, rules)) = known.filter(|(read, _)| read.elapsed() < FRESH) {
+            return Ok(rules);
+        }
+        let rules = Arc::new(match self.live().read_path(RULES_PATH).await {
+            Ok(view) => Rules::parse(&view.lines.text).0,
+            Err(error) if error.code == Code::NotFound || error.code == Code::Invalid => Rules::default(),
+            Err(error) => return Err(error),
+        });
+        *self.session.rules.0.lock() = Some((Instant::now(), rules.clone()));
+        Ok(rules)
+    }
+}

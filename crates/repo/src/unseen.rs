@@ -1,0 +1,134 @@
+//! Refuses a decision that would cover more than its author has seen.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ogv_core::api::Target;
+use ogv_core::{
+    Code, ConflictId, ConflictKind, EditId, FileId, Proposal, Result, Source, Token, Wanted, fail,
+};
+use ogv_edit::{Implied, Loss, changes_beside, first_disturbed};
+
+use crate::decide::contenders;
+use crate::reading::{Reading, open};
+use crate::{Choice, Client, Seen, Sight};
+
+/// The most contenders that a refusal names.
+const LISTED: usize = 10;
+
+impl Client {
+    /// For an interface that remembers what it showed: the conflict as it is now, if it has the contenders
+    /// that it had in `last`. One that was never shown passes if it has only two, or if all are to be kept.
+    pub async fn unchanged(
+        &self,
+        file: FileId,
+        id: ConflictId,
+        last: Option<Seen>,
+        choice: &Choice,
+    ) -> Result<Seen> {
+        let (reading, token) = self.read_conflict(file, id, Vec::new()).await?;
+        let reading = Arc::new(reading);
+        let now = Seen { reading: Some(reading.clone()), ..Seen::outline(id, token, file) };
+        let mut unseen = parties(&reading);
+        let trouble = match (last, choice) {
+            // A tool is shown each held edit as it is now.
+            (_, Choice::Tool(_)) => return Ok(now.with_sight(Sight::File)),
+            (Some(last), _) => {
+                let then = match self.as_seen(&Seen { file: Some(file), ..last.clone() }).await {
+                    Err(error) if error.code == Code::NotFound => None,
+                    read => Some(read?),
+                };
+                let seen = then.as_deref().map(parties).unwrap_or_default();
+                if seen.keys().eq(unseen.keys()) {
+                    let last = Seen { file: Some(file), reading: then.clone(), ..last };
+                    return self.still_as_seen(last, now.clone(), choice).await;
+                }
+                unseen.retain(|edit, _| !seen.contains_key(edit));
+                "has changed since you saw it"
+            }
+            (None, Choice::All) => return Ok(now),
+            (None, _) if self.report(&reading, now.clone(), false).await?.total <= 2 => return Ok(now),
+            (None, _) => "has more than two contenders, and was not shown to you here",
+        };
+        let names = self.listed(unseen.into_values()).await?;
+        fail!(Invalid, "nothing was decided: conflict {} {trouble}{names}", id.short(); "look at it, then decide again")
+    }
+
+    /// A merged file may be newer than what was shown, so it is compared with the file as it is now.
+    async fn still_as_seen(&self, last: Seen, now: Seen, choice: &Choice) -> Result<Seen> {
+        if !matches!(choice, Choice::File(_) | Choice::Files(_)) {
+            return Ok(last);
+        }
+        let stretches = |report: crate::report::Conflict| {
+            Vec::from_iter(report.contenders.into_iter().flat_map(|each| each.sides).map(|side| side.now))
+        };
+        let is_same = stretches(self.sides(&last).await?) == stretches(self.sides(&now).await?);
+        Ok(now.with_sight(if is_same { last.sight } else { Sight::Outline }))
+    }
+
+    async fn listed<'a>(&self, unseen: impl IntoIterator<Item = &'a Source>) -> Result<String> {
+        let unseen =
+            Vec::from_iter(BTreeMap::from_iter(unseen.into_iter().map(|it| (it.edit.op, it))).into_values());
+        let authors = self.authors(Vec::from_iter(unseen.iter().map(|source| source.author))).await?;
+        let line = |it: &&Source| format!("\n  not seen: {} by {}", it.edit.op.short(), authors.name(it));
+        let more = (unseen.len() > LISTED).then(|| format!("\n  and {} more", unseen.len() - LISTED));
+        Ok(unseen.iter().take(LISTED).map(line).chain(more).collect())
+    }
+
+    /// Whoever knows only the contenders may remove no lines that others have written since.
+    pub(crate) async fn refuse_unseen_lines(&self, reading: &Reading, removed: &[Loss]) -> Result<()> {
+        let (case, mut known) =
+            (reading.case(), BTreeSet::from_iter(parties(reading).into_keys().map(|edit| edit.op)));
+        for (view, conflict) in case.files() {
+            let sides = conflict.contenders.iter().flat_map(|each| match &each.proposal {
+                Proposal::Hunks(sides) => &sides[..],
+                _ => &[],
+            });
+            // All who wrote in a file that is deleted are contenders, or were seen by its deleter.
+            let deletes = conflict.contenders.iter().any(|each| each.proposal == Proposal::Name(None));
+            let seen = view.lines.origins.iter().filter(|_| deletes && conflict.kind.track().is_none());
+            let writers =
+                sides.flat_map(|side| side.base.origins.iter().chain(&side.lines.origins)).chain(seen);
+            known.extend(writers.map(|run| view.source(run.edit).edit.op));
+        }
+        let unseen =
+            Vec::from_iter(removed.iter().map(|loss| &loss.source).filter(|it| !known.contains(&it.edit.op)));
+        if unseen.is_empty() || open(&reading.view, reading.id)?.kind == ConflictKind::DeletedAndEdited {
+            return Ok(());
+        }
+        let (id, names) = (reading.id.short(), self.listed(unseen).await?);
+        fail!(
+            Invalid,
+            "nothing was decided: conflict {id} has lines of others than its contenders, which would go{names}";
+            "look at it, then decide again"
+        )
+    }
+
+    /// A whole file says nothing of the version that it was made from, so it could undo work that its author
+    /// never saw. Away from the conflict, it may change only what has stood still since that opened.
+    pub(crate) async fn refuse_stale_merge(&self, reading: &Reading, merged: &[u8]) -> Result<()> {
+        let (view, beside) = (&reading.view, changes_beside(&reading.view, reading.id, merged)?);
+        if beside.is_empty() {
+            return Ok(());
+        }
+        let mut opened = Token { cluster: self.token().cluster, ..Token::default() };
+        contenders(reading).for_each(|(source, _)| opened.packs.add(source.receipt.position));
+        let then = self.at(opened).read(Target::File(view.file), Wanted::default()).await?;
+        if let Some(line) = first_disturbed(view, &beside, &then) {
+            fail!(
+                Invalid,
+                "the file also differs from the tree at line {}, outside the conflict, and may undo work there",
+                line + 1;
+                "merge again from the file as it is, or give the token of the version that you started from"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// The contenders, and whatever else stands in their way.
+fn parties(reading: &Reading) -> BTreeMap<EditId, &Source> {
+    let case = reading.case();
+    let implied = case.files().flat_map(|(view, _)| case.implied(view)).map(Implied::source);
+    contenders(reading).map(|(source, _)| source).chain(implied).map(|source| (source.edit, source)).collect()
+}

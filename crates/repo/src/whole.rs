@@ -1,0 +1,81 @@
+//! The operations that make up one change: its parts, and its attempts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::{Body, OpId, Result, Signed};
+
+use crate::Client;
+
+/// A change, however many operations it took.
+pub(crate) struct Whole {
+    /// What a landing calls it: its first claim, what published its staged parts, or its one operation.
+    pub id: OpId,
+    pub operations: Vec<Signed>,
+}
+
+/// The operations whose edits this one lists or publishes.
+pub(crate) fn parts_of(signed: &Signed) -> Vec<OpId> {
+    match &signed.op.body {
+        Body::Publish(parts) => parts.clone(),
+        Body::Claim(claim) => {
+            claim.lists.iter().map(|it| it.op).chain(claim.first.map(|age| age.first)).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+pub(crate) fn id_of(signed: &Signed) -> OpId {
+    signed.op.claim().and_then(|claim| claim.first).map_or(signed.id, |age| age.first)
+}
+
+impl Client {
+    /// The change that `op` belongs to. Lines and contenders may name a part or a later attempt, where a
+    /// landing and the log name the whole.
+    pub async fn whole_of(&self, op: OpId) -> Result<OpId> {
+        Ok(id_of(&self.head_of(op).await?))
+    }
+
+    /// An operation that is no part and no step: `op` itself, or one that lists it or that it follows.
+    async fn head_of(&self, op: OpId) -> Result<Signed> {
+        let signed = self.operation(op).await?;
+        let head = match signed.op.body {
+            Body::Step { claim, .. } => Some(claim),
+            Body::Staged(_) => self.set(op).await?.and_then(|set| Some(set.steps.first()?.1)),
+            Body::Part(_) => self.set(op).await?.and_then(|set| set.claims.first().copied()),
+            _ => None,
+        };
+        match head {
+            Some(head) => self.operation(head).await,
+            None => Ok(signed),
+        }
+    }
+
+    pub(crate) async fn change_of(&self, op: OpId) -> Result<Whole> {
+        let head = self.head_of(op).await?;
+        let (id, mut attempts) = (id_of(&head), BTreeSet::new());
+        if head.op.claim().is_some() {
+            attempts.extend(
+                self.set(id).await?.into_iter().flat_map(|set| set.claims).filter(|it| *it != head.id),
+            );
+        }
+        let attempts = self.by_id(attempts).await?.into_values().filter(|claim| id_of(claim) == id);
+        Ok(Whole { id, operations: self.with_parts(attempts.chain([head])).await?.into_values().collect() })
+    }
+
+    /// Some operations, and all that they list or publish.
+    pub(crate) async fn with_parts(
+        &self,
+        heads: impl IntoIterator<Item = Signed>,
+    ) -> Result<BTreeMap<OpId, Signed>> {
+        let mut found = BTreeMap::from_iter(heads.into_iter().map(|signed| (signed.id, signed)));
+        let parts =
+            BTreeSet::from_iter(found.values().flat_map(parts_of).filter(|part| !found.contains_key(part)));
+        found.extend(self.by_id(parts).await?);
+        Ok(found)
+    }
+
+    pub(crate) async fn by_id(&self, ops: BTreeSet<OpId>) -> Result<BTreeMap<OpId, Signed>> {
+        let found = self.operations(&Vec::from_iter(ops)).await?;
+        Ok(found.into_iter().map(|(signed, _)| (signed.id, signed)).collect())
+    }
+}

@@ -1,0 +1,454 @@
+//! The account of every line: random histories, checked step by step against the model.
+//!
+//! `OGV_CASES` and `OGV_SEED` make a longer run.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use ogv_client::report::{Conflict, Proposes};
+use ogv_client::{Change, Choice, Client, Grain, Landed, Plan, Remedy, Resolver, Rule, Undo, Wish};
+use ogv_core::*;
+use proptest::test_runner::{Config, RngAlgorithm, TestCaseError, TestRng, TestRunner};
+
+use crate::actions::{Action, Deed, How, Step, history};
+use crate::model::{Model, Record, State, Verdict, Words, shown, struck, words};
+use crate::require;
+use crate::world::{NAMES, World, create, run_at, write};
+
+const PATHS: [&str; 5] = ["f", "g", "h", "i", "h/x"];
+/// The author whose key the bot has.
+const BOT: usize = 4;
+
+#[test]
+fn every_line_is_accounted_for() {
+    play(Level::SUPPORTED, 60);
+}
+
+/// Format 1 has no credit, so a line that gets a newline or goes to another file is a new one there.
+#[test]
+fn so_is_every_line_that_stays_as_it_is_at_level_0() {
+    play(Level::FORMAT_1, 30);
+}
+
+fn play(level: Level, cases: u64) {
+    let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse::<u64>().unwrap());
+    let seed = Hash::of(&number("OGV_SEED", 0).to_le_bytes()).0;
+    let config = Config {
+        cases: number("OGV_CASES", cases) as u32,
+        failure_persistence: None,
+        max_shrink_iters: 3000,
+        ..Config::default()
+    };
+    let (steps, first_fault) = (AtomicUsize::new(0), OnceLock::new());
+    let mut runner = TestRunner::new_with_rng(config, TestRng::from_seed(RngAlgorithm::ChaCha, &seed));
+    let outcome = runner.run(&history(40, level >= Level::CLAIMS), |(endings, history)| {
+        steps.fetch_add(history.len(), Relaxed);
+        let Err(why) = run_at(level, async |world| Play::through(world, endings, &history).await) else {
+            return Ok(());
+        };
+        // Shrinking keeps to one kind of fault.
+        let kind = String::from_iter(why.chars().take(16));
+        if *first_fault.get_or_init(|| kind.clone()) == kind { Err(TestCaseError::fail(why)) } else { Ok(()) }
+    });
+    if let Err(proptest::test_runner::TestError::Fail(why, _)) = &outcome {
+        panic!("{why}");
+    }
+    outcome.unwrap();
+    println!("{} steps", steps.into_inner());
+}
+
+struct Play {
+    world: World,
+    model: Model,
+    /// After each step.
+    states: Vec<Arc<State>>,
+    ending: &'static str,
+    words: usize,
+    /// The last change, to be made again.
+    last: Option<(Vec<Change>, Record)>,
+    story: Vec<String>,
+}
+
+impl Play {
+    async fn through(world: World, endings: u8, history: &[Step]) -> Verdict {
+        let (model, states, last, story) = Default::default();
+        let ending = if endings & 1 == 0 { "\n" } else { "\r\n" };
+        let mut play = Self { world, model, states, ending, words: 0, last, story };
+        let outcome = play.all(endings & 2 == 0, history).await;
+        outcome.map_err(|why| format!("{why}\n{}", play.story.join("\n")))
+    }
+
+    async fn all(&mut self, is_finished: bool, history: &[Step]) -> Verdict {
+        for (path, count) in [("f", 8), ("g", 3)] {
+            let lines = self.fresh(count);
+            self.model.writers.extend(lines.iter().map(|word| (word.clone(), vec!["admin"])));
+            let plan = self.world.admin.plan(vec![create(path, self.text(&lines, is_finished))]).await;
+            self.world.admin.land(plan.unwrap(), "").await.unwrap();
+        }
+        self.look().await?;
+        for step in history {
+            self.step(step).await?;
+        }
+        // Whatever is left can be decided.
+        for round in 0.. {
+            if self.state().conflicts.is_empty() {
+                break;
+            }
+            require!(round < 200, "the conflicts do not drain");
+            let action = Action::Decide { conflict: 0, how: How::Keep(round % 2) };
+            self.step(&Step { who: 0, age: 0, races: false, tick: 400, action }).await?;
+        }
+        Ok(())
+    }
+
+    fn state(&self) -> Arc<State> {
+        self.states.last().unwrap().clone()
+    }
+
+    async fn look(&mut self) -> Verdict<Arc<State>> {
+        let state = Arc::new(State::read(&self.world).await);
+        let file = |view: &Arc<FileView>| format!("{}={:?}", view.last_entry.path, view.lines.text);
+        self.story.push(format!("      {}", Vec::from_iter(state.files.iter().map(file)).join(" ")));
+        for conflict in &state.conflicts {
+            self.story.push(format!("      {}", describe(conflict)));
+        }
+        self.states.push(state.clone());
+        self.model.check(&self.world, &state, self.ending == "\r\n").map(|()| state)
+    }
+
+    async fn step(&mut self, step: &Step) -> Verdict {
+        self.story.push(format!("{} {}: {step:?}", self.states.len(), NAMES[step.who]));
+        self.world.clock.store(self.world.clock.load(Relaxed).saturating_add_signed(step.tick), Relaxed);
+        let read = self.states[self.states.len().saturating_sub(1 + step.age)].clone();
+        let recent = |back: usize| self.model.records.iter().rev().cycle().nth(back).map(|record| record.op);
+        let of_op = |op: OpId| Undo { op: Some(op.to_string()), ..Undo::default() };
+        match &step.action {
+            Action::Change { parts, each_file } => {
+                let (changes, record) = self.changes(&read, parts);
+                self.change(step, changes, record, *each_file).await
+            }
+            Action::Repeat => match self.last.take() {
+                Some((changes, record)) => self.change(step, changes, record, false).await,
+                None => Ok(()),
+            },
+            Action::Decide { conflict, how } => match read.conflicts.iter().cycle().nth(*conflict) {
+                Some(conflict) => self.decide(step, conflict, how).await,
+                None => Ok(()),
+            },
+            Action::Resolve { merges } => self.resolve(*merges).await,
+            Action::Undo { target } => match recent(*target) {
+                Some(op) => self.undo(step, &read, of_op(op), |record| record.op == op).await.map(drop),
+                None => Ok(()),
+            },
+            Action::UndoAuthor { author } => {
+                let undo = Undo { author: Some(NAMES[*author].into()), ..Undo::default() };
+                let step = Step { age: 0, ..step.clone() };
+                self.undo(&step, &self.state(), undo, |record| record.who == *author).await.map(drop)
+            }
+            Action::UndoTwice { target } => {
+                let (Some(op), step) = (recent(*target), &Step { age: 0, ..step.clone() }) else {
+                    return Ok(());
+                };
+                let before = self.world.admin.digest().await.unwrap().0;
+                let Some(first) = self.undo(step, &self.state(), of_op(op), |it| it.op == op).await? else {
+                    return Ok(());
+                };
+                self.undo(step, &self.state(), of_op(first), |record| record.op == first).await?;
+                let after = self.world.admin.digest().await.unwrap().0;
+                require!(
+                    (before.tree, before.attribution) == (after.tree, after.attribution),
+                    "undoing an undo did not restore the digests"
+                );
+                Ok(())
+            }
+        }
+    }
+
+    fn fresh(&mut self, count: usize) -> Vec<String> {
+        self.words += count;
+        (self.words - count..self.words).map(|number| format!("w{number}")).collect()
+    }
+
+    fn text(&self, lines: &[String], is_finished: bool) -> Bytes {
+        (lines.join(self.ending) + if is_finished && !lines.is_empty() { self.ending } else { "" }).into()
+    }
+
+    /// Each file is changed at most once.
+    fn changes(&mut self, read: &State, parts: &[(usize, Deed)]) -> (Vec<Change>, Record) {
+        let (mut changes, mut record, mut used) = (Vec::new(), Record::default(), BTreeSet::new());
+        for (file, deed) in parts {
+            if let Deed::Create { path, lines } = deed {
+                let lines = self.fresh(*lines);
+                changes.push(create(PATHS[*path], self.text(&lines, file % 2 == 0)));
+                record.brought.extend(lines);
+                continue;
+            }
+            let Some(view) = read.files.iter().cycle().nth(*file).filter(|it| used.insert(it.file)) else {
+                continue;
+            };
+            let (old, is_link) = (words(&view.lines.text), view.last_entry.mode == Mode::Symlink);
+            let (mut new, is_finished) = (old.clone(), old.is_empty() || view.lines.text.ends_with(b"\n"));
+            let to = |wish| Change::To(view.clone(), wish);
+            match deed {
+                Deed::Move { path } => changes.push(to(Wish::Move(PATHS[*path].into()))),
+                Deed::Delete => {
+                    new.clear();
+                    changes.push(to(Wish::Delete));
+                }
+                _ if is_link || matches!(deed, Deed::Link) => {
+                    new = self.fresh(1);
+                    let links = matches!(deed, Deed::Link);
+                    let mode = if links { Mode::Symlink } else { Mode::File };
+                    changes.extend([write(view, self.text(&new, !links)), to(Wish::Chmod(mode))]);
+                }
+                Deed::Edit(hunks) => {
+                    for &(at, removed, added) in hunks {
+                        let at = at % (new.len() + 1);
+                        new.splice(at..new.len().min(at + removed), self.fresh(added));
+                    }
+                    changes.push(write(view, self.text(&new, is_finished)));
+                }
+                Deed::Append(count) => {
+                    let (lines, end) = (self.fresh(*count), view.total_lines);
+                    changes.push(to(Wish::Splice(end..end, self.text(&lines, true))));
+                    new.extend(lines);
+                }
+                _ => changes.push(write(view, self.text(&new, !is_finished))),
+            }
+            record.brought.extend(new.iter().filter(|word| !old.contains(word)).cloned());
+            let count = |lines: &[String], word| lines.iter().filter(|it| *it == word).count();
+            record.gone.extend(old.iter().filter(|word| count(&new, *word) < count(&old, *word)).cloned());
+        }
+        (changes, record)
+    }
+
+    async fn land(&mut self, step: &Step, plan: Plan) -> Verdict<Landed> {
+        let who = &self.world.authors[step.who];
+        let landed = if step.races { self.world.race(who, plan).await } else { who.land(plan, "").await };
+        let landed = landed.map_err(|error| format!("a plan was refused: {error}"))?;
+        let Landed { op, saved, held, left, .. } = &landed;
+        self.story.push(format!("    -> {} saved: {saved}, held: {held}, left: {left:?}", op.short()));
+        require!(landed.read_back, "it was not read back");
+        Ok(landed)
+    }
+
+    fn note(&mut self, who: usize, op: OpId, record: Record, written: &Words) {
+        written.iter().for_each(|word| self.model.writers.entry(word.clone()).or_default().push(NAMES[who]));
+        self.model.records.push(Record { op, who, ..record });
+    }
+
+    async fn change(
+        &mut self,
+        step: &Step,
+        changes: Vec<Change>,
+        record: Record,
+        each_file: bool,
+    ) -> Verdict {
+        let mut plan = match self.world.authors[step.who].plan(changes.clone()).await {
+            // A path is in use.
+            Err(error) if error.code == Code::Invalid && error.message.contains(" exists") => return Ok(()),
+            Err(error) if error.message.contains("need the path") => return Ok(()),
+            Ok(plan) if plan.is_empty() => return Ok(()),
+            plan => plan.map_err(|error| format!("a change was refused: {error}"))?,
+        };
+        plan.each_file = each_file;
+        let landed = self.land(step, plan).await?;
+        self.note(step.who, landed.op, record.clone(), &record.brought);
+        self.last = Some((changes, record));
+        self.look().await.map(drop)
+    }
+
+    async fn decide(&mut self, step: &Step, conflict: &Conflict, how: &How) -> Verdict {
+        let (before, mut written, mut wanted) = (self.state(), Words::new(), Words::new());
+        let new_lines = |contender: &ogv_client::report::Contender| -> Words {
+            let texts = |side: &ogv_client::report::Side| {
+                [&side.text, &side.base].map(|it| words(it.as_deref().unwrap_or_default()))
+            };
+            let sides = contender.sides.iter().map(texts);
+            sides.flat_map(|[text, base]| text.into_iter().filter(move |word| !base.contains(word))).collect()
+        };
+        let held = Vec::from_iter(conflict.contenders.iter().filter(|each| !each.in_tree));
+        let own_lines = |contender: &&ogv_client::report::Contender| {
+            let record = self.model.records.iter().find(|record| record.op == contender.edit.op);
+            let own = record.filter(|_| contender.settles.is_empty()).map(|it| it.brought.clone());
+            &new_lines(contender) & &own.unwrap_or_default()
+        };
+        let (mut gone, tree) = (shown(conflict), words(conflict.text.as_deref().unwrap_or_default()));
+        let choice = match how {
+            How::Keep(which) => {
+                let kept = &conflict.contenders[which % conflict.contenders.len()];
+                wanted.extend(own_lines(&kept).into_iter().filter(|_| !kept.in_tree));
+                Choice::Keep(kept.edit.to_string())
+            }
+            How::Drop => Choice::Drop,
+            How::All | How::Merge => {
+                wanted.extend(held.iter().flat_map(own_lines));
+                // A line that a later contender rewrote is not kept.
+                wanted.retain(|word| self.model.records.iter().all(|record| !record.gone.contains(word)));
+                gone = struck(conflict);
+                if matches!(how, How::All) { Choice::All } else { Choice::Merge(Grain::Lines) }
+            }
+            How::Hand { lines, writes } => {
+                let first = held.iter().flat_map(|each| &each.sides).find(|side| side.path == conflict.path);
+                let at = first.map_or(0..0, |side| side.start as usize..side.end as usize);
+                let at = at.start.min(tree.len())..at.end.min(tree.len());
+                let sides = conflict
+                    .contenders
+                    .iter()
+                    .flat_map(|each| &each.sides)
+                    .filter(|it| it.path == conflict.path);
+                let offered =
+                    Words::from_iter(sides.flat_map(|side| &side.text).flat_map(|text| words(text)));
+                let offered =
+                    tree[at.clone()].iter().chain(offered.iter().filter(|word| !tree.contains(word)));
+                let chosen = offered.zip(0..).filter(|(_, bit)| lines >> (bit % 16) & 1 == 1);
+                let mut chosen = Vec::from_iter(chosen.map(|(word, _)| word.clone()));
+                written.extend(self.fresh(usize::from(*writes)));
+                chosen.extend(written.clone());
+                let merged = [&tree[..at.start], &chosen, &tree[at.end..]].concat();
+                gone.retain(|word| !merged.contains(word));
+                wanted.extend(merged.iter().cloned());
+                Choice::File(self.text(&merged, true))
+            }
+            How::Replace => {
+                let Some(side) = held
+                    .iter()
+                    .flat_map(|each| &each.sides)
+                    .find(|side| side.now != side.base && conflict.paths.contains(&side.path))
+                else {
+                    return Ok(());
+                };
+                let Some(old) = side.now.clone().filter(|now| now.ends_with(b"\n")) else { return Ok(()) };
+                let new = self.fresh(1);
+                written.extend(new.clone());
+                Choice::Replace { old, new: self.text(&new, true) }
+            }
+        };
+        let is_fresh = before.token == conflict.seen.token;
+        let plan = match self.world.authors[step.who].plan_decision(&conflict.seen, choice).await {
+            Err(error) if self.may_refuse(conflict, how, &error) => return Ok(()),
+            plan => plan.map_err(|error| format!("a listed conflict cannot be decided: {error}"))?,
+        };
+        let landed = self.land(step, plan).await?;
+        if landed.saved {
+            self.note(
+                step.who,
+                landed.op,
+                Record { brought: written.clone(), gone, ..Record::default() },
+                &written,
+            );
+        }
+        let after = self.look().await?;
+        if !is_fresh {
+            return Ok(());
+        }
+        require!(landed.saved, "a decision on the conflict as it stands was not saved");
+        let (was, is) = (before.reachable(), after.reachable());
+        require!(wanted.is_subset(&is), "a decision lacks {:?}, which it was to keep", &wanted - &is);
+        let named =
+            BTreeSet::from_iter(landed.removed.iter().chain(&landed.dropped).map(|it| &it.credit.author[..]));
+        let is_named = |word: &String| self.model.writers[word].iter().any(|writer| named.contains(writer));
+        let unnamed =
+            Vec::from_iter(before.in_tree().into_iter().filter(|word| !is.contains(word) && !is_named(word)));
+        require!(unnamed.is_empty(), "a result does not name the writers of {unnamed:?}, which it removed");
+        let deleted = before.deleted.iter().flat_map(|view| words(&view.lines.text));
+        let invented =
+            &(&(&after.in_tree() - &was) - &written) - &shown(conflict).into_iter().chain(deleted).collect();
+        require!(invented.is_empty(), "a decision brought back {invented:?}, which it did not show");
+        Ok(())
+    }
+
+    /// What has no lines to combine is decided by keeping a side.
+    fn may_refuse(&self, conflict: &Conflict, how: &How, error: &Error) -> bool {
+        let proposes = |what| conflict.contenders.iter().any(|each| each.proposes == what);
+        let is_of_lines =
+            conflict.kind.name() == "content" && !proposes(Proposes::Name) && !proposes(Proposes::Delete);
+        match how {
+            How::Keep(_) | How::Drop => false,
+            How::Merge => error.code == Code::Ambiguous,
+            _ => {
+                error.code == Code::Ambiguous
+                    && (!is_of_lines
+                        || ["link", "different names", "different files", "deleted", "also contested"]
+                            .iter()
+                            .any(|it| error.message.contains(it)))
+            }
+        }
+    }
+
+    async fn resolve(&mut self, merges: bool) -> Verdict {
+        let remedy = if merges { Remedy::Merge(Grain::Lines) } else { Remedy::All };
+        let round =
+            Resolver::new(&self.world.authors[BOT], vec![Rule::new("*", remedy).unwrap()]).round().await;
+        let round = round.map_err(|error| format!("a bot failed: {error}"))?;
+        require!(round.failed.is_empty(), "a bot failed: {:?}", round.failed);
+        for (_, landed) in round.landed {
+            self.story.push(format!("    -> {}", landed.op.short()));
+            let gone = self.state().conflicts.iter().flat_map(struck).collect();
+            self.note(BOT, landed.op, Record { gone, ..Record::default() }, &Words::new());
+        }
+        self.look().await.map(drop)
+    }
+
+    /// Gives the undo's operation, if it applied.
+    async fn undo(
+        &mut self,
+        step: &Step,
+        read: &State,
+        undo: Undo,
+        is_target: impl Fn(&Record) -> bool,
+    ) -> Verdict<Option<OpId>> {
+        let (before, reader): (_, Client) =
+            (self.state(), self.world.authors[step.who].at(read.token.clone()));
+        let plan = match reader.plan_undo(&undo).await {
+            Err(error) if error.code == Code::NotFound || error.message.contains("nothing is left") => {
+                return Ok(None);
+            }
+            plan => plan.map_err(|error| format!("an undo was refused: {error}"))?,
+        };
+        let landed = self.land(step, plan).await?;
+        if !landed.saved {
+            return Ok(None);
+        }
+        let is_fresh = before.token == read.token;
+        let is_whole = is_fresh && landed.left.is_empty() && !landed.held;
+        let (mut record, mut written) = (Record::default(), BTreeMap::new());
+        for target in self.model.records.iter_mut().filter(|record| is_target(record)) {
+            record.gone.extend(target.brought.iter().cloned());
+            record.brought.extend(target.gone.iter().cloned());
+            written.extend(
+                target
+                    .brought
+                    .iter()
+                    .filter(|word| !target.gone.contains(*word))
+                    .map(|word| (word.clone(), target.who)),
+            );
+            target.is_undone |= is_whole;
+        }
+        self.note(step.who, landed.op, record, &Words::new());
+        let after = self.look().await?;
+        let is_theirs = |(word, who): &(&String, &usize)| self.model.writers[*word] == [NAMES[**who]];
+        let stays = written.iter().filter(is_theirs).find(|(word, _)| after.in_tree().contains(*word));
+        require!(
+            !is_whole || undo.op.is_some() || stays.is_none(),
+            "an undo left {stays:?}, and did not say so"
+        );
+        Ok((!landed.held).then_some(landed.op))
+    }
+}
+
+fn describe(conflict: &Conflict) -> String {
+    let contender = |each: &ogv_client::report::Contender| {
+        let text = |text: &Option<Bytes>| words(text.as_deref().unwrap_or_default()).join(" ");
+        let side = |it: &ogv_client::report::Side| {
+            format!(" {}:{}..{}[{} > {}]", it.path, it.start, it.end, text(&it.base), text(&it.text))
+        };
+        let (place, does) = (if each.in_tree { "+" } else { "-" }, each.does.as_deref().unwrap_or_default());
+        let sides = String::from_iter(each.sides.iter().map(side));
+        format!("{place}{:.4}.{} {does}{sides}", each.edit.op.short(), each.edit.index)
+    };
+    let contenders = Vec::from_iter(conflict.contenders.iter().map(contender)).join(" | ");
+    format!("{} in {}: {contenders}", conflict.kind.name(), conflict.path)
+}

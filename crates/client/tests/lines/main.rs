@@ -1,0 +1,6 @@
+//! Whose lines end up where: the layer is driven as users drive it, against a real node on a paused clock.
+
+mod account;
+mod actions;
+mod model;
+mod world;

@@ -1,16 +1,13 @@
 //! Decoders that need nothing but their bytes.
 
 use bytes::Bytes;
-use ogv_core::{
-    ClusterId, Cut, EditId, Layout, OpId, Position, Receipt, RepoPath, Signed, StreamId, Token, TrackKind,
-    codec,
-};
+use ogv_core::*;
 use ogv_net::Url;
-use ogv_reduce::{MemoryArchive, Track};
+use ogv_reduce::{FileState, Image, MemoryArchive, Picture, Track};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::cluster::{self, ADMIN, GENESIS};
+use crate::cluster::{self, GENESIS};
 use crate::sample::{self, OPS};
 
 /// What decodes must encode as something that decodes to the same.
@@ -28,17 +25,24 @@ pub fn operation(input: &[u8]) {
     for patch in signed.patches().values() {
         assert_eq!(codec::decode(&codec::encode(patch)).as_ref(), Ok(patch));
     }
-    let (again, fields) = (signed.op.sign(&ADMIN).unwrap(), ..input.len() - 64);
-    assert_eq!((again.id, &again.bytes[fields], again.bytes.len()), (signed.id, &input[fields], input.len()));
+    let fields = &input[..input.len() - 64];
+    let again = signed.op.unsigned(Seed(*fields.last_chunk().unwrap())).unwrap();
+    assert_eq!((again.id, &again.bytes[..]), (signed.id, fields));
 }
 
 pub fn operations() -> Vec<Vec<u8>> {
-    OPS.iter().chain([&*GENESIS]).map(|signed| signed.bytes.to_vec()).collect()
+    OPS.iter().chain([&*GENESIS]).chain(&sample::of_format_2()).map(|signed| signed.bytes.to_vec()).collect()
 }
 
 pub fn patches() -> Vec<Vec<u8>> {
-    let sound =
-        OPS.iter().flat_map(|signed| signed.patches().into_values()).map(|patch| codec::encode(&patch));
+    let (claim, listed) = (OPS[2].id, vec![(TrackKind::Content, sample::file().0)]);
+    let marking = [
+        Patch::listing(claim, Age { stamp: 1, first: claim }, listed.clone()),
+        Patch::step(claim, Step::Void, listed),
+    ];
+    let own =
+        OPS.iter().cloned().chain(sample::of_format_2()).flat_map(|signed| signed.patches().into_values());
+    let sound = own.chain(marking).map(|patch| codec::encode(&patch));
     // With its parents out of order, it once decoded and could not be encoded again.
     let (ids, drop) = ([3, 2, 1].map(|byte| OpId([byte; 32])), [0u8, 1, 0, 0, 0, 0, 0]);
     sound.chain([codec::encode(&(ids[0], ids[0], None::<()>, 0u64, &ids[..], vec![drop]))]).collect()
@@ -63,15 +67,56 @@ pub fn checkpoint(input: &[u8]) {
     Track::restore(input).ok();
 }
 
-pub fn checkpoints() -> Vec<Vec<u8>> {
-    let head = |kind| {
-        let (mut track, mut archive) = (Track::new(sample::file(), kind), MemoryArchive::default());
-        for patch in OPS.iter().filter_map(|signed| signed.patches().remove(&sample::file())) {
-            track.add(&patch, Receipt::default(), archive.push(patch.clone()), &archive).unwrap();
+/// A track of the sample's file after its first patches, and an image that has followed it.
+fn reduced(kind: TrackKind, patches: usize) -> (Track, MemoryArchive, Image) {
+    let (mut track, mut archive) = (Track::new(sample::file(), kind), MemoryArchive::default());
+    let mut image = Image::of(&Track::new(sample::file(), TrackKind::Content), &archive).unwrap();
+    for patch in OPS.iter().filter_map(|signed| signed.patches().remove(&sample::file())).take(patches) {
+        let added = [(&patch, Receipt::default(), archive.push(patch.clone()))];
+        match kind {
+            TrackKind::Content => drop(track.add_with_image(&mut image, added, &archive).unwrap()),
+            TrackKind::Name => track.add_all(added, &archive).unwrap(),
         }
-        track.checkpoint().head
-    };
-    [TrackKind::Content, TrackKind::Name].map(head).into()
+    }
+    (track, archive, image)
+}
+
+pub fn checkpoints() -> Vec<Vec<u8>> {
+    TrackKind::BOTH.map(|kind| reduced(kind, usize::MAX).0.checkpoint().head).into()
+}
+
+/// What a node sends a client of a file's lines. A picture that comes of it has a gap around each line.
+pub fn image(input: &[u8]) {
+    static READ: std::sync::LazyLock<(FileView, Picture)> = std::sync::LazyLock::new(|| {
+        let [(content, archive, image), (names, ..)] = TrackKind::BOTH.map(|kind| reduced(kind, 1));
+        let state = FileState {
+            names: &names,
+            content: &content,
+            rival: None,
+            names_archive: &archive,
+            content_archive: &archive,
+        };
+        (
+            state.view(&Wanted::default()).unwrap(),
+            Picture::updated(None, &image.since(None).unwrap()).unwrap(),
+        )
+    });
+    let (Ok(update), (head, old)) = (codec::decode::<ImageUpdate>(input), &*READ) else { return };
+    let Ok(picture) = Picture::updated(Some(old), &update) else { return };
+    for view in [None, Some(1..2)].into_iter().flat_map(|lines| picture.fill(head.clone(), lines)) {
+        assert!(
+            view.gaps.iter().chain(&view.lines.origins).all(|run| (run.edit as usize) < view.sources.len())
+        );
+        let count = |runs: &[Span<SourceIx>]| runs.iter().map(|run| u64::from(run.count)).sum::<u64>();
+        assert_eq!(count(&view.gaps).saturating_sub(1), count(&view.lines.origins));
+    }
+    Picture::updated(Some(&picture), &update).ok();
+}
+
+pub fn images() -> Vec<Vec<u8>> {
+    let first = reduced(TrackKind::Content, 1).2.since(None).map(|update| update.version);
+    let image = reduced(TrackKind::Content, usize::MAX).2;
+    [None, first].map(|known| codec::encode(&image.since(known).unwrap())).into()
 }
 
 /// What people type and paste: tokens, URLs, ids and paths.

@@ -24,6 +24,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "patch", run: formats::round_trip::<ogv_core::Patch>, seeds: formats::patches },
     Target { name: "layout", run: formats::layout, seeds: formats::layouts },
     Target { name: "checkpoint", run: formats::checkpoint, seeds: formats::checkpoints },
+    Target { name: "image", run: formats::image, seeds: formats::images },
     Target { name: "word", run: formats::word, seeds: formats::words },
     Target { name: "request", run: formats::round_trip::<Frame>, seeds: messages::frames },
     Target { name: "response", run: formats::round_trip::<Response>, seeds: messages::responses },

@@ -2,12 +2,9 @@
 
 use std::sync::LazyLock;
 
-use ogv_core::{
-    Blob, Body, Cut, Edit, EditId, Entry, FileId, Grant, Hash, Hunk, Kind, Mode, Piece, Rename, SecretKey,
-    Signed, Span, Tag,
-};
+use ogv_core::*;
 
-use crate::cluster::sign;
+use crate::cluster::{ADMIN, GENESIS, sign};
 
 pub static OPS: LazyLock<Vec<Signed>> = LazyLock::new(history);
 
@@ -54,4 +51,35 @@ fn history() -> Vec<Signed> {
     add(Body::Revoke(key));
     add(Body::Tag(Tag { name: "v1".into(), cut: Cut::default(), frontier: Hash::default() }));
     ops
+}
+
+/// The same history in format 2, but for the ids that it names, and then each kind that format 2 adds. No node would
+/// admit them all, so they are only for decoders.
+pub fn of_format_2() -> Vec<Signed> {
+    let (claim, file) = (OPS[2].id, file());
+    let mut edits = OPS[2].op.edits().to_vec();
+    let lines = Span { edit: file.0, start: 0, count: 1 };
+    let credits = vec![Credit { first: 0, lines, author: GENESIS.id, vouched: Some("ada".into()), stamp: 1 }];
+    *edits[0].terms_mut() = Terms { manner: Manner::Plain, after: vec![file.0], credits };
+    let moves = vec![DirectoryMove { from: "d".into(), to: "e".into() }];
+    let (first, read) =
+        (Some(Age { stamp: 1, first: claim }), Some(Basis { cut: Cut::default(), paths: vec!["d".into()] }));
+    let limits = Limits { write: Some(vec!["d".into()]), expires: Some(9), can_grant: true };
+    let bodies = [
+        Body::Level(Raise { level: Level::KNOWN, admits_format_1: true }),
+        Body::Hold(vec![Held { file, track: TrackKind::Content, edit: EditId { op: claim, index: 0 } }]),
+        Body::Part(edits.clone()),
+        Body::Claim(Box::new(Claim {
+            first,
+            lists: Listing::covering([file.0]),
+            moves,
+            read,
+            ..Claim::new(edits)
+        })),
+        Body::Step { claim, step: Step::Publish },
+        Body::LimitedGrant(OPS[7].op.grant().unwrap().clone(), limits),
+    ];
+    let new = bodies.map(|body| Operation::new(GENESIS.id, GENESIS.id, 1, body, &[]));
+    let all = OPS.iter().map(|signed| signed.op.clone()).chain(new);
+    all.map(|op| op.at_level(Level::KNOWN).sign(&ADMIN).unwrap()).collect()
 }

@@ -1,20 +1,22 @@
 //! Any bytes, as what a granted client does: well-signed operations that refer to anything, and requests with
-//! any numbers. Afterwards the node's digests must be the plain replay of what it acknowledged, and those at
+//! any numbers. Afterwards the node's digests must be the plain replay of its packs, which must hold all that it
+//! acknowledged, and those at
 //! earlier tokens what they were then.
 
 use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
-use ogv_core::api::{Call, Filter, Reply, Request, Response, Submission, Target};
-use ogv_core::{
-    Blob, Body, Code, Digests, Edit, EditId, Entry, FileId, Grant, Hash, Hunk, Kind, Mode, OpId, Piece,
-    Position, Rename, RepoPath, SecretKey, Signed, Span, Tag, Token, Wanted, WantedConflicts,
+use ogv_core::api::{
+    Answer, Call, ConflictFilter, FileAnswer, Filter, Query, Reading, Reply, Request, Response, Submission,
+    Target,
 };
+use ogv_core::*;
+use ogv_reduce::Picture;
 use ogv_reduce::plain::Replay;
 use rand::{RngCore, SeedableRng};
 use tokio::time::sleep;
 
-use crate::cluster::{ADMIN, GENESIS, Running, sign, simulate};
+use crate::cluster::{ADMIN, GENESIS, Running, simulate};
 use crate::sample::OPS;
 
 const STEPS: usize = 100;
@@ -38,8 +40,10 @@ pub fn run(input: &[u8]) {
             }
         }
         sleep(Duration::from_secs(2)).await;
-        let (_, digests) = digest(&cluster, None).await;
-        assert_eq!(digests, Replay::sums(script.saved.iter().chain([&*GENESIS])).finish());
+        let (token, digests) = digest(&cluster, None).await;
+        let stored = stored(&cluster, token).await;
+        assert!(script.saved.iter().all(|signed| stored.iter().any(|it| it.id == signed.id)));
+        assert_eq!(digests, Replay::sums(stored.iter().chain([&*GENESIS])).finish());
         for (token, then) in script.earlier {
             assert_eq!(digest(&cluster, Some(token)).await.1, then);
         }
@@ -53,6 +57,30 @@ async fn digest(cluster: &Running, at: Option<Token>) -> (Token, Digests) {
     let Response { token, reply } = cluster.node(0).answer(ADMIN.public(), request).await.unwrap();
     let Reply::Digest(digests) = reply else { panic!("a digest is answered as one") };
     (token, digests)
+}
+
+/// The operations at a token, which include those that the node has signed.
+async fn stored(cluster: &Running, token: Token) -> Vec<Signed> {
+    let ask = async |call| {
+        let request = Request { exact: true, token: token.clone(), call };
+        cluster.node(0).answer(ADMIN.public(), request).await.unwrap().reply
+    };
+    let (Reply::Cut(cut), mut ops) = (ask(Call::Cut).await, Vec::new()) else {
+        panic!("a cut is answered as one")
+    };
+    for Position { stream, number: last } in cut.iter() {
+        let mut next = 1;
+        while next <= last {
+            let Reply::Packs(packs) = ask(Call::Packs { stream, packs: next..last + 1 }).await else {
+                panic!("no packs")
+            };
+            next += packs.len() as u64;
+            ops.extend(
+                packs.into_iter().flat_map(|pack| pack.ops).map(|bytes| Signed::decode(bytes).unwrap()),
+            );
+        }
+    }
+    ops
 }
 
 struct Script<'a> {
@@ -78,7 +106,11 @@ impl Script<'_> {
                     let previous = sent.last().map(|signed: &Signed| signed.id);
                     let others =
                         [self.list(Self::op)?, Vec::from_iter(self.either(previous, None)?)].concat();
-                    sent.extend(sign(self.number()?, self.body()?, &others));
+                    let stamp = self.number()?.saturating_mul(600);
+                    let op = Operation::new(GENESIS.id, GENESIS.id, stamp, self.body()?, &others);
+                    let level =
+                        if self.below(4)? == 0 { Level::FORMAT_1 } else { Features::of(&GENESIS).level() };
+                    sent.extend(op.at_level(level).sign(&ADMIN));
                 }
                 let submission =
                     |signed: &Signed| Submission { op: signed.bytes.clone(), receipts: Vec::new() };
@@ -89,11 +121,30 @@ impl Script<'_> {
         match cluster.node(0).answer(ADMIN.public(), request).await {
             Ok(response) => {
                 self.tokens.push(response.token);
-                if let Reply::Submit(acks) = response.reply {
-                    self.saved.extend(sent.into_iter().zip(acks).filter(|it| it.1.is_ok()).map(|it| it.0));
+                match response.reply {
+                    Reply::Submit(acks) => {
+                        self.saved.extend(sent.into_iter().zip(acks).filter(|it| it.1.is_ok()).map(|it| it.0))
+                    }
+                    Reply::Answer(Answer::Files(files)) => {
+                        for file in files {
+                            match file {
+                                Ok(FileAnswer::Image { head, update }) => {
+                                    drop(Picture::updated(None, &update).unwrap().fill(*head, None).unwrap())
+                                }
+                                Ok(_) => {}
+                                Err(error) => {
+                                    assert!(!error.retryable() && error.code != Code::Corrupt, "{error}")
+                                }
+                            }
+                        }
+                    }
+                    _ => {}
                 }
             }
-            Err(error) => assert!(!matches!(error.code, Code::Corrupt | Code::Unavailable), "{error}"),
+            Err(error) => assert!(
+                !matches!(error.code, Code::Corrupt | Code::Unavailable | Code::MissingParents),
+                "{error}"
+            ),
         }
         Ok(())
     }
@@ -202,24 +253,56 @@ impl Script<'_> {
             })
         };
         let (settles, keeps) = (self.list(on_file)?, self.list(on_file)?);
+        let manner = *[Manner::Waits, Manner::Loose].get(self.below(24)?).unwrap_or(&Manner::Plain);
+        let after = if kind == 0 { Vec::new() } else { self.some(on_file)? };
+        let terms = Terms {
+            manner,
+            after,
+            credits: Vec::from_iter((self.below(16)? == 0).then(|| self.credit()).transpose()?),
+        };
         Ok(match kind {
-            0 => Edit::Create {
-                entry: self.entry()?,
-                content: self.maybe(|it| it.piece(None))?,
-                terms: Default::default(),
-            },
-            1 | 2 => {
-                Edit::Name { file, change: self.maybe(rename)?, settles, keeps, terms: Default::default() }
-            }
-            _ => Edit::Content { file, hunks: self.some(hunk)?, settles, keeps, terms: Default::default() },
+            0 => Edit::Create { entry: self.entry()?, content: self.maybe(|it| it.piece(None))?, terms },
+            1 | 2 => Edit::Name { file, change: self.maybe(rename)?, settles, keeps, terms },
+            _ => Edit::Content { file, hunks: self.some(hunk)?, settles, keeps, terms },
+        })
+    }
+
+    /// True in all but the lines, which may be the same by chance.
+    fn credit(&mut self) -> Result<Credit> {
+        let lines = self.span(None)?;
+        let stamp = self.saved.iter().find(|it| it.id == lines.edit.op).map_or(0, |it| it.op.stamp);
+        Ok(Credit { first: self.short()?, lines, author: GENESIS.id, vouched: None, stamp })
+    }
+
+    /// Mostly one of the last parts or claims.
+    fn claimed(&mut self) -> Result<Signed> {
+        let claimed =
+            Vec::from_iter(self.saved.iter().rev().filter(|it| it.op.is_claimed()).take(3).cloned());
+        let among = if claimed.is_empty() || self.below(16)? == 0 { &self.saved } else { &claimed };
+        self.input.choose(among).cloned()
+    }
+
+    fn claim(&mut self) -> Result<Claim> {
+        let listing = |it: &mut Self| {
+            Ok(Listing { op: it.claimed()?.id, start: it.short()?, count: it.short()?.max(1) })
+        };
+        let moving = |it: &mut Self| Ok(DirectoryMove { from: it.path()?, to: it.path()? });
+        let reading = |it: &mut Self| Ok(Basis { cut: it.token()?.packs, paths: it.some(Self::path)? });
+        Ok(Claim {
+            first: self.list(Self::claimed)?.pop().and_then(|earlier| earlier.age()),
+            driver: if self.below(8)? == 0 { Driver::Node } else { Driver::Author },
+            edits: self.some(Self::edit)?,
+            lists: self.list(listing)?,
+            moves: self.list(moving)?,
+            read: self.list(reading)?.pop(),
         })
     }
 
     fn body(&mut self) -> Result<Body> {
         let key = SecretKey::from_seed([2 + self.below(2)? as u8; 32]).public();
         let grant = Grant { key, name: "other".into(), kind: Kind::Agent, admin: false, vouch: false };
-        Ok(match self.below(24)? {
-            0 => Body::Genesis { policy: 1, nonce: 0, admin: grant, level: ogv_core::Level::FORMAT_1 },
+        Ok(match self.below(40)? {
+            0 => Body::Genesis { policy: 1, nonce: 0, admin: grant, level: Level::FORMAT_1 },
             1 => self.either(Body::Grant(grant), Body::Revoke(key))?,
             2 => Body::Tag(Tag {
                 name: self.number()?.to_string(),
@@ -236,6 +319,13 @@ impl Script<'_> {
                 parts.sort();
                 parts.dedup();
                 Body::Publish(parts)
+            }
+            10..12 => Body::Part(self.some(Self::edit)?),
+            12..19 => Body::Claim(Box::new(self.claim()?)),
+            19..26 => {
+                let steps =
+                    [Step::Publish, Step::Publish, Step::Publish, Step::Void, Step::Withdraw, Step::Renew];
+                Body::Step { claim: self.claimed()?.id, step: *self.input.choose(&steps)? }
             }
             _ => Body::Edits(self.some(Self::edit)?),
         })
@@ -263,7 +353,7 @@ impl Script<'_> {
             if self.input.arbitrary()? { Target::Path(self.path()?) } else { Target::File(self.file()?) };
         let (scope, limit, ids) = (self.path()?, self.short()?, self.some(Self::op)?);
         let (stream, packs) = (self.position()?.stream, self.number()?..self.number()?);
-        Ok(match self.below(16)? {
+        Ok(match self.below(24)? {
             0 => Call::List {
                 scope,
                 recursive: self.input.arbitrary()?,
@@ -295,11 +385,19 @@ impl Script<'_> {
                     Call::Cut,
                 ])?
                 .clone(),
-            _ => {
-                let kinds = [WantedConflicts::Naming(ids.clone()), WantedConflicts::Holding(ids.clone())];
-                let conflicts = kinds.get(self.below(4)?).cloned().unwrap_or(WantedConflicts::All);
+            10..12 => Call::Query(Query::Trial { claim: self.claimed()?.id, after: Vec::new(), seen: None }),
+            12 => Call::Query(Query::Conflicts { filter: ConflictFilter::default(), after: None, limit }),
+            kind => {
+                use WantedConflicts::*;
+                let kinds = [Naming, Holding, Own, Undoing].map(|kind| kind(ids.clone()));
+                let conflicts = kinds.into_iter().chain([None]).nth(self.below(8)?).unwrap_or(All);
                 let lines = self.maybe(|it| Ok(it.short()?..it.short()?))?;
-                Call::Read { target, wanted: Wanted { lines, conflicts, fates: ids } }
+                let wanted = Wanted { lines, conflicts, fates: ids };
+                if kind < 16 {
+                    return Ok(Call::Read { target, wanted });
+                }
+                let readings = vec![Reading { target, wanted, known: Option::None }];
+                Call::Query(Query::Files { readings, at_one_cut: self.input.arbitrary()? })
             }
         })
     }

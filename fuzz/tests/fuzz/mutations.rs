@@ -49,7 +49,7 @@ fn fuzz(name: &str, rounds: usize) {
 
 #[test]
 fn formats() {
-    for name in ["operation", "patch", "layout", "checkpoint", "word", "request", "response"] {
+    for name in ["operation", "patch", "layout", "checkpoint", "image", "word", "request", "response"] {
         fuzz(name, 3000);
     }
 }

@@ -186,8 +186,12 @@ impl Client {
             None => self.read_files(read_back.reads()).await?,
             reply => self.finish_reads(self.prepare_reads(read_back.reads()), reply).await?,
         };
-        let views = views.into_iter().collect::<Result<Vec<_>>>()?;
+        let mut views = views.into_iter().collect::<Result<Vec<_>>>()?;
         let mut landed = self.accounted(&read_back.notes.account).await?;
+        // Each file was read at a cut of its own, and a conflict can be decided only as it was at one that is known.
+        if views.iter().any(|view| !view.conflicts.is_empty()) {
+            views = self.at(landed.token.clone()).read_all(read_back.reads()).await?;
+        }
         (landed.op, landed.saved) = (read_back.op, true);
         landed.left.append(&mut read_back.left);
         let mut met: BTreeMap<ConflictId, Vec<&FileView>> = BTreeMap::new();

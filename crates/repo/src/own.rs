@@ -71,13 +71,14 @@ impl Client {
             }
         }
         update.notices.dedup_by(|a, b| (a.op, a.happened, a.conflict) == (b.op, b.happened, b.conflict));
-        let views = self.read_all(without_lines(reads, WantedConflicts::Own)).await?;
+        let shown = self.token();
+        let views = self.at(shown.clone()).read_all(without_lines(reads, WantedConflicts::Own)).await?;
         let mut opened = BTreeMap::<_, Vec<&FileView>>::new();
         views.iter().for_each(|view| {
             view.conflicts.iter().for_each(|it| opened.entry(it.id).or_default().push(view))
         });
         for (id, files) in opened {
-            let conflict = self.outline(id, &files, files.len(), &self.token()).await?;
+            let conflict = self.outline(id, &files, files.len(), &shown).await?;
             update
                 .notices
                 .extend(own_places(&conflict, author).filter(|it| it.happened == Happened::Contested));

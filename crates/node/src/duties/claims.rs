@@ -32,7 +32,11 @@ impl Duties {
                 let client = duties.client(&live, duties.signer.grant(&live).await?);
                 drop(live);
                 client.observe(&token)?;
-                await_end(&client, claim.id).await?;
+                if drives {
+                    client.drive(&claim).await?;
+                } else {
+                    await_end(&client, claim.id).await?;
+                }
                 Ok(client.token())
             };
             let ended = ended.await;

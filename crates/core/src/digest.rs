@@ -61,6 +61,19 @@ pub struct Leaves {
     pub conflicts: Option<Hash>,
 }
 
+impl Leaves {
+    /// The tree member of a file whose bytes have the hash `content`.
+    pub fn of_tree(entry: &crate::Entry, content: Hash) -> Hash {
+        let mode = match entry.mode {
+            crate::Mode::File => 0,
+            crate::Mode::Executable => 1,
+            crate::Mode::Symlink => 2,
+        };
+        let path = entry.path.as_bytes();
+        Hash::of(&[b"ogv1 tr:", &(path.len() as u32).to_le_bytes()[..], path, &[mode], &content.0].concat())
+    }
+}
+
 /// The digests of some files and operations, unfinished, so that shards can be added up.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sums {

@@ -148,6 +148,21 @@ impl Draft {
         )
     }
 
+    /// Credits lines of the edit that was last drafted for a file's content, or with `None` of the last new file.
+    /// They are counted through all that edit's pieces, and the caller vouches for their bytes.
+    pub fn credit(&mut self, file: Option<FileId>, credits: Vec<ogv_core::Credit>) {
+        let edit = match file {
+            Some(file) => self
+                .changed
+                .get_mut(&file)
+                .and_then(|it| it.edits.iter_mut().rfind(|it| !it.hunks().is_empty())),
+            None => self.created.last_mut(),
+        };
+        edit.filter(|_| !credits.is_empty())
+            .into_iter()
+            .for_each(|edit| edit.terms_mut().credits = credits.clone());
+    }
+
     /// Moves a file. It keeps its id, so concurrent edits follow it. The view needs no lines.
     pub fn rename(&mut self, view: &FileView, path: RepoPath) -> Result<()> {
         let entry = Entry { path, ..self.entry(view)? };

@@ -43,7 +43,7 @@ pub use diff::{Change, diff, diff_lines};
 pub use draft::Draft;
 pub use markers::{has_markers, merge_with_markers};
 pub use merge::{Grain, merge};
-pub use moves::{Sketch, pair_moves};
+pub use moves::{Sketch, likeliest_sources, pair_moves};
 pub use parts::{Claiming, UNDO_LABEL};
 pub use reopen::reopened;
 pub use routine::{Routine, is_routine_attempt};

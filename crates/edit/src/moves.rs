@@ -67,8 +67,7 @@ impl Sketch {
 /// Indexes into `removed` and `added`, each used once, of files that are at least half alike. `known` are the old
 /// and new paths of other moves in the same change.
 pub fn pair_moves(removed: &[Sketch], added: &[Sketch], known: &[[&RepoPath; 2]]) -> Vec<(usize, usize)> {
-    let (taken, sources) = (vec![false; removed.len()], vec![None; added.len()]);
-    let mut pairs = Pairs { removed, added, taken, sources, directories: FxHashMap::default() };
+    let mut pairs = Pairs::new(removed, added);
     known.iter().for_each(|[from, to]| pairs.note(from, to));
     pairs.equal(0);
     for _ in 0..ROUNDS {
@@ -82,6 +81,24 @@ pub fn pair_moves(removed: &[Sketch], added: &[Sketch], known: &[[&RepoPath; 2]]
         }
     }
     pairs.sources.into_iter().enumerate().filter_map(|(to, from)| Some((from?, to))).collect()
+}
+
+/// For each added file, the removed one that its lines most likely come from. As in `git blame`, one may be the source
+/// of several, and any of several equally good ones will do.
+pub fn likeliest_sources(removed: &[Sketch], added: &[Sketch]) -> Vec<Option<usize>> {
+    let mut pairs = Pairs::new(removed, added);
+    let mut equal = FxHashMap::default();
+    for (from, file) in removed.iter().enumerate().rev() {
+        equal.extend([None, parts(&file.path).next()].map(|name| ((file.hash, name), from)));
+    }
+    for (source, file) in pairs.sources.iter_mut().zip(added) {
+        *source =
+            [parts(&file.path).next(), None].iter().find_map(|&name| equal.get(&(file.hash, name)).copied());
+    }
+    let mut offers = pairs.alike();
+    offers.sort_unstable_by_key(|&(score, from, _)| (score, Reverse(from)));
+    offers.into_iter().for_each(|(_, from, to)| pairs.sources[to] = Some(from));
+    pairs.sources
 }
 
 struct Pairs<'a> {
@@ -108,6 +125,11 @@ fn shared_ending(one: &RepoPath, other: &RepoPath) -> usize {
 }
 
 impl<'a> Pairs<'a> {
+    fn new(removed: &'a [Sketch], added: &'a [Sketch]) -> Self {
+        let (taken, sources) = (vec![false; removed.len()], vec![None; added.len()]);
+        Self { removed, added, taken, sources, directories: FxHashMap::default() }
+    }
+
     fn free_removed(&self) -> impl Iterator<Item = (usize, &'a Sketch)> {
         self.removed.iter().enumerate().filter(|(from, _)| !self.taken[*from])
     }
@@ -172,6 +194,11 @@ impl<'a> Pairs<'a> {
     }
 
     fn most_alike(&mut self) {
+        self.accept(self.alike());
+    }
+
+    /// As offers.
+    fn alike(&self) -> Vec<([usize; 2], usize, usize)> {
         let mut holders: FxHashMap<u32, Vec<usize>> = FxHashMap::default();
         for (from, file) in self.free_removed() {
             file.pieces.iter().for_each(|&(piece, _)| holders.entry(piece).or_default().push(from));
@@ -195,7 +222,7 @@ impl<'a> Pairs<'a> {
                 offers.extend((likeness >= ALIKE).then_some(([likeness, ending], from, to)));
             }
         }
-        self.accept(offers);
+        offers
     }
 }
 

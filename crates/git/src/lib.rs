@@ -3,6 +3,7 @@
 mod checkout;
 mod export;
 mod import;
+mod lfs;
 mod record;
 mod remote;
 mod source;
@@ -10,6 +11,6 @@ mod source;
 pub use checkout::{Checkout, is_working_tree, rule_files};
 pub use export::{Export, Exported, Mirror, export};
 pub use gix::ObjectId;
-pub use import::{Imported, import};
+pub use import::{Import, Imported, import};
 pub use record::{Record, records, token_of};
 pub use source::{Change, Changes, Commit, Git, Person, Refused, Version};

@@ -22,6 +22,10 @@ const NUMBER: &str = "git.number";
 /// Present if the operation leaves the tree as its commit has it.
 const EXACT: &str = "git.exact";
 
+/// On the operations by which the tree visits a tagged commit, and returns. It is `there` on the one that leaves the
+/// tree as that commit has it.
+const VISIT: &str = "git.visit";
+
 /// An operation of an import.
 #[derive(Clone, Debug)]
 pub struct Record {
@@ -66,6 +70,24 @@ pub(crate) fn about(commit: &Commit, number: u64, exact: bool) -> About {
     }
 }
 
+/// For an operation of a visit to `commit`, or of the return to it. `is_return` is given for the last of them.
+pub(crate) fn about_visit(
+    commit: &Commit,
+    number: u64,
+    is_return: Option<bool>,
+    signer: &str,
+    stamp: u64,
+) -> About {
+    let mut labels = about(commit, number, is_return == Some(true)).labels;
+    labels.retain(|key, _| [IMPORT, COMMIT, NUMBER, EXACT].contains(&&**key));
+    labels.insert(VISIT.into(), is_return.map_or("part", |it| if it { "back" } else { "there" }).into());
+    let message = match is_return {
+        Some(true) => format!("Return to the tree of {}", commit.id),
+        _ => format!("Show the tree of {}, for a tag", commit.id),
+    };
+    About { stamp, message, labels, vouched: Some(signer.into()), ..About::default() }
+}
+
 /// Git allows an empty name, and control characters in one. An operation does not.
 fn name(person: &Person) -> String {
     let names = [&person.name, &person.email].map(|name| name.replace(char::is_control, " "));
@@ -94,6 +116,21 @@ impl Record {
         }
         let (number, commit) = commit_of(&summary.labels)?;
         Some(Self { commit, number, exact: summary.labels.contains_key(EXACT), summary })
+    }
+
+    /// For another operation that belongs to its commit, and does not complete it.
+    pub(crate) fn labels_of_a_part(&self) -> BTreeMap<String, String> {
+        let labels = self.summary.labels.clone().into_iter();
+        labels.filter(|(key, _)| [IMPORT, COMMIT, NUMBER].contains(&&**key)).collect()
+    }
+
+    pub(crate) fn is_visit(&self) -> bool {
+        self.summary.labels.contains_key(VISIT)
+    }
+
+    /// Whether it leaves the tree as its commit has it, but for what people have done.
+    pub fn has_tree(&self) -> bool {
+        self.exact || self.summary.labels.get(VISIT).is_some_and(|step| step == "there")
     }
 
     /// The cut that ends with this operation's pack.
@@ -152,10 +189,12 @@ pub async fn token_of(client: &Client, prefix: &str) -> Result<(ObjectId, Token)
         fail!(Ambiguous, "the ids of several imported commits start with {prefix:?}; give more digits");
     }
     // An operation that was sent twice may have a late copy, in a cut that holds later commits too.
-    for token in matches.iter().filter(|record| record.exact).map(|record| record.token(client)) {
-        let Progress { last, unfinished } = progress(&client.at(token.clone())).await?;
-        if unfinished.is_empty() && last.is_some_and(|last| last.commit == commit) {
-            return Ok((commit, token));
+    matches.retain(Record::has_tree);
+    matches.sort_by_key(|record| record.number);
+    for record in matches {
+        let Progress { last, unfinished } = progress(&client.at(record.token(client))).await?;
+        if last.iter().chain(&unfinished).all(|other| other.number <= record.number) {
+            return Ok((commit, record.token(client)));
         }
     }
     match exact.range(number + 1..).next() {

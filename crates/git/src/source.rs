@@ -137,6 +137,26 @@ impl Git {
         Ok(commit.parent_ids().map(gix::Id::detach).collect())
     }
 
+    /// Each tag that leads to a commit.
+    pub(crate) fn tags(&self) -> Result<Vec<(String, ObjectId)>> {
+        let failed = || "cannot list Git's tags; run `git fsck`".to_owned();
+        let mut tags = Vec::new();
+        for mut tag in self.repo.references().explain(failed)?.tags().explain(failed)?.flatten() {
+            let name = tag.name().shorten().to_string();
+            tags.extend(tag.peel_to_commit().ok().map(|commit| (name, commit.id)));
+        }
+        Ok(tags)
+    }
+
+    /// `None` if they have no common ancestor.
+    pub(crate) fn merge_base(&self, one: ObjectId, other: ObjectId) -> Result<Option<ObjectId>> {
+        let bases = self
+            .repo
+            .merge_bases_many(one, &[other])
+            .explain(|| "cannot walk the history; run `git fsck`".into())?;
+        Ok(bases.first().map(|base| base.detach()))
+    }
+
     /// A commit is its own ancestor.
     pub(crate) fn is_ancestor(&self, old: ObjectId, new: ObjectId) -> Result<bool> {
         self.repo.is_ancestor(old, new).explain(|| "cannot walk the history; run `git fsck`".into())
@@ -185,6 +205,11 @@ impl Git {
         let mut data = self.repo.find_blob(id).explain(unreadable(id))?.take_data();
         data.shrink_to_fit();
         Ok(data.into())
+    }
+
+    /// A version's place and bytes.
+    pub(crate) fn snapshot(&self, version: Option<&Version>) -> Result<Option<(Entry, Bytes)>> {
+        version.map(|version| self.blob(version.blob).map(|bytes| (version.entry.clone(), bytes))).transpose()
     }
 
     /// The file at `path` in a tree.

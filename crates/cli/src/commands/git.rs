@@ -10,7 +10,7 @@ use anyhow::{Context as _, Result};
 use futures::TryStreamExt;
 use ogv_client::{Client, Home};
 use ogv_core::RepoPath;
-use ogv_git::{Export, Exported, Git, Imported, Mirror};
+use ogv_git::{Export, Exported, Git, Import, Imported, Mirror};
 use serde_json::json;
 
 use crate::context::Context;
@@ -44,6 +44,9 @@ enum Command {
         /// The branch, tag or commit whose history to bring
         #[arg(long, visible_alias = "branch", default_value = "HEAD")]
         rev: String,
+        /// Bring the tags that it contains too
+        #[arg(long)]
+        tags: bool,
     },
     /// Write the tree as a commit on a branch, which only ever moves forward
     Export {
@@ -70,7 +73,7 @@ enum Command {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     match args.command {
-        Command::Import { repo, rev } => import(cx, &Git::open(&repo)?, &rev).await,
+        Command::Import { repo, rev, tags } => import(cx, &Git::open(&repo)?, &rev, tags).await,
         Command::Export { repo, branch, message, follow, cut } => {
             let to = Export { repository: &repo, branch: &branch, message: &message };
             if follow { keep_up(cx, to, &cut).await } else { export(cx, &to, &cut).await }
@@ -107,10 +110,10 @@ fn take_turn(client: &Client) -> Result<File> {
     open().with_context(|| format!("cannot lock a file in {}", directory.display()))
 }
 
-async fn import(cx: &Context, git: &Git, revision: &str) -> Result<()> {
+async fn import(cx: &Context, git: &Git, revision: &str, tags: bool) -> Result<()> {
     let (tip, client) = (git.resolve(revision)?, cx.connect().await?);
     let _turn = take_turn(&client)?;
-    let done = ogv_git::import(&client, git, tip, counting("Importing commits")).await?;
+    let done = ogv_git::import(&client, git, &Import { tip, tags }, counting("Importing commits")).await?;
     let signer = client.welcome().await?.caller.grant.name;
     let names = |paths: &BTreeSet<RepoPath>| Vec::from_iter(paths.iter().map(RepoPath::to_string));
     let refused =
@@ -127,8 +130,13 @@ async fn import(cx: &Context, git: &Git, revision: &str) -> Result<()> {
         "refused": Vec::from_iter(refused),
         "shallow": done.shallow,
         "lfs": done.lfs,
+        "tags": done.tags,
+        "not_tagged": Vec::from_iter(done.not_tagged.iter().map(|(name, why)| json!({"name": name, "reason": why}))),
     });
     cx.print(&value, |out| describe(out, &done, &signer))?;
+    for (name, why) in &done.not_tagged {
+        warn(&format!("the tag {name:?} was not made: {why}"));
+    }
     if done.lfs {
         warn(
             "files in Git LFS came in as their pointers; to have their contents, copy those into a working copy and land",
@@ -141,6 +149,9 @@ async fn import(cx: &Context, git: &Git, revision: &str) -> Result<()> {
 }
 
 fn describe(out: &mut Out, done: &Imported, signer: &str) -> Result<()> {
+    if !done.tags.is_empty() {
+        writeln!(out, "Made {}.", count(done.tags.len(), "tag"))?;
+    }
     if done.commits == 0 {
         return Ok(writeln!(out, "Nothing to import: every commit is already in.")?);
     }

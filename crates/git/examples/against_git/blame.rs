@@ -1,6 +1,6 @@
 //! Compares the author of every line at the tip with `git blame`, and sorts the lines that differ by cause.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
@@ -47,9 +47,7 @@ pub async fn compare(client: &Client, oracle: &Oracle) -> Result<()> {
             commits.extend(parts.into_iter().map(|part| (part, record.commit)));
         }
     }
-    let details = records.iter().map(|record| Ok((record.commit, git.commit(record.commit)?)));
-    let details: HashMap<_, _> = details.collect::<Result<_>>()?;
-
+    // An operation that only holds lines for a merge to credit is in no log.
     let mut views = Vec::new();
     for listed in client.list(RepoPath::default(), true).try_collect::<Vec<_>>().await? {
         let view = client.read_path(listed.path.clone()).await?;
@@ -57,10 +55,19 @@ pub async fn compare(client: &Client, oracle: &Oracle) -> Result<()> {
             views.push((listed.path, view));
         }
     }
+    let writers = views.iter().flat_map(|(_, view)| view.authors(&view.lines).map(|source| source.edit.op));
+    let others = BTreeSet::from_iter(writers.filter(|op| !commits.contains_key(op)));
+    for (signed, _) in client.operations(&Vec::from_iter(others)).await? {
+        commits.insert(signed.id, signed.op.labels["git.commit"].parse()?);
+    }
+    let details = records.iter().map(|record| Ok((record.commit, git.commit(record.commit)?)));
+    let details: HashMap<_, _> = details.collect::<Result<_>>()?;
+
     let blames: Vec<Blamed> =
         views.par_iter().map(|(path, _)| git_blame(oracle, path)).collect::<Result<_>>()?;
 
     let (mut total, mut same_commit, mut same_author) = (0, 0, 0);
+    let mut of_merges = Vec::new();
     let mut kinds: BTreeMap<&str, Vec<String>> = BTreeMap::new();
     for ((path, view), blamed) in views.iter().zip(&blames) {
         ensure!(blamed.len() == view.total_lines as usize, "{path} has another length in Git");
@@ -69,6 +76,9 @@ pub async fn compare(client: &Client, oracle: &Oracle) -> Result<()> {
             let (ours, theirs) = (&details[&commits[&source.edit.op]], &details[commit]);
             total += 1;
             same_commit += usize::from(ours.id == theirs.id);
+            if ours.parents.len() > 1 && ours.id != theirs.id {
+                of_merges.push(format!("{path}:{} {:.8}", n + 1, ours.id.to_string()));
+            }
             if source.vouched.as_ref() == Some(&theirs.author.name) {
                 same_author += 1;
                 continue;
@@ -77,8 +87,6 @@ pub async fn compare(client: &Client, oracle: &Oracle) -> Result<()> {
                 "a blank line or a bracket"
             } else if texts.iter().filter(|text| **text == texts[n]).count() > 1 {
                 "a line that is in its file more than once"
-            } else if ours.parents.len() > 1 {
-                "we credit a merge"
             } else if old_path != path.as_bytes() {
                 "the file has moved"
             } else {
@@ -96,6 +104,11 @@ pub async fn compare(client: &Client, oracle: &Oracle) -> Result<()> {
         "blame: of {total} lines, {} have Git's author and {} its commit",
         share(same_author, total),
         share(same_commit, total)
+    );
+    println!(
+        "  {} lines go to a merge that Git does not give them to {:?}",
+        of_merges.len(),
+        &of_merges[..of_merges.len().min(6)]
     );
     for (kind, lines) in &kinds {
         println!("  {}: {kind}", share(lines.len(), total));

@@ -108,9 +108,3 @@ impl Rule {
         }
     }
 }
-
-/// Git LFS leaves these as they are.
-pub fn is_pointer_or_empty(bytes: &[u8]) -> bool {
-    bytes.is_empty()
-        || bytes.len() < 1024 && bytes.starts_with(b"version https://") && bytes.contains_str("\noid ")
-}

@@ -107,10 +107,14 @@ async fn steps(exact: &Client, branch: &Branch, since: Token) -> Result<Vec<Step
     let (mut steps, mut cut, together) = (Vec::<Step>::new(), since, packs.len().div_ceil(MOST_STEPS));
     for (number, (_, position, ops)) in packs.into_iter().enumerate() {
         cut.packs.add(position);
-        let is_import =
-            ops.iter().filter_map(|op| Record::of(op.clone())).any(|it| branch.git.has(it.commit));
+        let records = Vec::from_iter(ops.iter().filter_map(|op| Record::of(op.clone())));
+        let is_import = records.iter().any(|record| branch.git.has(record.commit));
+        // The tree's visits to tagged commits leave it as it was.
+        let ops = if records.iter().any(Record::is_visit) { Vec::new() } else { ops };
         match steps.last_mut() {
-            Some(last) if last.is_import == is_import && (is_import || number % together > 0) => {
+            Some(last)
+                if ops.is_empty() || last.is_import == is_import && (is_import || number % together > 0) =>
+            {
                 last.ops.extend(ops);
                 last.cut = cut.clone();
             }
@@ -207,12 +211,7 @@ impl Writer<'_> {
                 }
                 _ => Vec::from_iter(self.tip),
             };
-            let seal = if number == last {
-                trailers(exact, tree)
-            } else {
-                super::seal(exact.signer().repository, tree)
-            };
-            self.commit(&author, &(message + &seal), tree, parents)?;
+            self.commit(&author, &(message + &trailers(exact, tree, number == last)), tree, parents)?;
         }
         Ok(())
     }

@@ -13,13 +13,13 @@ use std::path::Path;
 use gix::ObjectId;
 use gix::actor::Signature;
 use ogv_client::Client;
-use ogv_core::{Result, Token};
+use ogv_core::{OpId, Result, Token};
 
 use self::branch::Branch;
 pub use self::follow::Mirror;
 use self::parents::Imports;
 use self::trees::Trees;
-use crate::source::{Explain, Git};
+use crate::source::{Commit, Explain, Git};
 
 /// What to export, and where to.
 pub struct Export<'a> {
@@ -102,7 +102,7 @@ impl<'a> Writer<'a> {
             self.cut.as_ref().map(|cut| self.git().tree(self.tip).map(|tree| (tree, cut))).transpose()?;
         let tree = self.trees.write_cut(client, start, imports.base, progress).await?;
         if parents != Vec::from_iter(self.tip) || parents.is_empty() || self.git().tree(self.tip)? != tree {
-            let message = format!("{}\n\n{}", self.message.trim_end(), trailers(client, tree));
+            let message = format!("{}\n\n{}", self.message.trim_end(), trailers(client, tree, true));
             self.commit(&self.exporter.clone(), &message, tree, parents)?;
         }
         self.cut = Some(client.token());
@@ -136,22 +136,34 @@ impl<'a> Writer<'a> {
     }
 }
 
+/// Names the cut whose tree a commit has.
 const TOKEN: &str = "Ogv-Token: ";
+/// Names a cut that has the commit's changes, and those of the next few commits.
+const WITHIN: &str = "Ogv-Within: ";
 
 /// The trailers by which we know our own commit. One that was amended has another tree.
-fn seal(repository: ogv_core::OpId, tree: ObjectId) -> String {
+fn seal(repository: OpId, tree: ObjectId) -> String {
     format!("Ogv-Repository: {repository}\nOgv-Tree: {tree}\n")
 }
 
-fn trailers(exact: &Client, tree: ObjectId) -> String {
-    format!("{}{TOKEN}{}\n", seal(exact.signer().repository, tree), exact.token())
+fn trailers(exact: &Client, tree: ObjectId, is_whole: bool) -> String {
+    format!(
+        "{}{}{}\n",
+        seal(exact.signer().repository, tree),
+        if is_whole { TOKEN } else { WITHIN },
+        exact.token()
+    )
+}
+
+/// The cut that a commit came from, if an export from this repository wrote it, and whether it has all of that cut.
+pub(crate) fn cut_of_export(commit: &Commit, repository: OpId) -> Option<(Token, bool)> {
+    let line = commit.message.rsplit_once(&seal(repository, commit.tree))?.1.lines().next()?;
+    Some((line.strip_prefix(TOKEN).or(line.strip_prefix(WITHIN))?.parse().ok()?, line.starts_with(TOKEN)))
 }
 
 /// The cut whose tree a commit has, if an export from this repository wrote it.
-pub(crate) fn exported_cut(git: &Git, repository: ogv_core::OpId, commit: ObjectId) -> Result<Option<Token>> {
-    let commit = git.commit(commit)?;
-    let trailer = commit.message.rsplit_once(&format!("{}{TOKEN}", seal(repository, commit.tree)));
-    Ok(trailer.and_then(|(_, rest)| rest.lines().next()?.parse().ok()))
+fn exported_cut(git: &Git, repository: OpId, commit: ObjectId) -> Result<Option<Token>> {
+    Ok(cut_of_export(&git.commit(commit)?, repository).and_then(|(cut, is_whole)| is_whole.then_some(cut)))
 }
 
 /// In a form that `git fsck` accepts, whatever the name and the stamp.

@@ -96,9 +96,7 @@ impl Objects {
             fs::create_dir_all(&directory)?;
             file.persist(directory.join(&hex))?;
             self.files.lock().insert(directory.join(&hex));
-            io::Result::Ok(format!(
-                "version https://git-lfs.github.com/spec/v1\noid sha256:{hex}\nsize {size}\n"
-            ))
+            io::Result::Ok(crate::lfs::pointer(&hex, size))
         };
         write().explain(|| format!("cannot write to {}", self.lfs.display()))
     }

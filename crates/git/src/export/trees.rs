@@ -14,11 +14,11 @@ use ogv_core::api::{Changed, Content};
 use ogv_core::{Blob, Entry, FileId, Mode, RepoPath, Result, Token, fail};
 use rayon::prelude::*;
 
-use super::attributes::{self, Attributes, Rule, is_pointer_or_empty};
+use super::attributes::{self, Attributes, Rule};
 use super::fsck;
 use super::objects::Objects;
-use crate::remote;
 use crate::source::{self, Explain, Git, Version};
+use crate::{lfs, remote};
 
 /// Loose objects are all made in one directory, and more threads only spin on its lock.
 const WRITERS: usize = 4;
@@ -277,7 +277,7 @@ fn write(
         }
     }
     match objection.map_or_else(|| rule.clean(bytes), |objection| Err(objection.into())) {
-        Ok(_) if rule.is_lfs && !is_pointer_or_empty(bytes) => {
+        Ok(_) if rule.is_lfs && !bytes.is_empty() && !lfs::is_pointer(bytes) => {
             objects.write_blob(repo, objects.write_to_lfs(bytes)?.as_bytes())
         }
         Ok(cleaned) => objects.write_blob(repo, &cleaned),

@@ -1,6 +1,7 @@
 //! Merges Git's change to a file with what people have done to that file in ogv.
 
 use bytes::Bytes;
+use gix::bstr::ByteSlice;
 use ogv_core::{Entry, FileView, Hash, Result};
 use ogv_edit::{Draft, Grain, merge};
 
@@ -54,7 +55,17 @@ pub(super) fn combine(view: &FileView, before: &Snapshot, after: &Snapshot) -> O
         _ if base == theirs || holds(view, theirs) => None,
         _ if holds(view, base) => Some(theirs.clone()),
         Some(_) => return None,
-        None => Some(merge(base, &view.lines.text, theirs, Grain::Apart)?.into()),
+        None => {
+            let ours = &view.lines.text;
+            // Git stores with LF what `.gitattributes` has checked out with CRLF.
+            let is_converted = ours.contains(&b'\n')
+                && ours.lines_with_terminator().all(|it| !it.ends_with(b"\n") || it.ends_with(b"\r\n"));
+            let [base, theirs] = match is_converted && !base.contains(&b'\r') && !theirs.contains(&b'\r') {
+                true => [base, theirs].map(|text| text.replace("\n", "\r\n").into()),
+                false => [base.clone(), theirs.clone()],
+            };
+            Some(merge(&base, ours, &theirs, Grain::Apart)?.into())
+        }
     };
     Some(Outcome { entry, content })
 }
@@ -71,6 +82,6 @@ pub(super) fn has_part(view: &FileView, before: &Snapshot, after: &Snapshot) -> 
         || (base != theirs && !holds(view, base) && there_and_back().is_none_or(|back| back != *ours))
 }
 
-fn pick<'a, T: PartialEq>(base: &T, ours: &'a T, theirs: &'a T) -> Option<&'a T> {
+pub(super) fn pick<'a, T: PartialEq>(base: &T, ours: &'a T, theirs: &'a T) -> Option<&'a T> {
     if ours == base { Some(theirs) } else { (theirs == base || theirs == ours).then_some(ours) }
 }

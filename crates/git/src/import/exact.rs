@@ -3,13 +3,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{FileId, FileView, OpId, RepoPath, Result};
+use ogv_core::{FileId, Level, OpId, RepoPath, Result};
 use ogv_edit::{About, Draft, Sealed};
 
+use super::blame::{Blame, Line, Text, has_lost, has_text, is_text, recall, trace};
 use super::combine::{Outcome, Snapshot, combine};
 use super::files::Known;
-use super::stretch::{Touched, is_text, path_of};
-use super::{DRAFT_BYTES, Importer, rival, weave};
+use super::stretch::{Touched, path_of};
+use super::{DRAFT_BYTES, Importer, rival};
 use crate::remote;
 use crate::source::{Change, Commit, Version};
 
@@ -17,11 +18,18 @@ use crate::source::{Change, Commit, Version};
 type Matched = (BTreeMap<FileId, Option<Version>>, Vec<Version>);
 
 impl Importer<'_> {
-    /// `part` describes the operations that go ahead of the one that completes the commit.
-    pub(super) async fn exact_commit(&mut self, commit: &Commit, about: &About, part: &About) -> Result<()> {
+    /// `part` describes the operations that go ahead of the one that completes the commit. With `may_revive`, a file
+    /// that it adds is the one that last had that path.
+    pub(super) async fn exact_commit(
+        &mut self,
+        commit: &Commit,
+        may_revive: bool,
+        about: &About,
+        part: &About,
+    ) -> Result<()> {
         let changes = self.git.changes(self.tree, commit.tree)?;
-        self.report.note(self.git, &changes)?;
-        let (fates, new) = self.match_files(changes.files).await?;
+        self.report.note(&changes);
+        let (fates, new) = self.match_files(changes.files, may_revive).await?;
 
         let (mut draft, mut bytes, mut staged) = (Draft::new(), 0, Vec::new());
         let mut clashed = Vec::new();
@@ -32,10 +40,10 @@ impl Importer<'_> {
                     Ok(outcome) => outcome,
                     Err([before, after]) => {
                         clashed.push((file, self.send_rival(file, &before, &after, part).await?));
-                        Outcome::unchanged(self.stretch.files[&file].start())
+                        Outcome::unchanged(&self.stretch.files[&file].start.view)
                     }
                 };
-                bytes += self.settle(&mut draft, commit, file, after, outcome).await?;
+                bytes += self.settle(&mut draft, file, after, outcome).await?;
             } else if let Some(new) = after {
                 bytes += self.create(&mut draft, new)?;
             }
@@ -44,7 +52,8 @@ impl Importer<'_> {
                 bytes = 0;
             }
         }
-        if staged.is_empty() {
+        draft.claiming.each_file = true;
+        if staged.is_empty() && !draft.is_claimed(about.level) {
             let sealed = self.outbox.seal(draft, about, Draft::seal)?;
             self.keep_created(&sealed, true);
             self.outbox.follow(sealed).await?;
@@ -56,7 +65,7 @@ impl Importer<'_> {
             // Its new files are too many to cache, and will be read back when they are needed.
             self.outbox.drain().await?;
         }
-        self.outbox.send().await?;
+        self.outbox.end_pack().await?;
 
         for (id, file) in std::mem::take(&mut self.stretch).files {
             let after = fates[&id].as_ref();
@@ -64,9 +73,13 @@ impl Importer<'_> {
             if file.before.is_some() || after.is_some() {
                 self.files.place(id, after.map(path_of));
             }
-            let blob = after.filter(|_| file.diverged.is_none()).map(|after| after.blob);
-            self.files.keep(Known { blob, ..file.known });
+            let same = after.filter(|_| !file.is_diverged);
+            same.iter().for_each(|after| self.tracing.set(after, file.known.blame.clone()));
+            self.files.keep(Known { blob: same.map(|after| after.blob), ..file.known });
         }
+        self.ancestry.need(commit.id);
+        self.end_tracing(commit.id, None).await?;
+        self.last.replace(commit.id).into_iter().for_each(|last| self.ancestry.release(last));
         self.tree = commit.tree;
         // Only the cluster can say which side of a clash is in the tree.
         if !clashed.is_empty() {
@@ -82,15 +95,19 @@ impl Importer<'_> {
         Ok(())
     }
 
-    async fn match_files(&mut self, changes: Vec<Change>) -> Result<Matched> {
+    async fn match_files(&mut self, changes: Vec<Change>, may_revive: bool) -> Result<Matched> {
         let (mut wanted, mut changed) = (BTreeSet::new(), BTreeSet::new());
         let mut open: BTreeMap<RepoPath, Version> = BTreeMap::new();
         for Change { before, after } in changes {
             if let Some(path) = before.as_ref().map(path_of) {
                 wanted.extend(self.owner(&path).await?);
                 changed.insert(path);
-            } else {
-                wanted.extend(after.as_ref().and_then(|new| self.files.occupant(&new.entry.path)));
+            } else if let Some(new) = &after {
+                let path = &new.entry.path;
+                wanted.extend(self.files.occupant(path));
+                if may_revive && !self.stretch.named.contains_key(path) {
+                    wanted.extend(self.owner(path).await?.filter(|&file| self.files.path(file).is_none()));
+                }
             }
             open.extend(after.map(|after| (path_of(&after), after)));
         }
@@ -102,12 +119,14 @@ impl Importer<'_> {
             kept.filter(|old| !changed.contains(&old.entry.path)).map(|old| (path_of(old), old.clone())),
         );
 
-        // A file goes where the side commits took it, or else stays, or else is the one that people put there.
+        // A file goes where the side commits took it, or else stays, or else is the one that people put there, or
+        // the one that was deleted there.
         let mut fates: BTreeMap<FileId, Option<Version>> = files.keys().map(|&file| (file, None)).collect();
-        let claims: [fn(&Touched) -> Option<&RepoPath>; 3] = [
+        let claims: [fn(&Touched) -> Option<&RepoPath>; 4] = [
             |file| file.path.as_ref(),
             |file| Some(&file.before.as_ref()?.entry.path),
-            |file| Some(&file.diverged.as_ref()?.entry.as_ref()?.path),
+            |file| Some(&file.start.view.entry.as_ref().filter(|_| file.is_diverged)?.path),
+            |file| Some(&file.known.view.last_entry.path).filter(|_| file.can_be_revived()),
         ];
         for claim in claims {
             for (id, fate) in fates.iter_mut().filter(|(_, fate)| fate.is_none()) {
@@ -116,8 +135,12 @@ impl Importer<'_> {
         }
 
         let left = fates.iter().filter(|(_, fate)| fate.is_none());
+        let last_version = |file: &Touched| {
+            let of_a_side = file.path.as_ref().and_then(|path| self.stretch.versions.get(path));
+            of_a_side.filter(|_| !file.is_diverged).or(file.in_git()).cloned()
+        };
         let left: BTreeMap<RepoPath, (FileId, Version)> = left
-            .filter_map(|(id, _)| files[id].before.clone().map(|old| (path_of(&old), (*id, old))))
+            .filter_map(|(id, _)| last_version(&files[id]).map(|old| (path_of(&old), (*id, old))))
             .collect();
         let removed = left.values().map(|(_, old)| Change { before: Some(old.clone()), after: None });
         let added = open.into_values().map(|new| Change { before: None, after: Some(new) });
@@ -134,60 +157,69 @@ impl Importer<'_> {
     /// What a file becomes, or Git's two versions of it if their difference clashes with people's work.
     fn outcome(&self, id: FileId, after: Option<&Version>) -> Result<Result<Outcome, [Snapshot; 2]>> {
         let file = &self.stretch.files[&id];
-        let snapshot = |version: Option<&Version>| {
-            version
-                .map(|version| self.git.blob(version.blob).map(|bytes| (version.entry.clone(), bytes)))
-                .transpose()
-        };
-        let Some(start) = &file.diverged else {
-            return Ok(Ok(match after {
-                Some(after) if file.known.blob == Some(after.blob) => {
-                    Outcome { entry: Some(after.entry.clone()), content: None }
-                }
-                _ => Outcome::exactly(&snapshot(after)?),
-            }));
-        };
-        let versions = [snapshot(file.before.as_ref())?, snapshot(after)?];
-        Ok(combine(start, &versions[0], &versions[1]).ok_or(versions))
+        if file.is_diverged {
+            let versions = [file.shared(self.git)?, self.git.snapshot(after)?];
+            return Ok(combine(&file.start.view, &versions[0], &versions[1]).ok_or(versions));
+        }
+        Ok(Ok(Outcome { entry: after.map(|after| after.entry.clone()), content: None }))
     }
 
     /// Returns the size of the file's new content.
     async fn settle(
         &mut self,
         draft: &mut Draft,
-        commit: &Commit,
         id: FileId,
         after: Option<&Version>,
         outcome: Outcome,
     ) -> Result<usize> {
-        // Where people have lines of their own in the file, those come before any of Git's.
         let file = &self.stretch.files[&id];
-        let parents = match after.filter(|_| file.weave.is_some() && file.diverged.is_none()) {
-            Some(after) => self.texts(&self.parent_blobs(commit, &after.entry.path, None)?)?,
-            None => Vec::new(),
-        };
-        let file = self.stretch.files.get_mut(&id).expect("it was touched");
         let Some(entry) = outcome.entry else { return draft.delete(&file.known.view).map(|()| 0) };
         draft.restore(&file.known.view, entry)?;
-        // To keep the content is to take the side commits' lines out again.
-        let kept =
-            file.diverged.as_ref().filter(|_| file.weave.is_some()).map(|start| start.lines.text.clone());
-        let Some(bytes) = outcome.content.or(kept) else { return Ok(0) };
-        let size = bytes.len();
-        match &mut file.weave {
-            Some(weave) if is_text(&bytes) => {
-                let target = weave.target(&parents, &bytes);
-                if file.before.is_some() && weave.revives(&target) {
-                    self.outbox.wait().await?;
-                    let history = remote::operations_on(self.client, id).await?;
-                    weave.recall(&target, &weave::written(id, &history));
-                }
-                draft.splice_pieces(&file.known.view, weave.finish(target))?;
-                file.drafted = bytes;
+        let text = match after {
+            Some(after) if !file.is_diverged => {
+                let text = self.traced(after)?;
+                self.report.note_content(&text.bytes);
+                self.recalled(id, text).await?
             }
-            _ => file.write(draft, bytes)?,
+            _ => {
+                let gits = after
+                    .filter(|_| outcome.content.is_some())
+                    .map(|after| self.traced(after))
+                    .transpose()?;
+                let Touched { start, known, .. } = &self.stretch.files[&id];
+                match outcome.content {
+                    // To keep the content is to take the side commits' lines out again.
+                    None if has_text(&start.view) => start.text(),
+                    None => return Ok(0),
+                    // Where people have lines of their own in the file, those come before any of Git's.
+                    Some(bytes) if is_text(&bytes) => {
+                        let earlier = [&start.text(), &gits.unwrap_or_default(), &known.text()];
+                        Text { blame: Blame::of(&trace(&bytes, &earlier, |_| Line::Lost)), bytes }
+                    }
+                    Some(bytes) => gits.unwrap_or_else(|| Text { blame: Blame::new(&bytes), bytes }),
+                }
+            }
+        };
+        let size = text.bytes.len();
+        self.write(draft, id, text, after).map(|()| size)
+    }
+
+    /// Looks in the file's history for the writers of lines that had left the tree before this import.
+    async fn recalled(&mut self, id: FileId, text: Text) -> Result<Text> {
+        let is_lost = |(line, _): &(Line, u32)| matches!(line, Line::Lost);
+        if !text.blame.runs().iter().any(is_lost) || !is_text(&text.bytes) {
+            return Ok(text);
         }
-        Ok(size)
+        let file = &self.stretch.files[&id];
+        let mut lines = trace(&text.bytes, &[&text, &file.start.text(), &file.known.text()], |_| Line::Lost);
+        if has_lost(&text.bytes, &lines) && self.files.is_resumed() {
+            self.outbox.settle().await?;
+            match remote::operations_on(self.client, id).await {
+                Err(error) if error.code == ogv_core::Code::NotFound => {}
+                history => recall(&text.bytes, &mut lines, id, &history?),
+            }
+        }
+        Ok(Text { blame: Blame::of(&lines), ..text })
     }
 
     /// Returns the file that stands for Git's from now on, if the rival had to be a new one.
@@ -198,17 +230,20 @@ impl Importer<'_> {
         after: &Snapshot,
         about: &About,
     ) -> Result<Option<(FileId, RepoPath)>> {
-        self.outbox.wait().await?;
-        let draft = rival::draft(self.client, id, before, after).await?;
+        self.outbox.settle().await?;
+        let mut draft = rival::draft(self.client, id, before, after).await?;
         let path = after.as_ref().or(before.as_ref()).map(|(entry, _)| entry.path.clone());
         if draft.is_empty() {
             self.report.not_deleted.extend(path.filter(|_| after.is_none()));
             return Ok(None);
         }
         self.report.clashes.extend(path);
-        // Between equals the earlier stamp wins, and Git's date may be older than the edits that it meets.
-        let about = About { stamp: self.client.cluster().now(), ..about.clone() };
-        let sealed = draft.seal(&self.outbox.signer, &about)?;
+        draft.wait(id);
+        // What cannot be made to wait must not win by Git's date, which may be older than the edits that it meets.
+        let waits = about.level >= Level::FORMAT_2 && draft.changes(id);
+        let about =
+            About { stamp: if waits { about.stamp } else { self.client.cluster().now() }, ..about.clone() };
+        let sealed = draft.seal_unstaged(&self.outbox.signer, &about)?;
         let successor = sealed.created().next().map(|(path, file)| (file, path.clone()));
         self.outbox.beside(sealed).await?;
         Ok(successor)
@@ -222,17 +257,24 @@ impl Importer<'_> {
     }
 
     fn keep_created(&mut self, sealed: &Sealed, cache: bool) {
-        for view in self.predict(sealed) {
-            self.files.place(view.file, view.entry.as_ref().map(|entry| entry.path.clone()));
+        for known in self.predict(sealed) {
+            self.files.place(known.view.file, known.view.entry.as_ref().map(|entry| entry.path.clone()));
             if cache {
-                self.files.keep(Known { view, blob: None });
+                self.files.keep(known);
             }
         }
     }
 }
 
 impl Touched {
-    fn start(&self) -> &FileView {
-        self.diverged.as_ref().unwrap_or(&self.known.view)
+    /// A deleted file may hold people's lines, in a conflict. One whose creation is held has no gaps.
+    fn can_be_revived(&self) -> bool {
+        let view = &self.known.view;
+        !self.is_diverged && view.entry.is_none() && view.open_conflicts == 0 && !view.gaps.is_empty()
+    }
+
+    /// The last version of it that Git is known to have had.
+    fn in_git(&self) -> Option<&Version> {
+        self.exported.as_ref().map_or(self.before.as_ref(), |exported| exported.version.as_ref())
     }
 }

@@ -1,18 +1,34 @@
 //! Which file stands for each of Git's paths, and a bounded cache of those files' views.
 
+use std::collections::BTreeMap;
+
 use gix::ObjectId;
 use ogv_client::Client;
-use ogv_core::api::Filter;
-use ogv_core::{EditId, FileId, FileView, RepoPath, Result, Source, Token};
+use ogv_core::api::{Changed, Filter};
+use ogv_core::{EditId, Entry, FileId, FileView, RepoPath, Result, Source, Token};
 use rustc_hash::FxHashMap;
 
+use super::blame::{Blame, Text};
 use crate::remote;
 
 /// A file as it will be once all that has been signed has landed.
+#[derive(Clone)]
 pub(super) struct Known {
     pub view: FileView,
+    /// Unlike the view's origins, it is right for lines that this import has credited.
+    pub blame: Blame,
     /// The Git blob that has the same bytes, if that is known.
     pub blob: Option<ObjectId>,
+}
+
+impl Known {
+    pub fn of(view: FileView) -> Self {
+        Self { blame: Blame::of_view(&view), view, blob: None }
+    }
+
+    pub fn text(&self) -> Text {
+        Text { bytes: self.view.lines.text.clone(), blame: self.blame.clone() }
+    }
 }
 
 #[derive(Default)]
@@ -23,6 +39,8 @@ pub(super) struct Files {
     paths: FxHashMap<FileId, RepoPath>,
     /// Files that people have added or moved since the last import, by their new paths.
     arrivals: FxHashMap<RepoPath, FileId>,
+    /// The tree in ogv, once all that has been signed has landed.
+    standing: BTreeMap<RepoPath, FileId>,
     /// The cut at which the last import ended.
     resumed: Option<Token>,
     cache: FxHashMap<FileId, Known>,
@@ -34,12 +52,14 @@ impl Files {
         let mut files = Self::default();
         let then = resumed.clone().map_or(client.clone(), |token| client.at(token));
         for (file, entry) in remote::tree(&then).await? {
+            files.standing.insert(entry.path.clone(), file);
             files.place(file, Some(entry.path));
         }
         if let Some(since) = &resumed {
-            let changed = remote::changed(client, since).await?.into_iter();
-            files.arrivals =
-                changed.filter_map(|changed| Some((changed.after?.path, changed.file))).collect();
+            for Changed { file, before, after } in remote::changed(client, since).await? {
+                files.arrivals.extend(after.as_ref().map(|new| (new.path.clone(), file)));
+                files.stands(file, before.as_ref(), after.as_ref());
+            }
         }
         Ok(Self { resumed, ..files })
     }
@@ -54,6 +74,26 @@ impl Files {
         };
     }
 
+    /// Notes where a file is in ogv.
+    pub fn stands(&mut self, file: FileId, before: Option<&Entry>, after: Option<&Entry>) {
+        if let Some(old) = before.filter(|old| self.standing.get(&old.path) == Some(&file)) {
+            self.standing.remove(&old.path);
+        }
+        self.standing.extend(after.map(|new| (new.path.clone(), file)));
+    }
+
+    /// Whether ogv has no file at `path`, above it or beneath it.
+    pub fn is_free(&self, path: &RepoPath) -> bool {
+        let beneath = self.standing.range(RepoPath::new([path.as_bytes(), b"/"].concat())..).next();
+        beneath.is_none_or(|(first, _)| !first.is_within(path))
+            && path.directories().chain([path.clone()]).all(|above| !self.standing.contains_key(&above))
+    }
+
+    /// Whether an earlier import has brought commits.
+    pub fn is_resumed(&self) -> bool {
+        self.resumed.is_some()
+    }
+
     pub fn path(&self, file: FileId) -> Option<&RepoPath> {
         self.paths.get(&file)
     }
@@ -62,6 +102,11 @@ impl Files {
     pub fn occupant(&self, path: &RepoPath) -> Option<FileId> {
         let owner = self.owners.get(path).filter(|file| self.paths.get(file) == Some(path));
         self.arrivals.get(path).or(owner).copied()
+    }
+
+    /// The files that are known to have this path, or to have had it.
+    pub fn known_at(&self, path: &RepoPath) -> impl Iterator<Item = FileId> {
+        self.owners.get(path).into_iter().chain(self.arrivals.get(path)).copied()
     }
 
     /// The file that has this path, or was the last to have it. `in_git` tells whether the last exact
@@ -121,6 +166,10 @@ async fn last_holder(client: &Client, path: &RepoPath) -> Result<Option<FileId>>
     candidates.sort_unstable_by(|a, b| b.cmp(a));
     for page in candidates.chunks(64) {
         for (signed, _) in client.operations(&Vec::from_iter(page.iter().map(|found| found.2))).await? {
+            // An import's parts only hold lines that are in no tree.
+            if signed.op.vouched.is_some() && signed.op.is_claimed() {
+                continue;
+            }
             let mut edits = (0..).zip(signed.op.edits());
             if let Some((index, edit)) =
                 edits.find(|(_, edit)| edit.entry().is_some_and(|to| to.path == *path))

@@ -1,34 +1,41 @@
 //! Turns commits into operations, one after another, on the tree as it stands.
 //!
 //! Commits are put in one line ([`order`]). An *exact* commit descends from all before it, so the tree can be
-//! made its own. The *side* commits before it ([`side`]) and it ([`exact`]) are a [`stretch`], which is sent
-//! as a whole, and acknowledged before the next is sent. Each exact commit therefore ends a pack, and has a token.
+//! made its own. The *side* commits before it ([`side`]) and it ([`exact`]) are a [`stretch`], which ends a pack,
+//! and so has a token. Who wrote each line is worked out from Git's history alone ([`ancestry`]).
 
+mod ancestry;
+mod blame;
 mod combine;
 mod exact;
+mod exported;
 mod files;
+mod lines;
 mod order;
 mod outbox;
 mod rival;
 mod side;
 mod stretch;
-mod weave;
+mod tags;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use gix::ObjectId;
-use gix::bstr::ByteSlice;
-use ogv_client::Client;
+use ogv_client::{Client, Listing};
 use ogv_core::api::Target;
-use ogv_core::{Error, RepoPath, Result, Token, Wanted, WantedConflicts, fail};
+use ogv_core::{Code, Cut, Error, RepoPath, Result, Token, Wanted, WantedConflicts, fail};
 use ogv_edit::{About, Draft};
 
+use self::ancestry::{Ancestry, Tracing};
 use self::files::Files;
+use self::order::Step;
 use self::outbox::Outbox;
 use self::stretch::Stretch;
+use self::tags::{Tags, TreeDigests};
 use crate::record::{self, Record};
-use crate::source::{Changes, Git, Version};
+use crate::source::{Changes, Git};
 
 /// Content in one draft. A larger commit is signed and sent in parts.
 const DRAFT_BYTES: usize = 16 << 20;
@@ -37,6 +44,14 @@ const CACHE_BYTES: usize = 256 << 20;
 
 /// Longer than a commit takes to be acknowledged across regions.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(250);
+
+/// What to import.
+pub struct Import {
+    /// With all that it descends from.
+    pub tip: ObjectId,
+    /// Whether to bring the tags that it contains.
+    pub tags: bool,
+}
 
 /// What one import did.
 #[derive(Debug, Default)]
@@ -55,87 +70,86 @@ pub struct Imported {
     pub refused: BTreeMap<RepoPath, Error>,
     /// The Git repository lacks the start of its history.
     pub shallow: bool,
-    /// These commits put files in Git LFS, of which only the pointers came in.
+    /// Some files are in Git LFS, and only their pointers came in.
     pub lfs: bool,
+    pub tags: Vec<String>,
+    /// Tags that could not be made, and why.
+    pub not_tagged: BTreeMap<String, String>,
 }
 
 impl Imported {
-    fn note(&mut self, git: &Git, changes: &Changes) -> Result<()> {
-        for new in
-            changes.files.iter().flat_map(|change| &change.after).filter(|_| !self.lfs).collect::<Vec<_>>()
-        {
-            if new.entry.path.0.rsplit_str("/").next() == Some(b".gitattributes") {
-                let is_lfs = |line: &[u8]| !line.starts_with(b"#") && line.contains_str("filter=lfs");
-                self.lfs |= git.blob(new.blob)?.lines().any(is_lfs);
-            }
-        }
+    fn note(&mut self, changes: &Changes) {
         self.submodules.extend(changes.submodules.iter().map(|(path, _)| path.clone()));
         self.refused.extend(changes.refused.iter().map(|it| (it.path.clone(), it.cause.clone())));
-        Ok(())
+    }
+
+    fn note_content(&mut self, bytes: &[u8]) {
+        self.lfs |= crate::lfs::is_pointer(bytes);
     }
 }
 
 struct Importer<'a> {
     git: &'a Git,
     client: &'a Client,
-    /// Of the last exact commit.
+    /// All that the repository held at the start.
+    cut: Cut,
+    /// The last exact commit, and its tree.
+    last: Option<ObjectId>,
     tree: ObjectId,
+    /// Of the last commit, or the last visit to one.
+    number: u64,
+    /// An export that has been passed over, until the next commit that is imported.
+    export: Option<(ObjectId, Token)>,
     files: Files,
     stretch: Stretch,
+    ancestry: Ancestry,
+    tracing: Tracing,
     outbox: Outbox,
     report: Imported,
 }
 
-/// Brings in the commits of `tip` that no import has brought yet. `progress` is told how many are done, of how many.
+/// Brings in the commits that no import has brought yet. `progress` is told how many are done, of how many.
 pub async fn import(
     client: &Client,
     git: &Git,
-    tip: ObjectId,
-    mut progress: impl FnMut(u64, u64),
+    what: &Import,
+    progress: impl FnMut(u64, u64),
 ) -> Result<Imported> {
     let caller = client.welcome().await?.caller;
     if !caller.grant.vouch {
         fail!(
-            Forbidden,
-            "an import vouches for Git's authors, and the key of {:?} may not; use an admin's key, or one \
-             granted with `--vouch`",
-            caller.grant.name
+            Forbidden, "an import vouches for Git's authors, and the key of {:?} may not", caller.grant.name;
+            "use an admin's key, or one granted with `--vouch`"
         );
     }
     client.everything().await?;
     let found = record::progress(client).await?;
-    let steps = order::plan(git, found.last.as_ref().map(|last| last.commit), tip)?;
-    if !steps.is_empty() || !found.unfinished.is_empty() {
+    let steps = order::plan(git, found.last.as_ref().map(|last| last.commit), what.tip)?;
+    let tags = if what.tags { tags::wanted(client, git, what.tip).await? } else { Tags::new() };
+    if !steps.is_empty() || !found.unfinished.is_empty() || !tags.is_empty() {
         require_no_other(client, &found).await?;
     }
     let record::Progress { last, unfinished } = found;
     let mut outbox =
         Outbox::new(client, last.iter().chain(&unfinished).map(|record| record.summary.id).collect());
     take_back(client, &mut outbox, &unfinished, &caller.grant.name).await?;
-    if steps.is_empty() {
+    if steps.is_empty() && tags.is_empty() {
         return Ok(Imported { token: client.token(), ..Imported::default() });
     }
 
-    let mut importer = Importer {
-        git,
-        client,
-        tree: git.tree(last.as_ref().map(|last| last.commit))?,
-        files: Files::load(client, last.as_ref().map(|last| last.token(client))).await?,
-        stretch: Stretch::default(),
-        outbox,
-        report: Imported::default(),
-    };
-    for (number, step) in (last.map_or(1, |last| last.number + 1)..).zip(&steps) {
-        if let Err(error) = importer.commit(step.commit, number, step.exact).await {
-            // The next run must find what this one sent. If that failed too, the first error says enough.
-            importer.outbox.wait().await.ok();
-            let message = format!("{error}. The import stopped at {}; run it again to go on", step.commit);
-            return Err(Error { message, ..error });
-        }
-        progress(importer.report.commits, steps.len() as u64);
+    let mut importer = Importer::new(client, git, last, outbox).await?;
+    importer.number = unfinished.iter().map(|record| record.number).fold(importer.number, u64::max);
+    let visits = importer.visits(&tags, &steps).await?;
+    if let Err(error) = importer.run(&steps, visits, &caller.grant.name, progress).await {
+        // The next run must find what this one sent. If that failed too, the first error says enough.
+        importer.outbox.settle().await.ok();
+        return Err(error);
     }
-    importer.outbox.drain().await?;
-    Ok(Imported { token: client.token(), ..importer.report })
+    let mut report = importer.finish().await?;
+    if !tags.is_empty() {
+        tags::make(client, git, tags, &mut report).await?;
+    }
+    Ok(Imported { token: client.token(), ..report })
 }
 
 /// There are no locks, but a running import shows: its record grows.
@@ -156,31 +170,127 @@ async fn require_no_other(client: &Client, found: &record::Progress) -> Result<(
     Ok(())
 }
 
-impl Importer<'_> {
-    async fn commit(&mut self, id: ObjectId, number: u64, exact: bool) -> Result<()> {
-        let commit = self.git.commit(id)?;
-        let part = record::about(&commit, number, false);
-        if exact {
-            self.exact_commit(&commit, &record::about(&commit, number, true), &part).await?;
-            if self.files.cached_bytes() > CACHE_BYTES {
-                self.outbox.drain().await?;
-                self.files.forget_views();
+impl<'a> Importer<'a> {
+    async fn new(client: &'a Client, git: &'a Git, resumed: Option<Record>, outbox: Outbox) -> Result<Self> {
+        let (last, mut ancestry) = (resumed.as_ref().map(|last| last.commit), Ancestry::default());
+        last.into_iter().for_each(|last| ancestry.need(last));
+        Ok(Self {
+            git,
+            client,
+            cut: client.cut().await?.0,
+            last,
+            tree: git.tree(last)?,
+            number: resumed.as_ref().map_or(0, |last| last.number),
+            export: None,
+            files: Files::load(client, resumed.map(|last| last.token(client))).await?,
+            stretch: Stretch::default(),
+            ancestry,
+            tracing: Tracing::default(),
+            outbox,
+            report: Imported::default(),
+        })
+    }
+
+    /// The tagged commits that have no cut unless the tree visits them. It visits none while it holds people's work.
+    async fn visits(&self, tags: &Tags, steps: &[Step]) -> Result<BTreeSet<ObjectId>> {
+        let mut visits = BTreeSet::from_iter(tags.keys().copied());
+        steps.iter().filter(|step| step.exact).for_each(|step| _ = visits.remove(&step.commit));
+        if !visits.is_empty() && self.last.is_some() {
+            let records = record::records(self.client).await?;
+            records
+                .iter()
+                .filter(|record| record.has_tree())
+                .for_each(|record| _ = visits.remove(&record.commit));
+        }
+        let (client, mut digests) = (self.client, TreeDigests::default());
+        if !visits.is_empty() && !digests.is_at(client, self.git, self.last, &client.token()).await? {
+            visits.clear();
+        }
+        Ok(visits)
+    }
+
+    async fn run(
+        &mut self,
+        steps: &[Step],
+        mut visits: BTreeSet<ObjectId>,
+        signer: &str,
+        mut progress: impl FnMut(u64, u64),
+    ) -> Result<()> {
+        for step in steps {
+            self.git.parents(step.commit)?.into_iter().for_each(|parent| self.ancestry.need(parent));
+        }
+        visits.iter().for_each(|&commit| self.ancestry.need(commit));
+        let mut due = Vec::new();
+        for (done, step) in (1..).zip(steps) {
+            self.commit(step, done == steps.len()).await.map_err(|error| Error {
+                message: format!("the import stopped at {}: {}", step.commit, error.message),
+                hint: error.hint.clone().or(Some("run it again to go on".into())),
+                ..error
+            })?;
+            due.extend(visits.take(&step.commit));
+            if self.last == Some(step.commit) {
+                self.visit(&std::mem::take(&mut due), signer).await?;
             }
+            progress(done as u64, steps.len() as u64);
+        }
+        // Earlier imports have brought these.
+        self.visit(&Vec::from_iter(visits), signer).await?;
+        self.outbox.drain().await
+    }
+
+    async fn commit(&mut self, step: &Step, is_last: bool) -> Result<()> {
+        let commit = self.git.commit(step.commit)?;
+        let changes = self.git.changes(self.git.tree(commit.parents.first().copied())?, commit.tree)?;
+        let exported = self.as_export(&commit).map(|cut| (commit.id, cut));
+        let is_passed_over = exported.is_some() && !is_last;
+        (self.number, self.export) = (self.number + 1, exported.or(self.export.take()));
+        if is_passed_over {
+            self.pass_over(&commit, &changes.files).await?;
         } else {
-            self.side_commit(&commit, &part).await?;
+            if let Some((export, cut)) = self.export.take() {
+                self.absorb(export, cut).await?;
+            }
+            self.begin_tracing(&commit, &changes.files).await?;
+            let [about, part] =
+                [true, false].map(|exact| self.outbox.at_level(record::about(&commit, self.number, exact)));
+            if step.exact {
+                self.exact_commit(&commit, commit.parents.len() > 1, &about, &part).await?;
+            } else {
+                self.report.note(&changes);
+                self.side_commit(&commit, changes.files, &part).await?;
+                self.end_tracing(commit.id, Some(&part)).await?;
+            }
+            self.report.exact += u64::from(step.exact);
+            self.report.authors.extend(part.vouched);
+        }
+        commit.parents.iter().for_each(|&parent| self.ancestry.release(parent));
+        if self.stretch.files.is_empty() && self.files.cached_bytes() > CACHE_BYTES {
+            self.outbox.drain().await?;
+            self.files.forget_views();
         }
         self.report.commits += 1;
-        self.report.exact += u64::from(exact);
-        self.report.authors.extend(part.vouched);
-        self.report.shallow |= self.git.shallow.contains(&id);
+        self.report.shallow |= self.git.shallow.contains(&commit.id);
         Ok(())
     }
 
-    /// Returns the new file's size.
-    fn create(&self, draft: &mut Draft, new: &Version) -> Result<usize> {
-        let bytes = self.git.blob(new.blob)?;
-        let size = bytes.len();
-        draft.create(new.entry.clone(), bytes).map(|()| size)
+    /// Adds the files in which a node held an edit, because someone changed them while the import ran.
+    async fn finish(mut self) -> Result<Imported> {
+        let own = Listing { author: Some(self.outbox.signer.author), ..Listing::default() };
+        let mut conflicts = self.client.list_conflicts(own);
+        while let Some(conflict) = conflicts.try_next().await? {
+            let is_ours =
+                conflict.contenders.iter().any(|it| !it.in_tree && self.outbox.has_saved(it.edit.op));
+            if is_ours
+                && !self
+                    .report
+                    .clashes
+                    .iter()
+                    .any(|path| self.files.known_at(path).any(|it| it == conflict.file))
+            {
+                self.report.clashes.insert(conflict.path);
+            }
+        }
+        Ok(self.report)
     }
 }
 
@@ -196,14 +306,17 @@ async fn take_back(client: &Client, outbox: &mut Outbox, unfinished: &[Record], 
             conflicts: WantedConflicts::Undoing(undone.keys().copied().collect()),
             ..Wanted::default()
         };
-        let view = client.read(Target::File(file), wanted).await?;
-        draft.undo(&view, &undone, &Default::default())?;
+        match client.read(Target::File(file), wanted).await {
+            // It only holds lines that are in no tree.
+            Err(error) if error.code == Code::NotFound => {}
+            view => draft.undo(&view?, &undone, &Default::default())?,
+        }
     }
-    if let (Some(Record { summary, .. }), false) = (unfinished.first(), draft.is_empty()) {
+    if let (Some(first), false) = (unfinished.first(), draft.is_empty()) {
         let about = About {
-            stamp: summary.stamp,
+            stamp: first.summary.stamp,
             message: "Take back the part of a merge that an interrupted import left".into(),
-            labels: summary.labels.clone(),
+            labels: first.labels_of_a_part(),
             vouched: Some(name.into()),
             ..client.about("")
         };

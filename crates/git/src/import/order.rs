@@ -44,6 +44,12 @@ pub(super) fn plan(git: &Git, imported: Option<ObjectId>, tip: ObjectId) -> Resu
     Ok(steps)
 }
 
+/// With `tip` itself.
+pub(super) fn ancestors(git: &Git, tip: ObjectId) -> Result<HashSet<ObjectId>> {
+    let mut seen = HashSet::new();
+    walk(git, tip, &mut seen, |_, _| {}).map(|()| seen)
+}
+
 /// Visits each unseen ancestor of `start` after its parents.
 fn walk(
     git: &Git,

@@ -1,26 +1,31 @@
 //! Chains an import's operations, and sends one batch while the next is being made.
 
 use ogv_client::Client;
-use ogv_core::api::Ack;
-use ogv_core::{Body, OpId, Receipt, Result};
+use ogv_core::api::{Ack, Saved, Saving};
+use ogv_core::{Body, Level, OpId, Receipt, Result, Signed, limits};
 use ogv_edit::{About, Draft, Outgoing, Sealed, Signer};
 use rustc_hash::FxHashMap;
 use tokio::task::JoinHandle;
 
 /// A stretch that is larger than this goes in several batches.
 const BATCH_BYTES: usize = 8 << 20;
+/// Once a batch has this many operations, it waits for the one before it.
+const BATCH_OPERATIONS: usize = limits::SUBMISSIONS / 4;
 /// A receipt only spares the node a look-up, so old ones may be forgotten.
 const RECEIPTS: usize = 1 << 19;
 
 pub(super) struct Outbox {
     client: Client,
     pub signer: Signer,
+    pub level: Level,
     /// The operations that the next one follows.
     heads: Vec<OpId>,
     signed: u64,
     batch: Vec<Outgoing>,
     batch_bytes: usize,
-    in_flight: Option<JoinHandle<Result<Vec<Ack>>>>,
+    /// The places in the batch after which a pack must end.
+    pack_ends: Vec<u32>,
+    in_flight: Option<JoinHandle<Result<Vec<Saved>>>>,
     receipts: FxHashMap<OpId, Receipt>,
 }
 
@@ -29,10 +34,12 @@ impl Outbox {
         Self {
             client: client.clone(),
             signer: client.signer().clone(),
+            level: client.level(),
             heads,
             signed: 0,
             batch: Vec::new(),
             batch_bytes: 0,
+            pack_ends: Vec::new(),
             in_flight: None,
             receipts: FxHashMap::default(),
         }
@@ -43,10 +50,19 @@ impl Outbox {
         self.signed
     }
 
+    /// Whether this is one of the last operations that it has saved.
+    pub fn has_saved(&self, op: OpId) -> bool {
+        self.receipts.contains_key(&op)
+    }
+
+    pub fn at_level(&self, about: About) -> About {
+        About { level: self.level, ..about }
+    }
+
     /// Signs a draft to follow all so far. A commit that changes no file still has its message and author.
     pub fn seal(
         &self,
-        draft: Draft,
+        mut draft: Draft,
         about: &About,
         seal: fn(Draft, &Signer, &About) -> Result<Sealed>,
     ) -> Result<Sealed> {
@@ -54,6 +70,8 @@ impl Outbox {
         if draft.is_empty() {
             return self.signer.sign(Body::Edits(Vec::new()), &about).map(alone);
         }
+        // A claim would take several round trips for each commit.
+        draft.claiming.each_file = true;
         seal(draft, &self.signer, &about)
     }
 
@@ -69,11 +87,18 @@ impl Outbox {
         Ok(())
     }
 
+    /// Queues an operation that none follows, unless it refers to it.
+    pub async fn aside(&mut self, body: Body, about: &About) -> Result<Signed> {
+        let outgoing = self.signer.sign(body, about)?;
+        let signed = outgoing.signed.clone();
+        self.stage(alone(outgoing)).await.map(|_| signed)
+    }
+
     /// Queues operations, and returns those of the last stage.
     pub async fn stage(&mut self, sealed: Sealed) -> Result<Vec<OpId>> {
         let last = sealed.stages.last().into_iter().flatten().map(|outgoing| outgoing.signed.id).collect();
         for outgoing in sealed.stages.into_iter().flatten() {
-            if self.batch_bytes > BATCH_BYTES {
+            if self.batch_bytes > BATCH_BYTES || self.batch.len() == limits::SUBMISSIONS {
                 self.send().await?;
             }
             self.signed += 1;
@@ -87,31 +112,56 @@ impl Outbox {
         self.follow(alone(self.signer.publish(parts, &self.following(about))?)).await
     }
 
+    /// Gives what has been queued a token of its own. It goes at once if nothing else is on its way.
+    pub async fn end_pack(&mut self) -> Result<()> {
+        self.pack_ends.extend(self.batch.len().checked_sub(1).map(|last| last as u32));
+        let is_full = self.batch.len() >= BATCH_OPERATIONS || self.batch_bytes > BATCH_BYTES / 2;
+        if is_full || self.in_flight.as_ref().is_none_or(JoinHandle::is_finished) {
+            self.send().await?;
+        }
+        Ok(())
+    }
+
     /// Sends what is queued, once the batch before it is acknowledged.
-    pub async fn send(&mut self) -> Result<()> {
-        self.wait().await?;
+    async fn send(&mut self) -> Result<()> {
         let (client, mut batch) = (self.client.clone(), std::mem::take(&mut self.batch));
+        let pack_ends = std::mem::take(&mut self.pack_ends);
         self.batch_bytes = 0;
+        self.wait().await?;
         for Outgoing { signed, receipts } in &mut batch {
             for (parent, receipt) in signed.op.parents.iter().zip(receipts) {
                 *receipt = self.receipts.get(parent).copied().unwrap_or(*receipt);
             }
         }
         if !batch.is_empty() {
-            let batch = batch.iter().map(Outgoing::submission).collect();
-            self.in_flight = Some(tokio::spawn(async move { client.submit(batch).await }));
+            // The node compares each edit with the tree, and holds one that would displace someone's.
+            let saving = Saving {
+                ops: batch.iter().map(Outgoing::submission).collect(),
+                pack_ends,
+                ..Saving::default()
+            };
+            self.in_flight =
+                Some(tokio::spawn(async move { client.save(saving).await.into_iter().collect() }));
         }
         Ok(())
     }
 
-    /// Waits for what has been sent.
-    pub async fn wait(&mut self) -> Result<()> {
+    async fn wait(&mut self) -> Result<()> {
         let Some(sending) = self.in_flight.take() else { return Ok(()) };
-        let acks = sending.await.expect("sending does not panic")?;
+        let saved = sending.await.expect("sending does not panic")?;
         if self.receipts.len() > RECEIPTS {
             self.receipts.clear();
         }
-        self.receipts.extend(acks.into_iter().map(|ack| (ack.op, ack.receipt)));
+        let receipt = |saved| if let Saved::Acked(ack) = saved { Some((ack.op, ack.receipt)) } else { None };
+        self.receipts.extend(saved.into_iter().filter_map(receipt));
+        Ok(())
+    }
+
+    /// Waits until every whole stretch is saved, and leaves the rest queued.
+    pub async fn settle(&mut self) -> Result<()> {
+        let rest = self.batch.split_off(self.pack_ends.last().map_or(0, |&last| last as usize + 1));
+        self.drain().await?;
+        (self.batch_bytes, self.batch) = (rest.iter().map(|it| it.signed.bytes.len()).sum(), rest);
         Ok(())
     }
 

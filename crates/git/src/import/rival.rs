@@ -4,9 +4,9 @@ use ogv_client::Client;
 use ogv_core::{Code, FileId, Result};
 use ogv_edit::Draft;
 
+use super::blame::{has_text, is_text};
 use super::combine::{Outcome, Snapshot, combine, has_part};
-use super::stretch::{has_text, is_text};
-use super::weave::Weave;
+use super::lines;
 use crate::remote;
 
 /// How many of a file's newest views are all tried. Further back, the steps grow.
@@ -49,7 +49,7 @@ pub(super) async fn draft(
     match (untouched, before, after) {
         (Some(view), Some((_, old)), Some((entry, new))) if has_text(&view) && is_text(new) => {
             draft.restore(&view, entry.clone())?;
-            draft.splice_pieces(&view, Weave::new(&view).restate(old, new))?;
+            lines::restate(&mut draft, &view, old, new)?;
         }
         (Some(view), Some(_), _) => Outcome::exactly(after).draft(&mut draft, &view)?,
         (.., Some((entry, bytes))) => draft.create(entry.clone(), bytes.clone())?,

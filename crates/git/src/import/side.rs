@@ -1,26 +1,29 @@
 //! A commit that was made beside others that are already in. Its change is replayed on the files as they
 //! stand, as far as it fits. The exact commit that ends the stretch puts right whatever did not.
 
-use ogv_core::{Entry, FileId, RepoPath, Result};
+use ogv_core::{Entry, FileId, Result};
 use ogv_edit::{About, Draft};
 
-use super::files::Known;
-use super::stretch::{Touched, has_text, is_text, path_of};
-use super::weave::Weave;
-use super::{DRAFT_BYTES, Importer};
+use super::blame::{Blame, has_text, is_text};
+use super::stretch::{Touched, path_of};
+use super::{DRAFT_BYTES, Importer, lines};
 use crate::source::{Change, Commit, Version};
 
 impl Importer<'_> {
-    pub(super) async fn side_commit(&mut self, commit: &Commit, about: &About) -> Result<()> {
-        let parent = self.git.tree(commit.parents.first().copied())?;
-        let changes = self.git.changes(parent, commit.tree)?;
-        self.report.note(self.git, &changes)?;
-        let mut changes = changes.files;
+    /// `changes` are from its first parent.
+    pub(super) async fn side_commit(
+        &mut self,
+        commit: &Commit,
+        mut changes: Vec<Change>,
+        about: &About,
+    ) -> Result<()> {
         if commit.parents.len() > 1 {
             changes = self.made_by_merge(commit, changes)?;
         }
         let changes = self.git.with_moves(changes)?;
 
+        let versions = changes.iter().flat_map(|change| &change.after);
+        self.stretch.versions.extend(versions.map(|new| (path_of(new), new.clone())));
         let mut targets = Vec::with_capacity(changes.len());
         for change in &changes {
             targets.push(self.target(change).await?);
@@ -33,7 +36,9 @@ impl Importer<'_> {
         for (change, file) in changes.iter().zip(targets) {
             bytes += match (file, change) {
                 (Some(file), _) if drafted.insert(file) => self.replay(&mut draft, commit, file, change)?,
-                (None, Change { before: None, after: Some(new) }) => self.create(&mut draft, new)?,
+                (None, Change { before: None, after: Some(new) }) if self.files.is_free(&new.entry.path) => {
+                    self.create(&mut draft, new)?
+                }
                 _ => 0,
             };
             if bytes > DRAFT_BYTES && !draft.is_empty() {
@@ -52,8 +57,9 @@ impl Importer<'_> {
         let mut own = Vec::new();
         for change in changes {
             let Some(after) = &change.after else { continue };
-            let blobs = self.parent_blobs(commit, &after.entry.path, None)?;
-            own.extend((!blobs.contains(&after.blob)).then_some(change));
+            let find = |&parent| self.git.find(self.git.tree(Some(parent))?, &after.entry.path);
+            let others = commit.parents[1..].iter().map(find).collect::<Result<Vec<_>>>()?;
+            own.extend(others.iter().flatten().all(|other| other.blob != after.blob).then_some(change));
         }
         Ok(own)
     }
@@ -65,33 +71,30 @@ impl Importer<'_> {
                 Some(&file) => Some(file),
                 None => self.owner(&old.entry.path).await?,
             },
-            Change { before: None, after } => after.as_ref().and_then(|new| self.holder(&new.entry.path)),
+            Change { before: None, .. } => None,
         };
         Ok(file.filter(|&file| match self.stretch.files.get(&file) {
             Some(touched) => touched.known.view.entry.is_some(),
-            None => self.files.path(file).is_some() || change.before.is_none(),
+            None => self.files.path(file).is_some(),
         }))
     }
 
-    /// The file that has a path now, if any.
-    fn holder(&self, path: &RepoPath) -> Option<FileId> {
-        let is_there = |file: &FileId| match self.stretch.files.get(file) {
-            Some(touched) => touched.known.view.entry.as_ref().is_some_and(|entry| entry.path == *path),
-            None => true,
-        };
-        self.stretch.named.get(path).copied().into_iter().chain(self.files.occupant(path)).find(is_there)
-    }
-
-    /// Returns the size of what it read.
+    /// Returns the size of what it read. A file that only shares a path with the commit's is left alone.
     fn replay(&mut self, draft: &mut Draft, commit: &Commit, id: FileId, change: &Change) -> Result<usize> {
-        let size = match (&change.before, &change.after) {
-            (Some(old), Some(new)) if old.blob == new.blob => 0,
-            (old, Some(new)) => self.replay_content(draft, commit, id, old.as_ref(), new)?,
-            (_, None) => 0,
+        let Some(old) = &change.before else { return Ok(0) };
+        let parent = self.blame_in(commit.parents[0], old)?;
+        if !lines::is_related(&self.stretch.files[&id].known.blame, &parent)
+            && is_text(&self.git.blob(old.blob)?)
+        {
+            return Ok(0);
+        }
+        let size = match &change.after {
+            Some(new) if new.blob != old.blob => self.replay_content(draft, id, parent, new)?,
+            _ => 0,
         };
-        let is_taken = change.after.as_ref().is_some_and(|new| self.holder(&new.entry.path).is_some());
+        let is_taken = change.after.as_ref().is_some_and(|new| !self.files.is_free(&new.entry.path));
         let file = self.stretch.files.get_mut(&id).expect("it was touched");
-        let (Some(old), Some(own), None) = (&change.before, &file.known.view.entry, &file.diverged) else {
+        let (Some(own), false) = (&file.known.view.entry, file.is_diverged) else {
             return Ok(size);
         };
         let entry = change.after.as_ref().map(|Version { entry: new, .. }| Entry {
@@ -110,34 +113,34 @@ impl Importer<'_> {
     fn replay_content(
         &mut self,
         draft: &mut Draft,
-        commit: &Commit,
         id: FileId,
-        old: Option<&Version>,
+        first: Blame,
         new: &Version,
     ) -> Result<usize> {
-        let parents = self.texts(&self.parent_blobs(commit, &new.entry.path, old.map(|old| old.blob))?)?;
-        let bytes = self.git.blob(new.blob)?;
-        let (size, file) = (bytes.len(), self.stretch.files.get_mut(&id).expect("it was touched"));
-        if file.known.view.entry.is_none() || (file.diverged.is_some() && file.before.is_none()) {
-            return Ok(0);
+        let parents =
+            Some(self.parents_of(new)?).filter(|parents| parents.len() > 1).unwrap_or_else(|| vec![first]);
+        let (after, file) = (self.traced(new)?, &self.stretch.files[&id]);
+        let size = after.bytes.len();
+        if file.known.view.entry.is_none() || file.is_diverged && file.before.is_none() {
+            return Ok(size);
         }
-        if has_text(&file.known.view) && is_text(&bytes) {
-            let weave = file.weave.get_or_insert_with(|| Weave::new(&file.known.view));
-            draft.splice_pieces(&file.known.view, weave.replay(&parents, &(new.blob, bytes)))?;
-            (file.drafted, file.known.blob) = (weave.text(), None);
-        } else if file.diverged.is_none() {
-            file.write(draft, bytes)?;
-            file.known.blob = Some(new.blob);
+        if has_text(&file.known.view) && is_text(&after.bytes) {
+            // Where both sides have made the same change, the first keeps it.
+            if file.known.view.lines.text != after.bytes {
+                self.write(draft, id, lines::replay(&file.known.text(), &parents, &after), Some(new))?;
+            }
+        } else if !file.is_diverged {
+            self.write(draft, id, after, Some(new))?;
         }
         Ok(size)
     }
 
     async fn sign_side(&mut self, draft: Draft, about: &About) -> Result<()> {
         let sealed = self.outbox.seal(draft, about, Draft::seal_unstaged)?;
-        for view in self.predict(&sealed) {
-            let (file, path) = (view.file, view.entry.as_ref().map(|entry| entry.path.clone()));
-            self.stretch.named.extend(path.clone().map(|path| (path, file)));
-            self.stretch.files.insert(file, Touched::new(Known { view, blob: None }, None, path));
+        for known in self.predict(&sealed) {
+            let (file, path) = (known.view.file, known.view.last_entry.path.clone());
+            self.stretch.named.insert(path.clone(), file);
+            self.stretch.files.insert(file, Touched::new(known, None, Some(path)));
         }
         self.outbox.follow(sealed).await
     }

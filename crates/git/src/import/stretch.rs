@@ -1,60 +1,57 @@
 //! The commits from one exact commit to the next, and the files that they touch.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use gix::ObjectId;
-use ogv_core::{Edit, FileId, FileView, RepoPath, Result};
-use ogv_edit::predict;
-use ogv_edit::{Draft, Sealed, is_binary, is_blob};
+use ogv_core::api::Target;
+use ogv_core::{Edit, EditId, FileId, FileView, Level, RepoPath, Result, Wanted};
+use ogv_edit::{Draft, Sealed, predict};
+use rustc_hash::FxHashMap;
 
 use super::Importer;
+use super::blame::{Blame, Line, Text, Writer, has_text, is_text};
 use super::combine::holds;
+use super::exported::Exported;
 use super::files::Known;
-use super::weave::{Text, Weave};
-use crate::remote;
-use crate::source::{Commit, Version};
-
-const READS_AT_ONCE: usize = 32;
+use super::lines;
+use crate::source::Version;
 
 #[derive(Default)]
 pub(super) struct Stretch {
     pub files: BTreeMap<FileId, Touched>,
     /// The paths that side commits have given to files.
     pub named: BTreeMap<RepoPath, FileId>,
+    /// The last version that a side commit has put at each path.
+    pub versions: BTreeMap<RepoPath, Version>,
+    /// What the open draft gives each file that it creates.
+    creating: BTreeMap<RepoPath, Drafted>,
 }
 
 pub(super) struct Touched {
     pub known: Known,
+    /// As the stretch found it.
+    pub start: Known,
     /// The file in the last exact commit.
     pub before: Option<Version>,
     /// Its path in Git's terms, after the side commits so far.
     pub path: Option<RepoPath>,
-    /// Its view when the stretch began, if people had made that differ from `before`.
-    pub diverged: Option<FileView>,
-    pub weave: Option<Weave>,
-    /// The bytes that the open draft gives it.
-    pub drafted: Bytes,
+    /// Whether people had made `start` differ from `before`.
+    pub is_diverged: bool,
+    /// Set if an export that changed it is among the stretch's commits.
+    pub exported: Option<Exported>,
+    drafted: Option<Drafted>,
 }
 
-pub(super) fn is_text(bytes: &[u8]) -> bool {
-    !is_binary(bytes) && !is_blob(bytes, bytes.len() as u64)
-}
-
-pub(super) fn has_text(view: &FileView) -> bool {
-    view.lines.blob.is_none() && is_text(&view.lines.text)
+/// What a file will hold once the open draft is signed.
+struct Drafted {
+    text: Text,
+    /// The path, in the commit in hand, of the version whose new lines it has.
+    from: Option<RepoPath>,
 }
 
 impl Touched {
     pub fn new(known: Known, before: Option<Version>, path: Option<RepoPath>) -> Self {
-        Self { known, before, path, diverged: None, weave: None, drafted: Bytes::new() }
-    }
-
-    /// Drafts new bytes by a plain diff, which ends the weave.
-    pub fn write(&mut self, draft: &mut Draft, bytes: Bytes) -> Result<()> {
-        (self.weave, self.drafted) = (None, bytes.clone());
-        draft.write(&self.known.view, bytes)
+        Self { start: known.clone(), known, before, path, is_diverged: false, exported: None, drafted: None }
     }
 }
 
@@ -65,71 +62,149 @@ impl Importer<'_> {
         self.files.owner(self.client, path, |path| Ok(git.find(tree, path)?.is_some())).await
     }
 
+    pub(super) fn touched_at(&self, path: &RepoPath) -> Option<&Touched> {
+        let mut likely = self.stretch.named.get(path).copied().into_iter().chain(self.files.known_at(path));
+        likely.find_map(|file| self.stretch.files.get(&file))
+    }
+
     /// Brings files into the stretch.
     pub(super) async fn touch(&mut self, mut wanted: BTreeSet<FileId>) -> Result<()> {
+        let mut files = Vec::new();
         wanted.retain(|file| !self.stretch.files.contains_key(file));
-        let (client, cached) =
-            (self.client, Vec::from_iter(wanted.iter().map(|&file| self.files.take(file))));
-        let read = |(file, cached)| async move {
-            match cached {
-                Some(known) => Ok(known),
-                None => remote::view(client, file).await.map(|view| Known { view, blob: None }),
-            }
-        };
-        let reads = stream::iter(wanted.into_iter().zip(cached)).map(read).buffered(READS_AT_ONCE);
-        for mut known in reads.try_collect::<Vec<Known>>().await? {
+        wanted.retain(|&file| self.files.take(file).map(|cached| files.push(cached)).is_none());
+        if !wanted.is_empty() {
+            let reads = wanted.into_iter().map(|file| (Target::File(file), Wanted::default()));
+            files.extend(self.client.read_all(reads.collect()).await?.into_iter().map(Known::of));
+        }
+        for mut known in files {
             let file = known.view.file;
             let before =
                 self.files.path(file).map(|path| self.git.find(self.tree, path)).transpose()?.flatten();
-            let mut same = false;
-            if let Some(Version { entry, blob }) = &before {
+            if let Some(before @ Version { blob, .. }) = &before {
                 if known.blob != Some(*blob) {
                     known.blob = holds(&known.view, &self.git.blob(*blob)?).then_some(*blob);
                 }
-                same = known.blob.is_some() && known.view.entry.as_ref() == Some(entry);
+                let blames = self.last.and_then(|last| self.ancestry.get_mut(last));
+                if let Some(blames) =
+                    blames.filter(|it| known.blob.is_some() && !it.contains_key(&before.entry.path))
+                {
+                    blames.insert_mut(path_of(before), (*blob, known.blame.clone()));
+                }
             }
-            let (diverged, path) = ((!same).then(|| known.view.clone()), before.as_ref().map(path_of));
-            self.stretch.files.insert(file, Touched { diverged, ..Touched::new(known, before, path) });
+            let is_diverged = known.view.entry.as_ref() != before.as_ref().map(|it| &it.entry)
+                || before.is_some() && known.blob.is_none();
+            let path = before.as_ref().map(path_of);
+            self.stretch.files.insert(file, Touched { is_diverged, ..Touched::new(known, before, path) });
         }
         Ok(())
     }
 
+    /// Drafts a touched file's new content. `from` is the commit's version whose new lines that has.
+    pub(super) fn write(
+        &mut self,
+        draft: &mut Draft,
+        id: FileId,
+        text: Text,
+        from: Option<&Version>,
+    ) -> Result<()> {
+        let text = self.signable(text, Some(id));
+        let file = self.stretch.files.get_mut(&id).expect("it was touched");
+        let view = &file.known.view;
+        if has_text(view) && is_text(&text.bytes) {
+            lines::change(draft, view, &file.known.text(), &text)?;
+        } else if !holds(view, &text.bytes) {
+            draft.write(view, text.bytes.clone())?;
+            let is_whole = ogv_edit::is_binary(&text.bytes)
+                || view.lines.blob.is_some()
+                || ogv_edit::is_binary(&view.lines.text);
+            draft.credit(Some(id), if is_whole { lines::credits(&text) } else { Vec::new() });
+        }
+        (file.drafted, file.known.blob) = (Some(Drafted { text, from: from.map(path_of) }), None);
+        Ok(())
+    }
+
+    /// Returns the new file's size.
+    pub(super) fn create(&mut self, draft: &mut Draft, new: &Version) -> Result<usize> {
+        let traced = self.traced(new)?;
+        let (size, text) = (traced.bytes.len(), self.signable(traced, None));
+        draft.create(new.entry.clone(), text.bytes.clone())?;
+        draft.credit(None, lines::credits(&text));
+        self.report.note_content(&text.bytes);
+        self.stretch.creating.insert(path_of(new), Drafted { text, from: Some(path_of(new)) });
+        Ok(size)
+    }
+
+    /// The first format has no credit, so there a line from another file is written anew.
+    fn signable(&self, text: Text, file: Option<FileId>) -> Text {
+        if self.outbox.level >= Level::FORMAT_2 {
+            return text;
+        }
+        let is_foreign =
+            |line: &Line| matches!(line, Line::By(writer, _) if file.is_none() || writer.file != file);
+        let lines = Vec::from_iter(
+            text.blame.lines().into_iter().map(|line| if is_foreign(&line) { Line::Lost } else { line }),
+        );
+        Text { blame: Blame::of(&lines), ..text }
+    }
+
     /// Brings the views up to what was signed, and returns the files that it creates.
-    pub(super) fn predict(&mut self, sealed: &Sealed) -> Vec<FileView> {
-        let mut created = Vec::new();
-        for (id, edit) in sealed.edits() {
-            created.extend(predict::created(id, edit));
-            let Some(file) = self.stretch.files.get_mut(&edit.file(id)) else { continue };
-            predict::apply(&mut file.known.view, id, edit, &file.drafted);
-            if let (Some(weave), Edit::Content { .. }, [_, ..]) = (&mut file.weave, edit, edit.hunks()) {
-                weave.learn(&file.known.view);
+    pub(super) fn predict(&mut self, sealed: &Sealed) -> Vec<Known> {
+        let (mut created, mut changed) = (Vec::new(), BTreeSet::new());
+        for signed in sealed.operations() {
+            for (index, edit) in (0..).zip(signed.op.edits()) {
+                let id = EditId { op: signed.id, index };
+                let old = self.stretch.files.get(&edit.file(id)).and_then(|it| it.known.view.entry.clone());
+                let view = match (predict::created(id, edit), self.stretch.files.get_mut(&edit.file(id))) {
+                    (Some(view), _) => created.push_mut(view),
+                    (None, Some(file)) => {
+                        let text = file.drafted.as_ref().map(|it| it.text.bytes.clone()).unwrap_or_default();
+                        predict::apply(&mut file.known.view, id, edit, &text);
+                        changed.extend(
+                            matches!(edit, Edit::Content { hunks, .. } if !hunks.is_empty())
+                                .then(|| edit.file(id)),
+                        );
+                        &mut file.known.view
+                    }
+                    (None, None) => continue,
+                };
+                self.files.stands(view.file, old.as_ref(), view.entry.as_ref());
+                let source = view.sources.iter_mut().rfind(|it| it.edit == id).expect("the edit was added");
+                *source = Writer::of(signed, index, None).source;
             }
         }
-        created
-    }
-
-    /// The versions at `path` in those of the commit's parents that have one, where the first parent's
-    /// is `first`, if that is given.
-    pub(super) fn parent_blobs(
-        &self,
-        commit: &Commit,
-        path: &RepoPath,
-        first: Option<ObjectId>,
-    ) -> Result<Vec<ObjectId>> {
-        let mut blobs = Vec::from_iter(first);
-        for &parent in &commit.parents[blobs.len()..] {
-            blobs.extend(self.git.find(self.git.tree(Some(parent))?, path)?.map(|version| version.blob));
+        for file in changed {
+            let Touched { known, drafted, .. } = self.stretch.files.get_mut(&file).expect("it was changed");
+            known.blame = learn(&mut self.tracing, &known.view, drafted.take().expect("it was drafted"));
         }
-        Ok(blobs)
+        let with_blame = |view: FileView| {
+            let drafted = self.stretch.creating.remove(&view.last_entry.path).expect("it was drafted");
+            Known { blame: learn(&mut self.tracing, &view, drafted), view, blob: None }
+        };
+        created.into_iter().map(with_blame).collect()
     }
+}
 
-    /// Reads the blobs that are text.
-    pub(super) fn texts(&self, blobs: &[ObjectId]) -> Result<Vec<Text>> {
-        let mut texts =
-            blobs.iter().map(|&blob| Ok((blob, self.git.blob(blob)?))).collect::<Result<Vec<_>>>()?;
-        texts.retain(|(_, bytes)| is_text(bytes));
-        Ok(texts)
+/// The writers of a file that has just been signed. Those of its new lines are noted for their commit too.
+fn learn(tracing: &mut super::ancestry::Tracing, view: &FileView, Drafted { text, from }: Drafted) -> Blame {
+    let (mut lines, mut written) = (text.blame.lines(), FxHashMap::default());
+    if !has_text(view) || lines.len() != view.total_lines as usize {
+        let is_credited = lines.iter().all(|line| line.key().is_some()) && !lines::credits(&text).is_empty();
+        let blame = if is_credited { text.blame } else { Blame::of_view(view) };
+        from.iter().for_each(|path| tracing.learn_whole(path, &blame));
+        return blame;
     }
+    let mut writers = FxHashMap::default();
+    for (line, (source, number)) in lines.iter_mut().zip(predict::items(&view.lines.origins)) {
+        if line.key().is_none() {
+            let writer = || Rc::new(Writer { source: view.source(source).clone(), file: Some(view.file) });
+            let signed = Line::By(writers.entry(source).or_insert_with(writer).clone(), number);
+            if let Line::New(place) = std::mem::replace(line, signed.clone()) {
+                written.insert(place, signed);
+            }
+        }
+    }
+    from.iter().for_each(|path| tracing.learn(path, &written));
+    Blame::of(&lines)
 }
 
 pub(super) fn path_of(version: &Version) -> RepoPath {

@@ -68,8 +68,15 @@ async fn deletes_moves_and_new_files_that_clash_are_conflicts() {
     let files = tree(&[("deleted", "c d ben"), ("there", "e f"), ("added", "ben")]);
     assert_eq!(world.import(world.commit("ben", &[base], &files)).await.clashes.len(), 4);
 
-    let expected = ["added: admin ben", "deleted: admin ben", "edited: admin ben", "here: admin ben"];
-    assert_eq!(world.conflicts().await, expected);
+    let paths = Vec::from_iter(world.conflicts().await.into_iter().filter(|it| it.ends_with("ben")));
+    assert_eq!(
+        Vec::from_iter(paths.iter().filter_map(|it| it.split(':').next())),
+        ["added", "deleted", "edited", "here"]
+    );
+    let mut own = tree(&[("added", "mine"), ("edited", "a b mine"), ("here", "e f")]);
+    // In the first format no delete can be made to wait.
+    own.retain(|path, _| path != "edited" || world.client.level() > ogv_core::Level::FORMAT_1);
+    assert_eq!(world.tree().await, own);
 }
 
 #[tokio::test]
@@ -109,7 +116,8 @@ async fn a_second_import_gives_way_to_one_that_is_running() {
         tip = world.commit("ben", &[tip], &tree(&[("f", &number.to_string())]));
     }
     let (git, begun) = (world.git(), tokio::sync::Notify::new());
-    let first = ogv_git::import(&world.client, &git, tip, |done, _| {
+    let what = ogv_git::Import { tip, tags: false };
+    let first = ogv_git::import(&world.client, &git, &what, |done, _| {
         if done == 3 {
             begun.notify_one();
         }

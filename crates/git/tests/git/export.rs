@@ -51,8 +51,15 @@ async fn later_exports_write_only_what_changed() {
 #[tokio::test]
 async fn a_file_that_wins_its_path_later_is_exported_then() {
     let world = World::new().await;
-    world.create("n", "first").await;
-    world.create("n", "second").await;
+    // Made at once, so that neither is checked against the other.
+    let create = |words| {
+        let mut draft = ogv_edit::Draft::new();
+        draft
+            .create(ogv_core::Entry { path: "n".into(), mode: Mode::File }, crate::world::lines(words))
+            .unwrap();
+        world.client.seal(draft, "Create").unwrap().submissions().concat()
+    };
+    world.client.submit([create("first"), create("second")].concat()).await.unwrap();
     export(&world, &world.client).await.unwrap();
     world.change("n", |draft, view| draft.delete(view)).await;
     let done = export(&world, &world.client).await.unwrap();
@@ -192,4 +199,50 @@ async fn changes_in_one_pack_are_separate_commits_unless_they_share_a_file() {
     let last = world.git().commit(done.commit).unwrap();
     assert!(last.message.starts_with("Second\n\nFirst\n\n"), "{}", last.message);
     assert!(world.git().commit(last.parents[0]).unwrap().message.starts_with("Apart\n"));
+}
+
+#[tokio::test]
+async fn what_ogv_took_back_after_an_export_does_not_return_with_it() {
+    let world = World::new().await;
+    let base = world.commit("ana", &[], &tree(&[("f", "a b c d e"), ("g", "g"), ("h", "h")]));
+    world.import(base).await;
+    world.write("f", "a b c d e mine").await;
+    world.write("g", "g reverted-in-git").await;
+    world.create("gone", "x").await;
+    world.create("moved", "m n o").await;
+    let out = export(&world, &world.client).await.unwrap().commit;
+    world.write("f", "a b c d e").await;
+    world.change("gone", |draft, view| draft.delete(view)).await;
+    world.change("moved", |draft, view| draft.rename(view, "there".into())).await;
+
+    let main = world.commit("ben", &[base], &tree(&[("f", "ben b c d e"), ("g", "g"), ("h", "h")]));
+    world.import(main).await;
+    let mut files =
+        tree(&[("f", "ben b c d e mine"), ("g", "g"), ("h", "h"), ("gone", "x"), ("moved", "m n o")]);
+    let merge = world.commit("eve", &[main, out], &files);
+    files.extend(tree(&[("moved", "m n o cy")]));
+    world.import(world.commit("cy", &[merge], &files)).await;
+    assert_eq!(
+        world.tree().await,
+        tree(&[("f", "ben b c d e"), ("g", "g"), ("h", "h"), ("there", "m n o cy")])
+    );
+    assert_eq!(world.blame("there").await, "m@admin n@admin o@admin cy@cy");
+    assert_eq!(world.conflicts().await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_file_that_git_stores_with_other_line_endings_goes_round() {
+    let world = World::new().await;
+    let mut files = tree(&[]);
+    files.insert(".gitattributes".into(), "*.bat eol=crlf\n".into());
+    world.import(world.commit("ana", &[], &files)).await;
+    world.create("run.bat", "").await;
+    world.change("run.bat", |draft, view| draft.write(view, "a\r\nb\r\n")).await;
+    let out = export(&world, &world.client).await.unwrap().commit;
+    world.import(out).await;
+    assert_eq!(export(&world, &world.client).await.unwrap().commits, 0);
+    files.extend(tree(&[("run.bat", "a b ben")]));
+    world.import(world.commit("ben", &[out], &files)).await;
+    assert_eq!(world.tree().await["run.bat"], b"a\r\nb\r\nben\r\n");
+    assert_eq!(world.blame("run.bat").await, "a@admin b@admin ben@ben");
 }

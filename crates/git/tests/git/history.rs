@@ -166,7 +166,10 @@ async fn a_key_that_may_not_vouch_can_neither_import_nor_fake_an_import() {
     world.client.grant(grant).await.unwrap();
     let bot = world.client.cluster().client(key).await.unwrap();
     assert_eq!(
-        ogv_git::import(&bot, &world.git(), commit, |_, _| {}).await.unwrap_err().code,
+        ogv_git::import(&bot, &world.git(), &ogv_git::Import { tip: commit, tags: false }, |_, _| {})
+            .await
+            .unwrap_err()
+            .code,
         Code::Forbidden
     );
 
@@ -175,4 +178,68 @@ async fn a_key_that_may_not_vouch_can_neither_import_nor_fake_an_import() {
     let labels = labels.map(|(key, value)| (key.into(), value.into())).into();
     bot.with_labels(labels).tag("fake").await.unwrap();
     assert_eq!(world.import(commit).await.commits, 1);
+}
+
+#[tokio::test]
+async fn a_merge_is_the_author_of_nothing_that_another_history_brought() {
+    let world = World::new().await;
+    let ours = world.commit("ana", &[], &tree(&[("README", "ours"), ("d/f", "a b c d"), ("kept", "k l m")]));
+    let moved = world.commit("ben", &[ours], &tree(&[("README", "ours"), ("d/f", "a b c d")]));
+    let theirs = world.commit("cy", &[], &tree(&[("README", "t u v"), ("lib", "x y")]));
+    let theirs = world.commit("dee", &[theirs], &tree(&[("README", "t u v w"), ("lib", "x y")]));
+    let mut files =
+        tree(&[("README", "ours"), ("d/f", "a b c d"), ("sub/README", "t u v w"), ("sub/lib", "x y")]);
+    let subtree = world.commit("eve", &[moved, theirs], &files);
+    // This side adds to a directory that the merge renames, and edits a file that the other has deleted.
+    let side = tree(&[("README", "ours"), ("d/f", "a b c d"), ("d/g", "g h"), ("kept", "k l m n")]);
+    let side = world.commit("fay", &[ours], &side);
+    files.remove("d/f");
+    files.extend(tree(&[("e/f", "a b c d"), ("e/g", "g h"), ("kept", "k l m n merged")]));
+    world.import(world.commit("eve", &[subtree, side], &files)).await;
+
+    assert_eq!((world.tree().await, world.conflicts().await), (files, vec![]));
+    assert_eq!([world.blame("README").await, world.blame("e/g").await], ["ours@ana", "g@fay h@fay"]);
+    if world.client.level() >= ogv_core::Level::CLAIMS {
+        assert_eq!(world.blame("sub/README").await, "t@cy u@cy v@cy w@dee");
+        assert_eq!(world.blame("kept").await, "k@ana l@ana m@ana n@fay merged@eve");
+    }
+}
+
+#[tokio::test]
+async fn every_tag_has_gits_tree_and_visiting_one_changes_no_author() {
+    let world = World::new().await;
+    let base = world.commit("ana", &[], &tree(&[("f", "a b c d e"), ("old", "o")]));
+    let main = world.commit("ben", &[base], &tree(&[("f", "ben b c d e"), ("new", "n")]));
+    let fix = world.commit("cy", &[base], &tree(&[("f", "a b c d cy"), ("old", "o")]));
+    let more = world.commit("cy", &[fix], &tree(&[("f", "a b c more cy"), ("old", "o")]));
+    let merge = world.commit("eve", &[main, more], &tree(&[("f", "ben b c more cy"), ("new", "n")]));
+    let tag = |name, commit| {
+        world.repo.tag_reference(name, commit, gix::refs::transaction::PreviousValue::Any).unwrap()
+    };
+    tag("v1", base);
+    tag("v1.1", fix);
+    tag("unmerged", world.commit("dee", &[base], &Tree::new()));
+    assert_eq!(world.import(merge).await.tags, ["v1", "v1.1"]);
+    let (before, file) =
+        (world.client.digest().await.unwrap().0, world.client.read_path("new").await.unwrap().file);
+
+    // Also for a commit that an earlier import has brought.
+    tag("v1.2", more);
+    assert_eq!(world.import(merge).await.tags, ["v1.2"]);
+    for (name, commit) in [("v1", base), ("v1.1", fix), ("v1.2", more)] {
+        assert_eq!(
+            crate::world::read_tree(&world.client.at_named(name).await.unwrap()).await,
+            world.git_tree(commit)
+        );
+        assert_eq!(world.tree_at(commit).await.unwrap(), world.git_tree(commit));
+    }
+    let after = world.client.digest().await.unwrap().0;
+    assert_eq!((after.tree, after.attribution), (before.tree, before.attribution));
+    assert_eq!(world.client.read_path("new").await.unwrap().file, file);
+    assert_eq!(world.blame("f").await, "ben@ben b@ana c@ana more@cy cy@cy");
+
+    world.write("new", "n mine").await;
+    let next = world.commit("ben", &[merge], &tree(&[("f", "next"), ("new", "n")]));
+    tag("v2", next);
+    assert_eq!(Vec::from_iter(world.import(next).await.not_tagged.into_keys()), ["v2"]);
 }

@@ -8,7 +8,7 @@ use ogv_client::{Client, Home, Options};
 use ogv_core::api::Target;
 use ogv_core::{Entry, FileView, Mode, RepoPath, Result, Wanted, WantedConflicts};
 use ogv_edit::Draft;
-use ogv_git::{Git, Imported, ObjectId};
+use ogv_git::{Git, Import, Imported, ObjectId};
 use ogv_server::testing::TestServer;
 use tempfile::TempDir;
 
@@ -79,7 +79,7 @@ impl World {
     }
 
     pub async fn try_import(&self, tip: ObjectId) -> Result<Imported> {
-        ogv_git::import(&self.client, &self.git(), tip, |_, _| {}).await
+        ogv_git::import(&self.client, &self.git(), &Import { tip, tags: true }, |_, _| {}).await
     }
 
     pub async fn import(&self, tip: ObjectId) -> Imported {
@@ -152,7 +152,7 @@ impl World {
     }
 }
 
-async fn read_tree(client: &Client) -> Tree {
+pub async fn read_tree(client: &Client) -> Tree {
     let mut tree = Tree::new();
     for file in client.checkout(RepoPath::default()).try_concat().await.unwrap() {
         let bytes = match file.content {

@@ -1,0 +1,132 @@
+//! Gives a file the lines that a commit calls for, each with its writer.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use ogv_core::{Credit, FileView, Piece, Result, Span, count_lines};
+use ogv_edit::{Change, Draft, diff, diff_lines, is_blob};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::blame::{Blame, Line, Text, trace};
+
+type Lines<'a> = [(&'a [u8], Line)];
+
+/// `standing` with a side commit's change, as far as that still fits it. `parents` are the versions that the commit
+/// made `after` from.
+pub(super) fn replay(standing: &Text, parents: &[Blame], after: &Text) -> Text {
+    let keys = |blame: &Blame| FxHashSet::from_iter(blame.lines().iter().filter_map(Line::key));
+    let (kept, present) = (keys(&after.blame), keys(&standing.blame));
+    let parents = Vec::from_iter(parents.iter().map(keys));
+
+    let (mut added, mut anchor) = (FxHashMap::<_, Vec<_>>::default(), None);
+    for (text, line) in after.lines() {
+        match line.key() {
+            Some(key) if present.contains(&key) => anchor = Some(key),
+            _ if matches!(line, Line::New(_)) => added.entry(anchor).or_default().push((text, line)),
+            _ => {}
+        }
+    }
+    let is_removed =
+        |key| !kept.contains(&key) && !parents.is_empty() && parents.iter().all(|it| it.contains(&key));
+    let mut target = added.remove(&None).unwrap_or_default();
+    for (text, line) in standing.lines() {
+        let key = line.key();
+        target.extend((!key.is_some_and(is_removed)).then_some((text, line)));
+        target.extend(added.remove(&key).unwrap_or_default());
+    }
+    // Each side may end the file without a newline, and only one of those lines can be last.
+    let last = target.pop();
+    target.retain(|(text, _)| text.ends_with(b"\n"));
+    target.extend(last);
+    Text { bytes: join(&target), blame: Blame::of(&Vec::from_iter(target.into_iter().map(|(_, line)| line))) }
+}
+
+/// Whether a change to `parent` is one to this file, and not to another that had its path in some other history.
+pub(super) fn is_related(standing: &Blame, parent: &Blame) -> bool {
+    let writers = |blame: &Blame| {
+        Vec::from_iter(blame.runs().iter().filter_map(|run| run.0.key()).map(|key| (key.0, key.1)))
+    };
+    let (own, theirs) = (FxHashSet::from_iter(writers(standing)), writers(parent));
+    own.is_empty() || theirs.is_empty() || theirs.iter().any(|writer| own.contains(writer))
+}
+
+/// Drafts the change from `standing`, which is what `view` holds, to `target`.
+pub(super) fn change(draft: &mut Draft, view: &FileView, standing: &Text, target: &Text) -> Result<()> {
+    let (old, new) = (standing.lines(), target.lines());
+    splice(draft, view, &new, differences(&old, &new))
+}
+
+/// Makes the file `after` by one hunk, which also covers all that differs between `before` and `after`, even where
+/// the file has `after`'s lines already.
+pub(super) fn restate(draft: &mut Draft, view: &FileView, before: &[u8], after: &Bytes) -> Result<()> {
+    let standing = Text { bytes: view.lines.text.clone(), blame: Blame::of_view(view) };
+    let target = Text { bytes: after.clone(), blame: Blame::of(&trace(after, &[&standing], Line::New)) };
+    let (old, new) = (standing.lines(), target.lines());
+    let changes = Vec::from_iter(differences(&old, &new).into_iter().chain(diff_lines(before, after)));
+    let head = changes.iter().map(|change| change.after.start).min();
+    let tail = changes.iter().map(|change| new.len() - change.after.end).min();
+    let whole = head
+        .zip(tail)
+        .map(|(head, tail)| Change { before: head..old.len() - tail, after: head..new.len() - tail });
+    splice(draft, view, &new, Vec::from_iter(whole))
+}
+
+/// The credits of an edit that writes all of `text`.
+pub(super) fn credits(text: &Text) -> Vec<Credit> {
+    let count = if is_blob(&text.bytes, text.bytes.len() as u64) { 1 } else { count_lines(&text.bytes) };
+    let (mut credits, mut first) = (Vec::new(), 0);
+    for (line, count) in text.blame.runs() {
+        credits.extend(credit(first, line, *count));
+        first += count;
+    }
+    // Large text may be lines in one edit, and a blob in another.
+    if first == count && (count == 1 || text.bytes.len() <= ogv_core::limits::TEXT_FILE_BYTES) {
+        credits
+    } else {
+        Vec::new()
+    }
+}
+
+fn credit(first: u32, line: &Line, count: u32) -> Option<Credit> {
+    if let Line::By(writer, start) = line {
+        Some(Credit::new(first, &writer.source, *start, count))
+    } else {
+        None
+    }
+}
+
+fn differences(old: &Lines, new: &Lines) -> Vec<Change> {
+    // A line may have gained or lost its final newline, and kept its writer.
+    let key = |(at, (text, line)): (usize, &(&[u8], Line))| line.key().map(|key| (key, text.len())).ok_or(at);
+    diff(old.iter().enumerate().map(key), (old.len()..).zip(new).map(key))
+}
+
+fn splice(draft: &mut Draft, view: &FileView, lines: &Lines, changes: Vec<Change>) -> Result<()> {
+    let (mut credits, mut first) = (Vec::new(), 0);
+    let mut piece = |run: &Lines| {
+        let (line, count) = (&run[0].1, run.len() as u32);
+        first += count;
+        match line {
+            Line::By(writer, start) if writer.file == Some(view.file) => {
+                Piece::Copy(Span { edit: writer.source.edit, start: *start, count })
+            }
+            _ => {
+                credits.extend(credit(first - count, line, count));
+                Piece::Text(join(run))
+            }
+        }
+    };
+    let is_unwritten = |line: &Line| line.key().is_none();
+    let follows =
+        |(_, a): &(_, Line), (_, b): &(_, Line)| a.is_followed_by(b) || is_unwritten(a) && is_unwritten(b);
+    let hunk = |Change { before, after }| -> (Range<u32>, Vec<Piece>) {
+        (before.start as u32..before.end as u32, lines[after].chunk_by(follows).map(&mut piece).collect())
+    };
+    draft.splice_pieces(view, Vec::from_iter(changes.into_iter().map(hunk)))?;
+    draft.credit(Some(view.file), credits);
+    Ok(())
+}
+
+fn join(lines: &Lines) -> Bytes {
+    Vec::from_iter(lines.iter().map(|(text, _)| *text)).concat().into()
+}

@@ -1,0 +1,131 @@
+//! Brings Git's tags. Each names a cut that has exactly its commit's tree.
+//!
+//! A side commit's tree is never in the one line of history. So after its merge the tree *visits* it, for the length
+//! of one pack, and returns. Every line is copied or credited on the way, so nothing is different afterwards.
+
+use std::collections::BTreeMap;
+
+use gix::ObjectId;
+use ogv_client::Client;
+use ogv_core::{Code, Hash, LtHash, Result, Token};
+use rustc_hash::FxHashMap;
+
+use super::ancestry::Tracing;
+use super::{Imported, Importer};
+use crate::record::{self, Record};
+use crate::source::Git;
+
+/// Names, by the commit that they lead to.
+pub(super) type Tags = BTreeMap<ObjectId, Vec<String>>;
+
+const MIXED: &str = "the tree held work from ogv too by then, so no cut has Git's tree";
+
+/// The tags that `tip` contains and the repository lacks.
+pub(super) async fn wanted(client: &Client, git: &Git, tip: ObjectId) -> Result<Tags> {
+    let taken = std::collections::BTreeSet::from_iter(client.tags().await?.into_iter().map(|it| it.tag.name));
+    let (mut tags, history) = (Tags::new(), super::order::ancestors(git, tip)?);
+    for (name, commit) in
+        git.tags()?.into_iter().filter(|(name, commit)| !taken.contains(name) && history.contains(commit))
+    {
+        tags.entry(commit).or_default().push(name);
+    }
+    Ok(tags)
+}
+
+impl Importer<'_> {
+    /// Visits these commits, and returns to the last exact one.
+    pub(super) async fn visit(&mut self, commits: &[ObjectId], signer: &str) -> Result<()> {
+        let Some(home) = self.last.filter(|_| !commits.is_empty()) else { return Ok(()) };
+        let stamp = record::about(&self.git.commit(home)?, 0, true).stamp;
+        self.ancestry.need(home);
+        for &id in commits.iter().chain([&home]) {
+            let commit = self.git.commit(id)?;
+            self.number += 1;
+            let [about, part] = [true, false].map(|is_last| {
+                self.outbox.at_level(record::about_visit(
+                    &commit,
+                    self.number,
+                    is_last.then_some(id == home),
+                    signer,
+                    stamp,
+                ))
+            });
+            self.tracing = Tracing::of(self.ancestry.blames(Some(id)));
+            self.exact_commit(&commit, true, &about, &part).await?;
+            self.ancestry.release(id);
+        }
+        Ok(())
+    }
+}
+
+/// Makes each tag whose commit has a cut with its tree, and says why not for the others.
+pub(super) async fn make(client: &Client, git: &Git, tags: Tags, report: &mut Imported) -> Result<()> {
+    let mut cuts = BTreeMap::<ObjectId, Vec<Record>>::new();
+    for record in
+        record::records(client).await?.into_iter().filter(|it| it.has_tree() && tags.contains_key(&it.commit))
+    {
+        cuts.entry(record.commit).or_default().push(record);
+    }
+    let mut digests = TreeDigests::default();
+    for (commit, names) in tags {
+        let mut found = None;
+        for token in cuts.get(&commit).into_iter().flatten().map(|record| record.token(client)) {
+            if found.is_none() && digests.is_at(client, git, commit, &token).await? {
+                found = Some(client.at(token));
+            }
+        }
+        let made = futures::future::join_all(names.into_iter().map(async |name| {
+            let made = if let Some(exact) = &found { Some(exact.tag(&name).await) } else { None };
+            (name, made)
+        }));
+        for (name, made) in made.await {
+            match made {
+                Some(Ok(_)) => report.tags.push(name),
+                Some(Err(error))
+                    if !matches!(error.code, Code::Invalid | Code::Malformed | Code::TooLarge) =>
+                {
+                    return Err(error);
+                }
+                refused => drop(
+                    report
+                        .not_tagged
+                        .insert(name, refused.and_then(Result::err).map_or(MIXED.into(), |it| it.message)),
+                ),
+            }
+        }
+    }
+    report.tags.sort();
+    Ok(())
+}
+
+/// Works out the tree digest that a commit would have.
+#[derive(Default)]
+pub(super) struct TreeDigests {
+    contents: FxHashMap<ObjectId, Hash>,
+}
+
+impl TreeDigests {
+    /// Whether the tree at `token` is that of `commit`, apart from what cannot be carried.
+    pub async fn is_at(
+        &mut self,
+        client: &Client,
+        git: &Git,
+        commit: impl Into<Option<ObjectId>>,
+        token: &Token,
+    ) -> Result<bool> {
+        let mut sum = LtHash::default();
+        for file in git
+            .changes(git.tree(None)?, git.tree(commit.into())?)?
+            .files
+            .into_iter()
+            .filter_map(|it| it.after)
+        {
+            let content = match self.contents.get(&file.blob) {
+                Some(known) => *known,
+                None => *self.contents.entry(file.blob).or_insert(Hash::of(&git.blob(file.blob)?)),
+            };
+            sum.insert(&ogv_core::Leaves::of_tree(&file.entry, content).0);
+        }
+        Ok(client.at(token.clone()).digest().await?.0.tree == sum.finish())
+    }
+}

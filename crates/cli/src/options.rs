@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use ogv_client::Client;
-use ogv_core::Token;
+use ogv_core::{Code, Token};
+
+use crate::describe::parse_time;
 
 /// The cut to read. With neither option, all that was acknowledged before the command began.
 #[derive(clap::Args, Default)]
@@ -12,8 +14,8 @@ pub struct ReadArgs {
     /// Read at least at this token
     #[arg(long, value_name = "TOKEN")]
     pub after: Option<String>,
-    /// Read exactly at this token or tag
-    #[arg(long, value_name = "TOKEN|TAG", conflicts_with = "after")]
+    /// Read exactly at this token or tag, just after this operation, or as of this time
+    #[arg(long, value_name = "CUT", conflicts_with = "after")]
     pub at: Option<String>,
 }
 
@@ -26,9 +28,19 @@ impl ReadArgs {
             None => drop(client.latest().await?),
         }
         Ok(match &self.at {
-            Some(at) => client.at_named(at).await?,
+            Some(at) => at_cut(&client, at).await?,
             None => client,
         })
+    }
+}
+
+/// As `Client::at_named`, which also takes a time in the user's zone, or an age.
+pub async fn at_cut(client: &Client, text: &str) -> Result<Client> {
+    match (client.at_named(text).await, parse_time(text)) {
+        (Err(error), Ok(stamp)) if error.code == Code::NotFound => {
+            Ok(client.at_named(&jiff::Timestamp::from_millisecond(stamp as i64)?.to_string()).await?)
+        }
+        (named, _) => Ok(named?),
     }
 }
 

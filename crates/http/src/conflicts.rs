@@ -19,6 +19,8 @@ pub struct Conflict {
     path: Text,
     /// Every contested file of a held change.
     paths: Vec<Text>,
+    /// How many files a held change has, contested or not.
+    files: u32,
     /// `content`, `name`, `deleted_and_edited`, `path_taken`, `equal`, `overruled`, `pending_change` or `held_change`.
     kind: &'static str,
     /// Those in the tree first. An outline of a crowded conflict may have only some.
@@ -89,6 +91,7 @@ impl From<&report::Conflict> for Conflict {
             paths: conflict.paths.iter().map(|path| Text::of(&path.0)).collect(),
             kind: conflict.kind.name(),
             contenders: conflict.contenders.iter().map(contender).collect(),
+            files: conflict.files,
             total: conflict.total,
             suggested: word(conflict.suggested),
         }

@@ -111,7 +111,7 @@ struct Splice {
     text: Text,
 }
 
-/// Exactly one of `keep`, `all`, `merge`, `text`, `files`, and `old` with `new`.
+/// Exactly one of `keep`, `all`, `drop`, `merge`, `text`, `files`, and `old` with `new`.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Decide {
@@ -123,6 +123,9 @@ struct Decide {
     all: bool,
     /// Records these bytes as the whole merged file.
     text: Option<Text>,
+    /// Drops every held contender, and leaves the tree as it is.
+    #[serde(default)]
+    drop: bool,
     /// Combines changes to different words.
     #[serde(default)]
     merge: bool,
@@ -183,7 +186,7 @@ impl Wish {
         } else {
             None
         };
-        let parcel = (!dry_run).then(|| client.sign(plan, &message)).transpose()?;
+        let parcel = if dry_run { None } else { Some(client.sign_under_rules(plan, &message).await?) };
         let operations =
             parcel.iter().flat_map(|it| &it.sealed.stages).flatten().map(Envelope::unsigned).collect();
         Ok(Drafted { op: parcel.map(|it| it.op().to_string()), operations, foreseen })
@@ -269,21 +272,22 @@ impl FileChange {
 
 impl Decide {
     fn choice(self) -> Result<Choice> {
-        Ok(match (self.keep, self.all, self.merge, self.text, self.files, self.old, self.new) {
-            (Some(name), false, false, None, None, None, None) => Choice::Keep(name),
-            (None, true, false, None, None, None, None) => Choice::All,
-            (None, false, true, None, None, None, None) => Choice::Merge(Grain::Words),
-            (None, false, false, Some(text), None, None, None) => Choice::File(text.into_bytes()?),
-            (None, false, false, None, Some(files), None, None) => {
+        Ok(match (self.keep, [self.all, self.drop, self.merge], self.text, self.files, self.old, self.new) {
+            (Some(name), [false, false, false], None, None, None, None) => Choice::Keep(name),
+            (None, [true, false, false], None, None, None, None) => Choice::All,
+            (None, [false, true, false], None, None, None, None) => Choice::Drop,
+            (None, [false, false, true], None, None, None, None) => Choice::Merge(Grain::Words),
+            (None, [false, false, false], Some(text), None, None, None) => Choice::File(text.into_bytes()?),
+            (None, [false, false, false], None, Some(files), None, None) => {
                 let file = |(path, text): (String, Text)| Ok((RepoPath::as_typed(path), text.into_bytes()?));
                 Choice::Files(files.into_iter().map(file).collect::<Result<_>>()?)
             }
-            (None, false, false, None, None, Some(old), Some(new)) => {
+            (None, [false, false, false], None, None, Some(old), Some(new)) => {
                 Choice::Replace { old: old.into_bytes()?, new: new.into_bytes()? }
             }
             _ => fail!(
                 Malformed,
-                "a decision has exactly one of `keep`, `all`, `merge`, `text`, `files`, and `old` with `new`"
+                "a decision has exactly one of `keep`, `all`, `drop`, `merge`, `text`, `files`, and `old` with `new`"
             ),
         })
     }

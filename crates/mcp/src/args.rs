@@ -190,7 +190,7 @@ signing! {
         /// From the first line of the conflict, as you were shown it.
         #[serde(skip_serializing)]
         pub state: Option<String>,
-        /// A contender's id, to keep it and drop the others; or "all", to keep every block of lines, one after another; or "merge", to combine changes to different words.
+        /// A contender's id, to keep it and drop the others; or "all", to keep every block of lines, one after another; or "merge", to combine changes to different words; or "tree", to drop all that is held.
         pub keep: Option<String>,
         /// Instead of `keep`: the text in the tree that your own merge replaces.
         pub old: Option<String>,

@@ -131,6 +131,7 @@ async fn prepare(client: &Client, reader: &Reader, request: Request) -> Result<P
             let verdict = match (keep, old, new, content) {
                 (Some(all), None, None, None) if all == "all" => Verdict::All,
                 (Some(merge), None, None, None) if merge == "merge" => Verdict::Words,
+                (Some(tree), None, None, None) if tree == "tree" => Verdict::Drop,
                 (Some(name), None, None, None) => Verdict::Keep(name),
                 (None, Some(old), Some(new), None) => Verdict::Replace { old, new },
                 (None, None, None, Some(text)) => Verdict::Content { text, version },

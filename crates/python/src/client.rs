@@ -323,7 +323,10 @@ impl Client {
     #[pyo3(signature = (*edits, message, each_file = false))]
     fn sign(&self, edits: Vec<Py<Edit>>, message: String, each_file: bool) -> Job {
         let plan = self.planning(&edits, each_file, false);
-        self.job(async move |client| Ok(Change(Arc::new(client.sign(plan.await?, &message)?))), plain)
+        self.job(
+            async move |client| Ok(Change(Arc::new(client.sign_under_rules(plan.await?, &message).await?))),
+            plain,
+        )
     }
 
     /// The second half of `land`. Repeat it after `NotConfirmed` or a cancellation.
@@ -357,16 +360,18 @@ impl Client {
     }
 
     /// Closes a conflict as it was listed. Give one of: `keep`, a contender's operation or author;
-    /// `keep_all`, for every block whole; `merge`, to combine changes to different words; `content`, the whole
+    /// `keep_all`, for every block whole; `drop`, to drop all that is held;
+    /// `merge`, to combine changes to different words; `content`, the whole
     /// merged file, made from `conflict.text`, or a dictionary of them by path; or `replace`, the text in the
     /// tree and what it becomes.
-    #[pyo3(signature = (conflict, *, keep = None, keep_all = false, merge = false, content = None, replace = None, message = None))]
+    #[pyo3(signature = (conflict, *, keep = None, keep_all = false, drop = false, merge = false, content = None, replace = None, message = None))]
     #[expect(clippy::too_many_arguments)]
     fn decide(
         &self,
         conflict: &Bound<'_, PyAny>,
         keep: Option<String>,
         keep_all: bool,
+        drop: bool,
         merge: bool,
         content: Option<Merged>,
         replace: Option<(Text, Text)>,
@@ -374,16 +379,19 @@ impl Client {
     ) -> PyResult<Job> {
         let (seen, client): (String, _) = (conflict.getattr("seen")?.extract()?, self.client.live());
         let plan = async move {
-            let choice = match (keep, keep_all, merge, content, replace) {
-                (Some(name), false, false, None, None) => Choice::Keep(name),
-                (None, true, false, None, None) => Choice::All,
-                (None, false, true, None, None) => Choice::Merge(Grain::Words),
-                (None, false, false, Some(Merged::One(file)), None) => Choice::File(file.0),
-                (None, false, false, Some(Merged::Several(files)), None) => {
+            let choice = match (keep, [keep_all, drop, merge], content, replace) {
+                (Some(name), [false, false, false], None, None) => Choice::Keep(name),
+                (None, [true, false, false], None, None) => Choice::All,
+                (None, [false, true, false], None, None) => Choice::Drop,
+                (None, [false, false, true], None, None) => Choice::Merge(Grain::Words),
+                (None, [false, false, false], Some(Merged::One(file)), None) => Choice::File(file.0),
+                (None, [false, false, false], Some(Merged::Several(files)), None) => {
                     Choice::Files(files.into_iter().map(|(path, file)| (path.0, file.0)).collect())
                 }
-                (None, false, false, None, Some((old, new))) => Choice::Replace { old: old.0, new: new.0 },
-                _ => fail!(Invalid, "give exactly one of keep, keep_all, merge, content and replace"),
+                (None, [false, false, false], None, Some((old, new))) => {
+                    Choice::Replace { old: old.0, new: new.0 }
+                }
+                _ => fail!(Invalid, "give exactly one of keep, keep_all, drop, merge, content and replace"),
             };
             client.plan_decision(&parse_seen(&seen)?, choice).await
         };

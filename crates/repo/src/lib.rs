@@ -33,6 +33,7 @@ mod reporter;
 mod resolve;
 mod rules;
 mod seen;
+mod signing;
 mod tags;
 mod told;
 mod trace;

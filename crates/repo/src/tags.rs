@@ -1,12 +1,17 @@
-//! Names for exact sets of operations.
+//! Names for exact sets of operations: tags, operations and times.
 
-use futures::TryStreamExt;
-use ogv_core::api::{Ack, Call, Tagged};
-use ogv_core::{Body, Position, Result, Signed, Tag, Token, fail};
+use futures::{StreamExt, TryStreamExt};
+use ogv_core::api::{Ack, Call, Filter, OpKind, Summary, Tagged};
+use ogv_core::{Body, OpId, Position, Result, Signed, Tag, Token, fail};
 use ogv_edit::Sealed;
 use serde::Serialize;
 
 use crate::{Client, reply, wrong_reply};
+
+/// A shorter start of an id is more likely a misspelt tag.
+const OP_DIGITS: usize = 6;
+/// The operations whose packs make up a cut at a time. Each pack rests on all that is a second older.
+const JUST_BEFORE: usize = 256;
 
 impl Client {
     /// Names the operations in this client's cut. Gives the tag's operation, and the token that it names.
@@ -60,14 +65,15 @@ impl Client {
         self.pages(call, |reply| Ok(reply!(reply, Tags))).try_concat().await
     }
 
-    /// Reads exactly at a token, given as text, or at the tag of that name.
+    /// Reads exactly at a token, given as text, or at the tag of that name. Failing those, it may be an
+    /// operation, to read just after it, or a time with its offset, as in `2026-01-31T09:00Z`.
     pub async fn at_named(&self, token_or_tag: &str) -> Result<Client> {
         if let Ok(token) = token_or_tag.parse() {
             return Ok(self.at(token));
         }
         let named = self.live().tags_named(Some(token_or_tag.into())).await?;
         let Some(first) = named.first() else {
-            fail!(NotFound, "{token_or_tag:?} is neither a whole token nor a tag"; "check its spelling")
+            return self.live().at_moment(token_or_tag).await;
         };
         // Two regions can each take a name before hearing of the other. Choosing one would move the tag.
         if named.iter().any(|other| other.tag.frontier != first.tag.frontier) {
@@ -78,6 +84,36 @@ impl Client {
             );
         }
         self.live().at_tag(first).await
+    }
+
+    async fn at_moment(&self, text: &str) -> Result<Client> {
+        let positions = if let Ok(time) = text.parse::<jiff::Timestamp>() {
+            let stamps = Some(0..time.as_millisecond().max(0) as u64 + 1);
+            let newest: Vec<Summary> =
+                self.log(Filter { stamps, ..Filter::default() }).take(JUST_BEFORE).try_collect().await?;
+            // An import's stamps are old, though it rests on all that was there when it was made.
+            let taken = newest
+                .iter()
+                .enumerate()
+                .filter(|(place, op)| *place == 0 || op.vouched.is_none() && newest[0].vouched.is_none());
+            let mut positions = Vec::new();
+            for (place, op) in taken.filter(|(_, op)| op.kind != OpKind::Genesis) {
+                positions.push(if place == 0 { self.counts_from(op.id).await? } else { op.position });
+            }
+            positions
+        } else if text.len() >= OP_DIGITS && text.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+            vec![self.counts_from(self.whole_of(self.find(text).await?).await?).await?]
+        } else {
+            fail!(NotFound, "{text:?} is neither a whole token nor a tag, an operation or a time"; "check its spelling")
+        };
+        let packs = positions.into_iter().filter(|position| position.number > 0).collect();
+        Ok(self.at(self.at(Token { cluster: self.token().cluster, packs }).cut().await?.1))
+    }
+
+    /// Where an operation is saved or, for a claim, the step that ended it.
+    async fn counts_from(&self, op: OpId) -> Result<Position> {
+        let step = self.set(op).await?.and_then(|set| set.steps.last().map(|(_, step)| *step));
+        Ok(self.operations(&[step.unwrap_or(op)]).await?[0].1.position)
     }
 
     async fn at_tag(&self, tagged: &Tagged) -> Result<Client> {

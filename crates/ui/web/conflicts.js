@@ -92,9 +92,11 @@ async function sides(pane, id, signal, decided) {
   const decide = (keep, words) => send("decide", { seen: seen.seen, keep, words, message: message.value });
   const title = seen.cannot_keep_all ?? "Every contender's lines, each block whole";
   const all = h(seen.suggested === "all" ? "button.primary" : "button", { disabled: !!seen.cannot_keep_all, title, onclick: () => decide("all", "keep all") }, "Keep all");
+  const drop = h("button", { title: "Leaves the tree as it is", onclick: () => decide("tree", "drop what is held") }, "Drop what is held");
+  const whole = seen.files > 1 && h("p.dim.whole", `The change is held whole. Keeping it brings in all its ${seen.files} files.`);
   const merge = merger(seen, decide);
   const byHand = merge ? h("button", { onclick: merge.open }, "Merge by hand") : h("span.dim", "To merge by hand: ", h("code", `ogv decide ${id.slice(0, 12)} --tool CMD`));
-  fill(body, fill(choices, h(".actions", message, all, byHand), merge?.card, seen.rewrites.map(rewrite), contenders(seen, decide, signal)));
+  fill(body, fill(choices, h(".actions", message, all, drop, byHand), whole, merge?.card, seen.rewrites.map(rewrite), contenders(seen, decide, signal)));
   const others = seen.paths.length > 1 && h("span.dim", `and ${count(seen.paths.length - 1, "more file")}:`);
   fill(pane, h(".bar", h("h1", pathLink(seen.path)), others, h("span.dim", `${count(seen.total, "edit")} ${seen.over}`), h(".grow"), h("span.id.dim", id.slice(0, 12))), result, body);
 }

@@ -1,12 +1,14 @@
+use std::ffi::OsStr;
 use std::fs;
 use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use bytes::Bytes;
 use futures::TryFutureExt;
 use ogv_client::{Choice, Client, Plan, Seen, Sight};
-use ogv_core::{Code, Error};
+use ogv_core::{Code, Error, error};
 
 use crate::context::Context;
 use crate::merge_tool;
@@ -47,9 +49,15 @@ struct How {
     /// Keep every contender's lines, each block whole
     #[arg(long)]
     all: bool,
+    /// Drop every held contender, and leave the tree as it is
+    #[arg(long)]
+    drop: bool,
     /// Record these bytes as the whole merged file; `-` is standard input
     #[arg(long)]
     file: Option<PathBuf>,
+    /// For a held change with several contested files: take each, merged, from its path under this directory
+    #[arg(long, value_name = "DIR")]
+    files: Option<PathBuf>,
     /// Run a shell command that merges $BASE, $OURS and $THEIRS into $MERGED, once for each held edit
     #[arg(long, value_name = "CMD")]
     tool: Option<String>,
@@ -58,12 +66,14 @@ struct How {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = cx.connect_latest().await?.with_labels(args.labels.map());
     client.observe(&args.after.as_deref().map(str::parse).transpose()?.unwrap_or_default())?;
-    let How { keep, all, file, tool } = &args.how;
+    let How { keep, all, drop, file, files, tool } = &args.how;
     let merged = file.as_deref().map(read).transpose()?;
-    let choice = match (keep, &merged, tool) {
+    let mut choice = match (keep, &merged, tool) {
         (Some(name), ..) => Choice::Keep(name.clone()),
         (_, Some(merged), _) => Choice::File(merged.clone()),
         (.., Some(command)) => Choice::Tool(merge_tool::of(command)),
+        _ if *drop => Choice::Drop,
+        _ if files.is_some() => Choice::Files(Default::default()),
         _ => Choice::All,
     };
     let (mut sightings, mut decided) = (cx.sightings(&client)?, None);
@@ -76,9 +86,24 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             }
         };
         decided = Some(seen.conflict);
+        if let (Choice::Files(merged), Some(directory)) = (&mut choice, files) {
+            for path in client.sides(&seen).await?.paths {
+                let file = directory.join(OsStr::from_bytes(path.as_bytes()));
+                merged.insert(path, read(&file).map_err(|cause| error!(Io, "{cause:#}"))?);
+            }
+        }
         plan(&client, &seen, choice, &args, cx).await
     };
-    let request = ("decide", &args.id, &args.at, keep, all, &merged, tool);
+    let request = (
+        "decide",
+        &args.id,
+        &args.at,
+        keep,
+        all,
+        &merged,
+        tool,
+        (drop, files.as_deref().map(Path::as_os_str)),
+    );
     let landed = cx.once(&client, &request, args.message.as_deref(), plan.map_err(in_our_words)).await?;
     decided.into_iter().filter(|_| landed.saved).for_each(|id| sightings.forget(id));
     cx.print_landed_aside(&landed)
@@ -91,9 +116,17 @@ async fn plan(
     args: &Args,
     cx: &Context,
 ) -> ogv_core::Result<Plan> {
-    let in_copy = args.how.file.as_deref().and_then(|file| cx.home().ok().flatten().and(cx.path(file).ok()));
-    if let (Choice::File(merged), Some(path), true) = (&choice, in_copy, seen.sight < Sight::File) {
-        client.refuse_copy_of_any_age(seen, &path, merged).await?;
+    let sources = match (&choice, &args.how.file, &args.how.files) {
+        (Choice::File(merged), Some(file), _) => vec![(file.clone(), merged)],
+        (Choice::Files(all), _, Some(directory)) => Vec::from_iter(
+            all.iter().map(|(path, merged)| (directory.join(OsStr::from_bytes(path.as_bytes())), merged)),
+        ),
+        _ => Vec::new(),
+    };
+    for (file, merged) in sources.into_iter().filter(|_| seen.sight < Sight::File) {
+        if let Some(path) = cx.home().ok().flatten().and(cx.path(&file).ok()) {
+            client.refuse_copy_of_any_age(seen, &path, merged).await?;
+        }
     }
     client.plan_decision(seen, choice).await
 }

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use super::show;
 use crate::context::Context;
 use crate::describe::{self, Who, parse_time};
-use crate::options::{ReadArgs, label};
+use crate::options::{ReadArgs, at_cut, label};
 use crate::output::{Out, Safe, hint, style};
 use crate::session::hint_if_absent;
 
@@ -74,7 +74,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         labels: args.labels.into_iter().collect(),
         stamps: Search::between(args.since, args.until),
         since: match &args.from {
-            Some(from) => Some(client.at_named(from).await?.token()),
+            Some(from) => Some(at_cut(client, from).await?.token()),
             None => None,
         },
         with_carriers: false,

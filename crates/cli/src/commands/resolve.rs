@@ -1,5 +1,4 @@
 use std::io::Write;
-use std::time::Duration;
 
 use anyhow::{Result, bail};
 use ogv_client::{Grain, Remedy, Resolver, Rule};
@@ -10,9 +9,6 @@ use crate::merge_tool;
 use crate::options::LabelArgs;
 use crate::output::{Safe, style, to_stderr};
 
-/// The least time between two looks that found nothing to decide.
-const IDLE_PACE: Duration = Duration::from_millis(50);
-
 /// Decide routine conflicts, by a rule for each path
 ///
 /// Records ordinary signed decisions, and leaves what it cannot decide. Several may run at once. The first
@@ -22,6 +18,7 @@ const IDLE_PACE: Duration = Duration::from_millis(50);
   GLOB=all      keep every block, as in a changelog
   GLOB=lines    merge changes to different lines, even neighbouring ones
   GLOB=words    also merge changes to different words of a line
+  GLOB=once     where several made the very same change, keep it once
   GLOB=run:CMD  CMD reads $BASE, $OURS and $THEIRS, and writes $MERGED or fails
 
 Example:
@@ -42,8 +39,9 @@ fn rule(text: &str) -> Result<Rule> {
         ("all", _) => Remedy::All,
         ("lines", _) => Remedy::Merge(Grain::Lines),
         ("words", _) => Remedy::Merge(Grain::Words),
+        ("once", _) => Remedy::Once,
         (_, Some(command)) => Remedy::Tool(merge_tool::of(command)),
-        _ => bail!("end a rule with =all, =lines, =words or =run:COMMAND"),
+        _ => bail!("end a rule with =all, =lines, =words, =once or =run:COMMAND"),
     };
     Ok(Rule::new(glob, remedy)?)
 }
@@ -54,13 +52,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let mut stopped = std::pin::pin!(tokio::signal::ctrl_c());
     let mut open = 0;
     loop {
-        let look = async {
-            let round = resolver.round().await?;
-            if round.landed.is_empty() && !args.once {
-                futures::join!(client.wait(), tokio::time::sleep(IDLE_PACE)).0.ok();
-            }
-            Ok::<_, ogv_core::Error>(round)
-        };
+        let look = async { if args.once { resolver.round().await } else { resolver.next_round().await } };
         let round = tokio::select! {
             _ = &mut stopped => break,
             round = look => match round {

@@ -99,3 +99,34 @@ fn a_watch_that_times_out_during_an_outage_fails() {
     cluster.nodes[0].signal("CONT");
     assert_eq!(status.code(), Some(75));
 }
+
+#[test]
+fn history_is_read_at_an_operation_or_a_time_and_between_two() {
+    let cluster = Cluster::single();
+    cluster.ogv.write("tree/f", "0\n");
+    cluster.ogv.ok(&["import", "tree"]);
+    cluster.ogv.ok(&["clone", &cluster.nodes[0].url, "copy"]);
+    let copy = cluster.ogv.cd("copy");
+    let ops = ["One", "Two", "Three"].map(|word| {
+        ["f", "g"].into_iter().for_each(|file| copy.write(file, format!("{word}\n")));
+        copy.json(&["land", "-m", word])["op"].as_str().unwrap().to_owned()
+    });
+    let stamp = copy.json(&["show", &ops[1]])["stamp"].as_i64().unwrap();
+    let time = jiff::Timestamp::from_millisecond(stamp).unwrap().to_string();
+    for (cut, text) in [(&ops[0][..8], "One\n"), (&time, "Two\n"), ("0s", "Three\n")] {
+        assert_eq!(copy.ok(&["cat", "f", "--at", cut]), text, "{cut}");
+    }
+    assert_eq!(copy.ok(&["ls", "--at", "2001-01-01"]), "");
+    let messages = |options: &[&str]| {
+        let log = copy.json(&[&["log"], options].concat())["operations"].take();
+        Vec::from_iter(log.as_array().unwrap().iter().map(|op| op["message"].as_str().unwrap().to_owned()))
+    };
+    assert_eq!(messages(&["--from", &ops[0], "--to", &ops[1]]), ["Two"]);
+    assert_eq!(messages(&["-2"]), ["Three", "Two"]);
+    assert_eq!(messages(&["--grep", "^(one|three)", "-i"]), ["Three", "One"]);
+    assert!(copy.ok(&["log", "-p", "-1", "f"]).contains("f: changed\n@@ line 1\n-Two\n+Three\n"));
+
+    copy.ok(&["mv", "f", "moved"]);
+    copy.ok(&["land", "-m", "Move"]);
+    assert!(copy.error(&["cat", "f"])["message"].as_str().unwrap().contains("is at \"moved\""));
+}

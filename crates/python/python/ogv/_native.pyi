@@ -137,6 +137,7 @@ class Client:
         *,
         keep: str | None = None,
         keep_all: bool = False,
+        drop: bool = False,
         merge: bool = False,
         content: _Text | Mapping[str, _Text] | None = None,
         replace: tuple[_Text, _Text] | None = None,

@@ -16,6 +16,7 @@ pub enum Verdict {
     Keep(String),
     All,
     Words,
+    Drop,
     Replace {
         old: String,
         new: String,
@@ -91,6 +92,7 @@ impl Reader {
         let choice = match verdict {
             Verdict::Keep(name) => Choice::Keep(name),
             Verdict::All => Choice::All,
+            Verdict::Drop => Choice::Drop,
             Verdict::Words => Choice::Merge(Grain::Words),
             Verdict::Replace { old, new } => {
                 let [old, new] = replacement(&tree, old, new);

@@ -75,10 +75,12 @@ pub async fn conflict(Aimed(client): Aimed, Json(One { id, seen, skip }): Json<O
             "words": each.does, "diff": diff, "can_keep": each.proposes != Proposes::Malformed,
         }));
     }
-    let text = conflict.with_unopposed().filter(|text| text.len() <= MERGE_BYTES && !text.contains(&0));
+    let text = conflict
+        .with_unopposed()
+        .filter(|text| conflict.paths.len() == 1 && text.len() <= MERGE_BYTES && !text.contains(&0));
     Ok(Json(json!({
         "id": conflict.id, "seen": conflict.seen, "path": Path::of(&conflict.path), "kind": conflict.kind.name(), "over": conflict.kind.dispute(),
-        "paths": Vec::from_iter(conflict.paths.iter().map(Path::of)), "suggested": conflict.suggested,
+        "paths": Vec::from_iter(conflict.paths.iter().map(Path::of)), "files": conflict.files, "suggested": conflict.suggested,
         "total": conflict.contenders.len(), "contenders": contenders, "rewrites": rewrites(&conflict),
         "text": text.and_then(|text| String::from_utf8(text).ok()),
         "line": conflict.contenders.last().and_then(|each| Some(conflict.contested_first(each).first()?.start)),

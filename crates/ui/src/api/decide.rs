@@ -31,6 +31,7 @@ pub struct Decision {
 #[serde(rename_all = "snake_case")]
 enum Keep {
     All,
+    Tree,
     Edit(String),
     Text(String),
 }
@@ -59,6 +60,7 @@ pub async fn decide(
     }
     let choice = match keep {
         Keep::All => Choice::All,
+        Keep::Tree => Choice::Drop,
         Keep::Edit(edit) => Choice::Keep(edit),
         Keep::Text(text) => Choice::File(text.into()),
     };

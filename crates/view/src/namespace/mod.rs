@@ -200,11 +200,21 @@ impl Namespace {
             Target::Path(path) => match self.at_path(path, snapshot)? {
                 Some((ix, _)) => Ok(ix),
                 None if !self.has_beneath(path, snapshot)? => {
-                    fail!(NotFound, "there is no file {path:?}")
+                    fail!(NotFound, "there is no file {path:?}{}", self.whereabouts(path, snapshot)?)
                 }
                 None => fail!(NotFound, "{path:?} is a directory"; "name a file in it"),
             },
         }
+    }
+
+    /// Says where a file that has had `path` is at this cut, if that is elsewhere.
+    fn whereabouts(&self, path: &RepoPath, snapshot: &Snapshot) -> Result<String> {
+        for &(ix, _) in self.paths.claimants(path)?.iter().rev().take(FEW_CLAIMANTS) {
+            if let Some(Entry { path: other, .. }) = self.place(ix, snapshot)? {
+                return Ok(format!(", but the file that has had that path is at {other:?}"));
+            }
+        }
+        Ok(String::new())
     }
 
     /// Whether the file has ever claimed a path within `scope`.

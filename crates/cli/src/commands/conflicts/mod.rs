@@ -71,7 +71,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     match advice {
         Some(_) if cx.json => {}
         Some(command) => {
-            hint(format!("run `{command}`; it takes --keep OP, --all, --file FILE or --tool CMD"))
+            hint(format!("run `{command}`; it takes --keep OP, --all, --drop, --file FILE or --tool CMD"))
         }
         None => hint_if_absent(client, &scope).await?,
     }
@@ -97,6 +97,7 @@ fn as_json(conflict: &Conflict) -> Value {
     json!({
         "id": conflict.id, "path": conflict.path.to_string(), "kind": conflict.kind.name(), "suggested": conflict.suggested,
         "paths": Vec::from_iter(conflict.paths.iter().map(ToString::to_string)),
+        "files": conflict.files,
         "contenders": Vec::from_iter(conflict.contenders.iter().map(contender)),
     })
 }

@@ -32,6 +32,9 @@ pub fn write(out: &mut Out, conflict: &Conflict, me: OpId, full: bool) -> Result
     let (paths, count) =
         (out.palette.paint(style::BOLD, paths.join(", ")), describe::count(conflict.total as usize, "edit"));
     writeln!(out, "Conflict {id} in {paths}: {count} {}", conflict.kind.dispute())?;
+    if conflict.files as usize > conflict.paths.len() {
+        writeln!(out, "The change is held whole, with all its {} files.", conflict.files)?;
+    }
     let mut page = Page { out, conflict, me, full };
     let crowded = !full && conflict.contenders.len() > IN_DETAIL;
     let mut contenders = Vec::from_iter(&conflict.contenders);

@@ -16,6 +16,8 @@ from .load import Load
 from .record import Recorder
 from .survey import surveying
 
+UNTIL_KILLED_S = 100_000
+
 
 @dataclass(frozen=True)
 class Plan:
@@ -60,7 +62,7 @@ def local_cluster(plan: Plan, shape: Shape) -> Iterator[tuple[Cluster, Target]]:
 
 
 @contextlib.contextmanager
-def extra_load(target: Target, rate: int, seconds: float) -> Iterator[None]:
+def extra_load(target: Target, rate: int) -> Iterator[None]:
     """`ogv bench` beside the clients. Its speed means nothing under faults, but its wrong answers count."""
     if not rate:
         yield
@@ -70,7 +72,7 @@ def extra_load(target: Target, rate: int, seconds: float) -> Iterator[None]:
     environment = ogv_environment(target.scratch)
     with (target.scratch / "bench.log").open("w") as log:
         subprocess.run([*command, "--setup-only"], check=True, env=environment, stdout=log, stderr=log)
-        command += ["--seconds", str(int(seconds)), "--no-digests", "--report", str(report)]
+        command += ["--seconds", str(UNTIL_KILLED_S), "--no-digests", "--report", str(report)]
         with subprocess.Popen(command, env=environment, stdout=log, stderr=log) as bench:
             try:
                 yield
@@ -86,7 +88,7 @@ def with_faults(plan: Plan, shape: Shape, kinds: list[str], bench: int) -> None:
     with local_cluster(plan, shape) as (cluster, target):
         load = plan.load(target)
         workshop = load.running_workshop(plan.authors, plan.seconds)
-        with extra_load(target, bench, plan.seconds), surveying(target), workshop, load.running():
+        with extra_load(target, bench), surveying(target), workshop, load.running():
             Faults(cluster, load.probe, plan.seed).run(plan.seconds, kinds)
         Ending(load).record()
 

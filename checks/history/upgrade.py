@@ -18,7 +18,7 @@ def with_upgrade(plan: Plan, old: str, shape: Shape, kinds: list[str], bench: in
     with local_cluster(dataclasses.replace(plan, ogv=old), shape) as (cluster, target):
         load = plan.load(target)
         faults = Faults(cluster, load.probe, plan.seed)
-        with extra_load(target, bench, plan.seconds), surveying(target), load.running():
+        with extra_load(target, bench), surveying(target), load.running():
             time.sleep(REST_S)
             for name in faults.rng.sample(faults.names, len(faults.names)):
                 faults.upgrade(name, plan.ogv)

@@ -13,7 +13,7 @@ use rand::{Rng, RngCore, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::agent::{Agent, Sought};
-use crate::land::{Work, check_files};
+use crate::land::Work;
 use crate::load::Beside;
 use crate::record::{Count, Timing};
 use crate::run::Run;
@@ -97,6 +97,7 @@ async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> 
 
 /// Lands it on a thread of its own, as signing it takes long.
 async fn land(run: &Arc<Run>, agent: &Agent, work: &mut Work) -> Result<Landed> {
+    work.is_large = true;
     let (plan, client, runtime) =
         (work.plan(agent).await?, agent.client.clone(), tokio::runtime::Handle::current());
     let landed = aside(move || runtime.block_on(client.land(plan, MESSAGE))).await?;
@@ -108,10 +109,9 @@ async fn large_change(run: &Arc<Run>, who: usize, kind: Beside, rng: &mut SmallR
     let (agent, count, mut work) = (&run.agents[who], run.load.beside_files, Work::default());
     let (first, directory) =
         (rng.gen_range(0..=run.load.files - count), format!("moved{:08x}", rng.next_u32()));
-    work.window = (kind == Beside::Move).then_some(0..0);
+    let lines = (kind == Beside::Move).then_some(0..0);
     for files in Vec::from_iter(first..first + count).chunks(READS_AT_ONCE) {
-        let sought =
-            files.iter().map(|&file| Sought { lines: work.window.clone(), ..run.files.numbered(file) });
+        let sought = files.iter().map(|&file| Sought { lines: lines.clone(), ..run.files.numbered(file) });
         for (&file, view) in files.iter().zip(agent.read(run, &Vec::from_iter(sought)).await?) {
             if kind == Beside::Move {
                 work.rename(&view, Some(tree::path_in(&directory, file)));
@@ -125,7 +125,7 @@ async fn large_change(run: &Arc<Run>, who: usize, kind: Beside, rng: &mut SmallR
     let landed = land(run, agent, &mut work).await?;
     run.slice().add(Count::BesideHeld, landed.held.into());
     held::after_landing(run, who, &landed);
-    check_files(run, agent, &work.sample(CHECKED), &landed).await
+    work.check_sample(run, agent, &landed, CHECKED).await
 }
 
 /// Adds a file, and reads all of it back.

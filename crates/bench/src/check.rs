@@ -91,6 +91,10 @@ pub fn read_back(view: &FileView, meant: &Meant, author: OpId, conflicts: &[Conf
     if view.fates.iter().any(|(_, fate)| matches!(fate, Fate::Open(id) if !conflicts.contains(id))) {
         return wrong("says that the edit is held, and no conflict names it");
     }
+    let was_whole = meant.before.as_ref().is_none_or(|before| is_whole(before));
+    if !is_whole(view) && (was_whole || view.lines.text.is_empty() && view.first_line < view.total_lines) {
+        return wrong("lacks the lines that were read before");
+    }
     let is_named_by_it = view.fates.contains(&(view.source(view.named_by).edit, Fate::Applied));
     match &meant.path {
         Some(path) if is_named_by_it && view.entry.as_ref().map(|entry| &entry.path) != path.as_ref() => {
@@ -100,8 +104,21 @@ pub fn read_back(view: &FileView, meant: &Meant, author: OpId, conflicts: &[Conf
     }
 }
 
+/// A file of a large change has been changed by it, or by what came later, unless the change was held.
+pub fn in_large_change(view: &FileView, meant: &Meant, is_held: bool) -> Verdict {
+    well_formed(view, view.file)?;
+    let is_changed = |before: &Arc<FileView>| match meant.path {
+        Some(_) => before.source(before.named_by).edit != view.source(view.named_by).edit,
+        None => before.lines.text != view.lines.text,
+    };
+    if !is_held && !meant.before.iter().all(is_changed) {
+        return Err(format!("{} is as it was before a large change to it landed", view.last_entry.path));
+    }
+    Ok(())
+}
+
 /// The lines that the view has of the edits in its `fates` have the bytes and the author that they were given.
-pub fn as_written(view: &FileView, meant: &Meant, author: OpId) -> Verdict {
+fn as_written(view: &FileView, meant: &Meant, author: OpId) -> Verdict {
     let wrong = |what: &str| Err(format!("the read-back of {} {what}", view.last_entry.path));
     well_formed(view, view.file)?;
     let is_own = |edit: &EditId| view.fates.iter().any(|(own, _)| own == edit);

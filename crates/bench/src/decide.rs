@@ -65,9 +65,9 @@ pub async fn decide(
     Ok(Some(landed))
 }
 
-/// Contenders that are in the tree come first.
 fn keeping_the_tree(conflict: &Conflict) -> Choice {
-    Choice::Keep(conflict.contenders[0].edit.to_string())
+    let in_tree = conflict.contenders.iter().find(|each| each.in_tree);
+    in_tree.map_or(Choice::Drop, |each| Choice::Keep(each.edit.to_string()))
 }
 
 async fn choose(run: &Run, agent: &Agent, seen: &Seen, choice: Choice) -> Result<Landed> {

@@ -30,14 +30,12 @@ pub async fn edit(run: &Arc<Run>, who: usize, due: Instant, rng: &mut SmallRng) 
     } else {
         rng.gen_range(0..HOT_LINES)
     };
-    work.window = Some(line.saturating_sub(MARGIN)..line + MARGIN);
+    let window = Some(line.saturating_sub(MARGIN)..line + MARGIN);
     let context = run.files.numbered(run.skew.file(run.skew.project(rng), rng));
-    let mut view =
-        agent.read(run, &[run.files.shared(Shared::Hot, work.window.clone()), context]).await?.remove(0);
+    let mut view = agent.read(run, &[run.files.shared(Shared::Hot, window), context]).await?.remove(0);
     if view.first_line == view.total_lines {
         // The file has shrunk to end before the window.
-        work.window = tail(view.total_lines);
-        view = agent.read_one(run, run.files.shared(Shared::Hot, work.window.clone())).await?;
+        view = agent.read_one(run, run.files.shared(Shared::Hot, tail(view.total_lines))).await?;
     }
     let (added, total) = (rng.gen_range(1..=3), view.total_lines);
     let removed = added + u32::from(total > HOT_LINES) - u32::from(total < HOT_LINES);
@@ -64,7 +62,6 @@ pub async fn append(run: &Arc<Run>, who: usize, due: Instant, rng: &mut SmallRng
         }
     };
     run.log_lines.store(total, Relaxed);
-    work.window = tail(total);
     work.splice(&view, [(total..total, format!("{:016x} {:016x}\n", run.nonce, rng.r#gen::<u64>()).into())]);
     land(run, who, work, due, rng).await
 }

@@ -32,8 +32,8 @@ const MESSAGE: &str = "Edit";
 pub struct Work {
     changes: Vec<Change>,
     meant: Vec<Meant>,
-    /// If only these lines of its one file were read, and are to be read back.
-    pub window: Option<Range<u32>>,
+    /// Whether only a sample of its files is to be read back.
+    pub is_large: bool,
 }
 
 impl Work {
@@ -61,15 +61,20 @@ impl Work {
         }
     }
 
-    /// About this many of its files, to check.
-    pub fn sample(self, files: usize) -> Self {
-        let step = 1 + self.meant.len() / files;
-        Self { meant: self.meant.into_iter().step_by(step).collect(), ..self }
+    /// Reads about this many of a large change's files back, and checks them.
+    pub async fn check_sample(&self, run: &Run, agent: &Agent, landed: &Landed, files: usize) -> Result<()> {
+        let sample = self.meant.iter().step_by(1 + self.meant.len() / files);
+        let sample = Vec::from_iter(sample.filter_map(|meant| Some((meant.before.as_ref()?.file, meant))));
+        let reads = sample.iter().map(|(file, _)| (Target::File(*file), Wanted::default()));
+        for (view, (_, meant)) in agent.client.read_all(reads.collect()).await?.iter().zip(sample) {
+            run.check(check::in_large_change(view, meant, landed.held));
+        }
+        Ok(())
     }
 
     pub async fn plan(&mut self, agent: &Agent) -> Result<Plan> {
         let mut plan = agent.client.plan(std::mem::take(&mut self.changes)).await?;
-        plan.reads_lines = self.window.is_none();
+        plan.reads_lines = !self.is_large;
         Ok(plan)
     }
 }
@@ -147,7 +152,7 @@ pub async fn land(
     } else {
         agent.client.land(plan, MESSAGE).await?
     };
-    let landed = conclude(run, who, &work, landed, submitted).await?;
+    let landed = conclude(run, who, &work, landed, submitted)?;
     around::sometimes(run, who, &landed, rng);
     Ok((Done { submitted, is_several: work.meant.len() > 1 }, landed))
 }
@@ -185,23 +190,17 @@ pub async fn pair(run: &Arc<Run>, who: usize, due: Instant, rng: &mut SmallRng) 
     run.count(Count::SentEarly);
     let deliver = async |work: &Work, parcel: &Parcel, delay| {
         sleep(delay).await;
-        conclude(run, who, work, agent.client.deliver(parcel).await?, submitted).await
+        conclude(run, who, work, agent.client.deliver(parcel).await?, submitted)
     };
     try_join(deliver(&second, &child, Duration::ZERO), deliver(&first, &parent, HEAD_START)).await?;
     Ok(Done { submitted, is_several: false })
 }
 
-/// Reads back what the landing has not, checks every file, and has a held change seen to.
-async fn conclude(
-    run: &Arc<Run>,
-    who: usize,
-    work: &Work,
-    landed: Landed,
-    submitted: Instant,
-) -> Result<Landed> {
+/// Checks every file, and has a held change seen to.
+fn conclude(run: &Arc<Run>, who: usize, work: &Work, landed: Landed, submitted: Instant) -> Result<Landed> {
     let agent = &run.agents[who];
     agent.note(run, &landed);
-    check_files(run, agent, work, &landed).await?;
+    check_files(run, agent, work, &landed)?;
     probe::sample(run, who, &landed);
     let applied = landed.files.iter().filter(|file| file.fate == Standing::Applied);
     let is_half = landed.held && applied.clone().next().is_some();
@@ -229,31 +228,16 @@ async fn conclude(
     Ok(landed)
 }
 
-/// Every file must be read back with its lines and their authors. Those that `landed` lacks are read now.
-pub async fn check_files(run: &Run, agent: &Agent, work: &Work, landed: &Landed) -> Result<()> {
+fn check_files(run: &Run, agent: &Agent, work: &Work, landed: &Landed) -> Result<()> {
     if !landed.read_back {
         fail!(Unavailable, "a change was saved, and could not be read back");
     }
-    let mut unread = Vec::new();
     for meant in &work.meant {
-        match (landed.files.iter().find(|file| meant.is_about(&file.view)), &meant.before) {
-            (Some(file), _) => {
-                run.check(check::read_back(&file.view, meant, agent.grant(), &landed.conflicts));
-                unread.extend(work.window.is_some().then_some((file.view.file, meant)));
-            }
-            (None, Some(before)) => unread.push((before.file, meant)),
-            (None, None) => {}
-        }
+        run.check(match landed.files.iter().find(|file| meant.is_about(&file.view)) {
+            Some(file) => check::read_back(&file.view, meant, agent.grant(), &landed.conflicts),
+            None => Err(format!("the result of {} leaves out one of its files", landed.op)),
+        });
     }
-    run.count_reads(landed.files.iter().filter(|_| work.window.is_none()).map(|file| &file.view));
-    if !unread.is_empty() {
-        let wanted = Wanted { lines: work.window.clone(), fates: vec![landed.op], ..Wanted::default() };
-        let reads = unread.iter().map(|(file, _)| (Target::File(*file), wanted.clone()));
-        let views = agent.client.read_all(reads.collect()).await?;
-        for (view, (_, meant)) in views.iter().zip(unread) {
-            run.check(check::as_written(view, meant, agent.grant()));
-        }
-        run.count_reads(&views);
-    }
+    run.count_reads(landed.files.iter().map(|file| &file.view));
     Ok(())
 }

@@ -59,9 +59,6 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// From the end of the setup to the first arrival, in which the clients' tasks start.
 const LEAD_IN: Duration = Duration::from_millis(100);
 
-/// Off while watching one's own edits polls the whole log. Displaced edits then wait for the final sweep.
-const LISTENS: bool = false;
-
 /// Progress, for whoever is watching.
 pub enum Event<'a> {
     Stage(&'static str),
@@ -147,7 +144,7 @@ impl Bench {
             own_cpu_seconds() - at_start
         };
         let mut listeners = JoinSet::new();
-        for (who, run) in std::iter::repeat_n(run.clone(), run.agents.len()).enumerate().filter(|_| LISTENS) {
+        for (who, run) in std::iter::repeat_n(run.clone(), run.agents.len()).enumerate() {
             listeners.spawn(async move { run.note("hearing of conflicts", held::listen(&run, who).await) });
         }
         let load = async {

@@ -9,9 +9,10 @@ use futures::future::join_all;
 use ogv_client::Client;
 use ogv_core::api::{Ack, Submission, Tagged, Target};
 use ogv_core::{
-    Body, Code, Entry, FileId, FileView, Mode, NodeId, RepoPath, Signed, Tag, Token, Wanted, WantedConflicts,
+    Body, Code, Entry, FileId, FileView, Level, Mode, NodeId, RepoPath, Signed, Tag, Token, Wanted,
+    WantedConflicts,
 };
-use ogv_edit::{Decision, Draft, Outgoing};
+use ogv_edit::{About, Decision, Draft, Outgoing};
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -79,6 +80,11 @@ impl Agent {
         (self.lines_written - count..self.lines_written)
             .map(|line| format!("{} {line}\n", self.name))
             .collect()
+    }
+
+    /// It signs as the first release did, whatever the repository's level.
+    fn about(&self, message: &str) -> About {
+        About { level: Level::FORMAT_1, ..self.client.about(message) }
     }
 
     fn any_path(&mut self) -> RepoPath {
@@ -177,7 +183,7 @@ impl Agent {
 
     /// As a large change goes: a part that counts only once it is published.
     async fn write_in_stages(&mut self) -> Result<()> {
-        let (mut draft, about) = (Draft::new(), self.client.about("in stages"));
+        let (mut draft, about) = (Draft::new(), self.about("in stages"));
         draft.create(Entry { path: self.any_path(), mode: Mode::File }, self.new_lines(2))?;
         let parts = draft.seal_staged(self.client.signer(), &about)?.stages.concat();
         let publish = self.client.signer().publish(parts.iter().map(|part| part.signed.id), &about)?;
@@ -187,7 +193,7 @@ impl Agent {
 
     /// A child goes to one node, and its parent to any a moment later.
     async fn write_child_first(&mut self) -> Result<()> {
-        let (signer, mut about) = (self.client.signer().clone(), self.client.about(""));
+        let (signer, mut about) = (self.client.signer().clone(), self.about(""));
         about.message = self.new_lines(1);
         let parent = signer.sign(Body::Edits(Vec::new()), &about)?;
         about.after.push(Ack { op: parent.signed.id, receipt: Default::default() });
@@ -204,7 +210,7 @@ impl Agent {
 
     pub async fn land(&mut self, draft: Draft) -> Result<()> {
         if !draft.is_empty() {
-            self.unconfirmed.extend(self.client.seal(draft, "")?.stages.concat());
+            self.unconfirmed.extend(draft.seal(self.client.signer(), &self.about(""))?.stages.concat());
         }
         self.flush().await
     }
@@ -281,7 +287,7 @@ impl Agent {
         let Some((cut, token)) = excuse(self.client.cut().await)? else { return Ok(()) };
         let Some((digests, _)) = excuse(self.client.at(token).digest().await)? else { return Ok(()) };
         let tag = Tag { name: self.new_lines(1).trim().into(), cut, frontier: digests.frontier };
-        self.unconfirmed.push(self.client.signer().sign(Body::Tag(tag), &self.client.about(""))?);
+        self.unconfirmed.push(self.client.signer().sign(Body::Tag(tag), &self.about(""))?);
         self.flush().await?;
         let tags = excuse(self.client.tags().await)?.unwrap_or_default();
         if let Some(Tagged { tag, token, .. }) = tags.choose(&mut self.rng)

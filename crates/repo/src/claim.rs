@@ -149,6 +149,7 @@ impl Client {
         if known.is_none() && self.is_unsaved(signed.id).await? {
             driver.rights = Rights::All;
         }
+        let reads = read_back.prepare(self);
         let driving = async {
             let (acks, replies) = match self.save_and(saving, self.look_calls(signed.id, &notes.seen)).await?
             {
@@ -156,7 +157,13 @@ impl Client {
                 Err(stale) => return Ok(Err(stale)),
             };
             *latest.lock() = *acks.last().ok_or_else(wrong_reply)?;
-            driver.run(self.look(signed.id, &notes.seen, replies).await?, read_back.call(self)).await.map(Ok)
+            driver
+                .run(
+                    self.look(signed.id, &notes.seen, replies).await?,
+                    reads.as_ref().map(|it| it.call(false)),
+                )
+                .await
+                .map(Ok)
         };
         let end = match self.renewing(&latest, driving).await.map_err(unconfirmed)? {
             Ok(end) => end,
@@ -168,7 +175,9 @@ impl Client {
         let attempts = driver.attempts.take().expect("an author has them");
         let is_remade = read_back.add(&attempts);
         read_back.obstacles = end.obstacles.into_iter().collect();
-        Ok(Sent::Landed(Box::new(self.read_back(read_back, end.reply.filter(|_| !is_remade)).await)))
+        Ok(Sent::Landed(Box::new(
+            self.read_back(read_back, reads.zip(end.reply).filter(|_| !is_remade)).await,
+        )))
     }
 
     async fn is_unsaved(&self, op: OpId) -> Result<bool> {

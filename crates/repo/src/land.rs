@@ -197,13 +197,15 @@ impl Client {
         if sealed.claim().is_some() {
             return Box::pin(client.land_claim(sealed, saving, read_back, manner.plan)).await;
         }
-        let (acks, mut replies) = match client.save_and(saving, Vec::from_iter(read_back.call(self))).await? {
-            Ok(saved) => saved,
-            Err(stale) => return Ok(Sent::Stale(stale)),
-        };
+        let reads = read_back.prepare(self);
+        let (acks, mut replies) =
+            match client.save_and(saving, Vec::from_iter(reads.iter().map(|it| it.call(false)))).await? {
+                Ok(saved) => saved,
+                Err(stale) => return Ok(Sent::Stale(stale)),
+            };
         let files = sealed.operations().last().map(|last| last.op.files(last.id)).unwrap_or_default();
         *self.session.previous.lock() = acks.last().map(|&ack| (ack, files));
-        Ok(Sent::Landed(Box::new(client.read_back(read_back, replies.pop()).await)))
+        Ok(Sent::Landed(Box::new(client.read_back(read_back, reads.zip(replies.pop())).await)))
     }
 
     /// Saves operations and makes some calls after that, all in one round trip. Or it names the stale files.

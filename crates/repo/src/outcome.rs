@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use ogv_core::api::{Call, ConflictFilter, Hindrance, Reply, Subject, Target};
+use ogv_core::api::{ConflictFilter, Hindrance, Reply, Subject, Target};
 use ogv_core::{
     ConflictId, ConflictKind, Edit, EditId, Fate, FileId, FileView, Level, Manner, OpId, Result, Signed,
     Wanted,
 };
 use ogv_core::{WantedConflicts, split_lines};
 use ogv_edit::{Account, Left, Loss, Sealed};
+use ogv_transport::FileReads;
 use tokio::time::timeout;
 
 use crate::attempt::Attempts;
@@ -103,9 +104,9 @@ impl<'a> ReadBack<'a> {
         self.files.iter().map(read).collect()
     }
 
-    /// The call to make along with the write, unless the change has no files or too many.
-    pub fn call(&self, client: &Client) -> Option<Call> {
-        (!self.files.is_empty() && !self.is_wide()).then(|| client.prepare_reads(self.reads()).call(false))
+    /// The read to send along with the write, unless the change has no files or too many.
+    pub fn prepare(&self, client: &Client) -> Option<FileReads> {
+        (!self.files.is_empty() && !self.is_wide()).then(|| client.prepare_reads(self.reads()))
     }
 }
 
@@ -160,13 +161,21 @@ impl Client {
         }
     }
 
-    /// The change is saved whatever happens here, so this cannot fail. `reply` answers [`ReadBack::call`].
-    pub(crate) async fn read_back(&self, read_back: ReadBack<'_>, reply: Option<Result<Reply>>) -> Landed {
+    /// The change is saved whatever happens here, so this cannot fail. `sent` is from [`ReadBack::prepare`], with its reply.
+    pub(crate) async fn read_back(
+        &self,
+        read_back: ReadBack<'_>,
+        sent: Option<(FileReads, Result<Reply>)>,
+    ) -> Landed {
         let unread = Landed { op: read_back.op, saved: true, ..Landed::default() };
-        self.outcome_in(read_back, reply).await.unwrap_or_else(|_| Landed { token: self.token(), ..unread })
+        self.outcome_in(read_back, sent).await.unwrap_or_else(|_| Landed { token: self.token(), ..unread })
     }
 
-    async fn outcome_in(&self, mut read_back: ReadBack<'_>, reply: Option<Result<Reply>>) -> Result<Landed> {
+    async fn outcome_in(
+        &self,
+        mut read_back: ReadBack<'_>,
+        sent: Option<(FileReads, Result<Reply>)>,
+    ) -> Result<Landed> {
         let own = BTreeSet::from_iter(read_back.files.values().flatten().copied());
         if read_back.is_wide() {
             let filter = ConflictFilter {
@@ -182,9 +191,9 @@ impl Client {
             );
             read_back.files.retain(|file, _| kept.contains(file));
         }
-        let views = match reply.transpose()? {
+        let views = match sent {
             None => self.read_files(read_back.reads()).await?,
-            reply => self.finish_reads(self.prepare_reads(read_back.reads()), reply).await?,
+            Some((reads, reply)) => self.finish_reads(reads, Some(reply?)).await?,
         };
         let mut views = views.into_iter().collect::<Result<Vec<_>>>()?;
         let mut landed = self.accounted(&read_back.notes.account).await?;

@@ -12,7 +12,7 @@ use ogv_core::api::{Saving, Target};
 use ogv_core::*;
 use ogv_disk::MemoryDisk;
 use ogv_net::{Connection, Network};
-use ogv_node::{Config, Node, Tuning};
+use ogv_node::{Config, Node, Tuning, node_grant};
 
 pub const NAMES: [&str; 5] = ["A", "B", "C", "D", "E"];
 
@@ -45,6 +45,7 @@ impl World {
         let genesis = Operation::genesis_at(level, key(9).public(), "admin", 0, 0).sign(&key(9)).unwrap();
         let nodes = [("n0".to_owned(), "r0".to_owned(), "n0:1".to_owned())];
         let layout = Layout::plan(ClusterId(1), genesis.bytes.clone(), Placement::Global, nodes);
+        let grant = Operation::new(genesis.id, genesis.id, 0, Body::Grant(node_grant(&[7; 32])), &[]);
         let clock = Arc::new(AtomicU64::new(1_000_000));
         let reading = clock.clone();
         let now: Arc<dyn Fn() -> u64 + Send + Sync> = Arc::new(move || reading.load(Relaxed));
@@ -58,7 +59,7 @@ impl World {
             seed: [0; 32],
             tuning: Tuning::default(),
             gauges: Arc::new(Vec::new),
-            grant: None,
+            grant: Some(grant.sign(&key(9)).unwrap().bytes),
         };
         let (node, options) =
             (Node::start(config).await.unwrap(), Options { clock: now, seed: 0, ..Options::default() });

@@ -47,14 +47,15 @@ pub fn run(input: &[u8]) {
         for (token, then) in script.earlier {
             assert_eq!(digest(&cluster, Some(token)).await.1, then);
         }
-        assert_eq!(cluster.node(0).status().alarms, [""; 0]);
     })
 }
 
 /// Exactly at a token, or else now.
 async fn digest(cluster: &Running, at: Option<Token>) -> (Token, Digests) {
     let request = Request { exact: at.is_some(), token: at.unwrap_or_default(), call: Call::Digest };
-    let Response { token, reply } = cluster.node(0).answer(ADMIN.public(), request).await.unwrap();
+    let answer = cluster.node(0).answer(ADMIN.public(), request).await;
+    assert_eq!(cluster.node(0).status().alarms, [""; 0]);
+    let Response { token, reply } = answer.unwrap();
     let Reply::Digest(digests) = reply else { panic!("a digest is answered as one") };
     (token, digests)
 }

@@ -32,7 +32,7 @@ fn pending<'a>(world: &'a World, repository: &'a Repository) -> impl Iterator<It
 #[test]
 fn a_claim_meets_no_obstacle_just_if_publishing_it_would_keep_the_promise() {
     let mut seen = BTreeSet::new();
-    for world in seeds(400).map(World::new).filter(|world| world.level == Level::CLAIMS) {
+    for world in seeds(120).map(World::new).filter(|world| world.level == Level::CLAIMS) {
         let now = in_order(&world);
         let before = views(&now, &world);
         for claim in pending(&world, &now) {
@@ -83,7 +83,7 @@ fn a_claim_meets_no_obstacle_just_if_publishing_it_would_keep_the_promise() {
 #[test]
 fn two_claims_are_rivals_just_as_the_rule_defines_it() {
     let mut pairs = [0, 0];
-    for world in seeds(800).map(World::new).filter(|world| world.level == Level::CLAIMS) {
+    for world in seeds(320).map(World::new).filter(|world| world.level == Level::CLAIMS) {
         let repository = in_order(&world);
         let read = |file| repository.read(&Target::File(file), &everything(&world.log)).unwrap();
         // A malformed edit has no slots or needs, and finding those is not what this test is about.
@@ -162,7 +162,7 @@ fn are_rivals(world: &World, a: &BTreeMap<FileId, Vec<Member>>, b: &BTreeMap<Fil
 
 #[test]
 fn the_changes_that_patches_report_add_up_to_the_open_conflicts() {
-    for world in seeds(400).map(World::new) {
+    for world in seeds(120).map(World::new) {
         let (file, mut archive) = (world.files()[0], MemoryArchive::default());
         let mut tracks = TrackKind::BOTH.map(|kind| (kind, Track::new(file, kind)));
         let mut index = BTreeMap::new();

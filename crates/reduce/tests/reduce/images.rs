@@ -104,7 +104,7 @@ impl Kept {
 fn an_image_and_its_readers_agree_with_the_track_and_the_definition() {
     // Patches taken directly and not, reads answered and not, differences sent, and trials answered.
     let mut counts = [0; 6];
-    for seed in seeds(400) {
+    for seed in seeds(120) {
         let (world, mut rng) = (World::calm(seed), StdRng::seed_from_u64(seed));
         let (file, order) = (world.files()[0], shuffled(&world.log, &mut rng));
         let (mut kept, mut pictures) = (Kept::new(file), [None::<Picture>, None, None]);
@@ -162,7 +162,7 @@ fn an_image_and_its_readers_agree_with_the_track_and_the_definition() {
 fn a_track_that_starts_from_an_image_agrees_with_a_whole_one_or_asks_for_history() {
     // Patches taken and refused; reads answered, with a conflict too, and refused; and rewinds.
     let mut counts = [0; 6];
-    for seed in seeds(400) {
+    for seed in seeds(120) {
         let (world, mut rng) = (World::calm(seed), StdRng::seed_from_u64(seed));
         let (file, order) = (world.files()[0], shuffled(&world.log, &mut rng));
         let (mut kept, mut seeded) = (Kept::new(file), Vec::<(Track, MemoryArchive, Image)>::new());

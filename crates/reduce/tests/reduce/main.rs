@@ -1,10 +1,13 @@
 //! Holds the two reductions equal, and both to the rule.
 
+mod authors;
 mod claims;
 mod cost;
 #[path = "../../../../checks/second/export.rs"]
 mod export;
 mod images;
+mod level_1;
+mod level_2;
 mod random;
 mod rule;
 mod story;

@@ -17,25 +17,28 @@ struct Crowd {
     contenders: u32,
     /// Of the contested line, after its contenders read it.
     rewrites: u32,
+    /// Of one more edit, which waits, and whose first hunks lie where the samples edit.
+    hunks: u32,
 }
 
 pub fn run() {
     println!(
-        "| Lines | Other conflicts | Other contenders | Rewrites since | An edit | A held edit | Its fate and side | A page of ten | A decision | An edit over the winner |"
+        "| Lines | Other conflicts | Other contenders | Rewrites since | Hunks of one held edit | An edit | A held edit | Its fate and side | A page of ten | A decision | An edit over the winner |"
     );
-    println!("|{}", "---|".repeat(10));
-    let few = Crowd { lines: 3_000, conflicts: 10, contenders: 10, rewrites: 10 };
+    println!("|{}", "---|".repeat(11));
+    let few = Crowd { lines: 3_000, conflicts: 10, contenders: 10, rewrites: 10, hunks: 1 };
     let large = Crowd { lines: 30_000, ..few };
-    let all = Crowd { conflicts: 10_000, contenders: 10_000, rewrites: 10_000, ..large };
+    let all = Crowd { conflicts: 10_000, contenders: 10_000, rewrites: 10_000, hunks: 10_000, ..large };
     let crowds = [
         Crowd { conflicts: 10_000, ..large },
         Crowd { contenders: 10_000, ..few },
         Crowd { rewrites: 10_000, ..few },
+        Crowd { hunks: 10_000, ..large },
     ];
     for crowd in [few, large].into_iter().chain(crowds).chain([all]) {
-        let Crowd { lines, conflicts, contenders, rewrites } = crowd;
+        let Crowd { lines, conflicts, contenders, rewrites, hunks } = crowd;
         let times = measure(crowd).map(|time| format!("{time:.1}")).join(" | ");
-        println!("| {lines} | {conflicts} | {contenders} | {rewrites} | {times} |");
+        println!("| {lines} | {conflicts} | {contenders} | {rewrites} | {hunks} | {times} |");
     }
 }
 
@@ -54,9 +57,18 @@ fn land(file: &mut File, line: u32) -> (Edit, f64) {
 }
 
 /// Microseconds, as the columns have them.
-fn measure(Crowd { lines, conflicts, contenders, rewrites }: Crowd) -> [f64; 6] {
+fn measure(Crowd { lines, conflicts, contenders, rewrites, hunks }: Crowd) -> [f64; 6] {
     const CONTESTED: u32 = 1_000;
     let mut file = File::new(7, lines);
+    let mut wide = file.rewrite(0..1);
+    let Edit::Content { hunks: all, terms, .. } = &mut wide else { unreachable!() };
+    let lines = (0..hunks).map(|number| 2 * number + if 2 * number < CONTESTED - 2 { 0 } else { 10 });
+    *all = lines
+        .map(|start| Hunk { spends: vec![Span { start, ..all[0].spends[0] }], ..all[0].clone() })
+        .collect();
+    terms.manner = Manner::Waits;
+    let wide = file.patch(1, wide);
+    file.add(&wide);
     for line in (0..conflicts).map(|number| CONTESTED + 10 + 2 * number) {
         let (edit, _) = land(&mut file, line);
         let patch = rival(&mut file, &edit);

@@ -2,10 +2,10 @@
 
 use alloc::vec::Vec;
 
-use ogv_core::{Age, Cause, ConflictId, EditId, FileId, Result, TrackKind};
+use ogv_core::{Age, Cause, ConflictId, EditId, FileId, Result, Span, TrackKind};
 
 use super::ledger::{Entry, Filing, Place, Status};
-use super::record::{Class, RIGHT, Record, Ref, Shape, Standing};
+use super::record::{Class, RIGHT, Record, Ref, Shape, Standing, overlap};
 use super::work::Work;
 use super::{Filed, Lookup};
 
@@ -61,6 +61,26 @@ impl Work<'_> {
             self.touched.extend(self.track.ledger.followers(edit));
         }
         Ok(())
+    }
+
+    /// Whether a held edit's entry is sure to stay as it is when these of its slots are spent too. Filing one again
+    /// costs as much as it has hunks, and every edit of a file can touch one that reformats it.
+    pub fn stays_filed(&mut self, held: Ref, spent: Span<Ref>) -> Result<bool> {
+        let Some(&Entry { with: None, filing: Some(filing), .. }) = self.track.ledger.entry(held) else {
+            return Ok(false);
+        };
+        // Whatever spends its first gap may be its twin.
+        let may_be_twin = |&first: &Span<Ref>| overlap(alloc::vec![first, spent]);
+        if spent.start == RIGHT || self.load(held)?.shape.spends.first().is_some_and(may_be_twin) {
+            return Ok(false);
+        }
+        Ok(match filing.place {
+            Place::Change(_) => true,
+            Place::Slot(slot, _) => {
+                slot.start != RIGHT
+                    && (self.load(slot.edit)?.id(), slot.start) < (self.load(spent.edit)?.id(), spent.start)
+            }
+        })
     }
 
     pub fn note_held(&mut self, edit: Ref) -> Result<()> {

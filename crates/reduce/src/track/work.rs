@@ -229,7 +229,7 @@ impl<'a> Work<'a> {
             kept.kept_by.push(edit);
             kept.firm_keepers += u32::from(record.is_claimed());
         }
-        self.touch_around(edit, &record)
+        self.touch_around(edit, &record, true)
     }
 
     /// Takes an edit out of the tree. No applied edit needs it.
@@ -263,7 +263,7 @@ impl<'a> Work<'a> {
         }
         self.touched.insert(edit);
         self.notes.iter_mut().for_each(|notes| _ = notes.unapplied.insert(edit));
-        self.touch_around(edit, &record)
+        self.touch_around(edit, &record, false)
     }
 
     /// Notes which gap now stands before the line after this hunk.
@@ -318,7 +318,7 @@ impl<'a> Work<'a> {
     }
 
     /// Notes whose standing in a conflict may change when this edit comes or goes.
-    fn touch_around(&mut self, edit: Ref, record: &Record) -> Result<()> {
+    fn touch_around(&mut self, edit: Ref, record: &Record, is_coming: bool) -> Result<()> {
         for &settled in &record.shape.settles {
             let settled = self.load(settled)?;
             self.touched.extend(settled.watched_by.iter().filter(|&&other| other != edit));
@@ -327,8 +327,14 @@ impl<'a> Work<'a> {
         self.touched.extend(record.shape.settles.iter().chain(&record.watched_by));
         self.touched.extend(ledger.entry(edit).map(|_| edit));
         self.touched.extend(ledger.referring_to(edit));
+        let mut wanting = Vec::new();
         for slots in record.shape.others_slots() {
-            ledger.spending(slots, |held| _ = self.touched.insert(held));
+            self.track.ledger.spending(slots, |held| wanting.push(held));
+            for held in wanting.drain(..) {
+                if !(is_coming && self.stays_filed(held, slots)?) {
+                    self.touched.insert(held);
+                }
+            }
         }
         Ok(())
     }

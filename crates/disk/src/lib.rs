@@ -41,6 +41,8 @@ pub trait File: Send + Sync {
     fn sync_after(&self, writes: Writes) -> BoxFuture<'static, io::Result<()>>;
     /// Advises that the bytes before `offset` are not worth keeping in memory.
     fn uncache_before(&self, _offset: u64) {}
+    /// Advises that these bytes will not be read again. They may become zeros, and take no room.
+    fn free(&self, _offset: u64, _length: u64) {}
     /// Advises that what follows a read is no more likely to be read than anything else.
     fn expect_random_reads(&self) {}
 }

@@ -191,6 +191,10 @@ impl File for MemoryFile {
         Ok(())
     }
 
+    fn free(&self, offset: u64, length: u64) {
+        self.write_at(offset, &vec![0; length as usize]).ok();
+    }
+
     fn truncate(&self, size: u64) -> io::Result<()> {
         let mut content = self.content.lock();
         let cut = size as usize..content.cached.len();

@@ -133,6 +133,12 @@ impl File for RealFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn free(&self, offset: u64, length: u64) {
+        use rustix::fs::FallocateFlags as Flags;
+        rustix::fs::fallocate(&self.0.file, Flags::PUNCH_HOLE | Flags::KEEP_SIZE, offset, length).ok();
+    }
+
+    #[cfg(target_os = "linux")]
     fn expect_random_reads(&self) {
         rustix::fs::fadvise(&self.0.file, 0, None, rustix::fs::Advice::Random).ok();
     }

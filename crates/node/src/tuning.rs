@@ -29,7 +29,7 @@ impl Default for Tuning {
             cache_bytes: 1 << 30,
             work_bytes: 1 << 30,
             checkpoint_patches: 24,
-            commit_interval: Duration::from_secs(20),
+            commit_interval: Duration::from_secs(10),
             audit_interval: Duration::from_secs(1800),
             ahead_bytes: 64 << 10,
             cores: 4,

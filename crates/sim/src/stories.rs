@@ -10,7 +10,7 @@ use anyhow::Result;
 use ogv_client::Client;
 use ogv_core::api::Ack;
 use ogv_core::{Entry, Layout, Mode, NodeId, Placement, Token};
-use ogv_disk::{Disk, MemoryDisk};
+use ogv_disk::MemoryDisk;
 use ogv_edit::{About, Draft};
 
 use crate::process::Time;
@@ -108,7 +108,7 @@ fn latest_is_prompt_in_a_long_cut_and_says_that_it_is_incomplete() {
 }
 
 #[test]
-fn an_empty_disk_keeps_no_view_for_the_old_layout_that_it_starts_from() {
+fn an_empty_disk_keeps_no_shards_for_the_old_layout_that_it_starts_from() {
     let (mut world, clients) = cluster(6, 3, Placement::Global, |_| {});
     let (first, mut layout) = (world.layouts[0].clone(), world.layout().clone());
     layout.version += 1;
@@ -119,18 +119,19 @@ fn an_empty_disk_keeps_no_view_for_the_old_layout_that_it_starts_from() {
     world.wait(0, async move { Ok(admin.set_layout(next).await.map(drop)?) });
     world.converge().unwrap();
 
-    // With its neighbour down, the region never serves all its shards, so a view that had served would stay.
+    // With its neighbour down, the region never serves all its shards, so any that it had served would stay.
     [0, 3].into_iter().for_each(|node| world.kill(NodeId(node)).unwrap());
     (world.machine(NodeId(0)).disk, world.layouts) = (MemoryDisk::new(1), vec![first]);
     world.cut_off("r0");
     world.start(NodeId(0)).unwrap();
     world.run_for(500);
-    let stale = world.machine(NodeId(0)).disk.list("views").unwrap();
     // It hears of the layout from one node, which is too few to catch up from.
     world.network.blocked.retain(|&(from, to)| ![(0, 1), (1, 0)].contains(&(from, to)));
     world.run_for(5000);
-    let views = world.machine(NodeId(0)).disk.list("views").unwrap();
-    assert!(stale.len() == 1 && views.len() == 1 && views != stale, "{stale:?}, then {views:?}");
+    world.network.blocked.clear();
+    world.run_for(10_000);
+    assert_eq!(world.status(NodeId(0)).unwrap().health, ogv_core::api::Health::Ready);
+    assert_eq!(world.metric(0, "view_shards"), 128.0);
 }
 
 /// Each view takes only its part of a pack, so one that went afar itself could get ahead of its region.

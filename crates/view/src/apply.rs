@@ -1,17 +1,18 @@
 //! Moving the view to a larger cut. Every patch takes the same way: it is compressed, logged at the end of its
 //! track's chain, and shown to readers when the table of files moves on. Nothing is reduced here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{Edit, EditId, OpId, Patch, Result, Step, TrackKind};
+use ogv_core::{Edit, EditId, OpId, Patch, Result, ShardSet, Step, TrackKind};
 use rustc_hash::FxHashMap;
 
 use crate::View;
 use crate::auth::Event;
-use crate::chain::{Incoming, with_edits};
+use crate::chain::{Chain, Incoming, with_edits};
 use crate::conflicts::Stir;
 use crate::files::{File, Place};
-use crate::sets::{Effect, Member};
+use crate::sets::{Effect, Kind, Member};
+use crate::shards::Pass;
 use crate::slice::{ClaimOutline, Item, Piece, Slice, TrackPatch};
 use crate::storage::FileIx;
 use crate::timeline::{Advance, Applied};
@@ -27,8 +28,10 @@ struct Touched {
 /// Slices that are being applied. The logs and the table have their records, and readers do not see those yet.
 struct Batch<'a> {
     view: &'a View,
-    advance: Advance,
+    pass: Pass,
     pack: Applied,
+    /// The steps that this pack has had.
+    steps: BTreeSet<(OpId, Step)>,
     touched: BTreeMap<FileIx, Touched>,
     /// The members of the sets whose patches have just come.
     gathered: FxHashMap<OpId, Vec<Member>>,
@@ -51,13 +54,39 @@ impl View {
     pub fn apply(&self, slices: Vec<Slice>) -> Result<()> {
         let _one_at_a_time = self.applying.lock();
         self.storage.check()?;
-        let (pack, touched, gathered, events) = Default::default();
-        let mut batch = Batch { view: self, advance: self.timeline.begin(), pack, touched, gathered, events };
-        slices
-            .into_iter()
-            .try_for_each(|slice| batch.add(slice))
-            .inspect_err(|_| self.storage.break_off())?;
-        batch.publish();
+        let (mut batch, mut advance) = (Batch::new(self, self.shards(), false), self.timeline.begin());
+        let add = |slice: Slice| {
+            batch.add(self.timeline.add(&mut advance, slice.position, &slice.rests_on)?, slice.pieces)
+        };
+        slices.into_iter().try_for_each(add).inspect_err(|_| self.storage.break_off())?;
+        batch.publish(advance);
+        self.storage.make_room()
+    }
+
+    /// Applies slices for the shards that it is gaining. Each [comes after](View::comes_after) those before.
+    pub fn backfill(&self, slices: Vec<Slice>) -> Result<()> {
+        let applying = self.applying.lock();
+        self.storage.check()?;
+        let (shards, mut cut) = self.gaining().expect("it is gaining shards");
+        let mut batch = Batch::new(self, shards, true);
+        let add = |Slice { position, pieces, .. }| {
+            cut.add(position);
+            if pieces.is_empty() { Ok(()) } else { batch.add(self.timeline.applied(position)?, pieces) }
+        };
+        slices.into_iter().try_for_each(add).inspect_err(|_| self.storage.break_off())?;
+        let edited =
+            Vec::from_iter(batch.touched.iter().filter(|(_, it)| it.may_conflict).map(|(&ix, _)| ix));
+        for (ix, Touched { file, .. }) in batch.touched {
+            let mut table = self.files.write();
+            let content = &mut table.change(ix).content;
+            *content = Chain { head: content.head, ..file.content };
+        }
+        if let Some(gain) = &mut self.shards.moves().gain {
+            gain.cut = cut;
+            gain.edited.extend(&edited);
+        }
+        drop(applying);
+        edited.into_iter().try_for_each(|ix| self.contents.keep_up(ix))?;
         self.storage.make_room()
     }
 
@@ -72,10 +101,31 @@ impl View {
     }
 }
 
-impl Batch<'_> {
-    fn add(&mut self, Slice { position, rests_on, pieces }: Slice) -> Result<()> {
-        self.pack = self.view.timeline.add(&mut self.advance, position, &rests_on)?;
+impl<'a> Batch<'a> {
+    fn new(view: &'a View, shards: ShardSet, is_backfill: bool) -> Self {
+        let (pack, steps, touched, gathered, events) = Default::default();
+        Self { view, pass: Pass { shards, is_backfill }, pack, steps, touched, gathered, events }
+    }
+
+    fn add(&mut self, pack: Applied, pieces: Vec<Piece>) -> Result<()> {
+        (self.pack, self.steps) = (pack, BTreeSet::new());
         pieces.into_iter().try_for_each(|Piece(item)| self.add_item(item))
+    }
+
+    /// Those of a set's members that this pass is for.
+    fn own(&self, mut members: Vec<Member>) -> Vec<Member> {
+        members.retain(|member| self.pass.has_track(self.view.files.get(member.ix).id, member.track));
+        members
+    }
+
+    /// Notes a step of a set, and gives the members that must hear of it.
+    fn add_step(&mut self, set: (OpId, Kind), step: Step, op: OpId) -> Result<Vec<Member>> {
+        let members = self.view.sets.add_step(set, (step, op), self.pack, self.pass)?;
+        Ok(if members.is_empty() || !self.steps.insert((set.0, step)) {
+            Vec::new()
+        } else {
+            self.own(members)
+        })
     }
 
     fn add_item(&mut self, item: Item) -> Result<()> {
@@ -88,13 +138,13 @@ impl Batch<'_> {
             }
             Item::Patch(patch) => self.add_patch(*patch)?,
             Item::Part(op, claimant) => {
-                sets.add_part(op, claimant, self.gathered.remove(&op).unwrap_or_default())?
+                sets.add_part(op, claimant, self.gathered.remove(&op).unwrap_or_default(), self.pass)?
             }
             Item::Claim(claim) => self.add_claim(*claim)?,
             Item::Publish(op, parts) => {
                 for part in parts {
                     for Member { ix, track, at, effect, .. } in
-                        sets.add_step(part, Step::Publish, op, pack)?
+                        self.add_step((part, Kind::Staged), Step::Publish, op)?
                     {
                         let (chains, file) = (&self.view.chains, self.touch(ix, track, effect));
                         chains.link_parked(file.track(ix, track), file.chain_mut(track), pack, at);
@@ -102,7 +152,7 @@ impl Batch<'_> {
                 }
             }
             Item::Step { op, claim, step } => {
-                let mut members = sets.add_step(claim, step, op, pack)?;
+                let mut members = self.add_step((claim, Kind::Claim), step, op)?;
                 members.sort_by_key(|member| (member.ix, member.track));
                 for same in members.chunk_by(|a, b| (a.ix, a.track) == (b.ix, b.track)) {
                     let Member { ix, track, effect, .. } = same[0];
@@ -123,8 +173,11 @@ impl Batch<'_> {
             patch;
         let View { storage, files, namespace, history, chains, .. } = self.view;
         let (ix, op) = (files.find_or_add(file), head.op);
-        if files.serves(file) {
+        if self.pass.has_track(file, TrackKind::Content) {
             history.add_patch(ix, head.stamp, place, self.pack);
+        }
+        if !self.pass.has_track(file, track) {
+            return Ok(());
         }
         let mut effect = if is_plain_create { Effect::Creates(Place::Unknown) } else { Effect::Unknown };
         if track == TrackKind::Name {
@@ -171,7 +224,8 @@ impl Batch<'_> {
                 let before = &listings[..listings.partition_point(|it| it.start <= *index)];
                 before.last().is_some_and(|it| index - it.start < it.count)
             };
-            for Member { ix, track, edits, effect, .. } in self.view.sets.get(op)?.unwrap_or_default().members
+            for Member { ix, track, edits, effect, .. } in
+                self.own(self.view.sets.get(op)?.unwrap_or_default().members)
             {
                 for index in edits
                     .into_iter()
@@ -193,7 +247,7 @@ impl Batch<'_> {
             let at = self.link(ix, track, effect, patch);
             members.push(Member { ix, track, at, edits, effect });
         }
-        self.view.sets.add_claim(claim, members, self.pack)
+        self.view.sets.add_claim(claim, members, self.pack, self.pass)
     }
 
     fn touched(&mut self, ix: FileIx) -> &mut Touched {
@@ -222,18 +276,18 @@ impl Batch<'_> {
 
     /// Logs a patch at the end of its chain, and gives its offset.
     fn link(&mut self, ix: FileIx, track: TrackKind, effect: Effect, patch: Incoming) -> u64 {
-        let (View { chains, files, .. }, pack) = (self.view, self.pack);
+        let Batch { view: View { chains, .. }, pack, pass, .. } = *self;
         let file = self.touch(ix, track, effect);
         let (id, chain) = (file.track(ix, track), file.chain_mut(track));
         chains.link(id, chain, pack, &patch);
-        if files.serves(id.file) && !matches!(effect, Effect::Creates(_)) {
+        if pass.has_track(id.file, TrackKind::Content) && !matches!(effect, Effect::Creates(_)) {
             chains.keep_fresh(id, chain.tail, patch);
         }
         chain.tail
     }
 
-    fn publish(self) {
-        let Batch { view, advance, pack, touched, events, .. } = self;
+    fn publish(self, advance: Advance) {
+        let Batch { view, pack, touched, events, .. } = self;
         let (before, tick) = (view.timeline.tick(), pack.tick);
         let was_named = |(&ix, it): (&FileIx, &Touched)| (it.file.names.tick > before).then_some(ix);
         let stirred = view.namespace.paths.stir(Vec::from_iter(touched.iter().filter_map(was_named)), tick);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ogv_core::Result;
+use ogv_core::{Result, ShardSet};
 use ogv_disk::{Disk, blocking};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,7 @@ use crate::history::History;
 use crate::namespace::{Namespace, Paths};
 use crate::operations::{Frontier, Operations};
 use crate::sets::{PendingClaim, Sets};
+use crate::shards::{Moves, Shards};
 use crate::storage::{FileIx, Key, Storage};
 use crate::timeline::{Head, Timeline};
 use crate::{Catalog, Config, View};
@@ -27,6 +28,8 @@ const NOTICES_SHARE: u64 = 64;
 #[derive(Default, Serialize, Deserialize)]
 struct Manifest {
     head: Option<Head>,
+    shards: Option<ShardSet>,
+    moves: Moves,
     files: FileIx,
     path_serials: u32,
     frontier: Frontier,
@@ -41,13 +44,14 @@ impl View {
         let Config { cluster, genesis, shards, receipts, cache_bytes, checkpoint_patches } = config;
         let (storage, saved) = Storage::open::<Manifest>(disk, directory)?;
         let (saved, rows, storage) = (saved.unwrap_or_default(), storage.rows.clone(), Arc::new(storage));
+        let shards = Arc::new(Shards::new(saved.shards.unwrap_or(shards), saved.moves));
         let timeline = Arc::new(Timeline::new(storage.clone(), cluster, saved.head));
         let chains = Arc::new(Chains::new(storage.clone(), receipts, checkpoint_patches, cache_bytes));
-        let files = Arc::new(Files::load(storage.clone(), shards, saved.files, timeline.tick())?);
+        let files = Arc::new(Files::load(storage.clone(), shards.clone(), saved.files, timeline.tick())?);
         let operations = Operations::new(
             storage.clone(),
             timeline.clone(),
-            (genesis.id, shards),
+            (genesis.id, shards.clone()),
             cache_bytes,
             saved.frontier,
         );
@@ -69,13 +73,14 @@ impl View {
                 chains: chains.clone(),
                 namespace: namespace.clone(),
             },
-            sets: Sets::new(storage.clone(), shards, saved.pending, timeline.tick()),
+            sets: Sets::new(storage.clone(), saved.pending, timeline.tick()),
             conflicts: Conflicts {
                 timeline: timeline.clone(),
                 notices: Mutex::new(Notices::new(cache_bytes / NOTICES_SHARE, timeline.now())),
                 files: files.clone(),
                 namespace: namespace.clone(),
                 contents: contents.clone(),
+                looking: RwLock::default(),
                 index: Mutex::new(Index::load(rows.clone(), saved.unmaterialised)?),
             },
             digests: Digests {
@@ -88,6 +93,7 @@ impl View {
                 operations: operations.clone(),
             },
             applying: Mutex::default(),
+            shards,
             storage,
             timeline,
             chains,
@@ -109,8 +115,11 @@ impl View {
     fn freeze(&self) -> Result<()> {
         let (applying, running) = (self.applying.lock(), self.digests.running());
         self.storage.check()?;
+        let moves = self.shards.moves().clone();
         let mut manifest = Manifest {
             head: Some(self.timeline.save()),
+            shards: Some(self.shards()),
+            moves,
             files: 0,
             path_serials: self.namespace.paths.serials(),
             frontier: self.operations.running(),
@@ -135,7 +144,10 @@ impl View {
 
     /// Whether a commit would save anything.
     pub fn is_changed(&self) -> bool {
-        self.storage.rows_in_memory() > 0 || self.timeline.is_unsaved() || self.files.read().has_unsaved()
+        self.storage.rows_in_memory() > 0
+            || self.storage.logs.has_unreported()
+            || self.timeline.is_unsaved()
+            || self.files.read().has_unsaved()
     }
 
     /// Writes out the logs. Doing so often keeps each sync short, so that packs do not wait behind it.

@@ -11,6 +11,7 @@ use crate::content::{Contents, Effort};
 use crate::files::{File, Files};
 use crate::namespace::Namespace;
 use crate::operations::Operations;
+use crate::shards::without;
 use crate::storage::keys::path_and_file;
 use crate::storage::{FileIx, Key, Rows};
 use crate::timeline::{Snapshot, Tick, Timeline};
@@ -69,7 +70,7 @@ pub struct State {
     /// A file's row changes only with this locked.
     running: Mutex<Running>,
     /// The ticks of the rows.
-    hashed: RwLock<FxHashMap<FileIx, Tick>>,
+    hashed: RwLock<FxHashMap<FileIx, Option<Tick>>>,
     /// A digest moves the running sums to its cut, and has this to itself. Those who hash ahead share it.
     digesting: RwLock<()>,
 }
@@ -77,7 +78,7 @@ pub struct State {
 impl State {
     pub fn load(rows: &Rows, running: Running) -> Result<State> {
         let mut hashed = FxHashMap::default();
-        let note = |key: &[u8], (tick, _): Row| hashed.extend(tick.map(|tick| (path_and_file(key).1, tick)));
+        let note = |key: &[u8], (tick, _): Row| _ = hashed.insert(path_and_file(key).1, tick);
         rows.each(&Key::Leaves(0).kind(), note)?;
         Ok(State { running: Mutex::new(running), hashed: RwLock::new(hashed), digesting: RwLock::default() })
     }
@@ -97,20 +98,29 @@ impl Digests {
     fn is_hashed(&self, ix: FileIx, file: &File, snapshot: &Snapshot) -> bool {
         let version = self.version(ix, file);
         version <= snapshot.lower
-            && self.state.hashed.read().get(&ix).is_some_and(|&hashed| hashed >= version)
+            && self.state.hashed.read().get(&ix).is_some_and(|&hashed| hashed >= Some(version))
     }
 
     /// Hashes again only the files that may differ from when they were last hashed.
-    pub fn sums(&self, snapshot: &Snapshot) -> Result<PartSums> {
+    pub fn sums(&self, shards: ShardSet, snapshot: &Snapshot) -> Result<PartSums> {
         let _one_at_a_time = self.state.digesting.write();
-        let frontier = self.operations.frontier_at(snapshot)?;
-        for some in self.files.select(|ix, file| !self.is_hashed(ix, file, snapshot)).chunks(FILES_PER_BATCH)
+        let frontier = self.operations.frontier_at(shards, snapshot)?;
+        for some in
+            self.files.select(shards, |ix, file| !self.is_hashed(ix, file, snapshot)).chunks(FILES_PER_BATCH)
         {
             self.rehash(some, snapshot)?;
         }
-        let Running { sums, checks } = self.running().clone();
+        let mut running = self.running().clone();
+        if !self.files.shards.are_all(shards) {
+            let has_row = |ix, _: &File| self.state.hashed.read().contains_key(&ix);
+            for ix in self.files.select(without(ShardSet::ALL, shards), has_row) {
+                let (_, leaves) = self.rows.get::<Row>(Key::Leaves(ix))?.unwrap_or_default();
+                running.replace(self.files.get(ix).id, &leaves, &Leaves::default());
+            }
+        }
+        let Running { sums, checks } = running;
         let sums = Sums { frontier: frontier.hash, operations: frontier.count, ..sums };
-        Ok(PartSums { shards: self.files.shards, sums, checks })
+        Ok(PartSums { shards, sums, checks })
     }
 
     /// The files that a digest at `snapshot` would have to hash, less those that have changed since, in small
@@ -118,7 +128,11 @@ impl Digests {
     pub fn unhashed(&self, snapshot: &Snapshot) -> Vec<Unhashed> {
         let is_wanted =
             |ix, file: &File| file.tick() <= snapshot.lower && !self.is_hashed(ix, file, snapshot);
-        self.files.select(is_wanted).chunks(FILES_PER_BATCH).map(|some| Unhashed(some.into())).collect()
+        self.files
+            .select(self.files.shards.served(), is_wanted)
+            .chunks(FILES_PER_BATCH)
+            .map(|some| Unhashed(some.into()))
+            .collect()
     }
 
     /// Hashes files as they are now, which is far cheaper than as they were a minute ago. The next digest then
@@ -137,11 +151,25 @@ impl Digests {
         Ok(leaves?.expect("only a quick look gives up"))
     }
 
+    /// Takes files that are served no more out of the sums.
+    pub fn remove(&self, files: &[FileIx]) -> Result<()> {
+        let _no_digest = self.state.digesting.write();
+        for &ix in files {
+            let (id, mut running) = (self.files.get(ix).id, self.running());
+            if let Some((_, old)) = self.rows.get::<Row>(Key::Leaves(ix))? {
+                running.replace(id, &old, &Leaves::default());
+                self.rows.remove(Key::Leaves(ix));
+                self.state.hashed.write().remove(&ix);
+            }
+        }
+        Ok(())
+    }
+
     /// Moves these files' part of the sums to `snapshot`.
     fn rehash(&self, files: &[FileIx], snapshot: &Snapshot) -> Result<()> {
         for &ix in files {
             let file = self.files.get(ix);
-            if self.is_hashed(ix, &file, snapshot) {
+            if self.is_hashed(ix, &file, snapshot) || !self.files.serves(file.id) {
                 continue;
             }
             let leaves = self.leaves(ix, snapshot)?;
@@ -150,8 +178,7 @@ impl Digests {
             let (_, old) = self.rows.get::<Row>(Key::Leaves(ix))?.unwrap_or_default();
             running.replace(file.id, &old, &leaves);
             self.rows.put(Key::Leaves(ix), &(tick, leaves));
-            let mut hashed = self.state.hashed.write();
-            _ = if let Some(tick) = tick { hashed.insert(ix, tick) } else { hashed.remove(&ix) };
+            self.state.hashed.write().insert(ix, tick);
         }
         Ok(())
     }

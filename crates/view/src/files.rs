@@ -11,6 +11,7 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::chain::{Chain, Prepared, Progress, TrackId};
+use crate::shards::Shards;
 use crate::storage::{FileIx, Key, Storage};
 use crate::timeline::Tick;
 
@@ -75,7 +76,7 @@ impl File {
 
 pub struct Files {
     storage: Arc<Storage>,
-    pub shards: ShardSet,
+    pub shards: Arc<Shards>,
     table: RwLock<FileTable>,
 }
 
@@ -144,6 +145,10 @@ impl FileTable {
         self.recent.push_back((tick, ix));
     }
 
+    pub fn forget_recent(&mut self, tick: Tick) {
+        (self.recent, self.forgotten) = (VecDeque::new(), tick);
+    }
+
     /// The rows that a commit must save.
     pub fn take_unsaved(&mut self) -> Vec<(FileIx, File)> {
         self.is_unsaved.fill(0);
@@ -157,7 +162,7 @@ impl FileTable {
 
 impl Files {
     /// `count` is how many there were at the last commit, and `tick` is that commit's.
-    pub fn load(storage: Arc<Storage>, shards: ShardSet, count: FileIx, tick: Tick) -> Result<Files> {
+    pub fn load(storage: Arc<Storage>, shards: Arc<Shards>, count: FileIx, tick: Tick) -> Result<Files> {
         let mut table = FileTable {
             by_id: HashTable::with_capacity(count as usize),
             forgotten: tick,
@@ -205,14 +210,16 @@ impl Files {
         })
     }
 
-    /// The files of this view's shards that are `wanted`.
-    pub fn select(&self, wanted: impl Fn(FileIx, &File) -> bool) -> Vec<FileIx> {
+    /// The files of `shards` that are `wanted`.
+    pub fn select(&self, shards: ShardSet, wanted: impl Fn(FileIx, &File) -> bool) -> Vec<FileIx> {
         let (mut found, blocks) = (Vec::new(), self.read().blocks.len());
         for block in 0..blocks {
             let table = self.read();
             let numbered = ((block * FILES_PER_BLOCK) as FileIx..).zip(&table.blocks[block]);
             found.extend(
-                numbered.filter(|(ix, file)| self.serves(file.id) && wanted(*ix, file)).map(|(ix, _)| ix),
+                numbered
+                    .filter(|(ix, file)| shards.contains(Shard::of_file(file.id)) && wanted(*ix, file))
+                    .map(|(ix, _)| ix),
             );
         }
         found

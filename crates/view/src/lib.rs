@@ -9,6 +9,7 @@
 //! | Part | What it has |
 //! |---|---|
 //! | `storage` | The logs and the table |
+//! | `shards` | The shards that it serves, and those that are moving |
 //! | `timeline` | The cut, and what each pack depends on |
 //! | `auth` | Keys, tags and the feature level |
 //! | `chain` | Tracks as chains of patches and checkpoints, and their reduction |
@@ -18,7 +19,7 @@
 //! | `namespace` | Which file has which path |
 //! | `content` | Reduced files |
 //! | `conflicts`, `digest` | The index of open conflicts; the running sums |
-//! | `apply`, `commit`, `read`, `check`, `trial`, `audit` | No state: the work that takes several parts |
+//! | `apply`, `commit`, `moving`, `read`, `check`, `trial`, `audit` | No state: the work that takes several parts |
 
 mod apply;
 mod audit;
@@ -31,10 +32,12 @@ mod content;
 mod digest;
 mod files;
 mod history;
+mod moving;
 mod namespace;
 mod operations;
 mod read;
 mod sets;
+mod shards;
 mod slice;
 mod storage;
 mod timeline;
@@ -63,12 +66,13 @@ pub use slice::{Piece, Slice, pieces};
 pub use timeline::Snapshot;
 
 /// A view in another format is rebuilt from the stores.
-pub const FORMAT: (u32, u32) = (7, ogv_reduce::CHECKPOINT_FORMAT);
+pub const FORMAT: (u32, u32) = (8, ogv_reduce::CHECKPOINT_FORMAT);
 
 #[derive(Clone)]
 pub struct Config {
     pub cluster: ClusterId,
     pub genesis: Arc<Signed>,
+    /// Those that it serves if it is new.
     pub shards: ShardSet,
     pub receipts: ReceiptKey,
     /// For reduced files in memory.
@@ -79,6 +83,7 @@ pub struct Config {
 
 pub struct View {
     storage: Arc<storage::Storage>,
+    shards: Arc<shards::Shards>,
     timeline: Arc<timeline::Timeline>,
     catalog: RwLock<Catalog>,
     chains: Arc<chain::Chains>,
@@ -110,7 +115,7 @@ pub enum Standing {
 
 impl View {
     pub fn shards(&self) -> ShardSet {
-        self.files.shards
+        self.shards.served()
     }
 
     pub fn serves(&self, file: FileId) -> bool {
@@ -155,7 +160,7 @@ impl View {
     /// The claims of this view's shards that are pending now.
     pub fn pending_claims(&self) -> Vec<PendingClaim> {
         let mut claims = self.sets.pending();
-        claims.retain(|claim| self.shards().contains(Shard::of_op(claim.id)));
+        claims.retain(|claim| self.shards.contains(Shard::of_op(claim.id)));
         claims
     }
 
@@ -243,9 +248,9 @@ impl View {
         self.storage.make_room().map(|()| authors)
     }
 
-    /// This view's part of the digests.
-    pub fn sums(&self, snapshot: &Snapshot) -> Result<PartSums> {
-        self.digests.sums(snapshot)
+    /// The part of the digests that is for some of its shards.
+    pub fn sums(&self, shards: ShardSet, snapshot: &Snapshot) -> Result<PartSums> {
+        self.digests.sums(shards, snapshot)
     }
 
     /// The files that a digest at `snapshot` would have to hash, less those that have changed since, in small batches.
@@ -263,12 +268,13 @@ impl View {
         self.contents.limit_caches(eighths);
     }
 
-    pub fn metrics(&self) -> [(&'static str, f64); 12] {
+    pub fn metrics(&self) -> [(&'static str, f64); 13] {
         let [(cached_files, image_bytes), (cached_tracks, track_bytes)] = self.contents.load();
         let [saved_images, saved_tracks] =
             self.chains.checkpoint_bytes.each_ref().map(|it| it.load(Ordering::Relaxed));
         let (files, open_conflicts) = (self.files.read().len(), self.conflicts.index.lock().len());
         [
+            ("view_shards", self.shards().iter().count() as f64),
             ("view_files", files.into()),
             ("view_operations", self.operations.count() as f64),
             ("view_unsettled_files", self.unmaterialised() as f64),

@@ -10,6 +10,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::shards::Shards;
 use crate::storage::{Key, ShortPosition, Storage};
 use crate::timeline::{Applied, Snapshot, Tick, Timeline};
 
@@ -33,6 +34,11 @@ impl Frontier {
     fn add(&mut self, op: OpId) {
         self.hash.insert(&op.0);
         self.count += 1;
+    }
+
+    fn remove(&mut self, op: OpId) {
+        self.hash.remove(&op.0);
+        self.count -= 1;
     }
 }
 
@@ -58,23 +64,29 @@ pub struct Operations {
     timeline: Arc<Timeline>,
     /// It is in every cut, and in no pack.
     genesis: OpId,
-    shards: ShardSet,
+    shards: Arc<Shards>,
     most_recent: usize,
     running: Mutex<Running>,
+    /// The last that was removed, so that the next scan need not pass over those.
+    removed: Mutex<Option<OpId>>,
+}
+
+fn op_of(key: &[u8]) -> OpId {
+    OpId(*key.last_chunk().expect("such a key ends in an id"))
 }
 
 impl Operations {
     pub fn new(
         storage: Arc<Storage>,
         timeline: Arc<Timeline>,
-        (genesis, shards): (OpId, ShardSet),
+        (genesis, shards): (OpId, Arc<Shards>),
         cache_bytes: u64,
         saved: Frontier,
     ) -> Self {
         let running =
             Mutex::new(Running { frontier: saved, recent: VecDeque::new(), forgotten: timeline.tick() });
         let most_recent = (cache_bytes / RECENT_SHARE) as usize / size_of::<Copy>();
-        Self { storage, timeline, genesis, shards, most_recent, running }
+        Self { storage, timeline, genesis, shards, most_recent, running, removed: Mutex::default() }
     }
 
     /// Says whether this copy is in any cut that no earlier one is in. One call at a time.
@@ -91,11 +103,37 @@ impl Operations {
         if is_first {
             running.frontier.add(op);
         }
+        if !self.shards.contains(Shard::of_op(op)) {
+            return Ok(true);
+        }
         if running.recent.len() >= self.most_recent {
             running.forgotten = running.recent.pop_front().map_or(running.forgotten, |oldest| oldest.tick);
         }
         running.recent.push_back(Copy { op, position, tick, is_first });
         Ok(true)
+    }
+
+    /// Removes up to `most` of a shard's operations, and says whether there were any. Not beside [`Operations::add`].
+    pub fn remove_some(&self, shard: Shard, most: usize) -> Result<bool> {
+        let (first, mut ops) = (Key::Operation(OpId([shard.0; 32])).bytes(), Vec::new());
+        let mut removed = self.removed.lock();
+        let from = removed.filter(|&op| Shard::of_op(op) == shard).map(|op| Key::Operation(op).bytes());
+        self.storage.rows.scan(&first[..2], &from.unwrap_or_default(), |key, _: Row| {
+            ops.push(op_of(key));
+            Ok(if ops.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        })?;
+        let mut running = self.running.lock();
+        for &op in &ops {
+            self.storage.rows.remove(Key::Operation(op));
+            running.frontier.remove(op);
+        }
+        *removed = ops.last().copied();
+        Ok(removed.is_some())
+    }
+
+    pub fn forget_recent(&self) {
+        let mut running = self.running.lock();
+        (running.recent, running.forgotten) = (VecDeque::new(), self.timeline.tick());
     }
 
     fn copies(&self, row: &Row) -> Result<SmallVec<[Position; 1]>> {
@@ -106,7 +144,7 @@ impl Operations {
         self.running.lock().frontier.count + u64::from(self.shards.contains(Shard::of_op(self.genesis)))
     }
 
-    /// Of all that has been applied, less the genesis.
+    /// Of all that the index has, which leaves out the genesis.
     pub fn running(&self) -> Frontier {
         self.running.lock().frontier.clone()
     }
@@ -138,8 +176,7 @@ impl Operations {
         let first = Key::Operation(first);
         self.storage.rows.scan(&first.kind(), &first.bytes(), |key, row: Row| {
             let is_inside = self.copies(&row)?.into_iter().any(|copy| snapshot.cut.contains(copy));
-            let op = OpId(*key.last_chunk().expect("such a key ends in an id"));
-            Ok(if is_inside { visit(op) } else { ControlFlow::Continue(()) })
+            Ok(if is_inside { visit(op_of(key)) } else { ControlFlow::Continue(()) })
         })
     }
 
@@ -158,10 +195,11 @@ impl Operations {
         }
     }
 
-    /// For a recent cut, the running frontier less what is beyond it. For an old one, the index is added up.
-    pub fn frontier_at(&self, snapshot: &Snapshot) -> Result<Frontier> {
+    /// For a recent cut, the running frontier less what is beyond it. For an old one, or while shards move, the index
+    /// is added up.
+    pub fn frontier_at(&self, shards: ShardSet, snapshot: &Snapshot) -> Result<Frontier> {
         let (running, mut frontier) = (self.running.lock(), Frontier::default());
-        if snapshot.lower >= running.forgotten {
+        if self.shards.are_all(shards) && snapshot.lower >= running.forgotten {
             let later = running.recent.iter().rev().take_while(|copy| copy.tick > snapshot.lower);
             let (inside, beyond): (Vec<Copy>, Vec<Copy>) =
                 later.partition(|copy| snapshot.cut.contains(copy.position));
@@ -170,17 +208,18 @@ impl Operations {
             let repeated =
                 FxHashSet::from_iter(inside.iter().filter(|copy| !copy.is_first).map(|copy| copy.op));
             for copy in beyond.iter().filter(|copy| copy.is_first && !repeated.contains(&copy.op)) {
-                frontier.hash.remove(&copy.op.0);
-                frontier.count -= 1;
+                frontier.remove(copy.op);
             }
         } else {
             drop(running);
             self.scan(OpId::default(), snapshot, |op| {
-                frontier.add(op);
+                if shards.contains(Shard::of_op(op)) {
+                    frontier.add(op);
+                }
                 ControlFlow::<()>::Continue(())
             })?;
         }
-        if self.shards.contains(Shard::of_op(self.genesis)) {
+        if shards.contains(Shard::of_op(self.genesis)) {
             frontier.add(self.genesis);
         }
         Ok(frontier)

@@ -212,7 +212,8 @@ impl View {
             if recent.is_none() { within(self.files.read().len() as usize / FILES_PER_PATH)? } else { None };
         let mut changed = Vec::new();
         if few.is_none() {
-            changed = recent.unwrap_or_else(|| self.files.select(|_, file| file.tick() > tick));
+            changed =
+                recent.unwrap_or_else(|| self.files.select(self.shards(), |_, file| file.tick() > tick));
             few = within(PATHS_PER_FILE * changed.len())?;
         }
         if let Some(few) = few {

@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use ogv_core::api::SetFacts;
 use ogv_core::{
-    Age, Basis, Claimant, DirectoryMove, Driver, OpId, Position, RepoPath, Result, Shard, ShardSet, Step,
-    TrackKind,
+    Age, Basis, Claimant, DirectoryMove, Driver, OpId, Position, RepoPath, Result, Shard, Step, TrackKind,
 };
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::files::Place;
+use crate::shards::Pass;
 use crate::slice::ClaimOutline;
 use crate::storage::{FileIx, Key, ShortPosition, Storage};
 use crate::timeline::{Applied, Snapshot, Tick};
@@ -25,6 +26,7 @@ const RECENT_ENDINGS: usize = 1 << 14;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Set {
+    kind: Kind,
     pub members: Vec<Member>,
     /// Each with its pack, and with its id if the set's operation is of this view's shards.
     steps: Vec<(Step, ShortPosition, Option<OpId>)>,
@@ -35,6 +37,15 @@ pub struct Set {
     pub read: Option<Box<Basis>>,
     /// Only the view of the operation's shard has this.
     own: Option<Box<Own>>,
+}
+
+/// A `Publish` has no effect but on a staged part, and a step none but on a claim.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Kind {
+    Staged,
+    #[default]
+    Part,
+    Claim,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -100,111 +111,139 @@ struct Claims {
     forgotten: Tick,
 }
 
+impl Claims {
+    /// `tick` is given if this is news.
+    fn end(&mut self, claim: OpId, tick: Option<Tick>) {
+        let stamp = self.pending.remove(&claim).map(|claim| claim.age.stamp);
+        self.ended.extend(tick.map(|tick| (tick, claim, stamp)));
+        if self.ended.len() > RECENT_ENDINGS {
+            self.forgotten = self.ended.pop_front().map_or(0, |(tick, ..)| tick);
+        }
+    }
+}
+
 pub struct Sets {
     storage: Arc<Storage>,
-    shards: ShardSet,
     claims: Mutex<Claims>,
 }
 
 impl Sets {
     /// `pending` and `tick` are those of the last commit.
-    pub fn new(storage: Arc<Storage>, shards: ShardSet, pending: Vec<PendingClaim>, tick: Tick) -> Self {
+    pub fn new(storage: Arc<Storage>, pending: Vec<PendingClaim>, tick: Tick) -> Self {
         let pending = pending.into_iter().map(|claim| (claim.id, claim)).collect();
-        Self {
-            storage,
-            shards,
-            claims: Mutex::new(Claims { pending, ended: VecDeque::new(), forgotten: tick }),
-        }
+        Self { storage, claims: Mutex::new(Claims { pending, ended: VecDeque::new(), forgotten: tick }) }
     }
 
     pub fn get(&self, op: OpId) -> Result<Option<Set>> {
         self.storage.rows.get(Key::Set(op))
     }
 
-    fn is_own(&self, op: OpId) -> bool {
-        self.shards.contains(Shard::of_op(op))
+    /// Puts the members and the facts that `pass` has found in a set's row, which it gives if that has changed. `new` is
+    /// the row of a set that has none.
+    fn note(
+        &self,
+        op: OpId,
+        members: Vec<Member>,
+        own: Option<Own>,
+        new: Set,
+        pass: Pass,
+    ) -> Result<Option<Set>> {
+        if own.is_none() && members.is_empty() && new.moves.is_empty() && new.read.is_none() {
+            return Ok(None);
+        }
+        let mut row = match self.get(op)? {
+            Some(_) if !pass.is_backfill => return Ok(None),
+            known => known.unwrap_or(new),
+        };
+        // These are of a repeat, or from when the view last had their shards.
+        let replaced = FxHashSet::from_iter(members.iter().map(|member| (member.ix, member.track)));
+        row.members.retain(|member| !replaced.contains(&(member.ix, member.track)));
+        row.members.extend(members);
+        row.own = row.own.or(own.map(Box::new));
+        self.storage.rows.put(Key::Set(op), &row);
+        Ok(Some(row))
     }
 
     /// Notes a staged part or a part, unless that is a repeat.
-    pub fn add_part(&self, op: OpId, claimant: Claimant, members: Vec<Member>) -> Result<()> {
-        let own = self.is_own(op).then(|| Box::new(Own { claimant, age: None, claims: Vec::new() }));
-        if (own.is_some() || !members.is_empty()) && self.get(op)?.is_none() {
-            self.storage.rows.put(Key::Set(op), &Set { members, own, ..Set::default() });
-        }
-        Ok(())
+    pub fn add_part(&self, op: OpId, claimant: Claimant, members: Vec<Member>, pass: Pass) -> Result<()> {
+        let own = pass.has(op).then_some(Own { claimant, age: None, claims: Vec::new() });
+        self.note(
+            op,
+            members,
+            own,
+            Set { kind: if claimant.is_claimed { Kind::Part } else { Kind::Staged }, ..Set::default() },
+            pass,
+        )
+        .map(drop)
     }
 
     /// The same for a claim.
-    pub fn add_claim(&self, outline: ClaimOutline, members: Vec<Member>, pack: Applied) -> Result<()> {
+    pub fn add_claim(
+        &self,
+        outline: ClaimOutline,
+        members: Vec<Member>,
+        pack: Applied,
+        pass: Pass,
+    ) -> Result<()> {
         let age = outline.age();
         let ClaimOutline { id, author, first, driver, shards, lists, moves, read, .. } = outline;
         let earlier =
             lists.chunk_by(|a, b| a.op == b.op).map(|same| same[0].op).chain(first.map(|age| age.first));
-        for op in earlier.filter(|&op| self.is_own(op)) {
+        for op in earlier.filter(|&op| pass.has(op)) {
             let mut row = self.get(op)?.unwrap_or_default();
             if let Some(own) = &mut row.own {
                 own.claims.push((id, self.storage.shorten(pack.position)));
                 self.storage.rows.put(Key::Set(op), &row);
             }
         }
-        for DirectoryMove { from, to } in &moves {
+        for DirectoryMove { from, to } in moves.iter().filter(|_| !pass.is_backfill) {
             let known = self.storage.rows.get(Key::Move(&from.0, id))?;
             let mut row = known.unwrap_or(Move { claim: id, age, to: to.clone(), positions: Vec::new() });
             row.positions.push(pack.position);
             self.storage.rows.put(Key::Move(&from.0, id), &row);
         }
-        let is_everywhere = !moves.is_empty() || read.is_some();
-        if members.is_empty() && !is_everywhere && !self.is_own(id) || self.get(id)?.is_some() {
-            return Ok(());
+        let claimant = Claimant { author, is_claimed: true, driver: Some(driver) };
+        let own = Own { claimant, age: Some((age.stamp, first.map(|it| it.first))), claims: Vec::new() };
+        let shards = (lists.is_empty() && moves.is_empty() && read.is_none()).then_some(shards);
+        let new = Set { kind: Kind::Claim, shards, moves, read: read.map(Box::new), ..Set::default() };
+        let row = self.note(id, members, pass.has(id).then_some(own), new, pass)?;
+        if let Some(row) = row.filter(|row| row.steps.is_empty()) {
+            let pending =
+                PendingClaim { id, author, driver, age, renewed: pack.tick, tracks: row.members.len() };
+            self.claims.lock().pending.entry(id).or_insert(pending);
         }
-        let (claimant, short_age) = (
-            Claimant { author, is_claimed: true, driver: Some(driver) },
-            (age.stamp, first.map(|it| it.first)),
-        );
-        let own =
-            self.is_own(id).then(|| Box::new(Own { claimant, age: Some(short_age), claims: Vec::new() }));
-        let pending = PendingClaim { id, author, driver, age, renewed: pack.tick, tracks: members.len() };
-        let shards = (lists.is_empty() && !is_everywhere).then_some(shards);
-        self.storage.rows.put(
-            Key::Set(id),
-            &Set { members, steps: Vec::new(), shards, moves, read: read.map(Box::new), own },
-        );
-        self.claims.lock().pending.insert(id, pending);
         Ok(())
     }
 
-    /// Notes a step, or the `Publish` of a staged part, and gives the members that must hear of it.
+    /// Notes a step, or the `Publish` of a staged part. Gives the set's members, unless they have heard the same from
+    /// an earlier pack of its stream.
     pub fn add_step(
         &self,
-        set: OpId,
-        step: Step,
-        op: OpId,
+        (set, kind): (OpId, Kind),
+        (step, op): (Step, OpId),
         Applied { position, tick, .. }: Applied,
+        pass: Pass,
     ) -> Result<Vec<Member>> {
-        let mut claims = self.claims.lock();
         if step == Step::Renew {
-            claims.pending.entry(set).and_modify(|claim| claim.renewed = tick);
+            self.claims.lock().pending.entry(set).and_modify(|claim| claim.renewed = claim.renewed.max(tick));
             return Ok(Vec::new());
         }
-        if claims.ended.len() == RECENT_ENDINGS {
-            claims.forgotten = claims.ended.pop_front().map_or(0, |(tick, ..)| tick);
+        if kind == Kind::Claim {
+            self.claims.lock().end(set, (!pass.is_backfill).then_some(tick));
         }
-        let stamp = claims.pending.remove(&set).map(|claim| claim.age.stamp);
-        claims.ended.push_back((tick, set, stamp));
-        drop(claims);
-        let Some(mut row) = self.get(set)? else { return Ok(Vec::new()) };
-        let mut is_news = true;
-        // A later one in the same stream is in no cut that the earlier one is not in.
-        for &(earlier, at, other) in &row.steps {
-            if earlier == step && self.storage.position(at)?.stream == position.stream {
-                is_news = false;
-                if other.is_none_or(|other| other == op) {
-                    return Ok(Vec::new());
-                }
+        let Some(mut row) = self.get(set)?.filter(|row| row.kind == kind) else { return Ok(Vec::new()) };
+        let (op, mut is_news, mut is_noted) = (row.own.is_some().then_some(op), true, false);
+        for &(other_step, at, other) in &row.steps {
+            let at = self.storage.position(at)?;
+            if (other_step, at.stream) == (step, position.stream) && at.number <= position.number {
+                is_news &= at.number == position.number;
+                is_noted |= op.is_none() || other == op;
             }
         }
-        row.steps.push((step, self.storage.shorten(position), row.own.is_some().then_some(op)));
-        self.storage.rows.put(Key::Set(set), &row);
+        if !is_noted {
+            row.steps.push((step, self.storage.shorten(position), op));
+            self.storage.rows.put(Key::Set(set), &row);
+        }
         Ok(if is_news { row.members } else { Vec::new() })
     }
 

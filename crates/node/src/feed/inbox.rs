@@ -66,13 +66,18 @@ impl Inbox {
         self.streams.values().map(|queue| queue.bytes).sum()
     }
 
-    /// Slices until they weigh `enough`, each after all that it rests on, and their weight. Streams take turns.
-    pub fn take_ready(&mut self, enough: usize) -> (Vec<Slice>, usize) {
+    /// Slices until they weigh `enough`, each of which `is_ready` after those taken before, and their weight.
+    /// Streams take turns.
+    pub fn take_ready(
+        &mut self,
+        enough: usize,
+        is_ready: impl Fn(&Slice, &Cut) -> bool,
+    ) -> (Vec<Slice>, usize) {
         let (mut ready, mut weight) = (Vec::new(), 0);
         loop {
             let before = ready.len();
             for queue in self.streams.values_mut() {
-                let is_ready = |slice: &Slice| self.taken.covers(&slice.rests_on);
+                let is_ready = |slice: &Slice| is_ready(slice, &self.taken);
                 let next = queue.places.pop_front_if(|(slice, _)| slice.as_ref().is_some_and(is_ready));
                 if let Some((Some(slice), bytes)) = next {
                     queue.bytes -= bytes;

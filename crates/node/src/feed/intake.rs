@@ -62,7 +62,7 @@ impl ViewFeed {
     /// The next slices to apply, and their weight.
     pub(super) fn take_ready(&self, enough: usize) -> (Vec<Slice>, usize) {
         let mut inbox = self.inbox.lock();
-        let ready = inbox.take_ready(enough);
+        let ready = inbox.take_ready(enough, |slice, taken| self.live.takes(slice, taken));
         self.live.lag.has_much_waiting.store(inbox.bytes() >= BACKLOG_BYTES, Relaxed);
         ready
     }

@@ -64,7 +64,7 @@ impl ViewFeed {
             let at = parcel.position;
             if at.number == reached.get(at.stream) + 1 && (is_backlog || !full.contains(&at.stream)) {
                 reached.add(at);
-                next.push(parcel.slice(self.live.view.shards()));
+                next.push(parcel.slice(self.live.shards));
             } else {
                 missed.push(at);
             }
@@ -109,7 +109,7 @@ impl Feeds {
     pub fn follow(self: &Arc<Self>, live: Arc<LiveView>, tasks: &mut JoinSet<Result<()>>) {
         let feed = Arc::new(ViewFeed {
             id: self.last_view.fetch_add(1, Relaxed),
-            inbox: Mutex::new(Inbox::new(&live.view.cut())),
+            inbox: Mutex::new(Inbox::new(&live.fed())),
             intake: Intake::new(self.tuning.ahead_bytes),
             received: Notify::new(),
             lacking: Mutex::default(),
@@ -210,7 +210,7 @@ impl Following {
 
     async fn keep_fetching_group(&self, group: usize) {
         let Following(feeds, feed) = self;
-        let (shards, mut must_subscribe) = (feed.live.view.shards(), true);
+        let (shards, mut must_subscribe) = (feed.live.shards, true);
         loop {
             let (missed, topology) = (feed.missed.notified(), feeds.peers.topology());
             let in_group = |stream| topology.layout().group_of(stream) == Some(group);
@@ -269,7 +269,11 @@ impl ViewFeed {
                 if !lag.has_much_waiting.load(Relaxed) {
                     *lag.busy_since.lock() = None;
                 }
-                self.received.notified().await;
+                tokio::select! {
+                biased;
+                () = self.received.notified() => {}
+                () = self.live.may_take_more() => {}
+                }
                 continue;
             }
             lag.busy_since.lock().get_or_insert_with(Instant::now);

@@ -164,7 +164,7 @@ impl Auditor {
     pub fn audited(&self, shards: ShardSet, fault: Option<String>) -> Result<()> {
         self.vitals.audits.add(1);
         if let Some(fault) = fault {
-            self.views.exactly(shards)?.fail(Error::new(Code::Corrupt, fault));
+            self.views.covering(shards)?.fail(Error::new(Code::Corrupt, fault));
         }
         Ok(())
     }

@@ -45,7 +45,7 @@ impl Status {
         let (loss_alarms, lost) = self.feeds.losses_found();
         let lag = known.beyond(&cut).iter().map(|last| last.number - cut.get(last.stream)).sum();
         let own_shards = self.peers.topology().layout().node(self.peers.me).shards;
-        let health = match (self.views.any(), self.views.exactly(own_shards), self.store.health()) {
+        let health = match (self.views.any(), self.views.covering(own_shards), self.store.health()) {
             (Err(_), ..) => Health::Starting,
             (_, Err(_), Health::Ready) => Health::Recovering,
             (.., Health::Ready) if !loss_alarms.is_empty() => Health::Recovering,

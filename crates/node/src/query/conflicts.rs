@@ -91,7 +91,7 @@ impl Query {
     ) -> Result<Notices> {
         self.check_token(&cursor.since)?;
         let live = asked.iter().next().map_or_else(|| self.views.any(), |first| self.views.serving(first))?;
-        let shards = ShardSet::from_iter(asked.iter().filter(|&shard| live.view.shards().contains(shard)));
+        let shards = ShardSet::from_iter(asked.iter().filter(|&shard| live.shards.contains(shard)));
         let mut next = cursor.place.filter(|(view, _)| *view == live.listeners.id).map(|(_, next)| next);
         let since = if next.is_none() { Some(live.snapshot(&cursor.since, true).await?) } else { None };
         let (mut listener, deadline, id) =

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::{Answer, FILES_PER_READ, FileAnswer, Reading, Reply, Request, Response, Target};
-use ogv_core::{Code, Result, Shard, Token, Wanted, codec, fail};
+use ogv_core::{Code, Result, Shard, ShardSet, Token, Wanted, codec, fail};
 use ogv_net::HEDGE_DELAY;
 use ogv_view::{Effort, Snapshot, View};
 use tokio::time::timeout;
@@ -216,7 +216,7 @@ impl Query {
     ) -> Result<Arc<LiveView>> {
         let file = match target {
             Target::File(file) => *file,
-            Target::Path(_) if self.views.is_alone() => return Ok(any),
+            Target::Path(_) if any.shards == ShardSet::ALL => return Ok(any),
             Target::Path(_) => {
                 let snapshot = any.snapshot(&request.token, request.exact).await?;
                 any.watch(any.view.resolve(target, &snapshot))?

@@ -69,7 +69,7 @@ impl Cover {
 
 impl Query {
     pub async fn part_here(&self, shards: ShardSet, token: &Token, question: Question) -> Result<Part> {
-        let live = self.views.exactly(shards)?;
+        let live = self.views.covering(shards)?;
         let is_poll =
             matches!(question, Question::Conflicts(Sought { exact: false, .. }) | Question::HashAhead);
         let snapshot = live.snapshot(token, !is_poll).await?;
@@ -87,7 +87,7 @@ impl Query {
                 Ok(Part { conflicted: found.items, more: found.more, ..Part::default() })
             }
             Question::HashAhead => live.hash_ahead().await.map(|()| Part::default()),
-            Question::Sums => Ok(Part { sums: Some(live.sums(snapshot).await?), ..Part::default() }),
+            Question::Sums => Ok(Part { sums: Some(live.sums(shards, snapshot).await?), ..Part::default() }),
         }
     }
 

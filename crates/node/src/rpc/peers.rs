@@ -65,7 +65,7 @@ impl Service {
                 reply(self.query.part_here(shards, &token, question).await)
             }
             PeerCall::Ask(token, ask) => Box::pin(self.query.answer_peer(token, ask)).await,
-            PeerCall::Serves(shards) => reply(self.views.exactly(shards).map(drop)),
+            PeerCall::Serves(shards) => reply(self.views.covering(shards).map(drop)),
             PeerCall::Audited { shards, fault } => reply(self.auditor.audited(shards, fault)),
             PeerCall::Status => reply(Ok(self.status.own())),
             PeerCall::Motion(motion) => reply(self.agreement.vote(motion).await),

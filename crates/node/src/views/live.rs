@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use ogv_core::api::{Subject, Target};
-use ogv_core::{Code, Cut, Error, Hash, Result, Token, Wanted, WantedConflicts, codec, fail};
+use ogv_core::{Code, Cut, Error, Hash, Result, ShardSet, Token, Wanted, WantedConflicts, codec, fail};
 use ogv_disk::{background, blocking};
 use ogv_view::{Slice, Snapshot, View};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::sync::{Notify, OwnedMutexGuard, watch};
+use tokio::time::{sleep, timeout};
 
 use crate::scheduler::{Scheduler, Turn, Work};
 use crate::views::lag::Lag;
@@ -24,36 +24,99 @@ const REACH_WAIT: Duration = Duration::from_secs(1);
 const FAR: u64 = 256;
 /// And so many a quarter of a second, which is more than regions differ by.
 const BEHIND: u64 = 32;
+const GAIN_POLL: Duration = Duration::from_millis(5);
 
+/// It is for one set of shards. When the view's shards change, a [successor](LiveView::successor) takes its place.
 pub struct LiveView {
     pub view: Arc<View>,
+    pub shards: ShardSet,
+    /// Whether those are shards that the view is gaining. Then this only takes packs, and never answers.
+    is_gaining: bool,
+    /// [`View::losses`] when it was made.
+    losses: u64,
     pub lag: Lag,
     pub listeners: Listeners,
-    applied: Notify,
-    waiters: Waiters,
-    pub(super) scheduler: Arc<Scheduler>,
+    /// Held while packs are applied.
+    applying: Arc<tokio::sync::Mutex<()>>,
+    applied: Arc<Notify>,
+    waiters: Arc<Waiters>,
+    scheduler: Arc<Scheduler>,
     /// Whether an audit has asked for that since this node last considered one of its own.
     pub was_audited: AtomicBool,
     is_ready: AtomicBool,
+    is_closed: AtomicBool,
     failure: Mutex<Option<Error>>,
     failed: Notify,
 }
 
 impl LiveView {
-    pub(super) fn new(view: View, scheduler: Arc<Scheduler>, random: u64) -> Self {
-        let (applied, is_ready, failure, failed) = Default::default();
+    pub(super) fn new(view: Arc<View>, scheduler: Arc<Scheduler>, random: u64) -> Self {
+        let (lag, applying, applied, waiters, was_audited, is_ready, is_closed, failure, failed) =
+            Default::default();
+        let (shards, losses, listeners) = (view.shards(), view.losses(), Listeners::new(random));
         Self {
-            view: Arc::new(view),
-            lag: Lag::default(),
-            listeners: Listeners::new(random),
+            view,
+            shards,
+            is_gaining: false,
+            losses,
+            lag,
+            listeners,
+            applying,
             applied,
-            waiters: Waiters::default(),
+            waiters,
             scheduler,
-            was_audited: AtomicBool::new(false),
+            was_audited,
             is_ready,
+            is_closed,
             failure,
             failed,
         }
+    }
+
+    /// For the shards that the view has now. Requests that wait for packs here are woken by that.
+    pub(super) fn successor(&self, random: u64) -> Self {
+        let (applied, waiters, is_ready) =
+            (self.applied.clone(), self.waiters.clone(), self.is_ready().into());
+        let next = Self {
+            applied,
+            waiters,
+            is_ready,
+            ..Self::new(self.view.clone(), self.scheduler.clone(), random)
+        };
+        self.failure.lock().clone().into_iter().for_each(|error| next.fail(error));
+        next
+    }
+
+    /// For the shards that the view is gaining, if it is.
+    pub(super) fn for_gain(&self) -> Option<Self> {
+        let (shards, _) = self.view.gaining()?;
+        Some(Self { shards, is_gaining: true, ..Self::new(self.view.clone(), self.scheduler.clone(), 0) })
+    }
+
+    /// The packs that its shards have.
+    pub fn fed(&self) -> Cut {
+        self.view
+            .gaining()
+            .filter(|_| self.is_gaining)
+            .map_or_else(|| Cut::clone(&self.view.cut()), |(_, cut)| cut)
+    }
+
+    /// Whether it can apply `slice` once it has the packs of `fed`.
+    pub fn takes(&self, slice: &Slice, fed: &Cut) -> bool {
+        match self.is_gaining {
+            true => self.watch(self.view.comes_after(slice.position, fed)) == Ok(true),
+            false => fed.covers(&slice.rests_on),
+        }
+    }
+
+    /// Returns when it may have come to [take](LiveView::takes) a slice that it did not.
+    pub async fn may_take_more(&self) {
+        if self.is_gaining { sleep(GAIN_POLL).await } else { std::future::pending().await }
+    }
+
+    /// No packs are applied for as long as this is held.
+    pub(super) async fn pause(&self) -> OwnedMutexGuard<()> {
+        self.applying.clone().lock_owned().await
     }
 
     /// Whether it has caught up, and has not failed since.
@@ -69,16 +132,25 @@ impl LiveView {
 
     /// Applies `slices`, which weigh `weight`, and wakes the requests that wait for them.
     pub async fn apply(&self, slices: Vec<Slice>, weight: usize) -> Result<()> {
-        let view = self.view.clone();
-        let weight = if slices.iter().any(|slice| view.is_long(slice)) { usize::MAX } else { weight };
-        sized(weight, move || view.apply(slices)).await?;
+        let (view, applying, is_gaining) = (self.view.clone(), self.pause().await, self.is_gaining);
+        if self.is_closed.load(Ordering::Acquire) {
+            fail!(Unavailable, "the view is fed for other shards now");
+        }
+        let weight =
+            if is_gaining || slices.iter().any(|slice| view.is_long(slice)) { usize::MAX } else { weight };
+        let apply = move || {
+            let _applying = applying;
+            if is_gaining { view.backfill(slices) } else { view.apply(slices) }
+        };
+        sized(weight, apply).await?;
         self.waiters.wake(&self.view.cut());
         self.applied.notify_waiters();
         Ok(())
     }
 
-    /// Stops it from answering, and sends its subscribers elsewhere.
+    /// Stops it from answering and from applying packs, and sends its subscribers elsewhere.
     pub(super) fn close(&self) {
+        self.is_closed.store(true, Ordering::Release);
         self.is_ready.store(false, Ordering::Release);
         self.listeners.wake_all();
     }
@@ -105,9 +177,13 @@ impl LiveView {
         self.failed.notify_one();
     }
 
-    /// Takes damage that a read has found as the view's failure, and sends the reader elsewhere.
+    /// Takes damage that a read has found as the view's failure, and sends the reader elsewhere. So it does with one that
+    /// may have read a shard while that was lost.
     pub fn watch<T>(&self, outcome: Result<T>) -> Result<T> {
         match outcome {
+            _ if self.view.losses() != self.losses => {
+                fail!(Unavailable, "this node's shards have just changed"; "try again")
+            }
             Err(error) if matches!(error.code, Code::Corrupt | Code::Io) => {
                 self.fail(error);
                 fail!(Unavailable, "this node's view is damaged and is being rebuilt; ask another node")

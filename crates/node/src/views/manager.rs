@@ -1,25 +1,22 @@
-//! Which views a node has: opening them, rebuilding a damaged one, and changing over when shards move.
+//! Opens a node's view, and opens or builds it again when it has failed.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use ogv_core::{Code, Error, Hash, ReceiptKey, Result, ShardSet, Signed, codec};
 use ogv_disk::{Disk, blocking};
 use ogv_view::View;
 use parking_lot::Mutex;
 use rand::RngCore;
 use rand::rngs::StdRng;
-use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::cluster::{PeerCall, Peers};
+use crate::cluster::Peers;
 use crate::scheduler::Scheduler;
 use crate::tuning::Tuning;
 use crate::views::live::LiveView;
 use crate::views::set::Views;
-use crate::views::upkeep::{Feed, Upkeep};
+use crate::views::upkeep::{Feed, Upkeep, first_failure};
 use crate::vitals::Vitals;
 
 const DIRECTORY: &str = "views";
@@ -39,64 +36,36 @@ pub struct ViewManager {
     pub random: Mutex<StdRng>,
 }
 
-fn name_of(shards: ShardSet) -> String {
-    Hash::of(&codec::encode(&(ogv_view::FORMAT, shards))).short()
+/// Takes the view away from requests, also when the node is stopped.
+struct Listed<'a>(&'a Views);
+
+impl Drop for Listed<'_> {
+    fn drop(&mut self) {
+        self.0.replace(None);
+    }
+}
+
+fn name() -> String {
+    Hash::of(&codec::encode(&ogv_view::FORMAT)).short()
 }
 
 impl ViewManager {
-    /// Keeps a view of this node's shards, and the one of its former shards until the region has no need of it.
     pub async fn run(self: Arc<Self>) {
-        let mut kept: BTreeMap<ShardSet, JoinHandle<()>> = BTreeMap::new();
-        let keep = |shards| tokio::spawn(self.clone().keep_view(shards));
-        let stored = self.disk.list(DIRECTORY).unwrap_or_default();
-        let former = self.peers.topology().former.get(usize::from(self.peers.me.0)).copied();
-        kept.extend(
-            former.filter(|&shards| stored.contains(&name_of(shards))).map(|shards| (shards, keep(shards))),
-        );
-        let (mut is_tidy, mut served) = (false, BTreeSet::new());
-        loop {
-            served.extend(kept.keys().copied().filter(|&shards| self.views.exactly(shards).is_ok()));
-            let shards = self.peers.topology().layout().node(self.peers.me).shards;
-            kept.entry(shards).or_insert_with(|| keep(shards));
-            if kept.len() > 1 {
-                // A node on an empty disk may have started from an old layout. A view of those shards would
-                // take as long to build as the one that is wanted, and serve nobody.
-                let is_empty =
-                    |other: ShardSet| !stored.contains(&name_of(other)) && !served.contains(&other);
-                let all_serve = self.region_serves_its_shards().await;
-                let spent =
-                    kept.extract_if(.., |&other, _| other != shards && (all_serve || is_empty(other)));
-                for (_, task) in spent.collect::<Vec<_>>() {
-                    task.abort();
-                    task.await.ok();
-                    is_tidy = false;
-                }
+        let close_links = async {
+            loop {
+                sleep(TICK).await;
+                self.peers.close_idle_links();
             }
-            sleep(TICK).await;
-            self.peers.close_idle_links();
-            if !is_tidy {
-                let (manager, names): (_, Vec<String>) =
-                    (self.clone(), kept.keys().copied().map(name_of).collect());
-                is_tidy = blocking(move || {
-                    let mut unused =
-                        manager.disk.list(DIRECTORY)?.into_iter().filter(|name| !names.contains(name));
-                    unused.try_for_each(|name| manager.remove_view(&name))
-                })
-                .await
-                .is_ok();
-            }
-        }
+        };
+        futures::join!(self.clone().keep_view(), close_links);
     }
 
-    async fn region_serves_its_shards(&self) -> bool {
-        let topology = self.peers.topology();
-        let near = topology.principals().filter(|&id| topology.is_near(id));
-        let answers = near.map(async |id| {
-            self.peers
-                .call_within::<()>(PATIENCE, id, &PeerCall::Serves(topology.layout().node(id).shards))
-                .await
-        });
-        join_all(answers).await.iter().all(Result::is_ok)
+    pub(super) fn own_shards(&self) -> ShardSet {
+        self.peers.topology().layout().node(self.peers.me).shards
+    }
+
+    pub(super) fn random(&self) -> u64 {
+        self.random.lock().next_u64()
     }
 
     /// The log goes first: a view without it is seen to be damaged, however much else is left.
@@ -105,10 +74,10 @@ impl ViewManager {
         Ok(self.disk.remove(&format!("{DIRECTORY}/{name}"))?)
     }
 
-    async fn keep_view(self: Arc<Self>, shards: ShardSet) {
+    async fn keep_view(self: Arc<Self>) {
         loop {
             let manager = self.clone();
-            let error = match blocking(move || manager.open_view(shards)).await {
+            let error = match blocking(move || manager.open_view()).await {
                 Ok(view) => self.serve_view(view).await,
                 Err(error) => error,
             };
@@ -119,38 +88,44 @@ impl ViewManager {
             if is_damaged {
                 self.vitals.rebuilds.add(1);
                 let manager = self.clone();
-                blocking(move || manager.remove_view(&name_of(shards))).await.ok();
+                blocking(move || manager.remove_view(&name())).await.ok();
             }
             sleep(PATIENCE).await;
         }
     }
 
-    fn open_view(&self, shards: ShardSet) -> Result<View> {
+    /// Views in other formats are removed.
+    fn open_view(&self) -> Result<View> {
+        for other in self.disk.list(DIRECTORY)?.iter().filter(|other| **other != name()) {
+            self.remove_view(other)?;
+        }
         let config = ogv_view::Config {
             cluster: self.peers.topology().layout().cluster,
             genesis: self.genesis.clone(),
-            shards,
+            shards: self.own_shards(),
             receipts: self.receipts,
             cache_bytes: self.tuning.cache_bytes,
             checkpoint_patches: self.tuning.checkpoint_patches,
         };
-        View::open(self.disk.clone(), &format!("{DIRECTORY}/{}", name_of(shards)), config)
+        View::open(self.disk.clone(), &format!("{DIRECTORY}/{}", name()), config)
     }
 
     /// Returns why the view failed, once its last reader has let go of it.
     async fn serve_view(&self, view: View) -> Error {
-        let random = self.random.lock().next_u64();
-        let live = Arc::new(LiveView::new(view, self.scheduler.clone(), random));
-        let view = Arc::downgrade(&live.view);
-        let listed = self.views.list(live.clone());
-        let upkeep = Upkeep {
-            commit_interval: self.tuning.commit_interval,
-            vitals: self.vitals.clone(),
-            committed: Arc::default(),
+        let (view, scheduler, vitals) = (Arc::new(view), self.scheduler.clone(), self.vitals.clone());
+        let (live, weak) =
+            (LiveView::new(view.clone(), scheduler.clone(), self.random()), Arc::downgrade(&view));
+        let (is_new, commit_interval) = (view.cut().is_empty(), self.tuning.commit_interval);
+        let mut upkeep = Upkeep { view, scheduler, commit_interval, vitals, committed: Default::default() }
+            .start(self.random());
+        let listed = Listed(&self.views);
+        let error = tokio::select! {
+        biased;
+        error = self.keep_serving(live, is_new) => error,
+        error = first_failure(&mut upkeep) => error,
         };
-        let error = live.run(self.feed.clone(), upkeep, random).await;
-        drop((listed, live));
-        while view.strong_count() > 0 {
+        drop((listed, upkeep));
+        while weak.strong_count() > 0 {
             sleep(TICK).await;
         }
         error

@@ -1,9 +1,10 @@
-//! This node's views. The `manager` opens them and keeps them up, and is given the feed that fills them.
+//! This node's view. The `manager` opens it and keeps it up, and is given the feed that fills it.
 
 mod lag;
 mod listeners;
 mod live;
 mod manager;
+mod moves;
 mod set;
 mod sums;
 mod upkeep;

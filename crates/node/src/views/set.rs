@@ -1,4 +1,4 @@
-//! The views that a node has now.
+//! The view that a node has now.
 
 use std::sync::Arc;
 
@@ -7,13 +7,13 @@ use parking_lot::RwLock;
 
 use crate::views::live::LiveView;
 
-/// One view, or two while shards move.
+/// It is replaced when shards move, and there is none while it is being opened.
 #[derive(Default)]
-pub struct Views(RwLock<Vec<Arc<LiveView>>>);
+pub struct Views(RwLock<Option<Arc<LiveView>>>);
 
 impl Views {
     fn ready(&self, wanted: impl Fn(ShardSet) -> bool) -> Result<Arc<LiveView>> {
-        match self.0.read().iter().rev().find(|it| it.is_ready() && wanted(it.view.shards())) {
+        match self.0.read().as_ref().filter(|it| it.is_ready() && wanted(it.shards)) {
             Some(live) => Ok(live.clone()),
             None => fail!(
                 Unavailable,
@@ -35,31 +35,13 @@ impl Views {
         self.ready(|shards| shards.covers(&wanted))
     }
 
-    pub fn exactly(&self, wanted: ShardSet) -> Result<Arc<LiveView>> {
-        self.ready(|shards| shards == wanted)
-    }
-
-    pub(super) fn list(&self, live: Arc<LiveView>) -> Listed<'_> {
-        self.0.write().push(live.clone());
-        Listed(self, live)
-    }
-
-    pub fn is_alone(&self) -> bool {
-        self.0.read().len() == 1
+    pub(super) fn replace(&self, live: Option<Arc<LiveView>>) {
+        let old = std::mem::replace(&mut *self.0.write(), live);
+        old.inspect(|old| old.close());
     }
 
     /// Ready or not.
     pub fn newest(&self) -> Option<Arc<LiveView>> {
-        self.0.read().last().cloned()
-    }
-}
-
-/// Lists a view for as long as it is kept current.
-pub(super) struct Listed<'a>(&'a Views, Arc<LiveView>);
-
-impl Drop for Listed<'_> {
-    fn drop(&mut self) {
-        self.0.0.write().retain(|other| !Arc::ptr_eq(other, &self.1));
-        self.1.close();
+        self.0.read().clone()
     }
 }

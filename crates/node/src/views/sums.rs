@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_core::Result;
+use ogv_core::{Result, ShardSet};
 use ogv_view::{PartSums, Snapshot};
 use tokio::time::{Instant, sleep};
 
@@ -29,11 +29,11 @@ impl LiveView {
 
     /// This view's part of the digests. Files that have left the cache are read from the disk, so several
     /// threads hash what they can first.
-    pub async fn sums(&self, snapshot: Snapshot) -> Result<PartSums> {
+    pub async fn sums(&self, shards: ShardSet, snapshot: Snapshot) -> Result<PartSums> {
         let (_one_at_a_time, at) = (self.turn(Work::Digest).await?, snapshot.clone());
         let batches = self.gently(move |view| view.unhashed(&at)).await?;
         let hash = |files| self.gently(move |view| view.hash_ahead(&files));
         stream::iter(batches).map(Ok).try_for_each_concurrent(HASHERS, hash).await?;
-        self.gently(move |view| view.sums(&snapshot)).await
+        self.gently(move |view| view.sums(shards, &snapshot)).await
     }
 }

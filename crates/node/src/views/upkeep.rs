@@ -6,10 +6,12 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use ogv_core::{Code, Error, Result};
 use ogv_disk::{background, blocking};
+use ogv_view::View;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use crate::scheduler::Scheduler;
 use crate::views::live::LiveView;
 use crate::vitals::Vitals;
 
@@ -22,42 +24,28 @@ const MATERIALISE_PAUSE: Duration = Duration::from_millis(20);
 const MATERIALISE_FILES: usize = 256;
 const MATERIALISE_FILES_WHEN_BEHIND: usize = 16;
 const MATERIALISERS: usize = 3;
+/// Shedding holds up the packs that are to be applied, so it rests this many times as long as it works.
+const SHEDDING_REST: u32 = 7;
 /// Past these, the logs are synced and the view is committed before its time.
 const SYNC_BYTES: usize = 4 << 20;
 const COMMIT_ROWS: usize = 250_000;
 
-/// What a view's upkeep needs of its node.
-#[derive(Clone)]
-pub(super) struct Upkeep {
-    pub commit_interval: Duration,
-    pub vitals: Arc<Vitals>,
-    pub committed: Arc<Notify>,
+/// The error of the first task that has one.
+pub(super) async fn first_failure(tasks: &mut JoinSet<Result<()>>) -> Error {
+    loop {
+        match tasks.join_next().await {
+            Some(Ok(Ok(()))) => {}
+            Some(Ok(Err(error))) => return error,
+            Some(Err(error)) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            None | Some(Err(_)) => std::future::pending().await,
+        }
+    }
 }
 
 impl LiveView {
-    /// Runs `feed` and the view's own upkeep until it fails. Dropping the future stops them.
-    pub(super) async fn run(self: &Arc<Self>, feed: Feed, upkeep: Upkeep, random: u64) -> Error {
-        let mut tasks = JoinSet::new();
-        feed(self.clone(), &mut tasks);
-        tasks.spawn(self.clone().keep_materialising());
-        tasks.spawn(self.clone().keep_compacting(upkeep.clone()));
-        tasks.spawn(self.clone().keep_committing(upkeep, random));
-        loop {
-            tokio::select! {
-                biased;
-                error = self.failure() => return error,
-                Some(ended) = tasks.join_next() => match ended {
-                    Ok(outcome) => outcome.unwrap_or_else(|error| self.fail(error)),
-                    Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-                    Err(_shutting_down) => std::future::pending().await,
-                },
-            }
-        }
-    }
-
     /// A view that has not served yet has its cores to itself, and so comes to serve with its files reduced. One
     /// whose clients have had to go elsewhere gets level first, and meanwhile does little of this.
-    async fn keep_materialising(self: Arc<Self>) -> Result<()> {
+    pub(super) async fn keep_materialising(self: Arc<Self>) -> Result<()> {
         loop {
             self.until(|_| self.view.unmaterialised() > 0).await;
             sleep(MATERIALISE_PAUSE).await;
@@ -74,10 +62,40 @@ impl LiveView {
             }
         }
     }
+}
+
+/// The work on a view's disk, which goes on whatever its shards.
+pub(super) struct Upkeep {
+    pub view: Arc<View>,
+    pub scheduler: Arc<Scheduler>,
+    pub commit_interval: Duration,
+    pub vitals: Arc<Vitals>,
+    pub committed: Notify,
+}
+
+impl Upkeep {
+    pub fn start(self, random: u64) -> JoinSet<Result<()>> {
+        let (upkeep, mut tasks) = (Arc::new(self), JoinSet::new());
+        tasks.spawn(upkeep.clone().keep_compacting());
+        tasks.spawn(upkeep.clone().keep_shedding());
+        tasks.spawn(upkeep.keep_committing(random));
+        tasks
+    }
+
+    async fn keep_shedding(self: Arc<Self>) -> Result<()> {
+        loop {
+            sleep(TICK).await;
+            while self.view.is_shedding() {
+                let (view, began) = (self.view.clone(), Instant::now());
+                blocking(move || view.shed()).await?;
+                sleep(SHEDDING_REST * began.elapsed()).await;
+            }
+        }
+    }
 
     /// Nodes that started together do not commit together.
-    async fn keep_committing(self: Arc<Self>, upkeep: Upkeep, random: u64) -> Result<()> {
-        let mut due = Instant::now() + upkeep.commit_interval / 16 * (1 + random as u32 % 16);
+    async fn keep_committing(self: Arc<Self>, random: u64) -> Result<()> {
+        let mut due = Instant::now() + self.commit_interval / 16 * (1 + random as u32 % 16);
         let mut is_failing = false;
         let mut eighths = 8;
         loop {
@@ -92,28 +110,28 @@ impl LiveView {
             }
             if Instant::now() >= due || !is_failing && self.view.uncommitted_rows() > COMMIT_ROWS {
                 if self.view.is_changed() {
-                    is_failing = !self.bear(self.view.commit().await, "saved", &upkeep.vitals)?;
-                    upkeep.committed.notify_one();
+                    is_failing = !self.bear(self.view.commit().await, "saved")?;
+                    self.committed.notify_one();
                 }
-                due = Instant::now() + upkeep.commit_interval;
+                due = Instant::now() + self.commit_interval;
             } else if !is_failing && self.view.unwritten_bytes() > SYNC_BYTES {
-                is_failing = !self.bear(self.view.sync().await, "saved", &upkeep.vitals)?;
+                is_failing = !self.bear(self.view.sync().await, "saved")?;
             }
         }
     }
 
-    async fn keep_compacting(self: Arc<Self>, upkeep: Upkeep) -> Result<()> {
+    async fn keep_compacting(self: Arc<Self>) -> Result<()> {
         loop {
-            upkeep.committed.notified().await;
-            self.bear(self.view.compact().await, "compacted", &upkeep.vitals)?;
+            self.committed.notified().await;
+            self.bear(self.view.compact().await, "compacted")?;
         }
     }
 
     /// Says whether some writing went well. A disk that is full raises an alarm, and the view goes on answering.
-    fn bear(&self, outcome: Result<()>, done: &str, vitals: &Vitals) -> Result<bool> {
+    fn bear(&self, outcome: Result<()>, done: &str) -> Result<bool> {
         match outcome {
             Err(error) if error.code == Code::Io && !self.view.is_broken() => {
-                vitals.raise(format!(
+                self.vitals.raise(format!(
                     "the view could not be {done}, and will be once the disk allows: {error}"
                 ));
                 Ok(false)

@@ -4,6 +4,7 @@
 
 mod edits;
 mod marks;
+mod numbering;
 mod rule;
 
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use ogv_core::{
 use crate::{Map, PathClaim};
 use edits::{Bytes, Edits};
 use marks::Marks;
+pub use numbering::comparable;
 use rule::{Contenders, Outcome, Place};
 
 /// One file's patches, taken in one at a time and kept in a few hundred bytes each, beside their text.

@@ -1,20 +1,18 @@
 //! Holds what the clients were told against the packs that the healed cluster has, and their replay.
 
 mod kept;
-mod numbering;
 mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use numbering::comparable;
 use ogv_core::api::{Content, Target};
 use ogv_core::{
     Body, Cut, Digests, Edit, Fate, Features, FileId, FileView, Format, Level, OpId, Pack, Placement,
     Position, Receipt, RepoPath, Signed, Source, Token, Wanted, split_lines,
 };
 use ogv_reduce::Repository;
-use ogv_reduce::plain::Replay;
+use ogv_reduce::plain::{Replay, comparable};
 
 use crate::history::{Answer, Counts, History, Landing, Read};
 use crate::user::LIST;

@@ -71,6 +71,10 @@ impl LogArchive<'_> {
             (&self.chains.storage, Key::Spilled(self.id.ix, self.id.kind, key, self.head));
         // A row has only the start of a key, so its page may turn out to hold another.
         storage.rows.scan(&newest.family(), &newest.bytes(), |row, ()| {
+            // The rows of a shard that the view has had before are still there.
+            if storage.logs.is_discarded(self.id.space(), keys::page_of(row)) {
+                return Ok(ControlFlow::Continue(()));
+            }
             let page = storage.compressor.expand(&storage.logs.read(self.id.space(), keys::page_of(row))?)?;
             let records: Vec<(ShortKey, &[u8])> = decode(&page)?;
             let found = records.iter().rfind(|(other, _)| *other == short(&key));

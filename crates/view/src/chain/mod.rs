@@ -112,7 +112,8 @@ impl Chains {
     /// Logs a patch at the end of `chain`.
     pub fn link(&self, id: TrackId, chain: &mut Chain, pack: Applied, patch: &Incoming) {
         let (head, mut recent) = (record::link_head(&self.storage, chain.tail, pack), self.recent.lock());
-        let head = record::append_patch(head, &self.storage, id, &patch.head, |op| recent.find(id, op));
+        let locate = |op| recent.find(id, op).filter(|&at| !self.storage.logs.is_discarded(id.space(), at));
+        let head = record::append_patch(head, &self.storage, id, &patch.head, locate);
         (chain.tail, chain.tick) =
             (self.storage.logs.append(id.space(), &[&head, &patch.compressed]), pack.tick);
         if patch.head.op != id.file.0.op {

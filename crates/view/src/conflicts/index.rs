@@ -55,7 +55,7 @@ pub struct Index {
     /// Then the same pairs by tick.
     contested: FxHashMap<FileIx, Tick>,
     by_tick: BTreeSet<(Tick, FileIx)>,
-    /// Those that were open or waiting when the view was opened, and have not been looked at since.
+    /// Those that were open or waiting when the view was opened, or have come with a shard, until they are looked at.
     restored: FxHashSet<FileIx>,
 }
 
@@ -80,21 +80,28 @@ impl Index {
             contested.insert(path_and_file(key).1, tick);
             waiting.extend(is_open.then_some(path_and_file(key).1));
         })?;
-        let (mut queue, by_tick) =
-            (Queue::default(), contested.iter().map(|(&ix, &tick)| (tick, ix)).collect());
-        waiting.iter().for_each(|&ix| queue.push(ix, Stir { has_content: true, is_renamed: true }, 0));
-        let (open, by_id, by_path, by_author) = Default::default();
-        Ok(Index {
-            rows,
-            queue,
-            open,
-            by_id,
-            by_path,
-            by_author,
-            contested,
-            by_tick,
-            restored: waiting.into_iter().collect(),
-        })
+        let by_tick = contested.iter().map(|(&ix, &tick)| (tick, ix)).collect();
+        let (queue, open, by_id, by_path, by_author, restored) = Default::default();
+        let mut index = Index { rows, queue, open, by_id, by_path, by_author, contested, by_tick, restored };
+        waiting.into_iter().for_each(|ix| index.restore(ix, Stir { has_content: true, is_renamed: true }));
+        Ok(index)
+    }
+
+    /// Queues a file of whose conflicts nothing is known.
+    pub fn restore(&mut self, ix: FileIx, stir: Stir) {
+        self.queue.push(ix, stir, 0);
+        self.restored.insert(ix);
+    }
+
+    /// Forgets a file that is served no more.
+    pub fn remove(&mut self, ix: FileIx) {
+        if self.is_open(ix) {
+            self.update(ix, 0, Update { path: RepoPath::default(), parties: Vec::new(), is_whole: true });
+        }
+        if let Some(tick) = self.contested.remove(&ix) {
+            self.by_tick.remove(&(tick, ix));
+            self.rows.remove(Key::Contested(ix));
+        }
     }
 
     pub fn is_open(&self, ix: FileIx) -> bool {

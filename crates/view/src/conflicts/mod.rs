@@ -15,7 +15,7 @@ pub use list::Sought;
 pub use notices::{From, Heard, Notices};
 use ogv_core::api::Notice;
 use ogv_core::{ConflictId, ConflictKind, Fate, OpId, Result, Source, TrackKind, Wanted};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 pub use queue::Stir;
 
 use crate::chain::Changes;
@@ -32,6 +32,8 @@ pub struct Conflicts {
     pub contents: Arc<Contents>,
     pub index: Mutex<Index>,
     pub notices: Mutex<Notices>,
+    /// Shared by those who are looking at a file.
+    pub looking: RwLock<()>,
 }
 
 /// What the index must be told of a file, given what has changed in it, if that is known.
@@ -79,13 +81,23 @@ impl Conflicts {
         let (now, mut authors) = (self.timeline.now(), Vec::new());
         for _ in 0..most {
             let Some((ix, stir)) = self.index.lock().queue.take() else { break };
-            self.materialise_file(ix, stir, &mut authors)?;
+            let _looking = self.looking.read();
+            match self.files.serves(self.files.get(ix).id) {
+                true => self.materialise_file(ix, stir, &mut authors)?,
+                false => self.index.lock().queue.finish(ix),
+            }
         }
         if self.index.lock().queue.is_done_by(now.lower) {
             let done = &mut self.notices.lock().done;
             *done = std::cmp::max_by_key(now, done.clone(), |it| it.lower);
         }
         Ok(authors)
+    }
+
+    /// Forgets files that are served no more. After this, none of them is being looked at.
+    pub fn remove(&self, files: &[FileIx]) {
+        drop(self.looking.write());
+        files.iter().for_each(|&ix| self.index.lock().remove(ix));
     }
 
     fn materialise_file(&self, ix: FileIx, stir: Stir, authors: &mut Vec<OpId>) -> Result<()> {

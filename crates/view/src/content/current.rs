@@ -139,6 +139,16 @@ impl Contents {
         }
     }
 
+    /// Reduces a file's tracks without a look at the two together, and saves checkpoints.
+    pub fn keep_up(&self, ix: FileIx) -> Result<()> {
+        let cached = self.cached(ix, Effort::Full);
+        let mut loaded = cached.loaded.lock();
+        self.catch_up(&mut loaded, ix, &self.files.get(ix), Effort::Full)?
+            .inspect(|current| self.reweigh(ix, &cached, current));
+        drop(loaded);
+        self.checkpoint(ix)
+    }
+
     /// Saves a checkpoint of a file in memory, if one is due: of its track if that is up to date, and else of its image.
     pub fn checkpoint(&self, ix: FileIx) -> Result<()> {
         let Some(cached) = self.images.peek(&ix) else { return Ok(()) };

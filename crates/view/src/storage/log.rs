@@ -45,11 +45,11 @@ pub struct Extent {
     pub at: u64,
 }
 
-/// How far the file and each log go.
+/// How far the file goes, and the offsets that each log has.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ends {
     file: u64,
-    logs: Vec<u64>,
+    logs: Vec<Range<u64>>,
 }
 
 #[derive(Default)]
@@ -61,6 +61,10 @@ struct Log {
     /// The newest records, which start at `written`.
     buffer: Vec<u8>,
     written: u64,
+    /// The records before this are discarded. The same as a commit was last given it, and how many extents are freed.
+    start: u64,
+    reported_start: u64,
+    freed: usize,
 }
 
 pub struct Logs {
@@ -109,9 +113,13 @@ impl Logs {
     /// Drops whatever lies past `ends`, which was never committed. The extents of each log come in order.
     pub fn open(file: Arc<dyn File>, ends: &Ends, extents: Vec<Extent>) -> Result<Logs> {
         // No record is at offset 0, so 0 can end a chain.
-        let written = |space: usize| ends.logs.get(space).copied().unwrap_or(1);
-        let mut logs =
-            Vec::from_iter((0..=Shard::COUNT).map(|space| Log { written: written(space), ..Log::default() }));
+        let offsets = (0..=Shard::COUNT).map(|space| ends.logs.get(space).cloned().unwrap_or(1..1));
+        let mut logs = Vec::from_iter(offsets.map(|it| Log {
+            start: it.start,
+            reported_start: it.start,
+            written: it.end,
+            ..Log::default()
+        }));
         for Extent { space, index, at } in extents {
             let log = &mut logs[usize::from(space.0)];
             log.extents.resize(index as usize, 0);
@@ -190,7 +198,7 @@ impl Logs {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.logs.iter().map(|log| log.read().end() - 1).sum()
+        self.logs.iter().map(|log| log.read()).map(|log| log.end() - log.start).sum()
     }
 
     /// Hands the buffers to the file, which it returns for syncing. Readers and appends go on meanwhile. After a
@@ -213,12 +221,41 @@ impl Logs {
         Ok(self.file.clone())
     }
 
+    /// Gives up a log's records. Its offsets go on from where they were.
+    pub fn discard(&self, space: Space) {
+        let log = &mut *self.logs[usize::from(space.0)].write();
+        log.start = log.end();
+    }
+
+    /// Whether any has been discarded since the last report.
+    pub fn has_unreported(&self) -> bool {
+        self.logs.iter().map(|log| log.read()).any(|log| log.start != log.reported_start)
+    }
+
+    pub fn is_discarded(&self, space: Space, offset: u64) -> bool {
+        offset < self.logs[usize::from(space.0)].read().start
+    }
+
+    /// Gives back the disk that discarded records take. Call it once what was last reported is committed.
+    pub fn free(&self) {
+        for log in &self.logs {
+            let mut log = log.write();
+            let end = index_of(log.reported_start).max(log.freed);
+            let unused = Vec::from_iter(
+                (std::mem::replace(&mut log.freed, end)..end).map(|index| (log.extents[index], span(index))),
+            );
+            drop(log);
+            unused.into_iter().for_each(|(at, span)| self.file.free(at, span.end - span.start));
+        }
+    }
+
     /// What a commit must save of the logs as they are now: their ends, and the extents that no commit has yet.
     pub fn report(&self) -> (Ends, Vec<Extent>) {
         let (mut logs, mut extents) = (Vec::new(), Vec::new());
         for (space, log) in (0..).map(Space).zip(&self.logs) {
             let log = &mut *log.write();
-            logs.push(log.end());
+            logs.push(log.start..log.end());
+            log.reported_start = log.start;
             let new = std::mem::replace(&mut log.reported, log.extents.len())..log.extents.len();
             extents.extend(new.map(|index| Extent { space, index: index as u32, at: log.extents[index] }));
         }

@@ -131,7 +131,10 @@ impl Storage {
     pub async fn commit(self: &Arc<Self>) -> Result<()> {
         self.sync().await?;
         self.check()?;
-        self.rows.0.commit().await
+        self.rows.0.commit().await?;
+        let storage = self.clone();
+        blocking(move || storage.logs.free()).await;
+        Ok(())
     }
 
     /// Merges the table's files until few are left. One call at a time.

@@ -26,6 +26,10 @@ impl Rows {
         self.0.put(key, Some(value(row)));
     }
 
+    pub fn remove(&self, key: Key) {
+        self.0.put(key.bytes(), None);
+    }
+
     pub fn has(&self, key: &[u8]) -> Result<bool> {
         Ok(self.0.get(key, |_| Ok(()))?.is_some())
     }

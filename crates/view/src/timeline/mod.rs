@@ -108,6 +108,10 @@ impl Timeline {
         })
     }
 
+    pub fn tick_of(&self, applied: Position) -> Result<Tick> {
+        self.bases.tick(applied)
+    }
+
     pub fn applied(&self, position: Position) -> Result<Applied> {
         let height = self.bases.of(position)?.iter().chain([position]).map(|last| last.number).sum();
         Ok(Applied { height, position, tick: self.bases.tick(position)? })

@@ -63,7 +63,7 @@ fn check_at_rest(view: &View, crowd: &Crowd) {
 fn check_sums(view: &View, crowd: &Crowd) {
     let now = view.now().unwrap();
     assert_eq!(
-        view.sums(&now).unwrap().sums.finish(),
+        view.sums(view.shards(), &now).unwrap().sums.finish(),
         crowd.world.repository(&now.cut).sums().unwrap().finish()
     );
 }

@@ -10,20 +10,24 @@ use ogv_reduce::{ClaimState, Repository};
 use ogv_view::{Effort, From, View};
 use rand::prelude::*;
 
+use crate::moves::Plan;
 use crate::world::{AUTHORS, LABELS, PATHS, World};
 use crate::{ALL, check, feed, open, past, seeds, token_of};
 
-/// Feeds two views that share the shards, through restarts and uneven upkeep, and looks at them at some cuts.
+/// Feeds two views that share the shards, through restarts, moves and uneven upkeep, and looks at them at some cuts.
 async fn at_cuts(usual_seeds: u64, look: impl Fn(&[Arc<View>; 2], &World, &(Token, Cut), &mut StdRng)) {
     for seed in 0..seeds(usual_seeds) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
-        let (world, mut disk) = (World::new(random, 140), MemoryDisk::new(seed));
+        let (world, mut disk, mut plan) = (World::new(random, 140), MemoryDisk::new(seed), Plan::new());
         let mut views = [0, 1].map(|half| open(&disk, &world, half).unwrap());
         for count in 1..=world.packs.len() {
             if random.gen_bool(0.02) {
                 disk = disk.after_power_loss();
                 views = [0, 1].map(|half| open(&disk, &world, half).unwrap());
+            }
+            if seed % 2 == 1 {
+                plan.wander(&views, &world, random);
             }
             for view in &views {
                 feed(view, &world, count);
@@ -40,6 +44,7 @@ async fn at_cuts(usual_seeds: u64, look: impl Fn(&[Arc<View>; 2], &World, &(Toke
                 2 => ((*now.token).clone(), (*now.cut).clone()),
                 _ => continue,
             };
+            plan.finish(&views, &world);
             look(&views, &world, &at, random);
         }
     }

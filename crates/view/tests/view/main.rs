@@ -3,6 +3,7 @@
 mod busy;
 mod crowd;
 mod indexes;
+mod moves;
 mod past;
 mod world;
 
@@ -119,7 +120,7 @@ fn check(views: &[Arc<View>], world: &World, (token, cut): &(Token, Cut), (since
     for view in views {
         let snapshot = view.at(token).unwrap();
         assert_eq!(*snapshot.cut, *cut);
-        sums.merge(&view.sums(&snapshot).unwrap().sums);
+        sums.merge(&view.sums(view.shards(), &snapshot).unwrap().sums);
         conflicted.extend(view.conflicted(&sought(), &snapshot).unwrap().items.iter().map(|it| it.view.file));
         let since = view.at(since).unwrap();
         changed.extend(
@@ -263,10 +264,10 @@ async fn a_damaged_log_gives_an_error_and_never_another_tree() {
         let view = open(&disk, &world, 0).unwrap();
         feed(&view, &world, 60);
         view.commit().await.unwrap();
-        let right = view.sums(&view.now().unwrap()).unwrap().sums;
+        let right = view.sums(view.shards(), &view.now().unwrap()).unwrap().sums;
         let disk = disk.after_power_loss();
         disk.corrupt("half-0/log").unwrap();
-        match open(&disk, &world, 0).and_then(|view| view.sums(&view.now()?)) {
+        match open(&disk, &world, 0).and_then(|view| view.sums(view.shards(), &view.now()?)) {
             Ok(part) => assert_eq!(part.sums, right),
             Err(error) => {
                 assert_eq!(error.code, Code::Corrupt);

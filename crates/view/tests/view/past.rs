@@ -8,7 +8,7 @@ use ogv_core::api::{FileAnswer, Reading, Target};
 use ogv_core::*;
 use ogv_disk::MemoryDisk;
 use ogv_reduce::Picture;
-use ogv_reduce::plain::Replay;
+use ogv_reduce::plain::{Replay, comparable};
 use ogv_view::{Effort, View};
 use rand::prelude::*;
 
@@ -33,14 +33,15 @@ fn check_every_file(view: &View, world: &World, count: usize, (token, cut): (Tok
         // This puts it in memory, unless it was never published.
         view.read(&target, &Wanted::default(), None, Effort::Full).ok();
         let read = view.read(&target, &wanted, Some(&snapshot), Effort::Full).map(|read| {
-            let (_, mut read) = read.unwrap();
-            for source in &mut read.sources {
-                let receipt = std::mem::take(&mut source.receipt);
-                assert!(cut.contains(receipt.position), "a receipt names a pack beyond the cut");
-            }
-            read
+            let (_, read) = read.unwrap();
+            assert!(
+                read.sources.iter().all(|it| cut.contains(it.receipt.position)),
+                "a receipt names a pack beyond the cut"
+            );
+            comparable(&read)
         });
-        assert_eq!(read.map_err(|it| it.code), model.read(&target, &wanted).map_err(|it| it.code));
+        let expected = model.read(&target, &wanted).map(|it| comparable(&it));
+        assert_eq!(read.map_err(|it| it.code), expected.map_err(|it| it.code));
     }
 }
 
@@ -60,25 +61,6 @@ fn a_rewound_file_is_the_models_in_every_field() {
             }
         }
     }
-}
-
-/// What a reader can tell of the lines of a file, however its sources are numbered.
-fn told(view: &FileView) -> impl PartialEq + std::fmt::Debug + use<> {
-    let each = |spans: &[Span<SourceIx>]| {
-        Vec::from_iter(
-            spans
-                .iter()
-                .flat_map(|it| (it.start..it.start + it.count).map(|at| (view.source(it.edit).edit, at))),
-        )
-    };
-    (
-        Gist::of(view),
-        each(&view.gaps),
-        each(&view.lines.origins),
-        view.open_conflicts,
-        view.in_tree,
-        view.fates.clone(),
-    )
 }
 
 #[test]
@@ -111,7 +93,7 @@ fn a_reader_that_is_sent_only_differences_has_the_models_files() {
                     }
                 };
                 let expected = model.read(&reading.target, &wanted).unwrap();
-                assert_eq!(told(&read), told(&expected));
+                assert_eq!(comparable(&read), comparable(&expected));
             }
         }
     }
@@ -141,7 +123,7 @@ fn a_digest_is_the_plain_replay_while_others_hash_ahead_and_settle() {
                 feed(view, world, count - 1);
                 let (token, cut) = lately(random, world, count - 1);
                 let applying = threads.spawn(move || feed(view, world, count));
-                let sums = view.sums(&view.at(&token).unwrap()).unwrap().sums;
+                let sums = view.sums(view.shards(), &view.at(&token).unwrap()).unwrap().sums;
                 let inside = world.packs.iter().filter(|pack| cut.contains(pack.position));
                 let plain = Replay::sums(inside.flat_map(|pack| &pack.ops).chain([&*world.genesis]));
                 assert_eq!(sums.finish(), plain.finish(), "after {count} packs");

@@ -237,6 +237,11 @@ impl Writer<'_> {
                     &[],
                 )]
             }
+            // This must change nothing.
+            (8, _, Some(claim)) if self.random.gen_bool(0.3) => {
+                let named = claim.op.claim().and_then(|it| it.lists.first()).map_or(claim.id, |it| it.op);
+                vec![self.sign(Body::Publish(vec![named]), &[])]
+            }
             (7, ..) => {
                 let (edits, after) = self.edits(true);
                 let part = self.sign(Body::Part(edits), &after);

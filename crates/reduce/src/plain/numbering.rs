@@ -1,6 +1,8 @@
 //! How a file's sources are numbered means nothing, and depends on how a node came by its answer.
 
-use ogv_core::{Carried, FileView, Lines, Proposal, Receipt, SourceIx, Span};
+use alloc::{vec, vec::Vec};
+
+use ogv_core::{Carried, FileView, Lines, Proposal, Receipt, Source, SourceIx, Span};
 
 /// Without receipts, and with its sources in the order of their first use.
 pub fn comparable(old: &FileView) -> FileView {
@@ -10,7 +12,7 @@ pub fn comparable(old: &FileView) -> FileView {
         let key = (old.source(source).edit, credit);
         keys.iter().position(|known| *known == key).unwrap_or_else(|| {
             carried.extend(credit.map(|(by, shift)| Carried { writer: keys.len() as SourceIx, by, shift }));
-            sources.push(ogv_core::Source { receipt: Receipt::default(), ..old.source(source).clone() });
+            sources.push(Source { receipt: Receipt::default(), ..old.source(source).clone() });
             keys.push(key);
             keys.len() - 1
         }) as SourceIx

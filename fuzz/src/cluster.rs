@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use ogv_core::api::{Call, Health, Reply, Request, Response, Submission};
+use ogv_core::api::{Call, Health, IfStale, Reply, Request, Response, Saved, Saving, Submission};
 use ogv_core::{
     Body, ClusterId, Code, Error, Layout, NodeId, OpId, Operation, Placement, Receipt, Result, SecretKey,
     Signed, Token,
@@ -29,6 +29,17 @@ pub fn simulate<T>(work: impl Future<Output = T>) -> T {
 
 pub fn sign(stamp: u64, body: Body, others: &[OpId]) -> Result<Signed> {
     Operation::new(GENESIS.id, GENESIS.id, stamp, body, others).sign(&ADMIN)
+}
+
+/// Says that they have just been checked, as any key may, so that the node holds none of them.
+pub fn unchecked(ops: Vec<Submission>) -> Call {
+    Call::Save(Saving {
+        ops,
+        checked_ms_ago: Some(0),
+        if_stale: IfStale::Hold,
+        pack_ends: Vec::new(),
+        drive: false,
+    })
 }
 
 pub fn layout(nodes: usize) -> Layout {
@@ -136,12 +147,13 @@ impl Running {
     }
 
     pub async fn submit(&self, signed: &Signed, receipts: Vec<Receipt>) -> Result<(Token, Receipt)> {
-        let call = Call::Submit(vec![Submission { op: signed.bytes.clone(), receipts }]);
-        let Response { token, reply: Reply::Submit(mut acks) } = self.ask(&Token::default(), call).await?
+        let call = unchecked(vec![Submission { op: signed.bytes.clone(), receipts }]);
+        let Response { token, reply: Reply::Save(mut outcomes) } = self.ask(&Token::default(), call).await?
         else {
             panic!("a submission is answered as one");
         };
-        acks.remove(0).map(|ack| (token, ack.receipt))
+        let Saved::Acked(ack) = outcomes.remove(0)? else { panic!("what is not checked is not stale") };
+        Ok((token, ack.receipt))
     }
 
     pub async fn save_all(&self, ops: &[Signed]) -> Token {

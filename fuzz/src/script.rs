@@ -16,7 +16,7 @@ use ogv_reduce::plain::Replay;
 use rand::{RngCore, SeedableRng};
 use tokio::time::sleep;
 
-use crate::cluster::{ADMIN, GENESIS, Running, simulate};
+use crate::cluster::{ADMIN, GENESIS, Running, simulate, unchecked};
 use crate::sample::OPS;
 
 const STEPS: usize = 100;
@@ -115,7 +115,8 @@ impl Script<'_> {
                 }
                 let submission =
                     |signed: &Signed| Submission { op: signed.bytes.clone(), receipts: Vec::new() };
-                (Call::Submit(sent.iter().map(submission).collect()), sent)
+                let ops = Vec::from_iter(sent.iter().map(submission));
+                (self.either(Call::Submit(ops.clone()), unchecked(ops))?, sent)
             }
         };
         let request = Request { token: self.token()?, exact: self.input.arbitrary()?, call };
@@ -124,6 +125,9 @@ impl Script<'_> {
                 self.tokens.push(response.token);
                 match response.reply {
                     Reply::Submit(acks) => {
+                        self.saved.extend(sent.into_iter().zip(acks).filter(|it| it.1.is_ok()).map(|it| it.0))
+                    }
+                    Reply::Save(acks) => {
                         self.saved.extend(sent.into_iter().zip(acks).filter(|it| it.1.is_ok()).map(|it| it.0))
                     }
                     Reply::Answer(Answer::Files(files)) => {

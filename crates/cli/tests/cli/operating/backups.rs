@@ -194,7 +194,8 @@ fn a_bundle_that_is_cut_short_restores_nothing() {
 fn r8_a_bundle_of_a_later_policy_is_refused_by_name() {
     let cluster = Cluster::single();
     let key = SecretKey::from_seed([1; 32]);
-    let mut genesis = Operation::genesis(key.public(), "ada", 1, 2).sign(&key).unwrap();
+    let mut genesis =
+        Operation::genesis_at(ogv_core::Level::FORMAT_1, key.public(), "ada", 1, 2).sign(&key).unwrap();
     let (mut bytes, policy) = (genesis.bytes.to_vec(), 73);
     bytes[policy] = 2;
     genesis.bytes = bytes.into();

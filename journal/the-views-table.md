@@ -8,12 +8,8 @@ so a slow look-up holds up the whole view.
 
 ## The options
 
-`crates/disk/examples/table.rs` gives a table such rows, with look-ups beside each commit. It grew to 9 million operations in large commits, and then
+`crates/disk/examples/table.rs` (since removed) gave a table such rows, with look-ups beside each commit. It grew to 9 million operations in large commits, and then
 13 of the real size were measured. Both trees had a cache of 256 MiB. Each ran twice, on a busy machine (load 16 to 40), so the slowest look-ups include waits for a core.
-
-```
-cargo run --release -p ogv-disk --example table -- DIRECTORY 120 13
-```
 
 | | LSM tree (fjall) | B-tree (redb) | Memory, with checkpoints |
 |---|---|---|---|
@@ -51,3 +47,12 @@ Memory is the cheapest in CPU, by 4 to 20 µs. But it grows with history, by abo
 - **Replaced files stayed on disk** until the next compaction ended: 26 MB of a table of 66. They now go at the next commit. The peak, during a compaction, is the same.
 - **Two false readings.** A stall of 360 ms was always the first look-up after the growth, and went with a warm-up. And look-ups with no pauses ended before the commit
   reached its lock, so a slow sync seemed to cost nothing.
+
+## Later: our own tree
+
+Fjall was replaced by about 700 lines in `view/src/storage/table`. The view never wrote to Fjall's journal or memtable, and to keep look-ups from
+waiting for syncs it used calls that Fjall does not document. And a full disk threw a sound view away.
+
+The view needs little: sorted runs, one filter for each, and a list of runs that is replaced atomically. It has no journal, since it pulls again what it had
+not committed. A commit or a compaction that fails changes nothing and is tried again. The tree runs on the `Disk` trait, so the simulator's power losses and
+full disks now reach it. Before, the simulator had a table in memory.

@@ -101,7 +101,7 @@ over and over.
 A miss is still a chain of up to a hundred reads. That is what a restarted node pays for each file, so it loads eight at a time and passes the other reads
 to another region.
 
-## Checked against Fjall's source (3.1.13)
+## Checked against Fjall's source (3.1.13), which [has since been replaced](the-views-table.md#later-our-own-tree)
 
 A commit is an ingestion. It syncs each table file and their directory, writes and syncs a new version file, and then renames `current`
 and syncs that directory. So it is durable on return, and all or nothing, as we had assumed. Two things we had not:

@@ -92,3 +92,25 @@ fn a_thousand_callers_share_one_round_of_the_latest() {
         sent(&world) - before
     );
 }
+
+/// A client that reaches both sides of a cut must not come to hold a token that neither can serve.
+#[test]
+fn calls_that_are_answered_on_both_sides_of_a_cut_at_once_leave_the_client_working() {
+    let (mut world, clients) = cluster(6, 2, Placement::Regional, |_| {});
+    let client = clients[0].clone();
+    world.create(0, &client, "first");
+    world.converge().unwrap();
+    world.cut_off("r0");
+    // Each as if the other side had been slow, and so had been passed over.
+    let writes = [0, 1].map(|node| {
+        let (client, draft) = (
+            client.on_node(NodeId(node)).with_timeout(Duration::from_secs(3)),
+            creating(&format!("on{node}")),
+        );
+        world.spawn(0, async move { Ok(client.send(&client.seal(draft, "")?).await.is_ok()) })
+    });
+    assert!(writes.map(|write| world.finish("a write", write).unwrap()).contains(&true));
+    let began = world.now;
+    world.create(0, &client, "next");
+    assert!(world.now - began < 5000);
+}

@@ -249,17 +249,36 @@ impl Machine {
         }
     }
 
+    /// Messages with news are at least a tick apart, and wait up to half a tick more for a good moment. For a hub that
+    /// is when its own pack is saved, or when it speaks on another link anyway. For a leaf it is when its hub has just
+    /// spoken. So a busy region falls into step: each node wakes seldom, and a write waits once and not at each hop.
     pub(super) fn send_what_is_due(&mut self) {
+        let (soon, tick) = (self.now + tuning::TIMER_SLACK, self.tick);
+        let is_pressing = |link: &Link| {
+            link.has_news
+                || !(link.hurried.is_empty()
+                    && link.terms.is_empty()
+                    && link.writes.is_empty()
+                    && link.outcomes.is_empty())
+                || (link.sources > 0 && link.asked_at < self.wanted && self.wanted <= Some(self.now))
+        };
+        let after = |link: &Link, time: Duration| link.ticked_at.map_or(self.now, |at| at + time);
+        let is_waiting = |link: &&Link| !link.is_flushing && is_pressing(link);
+        let is_moment = std::mem::take(&mut self.has_saved)
+            || self.links.values().filter(is_waiting).any(|link| {
+                after(link, if link.outcomes.is_empty() { tick + tick / 2 } else { tick }) <= soon
+            });
         let mut due = Vec::new();
         for (&id, link) in &self.links {
-            let is_pressing = link.has_news
-                || !link.hurried.is_empty()
-                || !(link.terms.is_empty() && link.writes.is_empty() && link.outcomes.is_empty())
-                || (link.sources > 0 && link.asked_at < self.wanted && self.wanted <= Some(self.now));
-            let next_tick = link.ticked_at.map_or(self.now, |at| at + self.tick);
-            let at = if is_pressing { next_tick.min(link.beat_at) } else { link.beat_at };
+            let is_answer = link.readers == 0 && link.heard_at == Some(self.now);
+            let at = match is_pressing(link) {
+                true if (is_moment || is_answer) && after(link, tick - tick / 4) <= soon => self.now,
+                true if link.outcomes.is_empty() => after(link, tick + tick / 2).min(link.beat_at),
+                true => after(link, tick).min(link.beat_at),
+                false => link.beat_at,
+            };
             match link.is_flushing {
-                false if at <= self.now + tuning::TIMER_SLACK => due.push((id, is_pressing)),
+                false if at <= soon => due.push((id, is_pressing(link))),
                 false => self.wake_at = self.wake_at.min(at),
                 true => {}
             }

@@ -102,6 +102,8 @@ pub struct Machine {
     wanted: Option<Instant>,
     store_asked: Option<Instant>,
     must_ask_store: bool,
+    /// A pack that this node wrote has been saved, in this step.
+    has_saved: bool,
     /// Whether sources must be chosen again now, and not only at `review_at`.
     is_unsettled: bool,
     review_at: Instant,
@@ -135,6 +137,7 @@ impl Machine {
             wanted: None,
             store_asked: None,
             must_ask_store: false,
+            has_saved: false,
             is_unsettled: true,
             review_at: now,
             last_parcel_at: None,
@@ -283,6 +286,7 @@ impl Machine {
         }
         if !is_polled && !batch.is_empty() {
             it.stored.extend(batch.skipped.iter().copied().chain(batch.parcels.iter().map(|it| it.position)));
+            self.has_saved |= batch.parcels.iter().any(|it| it.position.stream.writer() == self.me);
             self.release_outcomes(group);
         }
         self.take_in(group, batch, as_of);

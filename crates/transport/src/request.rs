@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ogv_core::api::{Aim, Answers, Approach, Call, Chain, News, Pace, Reply, Request, Response};
-use ogv_core::{Code, Error, NodeId, Result, Token, fail};
+use ogv_core::{Code, Error, NodeId, Placement, Result, Token, fail};
 use ogv_net::hedged_by;
 use rand::Rng;
 use tokio::time::{Instant, sleep};
@@ -141,6 +141,9 @@ impl Client {
                 {
                     sleep(LONG_DELAY).await;
                 }
+                if routes.layout.layout.placement == Placement::Regional {
+                    Box::pin(self.keep_to_one_side(routes, node, chain)).await?;
+                }
                 Ok(answers)
             };
             (call, async move {
@@ -151,6 +154,25 @@ impl Client {
         };
         let transferred = || nodes.iter().filter_map(|&node| routes.peer(node).transferred()).max();
         retry.bound(hedged_by(0..nodes.len(), attempt), transferred).await
+    }
+
+    /// With regional placement both sides of a cut answer, and neither could serve a token with packs of both. So if
+    /// another region has moved the session's token since `chain` was sent, the answer of `node` counts only if it
+    /// has those packs too.
+    async fn keep_to_one_side(&self, routes: &Routes, node: NodeId, chain: &Chain) -> Result<()> {
+        if chain.exact || matches!(chain.calls[..], [Call::Welcome | Call::Status]) {
+            return Ok(());
+        }
+        let region = |id: NodeId| routes.layout.layout.nodes.get(usize::from(id.0)).map(|it| &it.region);
+        let (token, last) = (self.session.token.lock().clone(), *self.session.last_node.lock());
+        if last.is_some_and(|last| region(last) != region(node)) && !chain.token.packs.covers(&token.packs) {
+            let check = Chain { token, exact: false, calls: vec![Call::Authors { grants: Vec::new() }] };
+            let attempt = Attempt { approach: Approach::default(), is_repeat: false, avoid: None };
+            self.attempt(routes.peer(node), self.plan(&check), attempt, &check, &Retry::new(self.timeout))
+                .await?;
+        }
+        *self.session.last_node.lock() = Some(node);
+        Ok(())
     }
 
     /// If the first node has a long admission delay and another has none, puts that one first. Otherwise gives the

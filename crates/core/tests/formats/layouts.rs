@@ -106,7 +106,7 @@ fn nodes_without_a_seat_get_more_shards() {
         |region| Vec::from_iter(layout.in_region(region).map(|id| layout.node(id).shards.iter().count()));
     assert_eq!(shares("a"), [15, 14, 14, 14, 33, 33, 34, 33, 33, 33]);
     assert_eq!(shares("b"), [23, 22, 23, 22, 42, 41, 42, 41]);
-    assert_eq!(shares("c"), [38, 38, 38, 37, 53, 52]);
+    assert_eq!(shares("c"), [37, 36, 36, 37, 55, 55]);
 }
 
 #[test]

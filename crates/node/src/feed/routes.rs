@@ -35,7 +35,7 @@ pub struct GroupRoute {
     /// Nodes that gather the group's packs for a leaf.
     pub hubs: Vec<NodeId>,
     pub near_holders: Vec<NodeId>,
-    /// Hubs that fetch from another region when the holders here fail.
+    /// Hubs, or where they are few, leaves, that fetch from another region when the holders here fail.
     pub stand_ins: Vec<NodeId>,
     pub far_holders: Vec<NodeId>,
 }
@@ -62,13 +62,15 @@ impl Routes {
         let route = |(index, group): (usize, &ogv_core::Group)| {
             let (near, far): (Vec<_>, Vec<_>) = group.holders().partition(is_near);
             let is_held = near.contains(&me);
-            let others = rotated(&hubs, index).into_iter().filter(|id| !near.contains(id));
+            let others = rotated(&hubs, index)
+                .into_iter()
+                .chain(leaves.iter().copied())
+                .filter(|id| !near.contains(id));
             let stand_ins: Vec<_> = others.take_while(|&id| id != me).take(STAND_INS + 1).collect();
             let mut near_holders = rotated(&near, rank);
             near_holders.retain(|&id| id != me);
             let hubs = if own_hub.is_some() || is_held { Vec::new() } else { feeders.clone() };
             let is_backup = layout.placement == Placement::Regional
-                && own_hub.is_some()
                 && !is_near(&group.seats[0])
                 && stand_ins.len() < STAND_INS;
             GroupRoute {

@@ -1,10 +1,10 @@
-//! History across the whole repository, merged from its streams.
+//! History across the whole repository: all of it from the index, or what is new from the streams.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_core::api::{Author, Call, Filter, OpKind, Reply, Summary, Target};
+use ogv_core::api::{Author, By, Call, Filter, LogFilter, OpKind, Reply, Summary, Target};
 use ogv_core::{Body, Code, Cut, FileId, OpId, Position, RepoPath, Result, Signed, StreamId, Token, Wanted};
 use ogv_transport::in_order;
 use rustc_hash::FxHashSet;
@@ -43,8 +43,8 @@ struct Merge {
 }
 
 impl Client {
-    /// The operations that pass `filter`, newest first, without chunks. If the scope is a file, they are
-    /// that file's, across renames.
+    /// The operations that pass `filter`, newest first, without chunks and the steps of claims. If the scope is
+    /// a file, they are that file's, across renames.
     pub fn log(&self, filter: Filter) -> Stream<Summary> {
         let client = self.clone();
         stream::once(async move { client.snapshot().await?.log_exactly(filter).await }).try_flatten().boxed()
@@ -53,17 +53,25 @@ impl Client {
     async fn log_exactly(self, filter: Filter) -> Result<Stream<Summary>> {
         if let Some(path) = filter.scope.clone().filter(|path| !path.0.is_empty()) {
             match self.read(Target::Path(path), no_lines()).await {
-                Ok(view) => return Ok(self.passing(self.history(Target::File(view.file)), filter)),
+                Ok(view) => return Ok(self.passing(self.file_log(Target::File(view.file)), filter)),
                 Err(error) if matches!(error.code, Code::NotFound | Code::Invalid) => {}
                 Err(error) => return Err(error),
             }
         }
-        let whole = filter.scope.as_ref().is_none_or(|scope| scope.0.is_empty());
-        let genesis = self.passing(stream::iter(whole.then(|| self.genesis())).boxed(), filter.clone());
-        Ok(self.merged(Cut::default(), filter).await?.chain(genesis).boxed())
+        let (Filter { author, labels, stamps, scope }, mut by) = (filter, None);
+        if let Some(name) = author {
+            let named = self.all_authors().await?.into_iter().filter(|it| it.grant.name == name);
+            by = Some(By { grants: named.map(|it| it.id).collect(), vouched: Some(name) });
+        }
+        Ok(self.indexed(LogFilter { by, labels, stamps, scope: scope.unwrap_or_default() }))
     }
 
-    /// The operations that pass `filter` and that this client's cut has beyond `since`.
+    pub(crate) fn indexed(&self, filter: LogFilter) -> Stream<Summary> {
+        let summaries = self.log_pages(filter, None).map_ok(|page| stream::iter(page.items).map(Ok));
+        summaries.try_flatten().try_filter(|it| future::ready(it.kind != OpKind::Step)).boxed()
+    }
+
+    /// The operations that pass `filter` and that this client's cut has beyond `since`, steps too.
     pub fn log_since(&self, since: Token, filter: Filter) -> Stream<Summary> {
         let client = self.clone();
         stream::once(async move { client.merged(client.at(since).cut().await?.0, filter).await })
@@ -102,14 +110,6 @@ impl Client {
             }
         });
         passing.boxed()
-    }
-
-    /// The genesis is in no stream, and is its own grant.
-    fn genesis(&self) -> Result<Summary> {
-        let Signed { id, op, .. } = Signed::decode(self.cluster().layout().layout.genesis.clone())?;
-        let (position, vouched, parents, files) = Default::default();
-        let (stamp, message, labels, kind) = (op.stamp, op.message, op.labels, OpKind::Genesis);
-        Ok(Summary { id, position, author: id, vouched, parents, stamp, message, labels, kind, files })
     }
 
     /// The operation whose id starts with `prefix`.

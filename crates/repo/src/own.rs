@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_core::api::{Filter, Notices, Subject, Summary, Target};
+use futures::{StreamExt, TryStreamExt, stream};
+use ogv_core::api::{By, LogFilter, Notices, Subject, Summary, Target};
 use ogv_core::{Cut, Fate, FileId, FileView, OpId, RepoPath, Result, Shard, Token, Wanted, WantedConflicts};
 
 use crate::report::{Conflict, Credit};
@@ -153,10 +153,9 @@ impl Client {
 
     /// The author's recent operations of which a decision beyond `since` has taken lines out of the tree.
     async fn removed_since(&self, since: &Cut, author: OpId, scope: &RepoPath) -> Result<Vec<Notice>> {
-        let name = self.authors([author]).await?.get(author).grant.name.clone();
-        let log = self.log(Filter { author: Some(name), ..Filter::default() }).take(RECENT);
+        let by = Some(By { grants: vec![author], vouched: None });
         let recent: Vec<Summary> =
-            log.try_filter(|it| future::ready(it.author == author)).try_collect().await?;
+            self.indexed(LogFilter { by, ..LogFilter::default() }).take(RECENT).try_collect().await?;
         let mut files = BTreeMap::<FileId, Vec<OpId>>::new();
         let edits = recent.iter().flat_map(|it| {
             it.files.iter().filter(|(_, path)| path.is_within(scope)).map(|file| (file.0, it.id))

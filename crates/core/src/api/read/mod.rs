@@ -122,8 +122,12 @@ pub enum OpKind {
     Edits,
     /// Edits, of which one or more settles another.
     Decision,
+    /// Some of the edits of a large change, or a later attempt at a change.
     Staged,
+    /// Stands for a change whose edits are all in other operations.
     Publish,
+    /// Ends or renews a claim, or holds a stale operation.
+    Step,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

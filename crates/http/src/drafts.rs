@@ -143,7 +143,7 @@ pub struct Drafted {
     op: Option<String>,
     /// Sign each, and send them in this order to `/v1/operations`, in one call or several.
     operations: Vec<Envelope>,
-    /// Of a dry run, a decision or an undo: what it would do now.
+    /// What it would do now. It comes with a dry run, a decision, an undo, and a change that cannot be just as asked.
     #[serde(skip_serializing_if = "Option::is_none")]
     foreseen: Option<Outcome>,
 }
@@ -181,7 +181,7 @@ impl Wish {
         let (message, dry_run) = (std::mem::take(&mut self.message), self.dry_run);
         let takes_away = self.undo.is_some() || self.change.iter().any(|change| change.decide.is_some());
         let plan = self.plan(&client).await?;
-        let foreseen = if dry_run || takes_away {
+        let foreseen = if dry_run || takes_away || !plan.draft.account.left.is_empty() {
             Some(Box::pin(client.dry_run(plan.clone())).await?.into())
         } else {
             None
@@ -206,6 +206,7 @@ impl Wish {
         }
         let (decisions, edits): (Vec<_>, Vec<_>) =
             change.into_iter().partition(|change| change.decide.is_some());
+        let seen = edits.first().map(|first| first.at.parse()).transpose()?;
         let reads = stream::iter(Vec::from_iter(edits.into_iter().map(|change| change.read(client))));
         let (mut changes, mut files) = (Vec::new(), BTreeSet::new());
         for (view, steps) in reads.buffered(16).try_collect::<Vec<_>>().await? {
@@ -222,7 +223,7 @@ impl Wish {
             let [from, to] = [path.into_bytes()?, to.into_bytes()?].map(RepoPath::as_typed);
             changes.push(Change::MoveDirectory { from, to });
         }
-        let mut plan = client.plan(changes).await?;
+        let mut plan = client.plan_as_of(seen, changes).await?;
         for change in decisions {
             let FileChange {
                 at,

@@ -42,6 +42,8 @@ struct Memory {
     reader: Reader,
     /// The cut up to which it has had the news of its edits.
     heard: Option<Token>,
+    /// The cut at which it last learnt where directories are.
+    oriented: Option<Token>,
     sent: calls::Record,
     /// What the agent last called itself.
     model: Option<String>,

@@ -58,7 +58,9 @@ impl Agent {
         let (version, asked) =
             (asked.version, args::Lines { path: asked.path, start: asked.start, end: asked.end });
         let (range, mut memory) = (asked.range()?, self.memory.lock().await);
-        let view = self.latest().await?.read_path(path(&asked.path)).await;
+        let client = self.latest().await?;
+        memory.oriented.get_or_insert_with(|| client.token());
+        let view = client.read_path(path(&asked.path)).await;
         let view = view.inspect_err(|error| {
             if !error.retryable() {
                 memory.reader.forget(&path(&asked.path));
@@ -105,7 +107,9 @@ impl Agent {
     pub async fn list_paths(&self, asked: args::List) -> Result<String> {
         let (scope, after) = (path(&asked.path), asked.after.as_deref().map(path));
         let call = Call::List { scope: scope.clone(), recursive: asked.recursive, after, limit: MOST_ITEMS };
-        let found = reply!(self.latest().await?.call(call).await?.reply, List);
+        let response = self.latest().await?.call(call).await?;
+        let found = reply!(response.reply, List);
+        self.memory.lock().await.oriented = Some(response.token);
         let mut page = Page::new(LIST_BYTES);
         let fits = |Listed { path, file }: &&Listed| page.add(&(one_line(path) + file.map_or("/", |_| "")));
         let shown = found.items.iter().take_while(fits).count();

@@ -66,7 +66,7 @@ impl Agent {
         labels.entry("model".into()).or_insert(memory.model.clone().unwrap_or("unknown".into()));
         let client = client.with_labels(labels).apart();
         let Prepared { plan, dry_run, intended, decides } =
-            unless_cancelled(call, prepare(&client, &memory.reader, request)).await?;
+            unless_cancelled(call, prepare(&client, memory, request)).await?;
         if plan.is_empty() {
             return Ok("Nothing was saved, as the change leaves everything as it is.".into());
         }
@@ -75,6 +75,7 @@ impl Agent {
             let (verdict, files) = (if foreseen.held { "be held" } else { "land" }, files(&foreseen));
             return Ok(format!("Nothing was saved. It would {verdict}, in {files}.{}", details(&foreseen)));
         }
+        let reorients = !plan.draft.claiming.moves.is_empty() || !plan.draft.account.left.is_empty();
         intended.iter().for_each(|intended| memory.reader.sending(intended));
         let landed = client.land(plan, &message).await;
         let (op, paths) = (Default::default(), intended.iter().flat_map(Intended::paths).cloned().collect());
@@ -87,6 +88,9 @@ impl Agent {
             news: News::Delivered,
         };
         let (landed, reader) = (note(memory, call, sent, landed)?, &mut memory.reader);
+        if reorients {
+            memory.oriented = Some(landed.token.clone());
+        }
         decides.iter().for_each(|seen| reader.forget_conflict(seen));
         let Some(intended) = intended else { return Ok(report_unseen(&client, reader, &landed).await) };
         let remarks = reader.landed(&client, intended, &landed).await;
@@ -118,12 +122,14 @@ fn note(memory: &mut Memory, call: &Call, sent: Sent, landed: Result<Landed>) ->
     landed
 }
 
-async fn prepare(client: &Client, reader: &Reader, request: Request) -> Result<Prepared> {
+async fn prepare(client: &Client, memory: &Memory, request: Request) -> Result<Prepared> {
+    let reader = &memory.reader;
     Ok(match request {
         Request::Change { steps, each_file, dry_run } => {
             let steps = steps.into_iter().map(args::Step::parse).collect::<Result<_>>()?;
             let mut intended = reader.plan(client, steps).await?;
-            let mut plan = client.plan(std::mem::take(&mut intended.changes)).await?;
+            let mut plan =
+                client.plan_as_of(memory.oriented.clone(), std::mem::take(&mut intended.changes)).await?;
             plan.each_file = each_file;
             Prepared { plan, dry_run, intended: Some(intended), decides: None }
         }
@@ -200,7 +206,7 @@ fn details(landed: &Landed) -> String {
         ("Not applied", Vec::from_iter(held)),
         ("Lines removed", landed.removed.iter().map(lost).collect()),
         ("Held lines dropped", landed.dropped.iter().map(lost).collect()),
-        ("Left as it is", left.collect()),
+        ("Not done as asked", left.collect()),
     ];
     let rows = lists.into_iter().filter(|(_, items)| !items.is_empty());
     rows.map(|(title, items)| format!("\n{title}: {}", page::some(items.into_iter()))).collect()

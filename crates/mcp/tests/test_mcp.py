@@ -230,7 +230,7 @@ async def test_long_files_and_lists_come_whole_in_pages(call, rival, here):
     assert "".join(await call.pages("list", path=here)).splitlines() == [each.path for each in rival.ls(here)]
     empty = [rival.read(f"{here}/{number:03}") for number in range(10)]
     for word in ("a\n", "b\n"):
-        rival.land(*(file.append(word) for file in empty), message="Clash")
+        rival.land(*(file.append(word) for file in empty), message="Clash", each_file=True)
     listed = re.findall(r"conflict \w+ in (.*):", "".join(await call.pages("conflicts", path=here)))
     assert sorted(listed) == [file.path for file in empty]
 
@@ -428,3 +428,5 @@ async def test_an_operation_is_shown_and_a_directory_moves(call, rival, path, he
     )
     assert re.fullmatch(r"Landed \w+\.", await call("move", path=here, to=f"{here}-moved"))
     assert await call("list", path=f"{here}-moved") == f"{here}-moved/file\n"
+    await call("write", path=f"{here}/shim", content="")
+    assert await call("list", path=here) == f"{here}/shim\n"

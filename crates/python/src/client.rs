@@ -93,9 +93,10 @@ impl Client {
         blame: bool,
     ) -> impl Future<Output = Result<Plan>> + use<> {
         let (client, changes) =
-            (self.client.clone(), edits.iter().map(|edit| edit.get().0.clone()).collect());
+            (self.client.clone(), edits.iter().map(|edit| edit.get().change.clone()).collect());
+        let oldest = edits.iter().filter_map(|edit| edit.get().read.clone()).min_by_key(|(when, _)| *when);
         async move {
-            let mut plan = client.plan(changes).await?;
+            let mut plan = client.plan_as_of(oldest.map(|(_, token)| token), changes).await?;
             (plan.each_file, plan.reads_lines) = (each_file, blame);
             Ok(plan)
         }

@@ -1,6 +1,7 @@
 //! A file as it was read, and the edits that can be made against that.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use ogv_client::{Change, Client, Wish};
@@ -14,19 +15,29 @@ use crate::text::{Place, Text};
 
 /// One step of a change. Nothing happens until it is given to `land`.
 #[pyclass(frozen, module = "ogv")]
-pub struct Edit(pub Change);
+pub struct Edit {
+    pub change: Change,
+    /// When its file was read, and at which cut.
+    pub read: Option<(Instant, Token)>,
+}
+
+impl From<Change> for Edit {
+    fn from(change: Change) -> Self {
+        Self { change, read: None }
+    }
+}
 
 /// A new file, at a path that is free.
 #[pyfunction]
 #[pyo3(signature = (path, content, *, mode = "file"))]
 pub fn create(path: Place, content: Text, mode: &str) -> PyResult<Edit> {
-    Ok(Edit(Change::Create(Entry { path: path.0, mode: mode_named(mode)? }, content.0)))
+    Ok(Edit::from(Change::Create(Entry { path: path.0, mode: mode_named(mode)? }, content.0)))
 }
 
 /// Moves every file that is under `path` when the change is made.
 #[pyfunction]
 pub fn move_directory(path: Place, to: Place) -> Edit {
-    Edit(Change::MoveDirectory { from: Place::scope(Some(path)), to: Place::scope(Some(to)) })
+    Edit::from(Change::MoveDirectory { from: Place::scope(Some(path)), to: Place::scope(Some(to)) })
 }
 
 fn mode_named(name: &str) -> PyResult<Mode> {
@@ -39,15 +50,16 @@ pub struct File {
     pub view: Arc<FileView>,
     pub bytes: Bytes,
     pub token: Token,
+    pub read: Instant,
 }
 
 impl File {
     pub async fn of(client: &Client, view: Arc<FileView>, token: Token) -> ogv_core::Result<Self> {
-        Ok(Self { bytes: client.bytes(&view.lines).await?, view, token })
+        Ok(Self { bytes: client.bytes(&view.lines).await?, view, token, read: Instant::now() })
     }
 
     fn edit(&self, wish: Wish) -> Edit {
-        Edit(Change::To(self.view.clone(), wish))
+        Edit { change: Change::To(self.view.clone(), wish), read: Some((self.read, self.token.clone())) }
     }
 }
 
@@ -58,7 +70,7 @@ impl File {
     fn new(state: &[u8]) -> PyResult<Self> {
         let (view, bytes, token) =
             codec::decode(state).map_err(|cause| PyValueError::new_err(cause.message))?;
-        Ok(Self { view, bytes, token })
+        Ok(Self { view, bytes, token, read: Instant::now() })
     }
 
     fn __getnewargs__<'py>(&self, py: Python<'py>) -> (Bound<'py, PyBytes>,) {

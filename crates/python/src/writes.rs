@@ -37,7 +37,12 @@ impl Change {
     /// `file`, read whole, as this change leaves it. Edits to that can be signed before this is sent, and are sent after it.
     fn applied_to(&self, py: Python<'_>, file: &File) -> PyResult<File> {
         let view = self.0.applied_to(&file.view).map_err(|error| records::error(py, error, None))?;
-        Ok(File { bytes: view.lines.text.clone(), view: Arc::new(view), token: file.token.clone() })
+        Ok(File {
+            bytes: view.lines.text.clone(),
+            view: Arc::new(view),
+            token: file.token.clone(),
+            read: file.read,
+        })
     }
 
     fn __bytes__<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
@@ -149,7 +154,7 @@ pub struct Question {
 impl Question {
     /// The rest of the landing.
     fn answer(&self, edits: Option<Vec<Py<Edit>>>) -> PyResult<Job> {
-        let wish = |edit: &Py<Edit>| match &edit.get().0 {
+        let wish = |edit: &Py<Edit>| match &edit.get().change {
             ogv_client::Change::To(view, wish) if Arc::ptr_eq(view, &self.file.get().view) => {
                 Ok(wish.clone())
             }

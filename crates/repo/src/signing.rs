@@ -1,10 +1,19 @@
-//! Signing for a caller that sends the operations itself, later.
+//! Planning and signing for a caller whose reads, or whose sending, are apart in time from the call.
 
-use crate::{Client, Parcel, Plan};
+use ogv_core::{Result, Token};
+
+use crate::{Change, Client, Parcel, Plan};
 
 impl Client {
+    /// As [`Client::plan`], for changes that were thought out at `seen`. A new file follows a directory that has
+    /// been moved since then, even if this client has read at a later cut.
+    pub async fn plan_as_of(&self, seen: Option<Token>, changes: Vec<Change>) -> Result<Plan> {
+        let moves_one = changes.iter().any(|change| matches!(change, Change::MoveDirectory { .. }));
+        seen.filter(|_| !moves_one).map_or_else(|| self.clone(), |seen| self.at(seen)).plan(changes).await
+    }
+
     /// As [`Client::sign`], having read the repository's rules, so that an entry in a list cannot hold the whole change.
-    pub async fn sign_under_rules(&self, plan: Plan, message: &str) -> ogv_core::Result<Parcel> {
+    pub async fn sign_under_rules(&self, plan: Plan, message: &str) -> Result<Parcel> {
         if plan.draft.edits().nth(1).is_some() {
             Box::pin(self.rules()).await?;
         }

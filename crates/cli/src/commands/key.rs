@@ -127,6 +127,7 @@ async fn list(client: &Client, cx: &Context) -> Result<()> {
             let (key, name) = (out.palette.paint(style::ID, grant.key.short()), Safe::new(&grant.name));
             match sponsor {
                 Some(sponsor) => write!(out, "{key}  {name:24} agent of {}", Safe::new(sponsor))?,
+                None if grant.kind == Kind::Node => write!(out, "{key}  {name:24} node")?,
                 None => write!(out, "{key}  {name:24} person")?,
             }
             let marks = [(grant.admin, ", admin"), (grant.vouch, ", may vouch"), (*revoked, ", revoked")];

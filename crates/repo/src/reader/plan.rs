@@ -116,6 +116,7 @@ impl Reader {
     pub async fn landed(&mut self, client: &Client, plan: Intended, landed: &Landed) -> Remarks {
         landed.files.iter().for_each(|file| self.forget(&file.path));
         let now_at = landed.files.iter().map(|file| &file.path);
+        let now_at = now_at.filter(|path| landed.left.iter().all(|told| told.path != **path));
         let moved = now_at
             .filter(|path| {
                 !plan.paths.contains(*path) && !path.directories().any(|it| plan.paths.contains(&it))

@@ -92,7 +92,14 @@ async fn agents_land_contend_and_decide() {
     let digest = format!("/v1/digest?at={}", text(&file["token"]));
     assert_eq!(five.get(&digest).await.unwrap(), nine.get(&digest).await.unwrap());
     assert_eq!(five.get("/v1/status").await.unwrap().as_array().unwrap().len(), 6);
-    assert_eq!(paged(&mut five, &format!("/v1/authors?{after}"), "name").await.len(), 3);
+    assert_eq!(
+        paged(&mut five, &format!("/v1/authors?{after}"), "kind")
+            .await
+            .iter()
+            .filter(|kind| *kind != "node")
+            .count(),
+        3
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -60,6 +60,8 @@ pub(crate) struct Shared {
     routes: RwLock<Arc<Routes>>,
     pub(crate) layout_asked: Mutex<Instant>,
     clients: AtomicUsize,
+    /// How many reads were of paths whose shard was not known.
+    pub(crate) lookups: AtomicUsize,
     pub(crate) random: Mutex<StdRng>,
     pub(crate) hedges: HedgeBudget,
     pub(crate) crowd: Crowd,
@@ -152,6 +154,7 @@ impl Cluster {
             routes: RwLock::new(Arc::new(routes)),
             layout_asked: Mutex::new(Instant::now()),
             clients: AtomicUsize::new(0),
+            lookups: AtomicUsize::new(0),
             hedges: HedgeBudget::default(),
             crowd: Crowd::default(),
             heard: Heard::default(),

@@ -11,6 +11,7 @@ mod embedded;
 mod files;
 mod health;
 mod large;
+mod locate;
 mod news;
 mod overdue;
 mod packs;

@@ -118,6 +118,12 @@ impl Client {
     /// Some files in the order asked, with one call to each node that has any. Each is at least as new as this client's
     /// token. To have them all at one cut, call this on a [`Client::snapshot`].
     pub async fn read_files(&self, files: Vec<(Target, Wanted)>) -> Result<Vec<Result<FileView>>> {
+        self.locate(
+            files
+                .iter()
+                .filter_map(|(target, _)| if let Target::Path(path) = target { Some(path) } else { None }),
+        )
+        .await;
         let (routes, mut by_node) = (self.cluster.routes(), BTreeMap::<_, Vec<_>>::new());
         let node_of = |target: &Target| {
             let shard = match target {

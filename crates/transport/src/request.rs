@@ -42,6 +42,9 @@ impl Client {
             call.submissions().is_some()
                 || matches!(call, Call::Latest | Call::Everything | Call::SetLayout(_))
         };
+        if let Some((Aim::Path(path), _)) = calls.first().map(Call::aim) {
+            self.locate([path].into_iter()).await;
+        }
         // These must work on a node that is behind.
         let is_tokenless = matches!(calls[..], [Call::Welcome | Call::Status]);
         let chain = match self.exact.as_ref().filter(|_| !calls.iter().any(is_timeless)) {

@@ -103,6 +103,12 @@ impl Routes {
         self.regions[region].by_shard[usize::from(shard.0)].first().copied()
     }
 
+    /// Whether the nodes of `region` have different shards, and have answered within `time`.
+    pub(crate) fn is_split_and_within(&self, region: usize, time: Duration) -> bool {
+        let Region { nodes, by_shard, quickest, .. } = &self.regions[region];
+        by_shard[0].len() < nodes.len() && quickest.load(Relaxed) <= time.as_micros() as u64
+    }
+
     pub(crate) fn note_round_trip(&self, node: NodeId, time: Duration) {
         let micros = time.as_micros() as u64 + 1;
         for region in self.regions.iter().filter(|region| region.nodes.contains(&node)) {

@@ -53,6 +53,9 @@ pub const SMALL_FRAME: usize = 1000;
 pub const BATCH_BYTES: usize = 1 << 20;
 pub const BATCH_OPERATIONS: usize = 256;
 pub const BATCHES_AT_ONCE: usize = 8;
+/// A process asks for a path's shard before reading it if its nodes are this near, but not for its first few reads.
+pub const NEAR: Duration = Duration::from_millis(5);
+pub const SHORT_LIFE: usize = 2;
 /// Paths whose shard is remembered. When there are more, all are forgotten.
 pub const ROUTED_PATHS: usize = 2_000_000;
 

@@ -114,6 +114,8 @@ pub enum Call {
     Save(Saving),
     /// Answered by `Reply::Answer`.
     Query(super::Query),
+    /// The shard of the file at each path, as far as this node knows now. That only guides the next call.
+    Shards(#[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")] Vec<RepoPath>),
 }
 
 /// Which node answers a call without passing it on.
@@ -162,7 +164,7 @@ impl Call {
         use Call::*;
         let first = |shard: Option<Shard>| shard.map_or(Aim::Any, Aim::Shard);
         match self {
-            Welcome | Cut | Find { .. } | Authors { .. } => (Aim::Any, Pace::Quick),
+            Welcome | Cut | Shards(_) | Find { .. } | Authors { .. } => (Aim::Any, Pace::Quick),
             Read { target, .. } => (target.aim(), Pace::Quick),
             Submit(_) | Save(_) => (Aim::Writer, Pace::Round),
             Latest | Everything => (Aim::Any, Pace::Round),
@@ -235,6 +237,7 @@ pub enum Reply {
     Incomplete,
     Save(Vec<Result<Saved>>),
     Answer(Answer),
+    Shards(Vec<Option<Shard>>),
 }
 
 impl Reply {

@@ -101,6 +101,7 @@ impl Query {
         Ok(match request.call.clone() {
             Call::Submit(_)
             | Call::Save(_)
+            | Call::Shards(_)
             | Call::Read { .. }
             | Call::Query(_)
             | Call::Latest

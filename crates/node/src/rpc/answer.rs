@@ -4,8 +4,8 @@ use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::api::{Call, Pace, Reply, Request, Response, Saving, Welcome};
-use ogv_core::{Code, NodeId, OpId, PublicKey, Result, SignedLayout, Token, error, fail};
+use ogv_core::api::{Call, Pace, Reply, Request, Response, Saving, Target, Welcome};
+use ogv_core::{Code, NodeId, OpId, PublicKey, Result, Shard, SignedLayout, Token, error, fail};
 use ogv_net::Need;
 use tokio::time::timeout;
 
@@ -13,6 +13,7 @@ use crate::feed::Wait;
 use crate::rpc::{Service, v1};
 use crate::scheduler::{Permit, Start};
 use crate::views::LiveView;
+use crate::work::sized;
 
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
@@ -86,6 +87,12 @@ impl Service {
         };
         self.check_token(&request.token)?;
         match &request.call {
+            Call::Shards(paths) => {
+                let (now, paths) = (live.view.now()?, paths.clone());
+                let shard = move |path| live.view.resolve(&Target::Path(path), &now).ok().map(Shard::of_file);
+                let shards = sized(paths.len() << 10, || paths.into_iter().map(shard).collect()).await;
+                Ok(Response { token: request.token.clone(), reply: Reply::Shards(shards) })
+            }
             Call::Read { target, wanted } => self.query.read(live, request, target, wanted).await,
             Call::Query(query) => {
                 let is_large = query.aim().1 == Pace::Sweep;

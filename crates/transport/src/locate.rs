@@ -1,0 +1,39 @@
+//! Finds out which node has the file at a path, so that the read goes straight there.
+//!
+//! Any node would fetch the file from the right one. But that takes the cluster about eight packets and sends the
+//! bytes twice, and asking first takes three. It is not worth a round trip from afar, nor new connections for a
+//! process that is about to end.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use ogv_core::RepoPath;
+use ogv_core::api::{Call, FILES_PER_READ, Reply, Request};
+
+use crate::Client;
+use crate::tuning::{NEAR, SHORT_LIFE};
+
+impl Client {
+    /// Learns the shards of those `paths` that this process does not know, if that is worth a call.
+    pub(crate) async fn locate<'a>(&self, paths: impl Iterator<Item = &'a RepoPath>) {
+        if self.answerer.is_some()
+            || self.node.is_some()
+            || !self.cluster.routes().is_split_and_within(self.turn.region, NEAR)
+        {
+            return;
+        }
+        let unknown = paths.filter(|path| self.cluster.shard_of(path).is_none());
+        let unknown = Vec::from_iter(unknown.take(FILES_PER_READ).cloned());
+        if unknown.is_empty() || self.cluster.0.lookups.fetch_add(1, Relaxed) < SHORT_LIFE {
+            return;
+        }
+        let request =
+            Request { token: Default::default(), exact: false, call: Call::Shards(unknown.clone()) };
+        // Without an answer the read is only passed on.
+        if let Ok(Reply::Shards(shards)) =
+            Box::pin(self.without_retries().request(request)).await.map(|it| it.reply)
+        {
+            let found = unknown.iter().zip(shards).filter_map(|(path, shard)| Some((path, shard?)));
+            found.for_each(|(path, shard)| self.cluster.remember_shard(path, shard));
+        }
+    }
+}

@@ -2,6 +2,7 @@
 //! entries of lists.
 
 mod claims;
+mod lists;
 mod tuning;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,7 @@ use crate::views::{LiveView, Views};
 
 pub struct Duties {
     signer: Arc<Signer>,
+    query: Arc<Query>,
     views: Arc<Views>,
     peers: Arc<Peers>,
     feeds: Arc<Feeds>,
@@ -30,6 +32,7 @@ pub struct Duties {
     clients: Embedded,
     /// The claims that this node is driving.
     driven: Mutex<BTreeSet<OpId>>,
+    lists: lists::Lists,
 }
 
 impl Duties {
@@ -44,9 +47,19 @@ impl Duties {
         let options =
             Options { timeout: TIMEOUT, wait_for_node: false, clock: Arc::new(move || clock.now()), seed };
         let clients = Embedded::with_options((*peers.topology().signed).clone(), peers.me, options)?;
-        let duties =
-            Arc::new(Self { signer, views, peers, feeds, scheduler, clients, driven: Mutex::default() });
+        let duties = Arc::new(Self {
+            signer,
+            views,
+            peers,
+            feeds,
+            scheduler,
+            clients,
+            query,
+            lists: Default::default(),
+            driven: Mutex::default(),
+        });
         tokio::spawn(duties.clone().keep_voiding());
+        tokio::spawn(duties.clone().keep_lists());
         Ok(duties)
     }
 

@@ -79,3 +79,30 @@ async fn a_claim_is_voided_once_within_seconds_of_its_drivers_last_word() {
         "upgrade the client",
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_drives_a_posted_claim_whole_or_not_at_all_and_a_repeat_changes_nothing() {
+    let cluster = Cluster::at(Level::CLAIMS).await;
+    let (program, f, g) = (cluster.agent("program").await, cluster.file("f").await, cluster.file("g").await);
+    let post = async |region: &str, claim: &Signed| {
+        let client = program.in_region(region).unwrap();
+        client.save(Saving { drive: true, ..saving(claim) }).await.remove(0).unwrap();
+        client
+            .set(claim.id)
+            .await
+            .unwrap()
+            .unwrap()
+            .steps
+            .into_iter()
+            .map(|(step, _)| step)
+            .collect::<Vec<_>>()
+    };
+    let first = sign(&program, claim(Driver::Node, vec![rewrite(&f, "first"), creation("h")]));
+    let second = sign(&program, claim(Driver::Node, vec![rewrite(&f, "second"), rewrite(&g, "second")]));
+    for region in ["r0", "r1"] {
+        assert_eq!(post(region, &first).await, [Step::Publish]);
+        assert_eq!(post(region, &second).await, [Step::Void]);
+    }
+    assert_eq!([cluster.text("f").await, cluster.text("g").await], ["a\nfirst\nc\n", "a\nb\nc\n"]);
+    assert_refused(step(&program, second.id, Step::Publish).await, Code::Forbidden, "only its driver");
+}

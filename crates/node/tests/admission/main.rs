@@ -2,5 +2,6 @@
 
 mod claims;
 mod cluster;
+mod lists;
 mod rights;
 mod stale;

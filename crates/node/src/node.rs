@@ -15,7 +15,7 @@ use crate::clock::{Clock, WallClock};
 use crate::cluster::{Agreement, Membership, Pace, Peers, Topology};
 use crate::duties::Duties;
 use crate::feed::{Decoded, Feeds};
-use crate::health::{Auditor, Gauges, Status, keep_comparing_clocks};
+use crate::health::{Auditor, Balancer, Gauges, Status, keep_comparing_clocks};
 use crate::ingest::{Admission, Keys, Packer, Signer, node_key};
 use crate::query::Query;
 use crate::rpc::{Service, TicketKey};
@@ -108,7 +108,7 @@ impl Node {
         tokio::spawn(keep_comparing_clocks(clock.clone(), peers.clone(), vitals.clone()));
         let auditor =
             Arc::new(Auditor { peers: peers.clone(), views: views.clone(), vitals: vitals.clone() });
-        let status = Status {
+        let status = Arc::new(Status {
             peers: peers.clone(),
             store: store.clone(),
             views: views.clone(),
@@ -117,10 +117,14 @@ impl Node {
             vitals: vitals.clone(),
             clock: clock.clone(),
             gauges,
-        };
+        });
+        let agreement = Agreement::start(membership.clone(), fork().r#gen());
+        let balancer = Arc::new(Balancer::new(status.clone(), tuning.cores));
+        tokio::spawn(balancer.clone().run(agreement.clone(), node_key(&secret), tuning.absence));
         let service = Arc::new(Service {
             peers: peers.clone(),
-            agreement: Agreement::start(membership.clone(), fork().r#gen()),
+            agreement,
+            balancer,
             membership,
             store,
             views: views.clone(),

@@ -15,6 +15,8 @@ pub struct Tuning {
     pub commit_interval: Duration,
     /// How often, on average, this node compares its digests with the other regions'.
     pub audit_interval: Duration,
+    /// The shards of a node that has not answered for this long are built on others.
+    pub absence: Duration,
     /// So much of one stream's slices, if they come together, is worked on by another thread before it is applied.
     pub ahead_bytes: usize,
     /// How many the node may use.
@@ -31,6 +33,7 @@ impl Default for Tuning {
             checkpoint_patches: 24,
             commit_interval: Duration::from_secs(10),
             audit_interval: Duration::from_secs(1800),
+            absence: Duration::from_secs(600),
             ahead_bytes: 64 << 10,
             cores: 4,
             feed: Default::default(),

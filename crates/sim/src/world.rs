@@ -105,6 +105,7 @@ impl World {
             checkpoint_patches: pick([1, 3, 24]) as u32,
             commit_interval: Duration::from_millis(pick([200, 1000, 10_000])),
             audit_interval: Duration::from_millis(pick([3000, 600_000, 600_000])),
+            absence: Duration::from_secs(600),
             feed: ogv_node::FeedTuning {
                 cache_bytes: [2000, 1 << 20][(seed / FOLLOWED % 2) as usize],
                 busy_beat: Duration::from_millis([25, 60][(seed % 11 % 2) as usize]),

@@ -72,6 +72,8 @@ pub enum PeerCall {
     /// The first packs of some streams that no holder has, and that views have or need.
     Lost(Vec<Position>),
     Ask(Token, Ask),
+    /// How busy it has been, if its layout has this version.
+    Load(u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ mod topology;
 
 pub use agreement::Agreement;
 pub use ask::Ask;
+pub use ballot::Vote;
 pub use membership::Membership;
 pub use message::{FeedRequest, PeerCall, Question, reply};
 pub use pace::Pace;

@@ -1,11 +1,11 @@
 //! What the rest of a node asks of the feed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use ogv_core::{Cut, NodeId, Position, Result, error};
+use ogv_core::{Cut, NodeId, Position, Result, Shard, error};
 use ogv_net::Connection;
 use ogv_store::Store;
 use parking_lot::Mutex;
@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::cluster::{Membership, Pace, Peers};
 use crate::feed::ViewFeed;
+use crate::feed::borrowed::Borrowed;
 use crate::feed::driver::{Driver, Look, Request};
 use crate::feed::losses::Losses;
 use crate::feed::machine::{Input, Latest, LinkId, Machine, Wait};
@@ -42,6 +43,9 @@ pub struct Feeds {
     pub(super) store_hurried: Notify,
     pub(super) fetches: Semaphore,
     pub(super) released: Released,
+    pub(super) borrowed: Mutex<Borrowed>,
+    /// A sample of the pieces that this node's views have been sent, by shard.
+    pub(super) piece_counts: Mutex<BTreeMap<Shard, u64>>,
     pub losses: Losses,
     /// This node's views. Each is kept by its tasks.
     pub(super) followed: Mutex<Vec<Weak<ViewFeed>>>,
@@ -80,6 +84,8 @@ impl Feeds {
             store_hurried,
             fetches,
             released,
+            borrowed: Mutex::default(),
+            piece_counts: Mutex::default(),
             losses,
             followed,
             last_view,
@@ -160,6 +166,11 @@ impl Feeds {
     pub fn known(&self) -> Cut {
         let known = self.machine.lock().known();
         self.losses.without_void(known)
+    }
+
+    /// Which shards have been busy since the last call, in proportion.
+    pub fn take_piece_counts(&self) -> BTreeMap<Shard, u64> {
+        std::mem::take(&mut self.piece_counts.lock())
     }
 
     pub fn tick(&self) -> Duration {

@@ -4,6 +4,7 @@
 //! own packs, and `view` takes what it delivers. A view that has missed some fetches them from a holder's `supply`.
 //! `v1` lets all that work beside nodes of the first release.
 
+mod borrowed;
 mod decoded;
 mod driver;
 mod feeds;

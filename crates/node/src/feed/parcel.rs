@@ -35,19 +35,27 @@ impl Parcel {
         Ok(Parcel { position: pack.position, entries: entries.into() })
     }
 
-    /// Each entry that is for `shards`: as it is stored, and its content.
-    fn entries_for(&self, shards: ShardSet) -> impl Iterator<Item = (&[u8], &[u8])> {
+    /// Each entry, with the bytes that it takes up.
+    fn entries(&self) -> impl Iterator<Item = (Entry<'_>, &[u8])> {
         let mut rest = &self.entries[..];
         std::iter::from_fn(move || {
-            loop {
-                let ((audience, content), after): (Entry, _) = codec::take(rest).ok()?;
-                let whole = &rest[..rest.len() - after.len()];
-                rest = after;
-                if audience.is_none_or(|shard| shards.contains(shard)) {
-                    return Some((whole, content));
-                }
-            }
+            let (entry, after) = codec::take(rest).ok()?;
+            let whole = &rest[..rest.len() - after.len()];
+            rest = after;
+            Some((entry, whole))
         })
+    }
+
+    /// Each entry that is for `shards`: as it is stored, and its content.
+    fn entries_for(&self, shards: ShardSet) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let wanted =
+            self.entries().filter(move |((audience, _), _)| audience.is_none_or(|it| shards.contains(it)));
+        wanted.map(|((_, content), whole)| (whole, content))
+    }
+
+    /// The shard of each piece that has one.
+    pub fn audiences(&self) -> impl Iterator<Item = Shard> {
+        self.entries().filter_map(|((audience, _), _)| audience)
     }
 
     pub fn narrow(&self, shards: ShardSet) -> Parcel {

@@ -29,7 +29,11 @@ impl Feeds {
             let lacking = machine.known().beyond(&request.after);
             let firsts = lacking.iter().filter(|last| !request.full.contains(&last.stream));
             let firsts = firsts.map(|last| Position { number: request.after.get(last.stream) + 1, ..last });
-            firsts.flat_map(|first| machine.cached(request.group as u16, first, request.shards)).collect()
+            let from = |first| match machine.cached(request.group as u16, first, request.shards) {
+                none if none.is_empty() => self.borrowed.lock().from(first, request.shards),
+                cached => cached,
+            };
+            firsts.flat_map(from).collect()
         };
         Ok(parcels)
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::Health;
-use ogv_core::{Code, Cut, NodeId, Position, Result, error, fail};
+use ogv_core::{Code, Cut, NodeId, Position, Result, ShardSet, error, fail};
 use ogv_net::{HEDGE_DELAY, hedged};
 use ogv_view::Slice;
 use parking_lot::Mutex;
@@ -158,7 +158,11 @@ impl Feeds {
     async fn fetch(&self, request: &FeedRequest, lacking: &Cut, is_much: bool) -> Result<Vec<Parcel>> {
         let route = self.machine.lock().suppliers(request.group);
         let (lane, delay) = if is_much { (Lane::Bulk, SLOW_HEDGE_DELAY) } else { (Lane::Usual, HEDGE_DELAY) };
+        let is_backup = self.machine.lock().routes().groups.get(request.group).is_some_and(|it| it.is_backup);
+        let whole = FeedRequest { shards: ShardSet::ALL, ..request.clone() };
         let from = async |node: NodeId| {
+            let is_borrowed = is_backup && !self.peers.topology().is_near(node);
+            let request = if is_borrowed { &whole } else { request };
             let parcels = match node == self.peers.me {
                 true => self.supply(request).await,
                 false => self.peers.call_in(lane, node, &PeerCall::Parcels(request.clone())).await,
@@ -171,6 +175,9 @@ impl Feeds {
             };
             if !parcels.iter().any(|parcel| lacking.contains(parcel.position)) {
                 fail!(Behind, "node {} lacks those packs too", node.0);
+            }
+            if is_borrowed {
+                self.borrowed.lock().keep(&parcels);
             }
             Ok(parcels)
         };

@@ -1,9 +1,12 @@
-//! What a node knows of its own soundness: its status, and the audit that compares it with the others.
+//! What a node knows of its own soundness: its status, the audit that compares it with the others, and its load.
 
 mod audit;
+mod balance;
+mod balancer;
 mod clocks;
 mod status;
 
 pub use audit::Auditor;
+pub use balancer::Balancer;
 pub use clocks::keep_comparing_clocks;
 pub use status::{Gauges, Status};

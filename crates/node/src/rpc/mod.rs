@@ -15,7 +15,7 @@ use crate::clock::Clock;
 use crate::cluster::{Agreement, Membership, Peers};
 use crate::duties::Duties;
 use crate::feed::Feeds;
-use crate::health::{Auditor, Status};
+use crate::health::{Auditor, Balancer, Status};
 use crate::ingest::{Admission, Keys};
 use crate::query::Query;
 use crate::scheduler::Scheduler;
@@ -35,7 +35,8 @@ pub struct Service {
     pub admission: Admission,
     pub scheduler: Arc<Scheduler>,
     pub auditor: Arc<Auditor>,
-    pub status: Status,
+    pub status: Arc<Status>,
+    pub balancer: Arc<Balancer>,
     pub tickets: TicketKey,
     pub clock: Arc<Clock>,
     pub duties: Arc<Duties>,

@@ -69,6 +69,7 @@ impl Service {
             PeerCall::Audited { shards, fault } => reply(self.auditor.audited(shards, fault)),
             PeerCall::Status => reply(Ok(self.status.own())),
             PeerCall::Motion(motion) => reply(self.agreement.vote(motion).await),
+            PeerCall::Load(version) => reply(Ok(self.balancer.load(version))),
             PeerCall::Pledge => reply(self.agreement.pledge().await),
             PeerCall::Lost(firsts) => {
                 self.feeds.losses.note_missing(&firsts);

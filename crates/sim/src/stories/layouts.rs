@@ -78,3 +78,21 @@ fn an_admin_can_force_a_change_when_most_seats_are_gone() {
     world.mend().unwrap();
     world.assert_one_layout(layout);
 }
+
+#[test]
+fn the_shards_of_a_node_that_stays_away_are_built_on_its_neighbours() {
+    let tune = |world: &mut World| world.tuning.absence = Duration::from_secs(8);
+    let (mut world, clients) = cluster(4, 1, Placement::Global, tune);
+    let saved = (0..12).map(|file| world.create(0, &clients[0], &format!("file{file}"))).last().unwrap();
+    world.cut_power(NodeId(3)).unwrap();
+    let served = |world: &World| (0..3).map(|node| world.metric(node, "view_shards")).sum::<f64>();
+    assert!(!world.run_until(8000, |world| served(world) == 256.0));
+    assert!(world.run_until(30_000, |world| served(world) == 256.0));
+    let reader = clients[0].at(saved);
+    world.wait(0, async move {
+        for file in 0..12 {
+            assert_eq!(reader.cat(&*format!("file{file}")).await?, "text\n");
+        }
+        Ok(())
+    });
+}

@@ -1,0 +1,163 @@
+//! Which shards should move, given how busy each node is. It sees no clock and no network.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::{Layout, NodeId, Shard, ShardSet};
+use serde::{Deserialize, Serialize};
+
+/// A node sheds shards when it uses this share of its cores, and this many times the median of its region.
+const CROWDED: f64 = 0.65;
+const UNEVEN: f64 = 1.25;
+/// Each node that gains shards has the stores read all of history, so few do at once.
+const RECEIVERS: usize = 3;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    /// The share of its cores that it has used lately.
+    pub busy: f64,
+    /// How many pieces of packs each of its shards has had lately.
+    pub pieces: BTreeMap<Shard, u64>,
+}
+
+/// The nodes of `region` that answer and have shards, idlest first. One with none has been drained, or is a busy hub.
+fn candidates(layout: &Layout, region: &str, loads: &BTreeMap<NodeId, Load>) -> Vec<(NodeId, f64)> {
+    let serving = layout.in_region(region).filter(|&id| layout.node(id).shards != ShardSet::default());
+    let mut nodes = Vec::from_iter(serving.filter_map(|id| Some((id, loads.get(&id)?.busy))));
+    nodes.sort_by(|a, b| a.1.total_cmp(&b.1));
+    nodes
+}
+
+/// In each region that has one, the node that is far busier than most.
+pub fn crowded(layout: &Layout, loads: &BTreeMap<NodeId, Load>) -> BTreeSet<NodeId> {
+    let in_region = |region: &String| {
+        let mut nodes = candidates(layout, region, loads);
+        let median = nodes.get(nodes.len().saturating_sub(1) / 2)?.1;
+        // One shard cannot be split.
+        nodes.retain(|&(id, _)| layout.node(id).shards.iter().count() > 1);
+        nodes.last().filter(|(_, busy)| *busy >= CROWDED.max(UNEVEN * median)).map(|(id, _)| *id)
+    };
+    layout.regions().iter().filter_map(in_region).collect()
+}
+
+/// Moves the quietest shards of `node` to the idlest of its region, until either would be as busy as the mean. A
+/// shard with a hot file therefore stays where it is, and gets its node more and more to itself.
+pub fn relieve(layout: &mut Layout, node: NodeId, loads: &BTreeMap<NodeId, Load>) {
+    let (mut others, load) = (candidates(layout, &layout.node(node).region, loads), &loads[&node]);
+    let mean = others.iter().map(|(_, busy)| busy).sum::<f64>() / others.len() as f64;
+    // A quiet shard here costs about what an average one does elsewhere.
+    let cost = mean * others.len() as f64 / Shard::COUNT as f64;
+    others.retain(|&(id, _)| id != node && !has_twin(layout, id));
+    others.truncate(if has_twin(layout, node) { 0 } else { RECEIVERS });
+    let mut shards = Vec::from_iter(layout.node(node).shards.iter());
+    shards.sort_by_key(|shard| load.pieces.get(shard));
+    shards.pop();
+    let mut busy = load.busy;
+    for shard in shards {
+        let Some((to, theirs)) = others.iter_mut().min_by(|a, b| a.1.total_cmp(&b.1)) else { return };
+        if busy - cost < mean.max(*theirs + cost) || *theirs + cost > mean * (1.0 + UNEVEN) / 2.0 {
+            return;
+        }
+        (busy, *theirs) = (busy - cost, *theirs + cost);
+        hand_over(layout, shard, node, *to);
+    }
+}
+
+/// Gives the shards of nodes that are `gone` to a few others each, unless most of their region is silent too.
+pub fn replace(layout: &mut Layout, gone: &BTreeSet<NodeId>, loads: &BTreeMap<NodeId, Load>) {
+    for region in layout.regions() {
+        let answering = layout.in_region(&region).filter(|id| loads.contains_key(id)).count();
+        if 2 * answering < layout.in_region(&region).count() {
+            continue;
+        }
+        let mut others = candidates(layout, &region, loads);
+        others.retain(|&(id, _)| !has_twin(layout, id));
+        let mut turns = others.iter().map(|(id, _)| *id).cycle();
+        for node in Vec::from_iter(layout.in_region(&region).filter(|id| gone.contains(id))) {
+            let shards = layout.node(node).shards;
+            if has_twin(layout, node) {
+                layout.nodes[usize::from(node.0)].shards = ShardSet::default();
+                continue;
+            }
+            let receivers = Vec::from_iter(turns.by_ref().take(RECEIVERS.min(shards.iter().count())));
+            shards
+                .iter()
+                .zip(receivers.iter().cycle())
+                .for_each(|(shard, &to)| hand_over(layout, shard, node, to));
+        }
+    }
+}
+
+/// Whether another node of its region has its shards too. Such nodes must keep the same ones.
+fn has_twin(layout: &Layout, node: NodeId) -> bool {
+    let own = layout.node(node);
+    layout.in_region(&own.region).any(|id| id != node && layout.node(id).shards.meets(&own.shards))
+}
+
+fn hand_over(layout: &mut Layout, shard: Shard, from: NodeId, to: NodeId) {
+    let kept = layout.node(from).shards.iter().filter(|&other| other != shard).collect();
+    layout.nodes[usize::from(from.0)].shards = kept;
+    layout.nodes[usize::from(to.0)].shards = layout.node(to).shards.union(&[shard].into_iter().collect());
+}
+
+#[cfg(test)]
+mod tests {
+    use ogv_core::{ClusterId, Placement};
+
+    use super::*;
+
+    const HOT: Shard = Shard(200);
+
+    fn region_of(nodes: usize) -> Layout {
+        let nodes = (0..nodes).map(|node| (node.to_string(), "r".into(), node.to_string()));
+        Layout::plan(ClusterId(1), Default::default(), Placement::Global, nodes)
+    }
+
+    /// Each shard takes `each` of a node, and the hot one `hot` more.
+    fn loads(layout: &Layout, each: f64, hot: f64) -> BTreeMap<NodeId, Load> {
+        let load = |id: NodeId| {
+            let costs =
+                layout.node(id).shards.iter().map(|it| (it, each + if it == HOT { hot } else { 0.0 }));
+            let pieces = BTreeMap::from_iter(costs.map(|(shard, cost)| (shard, (cost * 1e4) as u64)));
+            let as_hub = if layout.takes_writes(id) { 0.2 } else { 0.0 };
+            (id, Load { busy: as_hub + pieces.values().sum::<u64>() as f64 / 1e4, pieces })
+        };
+        layout.members().map(load).collect()
+    }
+
+    #[test]
+    fn a_hot_shard_gets_room_in_a_few_moves_and_then_nothing_moves() {
+        let (mut layout, mut moves) = (region_of(12), 0);
+        let home = layout.serving(HOT).next().unwrap();
+        while let Some(node) = crowded(&layout, &loads(&layout, 0.015, 0.5)).pop_first() {
+            let before = layout.clone();
+            relieve(&mut layout, node, &loads(&before, 0.015, 0.5));
+            layout.check_follows(&before).unwrap();
+            moves += 1;
+            assert!(layout != before && moves <= 3);
+        }
+        assert!(moves > 0 && layout.serving(HOT).eq([home]));
+        assert!(loads(&layout, 0.015, 0.5).values().all(|load| load.busy < CROWDED));
+    }
+
+    #[test]
+    fn nothing_moves_while_there_is_room_or_where_there_is_none() {
+        let layout = region_of(12);
+        let mut loads = loads(&layout, 0.003, 0.3);
+        assert_eq!(crowded(&layout, &loads), BTreeSet::new());
+        loads.values_mut().for_each(|load| load.busy = 0.85 + load.busy / 4.0);
+        assert_eq!(crowded(&layout, &loads), BTreeSet::new());
+    }
+
+    #[test]
+    fn the_shards_of_lost_nodes_go_to_the_rest_unless_most_are_silent() {
+        for (size, lost, is_replaced) in [(12, 1, true), (333, 100, true), (12, 7, false)] {
+            let mut layout = region_of(size);
+            let (mut loads, gone) =
+                (loads(&layout, 0.0, 0.0), BTreeSet::from_iter(layout.ids().skip(size - lost)));
+            loads.retain(|id, _| !gone.contains(id));
+            replace(&mut layout, &gone, &loads);
+            layout.check().unwrap();
+            assert_eq!(gone.iter().all(|&id| layout.node(id).shards == ShardSet::default()), is_replaced);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Moves shards unasked: away from a node that is much busier than its region, and from one that has long been gone.
+//!
+//! One of the first seats watches all nodes, and proposes a layout like an admin. If two ever do, the vote refuses one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use ogv_core::api::Health;
+use ogv_core::{Code, NodeId, Result, SecretKey, fail};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{Agreement, PeerCall, Vote};
+use crate::health::Status;
+use crate::health::balance::{Load, crowded, relieve, replace};
+
+const PERIOD: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_secs(2);
+const WATCHERS: usize = 3;
+const ASKED_AT_ONCE: usize = 128;
+/// A node must be crowded at so many looks in a row.
+const LOOKS: u32 = 3;
+/// After a move, none follows for this many times as long as it took. A move costs more as history grows.
+const REST: u32 = 2;
+
+pub struct Balancer {
+    status: Arc<Status>,
+    cores: usize,
+    /// The process's seconds of CPU when it was last asked, and when that was.
+    spent: Mutex<Option<(f64, Instant)>>,
+}
+
+/// What a watcher remembers between two looks.
+#[derive(Default)]
+struct Watch {
+    crowded_for: BTreeMap<NodeId, u32>,
+    silent_since: BTreeMap<NodeId, Instant>,
+    moving_since: Option<Instant>,
+    rests_until: Option<Instant>,
+}
+
+impl Balancer {
+    pub fn new(status: Arc<Status>, cores: usize) -> Self {
+        Self { status, cores, spent: Mutex::default() }
+    }
+
+    /// Since the last call. A node that is catching up, or has another layout, has no load to go by.
+    pub fn load(&self, layout_version: u64) -> Option<Load> {
+        let (status, now) = (self.status.own(), Instant::now());
+        let seconds = status.metrics.get("cpu_seconds_total").copied().unwrap_or_default();
+        let before = self.spent.lock().replace((seconds, now)).filter(|(_, at)| now > *at);
+        let busy = before
+            .map_or(0.0, |(spent, at)| (seconds - spent) / (now - at).as_secs_f64() / self.cores as f64);
+        let load = Load { busy, pieces: self.status.feeds.take_piece_counts() };
+        Some(load).filter(|_| status.health == Health::Ready && status.layout_version == layout_version)
+    }
+
+    /// The shards of a node that has not answered for `absence` go to others.
+    pub async fn run(self: Arc<Self>, agreement: Arc<Agreement>, key: SecretKey, absence: Duration) {
+        let mut watch = Watch::default();
+        loop {
+            sleep(PERIOD).await;
+            if !self.is_my_turn().await {
+                watch = Watch::default();
+            } else if let Err(error) = self.look(&mut watch, &agreement, &key, absence).await {
+                tracing::debug!("no shards are moved: {error}");
+            }
+        }
+    }
+
+    async fn is_my_turn(&self) -> bool {
+        let (peers, topology) = (&self.status.peers, self.status.peers.topology());
+        let seats = topology.layout().groups.iter().flat_map(|group| &group.seats).copied();
+        // Of different regions, with either placement.
+        let mut regions = BTreeSet::new();
+        let watchers = Vec::from_iter(
+            seats.filter(|&id| regions.insert(&topology.layout().node(id).region)).take(WATCHERS),
+        );
+        let Some(rank) = watchers.iter().position(|&id| id == peers.me) else { return false };
+        for &earlier in &watchers[..rank] {
+            if peers.call_within::<Vote>(PATIENCE, earlier, &PeerCall::Pledge).await.is_ok() {
+                return false;
+            }
+        }
+        topology.layout().members().count() > topology.layout().regions().len()
+    }
+
+    async fn look(
+        &self,
+        watch: &mut Watch,
+        agreement: &Agreement,
+        key: &SecretKey,
+        absence: Duration,
+    ) -> Result<()> {
+        let (peers, topology) = (&self.status.peers, self.status.peers.topology());
+        let (present, call) = (topology.layout(), PeerCall::Load(topology.layout().version));
+        let ask = async |node| (node, peers.call_within::<Option<Load>>(PATIENCE, node, &call).await);
+        let answers =
+            stream::iter(Vec::from_iter(present.members().map(ask))).buffer_unordered(ASKED_AT_ONCE);
+        let (answers, mut loads, mut is_settled) = (answers.collect::<Vec<_>>().await, BTreeMap::new(), true);
+        for (node, answer) in answers {
+            match answer {
+                Ok(load) => {
+                    watch.silent_since.remove(&node);
+                    is_settled &= load.is_some();
+                    loads.insert(node, load.unwrap_or_default());
+                }
+                Err(error) if error.code == Code::Malformed => {
+                    fail!(Unavailable, "a node is not upgraded yet")
+                }
+                Err(_) => _ = watch.silent_since.entry(node).or_insert_with(Instant::now),
+            }
+        }
+        let mut layout = present.clone();
+        let is_gone = |(node, since): (&NodeId, &Instant)| (since.elapsed() >= absence).then_some(*node);
+        replace(&mut layout, &watch.silent_since.iter().filter_map(is_gone).collect(), &loads);
+
+        if let Some(since) = watch.moving_since.take_if(|_| is_settled) {
+            watch.rests_until = Some(Instant::now() + REST * since.elapsed());
+        }
+        let may_move =
+            is_settled && layout == *present && watch.rests_until.is_none_or(|time| time <= Instant::now());
+        let crowded = if may_move { crowded(present, &loads) } else { BTreeSet::new() };
+        let looks = |node: NodeId| (node, 1 + watch.crowded_for.get(&node).unwrap_or(&0));
+        watch.crowded_for = crowded.into_iter().map(looks).collect();
+        if watch.crowded_for.values().any(|&looks| looks >= LOOKS) {
+            watch.crowded_for.keys().for_each(|&node| relieve(&mut layout, node, &loads));
+        }
+        if layout != *present {
+            let moved = Vec::from_iter(
+                layout.nodes.iter().zip(&present.nodes).filter(|(a, b)| a != b).map(|it| &it.0.name),
+            );
+            tracing::info!(nodes = ?moved, "moving shards");
+            layout.version += 1;
+            agreement.set_layout(layout.sign(key)).await?;
+            watch.moving_since = Some(Instant::now());
+        }
+        Ok(())
+    }
+}

@@ -2,9 +2,11 @@
 
 import itertools
 import math
+import operator
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from typing import Any
 
 from .access import TRY_AGAIN
 from .cuts import Cut, Subset
@@ -181,14 +183,25 @@ def stale(history: History, events: list[Json]) -> Found:
             yield violation(f"it lacks {op}, which was acknowledged before", event, acknowledgement)
 
 
+def agree(one: Any, other: Any) -> bool:
+    """Equal, but for fields that only one has, as a later build may add some."""
+    if isinstance(one, dict) and isinstance(other, dict):
+        return all(agree(one[name], other[name]) for name in one.keys() & other.keys())
+    if isinstance(one, list) and isinstance(other, list):
+        return len(one) == len(other) and all(map(agree, one, other))
+    return bool(one == other)
+
+
 def reads_repeat(history: History) -> Found:
     """The same question about the same cut has one answer, on any node at any time."""
     first: dict[object, Json] = {}
+    is_upgraded = any(fault["kind"] == "upgrade" for fault in history.events("fault"))
+    is_same = agree if is_upgraded else operator.eq
     calls = history.calls("file", "sides", "list", "conflicts", "log", "digest")
     for event, cut in history.with_cuts(calls):
         question = frozenset(item for item in event["query"].items() if item[0] not in ("at", "after"))
         other = first.setdefault((event["call"], question, frozenset(cut.items())), event)
-        if {**event["answer"], "token": ""} != {**other["answer"], "token": ""}:
+        if not is_same({**event["answer"], "token": ""}, {**other["answer"], "token": ""}):
             yield violation(f"two answers to {event['call']} differ at one cut", other, event)
 
 

@@ -36,14 +36,14 @@ fn is_whole(view: &FileView) -> bool {
     view.lines.origins.iter().map(|run| run.count).sum::<u32>() == view.total_lines
 }
 
-/// Every line has an author, and a gap on each side.
+/// Every line has an author, and a gap on each side. A file whose creation is held has neither lines nor gaps.
 pub fn well_formed(view: &FileView, file: FileId) -> Verdict {
     let lines = count_lines(&view.lines.text) + u32::from(view.lines.blob.is_some());
     let [origins, gaps] =
         [&view.lines.origins, &view.gaps].map(|runs| runs.iter().map(|run| run.count).sum::<u32>());
     if view.file != file
         || origins != lines
-        || gaps != lines + 1
+        || gaps != lines + 1 && (gaps > 0 || view.total_lines > 0 || view.in_tree)
         || view.first_line + lines > view.total_lines
     {
         return Err(format!(

@@ -1,5 +1,6 @@
 //! A client that edits a few files, as contentiously and untidily as real ones may, and records it all.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use futures::TryStreamExt;
 use futures::future::join_all;
 use ogv_client::Client;
-use ogv_core::api::{Ack, Submission, Tagged, Target};
+use ogv_core::api::{Ack, ConflictFilter, Submission, Tagged, Target};
 use ogv_core::{
     Body, Code, Entry, FileId, FileView, Level, Mode, NodeId, RepoPath, Signed, Tag, Token, Wanted,
     WantedConflicts,
@@ -236,10 +237,20 @@ impl Agent {
         Ok(())
     }
 
-    /// Says whether it was acknowledged.
+    /// Says whether it was acknowledged, or rightly refused for good.
     pub async fn offer(&self, client: &Client, signed: &Signed, submission: Submission) -> Result<bool> {
         self.history.lock().sent.insert(signed.id, signed.clone());
-        let Some(acks) = excuse(client.submit(vec![submission]).await)? else { return Ok(false) };
+        let is_decision = signed.op.edits().iter().any(|edit| !edit.settles().is_empty());
+        let acks = match client.submit(vec![submission]).await {
+            // Only a claim may decide a claimed edit.
+            Err(error) if error.code == Code::UnsupportedVersion && is_decision => {
+                self.history.lock().count("decisions of format 1 refused");
+                self.history.lock().sent.remove(&signed.id);
+                return Ok(true);
+            }
+            outcome => excuse(outcome)?,
+        };
+        let Some(acks) = acks else { return Ok(false) };
         self.history.lock().acks.push((acks[0], client.token()));
         Ok(true)
     }
@@ -334,6 +345,8 @@ pub async fn tree(exact: &Client) -> ogv_core::Result<Answer> {
 }
 
 pub async fn conflicted(exact: &Client) -> ogv_core::Result<Answer> {
-    let files = exact.conflicted(RepoPath::default(), None).map_ok(|it| it.view.file);
-    Ok(Answer::Conflicted(files.try_collect().await?))
+    let all = ConflictFilter { pending_before: u64::MAX, ..ConflictFilter::default() };
+    let open: Vec<_> = exact.open_conflicts(all).try_collect().await?;
+    let files = BTreeSet::from_iter(open.iter().flat_map(|conflict| &conflict.files).map(|view| view.file));
+    Ok(Answer::Conflicted(Vec::from_iter(files)))
 }

@@ -84,7 +84,10 @@ async fn raise_level(admin: Client, delay: Duration) -> Result<()> {
     tokio::time::sleep(delay).await;
     let raise = Body::Level(Raise { level: Level::SUPPORTED, admits_format_1: true });
     let outgoing = admin.signer().sign(raise, &admin.about(""))?;
-    admin.submit(vec![outgoing.submission()]).await?;
+    // It is refused while some node is not known to support the level.
+    while admin.submit(vec![outgoing.submission()]).await.is_err() {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
     Ok(())
 }
 

@@ -172,6 +172,7 @@ impl User {
         let Some(conflict) = excuse(client.sides(&outline.seen).await)? else { return Ok(()) };
         let choice = match self.roll(6) {
             0 => Choice::All,
+            2 => Choice::Drop,
             1 => self.merge_by_hand(&conflict).await?,
             _ => Choice::Keep(conflict.contenders[self.roll(conflict.contenders.len())].edit.to_string()),
         };
@@ -247,7 +248,11 @@ impl User {
             // As over HTTP: it signs once and posts, and a node does the rest.
             5 | 6 if plan.staged.is_empty() => {
                 let parcel = client.drafting_for(client.signer().author).sign(plan, "")?;
-                excuse(client.send(&parcel.sealed).await)?;
+                for stage in parcel.sealed.submissions() {
+                    if excuse(client.submit_unordered(stage).await)?.is_none() {
+                        break;
+                    }
+                }
                 self.agent.history.lock().count("changes posted once");
             }
             _ => self.note(client.land(plan, "").await, is_whole)?,

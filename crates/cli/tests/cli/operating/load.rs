@@ -94,7 +94,10 @@ async fn write(
             let shared = persist(|| client.read_path("shared")).await;
             draft.splice(&shared, 0..1, format!("{number} {end}\n")).unwrap();
         }
-        let sealed = client.seal(draft, "").unwrap();
+        // Its own line must apply even when the shared one is contested.
+        let mut plan = ogv_client::Plan::from(draft);
+        plan.each_file = true;
+        let sealed = client.seal(plan, "").unwrap();
         landed.push(persist(|| client.land_sealed(&sealed)).await.op);
         count.store(landed.len(), Relaxed);
         // Leaves the cores to the nodes and the other tests.

@@ -32,7 +32,7 @@ mod swaps;
 mod undo;
 
 pub use account::{Account, Left, Loss};
-pub use ahead::view_after;
+pub use ahead::{apply_signed, view_after};
 pub use beside::{changes_beside, first_disturbed};
 pub use case::{Case, Implied, held_name, other_files};
 pub use check::Why;

@@ -4,12 +4,25 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::{
-    Edit, EditId, FileId, FileView, Hunk, Lines, OpId, Piece, Source, SourceIx, Span, count_lines,
+    Carried, Credit, Edit, EditId, FileId, FileView, Hunk, Lines, OpId, Piece, Signed, Source, SourceIx,
+    Span, count_lines,
 };
+use rustc_hash::FxHashMap;
 
 type Item = (SourceIx, u32);
 
-/// The view of the file that an edit creates, if it creates one.
+/// The view of the file that an edit of a signed operation creates, if it creates one.
+pub fn created_by(signed: &Signed, index: u32) -> Option<FileView> {
+    let (own, edit) = (source_of(signed, index), signed.op.edits().get(index as usize)?);
+    let mut view = FileView { sources: vec![own.clone()], ..created(own.edit, edit)? };
+    if !edit.terms().credits.is_empty() {
+        let mut credited = credited(&mut view, 0, edit);
+        view.lines.origins = runs(&Vec::from_iter((0..view.total_lines).map(&mut credited)));
+    }
+    Some(view)
+}
+
+/// As [`created_by`], for an edit that is not signed. It knows no authors.
 pub fn created(id: EditId, edit: &Edit) -> Option<FileView> {
     let Edit::Create { entry, content, .. } = edit else { return None };
     let (text, blob, count) = match content {
@@ -42,14 +55,14 @@ pub fn created(id: EditId, edit: &Edit) -> Option<FileView> {
 }
 
 /// Applies an edit that was drafted on this view. `text` is what its hunks were meant to give.
-pub fn apply(view: &mut FileView, id: EditId, edit: &Edit, text: &Bytes) {
-    let own = add_source(view, id);
+pub fn apply(view: &mut FileView, signed: &Signed, index: u32, text: &Bytes) {
+    let (own, edit) = (add_source(view, source_of(signed, index)), &signed.op.edits()[index as usize]);
     match edit {
         Edit::Content { hunks, settles, .. } => {
             view.deepest_content = own;
             view.quiet_copies.retain(|&(_, copy)| !settles.contains(&view.sources[copy as usize].edit));
             if !hunks.is_empty() {
-                splice(view, own, hunks);
+                splice(view, own, edit);
                 view.lines.blob = edit.blobs().next().cloned();
                 view.lines.text = if view.lines.blob.is_some() { Bytes::new() } else { text.clone() };
             }
@@ -79,7 +92,31 @@ pub fn places(view: &FileView, hunks: &[Hunk]) -> Option<Vec<Range<usize>>> {
     hunks.iter().map(place).collect()
 }
 
-fn splice(view: &mut FileView, own: SourceIx, hunks: &[Hunk]) {
+/// Gives the origin of each line that the edit `own` writes. Ask for them in order.
+fn credited(view: &mut FileView, own: SourceIx, edit: &Edit) -> impl FnMut(u32) -> Item + use<> {
+    let carry = |credit: &Credit| {
+        let (writer, shift) =
+            (add_source(view, credit.source()), credit.first.wrapping_sub(credit.lines.start));
+        view.carried.push(Carried { writer, by: own, shift });
+        (credit.first..credit.first + credit.lines.count, writer, shift)
+    };
+    let mut credits = Vec::from_iter(edit.terms().credits.iter().map(carry)).into_iter().peekable();
+    move |number| {
+        while credits.next_if(|(lines, ..)| lines.end <= number).is_some() {}
+        let credit = credits.peek().filter(|(lines, ..)| lines.contains(&number));
+        credit.map_or((own, number), |&(_, writer, shift)| (writer, number.wrapping_sub(shift)))
+    }
+}
+
+fn splice(view: &mut FileView, own: SourceIx, edit: &Edit) {
+    let (hunks, mut written) = (edit.hunks(), credited(view, own, edit));
+    let copies = edit.pieces().any(|piece| matches!(piece, Piece::Copy(_)));
+    let standing = view.lines.origins.iter().filter(|_| copies).flat_map(|&run| {
+        let Span { edit, start, .. } = view.copyable(run);
+        let edit = view.source(edit).edit;
+        (0..run.count).map(move |offset| ((edit, start + offset), (run.edit, run.start + offset)))
+    });
+    let standing = FxHashMap::from_iter(standing);
     let [old_gaps, old_lines] = [&view.gaps, &view.lines.origins].map(|runs| Vec::from_iter(items(runs)));
     let (mut gaps, mut lines) = (Vec::new(), Vec::new());
     let (mut next_gap, mut next_line, mut gaps_made, mut lines_made) = (0, 0, 0, 0);
@@ -90,13 +127,16 @@ fn splice(view: &mut FileView, own: SourceIx, hunks: &[Hunk]) {
 
         let kept = lines.len();
         for piece in &hunk.lines {
-            let (edit, start, count) = match piece {
-                Piece::Copy(span) => (add_source(view, span.edit), span.start, span.count),
-                Piece::Text(text) => (own, lines_made, count_lines(text)),
-                Piece::Blob(_) => (own, lines_made, 1),
-            };
-            lines.extend(items(&[Span { edit, start, count }]));
-            lines_made += count;
+            if let &Piece::Copy(Span { edit, start, count }) = piece {
+                let mut absent = None;
+                for number in start..start + count {
+                    let mut add = || (*absent.get_or_insert_with(|| add_source(view, source(edit))), number);
+                    lines.push(standing.get(&(edit, number)).copied().unwrap_or_else(&mut add));
+                }
+            } else {
+                lines.extend((lines_made..lines_made + piece.line_count()).map(&mut written));
+            }
+            lines_made += piece.line_count();
         }
         let count = (lines.len() - kept) as u32 + 1;
         gaps.extend(items(&[Span { edit: own, start: gaps_made, count }]));
@@ -117,12 +157,18 @@ fn runs(items: &[Item]) -> Vec<Span<SourceIx>> {
     runs.map(|run| Span { edit: run[0].0, start: run[0].1, count: run.len() as u32 }).collect()
 }
 
-fn add_source(view: &mut FileView, id: EditId) -> SourceIx {
-    view.sources.push(source(id));
+fn add_source(view: &mut FileView, source: Source) -> SourceIx {
+    view.sources.push(source);
     view.sources.len() as SourceIx - 1
 }
 
-/// Drafts need only the id.
+/// Where it will be stored is not known.
+pub fn source_of(signed: &Signed, index: u32) -> Source {
+    let (op, edit) = (&signed.op, EditId { op: signed.id, index });
+    Source { author: op.author, vouched: op.vouched.clone(), stamp: op.stamp, ..source(edit) }
+}
+
+/// For an edit of which only the id is known.
 fn source(edit: EditId) -> Source {
     Source { edit, author: OpId::default(), vouched: None, stamp: 0, receipt: Default::default() }
 }

@@ -39,6 +39,7 @@ mod told;
 mod trace;
 mod undo;
 mod unseen;
+mod unsynced;
 mod watch;
 mod whole;
 
@@ -62,4 +63,5 @@ pub use seen::{Seen, Sight, Sightings};
 pub use told::{Telling, Told, ToldEdit};
 pub use trace::{TracedHunk, Tracer};
 pub use undo::{Undo, Undone};
+pub use unsynced::{Footing, Local, Own, Succession, is_version};
 pub use watch::{Happened, Notice, Update, Watching};

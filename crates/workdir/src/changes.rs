@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::Client;
+use ogv_client::{Client, Own};
 use ogv_core::api::Content;
-use ogv_core::{Entry, FileId, Hash, RepoPath, Result, error, fail};
+use ogv_core::{Entry, Hash, RepoPath, Result, error, fail};
 use rayon::prelude::*;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use crate::ignores::Ignores;
 use crate::index::Tracked;
@@ -17,7 +16,7 @@ use crate::stamp::DiskTime;
 use crate::tree::{Local, split};
 use crate::upload::is_large;
 use crate::withheld::Why;
-use crate::{IN_FLIGHT, Skipped, WorkingCopy};
+use crate::{Skipped, WorkingCopy};
 
 const SECRET: &str =
     "it looks like a secret, which history would keep for good; ignore it, or name it in `ogv land`";
@@ -207,37 +206,19 @@ impl WorkingCopy {
         let missing = Vec::from_iter(files.iter().filter(|was| !bases.contains_key(&was.tracked.hash)));
         if let Some(first) = missing.first() {
             let client = online(client, &first.entry.path)?;
-            let mut fetched = self.fetch_bases(client, missing.iter().map(|was| was.tracked.file)).await?;
-            for Tracked { file, hash, .. } in missing.iter().map(|was| was.tracked) {
-                let content = fetched.remove(&file).expect("each file was fetched");
-                self.bases.keep(&hash, content.clone());
-                bases.insert(hash, content);
+            let owns = Vec::from_iter(missing.iter().map(|was| self.own(was)));
+            for (own, content) in owns.iter().zip(client.own_contents(&owns).await?) {
+                self.bases.keep(&own.hash, content.clone());
+                bases.insert(own.hash, content);
             }
             self.bases.finish();
         }
         Ok(files.iter().map(|was| bases[&was.tracked.hash].clone()).collect())
     }
 
-    async fn fetch_bases(
-        &self,
-        client: &Client,
-        files: impl Iterator<Item = FileId>,
-    ) -> Result<FxHashMap<FileId, Content>> {
-        let mut by_token = FxHashMap::<_, Vec<FileId>>::default();
-        for file in files {
-            let token = self.state.seen(file).filter(|_| self.state.ahead(file).is_empty());
-            by_token.entry(token).or_default().push(file);
-        }
-        let ahead = stream::iter(by_token.remove(&None).unwrap_or_default()).map(|file| async move {
-            let lines = self.lineage(client, file, true).await?.view(&mut BTreeSet::new())?.lines;
-            Result::<_>::Ok((file, lines.blob.map_or(Content::Text(lines.text), Content::Blob)))
-        });
-        let mut bases: FxHashMap<FileId, Content> = ahead.buffer_unordered(IN_FLIGHT).try_collect().await?;
-        for (token, ids) in by_token.into_iter().filter_map(|(token, ids)| Some((token?, ids))) {
-            let contents = client.at(token.clone()).contents(&ids).await?;
-            bases.extend(ids.into_iter().zip(contents));
-        }
-        Ok(bases)
+    pub(crate) fn own<'a>(&'a self, was: &'a Was) -> Own<'a> {
+        let Tracked { file, hash, .. } = was.tracked;
+        Own { file, entry: &was.entry, hash, seen: self.state.seen(file), ahead: self.state.ahead(file) }
     }
 
     /// The bytes of a changed file, or `None` if it is too large to compare by lines.

@@ -7,15 +7,16 @@ use std::path::Path;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_client::Client;
-use ogv_core::{Entry, OpId, RepoPath, Result, fail};
-use ogv_edit::{About, Draft, Sealed};
+use ogv_client::{Client, Landed, Plan, Staged};
+use ogv_core::api::Content;
+use ogv_core::{Entry, RepoPath, Result, fail, limits};
+use ogv_edit::Draft;
 use rustc_hash::FxHashSet;
 
 use crate::ignores::{GitRules, Ignores, InGit};
 use crate::scan::{AskGit, Scan};
 use crate::tree::{Local, Tree};
-use crate::upload::{Upload, unsent};
+use crate::upload::{self, unsent};
 use crate::{Progress, Skipped};
 
 /// What one task reads and signs, and how many such tasks run.
@@ -23,12 +24,14 @@ const BATCH_BYTES: u64 = 4 << 20;
 const BATCHES_AT_ONCE: usize = 8;
 
 pub struct Imported {
-    pub op: OpId,
+    pub landed: Landed,
     pub files: usize,
     pub skipped: Vec<Skipped>,
 }
 
-/// Nothing is visible until all of it is. An ignored file that is not committed, such as `.env`, was never meant to be
+/// Nothing is visible until all of it is. If `client` has an earlier import that was not confirmed, it sends that.
+///
+/// An ignored file that is not committed, such as `.env`, was never meant to be
 /// shared. `ask_git` is given `directory`, and each nested repository. Without it, everything is taken.
 pub async fn import(
     client: &Client,
@@ -45,74 +48,60 @@ pub async fn import(
     let no_outer = BTreeMap::new();
     let ignores = Ignores::root(&tree, &no_outer, git_rules);
     let found = Scan::for_import(ignores, ask_git)?;
-    let Some(stamp) = found.new.iter().map(|(_, local)| local.stamp.changed_at()).max() else {
+    if found.new.is_empty() {
         let skipped = found.skipped.iter().map(|it| format!("\n{:?}: {}", it.path, it.reason));
         let skipped = String::from_iter(skipped.take(5));
         fail!(Invalid, "there are no files in {directory:?} to import; check the path{skipped}");
-    };
-    let top = |path: &RepoPath| path.directories().next().unwrap_or_else(|| path.clone());
-    let tops = FxHashSet::from_iter(found.new.iter().map(|(path, _)| top(path)));
-    if let Some(top) = first_taken(client, &tops).await? {
-        fail!(Invalid, "the repository has {top:?} already; to change files, use `ogv clone` and `ogv land`");
     }
-    // Stamped by the files and not the clock, a repeated import is the same operations, and counts once.
-    let mut about = client.about(message);
-    about.stamp = stamp.min(about.stamp);
-    let (files, batches) = (found.new.len(), batches(found.new));
-    loop {
-        let op = send(client, &tree, &batches, &about, |done| progress(done, files)).await?;
-        if first_taken(client, &tops).await?.is_some() {
-            return Ok(Imported { op, files, skipped: found.skipped });
-        }
-        // That was an earlier import, whose files have since been undone, deleted or moved.
-        about.stamp += 1;
-    }
+    let landed = client.once(&"import", message, plan(client, &tree, &found.new, progress)).await?;
+    Ok(Imported { landed, files: found.new.len(), skipped: found.skipped })
 }
 
-async fn first_taken(client: &Client, tops: &FxHashSet<RepoPath>) -> Result<Option<RepoPath>> {
-    let listed = client.list(RepoPath::default(), false).map_ok(|listed| listed.path);
-    listed.try_filter(|path| future::ready(tops.contains(path))).try_next().await
-}
-
-async fn send(
+async fn plan(
     client: &Client,
     tree: &Arc<Tree>,
-    batches: &[Vec<RepoPath>],
-    about: &About,
-    progress: impl Fn(usize),
-) -> Result<OpId> {
-    if let [batch] = batches {
-        let sealed = read(client, tree, batch).await?.seal(client.signer(), about)?;
-        return Ok(client.send(&sealed).await?.op);
+    files: &[(RepoPath, Local)],
+    progress: Progress<'_>,
+) -> Result<Plan> {
+    let top = |path: &RepoPath| path.directories().next().unwrap_or_else(|| path.clone());
+    let tops = FxHashSet::from_iter(files.iter().map(|(path, _)| top(path)));
+    let listed = client.list(RepoPath::default(), false).map_ok(|listed| listed.path);
+    if let Some(top) = listed.try_filter(|path| future::ready(tops.contains(path))).try_next().await? {
+        fail!(Invalid, "the repository has {top:?} already"; "to change files, use `ogv clone` and `ogv land`");
     }
-    let staging = stream::iter(batches.to_vec()).map(|batch| {
-        let (client, tree, about) = (client.clone(), tree.clone(), about.clone());
+    // New names have no rivals to look for. But only a claim can hold a large text as lines.
+    let mut large = files.iter().filter(|(_, local)| local.stamp.size > limits::TEXT_FILE_BYTES as u64);
+    let each_file = !large.any(|(path, local)| upload::has_lines(tree, path, *local).unwrap_or(false));
+    let batches = batches(files);
+    if let [batch] = &batches[..] {
+        return Ok(Plan::from(read(client, tree, batch, each_file).await?));
+    }
+    let staging = stream::iter(batches).map(|batch| {
+        let (client, tree) = (client.clone(), tree.clone());
         let task = tokio::spawn(async move {
-            let mut sealed = read(&client, &tree, &batch).await?.seal_staged(client.signer(), &about)?;
-            client.send(&sealed).await.map_err(unsent)?;
-            let parts = sealed.stages.pop().into_iter().flatten().map(|part| part.signed.id);
-            Result::<_>::Ok((batch.len(), Vec::from_iter(parts)))
+            let parts = client.stage(read(&client, &tree, &batch, each_file).await?).await.map_err(unsent)?;
+            Result::<(usize, Vec<Staged>)>::Ok((batch.len(), parts))
         });
         async { task.await.unwrap_or_else(|failure| std::panic::resume_unwind(failure.into_panic())) }
     });
-    let (mut staged, mut parts, mut done) = (staging.buffer_unordered(BATCHES_AT_ONCE), Vec::new(), 0);
-    while let Some((count, ids)) = staged.try_next().await? {
-        parts.extend(ids);
+    let (mut staging, mut plan, mut done) = (staging.buffer_unordered(BATCHES_AT_ONCE), Plan::default(), 0);
+    while let Some((count, parts)) = staging.try_next().await? {
+        plan.staged.extend(parts);
         done += count;
-        progress(done);
+        progress(done, files.len());
     }
-    let publish = client.signer().publish(parts, about)?;
-    Ok(client.send(&Sealed { op: publish.signed.id, stages: vec![vec![publish]] }).await?.op)
+    plan.each_file = each_file;
+    Ok(plan)
 }
 
-fn batches(files: Vec<(RepoPath, Local)>) -> Vec<Vec<RepoPath>> {
+fn batches(files: &[(RepoPath, Local)]) -> Vec<Vec<RepoPath>> {
     let (mut batches, mut bytes) = (Vec::<Vec<_>>::new(), 0);
     for (path, local) in files {
         match batches.last_mut() {
-            Some(batch) if bytes < BATCH_BYTES => batch.push(path),
+            Some(batch) if bytes < BATCH_BYTES => batch.push(path.clone()),
             _ => {
                 bytes = 0;
-                batches.push(vec![path]);
+                batches.push(vec![path.clone()]);
             }
         }
         bytes += local.stamp.size + 256;
@@ -120,11 +109,16 @@ fn batches(files: Vec<(RepoPath, Local)>) -> Vec<Vec<RepoPath>> {
     batches
 }
 
-async fn read(client: &Client, tree: &Tree, paths: &[RepoPath]) -> Result<Draft> {
+async fn read(client: &Client, tree: &Tree, paths: &[RepoPath], each_file: bool) -> Result<Draft> {
     let mut draft = Draft::new();
+    draft.claiming.each_file = each_file;
     for path in paths {
-        let (local, upload) = Upload::read(client, tree, path).await?;
-        upload.create(&mut draft, Entry { path: path.clone(), mode: local.mode })?;
+        let (local, content) = upload::read(Some(client), tree, path).await?;
+        let entry = Entry { path: path.clone(), mode: local.mode };
+        match content {
+            Content::Text(bytes) => draft.create(entry, bytes)?,
+            Content::Blob(blob) => draft.create_blob(entry, blob)?,
+        }
     }
     Ok(draft)
 }

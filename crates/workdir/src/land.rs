@@ -1,28 +1,41 @@
 //! Turns local changes into one signed change, each against the version of its file that was last seen.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
-
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::{Client, Landed};
-use ogv_core::api::Target;
-use ogv_core::{
-    ConflictKind, EditId, Entry, FileId, FileView, RepoPath, Result, Token, TrackKind, Wanted,
-    WantedConflicts, fail,
-};
-use ogv_edit::{Draft, diff_lines, is_binary, predict};
+use ogv_client::{Client, Landed, Local, Succession};
+use ogv_core::api::Content;
+use ogv_core::{Entry, Level, RepoPath, Result, Token, fail};
 
-use crate::changes::{Change, Now, Was};
+use crate::changes::{Change, Changes, Now, hash_of};
 use crate::index::Tracked;
-use crate::own::is_version;
 use crate::pending::{Outcome, Pending};
 use crate::stamp::DiskTime;
-use crate::upload::Upload;
-use crate::{IN_FLIGHT, Progress, Skipped, WorkingCopy};
+use crate::upload::{self, unsent};
+use crate::{Progress, Skipped, WorkingCopy};
 
-const WITHDRAWAL: &str = "Withdraw an attempt that a later one replaces";
+/// The files that are read from the cluster at a time, and about how many bytes of them.
+const BATCH_FILES: usize = 4096;
+const BATCH_BYTES: u64 = 16 << 20;
+/// Large files whose chunks are on their way.
+const UPLOADS: usize = 4;
+
+/// What to land, and how.
+#[derive(Default)]
+pub struct Land<'a> {
+    pub message: &'a str,
+    /// With none, every change.
+    pub scopes: &'a [RepoPath],
+    /// Takes the files within `scopes` that would be left out.
+    pub even_ignored: bool,
+    /// Lets each file apply or be held alone.
+    pub each_file: bool,
+    /// Only says what would happen.
+    pub dry_run: bool,
+    /// Lands only if nobody else has changed anything there since the last sync. No paths stand for the whole copy.
+    pub if_unchanged: Option<&'a [RepoPath]>,
+}
 
 /// What `land` did. With neither land, nothing had changed.
+#[derive(Default)]
 pub struct Landing {
     /// An earlier land, which had not been confirmed.
     pub resent: Option<Landed>,
@@ -30,199 +43,177 @@ pub struct Landing {
     /// The files that `landed` is the first to have.
     pub added: Vec<RepoPath>,
     pub skipped: Vec<Skipped>,
-}
-
-/// One change, with what it needs from the disk and the cluster.
-#[derive(Default)]
-struct Prepared {
-    outcome: Outcome,
-    upload: Option<Upload>,
-    /// What an existing file's edits are made against.
-    view: Option<FileView>,
-    /// The file in the tree, if it has not come to agree with this copy.
-    contested: Option<FileView>,
+    /// Some or all of the files that others have changed since the last sync.
+    pub missed: Vec<RepoPath>,
+    /// Whether those kept it from landing.
+    pub is_refused: bool,
 }
 
 impl WorkingCopy {
-    /// Lands the changes within `scopes`, or with none all of them. It never touches the files. With `even_ignored`,
-    /// ignore rules hide nothing within them.
+    /// Never touches the files.
     ///
     /// The signed bytes are saved before they are sent. Until they are confirmed nothing new is signed,
     /// so that work which piles up meanwhile goes out as one edit a track.
-    pub async fn land(
-        &mut self,
-        client: &Client,
-        scopes: &[RepoPath],
-        even_ignored: bool,
-        message: &str,
-        progress: Progress<'_>,
-    ) -> Result<Landing> {
-        let resent = self.resend(client).await?;
+    pub async fn land(&mut self, client: &Client, how: &Land<'_>, progress: Progress<'_>) -> Result<Landing> {
+        let resent = match self.unconfirmed()? {
+            Some(op) if how.dry_run => {
+                fail!(Invalid, "land {} is not confirmed", op.short(); "run `ogv sync` first")
+            }
+            _ => self.resend(client).await?,
+        };
+        let Changes { files, skipped } = self.changes_to_land(client, how).await?;
+        let mut landing = Landing { resent, skipped, ..Landing::default() };
+        let mut land = Succession { previous: self.state.previous, ..Succession::new(how.each_file) };
+        if let Some(paths) = how.if_unchanged.filter(|_| !files.is_empty()) {
+            if client.level() < Level::READ_CLAIMS {
+                fail!(UnsupportedVersion, "this repository cannot land on a condition yet"; "ask an admin to raise its feature level");
+            }
+            match self.basis(paths) {
+                Ok(basis) => land.plan.draft.claiming.read = Some(basis),
+                Err(missed) => return Ok(Landing { missed, is_refused: true, ..landing }),
+            }
+        }
+        if files
+            .iter()
+            .flat_map(|change| &change.was)
+            .any(|was| !self.state.ahead(was.tracked.file).is_empty())
+        {
+            client.latest().await?;
+        }
+        let (current, moves) = (client.token(), self.moved_directories(&files, how.scopes)?);
+        let outcomes = self.draft(client, how, &mut land, &current, &files, progress).await?;
+        let moves_directory = !moves.is_empty();
+        land.plan.draft.claiming.moves = moves;
+        land.plan.seen = Some(self.state.moved_at.as_ref().unwrap_or(&self.state.token).clone());
+        if how.dry_run {
+            return self.foresee(client, how, land, landing).await;
+        }
+
+        let parcels = client.sign_succession(land, how.message).await?;
+        let pending = Pending { moves_directory, ..Pending::signed(&parcels, outcomes, current) };
+        match self.send(client, pending, parcels).await? {
+            Some(unsaved) if !unsaved.saved => {
+                let missed = unsaved.files.into_iter().map(|file| file.path).collect();
+                return Ok(Landing { missed, is_refused: true, ..landing });
+            }
+            landed => landing.landed = landed,
+        }
+        if !how.scopes.is_empty() {
+            // The land is saved, and an entry too many only holds a file back.
+            self.trim_withheld().ok();
+        }
+        self.tidy_bases();
+        let added = files.iter().filter(|it| it.was.is_none()).map(|it| it.path().clone()).collect();
+        let missed =
+            self.state.missed.paths.iter().filter(|_| landing.landed.as_ref().is_some_and(|it| !it.held));
+        Ok(Landing { added, missed: missed.cloned().collect(), ..landing })
+    }
+
+    async fn changes_to_land(&mut self, client: &Client, how: &Land<'_>) -> Result<Changes> {
         if self.state.is_pinned {
             fail!(
                 Invalid, "nothing has landed, as this copy is at an older cut, and a land would change the newest tree";
                 "run `ogv sync`, which keeps your changes, then test and land again"
             );
         }
-        let mut survey = self.survey(scopes, even_ignored)?;
+        let mut survey = self.survey(how.scopes, how.even_ignored)?;
         self.find_moves(client, &mut survey).await?;
         let changes = self.choose(survey)?;
-        if let Some(Skipped { path, reason }) = changes.skipped.iter().find(|it| scopes.contains(&it.path)) {
+        if let Some(Skipped { path, reason }) =
+            changes.skipped.iter().find(|it| how.scopes.contains(&it.path))
+        {
             fail!(Invalid, "nothing has landed, as {path:?} cannot: {reason}");
         }
-        let mut existing = changes.files.iter().flat_map(|change| &change.was);
-        let any_ahead = existing.any(|was| !self.state.ahead(was.tracked.file).is_empty());
-        if any_ahead {
-            client.latest().await?;
+        if let Some(path) = self.unmerged(&changes.files)?.first() {
+            fail!(Invalid, "nothing has landed, as {path:?} still has conflict markers"; "merge it, and land again");
         }
-        let (current, began) = (client.token(), DiskTime::now(&self.lock)?);
-        let (mut draft, mut withdrawal, mut outcomes) = (Draft::new(), Draft::new(), Vec::new());
-        let preparing =
-            stream::iter(&changes.files).map(|change| self.prepare(client, &current, change, began));
-        let mut preparing = preparing.buffered(IN_FLIGHT);
-        while let Some(prepared) = preparing.try_next().await? {
-            outcomes.push(prepared.draft(&mut draft, &mut withdrawal)?);
-            progress(outcomes.len(), changes.files.len());
-        }
-        drop(preparing);
-        self.bases.finish();
-        let mut about = client.about(message);
-        // A parent lends its depth, which an edit of an older view must not borrow.
-        about.after.extend(self.state.previous.filter(|_| !any_ahead));
-        let withdrawal = (!withdrawal.is_empty())
-            .then(|| withdrawal.seal(client.signer(), &client.about(WITHDRAWAL)))
-            .transpose()?;
-        let landed = if draft.is_empty() {
-            if let Some(withdrawal) = &withdrawal {
-                client.send(withdrawal).await?;
-            }
-            self.record(client, &outcomes, &current, None).await.map(|()| None)?
-        } else {
-            let mut sealed = draft.seal(client.signer(), &about)?;
-            // Just before the change shows, so that no conflict names both attempts.
-            let last = sealed.stages.len() - 1;
-            sealed.stages.splice(last..last, withdrawal.into_iter().flat_map(|it| it.stages));
-            Some(self.send(client, Pending::new(&sealed, outcomes, current), &sealed).await?)
-        };
-        if !scopes.is_empty() {
-            // The land is saved, and an entry too many only holds a file back.
-            self.trim_withheld().ok();
-        }
-        self.tidy_bases();
-        let added = changes.files.iter().filter(|it| it.was.is_none()).map(|it| it.path().clone()).collect();
-        Ok(Landing { resent, landed, added, skipped: changes.skipped })
+        Ok(changes)
     }
 
-    async fn prepare(
+    /// Adds the changes to `land`, a batch at a time. Much text is saved ahead in parts, and is never all in memory.
+    async fn draft(
         &self,
         client: &Client,
+        how: &Land<'_>,
+        land: &mut Succession,
         current: &Token,
-        change: &Change,
+        changes: &[Change],
+        progress: Progress<'_>,
+    ) -> Result<Vec<Outcome>> {
+        let (began, mut outcomes, mut rest) = (DiskTime::now(&self.lock)?, Vec::new(), changes);
+        while !rest.is_empty() {
+            let mut bytes = 0;
+            let has_room = |change: &&Change| {
+                let size = change.now.as_ref().filter(|_| change.changes_bytes()).map_or(0, |now| now.size);
+                bytes += size;
+                bytes - size < BATCH_BYTES
+            };
+            let batch = rest
+                .split_off(..rest.iter().take(BATCH_FILES).take_while(has_room).count())
+                .expect("it has those");
+            let reads =
+                stream::iter(batch).map(|change| self.read((!how.dry_run).then_some(client), change, began));
+            let read: Vec<_> = reads.buffered(UPLOADS).try_collect().await?;
+            let (locals, records): (Vec<Local>, Vec<Outcome>) = read.into_iter().unzip();
+            let footings = client.add_local(land, current, locals).await?;
+            let with_footing = |(record, footing): (Outcome, ogv_client::Footing)| Outcome {
+                replaced: footing.replaced,
+                caught_up: footing.caught_up,
+                ..record
+            };
+            outcomes.extend(records.into_iter().zip(footings).map(with_footing));
+            if bytes >= BATCH_BYTES && !rest.is_empty() && !how.dry_run {
+                client.stage_succession(land).await.map_err(unsent)?;
+            }
+            progress(outcomes.len(), changes.len());
+        }
+        self.bases.finish();
+        Ok(outcomes)
+    }
+
+    /// With no client, nothing is saved.
+    async fn read<'a>(
+        &'a self,
+        client: Option<&Client>,
+        change: &'a Change,
         began: DiskTime,
-    ) -> Result<Prepared> {
-        let mut prepared = Prepared::default();
+    ) -> Result<(Local<'a>, Outcome)> {
+        let (was, mut content, mut outcome) = (change.was.as_ref(), None::<Content>, Outcome::default());
+        outcome.was = was.map(|was| (was.place.clone(), was.tracked.file));
         if let Some(Now { entry: Entry { path, mode }, hash, .. }) = &change.now {
-            let file = change.was.as_ref().map_or(FileId::default(), |was| was.tracked.file);
+            let file = was.map(|was| was.tracked.file).unwrap_or_default();
             let mut tracked = Tracked { file, mode: *mode, hash: hash.unwrap_or_default(), stamp: None };
             if change.changes_bytes() {
-                let (local, upload) = Upload::read(client, &self.tree, path).await?;
-                tracked = Tracked {
-                    file,
-                    mode: self.tree.mode(local.mode, *mode),
-                    hash: upload.hash(),
-                    stamp: local.stamp.settled(began),
-                };
-                if let Upload::Bytes(bytes) = &upload {
-                    self.refuse_markers(change, bytes)?;
-                }
-                self.bases.keep(&tracked.hash, upload.content());
-                prepared.upload = Some(upload);
+                let (local, read) = upload::read(client, &self.tree, path).await?;
+                let (mode, hash, stamp) =
+                    (self.tree.mode(local.mode, *mode), hash_of(&read), local.stamp.settled(began));
+                client.inspect(|_| self.bases.keep(&hash, read.clone()));
+                (tracked, content) = (Tracked { file, mode, hash, stamp }, Some(read));
             }
-            prepared.outcome.now = Some((path.clone(), tracked));
+            outcome.now = Some((path.clone(), tracked));
         }
-        let Some(was) = &change.was else { return Ok(prepared) };
-        let file = was.tracked.file;
-        prepared.outcome.was = Some((was.place.clone(), file));
-        let lineage = self.lineage(client, file, change.changes_bytes()).await?;
-        let mut view = lineage.view(&mut BTreeSet::new())?;
-        if !self.state.ahead(file).is_empty() {
-            let wanted = Wanted { conflicts: WantedConflicts::Outline, ..Wanted::default() };
-            let now = client.at(current.clone()).read(Target::File(file), wanted).await?;
-            if is_version(&now, Some((&was.entry, was.tracked.hash))) || prepared.outcome.is_in(&now) {
-                // The tree has come to agree with this copy, by a decision say.
-                (view, prepared.outcome.caught_up) = (now, true);
-            } else {
-                let (held, built_on) = (held_in(&now), prepared.built_on(was, &view));
-                let own = |edit: &&EditId| held.contains_key(edit) && self.state.ahead(file).contains(edit);
-                let mut replaced = BTreeSet::from_iter(built_on.iter().filter(own).copied());
-                let mut without = lineage.view(&mut replaced)?;
-                // A line that two edits wrote could be kept twice, so the change then builds on the first.
-                if prepared.keeps_lines_of(&replaced, &view) {
-                    replaced.retain(|edit| held.get(edit) == Some(&TrackKind::Name));
-                    without = lineage.view(&mut replaced)?;
-                }
-                (view, prepared.outcome.replaced, prepared.contested) = (without, replaced, Some(now));
-            }
-        }
-        Ok(Prepared { view: Some(view), ..prepared })
-    }
-}
-
-impl Prepared {
-    /// The lines of `view` that this change replaces.
-    fn replaced_lines(&self, view: &FileView) -> Vec<Range<usize>> {
-        let has_lines =
-            |text: &[u8]| view.lines.blob.is_none() && !is_binary(&view.lines.text) && !is_binary(text);
-        match &self.upload {
-            Some(Upload::Bytes(text)) if has_lines(text) => {
-                diff_lines(&view.lines.text, text).into_iter().map(|change| change.before).collect()
-            }
-            whole => whole.iter().map(|_| 0..view.total_lines as usize).collect(),
-        }
+        Ok((Local { was: was.map(|was| self.own(was)), now: outcome.version(), content }, outcome))
     }
 
-    fn keeps_lines_of(&self, edits: &BTreeSet<EditId>, view: &FileView) -> bool {
-        if edits.is_empty() {
-            return false;
+    async fn foresee(
+        &self,
+        client: &Client,
+        how: &Land<'_>,
+        land: Succession,
+        landing: Landing,
+    ) -> Result<Landing> {
+        if land.plan.is_empty() {
+            return Ok(landing);
         }
-        let mut theirs = Vec::from_iter(view.authors(&view.lines).map(|author| edits.contains(&author.edit)));
-        self.replaced_lines(view).into_iter().for_each(|lines| theirs[lines].fill(false));
-        theirs.contains(&true)
+        let exact = client.at(client.latest().await?);
+        let (landed, missed) =
+            futures::join!(client.dry_run(land.plan), self.state.missed_by(&exact, |_| false));
+        let mut missed = Vec::from_iter(missed.paths);
+        let matters = |path: &RepoPath| {
+            how.if_unchanged.is_some_and(|it| it.is_empty() || it.iter().any(|it| path.is_within(it)))
+        };
+        let is_refused = missed.iter().any(matters);
+        missed.retain(|path| !is_refused || matters(path));
+        Ok(Landing { landed: Some(landed?), missed, is_refused, ..landing })
     }
-
-    /// The edits whose gaps or name this change would spend.
-    fn built_on(&self, was: &Was, view: &FileView) -> BTreeSet<EditId> {
-        let gaps = Vec::from_iter(predict::items(&view.gaps).map(|(maker, _)| maker));
-        let spent = self.replaced_lines(view).into_iter().flat_map(|lines| &gaps[lines.start..=lines.end]);
-        let mut makers = Vec::from_iter(spent.copied());
-        makers.extend((self.outcome.entry().as_ref() != Some(&was.entry)).then_some(view.named_by));
-        makers.into_iter().map(|maker| view.source(maker).edit).collect()
-    }
-
-    fn draft(self, draft: &mut Draft, withdrawal: &mut Draft) -> Result<Outcome> {
-        match (&self.view, self.outcome.entry(), self.upload) {
-            (Some(view), Some(entry), upload) => {
-                upload.map_or(Ok(()), |upload| upload.write(draft, view))?;
-                draft.restore(view, entry)?;
-            }
-            (Some(view), None, _) => draft.delete(view)?,
-            (None, Some(entry), Some(upload)) => upload.create(draft, entry)?,
-            (None, ..) => unreachable!("a new file has a path and bytes"),
-        }
-        if let Some(contested) = &self.contested {
-            withdrawal.give_up_all(contested, self.outcome.replaced.iter().copied());
-            draft.wait_with_held(contested);
-        }
-        Ok(self.outcome)
-    }
-}
-
-fn held_in(view: &FileView) -> BTreeMap<EditId, TrackKind> {
-    let mut held = BTreeMap::new();
-    for conflict in &view.conflicts {
-        let ConflictKind::Contended(track) = conflict.kind else { continue };
-        let waiting = conflict.contenders.iter().filter(|contender| !contender.in_tree);
-        held.extend(waiting.map(|contender| (view.source(contender.source).edit, track)));
-    }
-    held
 }

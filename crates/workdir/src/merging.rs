@@ -3,7 +3,7 @@
 //! Text gets conflict markers, which no land takes. Anything else gives way, and is kept beside the tree's version.
 
 use bytes::Bytes;
-use ogv_core::{Mode, RepoPath, Result, fail};
+use ogv_core::{Mode, RepoPath, Result};
 use ogv_edit::{Versions, has_markers};
 use rustix::fs::{self, AtFlags};
 
@@ -124,24 +124,15 @@ impl WorkingCopy {
         self.tree.flush([&aside].into_iter(), true).map(|()| aside)
     }
 
-    /// Refuses changes of which one still has the markers that a sync wrote. It is `bytes` that would land.
-    pub(crate) fn refuse_markers(&self, change: &Change, bytes: &[u8]) -> Result<()> {
-        let width = change.was.as_ref().and_then(|was| self.state.marked.get(&was.tracked.file));
-        if width.is_some_and(|&width| has_markers(bytes, width)) {
-            fail!(Invalid, "nothing has landed, as {:?} still has conflict markers", change.path(); "merge it, and land again");
-        }
-        Ok(())
-    }
-
     /// The files among `changes` that still have the markers that a sync wrote.
     pub fn unmerged<'c>(&self, changes: &'c [Change]) -> Result<Vec<&'c RepoPath>> {
         let mut paths = Vec::new();
-        for change in changes
-            .iter()
-            .filter(|it| it.was.iter().any(|was| self.state.marked.contains_key(&was.tracked.file)))
-        {
-            let bytes = self.tree.read(change.path())?.unwrap_or_default();
-            paths.extend(self.refuse_markers(change, &bytes).is_err().then(|| change.path()));
+        for change in changes {
+            if let Some(&width) = change.was.as_ref().and_then(|was| self.state.marked.get(&was.tracked.file))
+            {
+                let bytes = self.tree.read(change.path())?.unwrap_or_default();
+                paths.extend(has_markers(&bytes, width).then(|| change.path()));
+            }
         }
         Ok(paths)
     }

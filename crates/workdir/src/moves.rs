@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_client::Client;
 use ogv_core::api::Content;
-use ogv_core::{Mode, RepoPath, Result};
+use ogv_core::{DirectoryMove, Mode, RepoPath, Result, limits};
 use ogv_edit::{Sketch, pair_moves};
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
@@ -12,7 +12,6 @@ use rustc_hash::FxHashSet;
 use crate::WorkingCopy;
 use crate::changes::{Change, Survey};
 use crate::tree::split;
-use crate::upload::is_large;
 
 /// Past this many missing or new files, only those that kept their name are compared for likeness.
 const MOST_COMPARED: usize = 1000;
@@ -28,7 +27,7 @@ fn unpaired(files: &[Change]) -> Option<[Vec<usize>; 2]> {
 fn comparable(files: &[Change]) -> Option<[Vec<usize>; 2]> {
     let mut sides = unpaired(files)?;
     let is_text = |at: &usize| {
-        let small = files[*at].now.as_ref().is_none_or(|now| !is_large(now.size));
+        let small = files[*at].now.as_ref().is_none_or(|now| now.size <= limits::TEXT_FILE_BYTES as u64);
         small && files[*at].entries().all(|entry| entry.mode != Mode::Symlink)
     };
     let name = |at: &usize| split(files[*at].path()).1;
@@ -56,6 +55,44 @@ pub fn directories(moves: &[[&RepoPath; 2]]) -> BTreeMap<RepoPath, BTreeSet<Repo
 }
 
 impl WorkingCopy {
+    /// The directories that `changes` move as a whole, so that a file which someone adds to one meanwhile is not left
+    /// behind. `scopes` are those that the changes were chosen by.
+    pub(crate) fn moved_directories(
+        &self,
+        changes: &[Change],
+        scopes: &[RepoPath],
+    ) -> Result<Vec<DirectoryMove>> {
+        let ends = changes
+            .iter()
+            .filter_map(|it| Some([&it.was.as_ref()?.entry.path, &it.now.as_ref()?.entry.path]));
+        let moves = Vec::from_iter(ends.filter(|[from, to]| from != to));
+        let mut targets = BTreeMap::<RepoPath, Vec<RepoPath>>::new();
+        for (to, origins) in directories(&moves) {
+            origins.into_iter().for_each(|from| targets.entry(from).or_default().push(to.clone()));
+        }
+        let mut moved = BTreeMap::<RepoPath, RepoPath>::new();
+        for (from, targets) in targets {
+            let is_implied = |above: RepoPath| {
+                moved
+                    .get(&above)
+                    .is_some_and(|to| *targets[0].0 == [&to.0, &from.0[above.0.len()..]].concat())
+            };
+            let is_chosen =
+                scopes.is_empty() || scopes.iter().any(|it| from.is_within(it) || targets[0].is_within(it));
+            if let [to] = &targets[..]
+                && !from.0.is_empty()
+                && !to.0.is_empty()
+                && is_chosen
+                && self.state.covers(&from)
+                && !from.directories().any(is_implied)
+                && self.tree.directory(&from, false)?.is_none()
+            {
+                moved.insert(from, to.clone());
+            }
+        }
+        Ok(moved.into_iter().map(|(from, to)| DirectoryMove { from, to }).collect())
+    }
+
     /// Returns false if it lacked the earlier version of a missing file.
     pub(crate) fn pair_moves(&self, files: &mut Vec<Change>) -> Result<bool> {
         if unpaired(files).is_none() {

@@ -28,7 +28,7 @@ impl WorkingCopy {
         // A receipt is sealed with the old cluster's secret.
         state.previous.iter_mut().for_each(|ack| ack.receipt = Default::default());
         if let Some(pending) = &pending {
-            self.keep_pending(pending)?;
+            pending.keep(&self.home)?;
         }
         self.commit(&Updates::new(), state)?;
         self.home.write(crate::home::TOKEN, format!("{}\n", self.state.frontier).as_bytes())?;

@@ -51,11 +51,6 @@ impl Stamp {
         }
     }
 
-    /// When the file last changed in any way, in milliseconds since 1970.
-    pub fn changed_at(self) -> u64 {
-        self.changed.max(0) as u64 / 1_000_000
-    }
-
     /// This stamp, if it vouches for bytes read after `time`. One from the same tick does not: the file
     /// could be written again without changing it.
     pub fn settled(self, time: DiskTime) -> Option<Self> {

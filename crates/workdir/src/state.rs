@@ -8,6 +8,7 @@ use ogv_core::{EditId, FileId, Hash, RepoPath, Token, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::apply::Step;
+use crate::missed::Missed;
 use crate::withheld::Withheld;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -35,8 +36,9 @@ pub struct State {
     pub withheld: Withheld,
     /// Files that a sync wrote conflict markers into, each with the markers' width.
     pub marked: BTreeMap<FileId, usize>,
-    /// Some of the paths that others changed between `token` and the last land.
-    pub missed: BTreeSet<RepoPath>,
+    pub missed: Missed,
+    /// The cut just after the last land that moved a directory, if there has been one since the last sync.
+    pub moved_at: Option<Token>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -103,7 +105,8 @@ impl State {
 
     /// The names of tokens stay as they are: they need only differ.
     pub fn tokens_mut(&mut self) -> impl Iterator<Item = &mut Token> {
-        [&mut self.token, &mut self.frontier].into_iter().chain(self.tokens.values_mut())
+        let others = self.tokens.values_mut().chain(&mut self.moved_at).chain(&mut self.missed.up_to);
+        [&mut self.token, &mut self.frontier].into_iter().chain(others)
     }
 
     pub fn drop_unused_tokens(&mut self) {

@@ -97,6 +97,7 @@ impl WorkingCopy {
 
         let mut state = State { outer_ignores, is_pinned: to.cut.is_some(), ..self.state.clone() };
         let (updates, left) = plan(&mut state, verdicts, exact.token());
+        state.missed.paths = left.iter().map(|it| it.path.clone()).collect();
         state.frontier = if state.is_pinned { exact.live().token() } else { exact.token() };
         let mut synced = self.carry_out(&updates, state)?;
         self.tidy_bases();
@@ -181,7 +182,7 @@ fn plan(state: &mut State, verdicts: Vec<(Candidate, Verdict)>, cut: Token) -> (
     for (candidate, _) in &verdicts {
         state.set_apart(candidate.file, candidate.here.clone().map(|here| here.1));
     }
-    (state.token, state.missed) = (cut, Default::default());
+    (state.token, state.missed, state.moved_at) = (cut, Default::default(), None);
     for (candidate, verdict) in verdicts {
         let (file, place) = (candidate.file, candidate.here.clone().map(|here| here.1));
         match verdict {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::Client;
-use ogv_core::api::{OpKind, Summary, Target};
+use ogv_core::api::{Summary, Target};
 use ogv_core::{Cut, FileId, OpId, RepoPath, Result, Token};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -54,7 +54,7 @@ impl Together {
         };
         for (path, summary) in missed {
             if self.changes.insert(summary.id) {
-                let (operations, files) = whole_change(exact, summary).await?;
+                let (operations, files) = exact.extent_of(summary.id).await?;
                 self.changes.extend(operations);
                 for verdict in files.iter().filter_map(|file| steps.remove(file)) {
                     *verdict = Verdict::Leave(format!("it was changed together with {path:?}, which stays"));
@@ -113,16 +113,4 @@ async fn operations_beyond(client: &Client, file: FileId, cut: &Cut) -> Result<V
         }
     }
     Ok(found)
-}
-
-/// The operations of the change that this one belongs to, and their files.
-async fn whole_change(client: &Client, summary: Summary) -> Result<(Vec<OpId>, Vec<FileId>)> {
-    if matches!(summary.kind, OpKind::Edits | OpKind::Decision) {
-        return Ok((vec![summary.id], summary.files.into_iter().map(|(file, _)| file).collect()));
-    }
-    let whole = client.operation(client.whole_of(summary.id).await?).await?;
-    let parts = if let ogv_core::Body::Publish(parts) = &whole.op.body { parts.clone() } else { Vec::new() };
-    let all =
-        Vec::from_iter(client.operations(&parts).await?.into_iter().map(|(part, _)| part).chain([whole]));
-    Ok((all.iter().map(|it| it.id).collect(), all.iter().flat_map(|it| it.op.files(it.id)).collect()))
 }

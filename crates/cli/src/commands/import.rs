@@ -2,6 +2,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use ogv_client::Client;
 use ogv_git::{Checkout, is_working_tree, rule_files};
 use ogv_workdir::InGit;
 use serde_json::json;
@@ -43,22 +44,21 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         own.map_or_else(in_git, |own| Ok(Some(own)))
     };
     let ask_git = (!args.ignored).then_some(ask_git);
-    let imported = ogv_workdir::import(
-        &client,
-        &args.dir,
-        ask_git,
-        rule_files,
-        &args.message,
-        &follow(&progress("Importing")),
-    )
-    .await?;
+    let (bar, request) =
+        (progress("Importing"), ("import", std::path::absolute(&args.dir)?.into_os_string()));
+    let importing = async |client: &Client| {
+        ogv_workdir::import(client, &args.dir, ask_git, rule_files, &args.message, &follow(&bar)).await
+    };
+    let imported = cx.repeatable(&client, &request, importing).await?;
+    drop(bar);
+    let op = imported.landed.op;
+    if imported.landed.held {
+        return cx.print_landed(&imported.landed);
+    }
     warn_skipped("skipped", &imported.skipped);
     let (token, skipped) = (client.token().to_string(), describe::skipped(&imported.skipped));
-    cx.print(
-        &json!({"files": imported.files, "token": token, "op": imported.op, "skipped": skipped}),
-        |out| {
-            let op = out.palette.paint(style::ID, imported.op.short());
-            Ok(writeln!(out, "Imported {} as {op}", describe::count(imported.files, "file"))?)
-        },
-    )
+    cx.print(&json!({"files": imported.files, "token": token, "op": op, "skipped": skipped}), |out| {
+        let op = out.palette.paint(style::ID, op.short());
+        Ok(writeln!(out, "Imported {} as {op}", describe::count(imported.files, "file"))?)
+    })
 }

@@ -2,68 +2,126 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use ogv_client::Landed;
+use ogv_core::{RepoPath, fail};
+use ogv_workdir::{Land, Landing};
 use serde_json::json;
 
 use crate::context::Context;
+use crate::landed::as_json;
 use crate::options::LabelArgs;
 use crate::output::{Safe, follow, hint, progress, warn_skipped};
 
-/// There is no `add`, so this many new files are named, for a stray one to be noticed.
+/// How many files are named in one line.
 const NAMED: usize = 8;
 
 /// Sign the working copy's changes, and wait until they are saved
 ///
-/// A contested edit is saved too: the command succeeds, and names the conflict. Your files are not touched.
+/// All of the change lands, or none of it. If it meets someone else's, it is saved but held: the command succeeds,
+/// and names the conflict. Your files are not touched.
 #[derive(clap::Args)]
-#[command(
-    after_help = "Examples:\n  ogv land -m 'Raise the limit'\n  ogv land -m 'Fix a typo' docs --label run=42"
-)]
+#[command(after_help = "Examples:
+  ogv land -m 'Raise the limit'
+  ogv land -m 'Fix a typo' docs --label run=42
+  ogv sync && make test && ogv land -m 'Rename the option' --if-unchanged")]
 pub struct Args {
     /// Why
-    #[arg(short, long, allow_hyphen_values = true)]
-    message: String,
+    #[arg(short, long, allow_hyphen_values = true, required_unless_present = "dry_run")]
+    message: Option<String>,
     /// Land only the changes here
     #[arg(value_name = "PATH")]
     paths: Vec<PathBuf>,
-    /// Also take the files there that an ignore rule hides
+    /// Also take the files there that an ignore rule hides, or that look like secrets
     #[arg(long, requires = "paths")]
     ignored: bool,
+    /// Let each file land or be held alone
+    #[arg(long, conflicts_with = "if_unchanged")]
+    each_file: bool,
+    /// Land only if nobody else has changed anything there, or in this copy, since its last sync
+    #[arg(long, value_name = "PATH,...", num_args = 0.., require_equals = true, value_delimiter = ',')]
+    if_unchanged: Option<Vec<PathBuf>>,
+    /// Say what would happen, and save nothing
+    #[arg(long)]
+    dry_run: bool,
     #[command(flatten)]
     labels: LabelArgs,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let scopes = cx.paths(&args.paths)?;
+    let (scopes, read) =
+        (cx.paths(&args.paths)?, args.if_unchanged.map(|paths| cx.paths(&paths)).transpose()?);
     let mut copy = cx.working_copy().await?;
     copy.check_known(&scopes)?;
+    copy.check_known(read.as_deref().unwrap_or_default())?;
     let client = cx.connect_origin().await?.with_labels(args.labels.map());
-    cx.resend(&client).await?;
-    let landing =
-        copy.land(&client, &scopes, args.ignored, &args.message, &follow(&progress("Landing"))).await?;
-    warn_skipped("skipped", &landing.skipped);
-    if !landing.added.is_empty() && !cx.json {
-        let mut names =
-            Vec::from_iter(landing.added.iter().take(NAMED).map(|path| Safe::new(&path.0).to_string()));
-        names.extend(
-            (landing.added.len() > NAMED).then(|| format!("and {} more", landing.added.len() - NAMED)),
-        );
-        hint(format!("new in the repository: {}", names.join(", ")));
+    if !args.dry_run {
+        cx.resend(&client).await?;
     }
-    match (landing.resent, landing.landed) {
-        (Some(earlier), Some(mut landed)) => {
-            hint(format!("the earlier land {} is confirmed too", earlier.op.short()));
-            landed.conflicts.extend(earlier.conflicts);
-            landed.conflicts.sort();
-            landed.conflicts.dedup();
-            landed.files.extend(earlier.files);
-            landed.met.extend(earlier.met);
-            cx.print_landed(&landed)
-        }
-        (Some(landed), None) | (None, Some(landed)) => cx.print_landed(&landed),
-        (None, None) => {
-            let nothing =
-                json!({"op": null, "token": client.token().to_string(), "conflicts": [], "held": false});
-            cx.print(&nothing, |out| Ok(writeln!(out, "Nothing to land")?))
-        }
+    let how = Land {
+        message: args.message.as_deref().unwrap_or_default(),
+        scopes: &scopes,
+        even_ignored: args.ignored,
+        each_file: args.each_file,
+        dry_run: args.dry_run,
+        if_unchanged: read.as_deref(),
+    };
+    let Landing { resent, landed, added, skipped, missed, is_refused } =
+        copy.land(&client, &how, &follow(&progress("Landing"))).await?;
+    warn_skipped("skipped", &skipped);
+    if is_refused {
+        let paths = String::from_iter(missed.iter().map(|path| format!("\n  {}", Safe::new(&path.0))));
+        fail!(Invalid, "nothing has landed, as the tree has changed since your last sync:{paths}"; "run `ogv sync`, test, and land again");
     }
+    // There is no `add`, so a stray new file should be noticed.
+    if !added.is_empty() && !cx.json {
+        hint(format!("new in the repository: {}", named(&added)));
+    }
+    let Some(landed) = joined(resent, landed) else {
+        let nothing =
+            json!({"op": null, "token": client.token().to_string(), "conflicts": [], "held": false});
+        return cx.print(&nothing, |out| Ok(writeln!(out, "Nothing to land")?));
+    };
+    if cx.json {
+        let paths = Vec::from_iter(missed.iter().map(ToString::to_string));
+        cx.sightings(&client)?.note(landed.met.iter().map(|conflict| &conflict.seen));
+        let more = json!({"others_changed": paths, "skipped": crate::describe::skipped(&skipped)});
+        return cx.print(&crate::describe::joined(as_json(&landed), more), |_| Ok(()));
+    }
+    if args.dry_run {
+        cx.print_foreseen(&landed)?
+    } else {
+        cx.print_landed(&landed)?
+    }
+    if !missed.is_empty() {
+        hint(format!(
+            "since your last sync, others have changed {}; `ogv sync` brings that in",
+            named(&missed)
+        ));
+    }
+    Ok(())
+}
+
+/// An earlier land that has only now been confirmed is reported with this one.
+fn joined(earlier: Option<Landed>, landed: Option<Landed>) -> Option<Landed> {
+    let (earlier, mut landed) = match (earlier, landed) {
+        (Some(earlier), Some(landed)) => (earlier, landed),
+        (earlier, landed) => return earlier.or(landed),
+    };
+    hint(format!(
+        "the earlier land {} is confirmed too{}",
+        earlier.op.short(),
+        if earlier.held { ", and is held" } else { "" }
+    ));
+    landed.conflicts.extend(earlier.conflicts);
+    landed.conflicts.sort();
+    landed.conflicts.dedup();
+    landed.files.extend(earlier.files);
+    landed.met.extend(earlier.met);
+    Some(landed)
+}
+
+fn named(paths: &[RepoPath]) -> String {
+    let mut names = Vec::from_iter(paths.iter().take(NAMED).map(|path| Safe::new(&path.0).to_string()));
+    names.extend((paths.len() > NAMED).then(|| format!("and {} more", paths.len() - NAMED)));
+    names.join(", ")
 }

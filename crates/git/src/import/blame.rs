@@ -47,9 +47,7 @@ pub(super) fn has_text(view: &FileView) -> bool {
 
 impl Writer {
     pub fn of(signed: &Signed, index: u32, file: Option<FileId>) -> Self {
-        let (op, edit) = (&signed.op, EditId { op: signed.id, index });
-        let (vouched, receipt) = (op.vouched.clone(), Default::default());
-        Self { source: Source { edit, author: op.author, vouched, stamp: op.stamp, receipt }, file }
+        Self { source: ogv_edit::predict::source_of(signed, index), file }
     }
 }
 

@@ -15,7 +15,7 @@ use crate::remote;
 #[derive(Clone)]
 pub(super) struct Known {
     pub view: FileView,
-    /// Unlike the view's origins, it is right for lines that this import has credited.
+    /// Unlike the view's origins, it knows the authors of lines that this import has brought back.
     pub blame: Blame,
     /// The Git blob that has the same bytes, if that is known.
     pub blob: Option<ObjectId>,

@@ -154,22 +154,22 @@ impl Importer<'_> {
             for (index, edit) in (0..).zip(signed.op.edits()) {
                 let id = EditId { op: signed.id, index };
                 let old = self.stretch.files.get(&edit.file(id)).and_then(|it| it.known.view.entry.clone());
-                let view = match (predict::created(id, edit), self.stretch.files.get_mut(&edit.file(id))) {
-                    (Some(view), _) => created.push_mut(view),
-                    (None, Some(file)) => {
-                        let text = file.drafted.as_ref().map(|it| it.text.bytes.clone()).unwrap_or_default();
-                        predict::apply(&mut file.known.view, id, edit, &text);
-                        changed.extend(
-                            matches!(edit, Edit::Content { hunks, .. } if !hunks.is_empty())
-                                .then(|| edit.file(id)),
-                        );
-                        &mut file.known.view
-                    }
-                    (None, None) => continue,
-                };
+                let view =
+                    match (predict::created_by(signed, index), self.stretch.files.get_mut(&edit.file(id))) {
+                        (Some(view), _) => created.push_mut(view),
+                        (None, Some(file)) => {
+                            let text =
+                                file.drafted.as_ref().map(|it| it.text.bytes.clone()).unwrap_or_default();
+                            predict::apply(&mut file.known.view, signed, index, &text);
+                            changed.extend(
+                                matches!(edit, Edit::Content { hunks, .. } if !hunks.is_empty())
+                                    .then(|| edit.file(id)),
+                            );
+                            &mut file.known.view
+                        }
+                        (None, None) => continue,
+                    };
                 self.files.stands(view.file, old.as_ref(), view.entry.as_ref());
-                let source = view.sources.iter_mut().rfind(|it| it.edit == id).expect("the edit was added");
-                *source = Writer::of(signed, index, None).source;
             }
         }
         for file in changed {

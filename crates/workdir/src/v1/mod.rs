@@ -1,6 +1,7 @@
 //! Turns a working copy of format 1 into today's. Only `.ogv` changes.
 //!
-//! Format 1 kept the index in LMDB, under each directory's path, and the withheld paths in a file of their own.
+//! Format 1 kept the index in LMDB, under each directory's path, the withheld paths in a file of their own, and an
+//! unconfirmed land as bare operations.
 
 mod lmdb;
 
@@ -8,16 +9,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Read;
 
-use ogv_core::{Hash, RepoPath, Result};
+use ogv_core::api::Submission;
+use ogv_core::{Hash, OpId, RepoPath, Result};
+use ogv_edit::Sealed;
 
 use crate::Home;
 use crate::index::{Index, Tracked, Updates};
+use crate::pending::Pending;
 use crate::sealed::{damaged, unseal};
 use crate::stamp::Stamp;
 use crate::state::State;
 use crate::tree::join;
 use crate::withheld::Why;
 
+const PENDING: &str = "pending";
 const WITHHELD: &str = "withheld";
 
 /// Files, directories, the directory's stamp, and untracked names.
@@ -36,10 +41,15 @@ pub fn migrate(home: &Home) -> Result<()> {
     let withheld: BTreeSet<RepoPath> =
         home.read(WITHHELD)?.as_deref().map(unseal).transpose()?.unwrap_or_default();
     state.withheld.add(withheld, Why::WasIgnored);
+    if let Some(pending) = home.read(PENDING)? {
+        let (op, stages, outcomes, drafted_at): (OpId, Vec<Vec<Submission>>, _, _) = unseal(&pending)?;
+        let parcel = Sealed::of_submissions(op, &stages)?.into();
+        Pending::new(&[None, Some(parcel)], outcomes, drafted_at).keep(home)?;
+    }
     // From here on the earlier release says to upgrade, rather than that the index is damaged.
     home.save()?;
     Index::create(&home.file("index"), &files, &state, || Ok(()))?;
-    fs::remove_file(home.file(WITHHELD)).ok();
+    [WITHHELD, PENDING].iter().for_each(|name| _ = fs::remove_file(home.file(name)));
     home.mark_for_tools(files.keys());
     Ok(())
 }

@@ -131,9 +131,10 @@ fn w2_nothing_is_written_through_a_link() {
     for link in ["tracked", "untracked"] {
         symlink("../outside", ann.at(link)).unwrap();
     }
-    bob.put("out/g", "g").land();
+    let conflict = bob.put("out/g", "g").land().remove(0);
+    bob.ok(&["decide", &conflict, "--keep", "bob"]);
+    bob.ok(&["sync"]);
     bob.put("tracked/f", "new").put("untracked/h", "h").land();
-    assert_eq!(strings(&bob.open_conflicts()[0]["contenders"], "author"), ["bob", "ann"]);
 
     assert_eq!(strings(&ann.json(&["sync"])["left"], "path"), ["tracked/f", "untracked/h"]);
     assert_eq!(ann.read("out/g"), "g\n");

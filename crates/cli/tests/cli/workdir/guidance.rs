@@ -54,18 +54,20 @@ fn either_id_of_a_large_change_stands_for_it() {
     let paths = Vec::from_iter((0..40).map(|number| format!("f{number}")));
     let (_cluster, ann, bob) = story(&Vec::from_iter(paths.iter().map(|path| (&**path, "old"))));
     ann.put("f7", "hers").land();
-    paths.iter().for_each(|path| bob.write(path, "his\n"));
+    // A change of over a megabyte is saved in parts.
+    let his = format!("{}\n", "his".repeat(20_000));
+    paths.iter().for_each(|path| bob.write(path, &his));
     let landed = bob.json(&["land", "-m", "All of them"]);
     let (whole, conflict) = (landed["op"].as_str().unwrap(), landed["conflicts"][0].as_str().unwrap());
     bob.ok(&["decide", conflict, "--keep", &whole[..12]]);
-    assert_eq!(bob.credited("f7"), "his@bob");
+    assert!(bob.credited("f7").ends_with("his@bob"));
 
-    let part = strings(&bob.json(&["blame", "f0"])["lines"], "op").remove(0);
-    assert_ne!(part, whole);
+    let mut writers = paths.iter().map(|path| strings(&bob.json(&["blame", path])["lines"], "op").remove(0));
+    let part = writers.find(|writer| writer != whole).unwrap();
     assert_eq!(bob.json(&["show", &part])["part_of"], whole);
     bob.ok(&["undo", &part]);
     bob.ok(&["sync"]);
-    assert!(paths.iter().all(|path| bob.read(path) != "his\n"));
+    assert!(paths.iter().all(|path| bob.read(path) != his));
 }
 
 #[test]

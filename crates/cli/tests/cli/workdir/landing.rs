@@ -2,6 +2,7 @@ use std::fs;
 
 use futures::TryStreamExt;
 use ogv_core::Token;
+use ogv_core::api::Saving;
 use ogv_core::api::Target;
 use ogv_edit::{About, Decision, Draft};
 use rand::rngs::StdRng;
@@ -157,7 +158,9 @@ fn status_shows_an_edit_that_was_displaced_later() {
         let view = client.at(Token { packs, ..client.token() }).read_path("f").await.unwrap();
         let mut draft = Draft::new();
         draft.write(&view, "high\n").unwrap();
-        client.send(&draft.seal(client.signer(), &About::default()).unwrap()).await.unwrap();
+        // As if the two had raced, no node compares it with hers.
+        let ops = draft.seal(client.signer(), &About::default()).unwrap().submissions().concat();
+        client.save(Saving { ops, checked_ms_ago: Some(0), ..Saving::default() }).await.remove(0).unwrap();
     });
     assert_eq!(ann.json(&["status"])["conflicts"][0]["in_tree"], false);
     assert!(ann.ok(&["status"]).contains("held      f: your "));
@@ -256,9 +259,10 @@ fn a_held_rename_and_a_held_binary_can_each_be_tried_again() {
     }
     assert_eq!(bob.ok(&["ls"]), "b\ndata\n");
     for conflict in bob.open_conflicts() {
-        assert_eq!(strings(&conflict["contenders"], "author"), ["ann", "bob"]);
+        let held = conflict["contenders"].as_array().unwrap().iter().filter(|it| it["in_tree"] == false);
+        assert_eq!(std::collections::BTreeSet::from_iter(held.map(|it| it["op"].as_str())).len(), 1);
         bob.ok(&["decide", conflict["id"].as_str().unwrap(), "--keep", "bob"]);
     }
     ann.ok(&["sync"]);
-    assert!(snapshot(&ann.dir) == snapshot(&bob.dir));
+    assert!(snapshot(&ann.dir) == snapshot(&bob.dir) && bob.ok(&["ls"]) == "d\ndata\n");
 }

@@ -1,0 +1,350 @@
+//! Changes to a copy of the files, whose author may land several times before reading the tree again.
+//!
+//! After a land there may be no cut that has the copy's version of a file: the edit was held, or it met work that the
+//! copy lacks. That version is then the file as last seen, with the copy's own edits since. Its gaps are real ones, so
+//! the next edit says only what is new, and contends with exactly what it touches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use ogv_core::api::{Ack, Content, Target};
+use ogv_core::{
+    Edit, EditId, Entry, FileId, FileView, Hash, OpId, Result, Signed, Token, TrackKind, Wanted,
+    WantedConflicts, error,
+};
+use ogv_edit::{Draft, apply_signed, diff_lines, is_binary, predict};
+use rustc_hash::FxHashMap;
+
+use crate::{Client, Parcel, Plan};
+
+const WITHDRAWAL: &str = "Withdraw an attempt that a later one replaces";
+
+/// A file as a copy last saw or landed it.
+#[derive(Clone, Copy)]
+pub struct Own<'a> {
+    pub file: FileId,
+    pub entry: &'a Entry,
+    pub hash: Hash,
+    /// The last cut that had the copy's version. `None` if the first of `ahead` creates the file.
+    pub seen: Option<&'a Token>,
+    /// The edits that the copy has landed since.
+    pub ahead: &'a [EditId],
+}
+
+/// What a copy has done to one file.
+pub struct Local<'a> {
+    /// `None` for a new file.
+    pub was: Option<Own<'a>>,
+    /// Its name and the hash of its bytes, or `None` if it is deleted.
+    pub now: Option<(Entry, Hash)>,
+    /// `None` if the bytes are as they were. A blob's chunks are saved.
+    pub content: Option<Content>,
+}
+
+/// What the edits of one file were made against.
+#[derive(Default)]
+pub struct Footing {
+    /// Held edits from earlier lands, which they take the place of.
+    pub replaced: BTreeSet<EditId>,
+    /// The tree had come to agree with the copy, so they are made against the cut at which they were drafted.
+    pub caught_up: bool,
+}
+
+/// One land of a copy.
+#[derive(Default)]
+pub struct Succession {
+    pub plan: Plan,
+    /// The copy's last land, which no cut may lack if it has this one.
+    pub previous: Option<Ack>,
+    /// Drops the held edits that the plan replaces. It goes first, so that no conflict names both attempts.
+    pub withdrawal: Draft,
+    /// Its files that have edits ahead.
+    pub ahead: BTreeSet<FileId>,
+}
+
+/// A file as last seen, and the operations with its edits since.
+struct Lineage {
+    seen: Option<FileView>,
+    edits: Vec<(EditId, Arc<Signed>)>,
+}
+
+/// Whether the view has this name, or none, and with a name these bytes.
+pub fn is_version(view: &FileView, version: Option<(&Entry, Hash)>) -> bool {
+    let hash = || view.lines.blob.as_ref().map_or_else(|| Hash::of(&view.lines.text), |blob| blob.hash);
+    view.entry.as_ref() == version.map(|version| version.0) && version.is_none_or(|(_, own)| hash() == own)
+}
+
+impl Client {
+    /// Adds changes to a land. If any has edits ahead, this client's token must be recent.
+    pub async fn add_local(
+        &self,
+        land: &mut Succession,
+        current: &Token,
+        changes: Vec<Local<'_>>,
+    ) -> Result<Vec<Footing>> {
+        let owns = changes.iter().filter_map(|it| Some((it.was?, it.content.is_some() || it.now.is_none())));
+        let ahead = Vec::from_iter(changes.iter().flat_map(|it| it.was).filter(|own| !own.ahead.is_empty()));
+        let wanted = Wanted { conflicts: WantedConflicts::Outline, ..Wanted::default() };
+        let reads = Vec::from_iter(ahead.iter().map(|own| (Target::File(own.file), wanted.clone())));
+        let (exact, owns) = (self.at(current.clone()), Vec::from_iter(owns));
+        let (lineages, nows) = futures::try_join!(self.lineages(&owns), exact.read_all(reads))?;
+        land.ahead.extend(ahead.iter().map(|own| own.file));
+        let (mut lineages, mut nows) = (lineages.into_iter(), nows.into_iter());
+        let mut files = Vec::new();
+        for change in changes {
+            let existing = change.was.map(|own| {
+                let now = if own.ahead.is_empty() { None } else { nows.next() };
+                Existing::new(own, lineages.next().expect("each file was read"), now, &change)
+            });
+            files.push((existing.transpose()?, change));
+        }
+        keep_changes_whole(Vec::from_iter(files.iter_mut().flat_map(|(existing, _)| existing)));
+        let add = |(existing, change)| match existing {
+            Some(existing) => land.change(existing, change),
+            None => land.create(change).map(|()| Footing::default()),
+        };
+        files.into_iter().map(add).collect()
+    }
+
+    /// The bytes of each file as a copy has them.
+    pub async fn own_contents(&self, files: &[Own<'_>]) -> Result<Vec<Content>> {
+        let content = |lineage: Lineage| {
+            let lines = lineage.view(&mut BTreeSet::new())?.lines;
+            Ok(lines.blob.map_or(Content::Text(lines.text), Content::Blob))
+        };
+        self.lineages(&Vec::from_iter(files.iter().map(|&own| (own, true))))
+            .await?
+            .into_iter()
+            .map(content)
+            .collect()
+    }
+
+    /// Saves what a land has so far outside the tree, so that it need not be held in memory.
+    pub async fn stage_succession(&self, land: &mut Succession) -> Result<()> {
+        if !land.plan.draft.is_empty() {
+            let mut rest = Draft::new();
+            rest.claiming.clone_from(&land.plan.draft.claiming);
+            let mut draft = std::mem::replace(&mut land.plan.draft, rest);
+            draft.claiming.each_file &= draft.claiming.read.is_none();
+            land.plan.staged.extend(self.stage(draft).await?);
+        }
+        Ok(())
+    }
+
+    /// Signs a land: what withdraws earlier attempts, and then the change. Deliver those that are there, in order.
+    pub async fn sign_succession(&self, land: Succession, message: &str) -> Result<[Option<Parcel>; 2]> {
+        let Succession { mut plan, previous, withdrawal, ahead } = land;
+        let withdrawal = (!withdrawal.is_empty()).then(|| self.sign(withdrawal, WITHDRAWAL)).transpose()?;
+        if plan.is_empty() {
+            return Ok([withdrawal, None]);
+        }
+        self.get_ready(&mut plan).await?;
+        *self.session.previous.lock() = previous.map(|ack| (ack, ahead));
+        Ok([withdrawal, Some(self.sign(plan, message)?)])
+    }
+
+    /// What signing a plan needs to know of the tree: whether a directory has moved, and which files are lists.
+    async fn get_ready(&self, plan: &mut Plan) -> Result<()> {
+        self.claim_if_moved(plan).await?;
+        if plan.draft.is_claimed(self.level()) && plan.draft.files().any(|file| plan.draft.only_inserts(file))
+        {
+            self.rules().await?;
+        }
+        Ok(())
+    }
+
+    /// The operations of the change that `op` belongs to, and their files.
+    pub async fn extent_of(&self, op: OpId) -> Result<(Vec<OpId>, BTreeSet<FileId>)> {
+        let operations = self.change_of(op).await?.operations;
+        Ok((
+            operations.iter().map(|it| it.id).collect(),
+            operations.iter().flat_map(|it| it.op.files(it.id)).collect(),
+        ))
+    }
+
+    /// Each file comes with whether its lines are needed.
+    async fn lineages(&self, files: &[(Own<'_>, bool)]) -> Result<Vec<Lineage>> {
+        let mut reads = FxHashMap::<&Token, Vec<_>>::default();
+        for (own, needs_lines) in files {
+            let wanted =
+                Wanted { lines: (!needs_lines && own.ahead.is_empty()).then_some(0..0), ..Wanted::default() };
+            own.seen
+                .into_iter()
+                .for_each(|cut| reads.entry(cut).or_default().push((Target::File(own.file), wanted.clone())));
+        }
+        let reads = reads.into_iter().map(async |(cut, reads)| {
+            self.at(cut.clone()).read_all(reads).await.map(|views| (cut, views.into_iter()))
+        });
+        let ops = files.iter().flat_map(|(own, _)| own.ahead).map(|edit| edit.op).collect();
+        let (views, ops) = futures::try_join!(try_join_all(reads), self.by_id(ops))?;
+        let mut views = FxHashMap::from_iter(views);
+        let ops = FxHashMap::from_iter(ops.into_iter().map(|(id, signed)| (id, Arc::new(signed))));
+        let lineage = |(own, _): &(Own, _)| Lineage {
+            seen: own.seen.and_then(|cut| views.get_mut(cut)?.next()),
+            edits: own.ahead.iter().map(|edit| (*edit, ops[&edit.op].clone())).collect(),
+        };
+        Ok(files.iter().map(lineage).collect())
+    }
+}
+
+impl Lineage {
+    /// The file without the edits in `left_out`, to which it adds those that are built on them.
+    fn view(&self, left_out: &mut BTreeSet<EditId>) -> Result<FileView> {
+        let mut edits = self.edits.iter();
+        let seen =
+            self.seen.clone().or_else(|| edits.next().and_then(|(id, op)| predict::created_by(op, id.index)));
+        let mut view = seen.ok_or_else(|| error!(Corrupt, "a file of this copy has no known version"))?;
+        // An edit that may be held lends its depth only to one that spends from it.
+        let deepest = (view.deepest_content, view.deepest_name);
+        for (id, op) in edits {
+            if left_out.contains(id) || apply_signed(&mut view, op, id.index).is_err() {
+                left_out.insert(*id);
+            }
+        }
+        (view.deepest_content, view.deepest_name) = deepest;
+        Ok(view)
+    }
+}
+
+/// A file that the copy has had before.
+struct Existing {
+    lineage: Lineage,
+    /// The file in the tree, if the copy has edits ahead.
+    now: Option<FileView>,
+    footing: Footing,
+}
+
+impl Existing {
+    fn new(own: Own, lineage: Lineage, now: Option<FileView>, change: &Local) -> Result<Self> {
+        let mut footing = Footing::default();
+        if let Some(now) = &now {
+            let versions =
+                [Some((own.entry, own.hash)), change.now.as_ref().map(|(entry, hash)| (entry, *hash))];
+            footing.caught_up = versions.iter().any(|&version| is_version(now, version));
+            let (view, held) = (lineage.view(&mut BTreeSet::new())?, held_in(now));
+            let is_replaced =
+                |edit: &EditId| !footing.caught_up && held.contains_key(edit) && own.ahead.contains(edit);
+            footing.replaced = change.built_on(own, &view).into_iter().filter(is_replaced).collect();
+            lineage.view(&mut footing.replaced)?;
+            // A line that two edits wrote could be kept twice, so the change then builds on the first.
+            if change.keeps_lines_of(&footing.replaced, &view) {
+                footing.replaced.retain(|edit| held.get(edit) == Some(&TrackKind::Name));
+            }
+        }
+        Ok(Self { lineage, now, footing })
+    }
+}
+
+/// A claimed change is withdrawn whole or not at all. So unless every edit of it is replaced, the files build on it.
+fn keep_changes_whole(mut files: Vec<&mut Existing>) {
+    loop {
+        let replaced = BTreeSet::from_iter(files.iter().flat_map(|file| &file.footing.replaced).copied());
+        let is_split = |(id, signed): &(EditId, Arc<Signed>)| {
+            let stays =
+                |(index, edit)| does_something(edit) && !replaced.contains(&EditId { op: signed.id, index });
+            let has_parts = signed.op.claim().is_none_or(|claim| !claim.lists.is_empty());
+            replaced.contains(id)
+                && signed.op.is_claimed()
+                && (has_parts || (0..).zip(signed.op.edits()).any(stays))
+        };
+        let split = files.iter_mut().filter(|file| file.lineage.edits.iter().any(is_split));
+        if split.map(|file| file.footing.replaced.clear()).count() == 0 {
+            return;
+        }
+    }
+}
+
+fn does_something(edit: &Edit) -> bool {
+    matches!(edit, Edit::Create { .. } | Edit::Name { change: Some(_), .. }) || !edit.hunks().is_empty()
+}
+
+impl Parcel {
+    /// Each of its edits with its file, those of parts that were saved ahead first.
+    pub fn edits(&self) -> impl Iterator<Item = (EditId, FileId)> {
+        let staged = self
+            .notes
+            .staged
+            .iter()
+            .flat_map(|part| (0..).map(|index| EditId { op: part.op, index }).zip(part.files.clone()));
+        staged.chain(self.sealed.edits().map(|(id, edit)| (id, edit.file(id))))
+    }
+}
+
+impl Succession {
+    /// With `each_file`, each file applies or is held alone.
+    pub fn new(each_file: bool) -> Self {
+        let mut land = Self::default();
+        (land.plan.each_file, land.plan.draft.claiming.each_file) = (each_file, each_file);
+        land
+    }
+
+    fn create(&mut self, Local { now, content, .. }: Local) -> Result<()> {
+        match now.zip(content).expect("a new file has a path and bytes") {
+            ((entry, _), Content::Text(bytes)) => self.plan.draft.create(entry, bytes),
+            ((entry, _), Content::Blob(blob)) => self.plan.draft.create_blob(entry, blob),
+        }
+    }
+
+    fn change(
+        &mut self,
+        Existing { lineage, mut now, mut footing }: Existing,
+        change: Local,
+    ) -> Result<Footing> {
+        let view =
+            now.take_if(|_| footing.caught_up).map_or_else(|| lineage.view(&mut footing.replaced), Ok)?;
+        let draft = &mut self.plan.draft;
+        match change.content {
+            Some(Content::Text(bytes)) => draft.write(&view, bytes)?,
+            Some(Content::Blob(blob)) => draft.write_blob(&view, blob)?,
+            None => {}
+        }
+        match change.now {
+            Some((entry, _)) => draft.restore(&view, entry)?,
+            None => draft.delete(&view)?,
+        }
+        if let Some(contested) = &now {
+            self.withdrawal.give_up_all(contested, footing.replaced.iter().copied());
+            draft.wait_with_held(contested);
+        }
+        Ok(footing)
+    }
+}
+
+impl Local<'_> {
+    /// The lines of `view` that this change replaces.
+    fn replaced_lines(&self, view: &FileView) -> Vec<Range<usize>> {
+        let has_lines =
+            |text: &[u8]| view.lines.blob.is_none() && !is_binary(&view.lines.text) && !is_binary(text);
+        match &self.content {
+            Some(Content::Text(text)) if has_lines(text) => {
+                diff_lines(&view.lines.text, text).into_iter().map(|change| change.before).collect()
+            }
+            whole => whole.iter().map(|_| 0..view.total_lines as usize).collect(),
+        }
+    }
+
+    fn keeps_lines_of(&self, edits: &BTreeSet<EditId>, view: &FileView) -> bool {
+        if edits.is_empty() {
+            return false;
+        }
+        let mut theirs = Vec::from_iter(view.authors(&view.lines).map(|author| edits.contains(&author.edit)));
+        self.replaced_lines(view).into_iter().for_each(|lines| theirs[lines].fill(false));
+        theirs.contains(&true)
+    }
+
+    /// The edits whose gaps or name this change would spend.
+    fn built_on(&self, own: Own, view: &FileView) -> BTreeSet<EditId> {
+        let gaps = Vec::from_iter(predict::items(&view.gaps).map(|(maker, _)| maker));
+        let spent = self.replaced_lines(view).into_iter().flat_map(|lines| &gaps[lines.start..=lines.end]);
+        let mut makers = Vec::from_iter(spent.copied());
+        makers.extend((self.now.as_ref().map(|now| &now.0) != Some(own.entry)).then_some(view.named_by));
+        makers.into_iter().map(|maker| view.source(maker).edit).collect()
+    }
+}
+
+fn held_in(view: &FileView) -> BTreeMap<EditId, TrackKind> {
+    let contenders = view.conflicts.iter().flat_map(|conflict| &conflict.contenders);
+    contenders.filter(|it| !it.in_tree).map(|it| (view.source(it.source).edit, it.track)).collect()
+}

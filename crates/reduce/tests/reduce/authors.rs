@@ -11,7 +11,7 @@ use crate::world::{sign_at, singly};
 /// Some operations, parents first.
 #[derive(Clone, Default)]
 pub struct Set {
-    log: Vec<Signed>,
+    pub log: Vec<Signed>,
     repository: Repository,
 }
 

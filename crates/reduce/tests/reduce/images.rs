@@ -5,6 +5,7 @@ use ogv_reduce::plain::Replay;
 use ogv_reduce::{FileState, Image, ImageState, MemoryArchive, Picture, Recent, Track, needs_history};
 use rand::prelude::*;
 
+use crate::authors::{Set, deciding, edits, nth, settling};
 use crate::random::seeds;
 use crate::world::{World, patches_of, shuffled};
 
@@ -89,6 +90,24 @@ impl Kept {
         assert_eq!(changes, expected);
         self.patches.push(patch);
         is_direct
+    }
+
+    /// The file `f` of a set.
+    fn of(set: &Set) -> Self {
+        let file = set.read("f").file;
+        let mut kept = Self::new(file);
+        set.log
+            .iter()
+            .flat_map(|it| patches_of(&set.log, it, file))
+            .for_each(|patch| _ = kept.add(patch, true));
+        kept
+    }
+
+    /// Whether a track that starts from the image asks for history when it is given this.
+    fn is_beyond_a_seeded_track(&self, signed: &Signed) -> bool {
+        let patch = signed.patches().into_values().next().unwrap();
+        let added = self.image.track().unwrap().add(&patch, Receipt::default(), 0, &self.archive);
+        added.is_err_and(|error| needs_history(&error))
     }
 
     fn states(&self) -> (FileState<'_>, ImageState<'_>) {
@@ -225,6 +244,38 @@ fn a_track_that_starts_from_an_image_agrees_with_a_whole_one_or_asks_for_history
         }
     }
     assert!(counts.iter().all(|&count| count > 100) && counts[0] > 5 * counts[1], "{counts:?}");
+}
+
+#[test]
+fn a_settled_edit_that_comes_again_is_not_applied_although_its_gaps_are_live() {
+    let base = Set::new();
+    let (file, edit) = (base.read("f").file, edits(1_000, [base.write("f", &[0], "held")]));
+    let held = Held { file, track: TrackKind::Content, edit: nth(&edit, 0) };
+    let hold = crate::world::sign_at(Level::FORMAT_2, 0, Body::Hold(vec![held]), &[]);
+    let drop = edits(2_000, [deciding(TrackKind::Content, file, &[held.edit], &[])]);
+    let settled = base.and([&edit, &hold, &drop]);
+    let mut kept = Kept::of(&settled.and([&edits(3_000, [settled.write("f", &[3], "later")])]));
+    assert!(kept.is_beyond_a_seeded_track(&edit));
+    assert!(!kept.add(edit.patches().remove(&file).unwrap(), true));
+}
+
+#[test]
+fn a_seeded_track_guesses_neither_the_depth_of_an_unknown_parent_nor_the_fate_of_a_copied_edit() {
+    let base = Set::new();
+    let [first, held] =
+        [(1_000, "first"), (1_001, "held")].map(|(stamp, new)| edits(stamp, [base.write("f", &[0], new)]));
+    let mut set = base.and([&first, &held]);
+    let mut take = settling(set.write("f", &[0], "-"), &[nth(&held, 0)]);
+    let Edit::Content { hunks, .. } = &mut take else { unreachable!() };
+    hunks[0].lines = vec![Piece::Copy(Span { edit: nth(&held, 0), start: 0, count: 1 })];
+    set = set.and([&edits(2_000, [take])]);
+    let kept = Kept::of(&set);
+    let seeded = FileState { content: &kept.image.track().unwrap(), ..kept.states().0 };
+    assert!(needs_history(&seeded.view(&Wanted { fates: vec![held.id], ..Wanted::default() }).unwrap_err()));
+
+    let kept = Kept::of(&set.and([&edits(3_000, [set.write("f", &[0], "later")])]));
+    assert!(kept.is_beyond_a_seeded_track(&edits(4_000, [base.and([&first]).write("f", &[3], "slow")])));
+    assert!(!kept.is_beyond_a_seeded_track(&edits(4_000, [set.write("f", &[3], "quicker")])));
 }
 
 /// Long enough for many folds, of a base large enough that the tail before it is kept.

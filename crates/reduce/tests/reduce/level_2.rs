@@ -303,3 +303,17 @@ fn an_edit_that_is_built_on_a_barred_one_does_not_pull_it_in() {
     );
     assert_eq!(first_lines(&early.and([&step(&claim, Publish)])), ["b", "a", "h0"]);
 }
+
+#[test]
+fn a_drop_is_overruled_only_once_what_it_keeps_is_in_the_tree() {
+    let base = Set::new();
+    let claim = claiming(&base, 1, "f", "kept");
+    let waiting = edits(2, [with_manner(base.write("f", &[2], "other"), Manner::Waits)]);
+    let take = edits(3, [settling(base.write("f", &[2], "other"), &[nth(&waiting, 0)])]);
+    let drop = edits(4, [deciding(Content, base.read("f").file, &[nth(&waiting, 0)], &[nth(&claim, 0)])]);
+    let pending = base.and([&claim, &waiting, &take, &drop]);
+    assert_eq!(
+        [pending.fates(&drop), pending.and([&step(&claim, Publish)]).fates(&drop)],
+        [["quiet"], ["open"]]
+    );
+}

@@ -32,7 +32,7 @@ impl Level {
     /// The highest level whose operations this release can decode and reduce.
     pub const KNOWN: Level = Level::READ_CLAIMS;
     /// The highest level that this release's nodes and clients can work at. New repositories start there.
-    pub const SUPPORTED: Level = Level::FORMAT_1;
+    pub const SUPPORTED: Level = Level::READ_CLAIMS;
 }
 
 impl fmt::Display for Level {

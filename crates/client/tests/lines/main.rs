@@ -2,5 +2,11 @@
 
 mod account;
 mod actions;
+mod decisions;
+mod guards;
 mod model;
+mod sizes;
+mod story;
+mod undo;
+mod whole;
 mod world;

@@ -1,0 +1,111 @@
+//! An undo takes back what is left of some operations, and loses nobody else's work.
+
+use ogv_client::{Remedy, Wish};
+use ogv_core::*;
+
+use crate::story::*;
+
+#[test]
+fn undoing_the_undo_of_an_author_gives_the_same_lines_and_writers() {
+    run_in_both_formats(async |world| {
+        world.start_with([("f", "import use 1 2 3")]).await;
+        for (who, words) in
+            [('A', "a1 use 1 2 a2 import 3"), ('B', "a1 b1 use 1 2 a2 import 3"), ('A', "b1 1 a3 import 3")]
+        {
+            world.land(who, [put(&world.read("f").await, words)]).await;
+        }
+        let before = world.tree().await;
+        let undone = world.undo_author("A").await.unwrap();
+        assert_eq!(world.blame("f").await, "import b1@B use 1 2 3");
+        world.undo(undone.op).await;
+        assert_eq!((world.tree().await, world.open().await.len()), (before, 0));
+    })
+}
+
+#[test]
+fn undoing_a_bot_loses_none_of_what_it_kept_or_dropped() {
+    for keeps_all in [true, false] {
+        run(async |world| {
+            let [f] = world.start_with([("f", "log")]).await;
+            world.land('A', [put(&f, "log a")]).await;
+            world.land('B', [put(&f, "log b")]).await;
+            if keeps_all {
+                world.resolve('D', Remedy::All).await;
+            } else {
+                world.decide('D', keep("A")).await;
+            }
+            world.undo_author("D").await.unwrap();
+            assert_eq!(world.blame("f").await, "log a@A");
+            assert!(held_text(&world.only_conflict().await).contains("b\n"));
+            world.decide('C', ogv_client::Choice::All).await;
+            assert!(world.blame("f").await.contains("b@B"));
+        })
+    }
+}
+
+#[test]
+fn undoing_one_of_two_equal_appends_leaves_the_other() {
+    run_in_both_formats(async |world| {
+        let [f] = world.start_with([("f", "log")]).await;
+        let mut both = Vec::new();
+        for who in ['A', 'B'] {
+            both.push(
+                world.race(world.by(who), world.plan(who, [put(&f, "log same")]).await).await.unwrap().op,
+            );
+        }
+        world.land('C', [splice(&world.read("f").await, 2..2, "c")]).await;
+        world.undo(both[usize::from(world.writers("f").await[1] == "B")]).await;
+        let held = String::from_iter(world.open().await.iter().map(held_text));
+        assert!((world.text("f").await + &held).contains("same"));
+    })
+}
+
+#[test]
+fn an_undo_lists_the_line_that_it_had_to_leave() {
+    run_in_both_formats(async |world| {
+        let [f] = world.start_with([("f", "top 1 2 end")]).await;
+        let bot = world.land('A', [put(&f, "top import 1 2 'call' end")]).await;
+        world.land('B', [splice(&world.read("f").await, 4..5, "\"call\"")]).await;
+        let left = world.undo(bot.op).await.left;
+        assert_eq!(world.blame("f").await, "top 1 2 \"call\"@B end");
+        assert!(left.len() == 1 && left[0].reason.contains("by B"), "{left:?}");
+    })
+}
+
+#[test]
+fn a_name_that_two_agents_have_is_refused() {
+    run(async |world| {
+        let agent = |seed, name: &str| {
+            let key = SecretKey::from_seed([seed; 32]).public();
+            Grant { key, name: name.into(), kind: Kind::Agent, admin: false, vouch: false }
+        };
+        world.now().await;
+        for (seed, sponsor) in [(20, 'A'), (21, 'B')] {
+            world.by(sponsor).grant(agent(seed, "fixer")).await.unwrap();
+        }
+        let refused = world.undo_author("fixer").await.unwrap_err();
+        assert!(
+            refused.code == Code::Ambiguous
+                && ["A/fixer", "B/fixer"].iter().all(|it| refused.to_string().contains(it))
+        );
+        assert!(world.by('A').grant(agent(22, "B")).await.is_err());
+    })
+}
+
+#[test]
+fn a_whole_change_is_taken_back_whole() {
+    run(async |world| {
+        let [f, g, h] = world.start_with([("d/f", "1"), ("g", "1"), ("h", "1")]).await;
+        let before = world.tree().await;
+        let changes = [
+            to(&f, Wish::Move("e/f".into())),
+            put(&g, "2"),
+            to(&h, Wish::Delete),
+            crate::world::create("i", "1\n"),
+        ];
+        let undone = world.undo(world.land('A', changes).await.op).await;
+        assert_eq!(world.tree().await, before);
+        world.undo(undone.op).await;
+        assert_eq!(world.tree().await, "e/f: 1 | g: 2@A | i: 1@A");
+    })
+}

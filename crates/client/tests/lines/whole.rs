@@ -1,0 +1,301 @@
+//! A change to several files is in the tree whole or not at all, and stays there.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use ogv_client::{Change, Choice, Parcel, Plan, Remake, Wish};
+use ogv_core::api::Saving;
+use ogv_core::*;
+use ogv_edit::Why;
+
+use crate::story::*;
+use crate::world::{World, create};
+
+impl World {
+    /// Saves a claim with no check, and leaves it pending.
+    async fn claim(&self, who: char, plan: Plan) -> Parcel {
+        self.clock.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        let parcel = self.by(who).sign(plan, "").unwrap();
+        for ops in parcel.sealed.submissions() {
+            let saved = self.by(who).save(Saving { ops, checked_ms_ago: Some(0), ..Saving::default() }).await;
+            assert!(saved.iter().all(Result::is_ok), "{saved:?}");
+        }
+        parcel
+    }
+
+    /// Both are saved before either looks. Gives whether each is held.
+    async fn rivals(&self, a: impl Into<Vec<Change>>, b: impl Into<Vec<Change>>) -> [bool; 2] {
+        let (a, b) = (self.plan('A', a).await, self.plan('B', b).await);
+        let (a, b) = (self.claim('A', a).await, self.claim('B', b).await);
+        let (b, a) = futures::join!(self.by('B').deliver(&b), self.by('A').deliver(&a));
+        [a.unwrap().held, b.unwrap().held]
+    }
+}
+
+fn remake(words: impl Fn(&str) -> String + Send + Sync + 'static) -> Option<Remake> {
+    Some(Arc::new(move |view| {
+        let text = words(str::from_utf8(&view.lines.text).unwrap());
+        async { Ok(Some(vec![Wish::Write(text.into())])) }.boxed()
+    }))
+}
+
+/// B's change of three files is held by A's of `g`.
+async fn held_change(world: &World) {
+    let [f, g] = world.start_with([("f", "old"), ("g", "old")]).await;
+    world.land('A', [put(&g, "a")]).await;
+    let landed = world.land('B', [put(&f, "b"), put(&g, "b"), create("h", "b\n")]).await;
+    let why = |path: &str| landed.files.iter().find(|it| it.path == path.into()).unwrap().why;
+    assert_eq!(["f", "g"].map(why), [Some(Why::WithChange), Some(Why::Contested)]);
+    assert_eq!(world.tree().await, "f: old | g: a@A");
+}
+
+#[test]
+fn a_held_change_is_one_conflict_and_is_decided_as_one() {
+    let merged = Choice::Files([("g".into(), "a\nb\nd\n".into())].into());
+    for (choice, tree) in [
+        (keep("B"), "f: b@B | g: b@B | h: b@B"),
+        (keep("A"), "f: old | g: a@A"),
+        (Choice::Drop, "f: old | g: a@A"),
+        (Choice::All, "f: b@B | g: a@A b@B | h: b@B"),
+        (merged, "f: b@B | g: a@A b@B d@D | h: b@B"),
+    ] {
+        run(async |world| {
+            held_change(&world).await;
+            let conflict = world.only_conflict().await;
+            assert_eq!(
+                (conflict.kind, conflict.files, &conflict.paths[..]),
+                (ConflictKind::HeldChange, 3, &["g".into()][..])
+            );
+            assert!(!world.decide('D', choice).await.held);
+            assert_eq!((&*world.tree().await, world.open().await.len()), (tree, 0));
+        })
+    }
+}
+
+#[test]
+fn two_who_take_one_held_change_put_its_text_there_once() {
+    run(async |world| {
+        held_change(&world).await;
+        let (seen, mut takes) = (world.only_conflict().await.seen, Vec::new());
+        for who in ['C', 'D', 'E'] {
+            takes.push((
+                who,
+                world.claim(who, world.by(who).plan_decision(&seen, Choice::All).await.unwrap()).await,
+            ));
+        }
+        let landed = join_all(takes.iter().rev().map(|(who, take)| world.by(*who).deliver(take))).await;
+        assert_eq!(landed.iter().filter(|it| it.as_ref().unwrap().saved).count(), 1);
+        assert_eq!((&*world.tree().await, world.open().await.len()), ("f: b@B | g: a@A b@B | h: b@B", 0));
+    })
+}
+
+#[test]
+fn of_two_rivals_exactly_the_older_lands() {
+    type Files = [Arc<FileView>; 3];
+    type Pair = fn(&Files) -> [Vec<Change>; 2];
+    let pairs: [Pair; 6] = [
+        |[f, g, h]| [vec![put(f, "a"), put(g, "a")], vec![put(g, "b"), put(h, "b")]],
+        |[f, g, _]| [vec![create("p", "a\n"), put(f, "a")], vec![create("p", "b\n"), put(g, "b")]],
+        |[f, g, _]| [vec![create("p/q", "a\n"), put(f, "a")], vec![create("p", "b\n"), put(g, "b")]],
+        |[f, g, _]| [vec![put(f, "a"), put(g, "a")], vec![to(f, Wish::Delete)]],
+        |[f, g, _]| [vec![to(f, Wish::Delete)], vec![put(f, "b"), put(g, "b")]],
+        |[f, g, _]| [vec![to(f, Wish::Move("p".into()))], vec![to(g, Wish::Move("p".into()))]],
+    ];
+    for pair in pairs {
+        run(async |world| {
+            let [a, b] = pair(&world.start_with([("f", "old"), ("g", "old"), ("h", "old")]).await);
+            assert_eq!(world.rivals(a, b).await, [false, true]);
+            assert!(!world.tree().await.contains("@B") && world.open().await.len() == 1);
+        })
+    }
+}
+
+#[test]
+fn claims_on_other_lines_of_the_same_files_both_land() {
+    run(async |world| {
+        let files = world.start_with([("f", "1 2 3"), ("g", "1 2 3")]).await;
+        let both = |words| files.each_ref().map(|file| put(file, words));
+        assert_eq!(world.rivals(both("a 2 3"), both("1 2 b")).await, [false, false]);
+        assert_eq!(world.tree().await, "f: a@A 2 b@B | g: a@A 2 b@B");
+    })
+}
+
+#[test]
+fn a_pending_change_is_not_in_the_tree_and_is_held_once_its_driver_is_gone() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "old"), ("g", "old")]).await;
+        let parcel = world.claim('A', world.plan('A', [put(&f, "a"), put(&g, "a")]).await).await;
+        assert_eq!((&*world.tree().await, world.open().await.len()), ("f: old | g: old", 0));
+        let since = world.now().await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        world.now().await;
+        let update = world.admin.update_since(since, &RepoPath::from("g").into()).await.unwrap();
+        assert_eq!(update.opened.len(), 1);
+        assert_eq!(world.only_conflict().await.kind, ConflictKind::HeldChange);
+        // Its author comes back from a crash, with only the bytes.
+        let again = Parcel::from_bytes(&parcel.to_bytes()).unwrap();
+        let signer = world.by('A').signer();
+        assert!(
+            world
+                .admin
+                .cluster()
+                .client_for(signer.key.clone(), signer.author)
+                .deliver(&again)
+                .await
+                .unwrap()
+                .held
+        );
+        world.decide('A', keep("A")).await;
+        assert_eq!(world.tree().await, "f: a@A | g: a@A");
+    })
+}
+
+#[test]
+fn an_edit_between_the_look_and_the_publish_ends_in_a_conflict() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "old"), ("g", "old")]).await;
+        let (a, claim) =
+            (world.by('A'), world.claim('A', world.plan('A', [put(&f, "a"), put(&g, "a")]).await).await);
+        let (claim, ordinary) = (claim.sealed.op, world.land('B', [put(&f, "b")]).await);
+        assert!(!ordinary.held);
+        let after = vec![api::Ack { op: claim, receipt: Default::default() }];
+        let about = ogv_edit::About { after, ..a.about("") };
+        let publish = a.signer().sign(Body::Step { claim, step: Step::Publish }, &about).unwrap();
+        a.submit(vec![publish.submission()]).await.unwrap();
+        assert_eq!(
+            (&*world.tree().await, &*held_text(&world.only_conflict().await)),
+            ("f: a@A | g: a@A", "b\n")
+        );
+    })
+}
+
+#[test]
+fn no_edit_pushes_out_a_change_that_has_landed() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1 2 old"), ("g", "old")]).await;
+        let early =
+            [world.plan('B', [create("p", "b\n")]).await, world.plan('B', [create("q/r", "b\n")]).await];
+        let early = early.map(|plan| world.by('B').sign(plan, "").unwrap());
+        // B goes deeper on the file than A's change will be.
+        for word in ["b1", "b2", "b3"] {
+            world.land('B', [splice(&world.read("f").await, 0..1, word)]).await;
+        }
+        let deep = world.plan('B', [splice(&world.read("f").await, 2..3, "b")]).await;
+        world.land('A', [splice(&f, 2..3, "a"), put(&g, "a"), create("p", "a\n"), create("q", "a\n")]).await;
+        let tree = world.tree().await;
+        assert!(world.race(world.by('B'), deep).await.unwrap().held);
+        for parcel in early {
+            assert!(world.by('B').deliver(&parcel).await.unwrap().held);
+        }
+        assert_eq!(world.tree().await, tree);
+    })
+}
+
+#[test]
+fn an_edit_that_is_sent_long_after_it_was_signed_waits() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2 old")]).await;
+        for word in ["b1", "b2", "b3"] {
+            world.land('B', [splice(&world.read("f").await, 0..1, word)]).await;
+        }
+        let deep = world.plan('B', [splice(&world.read("f").await, 2..3, "b")]).await;
+        let deep = world.by('B').sign(deep, "").unwrap();
+        world.land('A', [splice(&f, 2..3, "hotfix")]).await;
+        assert!(world.by('B').deliver(&deep).await.unwrap().held);
+        assert_eq!(world.blame("f").await, "b3@B 2 hotfix@A");
+    })
+}
+
+#[test]
+fn rivals_that_can_be_made_again_all_land() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "0"), ("g", "0")]).await;
+        let count = async |who| {
+            let plan = world.plan(who, [put(&f, "1"), put(&g, "1")]).await;
+            let remake = remake(|text| format!("{}\n", text.trim().parse::<u32>().unwrap() + 1));
+            world
+                .by(who)
+                .land(
+                    {
+                        let mut plan = plan;
+                        plan.remake = remake;
+                        plan
+                    },
+                    "",
+                )
+                .await
+                .unwrap()
+                .held
+        };
+        assert_eq!(join_all(['A', 'B', 'C', 'D', 'E'].map(count)).await, [false; 5]);
+        assert_eq!((world.text("f").await, world.text("g").await), ("5\n".into(), "5\n".into()));
+        assert!(world.open().await.is_empty());
+    })
+}
+
+#[test]
+fn a_file_that_is_added_to_a_moved_directory_does_not_stay_behind() {
+    let moving = || [Change::MoveDirectory { from: "old".into(), to: "new".into() }];
+    run(async |world| {
+        world.start_with([("old/f", "1")]).await;
+        let mut adding = world.plan('B', [create("old/g", "b\n")]).await;
+        adding.seen = Some(world.now().await);
+        world.land('A', moving()).await;
+        assert_eq!(world.by('B').land(adding, "").await.unwrap().files[0].why, Some(Why::DirectoryMoved));
+        world.decide('B', keep("B")).await;
+        assert_eq!(world.tree().await, "new/f: 1 | new/g: b@B");
+    });
+    run(async |world| {
+        world.start_with([("old/f", "1")]).await;
+        let plan = world.plan('A', moving()).await;
+        world.land('B', [create("old/g", "b\n")]).await;
+        assert_eq!(world.by('A').land(plan, "").await.unwrap().left[0].path, "new/g".into());
+        assert_eq!(world.tree().await, "new/f: 1 | new/g: b@B");
+    })
+}
+
+/// A plan that rewrites 300 files, of which B has changed some since.
+async fn stale_reformat(world: &World) -> Plan {
+    let files = Vec::from_iter((0..300).map(|number| create(&format!("d/{number}"), "word\n")));
+    world.land('C', files).await;
+    let views = world.files(world.by('C')).await;
+    let plan = world.plan('A', Vec::from_iter(views.iter().map(|view| put(view, "WORD")))).await;
+    for view in views.iter().step_by(100) {
+        world.land('B', [put(view, "other")]).await;
+    }
+    plan
+}
+
+#[test]
+fn a_wide_change_is_held_whole_or_made_again_or_lands_what_it_can() {
+    for (each_file, can_remake, rewritten, open) in
+        [(false, false, 0, 1), (false, true, 300, 0), (true, false, 297, 3)]
+    {
+        run(async |world| {
+            let mut plan = stale_reformat(&world).await;
+            (plan.each_file, plan.remake) = (each_file, remake(str::to_uppercase).filter(|_| can_remake));
+            let landed = world.by('A').land(plan, "").await.unwrap();
+            assert_eq!((landed.held, landed.conflicts.len()), (open > 0, open));
+            assert_eq!(
+                (world.tree().await.matches("@A").count(), world.open().await.len()),
+                (rewritten, open)
+            );
+        })
+    }
+}
+
+#[test]
+fn a_dry_run_says_what_landing_does_and_saves_nothing() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "old"), ("g", "old")]).await;
+        world.land('A', [put(&g, "a")]).await;
+        let (plan, before) = (world.plan('B', [put(&f, "b"), put(&g, "b")]).await, world.now().await);
+        let told =
+            |landed: ogv_client::Landed| Vec::from_iter(landed.files.into_iter().map(|it| (it.path, it.why)));
+        let foreseen = told(world.by('B').dry_run(plan.clone()).await.unwrap());
+        assert_eq!(world.now().await, before);
+        assert_eq!(told(world.by('B').land(plan, "").await.unwrap()), foreseen);
+    })
+}

@@ -246,10 +246,10 @@ impl Client {
         {
             return Ok(source.edit);
         }
-        let (authors, digits) = (
-            self.authors(Vec::from_iter(all.iter().map(|it| it.0.author))).await?,
-            name.to_ascii_lowercase(),
-        );
+        let authors = self.authors(Vec::from_iter(all.iter().map(|it| it.0.author))).await?;
+        // Ids are printed in lower case, so a name with a capital is not also the start of one.
+        let is_a_name = all.iter().any(|(source, _)| authors.name(source) == name);
+        let digits = if is_a_name { name.into() } else { name.to_ascii_lowercase() };
         let is_named = |source: &Source| {
             let sponsor = authors.get(source.author).sponsor.as_ref();
             !name.is_empty() && source.edit.op.to_string().starts_with(&digits)

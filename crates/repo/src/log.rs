@@ -68,7 +68,7 @@ impl Client {
 
     pub(crate) fn indexed(&self, filter: LogFilter) -> Stream<Summary> {
         let summaries = self.log_pages(filter, None).map_ok(|page| stream::iter(page.items).map(Ok));
-        summaries.try_flatten().try_filter(|it| future::ready(it.kind != OpKind::Step)).boxed()
+        summaries.try_flatten().try_filter(|it| future::ready(!it.kind.is_step())).boxed()
     }
 
     /// The operations that pass `filter` and that this client's cut has beyond `since`, steps too.

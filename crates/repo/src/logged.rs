@@ -71,7 +71,7 @@ impl Client {
         let log =
             since.map_or_else(|| self.log(filter.clone()), |since| self.log_since(since, filter.clone()));
         let is_wanted = move |op: &Summary| {
-            (with_carriers || op.kind != carrier && op.kind != OpKind::Step)
+            (with_carriers || op.kind != carrier && !op.kind.is_step())
                 && (grants.is_empty() || grants.contains(&op.author))
         };
         let credited = log.try_filter(move |op| future::ready(is_wanted(op))).and_then(move |op| {

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{By, LogFilter, Notices, Subject, Summary, Target};
-use ogv_core::{Cut, Fate, FileId, FileView, OpId, RepoPath, Result, Shard, Token, Wanted, WantedConflicts};
+use ogv_core::{
+    Code, Cut, Fate, FileId, FileView, OpId, RepoPath, Result, Shard, Token, Wanted, WantedConflicts,
+};
 
 use crate::report::{Conflict, Credit};
 use crate::{Client, Happened, Listing, Notice, Stream, Update, Watching};
@@ -45,7 +47,17 @@ impl Client {
         let notices = Vec::from_iter(heard.notices.iter().filter(|notice| notice.path.is_within(scope)));
         let deciders =
             notices.iter().filter_map(|it| if let Fate::Settled(by) = it.fate { Some(by.op) } else { None });
-        let deciders = self.credits(deciders.collect()).await?;
+        // A notice may be newer than its cursor.
+        let (deciders, mut newest) = (BTreeSet::from_iter(deciders), self.token());
+        notices.iter().for_each(|notice| newest.packs.add(notice.edit.receipt.position));
+        self.observe(&newest)?;
+        let deciders = match self.credits(deciders.clone()).await {
+            Err(error) if error.code == Code::NotFound => {
+                self.latest().await?;
+                self.credits(deciders).await?
+            }
+            found => found?,
+        };
         for notice in notices {
             let (op, path, is_own) = (notice.edit.edit.op, notice.path.clone(), notice.edit.author == author);
             match notice.fate {

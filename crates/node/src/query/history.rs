@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ogv_core::api::{Filter, OpKind, Page, Reply, Summary, Target};
-use ogv_core::{Body, Edit, OpId, Pack, Position, RepoPath, Result, Signed, StreamId, Token};
+use ogv_core::{Body, Edit, OpId, Pack, Position, RepoPath, Result, Signed, Step, StreamId, Token};
 use ogv_view::{Snapshot, View};
 
 use crate::feed::bytes_of;
@@ -103,7 +103,10 @@ fn passing(
     let mut summary = summary(&signed, position);
     let is_within =
         name_files(view, &mut summary, filter.scope.as_ref().unwrap_or(&RepoPath::default()), snapshot)?;
-    Ok((is_within || filter.scope.as_ref().is_none_or(|scope| scope.0.is_empty())).then_some(summary))
+    Ok((is_within
+        || summary.kind == OpKind::Void
+        || filter.scope.as_ref().is_none_or(|scope| scope.0.is_empty()))
+    .then_some(summary))
 }
 
 /// Fills in the paths of the files, and says whether any is or was within `scope`.
@@ -138,6 +141,7 @@ pub(super) fn summary(signed: &Signed, position: Position) -> Summary {
         Body::Edits(_) | Body::Claim(_) if op.edits().iter().any(settles) => OpKind::Decision,
         Body::Edits(_) | Body::Claim(_) => OpKind::Edits,
         Body::Publish(_) => OpKind::Publish,
+        Body::Step { step: Step::Void, .. } => OpKind::Void,
         Body::Step { .. } | Body::Hold(_) => OpKind::Step,
         Body::Level(_) | Body::LimitedGrant(..) => OpKind::Grant,
     };

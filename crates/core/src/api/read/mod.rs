@@ -126,8 +126,17 @@ pub enum OpKind {
     Staged,
     /// Stands for a change whose edits are all in other operations.
     Publish,
-    /// Ends or renews a claim, or holds a stale operation.
+    /// Publishes, renews or withdraws a claim, or holds a stale operation.
     Step,
+    /// Leaves a claim held. It names no file, so a scan passes it whatever the scope.
+    Void,
+}
+
+impl OpKind {
+    /// Whether it only says what becomes of another operation.
+    pub fn is_step(self) -> bool {
+        matches!(self, Self::Step | Self::Void)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::response::{IntoResponse, Response};
 use ogv_core::api::{self, Saving, Submission};
-use ogv_core::{Result, codec, error};
+use ogv_core::{Result, Signed, codec, error};
 use ogv_edit::Outgoing;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -88,6 +88,7 @@ enum Verdict {
 pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Failure> {
     let batch: Batch = parse_body(body).await?;
     let ops: Vec<_> = batch.operations.iter().map(Envelope::submission).collect::<Result<_>>()?;
+    let last = ops.last().filter(|_| batch.outcome).map(|last| last.op.clone());
     // The caller has signed once and for all, so the node sees a change to several files through.
     let results =
         client.live().save(Saving { drive: true, ..ops.into() }).await.into_iter().map(
@@ -98,9 +99,9 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
         );
     let results = Vec::from_iter(results);
     let error = results.iter().find_map(|result| result.as_ref().err()).cloned();
-    let outcome = match results.last() {
-        Some(Ok(op)) if batch.outcome && error.is_none() => client.outcome(*op).await.ok().map(Outcome::from),
-        _ => None,
+    let outcome = match last.filter(|_| error.is_none()) {
+        Some(last) => Box::pin(client.outcome_of(&Signed::decode(last)?)).await.ok().map(Outcome::from),
+        None => None,
     };
     let verdicts = results.into_iter().map(|result| match result {
         Ok(op) => Verdict::Op(op.to_string()),

@@ -297,8 +297,14 @@ impl Client {
         self.job(async move |client| client.conflict(&id).await, conflicts::whole)
     }
 
-    fn sides(&self, seen: String) -> Job {
-        self.job(async move |client| client.sides(&parse_seen(&seen)?).await, conflicts::whole)
+    /// A listing may have thousands of conflicts in one file, so its text comes only if it is wanted.
+    fn sides(&self, seen: String, with_text: bool) -> Job {
+        let work = async move |client: ogv_client::Client| {
+            let mut conflict = client.sides(&parse_seen(&seen)?).await?;
+            conflict.text.take_if(|_| !with_text);
+            Ok(conflict)
+        };
+        self.job(work, conflicts::whole)
     }
 
     /// Lands edits to any number of files as one change, whole or not at all, and reads back its outcome.

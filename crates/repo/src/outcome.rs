@@ -152,6 +152,16 @@ impl Client {
         self.wait_for(sealed.op).await
     }
 
+    /// As [`Client::outcome`], for a caller that has the change's last operation in hand.
+    pub async fn outcome_of(&self, last: &Signed) -> Result<Landed> {
+        match last.op.body {
+            ogv_core::Body::Edits(_) => {
+                self.live().outcome_now(ReadBack::new(last.id, [last], &Notes::default())).await
+            }
+            _ => Box::pin(self.outcome(last.id)).await,
+        }
+    }
+
     async fn outcome_now(&self, read_back: ReadBack<'_>) -> Result<Landed> {
         let landed = self.outcome_in(ReadBack { has_won: false, ..read_back.clone() }, None).await?;
         if landed.held {

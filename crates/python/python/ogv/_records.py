@@ -44,13 +44,13 @@ class _Deferred:
     """A record that fetches some of its fields when one of them is first used."""
 
     __slots__ = ("_fetch",)
-    _fetch: Callable[[], None]
+    _fetch: Callable[[str], None]
 
     if not TYPE_CHECKING:
 
         def __getattr__(self, name: str) -> Any:
             if name in self.__dataclass_fields__:
-                self._fetch()
+                self._fetch(name)
             return object.__getattribute__(self, name)
 
     def __reduce__(self: Any) -> tuple[type, tuple[object, ...]]:
@@ -180,8 +180,10 @@ class Conflict(_Deferred):
         """Makes an outline fetch the rest of itself when that is first used."""
         known = [] if lacks_contenders else self.contenders
 
-        def fetch() -> None:
-            whole = client.sides(self.seen).wait()
+        def fetch(wanted: str) -> None:
+            whole = client.sides(self.seen, wanted == "text").wait()
+            if wanted == "text":
+                self.text = whole.text
             alike: dict[object, list[Contender]] = {}
             for each in reversed(whole.contenders):
                 alike.setdefault((each.op, each.in_tree), []).append(each)
@@ -189,7 +191,7 @@ class Conflict(_Deferred):
                 found = alike[each.op, each.in_tree].pop()
                 each.message, each.labels, each.sides = found.message, found.labels, found.sides
                 each.proposes = found.proposes
-            self.contenders, self.text, self.suggested = whole.contenders, whole.text, whole.suggested
+            self.contenders, self.suggested = whole.contenders, whole.suggested
 
         for each in known:
             del each.message, each.labels, each.sides

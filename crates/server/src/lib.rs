@@ -11,6 +11,7 @@ mod monitor;
 mod process;
 mod server;
 pub mod testing;
+mod v1;
 
 pub use cluster::{ClusterDir, Founding, Host, Origin, Running, check_distinct};
 pub use config::{Config, node_named};

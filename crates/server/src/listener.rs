@@ -14,6 +14,8 @@ use tokio::time::sleep;
 
 use ogv_http::Api;
 
+use crate::v1::Released;
+
 /// More wait in the kernel's queue.
 const HANDSHAKES: usize = 1024;
 const BACKLOG: u32 = 4096;
@@ -44,7 +46,8 @@ pub async fn next_socket(listener: &TcpListener) -> TcpStream {
     }
 }
 
-pub async fn serve(listener: TcpListener, acceptor: Acceptor, node: Arc<Node>, api: Api) {
+pub async fn serve(listener: TcpListener, acceptor: Acceptor, node: Arc<Node>, api: Api, released: Released) {
+    let http = Arc::new((api, released));
     // Half of the files are kept for the disk and for other nodes.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let clients = Arc::new(Semaphore::new(CLIENTS.min(files / 2) as usize));
@@ -53,19 +56,19 @@ pub async fn serve(listener: TcpListener, acceptor: Acceptor, node: Arc<Node>, a
     while let Ok(handshake) = handshakes.clone().acquire_owned().await {
         let socket = next_socket(&listener).await;
         while connections.try_join_next().is_some() {}
-        let (acceptor, node, api, clients) = (acceptor.clone(), node.clone(), api.clone(), clients.clone());
+        let (acceptor, node, http, clients) = (acceptor.clone(), node.clone(), http.clone(), clients.clone());
         connections.spawn(async move {
-            let accepted = acceptor.accept(socket).await;
+            let accepted = Box::pin(acceptor.accept(socket)).await;
             drop(handshake);
             match accepted {
-                Ok(accepted) => attend(accepted, node, api, &clients).await,
+                Ok(accepted) => attend(accepted, node, &http, &clients).await,
                 Err(cause) => tracing::debug!(%cause, "refused a connection"),
             }
         });
     }
 }
 
-async fn attend(accepted: Accepted, node: Arc<Node>, api: Api, clients: &Semaphore) {
+async fn attend(accepted: Accepted, node: Arc<Node>, (api, released): &(Api, Released), clients: &Semaphore) {
     match (accepted, clients.try_acquire()) {
         (Accepted::Peer(connection), room) => {
             drop(room);
@@ -85,6 +88,10 @@ async fn attend(accepted: Accepted, node: Arc<Node>, api: Api, clients: &Semapho
                 () = still_a_stranger => {}
             }
         }
-        (Accepted::Http(stream), Ok(_room)) => api.serve(stream).await,
+        (Accepted::Http(stream), Ok(_room)) => {
+            if let Some(stream) = Box::pin(released.pipe(stream)).await {
+                Box::pin(api.serve(stream)).await;
+            }
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
-use ogv_core::{NodeId, Result, codec, fail};
+use ogv_core::{Code, NodeId, Result, codec, error, fail};
 use ogv_net::{Link, Network, hedged};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
@@ -134,7 +134,15 @@ impl Peers {
         call: &PeerCall,
     ) -> impl Future<Output = Result<T>> + use<T> {
         let answer = self.send_bytes(to, lane, call);
-        async move { codec::decode(&answer.await?)? }
+        async move {
+            // That is what a node says of a call which its release does not have.
+            codec::decode::<Result<T>>(&answer.await?)?.map_err(|error| match error.code {
+                Code::Malformed if error.message.starts_with("the bytes cannot be decoded") => {
+                    error!(Unavailable, "node {} runs an older release", to.0; "finish upgrading the nodes")
+                }
+                _ => error,
+            })
+        }
     }
 
     fn send_bytes(

@@ -115,7 +115,7 @@ impl std::str::FromStr for Pin {
     fn from_str(text: &str) -> Result<Self> {
         match hex::FromHex::from_hex(text) {
             Ok(bytes) => Ok(Self(bytes)),
-            Err(_) => fail!(Malformed, "the pin {text:?} is not 32 hexadecimal digits; copy the URL whole"),
+            Err(_) => fail!(Malformed, "the pin {text:?} is not 32 hexadecimal digits"; "copy the URL whole"),
         }
     }
 }

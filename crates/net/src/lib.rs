@@ -38,5 +38,5 @@ fn unavailable(message: impl Into<String>) -> ogv_core::Error {
 }
 
 fn closed() -> ogv_core::Error {
-    unavailable("the connection closed; try again")
+    unavailable("the connection closed").with_hint("try again")
 }

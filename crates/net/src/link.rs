@@ -181,6 +181,7 @@ impl Shared {
     }
 
     fn silent(&self) -> Error {
-        unavailable(format!("{} does not answer; check that it is running and can be reached", self.address))
+        unavailable(format!("{} does not answer", self.address))
+            .with_hint("check that it is running and can be reached")
     }
 }

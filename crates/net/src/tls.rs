@@ -85,7 +85,8 @@ impl Tls {
                 );
                 Error::new(if is_peer { Code::Unavailable } else { Code::Untrusted }, message)
             }
-            _ => unavailable(format!("cannot connect to {address}: {cause}; check that the node is running")),
+            _ => unavailable(format!("cannot connect to {address}: {cause}"))
+                .with_hint("check that the node is running"),
         }
     }
 }

@@ -32,7 +32,7 @@ impl std::str::FromStr for Url {
             Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
                 Ok(Self { pin, address: address.into() })
             }
-            _ => fail!(Malformed, "{text:?} is not a node's URL; give it as https://PIN@host:port"),
+            _ => fail!(Malformed, "{text:?} is not a node's URL"; "give it as https://PIN@host:port"),
         }
     }
 }

@@ -172,7 +172,7 @@ impl Client {
             for (stored, id) in stored.into_iter().zip(rest) {
                 let signed = Signed::decode(stored.op)?;
                 if signed.id != *id {
-                    fail!(Corrupt, "a node gave other bytes for operation {id}; run `ogv verify`");
+                    fail!(Corrupt, "a node gave other bytes for operation {id}"; "verify the repository");
                 }
                 found.push((signed, stored.receipt));
             }

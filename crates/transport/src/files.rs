@@ -41,7 +41,7 @@ impl Client {
                 match client.operation(id).await?.op.body {
                     Body::Chunk(bytes) => Ok(bytes),
                     _ => {
-                        fail!(Corrupt, "a file names {id} as a chunk, which it is not; write the file again")
+                        fail!(Corrupt, "a file names {id} as a chunk, which it is not"; "write the file again")
                     }
                 }
             })
@@ -57,7 +57,7 @@ impl Client {
                 ..2 if seen == size && Hash(hasher.finalize().into()) == hash => Ok(Some((chunk, None))),
                 _ => fail!(
                     Corrupt,
-                    "a file's chunks lack the size and hash that its author gave; write it again"
+                    "a file's chunks lack the size and hash that its author gave"; "write it again"
                 ),
             }
         });

@@ -44,6 +44,12 @@ pub async fn at_cut(client: &Client, text: &str) -> Result<Client> {
     }
 }
 
+/// What `--sponsor` means, as an author.
+pub async fn agents_of(client: &Client, sponsor: Option<String>) -> Result<Option<String>> {
+    let Some(sponsor) = sponsor else { return Ok(None) };
+    Ok(Some(format!("{}/*", client.who(&sponsor).await?[0].grant.name)))
+}
+
 /// Labels for the operation that a command signs.
 #[derive(clap::Args)]
 pub struct LabelArgs {

@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use ogv_core::api::{Ack, Author};
-use ogv_core::{Body, Code, Grant, Hash, Kind, OpId, PublicKey, Result, SecretKey, fail};
+use ogv_core::{Body, Code, Grant, Hash, Kind, Limits, OpId, PublicKey, Result, SecretKey, fail};
 
 use crate::{Client, create_key, read_key};
 
 /// A shorter start of a key is too easily a misspelt name, such as `a7` or `cafe`.
 const KEY_DIGITS: usize = 6;
+/// After a person's name, it means all their agents.
+const EVERY_AGENT: &str = "/*";
 /// The most keys that a refusal lists.
 const LISTED: usize = 10;
 
@@ -20,7 +22,9 @@ fn full_name(author: &Author) -> String {
 }
 
 fn is_named(author: &Author, who: &str) -> bool {
-    author.grant.name == who || who.contains('/') && full_name(author) == who
+    let is_sponsored =
+        || who.strip_suffix(EVERY_AGENT).is_some_and(|sponsor| author.sponsor.as_deref() == Some(sponsor));
+    author.grant.name == who || who.contains('/') && (full_name(author) == who || is_sponsored())
 }
 
 fn key_starts_with(author: &Author, digits: &str) -> bool {
@@ -37,7 +41,17 @@ fn refuse_several<T>(who: &str, found: &[Author]) -> Result<T> {
     fail!(Ambiguous, "{who:?} could be any of {}", listed.join(", "); "give SPONSOR/NAME, or the key")
 }
 
+/// A grant with no limits keeps the form that every feature level admits.
+fn granting(grant: Grant, limits: Limits) -> Body {
+    if limits == Limits::default() { Body::Grant(grant) } else { Body::LimitedGrant(grant, limits) }
+}
+
 impl Client {
+    /// As [`Client::grant`], for a key that may change only some paths, or only for a time.
+    pub async fn grant_within(&self, grant: Grant, limits: Limits) -> Result<Ack> {
+        self.write(granting(grant, limits)).await
+    }
+
     /// Every grant that `who` fits, as a name, as `SPONSOR/NAME`, or as a public key or its start.
     pub async fn all_called(&self, who: &str) -> Result<Vec<Author>> {
         let mut found = self.all_authors().await?;
@@ -47,12 +61,14 @@ impl Client {
         Ok(found)
     }
 
-    /// As [`Client::all_called`], but they must be the grants of one person, or of one sponsor's agent.
+    /// As [`Client::all_called`], but they must be the grants of one person, or of one sponsor's agent, unless
+    /// `SPONSOR/*` asks for all of those.
     pub async fn who(&self, who: &str) -> Result<Vec<Author>> {
         let found = self.all_called(who).await?;
         match BTreeSet::from_iter(found.iter().map(|author| (&author.sponsor, &author.grant.name))).len() {
             0 => fail!(NotFound, "no granted key is called {who:?}"; "check its spelling"),
             1 => Ok(found),
+            _ if who.ends_with(EVERY_AGENT) => Ok(found),
             _ => refuse_several(who, &found),
         }
     }
@@ -88,12 +104,13 @@ impl Client {
         &self,
         file: &Path,
         grant: impl FnOnce(PublicKey) -> Grant,
+        limits: Limits,
     ) -> Result<(PublicKey, OpId)> {
         let mut is_made = false;
         let body = async {
             let key = create_key(file)?.public();
             is_made = true;
-            Ok(Body::Grant(grant(key)))
+            Ok(granting(grant(key), limits))
         };
         match self.write_once(&("new key", std::path::absolute(file)?.as_os_str()), body).await {
             Ok(signed) => Ok((read_key(file)?.public(), signed.id)),

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 
 import ogv
 from playwright.sync_api import expect
@@ -184,3 +185,22 @@ def test_a_narrow_screen_shows_code_and_the_drawer_takes_the_focus(page, copy, s
     expect(page.locator("#drawer")).to_be_focused()
     page.keyboard.press("Escape")
     expect(page.locator(".credit")).to_be_focused()
+
+
+def test_an_import_of_old_commits_leaves_new_edits_on_top(page, cluster, copy, scope, tmp_path):
+    copy("writer", agent=False).land({"f": b"new\n"}, "Just now")
+    expect(page.locator(".feed .subject").first).to_have_text("Just now")
+    commit = "commit refs/heads/main\ncommitter Old <old@example.org> {0} +0000\ndata 4\nOld\nM 644 inline {1}\ndata 11\n{0}\n"
+    history = "".join(commit.format(10**9 + number, f"{scope}-git/f") for number in range(200))
+    subprocess.run(["git", "init", "-q", "-b", "main", tmp_path / "git"], check=True)
+    subprocess.run(
+        ["git", "-C", tmp_path / "git", "fast-import", "--quiet"], input=history.encode(), check=True
+    )
+    cluster.run("git", "import", tmp_path / "git")
+    assert "Just now" in [op["message"] for op in cluster.json("log", "-n", "3")["operations"]]
+    expect(page.locator("a.stat", has_text="Operations").locator("strong")).to_have_text(
+        f"{cluster.json('digest')['operations']:,}"
+    )
+    copy("later").land({"f": b"newer\n"}, "After it")
+    expect(page.locator(".feed .subject").first).to_have_text("After it")
+    expect(page.locator(".feed .subject", has_text="Just now")).to_have_count(1)

@@ -59,7 +59,8 @@ export function activity(main, { signal }) {
     const began = cut ? Date.now() : update.rows.at(-1)?.stamp;
     cut = update.cut;
     const known = new Set(rows.map((row) => row.id));
-    rows = [...update.rows.filter((row) => !known.has(row.id)), ...rows].slice(0, ROWS);
+    // An import of old commits must not push out what has just been done.
+    rows = [...update.rows.filter((row) => !known.has(row.id)), ...rows].sort((a, b) => b.stamp - a.stamp).slice(0, ROWS);
     if (update.files.length) buckets = [...buckets, { ...update, began }].slice(-BUCKETS);
 
     // Rows hold still under the pointer or the keyboard, so that they can be chosen.

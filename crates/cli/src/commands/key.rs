@@ -1,13 +1,14 @@
 use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use ogv_client::Client;
 use ogv_core::api::{Ack, Author};
-use ogv_core::{Grant, Kind, OpId, PublicKey};
+use ogv_core::{Grant, Kind, Limits, OpId, PublicKey};
 use serde_json::json;
 
 use crate::context::Context;
+use crate::options::agents_of;
 use crate::output::{Safe, style};
 
 /// Make, grant, revoke and list keys
@@ -47,7 +48,11 @@ enum Command {
         key: String,
     },
     /// List the grants
-    List,
+    List {
+        /// Only this person's agents
+        #[arg(long, value_name = "WHO")]
+        sponsor: Option<String>,
+    },
     /// Print the current key's public half
     Show,
 }
@@ -66,23 +71,42 @@ struct Rights {
     /// It may vouch for other authors, as `git import` does
     #[arg(long)]
     vouch: bool,
+    /// It may change only these files and directories
+    #[arg(long, value_name = "PATH", num_args = 1.., conflicts_with = "admin")]
+    write: Vec<PathBuf>,
+    /// It may change nothing
+    #[arg(long, conflicts_with_all = ["write", "admin"])]
+    read_only: bool,
+    /// It stops working after this long, such as 8h
+    #[arg(long, value_name = "TIME")]
+    expires: Option<String>,
+    /// This agent may grant keys to other agents, with no more rights than its own
+    #[arg(long, requires = "agent")]
+    can_grant: bool,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     match args.command {
         Command::New { file, rights } => {
             let client = cx.connect().await?;
-            let making = async |client: &Client| client.new_key(&file, |key| rights.of(key)).await;
+            let limits = rights.limits(&client, cx)?;
+            let making = async |client: &Client| client.new_key(&file, |key| rights.of(key), limits).await;
             let request = ("key new", std::path::absolute(&file)?.into_os_string(), &rights);
             let (key, op) = cx.repeatable(&client, &request, making).await?;
             print_grant(&client, key, op, &rights.name, cx)
         }
         Command::Grant { key, rights } => {
             let client = cx.connect().await?;
-            print_grant(&client, key, client.grant(rights.of(key)).await?.op, &rights.name, cx)
+            print_grant(
+                &client,
+                key,
+                client.grant_within(rights.of(key), rights.limits(&client, cx)?).await?.op,
+                &rights.name,
+                cx,
+            )
         }
         Command::Revoke { key } => revoke(&cx.connect_latest().await?, &key, cx).await,
-        Command::List => list(&cx.connect_latest().await?, cx).await,
+        Command::List { sponsor } => list(&cx.connect_latest().await?, sponsor, cx).await,
         Command::Show => {
             let key = cx.secret_key()?.public();
             cx.print(&json!({"key": key}), |out| Ok(writeln!(out, "{key}")?))
@@ -91,16 +115,28 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 }
 
 impl Rights {
+    fn limits(&self, client: &Client, cx: &Context) -> Result<Limits> {
+        let end = |text: &str| {
+            let span: jiff::Span =
+                text.parse().ok().context("write --expires as a length of time, such as 8h or 30d")?;
+            let now = jiff::Timestamp::from_millisecond(client.cluster().now() as i64)?;
+            anyhow::Ok(
+                now.to_zoned(jiff::tz::TimeZone::UTC).checked_add(span.abs())?.timestamp().as_millisecond()
+                    as u64,
+            )
+        };
+        let write = (self.read_only || !self.write.is_empty()).then(|| cx.paths(&self.write)).transpose()?;
+        Ok(Limits {
+            write,
+            expires: self.expires.as_deref().map(end).transpose()?,
+            can_grant: self.can_grant,
+        })
+    }
+
     fn of(&self, key: PublicKey) -> Grant {
         let kind = if self.agent { Kind::Agent } else { Kind::Person };
         Grant { key, name: self.name.clone(), kind, admin: self.admin, vouch: self.vouch }
     }
-}
-
-async fn authors(client: &Client) -> Result<Vec<Author>> {
-    let mut authors = client.all_authors().await?;
-    authors.sort_by(|a, b| a.grant.name.cmp(&b.grant.name));
-    Ok(authors)
 }
 
 fn print_grant(client: &Client, key: PublicKey, op: OpId, name: &str, cx: &Context) -> Result<()> {
@@ -114,8 +150,12 @@ async fn revoke(client: &Client, who: &str, cx: &Context) -> Result<()> {
     cx.print(&value, |out| Ok(writeln!(out, "Revoked {key}, the key of {}.", Safe::new(name))?))
 }
 
-async fn list(client: &Client, cx: &Context) -> Result<()> {
-    let authors = authors(client).await?;
+async fn list(client: &Client, sponsor: Option<String>, cx: &Context) -> Result<()> {
+    let mut authors = match agents_of(client, sponsor).await? {
+        Some(agents) => client.all_called(&agents).await?,
+        None => client.all_authors().await?,
+    };
+    authors.sort_by(|a, b| a.grant.name.cmp(&b.grant.name));
     let described = authors.iter().map(|Author { id, grant, sponsor, revoked }| {
         json!({
             "key": grant.key, "name": grant.name, "kind": grant.kind, "admin": grant.admin,

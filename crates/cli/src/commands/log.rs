@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use super::show;
 use crate::context::Context;
 use crate::describe::{self, Who, parse_time};
-use crate::options::{ReadArgs, at_cut, label};
+use crate::options::{ReadArgs, agents_of, at_cut, label};
 use crate::output::{Out, Safe, hint, style};
 use crate::session::hint_if_absent;
 
@@ -30,6 +30,9 @@ pub struct Args {
     /// Only those by this author: a name, SPONSOR/NAME or a public key
     #[arg(long, value_name = "WHO")]
     author: Option<String>,
+    /// Only those by this person's agents
+    #[arg(long, value_name = "WHO", conflicts_with = "author")]
+    sponsor: Option<String>,
     /// Only those with this label
     #[arg(long = "label", value_name = "K=V", value_parser = label)]
     labels: Vec<(String, String)>,
@@ -70,7 +73,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let client = &cx.read(&cut).await?.snapshot().await?;
     let search = Search {
         scope: scope.clone(),
-        author: args.author,
+        author: agents_of(client, args.sponsor).await?.or(args.author),
         labels: args.labels.into_iter().collect(),
         stamps: Search::between(args.since, args.until),
         since: match &args.from {

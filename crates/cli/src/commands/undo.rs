@@ -4,7 +4,7 @@ use anyhow::Result;
 use ogv_client::Undo;
 
 use crate::context::Context;
-use crate::options::{ReadArgs, label};
+use crate::options::{ReadArgs, agents_of, label};
 
 /// Take back an operation, an author's work or a run
 ///
@@ -17,12 +17,15 @@ use crate::options::{ReadArgs, label};
 )]
 #[command(group = clap::ArgGroup::new("undone").required(true).multiple(true))]
 pub struct Args {
-    /// The operation, or the start of its id, unless --author or --label is given; then the only paths to take back
+    /// The operation, or the start of its id, unless --author, --sponsor or --label is given; then the only paths to take back
     #[arg(group = "undone", value_name = "OP|PATH")]
     targets: Vec<PathBuf>,
     /// Every operation by this author: a name, SPONSOR/NAME or a public key
     #[arg(long, group = "undone", value_name = "WHO")]
     author: Option<String>,
+    /// Every operation by this person's agents
+    #[arg(long, group = "undone", value_name = "WHO", conflicts_with = "author")]
+    sponsor: Option<String>,
     /// Every operation with this label
     #[arg(long = "label", group = "undone", value_name = "K=V", value_parser = label)]
     labels: Vec<(String, String)>,
@@ -38,15 +41,17 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let Args { targets, author, labels, after, dry_run, message } = args;
-    let (op, paths) = targets.split_at(usize::from(author.is_none() && labels.is_empty()));
+    let Args { targets, author, sponsor, labels, after, dry_run, message } = args;
+    let (op, paths) =
+        targets.split_at(usize::from(author.is_none() && sponsor.is_none() && labels.is_empty()));
     let op = op.first().map(|op| op.to_string_lossy().into());
-    let undo = Undo { op, author, labels: labels.into_iter().collect(), paths: cx.paths(paths)? };
+    let mut undo = Undo { op, author, labels: labels.into_iter().collect(), paths: cx.paths(paths)? };
     let cut = ReadArgs { after, at: None };
     let client = if undo.op.is_none() { cx.read_everything(&cut).await? } else { cx.read(&cut).await? };
     if cut.after.is_some() {
         client.latest().await?;
     }
+    undo.author = agents_of(&client, sponsor).await?.or(undo.author);
     let plan = async { client.snapshot().await?.plan_undo(&undo).await };
     if dry_run {
         return cx.print_foreseen(&client.dry_run(plan.await?).await?);

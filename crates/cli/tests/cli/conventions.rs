@@ -5,7 +5,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Ogv};
 
 #[test]
 fn a_message_may_start_with_a_dash() {
@@ -129,4 +129,41 @@ fn history_is_read_at_an_operation_or_a_time_and_between_two() {
     copy.ok(&["mv", "f", "moved"]);
     copy.ok(&["land", "-m", "Move"]);
     assert!(copy.error(&["cat", "f"])["message"].as_str().unwrap().contains("is at \"moved\""));
+}
+
+#[test]
+fn a_key_keeps_to_its_limits_and_a_sponsor_answers_for_all_their_agents() {
+    let cluster = Cluster::single();
+    let (admin, url) = (&cluster.ogv, &cluster.nodes[0].url);
+    ["tree/docs/a", "tree/src/b"].into_iter().for_each(|file| admin.write(file, "0\n"));
+    admin.ok(&["import", "tree"]);
+    let grant = |by: &Ogv, name: &str, options: &[&str]| {
+        by.ok(&[&["key", "new", name, "--name", name], options].concat());
+        admin.with("OGV_KEY", admin.dir.join(name).display())
+    };
+    let ada = grant(admin, "ada", &[]);
+    let lead = grant(&ada, "lead", &["--agent", "--can-grant", "--write", "docs", "src"]);
+    let scribe = grant(&lead, "scribe", &["--agent", "--write", "docs", "--expires", "8h"]);
+    let reader = grant(&lead, "reader", &["--agent", "--read-only"]);
+    assert_eq!(lead.error(&["key", "new", "wide", "--name", "wide", "--agent"])["code"], "forbidden");
+    assert!(!admin.dir.join("wide").exists());
+    assert_eq!(grant(&ada, "brief", &["--agent", "--expires", "0s"]).error(&["ls"])["retryable"], false);
+
+    let attempts = [
+        (&scribe, "docs/a", true),
+        (&scribe, "src/b", false),
+        (&reader, "src/b", false),
+        (&lead, "src/b", true),
+    ];
+    for (number, (agent, path, may)) in attempts.into_iter().enumerate() {
+        let name = format!("copy{number}");
+        agent.ok(&["clone", url, &name]);
+        agent.cd(&name).write(path, "1\n");
+        assert_eq!(agent.cd(&name).run(&["land", "-m", "Try"]).code, Some(i32::from(!may)), "{number}");
+    }
+    assert_eq!(admin.json(&["key", "list", "--sponsor", "ada"])["keys"].as_array().unwrap().len(), 4);
+    let log = admin.json(&["log", "--sponsor", "ada"])["operations"].take();
+    assert_eq!(log.as_array().unwrap().iter().filter(|op| op["message"] == "Try").count(), 2);
+    admin.ok(&["undo", "--sponsor", "ada"]);
+    assert_eq!(["docs/a", "src/b"].map(|path| admin.ok(&["cat", path])), ["0\n"; 2]);
 }

@@ -32,6 +32,7 @@ fn in_words(result: Result<String>) -> Answer {
             "not_confirmed: the change may still land, so do not make it again. Call `land` with `changes: []` \
              to send it again and learn its outcome. ({})", error.message
         ),
+        Code::UnknownKey => format!("unknown_key: {}; only the user can mend that, so tell them", error.message),
         code if code.retryable() => format!("{} (retryable): {error}", word(code)),
         code => format!("{}: {error}", word(code)),
     })

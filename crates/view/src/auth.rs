@@ -153,7 +153,7 @@ impl Catalog {
         let Some(ids) = self.by_key.get(&key) else {
             fail!(
                 UnknownKey,
-                "the key {key} has no grant in this repository; ask an admin to run `ogv key grant`"
+                "the key {key} has no grant in this repository"; "ask an admin to grant it"
             );
         };
         let in_force =

@@ -71,7 +71,7 @@ impl Query {
             .await?
         {
             Some(op) => Ok(op),
-            None => fail!(NotFound, "no operation's id starts with {prefix}; `ogv log` lists them"),
+            None => fail!(NotFound, "no operation's id starts with {prefix}"; "the log lists them"),
         }
     }
 

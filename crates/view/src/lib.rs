@@ -48,7 +48,7 @@ use std::sync::atomic::Ordering;
 
 pub use auth::Catalog;
 pub use check::{Checked, Checking};
-pub use conflicts::{From, Heard, Sought};
+pub use conflicts::{From, Heard, Listing, Sought};
 pub use content::Effort;
 pub use digest::{PartSums, Unhashed};
 pub use history::Found;
@@ -56,8 +56,7 @@ use ogv_core::api::{
     ConflictFilter, Conflicted, Listed, LogCursor, LogFilter, OpenConflict, Page, Subject, Target,
 };
 use ogv_core::{
-    ClusterId, ConflictId, Cut, FileId, OpId, Position, ReceiptKey, RepoPath, Result, Shard, ShardSet,
-    Signed, Token,
+    ClusterId, Cut, FileId, OpId, Position, ReceiptKey, RepoPath, Result, Shard, ShardSet, Signed, Token,
 };
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
@@ -200,30 +199,27 @@ impl View {
         self.history.search(filter, before, limit, snapshot)
     }
 
-    /// The conflicts that are open in the files of `shards`, by ascending id.
-    pub fn conflicts(
-        &self,
-        filter: &ConflictFilter,
-        shards: ShardSet,
-        after: Option<ConflictId>,
-        limit: usize,
-        snapshot: &Snapshot,
-    ) -> Result<Page<OpenConflict>> {
-        let pending = if filter.pending_before == 0 {
-            Vec::new()
-        } else {
-            self.files_pending(filter.pending_before, snapshot)?
+    /// Some of the open conflicts, by ascending id. It is quickest once no file [is behind](View::files_behind).
+    pub fn conflicts(&self, listing: &Listing, snapshot: &Snapshot) -> Result<Page<OpenConflict>> {
+        let pending = match listing.filter.pending_before {
+            0 => Vec::new(),
+            _ => self.files_pending(&listing.filter, snapshot)?,
         };
-        self.conflicts.list((filter, shards), after, limit, pending, snapshot)
+        self.conflicts.list(listing, pending, snapshot)
     }
 
-    /// The files on which a claim whose change is older than `stamp` may be pending at `snapshot`, with repeats.
-    fn files_pending(&self, stamp: u64, snapshot: &Snapshot) -> Result<Vec<storage::FileIx>> {
-        if let Some(files) = self.sets.files_pending(stamp, snapshot)? {
+    /// The files on which a claim that passes `filter` may be pending at `snapshot`, with repeats.
+    fn files_pending(&self, filter: &ConflictFilter, snapshot: &Snapshot) -> Result<Vec<storage::FileIx>> {
+        if let Some(files) = self.sets.files_pending(filter, snapshot)? {
             return Ok(files);
         }
-        let still = self.sets.files_pending(stamp, &self.timeline.now())?.unwrap_or_default();
+        let still = self.sets.files_pending(filter, &self.timeline.now())?.unwrap_or_default();
         Ok([still, self.changed_after(snapshot.lower, &RepoPath::default())?].concat())
+    }
+
+    /// How many files have changed by `snapshot` and are not materialised.
+    pub fn files_behind(&self, snapshot: &Snapshot) -> usize {
+        self.conflicts.index.lock().queue.behind(snapshot.upper).count()
     }
 
     /// The files that have open conflicts, by ascending id.

@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use ogv_core::api::SetFacts;
+use ogv_core::api::{ConflictFilter, SetFacts};
 use ogv_core::{
     Age, Basis, Claimant, DirectoryMove, Driver, OpId, Position, RepoPath, Result, Shard, Step, TrackKind,
 };
+use ogv_reduce::change_id;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,8 @@ const RECENT_ENDINGS: usize = 1 << 14;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Set {
     kind: Kind,
+    /// Of a claim that lists no other operation: the start of the id of its author, who is then that of all its edits.
+    author: Option<u16>,
     pub members: Vec<Member>,
     /// Each with its pack, and with its id if the set's operation is of this view's shards.
     steps: Vec<(Step, ShortPosition, Option<OpId>)>,
@@ -106,16 +109,20 @@ pub struct Move {
 struct Claims {
     /// Those that have a row here.
     pending: BTreeMap<OpId, PendingClaim>,
-    /// Oldest first, with every one since the tick `forgotten`. Each has its change's stamp if it was in `pending`.
-    ended: VecDeque<(Tick, OpId, Option<u64>)>,
+    /// Oldest first, with every one since the tick `forgotten`. Each has its age if it was in `pending`.
+    ended: VecDeque<(Tick, OpId, Option<Age>)>,
     forgotten: Tick,
+}
+
+fn start_of(author: OpId) -> u16 {
+    u16::from_le_bytes(author.0.as_chunks().0[0])
 }
 
 impl Claims {
     /// `tick` is given if this is news.
     fn end(&mut self, claim: OpId, tick: Option<Tick>) {
-        let stamp = self.pending.remove(&claim).map(|claim| claim.age.stamp);
-        self.ended.extend(tick.map(|tick| (tick, claim, stamp)));
+        let age = self.pending.remove(&claim).map(|claim| claim.age);
+        self.ended.extend(tick.map(|tick| (tick, claim, age)));
         if self.ended.len() > RECENT_ENDINGS {
             self.forgotten = self.ended.pop_front().map_or(0, |(tick, ..)| tick);
         }
@@ -205,7 +212,14 @@ impl Sets {
         let claimant = Claimant { author, is_claimed: true, driver: Some(driver) };
         let own = Own { claimant, age: Some((age.stamp, first.map(|it| it.first))), claims: Vec::new() };
         let shards = (lists.is_empty() && moves.is_empty() && read.is_none()).then_some(shards);
-        let new = Set { kind: Kind::Claim, shards, moves, read: read.map(Box::new), ..Set::default() };
+        let new = Set {
+            kind: Kind::Claim,
+            author: (lists.is_empty() && first.is_none()).then(|| start_of(author)),
+            shards,
+            moves,
+            read: read.map(Box::new),
+            ..Set::default()
+        };
         let row = self.note(id, members, pass.has(id).then_some(own), new, pass)?;
         if let Some(row) = row.filter(|row| row.steps.is_empty()) {
             let pending =
@@ -289,21 +303,27 @@ impl Sets {
         self.claims.lock().ended.iter().rev().any(|&(at, other, _)| other == claim && at <= tick)
     }
 
-    /// The files on which a claim whose change is older than `stamp` may be pending at `snapshot`, with repeats.
+    /// The files on which a claim that passes `filter` may be pending at `snapshot`, with repeats.
     /// `None` if that cut is too old to tell.
-    pub fn files_pending(&self, stamp: u64, snapshot: &Snapshot) -> Result<Option<Vec<FileIx>>> {
+    pub fn files_pending(&self, filter: &ConflictFilter, snapshot: &Snapshot) -> Result<Option<Vec<FileIx>>> {
         let claims = self.claims.lock();
         if snapshot.lower < claims.forgotten {
             return Ok(None);
         }
-        let pending = claims.pending.values().map(|claim| (claim.id, claim.age.stamp));
+        let pending = claims.pending.values().map(|claim| (claim.id, Some(claim.age)));
         let ended = claims.ended.iter().rev().take_while(|(tick, ..)| *tick > snapshot.lower);
-        let all = pending.chain(ended.map(|&(_, id, stamp)| (id, stamp.unwrap_or(0))));
-        let old = Vec::from_iter(all.filter(|&(_, other)| other < stamp).map(|(id, _)| id));
+        let all = Vec::from_iter(pending.chain(ended.map(|&(_, id, age)| (id, age))));
         drop(claims);
+        let passes = |age: Age| {
+            age.stamp < filter.pending_before
+                && filter.ids.as_ref().is_none_or(|ids| ids.contains(&change_id(age)))
+        };
         let mut files = Vec::new();
-        for id in old {
-            files.extend(self.get(id)?.unwrap_or_default().members.iter().map(|member| member.ix));
+        for (id, _) in all.into_iter().filter(|(_, age)| age.is_none_or(passes)) {
+            let set = self.get(id)?.filter(|set| {
+                set.author.zip(filter.author).is_none_or(|(own, sought)| own == start_of(sought))
+            });
+            files.extend(set.iter().flat_map(|set| &set.members).map(|member| member.ix));
         }
         Ok(Some(files))
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::api::{Hindrance, SetFacts, Verdict};
+use ogv_core::api::{ConflictFilter, Hindrance, SetFacts, Verdict};
 use ogv_core::{
     Age, Basis, DirectoryMove, FileId, OpId, RepoPath, Result, Role, Shard, ShardSet, Step, Token, TrackKind,
 };
@@ -279,7 +279,10 @@ impl Trial<'_> {
             }
         }
         let is_read = |path: &RepoPath| paths.iter().any(|scope| path.is_within(scope));
-        let pending = view.files_pending(u64::MAX, self.snapshot)?;
+        let pending = view.files_pending(
+            &ConflictFilter { pending_before: u64::MAX, ..ConflictFilter::default() },
+            self.snapshot,
+        )?;
         for ix in BTreeSet::from_iter(pending.into_iter().filter(|&ix| self.is_asked(ix))) {
             let (seen, others) = (view.contents.visit(ix, self.snapshot)?, self.others_on(ix)?);
             let is_here = seen.state().names.last_path().is_some_and(|path| is_read(&path));

@@ -1,8 +1,8 @@
 //! What one node asks another's view or store, for reads that came after the first release.
 
-use ogv_core::api::{ConflictFilter, LogCursor, LogFilter, Reading};
-use ogv_core::{ConflictId, FileId, OpId, Position, RepoPath, ShardSet, Token};
-use ogv_view::Checking;
+use ogv_core::api::{LogCursor, LogFilter, Reading};
+use ogv_core::{FileId, OpId, Position, RepoPath, ShardSet, Token};
+use ogv_view::{Checking, Listing};
 use serde::{Deserialize, Serialize};
 
 /// Each is answered with a `Result` of what its handler in `query/ask.rs` returns. New ones go at the end.
@@ -19,12 +19,7 @@ pub enum Ask {
         shards: ShardSet,
         seen: Option<Token>,
     },
-    Conflicts {
-        filter: ConflictFilter,
-        shards: ShardSet,
-        after: Option<ConflictId>,
-        limit: u32,
-    },
+    Conflicts(Listing),
     Changes {
         since: Token,
         scope: RepoPath,

@@ -55,9 +55,9 @@ impl Query {
         let token = Token::clone(&snapshot.token);
         let answer = match query {
             Files { .. } | Notices(_) => unreachable!("those choose their own cuts"),
-            Conflicts { filter, after, limit } => {
-                Answer::Conflicts(self.open_conflicts(filter, after, limit, &snapshot).await?)
-            }
+            Conflicts { filter, after, limit } => Answer::Conflicts(
+                self.open_conflicts(filter, after, limit, (&snapshot, request.exact)).await?,
+            ),
             Trial { claim, seen, .. } => {
                 seen.iter().try_for_each(|seen| self.check_token(seen))?;
                 Answer::Trial(self.trial(claim, seen, &token).await?)

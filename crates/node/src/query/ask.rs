@@ -17,9 +17,7 @@ impl Query {
             Ask::Check(checkings) => reply(self.check_here(checkings, &token.packs).await),
             Ask::Set(op) => reply(self.set_here(op, &token).await),
             Ask::Trial { claim, shards, seen } => reply(self.trial_here(claim, shards, seen, &token).await),
-            Ask::Conflicts { filter, shards, after, limit } => {
-                reply(self.conflicts_here(filter, shards, after, limit, &token).await)
-            }
+            Ask::Conflicts(listing) => reply(self.conflicts_here(listing, &token).await),
             Ask::Changes { since, scope, shards, after, limit } => {
                 reply(self.changes_here(since, scope, shards, after, limit, &token).await)
             }

@@ -6,7 +6,7 @@ use ogv_core::api::{
     ConflictFilter, LISTED_FILES, NOTICE_WAIT, NoticeCursor, Notices, OpenConflict, Page, Subscription,
 };
 use ogv_core::{ConflictId, Result, Shard, ShardSet, Token, fail};
-use ogv_view::{From, Heard, Snapshot};
+use ogv_view::{From, Heard, Listing, Snapshot};
 use tokio::time::Instant;
 
 use crate::cluster::Ask;
@@ -24,7 +24,7 @@ impl Query {
         filter: ConflictFilter,
         after: Option<ConflictId>,
         limit: u32,
-        snapshot: &Snapshot,
+        (snapshot, is_exact): (&Snapshot, bool),
     ) -> Result<Page<OpenConflict>> {
         let limit = limit.clamp(1, CONFLICTS_PER_PAGE);
         let mut pages = Vec::new();
@@ -32,12 +32,8 @@ impl Query {
         for is_shared in [true, false] {
             let ask = |shards: ShardSet| {
                 let share = 2 * limit * shards.iter().count() as u32 / Shard::COUNT as u32 + SPARE_CONFLICTS;
-                Ask::Conflicts {
-                    filter: filter.clone(),
-                    shards,
-                    after,
-                    limit: if is_shared { share.min(limit) } else { limit },
-                }
+                let limit = if is_shared { share.min(limit) } else { limit } as usize;
+                Ask::Conflicts(Listing { filter: filter.clone(), shards, after, limit, is_exact })
             };
             pages = self.ask_across(Shard::all().collect(), &snapshot.token, SLOW_HEDGE_DELAY, ask).await?;
             let sure = Page::<OpenConflict>::end_of(&pages, |it| it.id);
@@ -71,17 +67,11 @@ impl Query {
         Ok(Page { more: page.more || end.is_some(), ..page })
     }
 
-    pub(super) async fn conflicts_here(
-        &self,
-        filter: ConflictFilter,
-        shards: ShardSet,
-        after: Option<ConflictId>,
-        limit: u32,
-        token: &Token,
-    ) -> Result<Page<OpenConflict>> {
-        let live = self.views.covering(shards)?;
+    pub(super) async fn conflicts_here(&self, listing: Listing, token: &Token) -> Result<Page<OpenConflict>> {
+        let live = self.views.covering(listing.shards)?;
         let (snapshot, _turn) = (live.snapshot(token, true).await?, live.turn(Work::List).await?);
-        live.slowly(move |view| view.conflicts(&filter, shards, after, limit as usize, &snapshot)).await
+        live.materialise_by(&snapshot).await?;
+        live.slowly(move |view| view.conflicts(&listing, &snapshot)).await
     }
 
     /// Answers once there is a notice, or at once if this node serves only some of the shards.

@@ -83,6 +83,7 @@ impl Query {
             }
             Question::Conflicts(sought) => {
                 let _turn = live.turn(Work::List).await?;
+                live.materialise_by(&snapshot).await?;
                 let found = live.slowly(move |view| view.conflicted(&sought, &snapshot)).await?;
                 Ok(Part { conflicted: found.items, more: found.more, ..Part::default() })
             }

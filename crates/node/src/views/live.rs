@@ -35,7 +35,7 @@ pub struct LiveView {
     /// [`View::losses`] when it was made.
     losses: u64,
     pub lag: Lag,
-    pub listeners: Listeners,
+    pub listeners: Arc<Listeners>,
     /// Held while packs are applied.
     applying: Arc<tokio::sync::Mutex<()>>,
     applied: Arc<Notify>,
@@ -53,7 +53,7 @@ impl LiveView {
     pub(super) fn new(view: Arc<View>, scheduler: Arc<Scheduler>, random: u64) -> Self {
         let (lag, applying, applied, waiters, was_audited, is_ready, is_closed, failure, failed) =
             Default::default();
-        let (shards, losses, listeners) = (view.shards(), view.losses(), Listeners::new(random));
+        let (shards, losses, listeners) = (view.shards(), view.losses(), Arc::new(Listeners::new(random)));
         Self {
             view,
             shards,
@@ -74,15 +74,11 @@ impl LiveView {
     }
 
     /// For the shards that the view has now. Requests that wait for packs here are woken by that.
-    pub(super) fn successor(&self, random: u64) -> Self {
+    pub(super) fn successor(&self) -> Self {
         let (applied, waiters, is_ready) =
             (self.applied.clone(), self.waiters.clone(), self.is_ready().into());
-        let next = Self {
-            applied,
-            waiters,
-            is_ready,
-            ..Self::new(self.view.clone(), self.scheduler.clone(), random)
-        };
+        let new = Self::new(self.view.clone(), self.scheduler.clone(), 0);
+        let next = Self { applied, waiters, is_ready, listeners: self.listeners.clone(), ..new };
         self.failure.lock().clone().into_iter().for_each(|error| next.fail(error));
         next
     }

@@ -64,7 +64,7 @@ impl ViewManager {
         self.peers.topology().layout().node(self.peers.me).shards
     }
 
-    pub(super) fn random(&self) -> u64 {
+    fn random(&self) -> u64 {
         self.random.lock().next_u64()
     }
 

@@ -87,7 +87,7 @@ impl ViewManager {
                 }
                 let (_paused, kept) = (live.pause().await, if has_spare { wanted } else { live.shards });
                 live.view.keep_only(kept);
-                served = self.serve(live.successor(self.random()));
+                served = self.serve(live.successor());
             } else if let Some(gain) = &gaining {
                 if live.view.gain_lag().is_some_and(|lag| lag <= NEARLY_LEVEL) {
                     let (_paused, view) = (live.pause().await, live.view.clone());
@@ -95,7 +95,7 @@ impl ViewManager {
                     let _paused_too = gain.live.pause().await;
                     if blocking(move || view.finish_gain()).await {
                         gain.live.close();
-                        (served, gaining) = (self.serve(live.successor(self.random())), None);
+                        (served, gaining) = (self.serve(live.successor()), None);
                     }
                 }
             } else if lacking != ShardSet::default() {

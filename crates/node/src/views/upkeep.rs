@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use ogv_core::{Code, Error, Result};
 use ogv_disk::{background, blocking};
-use ogv_view::View;
+use ogv_view::{Snapshot, View};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -24,6 +24,8 @@ const MATERIALISE_PAUSE: Duration = Duration::from_millis(20);
 const MATERIALISE_FILES: usize = 256;
 const MATERIALISE_FILES_WHEN_BEHIND: usize = 16;
 const MATERIALISERS: usize = 3;
+const LIST_ATTEMPTS: u32 = 3;
+const LIST_PAUSE: Duration = Duration::from_millis(1);
 /// Shedding holds up the packs that are to be applied, so it rests this many times as long as it works.
 const SHEDDING_REST: u32 = 7;
 /// Past these, the logs are synced and the view is committed before its time.
@@ -43,6 +45,27 @@ pub(super) async fn first_failure(tasks: &mut JoinSet<Result<()>>) -> Error {
 }
 
 impl LiveView {
+    /// Subscribers are woken even if the caller has given up.
+    async fn materialise(self: Arc<Self>, most: usize) -> Result<()> {
+        blocking(move || self.view.materialise(most).map(|authors| self.listeners.wake(&authors))).await
+    }
+
+    /// Materialises the files that have changed by `snapshot`. A list that did not would reduce each for itself.
+    pub async fn materialise_by(self: &Arc<Self>, snapshot: &Snapshot) -> Result<()> {
+        for attempt in 0..LIST_ATTEMPTS {
+            let behind = self.view.files_behind(snapshot);
+            if behind == 0 {
+                break;
+            }
+            // Those that are left are in another thread's hands.
+            if attempt > 0 {
+                sleep(LIST_PAUSE).await;
+            }
+            self.watch(self.clone().materialise(behind).await)?;
+        }
+        Ok(())
+    }
+
     /// A view that has not served yet has its cores to itself, and so comes to serve with its files reduced. One
     /// whose clients have had to go elsewhere gets level first, and meanwhile does little of this.
     pub(super) async fn keep_materialising(self: Arc<Self>) -> Result<()> {
@@ -54,10 +77,7 @@ impl LiveView {
                 let is_behind = self.is_ready() && self.lag.has_backlog();
                 let files = if is_behind { MATERIALISE_FILES_WHEN_BEHIND } else { MATERIALISE_FILES };
                 let at_once = batches.min(if self.is_ready() { 1 } else { MATERIALISERS });
-                let views = std::iter::repeat_n(&self.view, at_once).cloned();
-                let authors =
-                    try_join_all(views.map(|view| blocking(move || view.materialise(files)))).await?;
-                self.listeners.wake(&authors.concat());
+                try_join_all((0..at_once).map(|_| self.clone().materialise(files))).await?;
                 batches = if is_behind { 0 } else { batches - at_once };
             }
         }

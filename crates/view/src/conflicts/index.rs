@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::queue::{Queue, Stir};
 use crate::storage::keys::path_and_file;
 use crate::storage::{FileIx, Key, Rows};
-use crate::timeline::Tick;
+use crate::timeline::{Snapshot, Tick};
 
 /// An edit that waits on a track, or else in its file's clash.
 pub type Seat = (Option<TrackKind>, EditId);
@@ -165,9 +165,24 @@ impl Index {
         self.by_tick.insert((tick, ix));
     }
 
-    /// The files whose conflicts may be other than the index has them, at a cut which has every pack up to `tick`.
-    pub fn unsure_after(&self, tick: Tick) -> Vec<FileIx> {
-        self.queue.files().chain(self.by_tick.range((tick + 1, 0)..).map(|&(_, ix)| ix)).collect()
+    /// The files whose conflicts at `snapshot` may be other than the index has them. Given a filter, it leaves out those
+    /// that are known to have none that passes now.
+    pub fn unsure_at(&self, snapshot: &Snapshot, filter: Option<&ConflictFilter>) -> Vec<FileIx> {
+        let theirs = filter.and_then(|filter| filter.author).map(|author| {
+            let all = self.by_author.range((author, ConflictId::default(), 0)..).map(|(key, _)| key);
+            FxHashSet::from_iter(all.take_while(|key| key.0 == author).map(|key| key.2))
+        });
+        let may_pass = |ix: &FileIx| {
+            let Some(ConflictFilter { ids, .. }) = filter else { return true };
+            let has_id = |file: &OpenFile| {
+                ids.clone()
+                    .filter(|ids| !ids.is_empty())
+                    .is_none_or(|ids| file.ids.range(ids).next().is_some())
+            };
+            self.open.get(ix).is_some_and(has_id) && theirs.as_ref().is_none_or(|theirs| theirs.contains(ix))
+        };
+        let contested = self.by_tick.range((snapshot.lower + 1, 0)..).map(|&(_, ix)| ix);
+        self.queue.behind(snapshot.upper).chain(contested.filter(may_pass)).collect()
     }
 
     pub fn open_files(&self) -> Vec<FileIx> {

@@ -27,6 +27,17 @@ pub struct Sought {
     pub exact: bool,
 }
 
+/// A page of the open conflicts, as one view is asked for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    pub filter: ConflictFilter,
+    pub shards: ShardSet,
+    pub after: Option<ConflictId>,
+    pub limit: usize,
+    /// If not, it may leave out those that have been closed since the cut. Then no file is looked at in vain.
+    pub is_exact: bool,
+}
+
 /// The files of one conflict, each as it was at the cut if that has been worked out.
 type FilesOf<'a> = BTreeMap<FileId, (FileIx, Option<Rc<Seen<'a>>>)>;
 
@@ -75,9 +86,7 @@ impl Conflicts {
     /// `pending` is the files on which a claim that the filter wants may be pending.
     pub fn list(
         &self,
-        (filter, shards): (&ConflictFilter, ShardSet),
-        after: Option<ConflictId>,
-        limit: usize,
+        &Listing { ref filter, shards, after, limit, is_exact }: &Listing,
         pending: Vec<FileIx>,
         snapshot: &Snapshot,
     ) -> Result<Page<OpenConflict>> {
@@ -86,7 +95,11 @@ impl Conflicts {
         let (table, index) = (self.files.read(), self.index.lock());
         let is_asked = |ix: FileIx| shards.contains(Shard::of_file(table.get(ix).id));
         let unsure = BTreeSet::from_iter(
-            index.unsure_after(snapshot.lower).into_iter().chain(pending).filter(|&ix| is_asked(ix)),
+            index
+                .unsure_at(snapshot, Some(filter).filter(|_| !is_exact))
+                .into_iter()
+                .chain(pending)
+                .filter(|&ix| is_asked(ix)),
         );
         let mut found: BTreeMap<ConflictId, FilesOf> = BTreeMap::new();
         for (id, ix) in index.find(filter, first, most, |ix| is_asked(ix) && !unsure.contains(&ix)) {
@@ -130,7 +143,7 @@ impl Conflicts {
     pub fn list_files(&self, sought: &Sought, snapshot: &Snapshot) -> Result<Page<Conflicted>> {
         let &Sought { ref scope, author, after, limit, .. } = sought;
         let index = self.index.lock();
-        let candidates = [index.unsure_after(snapshot.lower), index.open_files()].concat();
+        let candidates = [index.unsure_at(snapshot, None), index.open_files()].concat();
         drop(index);
         let outline = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, fates: Vec::new() };
         let (limit, mut items, mut bytes) = (limit as usize, Vec::new(), 0);

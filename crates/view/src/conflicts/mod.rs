@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 pub use index::Index;
 use index::{Party, Update};
-pub use list::Sought;
+pub use list::{Listing, Sought};
 pub use notices::{From, Heard, Notices};
 use ogv_core::api::Notice;
 use ogv_core::{ConflictId, ConflictKind, Fate, OpId, Result, Source, TrackKind, Wanted};
@@ -87,7 +87,7 @@ impl Conflicts {
                 false => self.index.lock().queue.finish(ix),
             }
         }
-        if self.index.lock().queue.is_done_by(now.lower) {
+        if self.index.lock().queue.behind(now.lower).next().is_none() {
             let done = &mut self.notices.lock().done;
             *done = std::cmp::max_by_key(now, done.clone(), |it| it.lower);
         }

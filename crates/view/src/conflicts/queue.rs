@@ -39,7 +39,7 @@ impl Queue {
         if waiting.queued.is_none() && waiting.taken.is_none() {
             self.order.push_back(ix);
         }
-        waiting.queued.get_or_insert(since);
+        waiting.queued = Some(waiting.queued.map_or(since, |earlier| earlier.min(since)));
         waiting.stir.has_content |= stir.has_content;
         waiting.stir.is_renamed |= stir.is_renamed;
     }
@@ -68,8 +68,9 @@ impl Queue {
         self.waiting.keys().copied()
     }
 
-    /// Whether the index reflects every file as of `tick`.
-    pub fn is_done_by(&self, tick: Tick) -> bool {
-        self.waiting.values().all(|it| it.taken.or(it.queued).is_none_or(|since| since >= tick))
+    /// The files that the index does not reflect as of `tick`.
+    pub fn behind(&self, tick: Tick) -> impl Iterator<Item = FileIx> {
+        let is_behind = move |it: &Waiting| it.taken.or(it.queued).is_some_and(|since| since < tick);
+        self.waiting.iter().filter(move |(_, it)| is_behind(it)).map(|(&ix, _)| ix)
     }
 }

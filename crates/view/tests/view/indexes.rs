@@ -58,11 +58,18 @@ fn open_in(model: &Repository) -> Vec<(Conflict, FileView)> {
         .collect()
 }
 
-fn listed(view: &View, filter: &ConflictFilter, token: &Token, limit: usize) -> Vec<(ConflictId, FileId)> {
+fn listed(
+    view: &View,
+    filter: &ConflictFilter,
+    token: &Token,
+    limit: usize,
+    is_exact: bool,
+) -> Vec<(ConflictId, FileId)> {
     let (snapshot, mut found) = (view.at(token).unwrap(), Vec::<(ConflictId, FileId)>::new());
     loop {
+        let (filter, shards, after) = (filter.clone(), view.shards(), found.last().map(|it| it.0));
         let page =
-            view.conflicts(filter, view.shards(), found.last().map(|it| it.0), limit, &snapshot).unwrap();
+            view.conflicts(&ogv_view::Listing { filter, shards, after, limit, is_exact }, &snapshot).unwrap();
         for conflict in page.items {
             assert!(
                 conflict.files.iter().all(|it| it.conflicts[0].id == conflict.id)
@@ -102,9 +109,12 @@ async fn a_list_of_conflicts_is_the_models_by_any_filter_at_any_cut() {
             };
             BTreeSet::from_iter(open.iter().filter(passes).map(|(conflict, view)| (conflict.id, view.file)))
         };
-        let found = BTreeSet::from_iter(
-            views.iter().flat_map(|view| listed(view, &filter, token, random.gen_range(1..5))),
-        );
+        let limit = random.gen_range(1..5);
+        let list = |token, is_exact| {
+            BTreeSet::from_iter(views.iter().flat_map(|view| listed(view, &filter, token, limit, is_exact)))
+        };
+        let (now, found, still) = (views[0].now().unwrap().token, list(token, true), list(token, false));
+        assert!(still.is_subset(&found) && (&found & &list(&now, true)).is_subset(&still), "{filter:?}");
         assert!(
             passing(false).is_subset(&found) && found.is_subset(&passing(true)),
             "{filter:?}: {found:?} against {:?}",

@@ -15,7 +15,8 @@ pub enum Query {
         readings: Vec<Reading>,
         at_one_cut: bool,
     },
-    /// Open conflicts by ascending id, from after `after` on.
+    /// Open conflicts by ascending id, from after `after` on. Each is as it is at the answer's cut. Unless the request is
+    /// exact, one that has been closed a moment later may be left out.
     Conflicts { filter: ConflictFilter, after: Option<ConflictId>, limit: u32 },
     /// What has happened in conflicts since the cursor, as soon as there is something or after [`NOTICE_WAIT`].
     Notices(Subscription),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ogv_core::api::IfStale;
-use ogv_core::{Body, Edit, FileId, Held, Level, Manner, OpId, Position, Result, Signed, fail};
+use ogv_core::{Body, Cut, Edit, FileId, Held, Level, Manner, OpId, Position, Result, Signed, fail};
 use ogv_view::Checked;
 
 use crate::feed::Feeds;
@@ -86,22 +86,31 @@ impl Checker {
         cut.join(&*self.feeds.news().await);
         let mut all = Vec::with_capacity(ops.len());
         for (signed, checked) in ops.iter().zip(self.query.check(ops, &cut).await?) {
-            let mut stale = stale_of(signed, checked);
-            if let (Body::Publish(parts), Ok(stale)) = (&signed.op.body, &mut stale) {
-                let mut parts = &parts[..];
-                while !parts.is_empty() {
-                    let fetched = Box::pin(fetch(&self.query, parts, context)).await?;
-                    parts = &parts[fetched.len()..];
-                    let checked = Box::pin(self.query.check(&Vec::from_iter(&fetched), &cut)).await?;
-                    for (part, checked) in fetched.iter().zip(checked) {
-                        stale.extend(stale_of(part, checked)?);
-                    }
-                }
-                stale.sort_unstable();
-            }
-            all.push(stale);
+            all.push(match (&signed.op.body, checked.is_saved) {
+                (Body::Publish(parts), false) => Box::pin(self.stale_parts(parts, &cut, context)).await,
+                _ => stale_of(signed, checked),
+            });
         }
         Ok(all)
+    }
+
+    async fn stale_parts(&self, parts: &[OpId], cut: &Cut, context: Context<'_>) -> Result<Vec<Held>> {
+        let (beside, mut stored): (Vec<_>, Vec<_>) =
+            parts.iter().partition(|id| context.beside.contains_key(id));
+        let (mut parts, mut stale) =
+            (Vec::from_iter(beside.iter().map(|id| context.beside[id].clone())), Vec::new());
+        while !parts.is_empty() || !stored.is_empty() {
+            if parts.is_empty() {
+                parts.extend(fetch(&self.query, &stored, context).await?.into_iter().map(Arc::new));
+                stored.drain(..parts.len());
+            }
+            let checked = self.query.check(&Vec::from_iter(parts.iter().map(Arc::as_ref)), cut).await?;
+            for (part, checked) in parts.drain(..).zip(checked) {
+                stale.extend(stale_of(&part, checked)?);
+            }
+        }
+        stale.sort_unstable();
+        Ok(stale)
     }
 
     /// The operations that make `edits` wait, which follow `op` in its pack, and where their grant is stored.

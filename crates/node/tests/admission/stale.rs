@@ -61,3 +61,25 @@ async fn a_pack_ends_where_its_caller_says() {
     };
     assert!(saved.iter().map(pack).eq([1, 2, 2]), "{saved:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_edit_of_a_staged_part_waits_whether_or_not_its_publish_comes_with_it() {
+    for is_together in [true, false] {
+        let cluster = Cluster::at(Level::FORMAT_2).await;
+        let (file, late) = (cluster.file("f").await, cluster.agent("late").await);
+        let old = |body| operation(&late, body).at_level(Level::FORMAT_1);
+        let part = Operation { stamp: 1, ..old(Body::Staged(vec![rewrite(&file, "stale")])) }
+            .sign(late.key())
+            .unwrap();
+        let publish = old(Body::Publish(vec![part.id])).sign(late.key()).unwrap();
+        let ops = [saving(&part).ops, saving(&publish).ops].concat();
+        if !is_together {
+            send(&late, &part).await.unwrap();
+        }
+        land(&cluster.admin, Body::Edits(vec![rewrite(&file, "hotfix")])).await.unwrap();
+        late.latest().await.unwrap();
+        late.submit(ops[usize::from(!is_together)..].to_vec()).await.unwrap();
+        let holds: f64 = cluster.nodes.iter().map(|node| node.status().metrics["holds_total"]).sum();
+        assert_eq!((cluster.text("f").await, holds), ("a\nhotfix\nc\n".into(), 1.0));
+    }
+}

@@ -123,7 +123,11 @@ class Agent:
         if not file["open_conflicts"]:
             return
         place = {"file": file["file"], "at": file["token"]}
-        conflict = self.rng.choice(self.ask("sides", place)["items"])
+        # The workshop's authors decide whole changes, which may reach into other files.
+        conflicts = [it for it in self.ask("sides", place)["items"] if not it["kind"].endswith("_change")]
+        if not conflicts:
+            return
+        conflict = self.rng.choice(conflicts)
         kept: list[Json]
         if kind == "journal":
             choice, kept = {"all": True}, []

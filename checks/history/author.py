@@ -130,7 +130,7 @@ class Author:
         place = rng.randrange(len(conflict.contenders))
         choice: dict[str, Any]
         adds: list[str] = []
-        match how := how or rng.choice(("keep", "keep", "keep", "all", "all", "words", "content")):
+        match how := how or rng.choice(("keep", "keep", "keep", "all", "all", "drop", "words", "content")):
             case "keep":
                 choice = {"keep": conflict.contenders[place].op}
             case "content":
@@ -139,7 +139,7 @@ class Author:
                 adds, merged = self._new(mark, 0, 1), dict.fromkeys([*seen["text"], *held])
                 choice = {"content": text_for(conflict.path, [*merged, *adds], True)}
             case _:
-                choice = {"keep_all" if how == "all" else "merge": True}
+                choice = {{"all": "keep_all", "words": "merge", "drop": "drop"}[how]: True}
         fields = {"kind": "decide", "how": how, "kept": place, "shown": seen, "adds": [adds]}
         self._act(mark, lambda: self.repo.decide(conflict, message=mark, **choice), fields)
 

@@ -1,14 +1,14 @@
 """Once the faults are over: waits for the cluster to converge, and records all that it then holds."""
 
-import base64
 import hashlib
 import itertools
 import time
 from collections import defaultdict
 from typing import Any
 
+from ..second.second.decoding import decode
 from .access import Api, GaveUp, Shell
-from .formats import SIGNATURE_BYTES, bundle_packs, parents_of, step_of
+from .formats import SIGNATURE_BYTES, bundle_packs, parents_of
 from .load import Load
 from .record import Json, load
 from .workshop import connect
@@ -16,6 +16,8 @@ from .workshop import connect
 FATES_AT_ONCE = 50
 PAGE = 100
 REPEATED_READS = 200
+STEPS = ("publish", "void", "withdraw", "renew")
+LONGEST_SEQUEL = 2000
 
 
 class Ending:
@@ -99,35 +101,36 @@ class Ending:
     def _export(self) -> None:
         bundle = self.target.scratch / "final.bundle"
         self.shell.insist("bundle", "export", str(bundle), patience=self.run.patience)
-        known = self._encodings()
+        known = self._known()
         for pack in bundle_packs(bundle):
-            operations: list[Json] = []
-            for encoded in pack.operations:
-                unsigned = encoded[:-SIGNATURE_BYTES]
-                if unsigned in known:
-                    operations.append({"op": known[unsigned], "parents": parents_of(encoded)})
-                else:
-                    # Other users' operations need only be told apart, to be counted.
-                    name = hashlib.sha256(unsigned).hexdigest()[:20]
-                    operations.append({"op": name, "stray": self.root.encode() in unsigned})
-                if step := step_of(encoded):
-                    operations[-1]["step"] = step
+            operations = [self._describe(encoded, known) for encoded in pack.operations]
             self.target.recorder.add("pack", position=pack.position, rests_on=pack.rests_on, ops=operations)
 
-    def _encodings(self) -> dict[bytes, str]:
-        """Ids by unsigned bytes, for this run's operations and their parents. Python has no BLAKE3."""
-        known: dict[bytes, str] = {}
-        wanted: set[str] = set()
+    def _describe(self, encoded: bytes, known: set[str]) -> Json:
+        """A `sequel` is a step of a claim, a later attempt or a hold, with the operations that it follows."""
+        is_ours = self.root.encode() in encoded
+        if not is_ours and len(encoded) > LONGEST_SEQUEL:
+            # Other users' operations need only be told apart, to be counted.
+            return {"op": hashlib.sha256(encoded[:-SIGNATURE_BYTES]).hexdigest()[:20]}
+        op = decode(encoded)
+        described: Json = {"op": op.id.hex(), "is_claim": bool(op.claim)}
+        if op.step:
+            described["sequel"] = STEPS[op.step[1]], [op.step[0].hex()]
+        elif op.claim and op.claim.first:
+            described["sequel"] = "attempt", [op.claim.first.first.hex()]
+        elif op.holds:
+            described["sequel"] = "hold", [held.edit.op.hex() for held in op.holds]
+        if is_ours:
+            described["parents"] = parents_of(encoded)
+            described["stray"] = described["op"] not in known and "sequel" not in described
+        return described
+
+    def _known(self) -> set[str]:
+        """The operations that were sent over HTTP, and those of the command line, which are tags or are in the log."""
+        known: set[str] = set()
         for event in load(self.target.recorder.path):
             if event.get("call") == "operations":
-                known |= {base64.b64decode(sent["bytes"]): sent["id"] for sent in event["body"]["operations"]}
+                known |= {sent["id"] for sent in event["body"]["operations"]}
             elif event.get("status") == 200 and (event["call"] == "tags" or "label" in event["query"]):
-                wanted |= {item["op"] for item in event["answer"]["items"]}
-        wanted |= {parent for unsigned in known for parent in parents_of(unsigned)}
-        seen = set(known.values())
-        while wanted := wanted - seen:
-            seen.add(op := wanted.pop())
-            encoded = base64.b64decode(self._ask("operation", {"id": op})["bytes"])
-            known[encoded[:-SIGNATURE_BYTES]] = op
-            wanted |= set(parents_of(encoded))
+                known |= {item["op"] for item in event["answer"]["items"]}
         return known

@@ -12,7 +12,6 @@ Position = tuple[int, int]
 """A stream, and a pack's number in it."""
 
 SIGNATURE_BYTES = 64
-STEP, STEPS = 12, ("publish", "void", "withdraw", "renew")
 
 
 class Reader(io.BytesIO):
@@ -41,27 +40,14 @@ def token_packs(token: str) -> list[Position]:
     return reader.cut()
 
 
-def _read_parents(reader: Reader) -> list[str]:
+def parents_of(operation: bytes) -> list[str]:
+    """The author's grant is a parent too, unless it is the genesis, which is in every cut."""
+    reader = Reader(operation[1:])
     genesis, grant = reader.blob(), reader.blob()
     if reader.varint():
         reader.blob()  # The name that is vouched for.
     parents = [grant, *(reader.blob() for _ in range(reader.varint()))]
     return [parent.hex() for parent in parents if parent != genesis]
-
-
-def parents_of(operation: bytes) -> list[str]:
-    """The author's grant is a parent too, unless it is the genesis, which is in every cut."""
-    return _read_parents(Reader(operation[1:]))
-
-
-def step_of(operation: bytes) -> tuple[str, str] | None:
-    """If it is a step of a claim: that claim, and which step."""
-    if operation[0] == 1:
-        return None
-    _read_parents(reader := Reader(operation[1:]))
-    _rests_on, _stamp, _message = reader.cut(), reader.varint(), reader.blob()
-    _labels = [(reader.blob(), reader.blob()) for _ in range(reader.varint())]
-    return (reader.blob().hex(), STEPS[reader.varint()]) if reader.varint() == STEP else None
 
 
 @dataclass(frozen=True)

@@ -9,6 +9,9 @@ from .cuts import Cut, Cuts, Subset
 from .project import claim
 from .record import Json
 
+Sequel = tuple[str, str]
+"""A step, a later attempt or a hold: which it is, and the operation that it follows."""
+
 
 @dataclass(frozen=True)
 class Violation:
@@ -60,6 +63,20 @@ class History:
             file: Subset(self.cuts, [change["op"] for change in changes])
             for file, changes in self.changes_of.items()
         }
+        self.operations = [operation for pack in self.events("pack") for operation in pack["ops"]]
+        self.claims = {operation["op"] for operation in self.operations if operation.get("is_claim")}
+        self._sequels = self._find_sequels()
+
+    def _find_sequels(self) -> dict[str, tuple[list[Sequel], Subset]]:
+        """For each file, the steps, attempts and holds that follow its changes, and where those are."""
+        files = {change["op"]: set(change["files"]) for change in self.changes}
+        found: dict[str, dict[str, Sequel]] = {file: {} for file in self.changes_of}
+        for operation in (each for each in self.operations if "sequel" in each):
+            kind, followed = operation["sequel"]
+            files[operation["op"]] = {file for op in followed for file in files.get(op, ())}
+            for file in files[operation["op"]] if kind != "renew" else ():
+                found[file][operation["op"]] = kind, followed[0]
+        return {file: (list(ops.values()), Subset(self.cuts, list(ops))) for file, ops in found.items()}
 
     def events(self, kind: str) -> list[Json]:
         return self._by_type[kind]
@@ -90,6 +107,15 @@ class History:
     def mask(self, file: str, cut: Cut) -> int:
         """Which of `changes_of[file]` the cut has."""
         return self._subsets[file].within(cut)
+
+    def state(self, file: str, cut: Cut) -> tuple[int, int]:
+        """All in a cut that bears on a file: its changes, and their sequels."""
+        return self.mask(file, cut), self._sequels[file][1].within(cut)
+
+    def sequels_between(self, file: str, old: Cut, new: Cut) -> list[Sequel]:
+        """A file's sequels that are in only one of two cuts."""
+        bits = reversed(bin(self.state(file, old)[1] ^ self.state(file, new)[1]))
+        return [sequel for sequel, bit in zip(self._sequels[file][0], bits, strict=False) if bit == "1"]
 
     def visible(self, file: str, cut: Cut) -> list[Json]:
         bits = reversed(bin(self.mask(file, cut)))

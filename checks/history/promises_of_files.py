@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
+from .cuts import Cut
 from .model import History, Reading, Violation, violation
 from .project import claim, mark_of
 from .record import Json
@@ -26,7 +27,7 @@ def distinct(history: History) -> Iterator[Reading]:
     seen = set()
     for reading in history.readings:
         answer = tuple(reading.content), tuple(reading.credits or ()), reading.open_conflicts
-        if (state := (reading.file, history.mask(reading.file, reading.cut), answer)) not in seen:
+        if (state := (reading.file, history.state(reading.file, reading.cut), answer)) not in seen:
             seen.add(state)
             yield reading
 
@@ -34,7 +35,7 @@ def distinct(history: History) -> Iterator[Reading]:
 def same_files(history: History) -> Found:
     first: dict[object, Reading] = {}
     for reading in history.readings:
-        state = reading.file, history.mask(reading.file, reading.cut)
+        state = reading.file, history.state(reading.file, reading.cut)
         for part in ("lines", "credits", "name", "open_conflicts"):
             if (value := getattr(reading, part)) is not None:
                 other = first.setdefault((state, part), reading)
@@ -73,11 +74,13 @@ def uncontested_edits_apply(history: History) -> Found:
             effect = change["files"][file]
             base = history.cuts.of(effect["base"]) if "base" in effect else {}
             if "text" in effect and base is not None:
-                expected[file, history.mask(file, base) | 1 << bit] = change
+                expected[file, history.mask(file, base) | 1 << bit] = change, base
     for reading in distinct(history):
         file, changes = reading.file, history.visible(reading.file, reading.cut)
-        only = expected.get((file, history.mask(file, reading.cut)))
-        if only and "".join(reading.lines) != only["files"][file]["text"]:
+        only, base = expected.get((file, history.mask(file, reading.cut)), ({}, {}))
+        its_own = [("publish", only["op"])] if only.get("op") in history.claims else []
+        is_alone = only and history.sequels_between(file, base, reading.cut) == its_own
+        if is_alone and "".join(reading.lines) != only["files"][file]["text"]:
             yield violation(
                 "the one new edit did not give the text that its author meant", reading.event, only
             )
@@ -172,6 +175,14 @@ def account_for(
         yield violation(f"these are held or were removed, and are there: {sorted(extra)}", reading.event)
 
 
+def has_changed(history: History, file: str, since: Cut, cut: Cut) -> bool:
+    """Whether a cut has a new change to the file, and if that is a claim, has published it."""
+    new = (change for change in history.visible(file, cut) if not history.cuts.holds(since, change["op"]))
+    both = since | {stream: max(number, since.get(stream, 0)) for stream, number in cut.items()}
+    kinds = {kind for kind, _ in history.sequels_between(file, since, both)}
+    return kinds == {"publish"} or any(change["op"] not in history.claims for change in new)
+
+
 def listings_are_whole(history: History) -> Found:
     final = history.cuts.of(history.final["token"]) or {}
     listed = [item for event in history.final_calls("list") for item in event["answer"]["items"]]
@@ -185,7 +196,7 @@ def listings_are_whole(history: History) -> Found:
     ledgers = [file for name, file in history.first_names.items() if "/ledger/" in name]
     for event, cut in history.with_cuts(history.calls("changes")):
         since = history.cuts.of(event["query"]["since"]) or final
-        changed = {file for file in ledgers if history.mask(file, cut) & ~history.mask(file, since)}
+        changed = {file for file in ledgers if has_changed(history, file, since, cut)}
         if missed := changed - {item["file"] for item in event["answer"]["items"]}:
             yield violation(f"the changes leave out {sorted(missed)}", event)
     for event, cut in history.with_cuts(history.calls("log")):

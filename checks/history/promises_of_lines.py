@@ -24,6 +24,12 @@ def in_tree(scene: Json) -> set[str]:
     return {text.rstrip("\r\n") for lines in scene["files"].values() for text, _ in lines}
 
 
+def standing(contender: Json) -> set[str]:
+    """What keeping it keeps. If it is in the tree, that is only what has not been rewritten since."""
+    lines = set(contender["lines"])
+    return lines & set(contender["around"]) if contender["in_tree"] else lines
+
+
 class Account:
     """Which acts may have taken each line out of the tree and out of every conflict."""
 
@@ -45,15 +51,27 @@ class Account:
         if act["kind"] != "decide" or act["how"] == "all":
             return set(act["removes"])
         conflict, lines = act["shown"], set()
+        if act["how"] == "drop" and conflict["kind"] in ("content", "held_change"):
+            held = [each for each in conflict["contenders"] if not each["in_tree"]]
+            lines = {
+                line
+                for each in held
+                if each["mark"] in self.acts
+                for line in written(self.acts[each["mark"]])
+            }
+            return lines | {line for each in held for line in each["lines"] if line not in each["around"]}
         for place, each in enumerate(conflict["contenders"]):
             lines |= {*each["lines"], *each["around"]}
-            if place != act["kept"] and each["mark"] in self.acts:
+            if (act["how"] != "keep" or place != act["kept"]) and each["mark"] in self.acts:
                 lines |= written(self.acts[each["mark"]])
         if conflict["kind"] != "content":
             lines |= set(conflict["text"])
         if act["how"] == "keep":
-            return lines - set(conflict["contenders"][act["kept"]]["lines"])
-        if act["how"] == "words" or conflict["kind"] != "content":
+            mark = conflict["contenders"][act["kept"]]["mark"]
+            return lines - {
+                it for each in conflict["contenders"] if each["mark"] == mark for it in standing(each)
+            }
+        if act["how"] != "content" or conflict["kind"] != "content":
             return lines
         return lines - set(conflict["text"]) - {it for each in conflict["contenders"] for it in each["lines"]}
 
@@ -134,7 +152,7 @@ def undoing_a_decision_returns_its_lines(history: History) -> Found:
     for decision, undo, scene in undone_decisions(history):
         waiting, shown = in_conflicts(scene)
         dropped = (each for each in decision["shown"]["contenders"] if each["mark"] not in waiting)
-        lines = {line for each in dropped for line in each["lines"]} - in_tree(scene) - shown
+        lines = {line for each in dropped for line in standing(each)} - in_tree(scene) - shown
         lost = sorted(line for line in lines if all(act is decision for act in books.removers[line]))
         if lost and undo["mark"] not in waiting:
             yield violation(f"a decision was undone, and {lost} are still gone", decision, undo, scene)
@@ -174,10 +192,8 @@ def halves(history: History) -> Iterator[tuple[Json, Json]]:
 
 def has_exceptions(history: History) -> bool:
     """Whether the rule's exceptions can have come up: in regions that write apart, or by a Void in flight."""
-    steps = {tuple(op["step"]) for pack in history.events("pack") for op in pack["ops"] if op.get("step")}
-    is_crossed = any(
-        step != "publish" and (claim, "publish") in steps for claim, step in steps if step != "renew"
-    )
+    steps = {(op["sequel"][1][0], op["sequel"][0]) for op in history.operations if "sequel" in op}
+    is_crossed = any((claim, "publish") in steps for claim, step in steps if step in ("void", "withdraw"))
     return is_crossed or any(survey["placement"] == "regional" for survey in history.events("survey"))
 
 

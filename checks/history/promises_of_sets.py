@@ -192,6 +192,12 @@ def agree(one: Any, other: Any) -> bool:
     return bool(one == other)
 
 
+def lasting(answer: Json) -> Json:
+    """Whether a pending claim is listed depends on how long ago it was made."""
+    items = [item for item in answer.get("items", ()) if item.get("kind") != "pending_change"]
+    return {**answer, "token": "", "items": items}
+
+
 def reads_repeat(history: History) -> Found:
     """The same question about the same cut has one answer, on any node at any time."""
     first: dict[object, Json] = {}
@@ -201,7 +207,7 @@ def reads_repeat(history: History) -> Found:
     for event, cut in history.with_cuts(calls):
         question = frozenset(item for item in event["query"].items() if item[0] not in ("at", "after"))
         other = first.setdefault((event["call"], question, frozenset(cut.items())), event)
-        if not is_same({**event["answer"], "token": ""}, {**other["answer"], "token": ""}):
+        if not is_same(lasting(event["answer"]), lasting(other["answer"])):
             yield violation(f"two answers to {event['call']} differ at one cut", other, event)
 
 

@@ -29,7 +29,7 @@ class Plan:
     agents: int = 18
     people: int = 3
     patience: float = 120
-    authors: int = 0
+    authors: int = 6
 
     def load(self, target: Target) -> Load:
         return Load(target, self.seed, self.seconds, self.agents, self.people, self.patience)

@@ -40,6 +40,7 @@ def lines_in(*texts: str | None) -> list[str]:
 
 def shown(conflict: ogv.Conflict) -> Json:
     """All that the report of a conflict says."""
+    text = lines_in(conflict.text)  # Fetches the sides, and any contenders that the outline lacks.
     contenders = [
         {
             "mark": each.message,
@@ -52,7 +53,7 @@ def shown(conflict: ogv.Conflict) -> Json:
     return {
         "kind": conflict.kind,
         "path": conflict.path,
-        "text": lines_in(conflict.text),
+        "text": text,
         "contenders": contenders,
     }
 

@@ -7,8 +7,9 @@ import sys
 from pathlib import Path
 
 import pytest
-from second.bundle import operations
-from second.digests import digests
+
+from .second.bundle import operations
+from .second.digests import digests
 
 HERE = Path(__file__).parent
 

@@ -137,7 +137,7 @@ def an_operation_appears_that_nobody_sent(history, events):
 
 @lie("ancestors_first")
 def a_pack_does_not_rest_on_a_parent(history, events):
-    history.events("pack")[0]["ops"][0]["parents"].append(history.changes[1]["op"])
+    history.events("pack")[0]["ops"][0]["parents"] = [history.changes[1]["op"]]
 
 
 @lie("never_older")

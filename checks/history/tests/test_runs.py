@@ -13,7 +13,7 @@ def test_the_promises_hold_through_every_kind_of_fault(plan):
     with local_cluster(plan, Shape()) as (cluster, target):
         clients = plan.load(target)
         faults = Faults(cluster, clients.probe, plan.seed)
-        with clients.running():
+        with clients.running_workshop(3, plan.seconds), clients.running():
             for kind in KINDS:
                 faults.inject(kind, hold_s=0.5)
         Ending(clients).record()
@@ -25,7 +25,7 @@ def test_the_promises_hold_through_every_kind_of_fault(plan):
 
 
 def test_clients_alone_check_a_cluster_that_someone_else_runs(plan):
-    theirs, ours = plan(), plan(seconds=1, agents=3)
+    theirs, ours = plan(), plan(seconds=1, agents=3, authors=2)
     with local_cluster(theirs, Shape()) as (_, target):
         clients_only(ours, target.urls, target.ca, target.key)
     assert report(History(load(ours.record)))

@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use ogv_core::api::{Ack, Content, Target};
 use ogv_core::{
     Edit, EditId, Entry, FileId, FileView, Hash, OpId, Result, Signed, Token, TrackKind, Wanted,
-    WantedConflicts, error,
+    WantedConflicts, error, fail,
 };
 use ogv_edit::{Draft, apply_signed, diff_lines, is_binary, predict};
 use rustc_hash::FxHashMap;
@@ -101,6 +101,9 @@ impl Client {
             files.push((existing.transpose()?, change));
         }
         keep_changes_whole(Vec::from_iter(files.iter_mut().flat_map(|(existing, _)| existing)));
+        if !land.plan.each_file {
+            files.iter().flat_map(|(existing, _)| existing).try_for_each(Existing::refuse_half)?;
+        }
         let add = |(existing, change)| match existing {
             Some(existing) => land.change(existing, change),
             None => land.create(change).map(|()| Footing::default()),
@@ -213,12 +216,14 @@ struct Existing {
     lineage: Lineage,
     /// The file in the tree, if the copy has edits ahead.
     now: Option<FileView>,
+    /// The copy's held edits that the change spends from.
+    built_on: BTreeSet<EditId>,
     footing: Footing,
 }
 
 impl Existing {
     fn new(own: Own, lineage: Lineage, now: Option<FileView>, change: &Local) -> Result<Self> {
-        let mut footing = Footing::default();
+        let (mut footing, mut built_on) = (Footing::default(), BTreeSet::new());
         if let Some(now) = &now {
             let versions =
                 [Some((own.entry, own.hash)), change.now.as_ref().map(|(entry, hash)| (entry, *hash))];
@@ -228,12 +233,27 @@ impl Existing {
                 |edit: &EditId| !footing.caught_up && held.contains_key(edit) && own.ahead.contains(edit);
             footing.replaced = change.built_on(own, &view).into_iter().filter(is_replaced).collect();
             lineage.view(&mut footing.replaced)?;
+            built_on.clone_from(&footing.replaced);
             // A line that two edits wrote could be kept twice, so the change then builds on the first.
             if change.keeps_lines_of(&footing.replaced, &view) {
                 footing.replaced.retain(|edit| held.get(edit) == Some(&TrackKind::Name));
             }
         }
-        Ok(Self { lineage, now, footing })
+        Ok(Self { lineage, now, built_on, footing })
+    }
+
+    /// Whoever kept an edit that builds on one file of a held change would get that file's share of it alone.
+    fn refuse_half(&self) -> Result<()> {
+        for (id, signed) in &self.lineage.edits {
+            let stays = self.built_on.contains(id) && !self.footing.replaced.contains(id);
+            if stays && signed.op.is_claimed() && (has_parts(signed) || signed.op.files(id.op).len() > 1) {
+                fail!(
+                    Invalid, "nothing has landed, as this builds on a change of yours that is held";
+                    "decide that first: `ogv conflicts --mine` shows it"
+                );
+            }
+        }
+        Ok(())
     }
 }
 
@@ -244,16 +264,19 @@ fn keep_changes_whole(mut files: Vec<&mut Existing>) {
         let is_split = |(id, signed): &(EditId, Arc<Signed>)| {
             let stays =
                 |(index, edit)| does_something(edit) && !replaced.contains(&EditId { op: signed.id, index });
-            let has_parts = signed.op.claim().is_none_or(|claim| !claim.lists.is_empty());
             replaced.contains(id)
                 && signed.op.is_claimed()
-                && (has_parts || (0..).zip(signed.op.edits()).any(stays))
+                && (has_parts(signed) || (0..).zip(signed.op.edits()).any(stays))
         };
         let split = files.iter_mut().filter(|file| file.lineage.edits.iter().any(is_split));
         if split.map(|file| file.footing.replaced.clear()).count() == 0 {
             return;
         }
     }
+}
+
+fn has_parts(claimed: &Signed) -> bool {
+    claimed.op.claim().is_none_or(|claim| !claim.lists.is_empty())
 }
 
 fn does_something(edit: &Edit) -> bool {

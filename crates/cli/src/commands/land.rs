@@ -69,8 +69,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         copy.land(&client, &how, &follow(&progress("Landing"))).await?;
     warn_skipped("skipped", &skipped);
     if is_refused {
-        let paths = String::from_iter(missed.iter().map(|path| format!("\n  {}", Safe::new(&path.0))));
-        fail!(Invalid, "nothing has landed, as the tree has changed since your last sync:{paths}"; "run `ogv sync`, test, and land again");
+        let paths = named(&missed);
+        fail!(Invalid, "nothing has landed, as these have changed since your last sync: {paths}"; "run `ogv sync`, test, and land again");
     }
     // There is no `add`, so a stray new file should be noticed.
     if !added.is_empty() && !cx.json {

@@ -11,6 +11,7 @@ mod merging;
 mod reading;
 mod syncing;
 mod tutorial;
+mod whole;
 
 use std::collections::BTreeMap;
 use std::fs;

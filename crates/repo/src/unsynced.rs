@@ -312,7 +312,7 @@ impl Succession {
 
     fn change(
         &mut self,
-        Existing { lineage, mut now, mut footing }: Existing,
+        Existing { lineage, mut now, mut footing, .. }: Existing,
         change: Local,
     ) -> Result<Footing> {
         let view =

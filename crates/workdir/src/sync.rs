@@ -6,17 +6,17 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::{Client, Happened, Landed, Notice, Watching};
+use ogv_client::{Client, Happened, Landed, Notice, Watching, is_version};
 use ogv_core::api::Target;
 use ogv_core::{Entry, FileId, RepoPath, Result, Token, Wanted};
 use rayon::prelude::*;
 
 use crate::apply::IN_THE_WAY;
 use crate::checkout::outer_ignores;
-use crate::index::Updates;
+use crate::index::{Tracked, Updates};
 use crate::merging::Merging;
 use crate::stage::{Candidate, Trouble, Verdict};
-use crate::state::State;
+use crate::state::{Apart, State};
 use crate::together::Together;
 use crate::{IN_FLIGHT, Progress, Skipped, Synced, WorkingCopy};
 
@@ -71,6 +71,7 @@ impl WorkingCopy {
         if !leaves_clashes {
             self.adopt_moves()?;
         }
+        self.adopt_kept(exact).await?;
         let asks = self.has_landed() && to.cut.is_none() && exact.token() != self.state.token;
         let removed = async {
             if asks { removals_since(exact, self.state.token.clone()).await } else { Ok(Vec::new()) }
@@ -107,6 +108,27 @@ impl WorkingCopy {
         synced.merged.retain(|path| to_merge.binary_search_by_key(&path, |it| &it.path).is_err());
         synced.merged.sort();
         Ok(Synced { to_merge, removed, ..synced })
+    }
+
+    /// A decision that keeps a held new file makes another with its bytes. From then on, that is the copy's file.
+    async fn adopt_kept(&mut self, exact: &Client) -> Result<()> {
+        let created = self.state.apart.values().filter(|it| it.seen.is_none() && it.moved_from.is_none());
+        let tracked = self.index.get(created.filter_map(|it| it.place.clone()))?;
+        let reads = tracked.keys().map(|path| (Target::Path(path.clone()), Wanted::default()));
+        let (mut state, mut updates) = (self.state.clone(), Updates::new());
+        for ((path, own), view) in tracked.iter().zip(exact.read_each(reads.collect()).await?) {
+            let entry = Entry { path: path.clone(), mode: own.mode };
+            if let Some(view) = view.ok().filter(|it| it.file != own.file && is_version(it, Some((&entry, own.hash))))
+                && view.sources.iter().any(|source| source.edit == own.file.0)
+                && !state.apart.contains_key(&view.file)
+            {
+                let seen = Some(state.name(&exact.token()));
+                state.apart.remove(&own.file);
+                state.apart.insert(view.file, Apart { place: Some(path.clone()), seen, ..Apart::default() });
+                updates.insert(path.clone(), Some(Tracked { file: view.file, ..*own }));
+            }
+        }
+        if updates.is_empty() { Ok(()) } else { self.commit(&updates, state) }
     }
 
     async fn judge_all(

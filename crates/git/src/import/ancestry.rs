@@ -10,7 +10,7 @@ use gix::ObjectId;
 use ogv_core::{Body, Edit, Level, Piece, RepoPath, Result, split_lines};
 use ogv_edit::{About, Sketch, likeliest_sources};
 use rpds::HashTrieMap;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Importer;
 use super::blame::{Blame, Line, Text, Writer, is_text, reuse, trace};
@@ -127,9 +127,10 @@ impl Importer<'_> {
             if !open.is_empty() {
                 let changes =
                     if at == 0 { changes.to_vec() } else { self.git.changes(*tree, commit.tree)?.files };
-                let removed = Vec::from_iter(
-                    changes.into_iter().filter(|it| it.after.is_none()).filter_map(|it| it.before),
-                );
+                // A merge may have moved a file aside, to make room for its first parent's.
+                let blobs = FxHashSet::from_iter(open.iter().filter(|_| at > 0).map(|file| file.0.blob));
+                let left = |it: Change| it.before.filter(|old| it.after.is_none() || blobs.contains(&old.blob));
+                let removed = Vec::from_iter(changes.into_iter().filter_map(left));
                 let added = Vec::from_iter(open.iter().map(|file| &file.0));
                 for (file, from) in self.renamed_from(&removed, &added)?.into_iter().enumerate() {
                     open[file].1[at] = from.map(|from| removed[from].clone());

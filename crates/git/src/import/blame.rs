@@ -136,7 +136,8 @@ impl Text {
 }
 
 /// Gives each line of `bytes` to the first of `earlier` that has it, as `git blame` does with a commit's parents.
-/// The others are what `rest` makes of their places.
+/// The others are what `rest` makes of their places. Unlike Git, it gives no line two places, which an undo could
+/// not tell apart.
 pub(super) fn trace(bytes: &[u8], earlier: &[&Text], rest: impl Fn(u32) -> Line) -> Vec<Line> {
     let mut found: Vec<Option<Line>> = vec![None; count_lines(bytes) as usize];
     for version in earlier.iter().filter(|version| version.is_usable()) {
@@ -144,11 +145,13 @@ pub(super) fn trace(bytes: &[u8], earlier: &[&Text], rest: impl Fn(u32) -> Line)
             break;
         }
         let (lines, length) = (version.blame.lines(), found.len());
+        let placed = FxHashSet::from_iter(found.iter().flatten().filter_map(Line::key));
+        let is_free = |line: &Line| placed.is_empty() || line.key().is_none_or(|key| !placed.contains(&key));
         let (end, mut old, mut new) =
             (Change { before: lines.len()..lines.len(), after: length..length }, 0, 0);
         for change in diff_lines(&version.bytes, bytes).into_iter().chain([end]) {
             let open = found[new..change.after.start].iter_mut().zip(&lines[old..]);
-            open.filter(|(slot, _)| matches!(slot, None | Some(Line::Lost)))
+            open.filter(|(slot, line)| matches!(slot, None | Some(Line::Lost)) && is_free(line))
                 .for_each(|(slot, line)| *slot = Some(line.clone()));
             (old, new) = (change.before.end, change.after.end);
         }
@@ -207,11 +210,13 @@ pub(super) fn recall(bytes: &[u8], lines: &mut [Line], file: FileId, history: &[
         }
     }
     let (texts, mut expected) = (Vec::from_iter(split_lines(bytes)), None::<Line>);
+    let mut placed = FxHashSet::from_iter(lines.iter().filter_map(Line::key));
     let forwards = (0..lines.len()).map(|at| (at, 1));
     for (at, step) in forwards.chain((0..lines.len()).rev().map(|at| (at, u32::MAX))) {
         if matches!(lines[at], Line::Lost) {
             let beside = expected.filter(|line| written.get(&line.key()) == Some(&texts[at]));
-            lines[at] = beside.or_else(|| writers.get(texts[at])?.clone()).unwrap_or(Line::Lost);
+            let found = beside.or_else(|| writers.get(texts[at])?.clone());
+            lines[at] = found.filter(|line| line.key().is_some_and(|key| placed.insert(key))).unwrap_or(Line::Lost);
         }
         expected = lines[at].key().map(|_| lines[at].plus(step));
     }

@@ -108,7 +108,9 @@ impl Outbox {
         Ok(last)
     }
 
+    /// A node checks the parts when it is given their `Publish`, so it must have them by then.
     pub async fn publish(&mut self, parts: Vec<OpId>, about: &About) -> Result<()> {
+        self.drain().await?;
         self.follow(alone(self.signer.publish(parts, &self.following(about))?)).await
     }
 

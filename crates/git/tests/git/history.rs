@@ -243,3 +243,14 @@ async fn every_tag_has_gits_tree_and_visiting_one_changes_no_author() {
     tag("v2", next);
     assert_eq!(Vec::from_iter(world.import(next).await.not_tagged.into_keys()), ["v2"]);
 }
+
+#[tokio::test]
+async fn a_file_becomes_a_link_and_a_file_again() {
+    let world = World::new().await;
+    let (mut parents, versions) = (Vec::new(), [("f", "a b"), ("f", "a b c"), ("f@", "g"), ("f", "a d")]);
+    for version in versions {
+        parents = vec![world.commit("ana", &parents, &tree(&[version]))];
+    }
+    world.import(parents[0]).await;
+    assert_eq!((world.tree().await, world.conflicts().await), (tree(&[("f", "a d")]), vec![]));
+}

@@ -49,15 +49,31 @@ fn keeping_the_comment_leaves_no_half_of_the_rename() {
 }
 
 #[test]
-fn more_work_on_a_held_change_waits_with_all_of_it() {
+fn a_second_attempt_at_all_of_a_held_change_replaces_the_first() {
     let (_cluster, ann, bob) = held_rename();
+    fs::remove_file(bob.at("added")).unwrap();
     bob.land();
     let conflicts = bob.put("def", "a newer b").put("use", "c newer d").land();
     assert_eq!(tree(&ann), ["def: a old b", "other: o", "use: c old#@ann d"]);
     assert_eq!((conflicts.len(), ann.open_conflicts().len()), (1, 1));
     ann.ok(&["decide", &conflicts[0], "--keep", "bob"]);
-    assert_eq!(tree(&ann), ["added: n@bob", "def: a newer@bob b", "other: o", "use: c newer@bob d"]);
+    assert_eq!(tree(&ann), ["def: a newer@bob b", "other: o", "use: c newer@bob d"]);
     assert!(ann.open_conflicts().is_empty());
+}
+
+/// To keep such a land would put half of the held change in the tree.
+#[test]
+fn nothing_lands_on_part_of_a_held_change() {
+    for (path, words) in [("def", "a newer b"), ("added", "n more")] {
+        let (_cluster, ann, bob) = held_rename();
+        let conflicts = bob.land();
+        assert!(bob.put("other", "O").land().is_empty());
+        assert_eq!(bob.put(path, words).error(&["land", "-m", "More"])["code"], "invalid");
+        bob.ok(&["decide", &conflicts[0], "--keep", "bob"]);
+        assert_eq!(bob.json(&["sync"])["left"], serde_json::json!([]));
+        assert!(bob.land().is_empty());
+        assert_eq!(ann.ok(&["cat", path]), lines(words));
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use arbitrary::Unstructured;
 use ogv_bundle::{Part, Reader, Writer};
 use ogv_client::{Client, Options};
-use ogv_core::api::{Call, Reply, Submission};
+use ogv_core::api::{Call, Reply};
 use ogv_core::{Cut, Pack, Position, RepoPath, StreamId, Token, codec};
 use ogv_disk::{Disk, MemoryDisk};
 use ogv_reduce::plain::Replay;
@@ -89,7 +89,7 @@ fn clone_sample() -> (TempDir, Home) {
 pub fn working_copy(input: &[u8]) {
     let (_directory, home) = clone_sample();
     let open = || WorkingCopy::open(home.clone(), Duration::ZERO, |_| Ok(Vec::new()));
-    fs::write(home.root.join(".ogv/pending"), [input, &crc32fast::hash(input).to_le_bytes()].concat())
+    fs::write(home.root.join(".ogv/landing"), [input, &crc32fast::hash(input).to_le_bytes()].concat())
         .unwrap();
     open().unwrap().unconfirmed().ok();
     fs::write(home.root.join(".ogv/index"), input).unwrap();
@@ -98,9 +98,9 @@ pub fn working_copy(input: &[u8]) {
 
 pub fn working_copy_records() -> Vec<Vec<u8>> {
     let record = fs::read(clone_sample().1.root.join(".ogv/index")).unwrap();
-    let (file, stage) = (sample::file(), vec![Submission { op: OPS[2].bytes.clone(), receipts: Vec::new() }]);
+    let (file, parcels) = (sample::file(), [None, Some(OPS[2].bytes.clone())]);
     let outcome = (Some((RepoPath::from("d/a"), file)), None::<()>, vec![file], vec![file], true);
-    vec![record, codec::encode(&(OPS[2].id, vec![stage], vec![outcome], Token::default()))]
+    vec![record, codec::encode(&(Some(OPS[2].id), parcels, vec![outcome], Token::default(), false))]
 }
 
 /// A stopped node's disk, with the sample on it.

@@ -118,7 +118,8 @@ impl WorkingCopy {
         let (mut state, mut updates) = (self.state.clone(), Updates::new());
         for ((path, own), view) in tracked.iter().zip(exact.read_each(reads.collect()).await?) {
             let entry = Entry { path: path.clone(), mode: own.mode };
-            if let Some(view) = view.ok().filter(|it| it.file != own.file && is_version(it, Some((&entry, own.hash))))
+            if let Some(view) =
+                view.ok().filter(|it| it.file != own.file && is_version(it, Some((&entry, own.hash))))
                 && view.sources.iter().any(|source| source.edit == own.file.0)
                 && !state.apart.contains_key(&view.file)
             {

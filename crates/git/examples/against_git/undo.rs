@@ -29,11 +29,18 @@ pub async fn there_and_back(client: &Client) -> Result<()> {
         back.left.len()
     );
     let held = there.files.iter().chain(&back.files).filter(|file| file.why.is_some());
-    ensure!(!there.held && !back.held, "an undo is held: {:?}", Vec::from_iter(held.map(|it| (&it.path, it.why))));
+    ensure!(
+        !there.held && !back.held,
+        "an undo is held: {:?}",
+        Vec::from_iter(held.map(|it| (&it.path, it.why)))
+    );
     ensure!(between.tree != before.tree, "the undo changed nothing");
     if after.tree != before.tree {
         let [old, new] = [contents(&then).await?, contents(client).await?];
-        bail!("these are not as before: {:?}", BTreeSet::from_iter(old.symmetric_difference(&new).map(|it| &it.0)));
+        bail!(
+            "these are not as before: {:?}",
+            BTreeSet::from_iter(old.symmetric_difference(&new).map(|it| &it.0))
+        );
     }
     ensure!(after.attribution == before.attribution, "the authors are not as before");
     Ok(())
@@ -41,5 +48,8 @@ pub async fn there_and_back(client: &Client) -> Result<()> {
 
 async fn contents(client: &Client) -> Result<BTreeSet<(RepoPath, String)>> {
     let files = client.checkout(RepoPath::default()).try_concat().await?;
-    Ok(files.into_iter().map(|file| (file.entry.path.clone(), format!("{:?}", (file.entry, file.content)))).collect())
+    Ok(files
+        .into_iter()
+        .map(|file| (file.entry.path.clone(), format!("{:?}", (file.entry, file.content))))
+        .collect())
 }

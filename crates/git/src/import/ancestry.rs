@@ -129,7 +129,8 @@ impl Importer<'_> {
                     if at == 0 { changes.to_vec() } else { self.git.changes(*tree, commit.tree)?.files };
                 // A merge may have moved a file aside, to make room for its first parent's.
                 let blobs = FxHashSet::from_iter(open.iter().filter(|_| at > 0).map(|file| file.0.blob));
-                let left = |it: Change| it.before.filter(|old| it.after.is_none() || blobs.contains(&old.blob));
+                let left =
+                    |it: Change| it.before.filter(|old| it.after.is_none() || blobs.contains(&old.blob));
                 let removed = Vec::from_iter(changes.into_iter().filter_map(left));
                 let added = Vec::from_iter(open.iter().map(|file| &file.0));
                 for (file, from) in self.renamed_from(&removed, &added)?.into_iter().enumerate() {

@@ -216,7 +216,8 @@ pub(super) fn recall(bytes: &[u8], lines: &mut [Line], file: FileId, history: &[
         if matches!(lines[at], Line::Lost) {
             let beside = expected.filter(|line| written.get(&line.key()) == Some(&texts[at]));
             let found = beside.or_else(|| writers.get(texts[at])?.clone());
-            lines[at] = found.filter(|line| line.key().is_some_and(|key| placed.insert(key))).unwrap_or(Line::Lost);
+            lines[at] =
+                found.filter(|line| line.key().is_some_and(|key| placed.insert(key))).unwrap_or(Line::Lost);
         }
         expected = lines[at].key().map(|_| lines[at].plus(step));
     }

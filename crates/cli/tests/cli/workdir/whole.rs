@@ -131,7 +131,11 @@ fn p3_a_file_added_to_a_moved_directory_does_not_stay_behind() {
             }
             assert_eq!(snapshot(&ann.dir), snapshot(&bob.dir));
         } else {
-            let kept = if adds_first { &["old/x: x", "old/y: y", "old/z: z@bob"][..] } else { &["new/x: x", "new/y: y"] };
+            let kept = if adds_first {
+                &["old/x: x", "old/y: y", "old/z: z@bob"][..]
+            } else {
+                &["new/x: x", "new/y: y"]
+            };
             assert_eq!(files, kept);
         }
     }

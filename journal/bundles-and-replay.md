@@ -50,3 +50,12 @@ was 7%, and stays, as disk is the limit at full size.
 A later profile, of 103,836 operations, had compression at 14%, BLAKE3's one-block path at 10% and square roots at 9%. The plain definition fed the hasher a line at a
 time, which never reaches its wide path. And with 9,420 keys, 16 MiB of operations still held few signatures of each, so now 262,144 are gathered before they are sorted. Those two took
 4.02 s to 3.77 s. Leaving the first 512 MiB of each temporary file uncompressed brought the whole gain to 4.70 against 3.82 s, in a later and noisier turn. That part does nothing at full size.
+
+## One file with millions of edits
+
+The replay held all of a file's patches, decoded, and five lists for each edit. A file of a million edits took 3.4 GiB. Patches now stream from the temporary file in the order
+in which they came, into a few flat lists: 1.1 GiB for that file, and 2.0 GiB for three million, of which 0.6 is the same for any bundle. It also takes a quarter less processor time.
+
+That still grows with one file's history. Streaming it through `Track` would not, but the replay would then no longer be a check on `Track`.
+
+A step names only its claim, and a credit only an edit. Keeping every claim in memory would have taken hundreds of megabytes at the peak's size, so both are joined through temporary files too.

@@ -35,8 +35,10 @@ impl Lookup for Reader<'_> {
 pub struct Sources {
     pub list: Vec<Source>,
     pub carried: Vec<Carried>,
-    /// By edit, and for a writer whom that credits, by the first line of the credit.
-    index: Map<(TrackKind, Ref, Option<u32>), SourceIx>,
+    /// Each with whether it credits any of its lines to another.
+    index: Map<(TrackKind, Ref), (SourceIx, bool)>,
+    /// The credited writers, by the edit that has the credit and its first line there.
+    writers: Map<(Ref, u32), SourceIx>,
 }
 
 impl Sources {
@@ -48,20 +50,24 @@ impl Sources {
     /// For each of the list, which edit of its track it is, unless it is a credited writer or another file's.
     pub fn edits(&self) -> Vec<Option<Ref>> {
         let mut edits = alloc::vec![None; self.list.len()];
-        for (&(_, edit, credit), &index) in &self.index {
-            edits[index as usize] = credit.is_none().then_some(edit);
-        }
+        self.index.iter().for_each(|(&(_, edit), &(index, _))| edits[index as usize] = Some(edit));
         edits
     }
 
     pub fn of(&mut self, reader: &mut Reader, edit: Ref) -> Result<SourceIx> {
-        let key = (if edit == CREATE { TrackKind::Content } else { reader.kind() }, edit, None);
-        if let Some(&index) = self.index.get(&key) {
-            return Ok(index);
+        Ok(self.look_up(reader, edit)?.0)
+    }
+
+    fn look_up(&mut self, reader: &Reader, edit: Ref) -> Result<(SourceIx, bool)> {
+        let key = (if edit == CREATE { TrackKind::Content } else { reader.kind() }, edit);
+        if let Some(&found) = self.index.get(&key) {
+            return Ok(found);
         }
-        let index = self.push(reader.header(edit)?.source.clone());
-        self.index.insert(key, index);
-        Ok(index)
+        let header = reader.track.records.header(edit, reader.archive)?;
+        // The name track's record of the `Create` does not have its credits.
+        let found = (self.push(header.source.clone()), edit == CREATE || !header.credits.is_empty());
+        self.index.insert(key, found);
+        Ok(found)
     }
 
     pub fn extend_gaps(
@@ -81,20 +87,21 @@ impl Sources {
         spans: &mut Vec<Span<SourceIx>>,
         lines: Span<Ref>,
     ) -> Result<()> {
-        let by = self.of(reader, lines.edit)?;
+        let (by, has_credits) = self.look_up(reader, lines.edit)?;
+        if !has_credits {
+            extend_spans(spans, Span { edit: by, ..lines });
+            return Ok(());
+        }
         for (credit, stretch) in reader.header(lines.edit)?.writers(lines.start..lines.start + lines.count) {
             let (mut edit, mut start) = (by, stretch.start);
             if let Some(credit) = credit {
                 let shift = credit.first.wrapping_sub(credit.lines.start);
-                edit = *self
-                    .index
-                    .entry((TrackKind::Content, lines.edit, Some(credit.first)))
-                    .or_insert_with(|| {
-                        let writer = self.list.len() as SourceIx;
-                        self.list.push(credit.source());
-                        self.carried.push(Carried { writer, by, shift });
-                        writer
-                    });
+                edit = *self.writers.entry((lines.edit, credit.first)).or_insert_with(|| {
+                    let writer = self.list.len() as SourceIx;
+                    self.list.push(credit.source());
+                    self.carried.push(Carried { writer, by, shift });
+                    writer
+                });
                 start = start.wrapping_sub(shift);
             }
             extend_spans(spans, Span { edit, start, count: stretch.len() as u32 });
@@ -187,6 +194,8 @@ impl<'a> Reader<'a> {
         }
         let (mut text, mut origins) = (Vec::with_capacity(size), Vec::with_capacity(runs.len()));
         let mut gaps = Vec::with_capacity(window.len());
+        sources.list.reserve(window.len() / 2);
+        sources.index.reserve(window.len() / 2);
         for (index, run) in window.iter().enumerate() {
             sources.extend_gaps(self, &mut gaps, run.gaps())?;
             if index < runs.len() {

@@ -10,7 +10,7 @@ use ogv_disk::{background, blocking};
 use ogv_view::{Slice, Snapshot, View};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::scheduler::{Scheduler, Turn, Work};
 use crate::views::lag::Lag;
@@ -43,6 +43,8 @@ pub struct LiveView {
     scheduler: Arc<Scheduler>,
     /// Whether an audit has asked for that since this node last considered one of its own.
     pub was_audited: AtomicBool,
+    /// When it was last asked for its sums.
+    pub(super) digested: Mutex<Option<Instant>>,
     is_ready: AtomicBool,
     is_closed: AtomicBool,
     failure: Mutex<Option<Error>>,
@@ -51,7 +53,7 @@ pub struct LiveView {
 
 impl LiveView {
     pub(super) fn new(view: Arc<View>, scheduler: Arc<Scheduler>, random: u64) -> Self {
-        let (lag, applying, applied, waiters, was_audited, is_ready, is_closed, failure, failed) =
+        let (lag, applying, applied, waiters, was_audited, digested, is_ready, is_closed, failure, failed) =
             Default::default();
         let (shards, losses, listeners) = (view.shards(), view.losses(), Arc::new(Listeners::new(random)));
         Self {
@@ -66,6 +68,7 @@ impl LiveView {
             waiters,
             scheduler,
             was_audited,
+            digested,
             is_ready,
             is_closed,
             failure,

@@ -56,6 +56,7 @@ impl ViewManager {
     fn serve(&self, live: LiveView) -> Fed {
         let mut served = self.feed(live);
         served.tasks.spawn(served.live.clone().keep_materialising());
+        served.tasks.spawn(served.live.clone().keep_hashing());
         self.views.replace(Some(served.live.clone()));
         served
     }

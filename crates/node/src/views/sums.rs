@@ -1,6 +1,8 @@
 //! A view's part of the digests.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::{Result, ShardSet};
@@ -13,11 +15,31 @@ use crate::views::live::LiveView;
 /// An audit rests this many times as long as it works.
 const AUDIT_REST: u32 = 3;
 const HASHERS: usize = 4;
+/// The pause between two rounds of hashing ahead. A shorter one hashes the same busy files more often.
+const ROUND: Duration = Duration::from_secs(12);
+const DEMAND: Duration = Duration::from_secs(150);
 
 impl LiveView {
+    /// Keeps the next digest short: for a while after one was taken, and whenever no packs come.
+    pub(super) async fn keep_hashing(self: Arc<Self>) -> Result<()> {
+        let (mut seen, mut hashed) = (self.view.cut(), None);
+        loop {
+            sleep(ROUND).await;
+            let before = std::mem::replace(&mut seen, self.view.cut());
+            let is_in_demand = self.digested.lock().is_some_and(|at| at.elapsed() < DEMAND);
+            if self.is_ready() && (is_in_demand || before == seen) && hashed.as_ref() != Some(&seen) {
+                hashed = self.hash_gently().await.ok().map(|()| seen.clone());
+            }
+        }
+    }
+
     /// Hashes the files that have changed, at a pace that leaves requests their time.
     pub async fn hash_ahead(&self) -> Result<()> {
         self.was_audited.store(true, Relaxed);
+        self.hash_gently().await
+    }
+
+    async fn hash_gently(&self) -> Result<()> {
         let _one_at_a_time = self.turn(Work::Audit).await?;
         for files in self.slowly(|view| view.unhashed(&view.now()?)).await? {
             let began = Instant::now();
@@ -31,6 +53,7 @@ impl LiveView {
     /// threads hash what they can first.
     pub async fn sums(&self, shards: ShardSet, snapshot: Snapshot) -> Result<PartSums> {
         let (_one_at_a_time, at) = (self.turn(Work::Digest).await?, snapshot.clone());
+        *self.digested.lock() = Some(Instant::now());
         let batches = self.gently(move |view| view.unhashed(&at)).await?;
         let hash = |files| self.gently(move |view| view.hash_ahead(&files));
         stream::iter(batches).map(Ok).try_for_each_concurrent(HASHERS, hash).await?;

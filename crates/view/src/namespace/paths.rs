@@ -15,15 +15,21 @@ use crate::storage::{FileIx, Key, Rows};
 use crate::timeline::Tick;
 
 const CACHED_DIRECTORIES: usize = 1 << 14;
+const CACHED_PATHS: usize = 1 << 16;
+const LONGEST_CACHED: usize = 256;
 
 /// A file that has claimed some path, and the serial number of the row that says so.
 pub type Claimant = (FileIx, u32);
+
+type Claimants = SmallVec<[Claimant; 2]>;
 
 pub struct Paths {
     rows: Rows,
     serials: AtomicU32,
     /// Some of the directories that have a row.
     directories: Cache<RepoPath, ()>,
+    /// The claimants of paths that were looked up lately. It is filled while shared, and a claim has it to itself.
+    recent: RwLock<Cache<RepoPath, Claimants>>,
     clashes: RwLock<Clashes>,
 }
 
@@ -65,8 +71,8 @@ impl Paths {
             let (path, ix) = path_and_file(key);
             clashes.add(&RepoPath::new(path), ix, tick);
         })?;
-        let directories = Cache::new(CACHED_DIRECTORIES);
-        Ok(Paths { rows, serials: serials.into(), directories, clashes: RwLock::new(clashes) })
+        let (directories, recent) = (Cache::new(CACHED_DIRECTORIES), RwLock::new(Cache::new(CACHED_PATHS)));
+        Ok(Paths { rows, serials: serials.into(), directories, recent, clashes: RwLock::new(clashes) })
     }
 
     pub fn serials(&self) -> u32 {
@@ -82,6 +88,7 @@ impl Paths {
         }
         let serial = self.serials.fetch_add(1, Relaxed);
         self.rows.put(Key::Path(&path.0, ix), &serial);
+        self.recent.write().remove(path);
         let mut clashing = Vec::from_iter((is_taken || self.is_directory(path)?).then(|| path.clone()));
         for directory in Vec::from_iter(path.directories()).into_iter().rev() {
             if self.is_directory(&directory)? {
@@ -132,11 +139,17 @@ impl Paths {
         self.rows.get(Key::Path(&path.0, ix))
     }
 
-    pub fn claimants(&self, path: &RepoPath) -> Result<SmallVec<[Claimant; 2]>> {
-        let mut claimants = SmallVec::new();
+    pub fn claimants(&self, path: &RepoPath) -> Result<Claimants> {
+        let (recent, mut claimants) = (self.recent.read(), Claimants::new());
+        if let Some(known) = recent.get(path) {
+            return Ok(known);
+        }
         if !path.0.contains(&0) {
             let note = |key: &[u8], serial| claimants.push((path_and_file(key).1, serial));
             self.rows.each(&Key::Path(&path.0, 0).family(), note)?;
+        }
+        if !claimants.is_empty() && !claimants.spilled() && path.0.len() <= LONGEST_CACHED {
+            recent.insert(RepoPath::new(&path.0), claimants.clone());
         }
         Ok(claimants)
     }

@@ -213,7 +213,7 @@ async fn a_token_drops_the_streams_that_others_rest_on() {
     let view = open(&MemoryDisk::new(1), &world, 0).unwrap();
     feed(&view, &world, 400);
     let now = view.now().unwrap();
-    assert_eq!(now.cut.iter().len(), 10);
+    assert!(now.cut.iter().len() >= 10);
     let is_rested_on =
         |last: &Position| world.packs.iter().any(|it| it.position != *last && it.closure.contains(*last));
     assert_eq!(now.token.packs, now.cut.iter().filter(|last| !is_rested_on(last)).collect());

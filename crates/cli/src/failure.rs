@@ -63,8 +63,16 @@ pub fn report_usage(usage: &clap::Error) -> ExitCode {
     USAGE.into()
 }
 
-/// What to do instead of a command that only Git has. Clap would offer one that is merely spelt alike.
+/// What to do instead of a command or an option that only Git has. Clap would offer one that is merely spelt alike.
 fn in_our_words(usage: &clap::Error) -> Option<clap::Error> {
+    if usage.kind() == ErrorKind::UnknownArgument {
+        let typed = usage.get(ContextKind::InvalidArg)?.to_string();
+        let instead = instead_of_option(typed.split('=').next()?)?;
+        return Some(clap::Error::raw(
+            ErrorKind::UnknownArgument,
+            format!("this command has no `{typed}`: {instead}\n"),
+        ));
+    }
     let typed = usage.get(ContextKind::InvalidSubcommand)?.to_string();
     let is_nested = std::env::args_os().nth(1).is_none_or(|first| first != *typed);
     let instead = match typed.as_str() {
@@ -83,6 +91,27 @@ fn in_our_words(usage: &clap::Error) -> Option<clap::Error> {
         _ => return None,
     };
     Some(clap::Error::raw(ErrorKind::InvalidSubcommand, format!("there is no `ogv {typed}`: {instead}\n")))
+}
+
+fn instead_of_option(option: &str) -> Option<&'static str> {
+    Some(match option {
+        "--amend" => "what has landed stays; land another change, or run `ogv undo OP`",
+        "-a" | "--cached" | "--staged" => {
+            "nothing is staged; `ogv land` takes every change, or those in the paths given"
+        }
+        "--follow" => "a file's log always follows its renames",
+        "--graph" => "`ogv ui` draws the graph",
+        "--format" | "--pretty" | "--name-only" | "--name-status" | "--numstat" => {
+            "use --json, which has every field"
+        }
+        "--stat" => {
+            "`ogv diff --stat --from CUT --to CUT` counts lines, and `ogv show OP --summary` lists files"
+        }
+        "--hard" | "--force" => {
+            "nothing is overwritten by force; `ogv sync --discard PATH` throws away your changes"
+        }
+        _ => return None,
+    })
 }
 
 fn print_json(code: serde_json::Value, message: &str, hint: Option<&str>, retryable: bool) {

@@ -3,19 +3,16 @@
 use std::collections::BTreeMap;
 
 use axum::Json;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use ogv_client::Search;
 use ogv_core::api::OpKind;
-use ogv_core::{FileId, RepoPath, Result, fail};
+use ogv_core::{FileId, OpId, RepoPath, Result};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::error::{Answer, malformed};
 use crate::json::{Page, Text, strings, to_base64};
 use crate::query::{Caller, Paging, Params, Scope, When};
-
-/// Each page walks past those before it, so paging stops here.
-const DEEPEST: usize = 100_000;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -31,7 +28,7 @@ pub struct Conditions {
 }
 
 impl Conditions {
-    fn search(self, scope: RepoPath) -> Result<Search> {
+    fn search(self, scope: RepoPath, after: Option<OpId>) -> Result<Search> {
         let label = self
             .label
             .as_deref()
@@ -42,6 +39,7 @@ impl Conditions {
             stamps: Search::between(self.from, self.until),
             scope,
             since: None,
+            after,
             with_carriers: true,
         })
     }
@@ -86,7 +84,7 @@ pub struct Logged {
 
 /// Operations, newest first.
 ///
-/// A file is followed across renames. Paging reaches 100,000 operations back; go further with `until`.
+/// A file is followed across renames.
 #[utoipa::path(get, path = "/v1/log", params(Scope, Conditions, Paging, When), responses((status = OK, body = Page<Logged>)))]
 pub async fn log(
     Caller(client): Caller,
@@ -94,33 +92,22 @@ pub async fn log(
     Params(conditions): Params<Conditions>,
     Params(paging): Params<Paging>,
 ) -> Answer<Page<Logged>> {
-    let skip: usize = paging.cursor(|cursor| cursor.parse().ok())?.unwrap_or(0);
-    if skip > DEEPEST {
-        fail!(TooLarge, "paging reaches {DEEPEST} operations back; go further with `until`");
-    }
-    let (exact, end) = (client.snapshot().await?, skip + paging.limit() as usize);
-    let (mut log, mut items, mut next) =
-        (exact.search_log(conditions.search(scope.path())?), Vec::new(), None);
-    for place in 0.. {
-        let Some(found) = log.try_next().await? else { break };
-        if place == end {
-            next = Some(end.to_string());
-            break;
-        } else if place >= skip {
-            let credit = found.credit;
-            let summary = Summary {
-                op: credit.op.to_string(),
-                vouched: credit.vouched_by.as_ref().map(|_| credit.author.clone()),
-                signer: credit.vouched_by.unwrap_or(credit.author),
-                parents: strings(found.parents),
-                stamp: credit.stamp,
-                message: found.message,
-                labels: found.labels,
-                files: touched(found.files),
-            };
-            items.push(Logged { summary, kind: found.kind });
+    let search = conditions.search(scope.path(), paging.cursor(|cursor| cursor.parse().ok())?)?;
+    let (exact, limit) = (client.snapshot().await?, paging.limit() as usize);
+    let logged = |ogv_client::Logged { credit, kind, message, labels, parents, files }| {
+        let (op, vouched) =
+            (credit.op.to_string(), credit.vouched_by.as_ref().map(|_| credit.author.clone()));
+        let (signer, parents, files) =
+            (credit.vouched_by.unwrap_or(credit.author), strings(parents), touched(files));
+        Logged {
+            summary: Summary { op, signer, vouched, parents, stamp: credit.stamp, message, labels, files },
+            kind,
         }
-    }
+    };
+    let mut items: Vec<Logged> =
+        exact.search_log(search).take(limit + 1).map_ok(logged).try_collect().await?;
+    let next = (items.len() > limit).then(|| items[limit - 1].summary.op.clone());
+    items.truncate(limit);
     Ok(Json(Page { items, next, token: exact.token().to_string() }))
 }
 

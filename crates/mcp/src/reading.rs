@@ -145,7 +145,7 @@ impl Agent {
 
     pub async fn list_operations(&self, asked: args::Log) -> Result<String> {
         let (client, scope) = (self.latest().await?, path(&asked.path));
-        let mut skipping = match &asked.after {
+        let after = match &asked.after {
             Some(prefix) => Some(client.find(prefix).await?),
             None => None,
         };
@@ -153,13 +153,11 @@ impl Agent {
             scope,
             author: asked.author,
             labels: asked.labels,
+            after,
             ..Search::default()
         });
         let (mut page, mut last) = (Page::new(LIST_BYTES), String::new());
         while let Some(op) = log.try_next().await? {
-            if skipping.take_if(|after| *after == op.credit.op).is_some() || skipping.is_some() {
-                continue;
-            }
             let time =
                 i64::try_from(op.credit.stamp).ok().and_then(|it| jiff::Timestamp::from_millisecond(it).ok());
             let is_plain = matches!(op.kind, OpKind::Edits | OpKind::Staged | OpKind::Publish);

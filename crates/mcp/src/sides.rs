@@ -47,7 +47,7 @@ pub fn rows(conflict: &Conflict) -> Vec<String> {
 }
 
 fn place(conflict: &Conflict, side: &Side) -> String {
-    let is_elsewhere = conflict.paths.len() > 1 || side.path != conflict.path;
+    let is_elsewhere = conflict.files > 1;
     format!(
         "@ line {}{}",
         side.start + 1,

@@ -430,3 +430,10 @@ async def test_an_operation_is_shown_and_a_directory_moves(call, rival, path, he
     assert await call("list", path=f"{here}-moved") == f"{here}-moved/file\n"
     await call("write", path=f"{here}/shim", content="")
     assert await call("list", path=here) == f"{here}/shim\n"
+
+
+async def test_the_log_goes_on_where_a_page_ended_even_within_one_millisecond(call, rival, here):
+    changes = [rival.sign(ogv.create(f"{here}/{number}", ""), message="x" * 150) for number in range(60)]
+    ops = [rival.send(change).op[:12] for change in changes]
+    pages = await call.pages("log", path=here)
+    assert len(pages) > 3 and sorted(row[:12] for row in "".join(pages).splitlines()) == sorted(ops)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_core::api::{Filter, OpKind, Summary};
+use ogv_core::api::{By, Filter, LogFilter, OpKind, Summary};
 use ogv_core::{FileId, OpId, RepoPath, Result, Token};
 
 use crate::report::Credit;
@@ -21,6 +21,8 @@ pub struct Search {
     pub stamps: Option<Range<u64>>,
     /// It is not in this cut.
     pub since: Option<Token>,
+    /// Goes on after this operation, which an earlier page ended with.
+    pub after: Option<OpId>,
     /// Also lists the operations that only carry a change, such as the parts of a large one.
     pub with_carriers: bool,
 }
@@ -52,7 +54,13 @@ impl Client {
     }
 
     async fn start_search(self, search: Search) -> Result<Stream<Logged>> {
-        let Search { scope, mut author, labels, stamps, since, with_carriers } = search;
+        let Search { scope, mut author, labels, mut stamps, since, after, with_carriers } = search;
+        // The log is in order of stamps, so only the operations with the same one are walked past again.
+        let mut skipping = None;
+        if let Some(op) = after {
+            let (stamp, all) = (self.operation(op).await?.op.stamp, stamps.unwrap_or(0..u64::MAX));
+            (skipping, stamps) = (Some((op, stamp)), Some(all.start..all.end.min(stamp.saturating_add(1))));
+        }
         let mut grants = BTreeSet::new();
         // A plain name needs no look-up, and may be one that an import vouched for.
         let is_plain = |who: &str| !who.contains('/') && !who.bytes().all(|byte| byte.is_ascii_hexdigit());
@@ -67,10 +75,19 @@ impl Client {
         let scope = (!scope.0.is_empty()).then_some(scope);
         // A large change is listed as what publishes it or, within a path, as its parts.
         let carrier = if scope.is_some() { OpKind::Publish } else { OpKind::Staged };
-        let filter = Filter { author, labels, stamps, scope };
-        let log =
-            since.map_or_else(|| self.log(filter.clone()), |since| self.log_since(since, filter.clone()));
-        let is_wanted = move |op: &Summary| {
+        let log = match since {
+            Some(since) => self.log_since(since, Filter { author, labels, stamps, scope }),
+            None if grants.is_empty() => self.log(Filter { author, labels, stamps, scope }),
+            None => {
+                let by = Some(By { grants: grants.iter().copied().collect(), vouched: None });
+                self.indexed(LogFilter { by, labels, stamps, scope: scope.unwrap_or_default() })
+            }
+        };
+        let mut is_wanted = move |op: &Summary| {
+            if skipping.is_some_and(|(_, stamp)| op.stamp == stamp) {
+                skipping.take_if(|(last, _)| *last == op.id);
+                return false;
+            }
             (with_carriers || op.kind != carrier && !op.kind.is_step())
                 && (grants.is_empty() || grants.contains(&op.author))
         };

@@ -80,7 +80,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             Some(from) => Some(at_cut(client, from).await?.token()),
             None => None,
         },
-        with_carriers: false,
+        ..Search::default()
     };
     let is_filtered = search.author.is_some() || !search.labels.is_empty() || search.stamps.is_some();
     let pattern = args

@@ -167,3 +167,16 @@ fn a_key_keeps_to_its_limits_and_a_sponsor_answers_for_all_their_agents() {
     admin.ok(&["undo", "--sponsor", "ada"]);
     assert_eq!(["docs/a", "src/b"].map(|path| admin.ok(&["cat", path])), ["0\n"; 2]);
 }
+
+#[test]
+fn an_option_that_only_git_has_gets_a_hint() {
+    let dir = tempfile::tempdir().unwrap();
+    for (command, hint) in [
+        (["log", "--follow"], "always follows"),
+        (["land", "--amend"], "ogv undo"),
+        (["log", "--format=%h"], "--json"),
+    ] {
+        let ran = Ogv::new(dir.path()).run(&command);
+        assert!(ran.code == Some(2) && ran.stderr.contains(hint), "{ran:?}");
+    }
+}

@@ -371,3 +371,17 @@ def test_a_watch_reports_a_conflict_that_leaves_the_tree_as_it_is(story):
     since = story.check.call("latest")
     [conflict] = late.call("land", late.files[story.g].delete(), message="Late").conflicts
     assert story.me.opened(story.scope, since) == [conflict]
+
+
+@pytest.mark.parametrize("way", [CommandLine, Python, Http])
+def test_a_held_change_with_two_contested_files_is_merged_by_hand(story):
+    story.lands("bob", {story.f: lines("top low mid x y z end"), story.g: lines("uno two")})
+    story.me.land({story.f: lines("top high mid x y z end"), story.g: lines("1 two"), story.new: "fresh\n"})
+    conflict = story.only_conflict()
+    assert sorted(conflict.paths) == [story.f, story.g]
+    story.me.merge_files(conflict, {story.f: lines("top low high mid x y z end"), story.g: lines("both two")})
+    assert [story.credited(path) for path in (story.f, story.g, story.new)] == [
+        "top low@bob high@me mid x y z end",
+        "both@me two",
+        "fresh@me",
+    ]

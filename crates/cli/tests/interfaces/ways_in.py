@@ -105,6 +105,11 @@ class CommandLine:
         )
         return result(self.run("decide", seen.id, "--at", seen.handle, *how, text=text))
 
+    def merge_files(self, seen, files):
+        for path, text in files.items():
+            (self.root / path).write_text(text)
+        self.run("decide", seen.id, "--files", ".")
+
     def undo(self, op=None, author=None, paths=(), dry_run=False):
         return result(
             self.run("undo", *([op] if op else ["--author", author]), *paths, *["--dry-run"] * dry_run)
@@ -169,6 +174,9 @@ class Python:
         how = {"content": text} if keep is None else {"keep": keep}
         how = {"all": {"keep_all": True}, "tree": {"drop": True}}.get(keep, how)
         return result(asdict(self.call("decide", seen.handle, **how)))
+
+    def merge_files(self, seen, files):
+        self.call("decide", seen.handle, content=files)
 
     def replace(self, seen, old, new):
         self.call("decide", seen.handle, replace=(old, new))
@@ -271,6 +279,11 @@ class Http:
         found = seen.handle
         return self.post(
             change=[{"file": found["file"], "at": found["token"], "decide": {"conflict": found["id"], **how}}]
+        )
+
+    def merge_files(self, seen, files):
+        self.post(
+            change=[{"at": seen.handle["token"], "decide": {"conflict": seen.handle["id"], "files": files}}]
         )
 
     def replace(self, seen, old, new):

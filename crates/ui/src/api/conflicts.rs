@@ -96,12 +96,12 @@ fn sides(conflict: &Conflict, contender: &Contender) -> Diff {
         let next = sides.get(index + 1).filter(|next| follows(side, next));
         if index == 0 || !follows(sides[index - 1], side) {
             done = 0;
-            if conflict.paths.len() > 1 || side.path != conflict.path {
+            if conflict.files > 1 {
                 diff.push('#', None, side.path.as_bytes());
             }
         }
         let (above, start) = (Vec::from_iter(split_lines(&side.above)), side.start as usize);
-        if start - above.len() > done || done == 0 {
+        if start - above.len() > done && done > 0 || done == 0 && conflict.files == 1 {
             diff.push('@', None, b"");
         }
         let above = &above[above.len().saturating_sub(start.saturating_sub(done))..];

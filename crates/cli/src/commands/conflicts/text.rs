@@ -76,7 +76,10 @@ impl Page<'_> {
             writeln!(self.out, "        * {}", Safe::new(does))?;
         }
         let shown = if self.full { sides.len() } else { sides.len().min(IN_DETAIL) };
-        for side in &sides[..shown] {
+        for (place, side) in sides[..shown].iter().enumerate() {
+            if place > 0 && self.conflict.files == 1 {
+                writeln!(self.out, "{}", self.out.palette.paint(style::DIM, "    ..."))?;
+            }
             self.place(side)?;
             self.block('-', style::BAD, &side.base, side.opaque[0])?;
             self.block('+', style::GOOD, &side.text, side.opaque[1])?;
@@ -103,7 +106,7 @@ impl Page<'_> {
 
     /// The file, if the conflict has several, and the lines above a side.
     fn place(&mut self, side: &Side) -> Result<()> {
-        if side.path != self.conflict.path || self.conflict.paths.len() > 1 {
+        if self.conflict.files > 1 {
             writeln!(self.out, "          {}", self.out.palette.paint(style::BOLD, Safe::new(&side.path.0)))?;
         }
         let above = Vec::from_iter(split_lines(&side.above));

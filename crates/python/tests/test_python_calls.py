@@ -281,3 +281,14 @@ def test_a_function_makes_a_stale_edit_again(ada, bob, path):
         "one++\n",
         ["His", "Hers", "Start"],
     )
+
+
+def test_a_watch_does_not_call_a_held_change_a_change(ada, bob, path, here):
+    bob.land(ogv.create(f"{here}/other", "x\n"), message="Other")
+    his, other, before = bob.read(path), bob.read(f"{here}/other"), bob.token
+    hers = ada.land(ada.read(path).replace("one", "1"), message="Hers")
+    bob.observe(hers.token)
+    held = bob.land(his.replace("one", "I"), other.append("y\n"), message="His")
+    update = next(bob.watch(here, after=before))
+    assert [(it.after.path, [by.op for by in it.ops]) for it in update.changed] == [(path, [hers.op])]
+    assert [conflict.id for conflict in update.conflicts] == held.conflicts

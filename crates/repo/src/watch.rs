@@ -1,10 +1,13 @@
 //! Follows a repository as it changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_core::api::{Changed, FileChanges, Filter, Notices, OpKind, Subject, Summary, Target};
+use ogv_core::Fate;
+use ogv_core::api::{
+    Changed, FileChanges, Filter, Notices, OPERATIONS_PER_CHANGE, OpKind, Subject, Summary, Target,
+};
 use ogv_core::{
     Code, ConflictId, ConflictKind, FileId, FileView, OpId, RepoPath, Result, Shard, Token, Wanted,
     WantedConflicts,
@@ -67,6 +70,23 @@ pub enum Happened {
 }
 
 impl Update {
+    /// An edit that is held, or still landing, has changed nothing. `views` have the fates of the update's operations.
+    fn leave_out_held(&mut self, views: &[FileView]) {
+        let mut untouched = BTreeSet::new();
+        for view in views {
+            let Some(ops) = self.ops.get_mut(&view.file) else { continue };
+            let those = |is: fn(&Fate) -> bool| {
+                BTreeSet::from_iter(view.fates.iter().filter(|(_, fate)| is(fate)).map(|(edit, _)| edit.op))
+            };
+            let out = those(|fate| matches!(fate, Fate::Open(_) | Fate::Pending(_) | Fate::Withdrawn));
+            let applied = those(|fate| *fate == Fate::Applied);
+            let is_whole = (1..OPERATIONS_PER_CHANGE).contains(&ops.len());
+            ops.retain(|by| !out.contains(&by.op) || applied.contains(&by.op));
+            untouched.extend((is_whole && ops.is_empty()).then_some(view.file));
+        }
+        self.changed.retain(|it| it.before != it.after || !untouched.contains(&it.file));
+    }
+
     pub fn is_empty(&self) -> bool {
         self.changed.is_empty() && self.opened.is_empty() && self.notices.is_empty()
     }
@@ -170,8 +190,8 @@ impl Client {
         let read = |(file, ops): (FileId, Vec<OpId>)| {
             // A file that nobody has touched can still lose its path.
             let conflicts =
-                if ops.is_empty() { WantedConflicts::Outline } else { WantedConflicts::Naming(ops) };
-            (Target::File(file), Wanted { lines: Some(0..0), conflicts, fates: Vec::new() })
+                if ops.is_empty() { WantedConflicts::Outline } else { WantedConflicts::Naming(ops.clone()) };
+            (Target::File(file), Wanted { lines: Some(0..0), conflicts, fates: ops })
         };
         // A part may name a file that no claim has listed yet, and so is not found.
         let mut views = Vec::new();
@@ -194,6 +214,7 @@ impl Client {
                 update.opened.push(conflict);
             }
         }
+        update.leave_out_held(&views);
         Ok(())
     }
 

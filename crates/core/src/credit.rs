@@ -72,12 +72,15 @@ fn stretch(lines: &[(u32, Line)], start: u32, count: u32) -> Option<&[(u32, Line
     from.get(..count as usize).filter(|all| all.last().is_some_and(|(last, _)| last - start == count - 1))
 }
 
+/// A line that has lost its ending may be given another, by an author who cannot know which it had.
 fn is_same(a: &Line, b: &Line) -> bool {
-    let finishes = |short: &[u8], long: &[u8]| {
-        !short.ends_with(b"\n") && matches!(long.strip_prefix(short), Some(b"\n" | b"\r\n"))
-    };
+    fn bare(line: &[u8]) -> &[u8] {
+        line.strip_suffix(b"\r\n").or(line.strip_suffix(b"\n")).unwrap_or(line)
+    }
+    let finishes =
+        |short: &[u8], long: &[u8]| long.strip_suffix(b"\n") == Some(short) && !short.ends_with(b"\n");
     match (a, b) {
-        (Line::Text(a), Line::Text(b)) => a == b || finishes(a, b) || finishes(b, a),
+        (Line::Text(a), Line::Text(b)) => bare(a) == bare(b) || finishes(a, b) || finishes(b, a),
         (Line::Blob(size, hash), Line::Blob(other_size, other_hash)) => {
             (size, hash) == (other_size, other_hash)
         }

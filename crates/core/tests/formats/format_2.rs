@@ -188,12 +188,12 @@ fn a_credit_holds_only_for_the_first_writer_of_the_same_lines() {
     let check =
         |op: &Signed, writer: &Signed| Credited::new(op.op.edits()).check(writer).map_err(|error| error.code);
     let both = Credit::new(1, &source(&writer), 0, 2);
-    for text in ["w\nx\ny", "w\nx\ny\n", "w\nx\ny\r\nz"] {
+    for text in ["w\nx\ny", "w\nx\ny\n", "w\nx\ny\r\nz", "w\nx\r\ny"] {
         assert_eq!(check(&crediting(text, both.clone()), &writer), Ok(()));
     }
     for (text, credit) in [
         ("w\nx\nz", both.clone()),
-        ("w\nx\r\ny", both.clone()),
+        ("w\nx \ny", both.clone()),
         ("w\nx\ny", Credit { stamp: 1, ..both.clone() }),
         ("w\nx\ny", Credit { vouched: Some("grace".into()), ..both.clone() }),
         ("w\ny\ny", Credit::new(1, &source(&writer), 1, 2)),

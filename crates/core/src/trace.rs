@@ -69,4 +69,6 @@ pub struct Gone {
     pub is_replaced: bool,
     /// The last of them, if it lacks its newline. Empty for a blob.
     pub unfinished: Option<Bytes>,
+    /// Whether the first of them ends in a carriage return and a newline.
+    pub is_crlf: bool,
 }

@@ -20,7 +20,7 @@ pub(crate) struct Blend<'a> {
     /// What the decision settles. Only it can place the lines that these wrote.
     settled: FxHashSet<EditId>,
     /// The lines that are in the file, or will be.
-    present: FxHashSet<LineId>,
+    pub present: FxHashSet<LineId>,
 }
 
 /// A side, ready to be compared.

@@ -245,6 +245,7 @@ impl Draft {
         let carried = settled.clone();
         settled.retain(|each| contest.is_open(each));
         let (mut blend, mut passed) = (Blend::new(view, &settled), Vec::new());
+        blend.present.extend(&self.file(view).placed);
         match &treatment {
             Treatment::Take(taken) => blend.take(taken, &carried, &rivals)?,
             Treatment::Revert => {
@@ -276,9 +277,11 @@ impl Draft {
             (Vec::from_iter(rewrite.removed()?.into_iter().cloned()), rewrite.leaves_a_target());
         let mut present: FxHashSet<LineId> = ids(&rewrite.standing).chain(rewrite.placed()).collect();
         ids(&removed).for_each(|id| _ = present.remove(&id));
+        let placed = rewrite.placed();
         let replacements =
             if rewrite.is_empty() { Vec::new() } else { rewrite.replacements(self.file(view))? };
         self.settle_by(view, replacements, &settled, &rivals)?;
+        self.file(view).placed.extend(placed);
         self.account.remove(view, &removed);
         if matches!(treatment, Treatment::Write { .. } | Treatment::Revert) {
             self.account.drop(view, &settled, &present);

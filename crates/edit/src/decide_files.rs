@@ -197,9 +197,12 @@ impl Draft {
             |edit: &Contender| content.iter().any(|it| it.settles.iter().any(|(it, _)| *it == edit.source));
         let current =
             Vec::from_iter(content.iter().copied().filter(|each| has_hunks(each) && !is_remade(each)));
-        let holders = Vec::from_iter(
+        let mut holders = Vec::from_iter(
             implied.iter().filter_map(|it| if let Implied::Holder(view) = it { Some(*view) } else { None }),
         );
+        // Another file of the change may have that path by now. Both are kept, and go on to contend for it.
+        let own = holders.extract_if(.., |holder| case.files().any(|(file, _)| file.file == holder.file));
+        self.tolerant.extend(own.map(|holder| holder.file));
         let is_by_hand = matches!(decision, Decision::File(_) | Decision::Files(_) | Decision::Amend(..));
         if is_by_hand && merged.is_none() && case.is_contested(view) {
             fail!(Ambiguous, "the change is also contested in {:?}", view.last_entry.path; "give each contested file, or keep a side");
@@ -252,6 +255,9 @@ impl Draft {
             (Some((edit, entry)), _) => {
                 holders.iter().try_for_each(|holder| self.rename_by(holder, None, &[]))?;
                 self.rename_by(view, entry.clone(), &contest.carried(&[edit]))?;
+                // Where it stays, it may have a rival for its path already.
+                let stays = entry.as_ref().is_some_and(|entry| entry.path == view.last_entry.path);
+                self.tolerant.extend((stays && view.entry.is_some()).then_some(view.file));
             }
             (None, _) => {}
         }

@@ -8,8 +8,10 @@ use ogv_core::{
     Credit, Edit, EditId, Entry, FileView, Hunk, Mode, OpId, Piece, Receipt, Rename, RepoPath, Result,
     Source, SourceIx, Span, Terms, TrackKind, fail,
 };
+use rustc_hash::FxHashSet;
 
 use crate::insertion::Insertion;
+use crate::line::LineId;
 
 /// Lines `at` of the file become `pieces`.
 pub(crate) struct Replacement {
@@ -33,6 +35,8 @@ pub(crate) struct FileDraft {
     /// The first and last of each run of gaps that the edits spend.
     spent: BTreeMap<u32, u32>,
     settled: BTreeSet<(EditId, TrackKind)>,
+    /// The lines that its decisions have put in the file.
+    pub placed: FxHashSet<LineId>,
     /// It settles a claimed edit, which only a claim may do.
     pub is_claimed: bool,
     /// For a claim that changes the lines of a file that is not firm: the edit that keeps its name.

@@ -45,7 +45,7 @@ impl Draft {
             require_whole(view)?;
         }
         let Some(trace) = &view.trace else { fail!(Invalid, "the file was read without its trace") };
-        let undo = Undo { view, trace, undone };
+        let (undo, left) = (Undo { view, trace, undone }, self.account.left.len());
         // A file that was never in the tree has only held edits.
         if !view.gaps.is_empty() {
             self.undo_applied(&undo)?;
@@ -57,7 +57,11 @@ impl Draft {
             self.file(view).drop_edit(view, track, copy, &[]);
         }
         let contest = Contest::new(view, self.file(view));
+        // An undo that opened a conflict again holds others' lines there. They stay unless all else is as it was.
+        let is_whole = self.account.left.len() == left;
         let held = contest.all().map(|(each, _)| each).filter(|each| undo.is_undone(each.source));
+        let applied = BTreeSet::from_iter(trace.edits.iter().map(|it| view.source(it.source).edit.op));
+        let held = held.filter(|each| is_whole || !applied.contains(&view.source(each.source).edit.op));
         self.drop_all(view, &Vec::from_iter(held), &[]);
         Ok(())
     }
@@ -66,12 +70,19 @@ impl Draft {
         let view = undo.view;
         let mut lines = Lines::new(undo);
         undo.trace.edits.iter().rev().for_each(|edit| lines.take_back(edit));
+        let restores = lines.shown.values().any(|place| matches!(place, Place::Gone(_)));
         let (rewrite, mut left, is_emptied) = lines.finish();
         let (entry, delete) = undo.name(&mut left);
         // A file goes with its creator's lines, and so does one that a decision made of them.
         let is_theirs = undo.is_undone(0) || !rewrite.is_empty() && view.carried.iter().any(|it| it.by == 0);
         let goes = is_theirs && is_emptied;
-        match entry.filter(|_| !goes) {
+        // One change cannot both bring lines back and delete their file, and they must not be lost with it.
+        let is_contested = delete.is_some_and(|delete| !delete.unseen.is_empty());
+        let stays = view.entry.clone().filter(|_| entry.is_none() && is_contested && !goes && restores);
+        left.extend(stays.iter().map(|_| {
+            (undo.left(None, "the file stays, as it has lines back that a delete would lose".into()), None)
+        }));
+        match entry.or(stays).filter(|_| !goes) {
             Some(mut entry) => {
                 let removed = Vec::from_iter(rewrite.removed()?.into_iter().cloned());
                 let becomes_link = !rewrite.is_empty() || view.last_entry.mode != Mode::Symlink;
@@ -104,8 +115,8 @@ impl Draft {
                     self.account.remove(view, if view.entry.is_some() { &rewrite.standing } else { &[] });
                 }
                 // What came with the file's return may go with it again.
-                let returned =
-                    BTreeSet::from_iter(undo.trace.names.iter().map(|it| view.source(it.source).edit.op));
+                let returns = undo.trace.names.windows(2).filter(|pair| pair[0].deletes && !pair[1].deletes);
+                let returned = BTreeSet::from_iter(returns.map(|pair| view.source(pair[1].source).edit.op));
                 let mut edits = undo.trace.edits.iter().filter(|edit| !edit.hunks.is_empty());
                 let is_more = edits.any(|edit| !returned.contains(&view.source(edit.source).edit.op));
                 if is_more && !rewrite.is_empty() && !goes {
@@ -204,8 +215,9 @@ impl<'a> Lines<'a> {
     fn new(undo: &'a Undo<'a>) -> Self {
         let (rewrite, mut gone, mut gone_by) = (Rewrite::new(undo.view), Vec::new(), FxHashMap::default());
         for run in &undo.trace.gone {
-            // A copy needs no text, but it must be known where one has no newline.
-            gone.extend(run_of(undo.view, run.lines).map(|line| (Line { text: b"\n".into(), ..line }, run)));
+            // A copy needs no text, but it must be known where one has no newline, and which to give it.
+            let text: &[u8] = if run.is_crlf { b"\r\n" } else { b"\n" };
+            gone.extend(run_of(undo.view, run.lines).map(|line| (Line { text: text.into(), ..line }, run)));
             if let (Some(text), Some((last, _))) = (&run.unfinished, gone.last_mut()) {
                 last.text = text[..].into();
             }
@@ -279,9 +291,16 @@ impl<'a> Lines<'a> {
                     }
                     _ => {
                         is_whole = false;
-                        self.lacking.extend(
-                            last.filter(|_| edit.taken_by.is_none()).map(|at| (id, self.gone[at].1.at)),
-                        );
+                        let at = match last {
+                            Some(at) => edit.taken_by.is_none().then(|| self.gone[at].1.at),
+                            // It replaced a held line, and so a decision that took both never put that in the tree.
+                            None => new
+                                .iter()
+                                .find_map(|id| self.standing.get(id))
+                                .filter(|_| is_due)
+                                .map(|&at| at as u32),
+                        };
+                        self.lacking.extend(at.map(|at| (id, at)));
                         self.rewritten
                             .extend(last.filter(|_| new.is_empty()).and_then(|at| self.rewriter(at)));
                     }

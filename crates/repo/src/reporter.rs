@@ -162,6 +162,9 @@ impl Reporter<'_> {
         }
         let (Some(page), Some(reading)) = (page, self.reading) else { return made };
         let (tree, empty) = (reading.tree(), Lines::default());
+        let is_moved_onto_another = || {
+            !each.in_tree && !view.gaps.is_empty() && view.file == reading.view.file && tree.file != view.file
+        };
         made.sides = match &each.proposal {
             // The lines of a new file would stand in place of those of the file that has its path.
             Proposal::Hunks(sides) if view.gaps.is_empty() => {
@@ -174,7 +177,7 @@ impl Reporter<'_> {
             Proposal::Name(None) if !each.in_tree || kind == ConflictKind::DeletedAndEdited => {
                 vec![whole(view.last_entry.path.clone(), view, &view.lines, &empty)]
             }
-            Proposal::Name(Some(entry)) if kind == ConflictKind::PathTaken => {
+            Proposal::Name(Some(entry)) if kind == ConflictKind::PathTaken || is_moved_onto_another() => {
                 let own = if each.in_tree { tree } else { view };
                 vec![whole(entry.path.clone(), tree, &empty, &own.lines)]
             }

@@ -65,6 +65,7 @@ struct Play {
     /// After each step.
     states: Vec<Arc<State>>,
     ending: &'static str,
+    knows_ending: bool,
     words: usize,
     /// The last change, to be made again.
     last: Option<(Vec<Change>, Record)>,
@@ -75,7 +76,7 @@ impl Play {
     async fn through(world: World, endings: u8, history: &[Step]) -> Verdict {
         let (model, states, last, story) = Default::default();
         let ending = if endings & 1 == 0 { "\n" } else { "\r\n" };
-        let mut play = Self { world, model, states, ending, words: 0, last, story };
+        let mut play = Self { world, model, states, ending, knows_ending: true, words: 0, last, story };
         let outcome = play.all(endings & 2 == 0, history).await;
         outcome.map_err(|why| format!("{why}\n{}", play.story.join("\n")))
     }
@@ -115,7 +116,10 @@ impl Play {
             self.story.push(format!("      {}", describe(conflict)));
         }
         self.states.push(state.clone());
-        self.model.check(&self.world, &state, self.ending == "\r\n").map(|()| state)
+        // Once a file has had no line with an ending, nothing says which it should be given.
+        self.knows_ending &=
+            state.files.iter().all(|it| it.total_lines == 0 || it.lines.text.contains(&b'\n'));
+        self.model.check(&self.world, &state, self.ending == "\r\n" && self.knows_ending).map(|()| state)
     }
 
     async fn step(&mut self, step: &Step) -> Verdict {
@@ -151,11 +155,15 @@ impl Play {
                 let (Some(op), step) = (recent(*target), &Step { age: 0, ..step.clone() }) else {
                     return Ok(());
                 };
-                let before = self.world.admin.digest().await.unwrap().0;
+                let (was, before) = (self.state(), self.world.admin.digest().await.unwrap().0);
                 let Some(first) = self.undo(step, &self.state(), of_op(op), |it| it.op == op).await? else {
                     return Ok(());
                 };
                 self.undo(step, &self.state(), of_op(first), |record| record.op == first).await?;
+                // The file that wanted a path takes it as soon as the first undo gives it up.
+                if was.conflicts.iter().any(|it| it.kind == ConflictKind::PathTaken) {
+                    return Ok(());
+                }
                 let after = self.world.admin.digest().await.unwrap().0;
                 require!(
                     (before.tree, before.attribution) == (after.tree, after.attribution),
@@ -188,6 +196,12 @@ impl Play {
             let Some(view) = read.files.iter().cycle().nth(*file).filter(|it| used.insert(it.file)) else {
                 continue;
             };
+            // Writing it with one kind of ending would rewrite lines that have another.
+            if self.ending == "\r\n"
+                && split_lines(&view.lines.text).any(|it| it.ends_with(b"\n") && !it.ends_with(b"\r\n"))
+            {
+                continue;
+            }
             let (old, is_link) = (words(&view.lines.text), view.last_entry.mode == Mode::Symlink);
             let (mut new, is_finished) = (old.clone(), old.is_empty() || view.lines.text.ends_with(b"\n"));
             let to = |wish| Change::To(view.clone(), wish);
@@ -317,6 +331,10 @@ impl Play {
                     .iter()
                     .flat_map(|each| &each.sides)
                     .find(|side| side.now != side.base && conflict.paths.contains(&side.path))
+                    .filter(|_| {
+                        conflict.kind != ConflictKind::PathTaken
+                            || conflict.files == 1 && held.len() == 1 && held[0].sides.len() == 1
+                    })
                 else {
                     return Ok(());
                 };
@@ -333,10 +351,13 @@ impl Play {
         };
         let landed = self.land(step, plan).await?;
         if landed.saved {
+            // A deleted file's lines come with its return, and go again if that is undone.
+            let deleted = Words::from_iter(before.deleted.iter().flat_map(|view| words(&view.lines.text)));
+            let returned = &(&State::read(&self.world).await.in_tree() & &deleted) - &before.in_tree();
             self.note(
                 step.who,
                 landed.op,
-                Record { brought: written.clone(), gone, ..Record::default() },
+                Record { brought: &written | &returned, gone, ..Record::default() },
                 &written,
             );
         }

@@ -371,7 +371,10 @@ impl Follower {
                     (run[0], Vec::new());
                 let (count, by, at) = (run.len() as u32, sources.of(reader, by)?, at as u32);
                 sources.extend_origins(reader, &mut spans, Span { edit, start, count })?;
+                let is_crlf = run[0].line.ending == Ending::Whole
+                    && reader.text(Span { edit, start, count: 1 })?.ends_with(b"\r\n");
                 gone.extend(spans.into_iter().map(|lines| Gone {
+                    is_crlf,
                     lines,
                     at,
                     by,

@@ -42,6 +42,7 @@ def rates(cluster: Cluster, seconds: float) -> tuple[float, float]:
 def measure(ogv: Path, nodes: int, args: argparse.Namespace) -> str:
     with local_cluster(ogv, nodes, args.round_trips) as cluster, ThreadPoolExecutor(1) as pool:
         idle_cores, idle_packets = rates(cluster, 3)
+        del cluster.env["TOKIO_WORKER_THREADS"]
         cluster.ogv = (args.client or ogv).resolve()
         load = ["bench", "--rate", str(args.rate), "--files", str(args.files), "--no-digests", "--seconds"]
         cluster.json(*load, "1")
@@ -63,7 +64,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=4000)
     parser.add_argument("--files", type=int, default=20000)
     parser.add_argument("--round-trips", default="60,100,150")
-    parser.add_argument("--threads", default="2", help="worker threads of each process")
+    parser.add_argument("--threads", default="2", help="worker threads of each node")
     parser.add_argument("--client", type=Path, help="the build that makes the load [default: each its own]")
     parser.add_argument("--profile", type=Path)
     args = parser.parse_args()

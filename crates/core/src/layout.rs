@@ -1,6 +1,6 @@
 //! Which node holds what.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -158,26 +158,6 @@ impl Layout {
                 number: number.parse().ok()?,
             })
         })
-    }
-
-    /// For each node, its leader if it is a follower: one that keeps no packs, and has the same shards as an
-    /// earlier node of its region.
-    pub fn leaders(&self) -> Vec<Option<NodeId>> {
-        self.leaders_with(self.nodes.iter().map(|node| node.shards))
-    }
-
-    /// The same, were the nodes to have these `shards`.
-    pub fn leaders_with(&self, shards: impl Iterator<Item = ShardSet>) -> Vec<Option<NodeId>> {
-        let holders: BTreeSet<NodeId> = self.groups.iter().flat_map(Group::holders).collect();
-        let mut firsts = BTreeMap::new();
-        let leader = |(id, shards)| {
-            if self.node(id).is_removed() {
-                return None;
-            }
-            let first = *firsts.entry((&self.node(id).region, shards)).or_insert(id);
-            (first != id && !holders.contains(&id)).then_some(first)
-        };
-        self.ids().zip(shards).map(leader).collect()
     }
 
     pub fn node(&self, id: NodeId) -> &NodeInfo {

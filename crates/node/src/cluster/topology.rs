@@ -26,8 +26,6 @@ pub struct Topology {
     pub nearest: Route,
     shards: Vec<Route>,
     groups: Vec<Route>,
-    /// By node, the first of its region with the same shards, if it keeps no packs and is not that one.
-    leaders: Vec<Option<NodeId>>,
     /// One node of each other region, by which to measure its distance.
     pub envoys: Vec<NodeId>,
 }
@@ -55,7 +53,6 @@ impl Topology {
         let mut topology = Topology {
             me,
             hash: u32::from_le_bytes(layout.hash().0.as_chunks().0[0]),
-            leaders: layout.leaders(),
             envoys: layout.regions().iter().filter_map(envoy).collect(),
             former,
             nearest: nearest.into(),
@@ -67,14 +64,13 @@ impl Topology {
         topology
     }
 
-    /// The nodes whose shards, present or former, are `wanted`. Within a region the present come first, and
-    /// leaders before other nodes' followers, which may lag.
+    /// The nodes whose shards, present or former, are `wanted`. Within a region the present come first.
     pub fn route(&self, wanted: impl Fn(&ShardSet) -> bool) -> Route {
         let has_now = |id: NodeId| wanted(&self.layout().node(id).shards);
         let had = |id: NodeId| self.former.get(usize::from(id.0)).is_some_and(&wanted);
         let mut route: Vec<NodeId> =
             self.nearest.iter().copied().filter(|&id| has_now(id) || had(id)).collect();
-        route.sort_by_key(|&id| (!self.is_near(id), !has_now(id), id != self.me && self.is_follower(id)));
+        route.sort_by_key(|&id| (!self.is_near(id), !has_now(id)));
         let mut seen = BTreeMap::new();
         route.retain(|&id| {
             let node = self.layout().node(id);
@@ -83,20 +79,6 @@ impl Topology {
                 <= TWINS
         });
         route.into()
-    }
-
-    pub fn is_follower(&self, id: NodeId) -> bool {
-        self.leaders[usize::from(id.0)].is_some()
-    }
-
-    /// This node and all that are not followers, nearest first. Their number is bounded.
-    pub fn principals(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.nearest.iter().copied().filter(|&id| id == self.me || !self.is_follower(id))
-    }
-
-    /// The leader of this node's present shards.
-    pub fn leader(&self) -> Option<NodeId> {
-        self.leaders[usize::from(self.me.0)]
     }
 
     /// The newer of `given` and the layout on the disk.

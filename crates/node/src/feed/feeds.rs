@@ -124,8 +124,11 @@ impl Feeds {
     }
 
     /// All that each group in reach had acknowledged 750 ms ago. It is nearly always at hand, and applied already.
-    #[allow(dead_code, reason = "the check before signing is about to use it")]
     pub async fn news(&self) -> Arc<Cut> {
+        // No view could reach it, and no write is taken anyway.
+        if self.losses.check_none_missing().is_err() {
+            return Arc::default();
+        }
         let now = Instant::now();
         let at_hand = self.news.lock().iter().find(|(at, _)| now < *at + FRESH).map(|(_, cut)| cut.clone());
         match at_hand {

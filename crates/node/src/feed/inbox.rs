@@ -7,6 +7,8 @@ use ogv_view::Slice;
 
 /// Each stream has its own bound, so the slice that the others wait for always finds room.
 const STREAM_BYTES: usize = 8 << 20;
+/// Where many streams have slices waiting, they share this.
+const ALL_BYTES: usize = 96 << 20;
 
 pub struct Inbox {
     pub received: Cut,
@@ -59,7 +61,8 @@ impl Inbox {
     }
 
     pub fn full_streams(&self) -> impl Iterator<Item = StreamId> {
-        self.streams.iter().filter(|(_, queue)| queue.bytes >= STREAM_BYTES).map(|(stream, _)| *stream)
+        let room = STREAM_BYTES.min(ALL_BYTES / self.streams.len().max(1));
+        self.streams.iter().filter(move |(_, queue)| queue.bytes >= room).map(|(stream, _)| *stream)
     }
 
     pub fn bytes(&self) -> usize {

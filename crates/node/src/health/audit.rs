@@ -63,7 +63,7 @@ impl Auditor {
                 live.view.now()
             });
             if let Ok(moment) = now
-                && (self.agrees_with_leader(&moment.token).await || self.compare(&moment.token).await)
+                && self.compare(&moment.token).await
             {
                 compared = Some(moment.token);
             }
@@ -73,8 +73,7 @@ impl Auditor {
     /// Has the views that will be compared do most of their work first, and slowly.
     async fn hash_ahead(&self) {
         let topology = self.peers.topology();
-        let nodes =
-            topology.leader().map_or_else(|| topology.principals().collect(), |it| vec![self.peers.me, it]);
+        let nodes = &topology.nearest;
         // While one is slow, the others' files change again.
         for _ in 0..MOST_ROUNDS {
             let (began, question) = (Instant::now(), Question::HashAhead);
@@ -102,23 +101,14 @@ impl Auditor {
         join_all(answers).await.into_iter().flatten().collect()
     }
 
-    /// A follower troubles the other regions only if it differs from its leader, whom they audit anyway.
-    async fn agrees_with_leader(&self, token: &Token) -> bool {
-        let Some(leader) = self.peers.topology().leader() else { return false };
-        let answers = self.sums_of(vec![self.peers.me, leader], token).await;
-        let agrees = matches!(&answers[..], [(_, own), (_, theirs)] if own.sums == theirs.sums);
-        self.vitals.audits.add(usize::from(agrees));
-        agrees
-    }
-
-    /// Compares every view but those of other followers, which would only repeat a leader's fault. Says
-    /// whether any had another to compare with.
+    /// Compares every view. Says whether any had another to compare with.
     async fn compare(&self, token: &Token) -> bool {
         let topology = self.peers.topology();
         let shards = |id: NodeId| topology.layout().node(id).shards;
-        let shares =
-            |id: &NodeId| topology.principals().any(|it| it != *id && shards(it).meets(&shards(*id)));
-        let answers = self.sums_of(topology.principals().filter(shares).collect(), token).await;
+        let shares = |id: &NodeId| {
+            topology.nearest.iter().copied().any(|it| it != *id && shards(it).meets(&shards(*id)))
+        };
+        let answers = self.sums_of(topology.nearest.iter().copied().filter(shares).collect(), token).await;
         let others = |id| answers.iter().filter(move |(other, _)| *other != id).map(|(_, theirs)| theirs);
         let mut odd =
             Vec::from_iter(answers.iter().filter(|(id, it)| is_alone(it, others(*id))).map(|it| it.0));

@@ -9,11 +9,11 @@ use ogv_core::{Code, Cut, Error, OpId, Placement, Position, Result, StreamId, fa
 use ogv_net::pause_until;
 use ogv_store::Store;
 use parking_lot::Mutex;
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use crate::cluster::{Pace, Peers};
 use crate::feed::{Entrant, Feeds, Handed, LinkId};
@@ -21,8 +21,6 @@ use crate::ingest::throttle::Throttle;
 use crate::vitals::Vitals;
 use crate::work::{INLINE_BYTES, sized};
 
-/// The writes that leaves send in answer to one tick arrive within this time.
-const GATHERING: Duration = Duration::from_micros(800);
 const QUEUE: usize = 16_384;
 const PACK_BYTES: usize = 1 << 20;
 const PACK_OPERATIONS: usize = 512;
@@ -233,7 +231,6 @@ impl Packer {
     ) -> Option<()> {
         let mut base = Base { stream: self.store.stream(), cut: Cut::default(), renewed: None };
         let (mut waiting, mut last) = (VecDeque::<Queued>::new(), Instant::now());
-        let mut has_leaves = false;
         let unpack = |(link, entrants): Handed| {
             entrants.into_iter().map(move |(number, entrant)| (entrant, Origin::Handed(link, number)))
         };
@@ -245,31 +242,7 @@ impl Packer {
                     first = queue.recv() => waiting.push_back(first?),
                     first = handed.recv() => waiting.extend(unpack(first?)),
                 }
-                let (tick, waiting_since) = (self.pace.get(), Instant::now());
-                let is_handed = matches!(waiting.front(), Some((_, Origin::Handed(..))));
-                if has_leaves && tick > 2 * GATHERING && last.elapsed() < tick + tick / 2 {
-                    // Leaves answer their hub's tick together, and the pack should follow just after. A deadline
-                    // that varies lets the two fall into step.
-                    if last.elapsed() < tick - GATHERING {
-                        pause_until(last + tick - GATHERING).await;
-                        waiting.extend(std::iter::from_fn(|| handed.try_recv().ok()).flat_map(unpack));
-                    }
-                    let deadline = last + tick.mul_f64(random.gen_range(1.0..1.5));
-                    let has_begun = is_handed
-                        && last.elapsed() >= tick - GATHERING
-                        && waiting_since.elapsed() < GATHERING / 2;
-                    let next = if has_begun {
-                        None
-                    } else {
-                        timeout_at(deadline, handed.recv()).await.ok().flatten()
-                    };
-                    if has_begun || next.is_some() {
-                        waiting.extend(next.into_iter().flat_map(unpack));
-                        pause_until(Instant::now() + GATHERING).await;
-                    }
-                } else {
-                    pause_until(last + tick).await;
-                }
+                pause_until(last + self.pace.get()).await;
             }
             let writable =
                 self.store.writable().await.and(self.check_takes_writes()).and(self.check_sound(&base.cut));
@@ -277,7 +250,6 @@ impl Packer {
             waiting.extend(std::iter::from_fn(|| handed.try_recv().ok()).flat_map(unpack));
             let room = PACK_OPERATIONS.saturating_sub(waiting.len());
             waiting.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room.max(PACK_OPERATIONS / 8)));
-            has_leaves = waiting.iter().any(|(_, origin)| matches!(origin, Origin::Handed(..)));
             let (mut bytes, mut batch) = (0, Vec::<Queued>::new());
             while bytes < PACK_BYTES
                 && batch.len() < PACK_OPERATIONS

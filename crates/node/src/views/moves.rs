@@ -109,7 +109,7 @@ impl ViewManager {
 
     async fn region_serves_its_shards(&self) -> bool {
         let topology = self.peers.topology();
-        let near = topology.principals().filter(|&id| topology.is_near(id));
+        let near = topology.nearest.iter().copied().filter(|&id| topology.is_near(id));
         let answers = near.map(async |id| {
             self.peers
                 .call_within::<()>(PATIENCE, id, &PeerCall::Serves(topology.layout().node(id).shards))

@@ -121,7 +121,12 @@ impl ClusterDir {
     /// Records where the only node of a repository listens, so that it comes back there.
     pub fn remember_address(server: &Server) -> Result<()> {
         let path = server.config.folder.join(CONFIG);
-        files::write_toml(&path, &Config { listen: server.url.address.clone(), ..files::read_toml(&path)? })
+        let stored: Config = files::read_toml(&path)?;
+        // A full disk must not stop a start.
+        if stored.listen == server.url.address {
+            return Ok(());
+        }
+        files::write_toml(&path, &Config { listen: server.url.address.clone(), ..stored })
     }
 
     fn write_folders(&self, hosts: &[Host]) -> Result<()> {

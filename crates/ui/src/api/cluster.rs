@@ -43,7 +43,7 @@ pub async fn status(session: Shared) -> Answer {
             "memory": metric(status, "resident_bytes"), "disk": metric(status, "disk_bytes"),
         })
     });
-    // Each node counts the operations of its shards, and followers repeat another's.
+    // Each node counts the operations of its shards, and some repeat another's.
     let operations = layout.regions().into_iter().map(|region| {
         let here = statuses.iter().filter(|status| layout.node(status.node).region == region);
         let counts =

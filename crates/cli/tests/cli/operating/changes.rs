@@ -1,8 +1,9 @@
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
 use std::path::Path;
-use std::process::Command;
-use std::time::Duration;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use ogv_core::{Level, Operation};
 use ogv_server::Host;
@@ -74,6 +75,40 @@ fn a_machine_is_replaced_at_another_address_under_load() {
     cluster.nodes[0].signal("KILL");
     load.goes_on();
     cluster.start(&[]);
+    load.finish(&cluster);
+}
+
+#[test]
+fn a_busy_client_and_a_watch_follow_a_cluster_whose_every_machine_is_replaced() {
+    let mut cluster = Cluster::up(&[]);
+    let mut watch = cluster
+        .ogv
+        .command(&["watch", "last"])
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    BufReader::new(watch.stderr.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    let load = Load::start(&cluster);
+    for (old, address) in cluster.nodes.clone().iter().zip(super::processes::free_addresses(3)) {
+        old.signal("KILL");
+        fs::remove_dir_all(&old.dir).unwrap();
+        cluster.ogv.ok(&["cluster", "replace", "cluster", &old.name, &address]);
+        cluster.start(&[]);
+        load.goes_on();
+        eventually("it is ready", || {
+            (column(&cluster, "health") == json!(["ready", "ready", "ready"])).then_some(())
+        });
+    }
+    wait(client(&cluster.ogv).land(creating("last", "\n"), "")).unwrap();
+    let lines = BufReader::new(watch.stdout.take().unwrap()).lines();
+    let reader = std::thread::spawn(|| lines.map_while(Result::ok).any(|line| line.contains("last")));
+    let began = Instant::now();
+    eventually("the watch reports", || {
+        (reader.is_finished() || began.elapsed().as_secs() > 60).then_some(())
+    });
+    watch.kill().and_then(|()| watch.wait()).unwrap();
+    assert!(reader.join().unwrap());
     load.finish(&cluster);
 }
 

@@ -251,7 +251,7 @@ impl Machine {
 
     /// Messages with news are at least a tick apart, and wait up to half a tick more for a good moment. For a hub that
     /// is when its own pack is saved, or when it speaks on another link anyway. For a leaf it is when its hub has just
-    /// spoken. So a busy region falls into step: each node wakes seldom, and a write waits once and not at each hop.
+    /// spoken. So a busy region falls into step: each node wakes seldom, and its packets carry each other's acknowledgements.
     pub(super) fn send_what_is_due(&mut self) {
         let (soon, tick) = (self.now + tuning::TIMER_SLACK, self.tick);
         let is_pressing = |link: &Link| {

@@ -1,0 +1,29 @@
+# Undo from a trace
+
+## The problem
+
+[The weave](undo.md) read every operation on a file. Undoing one edit took 3.5 ms in a new file, and 357 ms after 10,000 edits, and it was quadratic in hunks.
+It also knew nothing of decisions: undoing a bot removed the lines that it had kept, and left dropped work dropped.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Keep the weave, and cache it | The first undo still pays for all history, and so does every short-lived command. |
+| Read the file just before and just after the operation, and merge | A cut is made of packs, so there may be no such view. Positions come from text. |
+| Ask the reducer | It already knows which edit spent each gap. Chosen. |
+
+A read can ask for a *trace* of some operations: what their hunks removed and added, what they settled, and the gap where each line that is gone would stand now.
+The node follows spenders only through those gaps. The client then needs one read for each file.
+
+## Undoing a decision
+
+An edit can be settled only once, so a settled edit cannot be made open again. The undo signs it again, with the same spends and copies of its lines, as an edit
+that waits. Its lines keep their writer, and it is in a conflict with the same rival. A held change to several files is signed again as a claim that is void from the start.
+That takes operations of its own, and a label ties them to the undo, so that undoing the undo drops them.
+
+Format 1 cannot say that an edit waits. There the copy keeps its own rival, so it can never apply, which comes to the same.
+
+## Figures
+
+UNDOFIGURES

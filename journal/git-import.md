@@ -19,17 +19,19 @@ Only the last was built. The others were rejected on paper, so they have no numb
 | **Replay in one line on the live tree** | Chosen. Its cost is that side commits cannot be read: 18% to 46% of the commits in our three repositories |
 
 A commit is *exact* when everything imported before it is its ancestor. Testing that, rather than following first parents, also catches
-branches that were merged before their base moved: flask has 2,992 exact commits and 2,261 first-parent ones. Between two exact commits a
-*weave* tracks each line through the side commits, so the merge only keeps, drops or copies lines that their authors' operations wrote.
+branches that were merged before their base moved: flask has 2,992 exact commits and 2,261 first-parent ones.
 
-A token needs a pack boundary, so each exact commit waits for its acknowledgement. That is most of an import's time: 3 to 5 s of CPU in 12 to 24 s.
-A call that asked a node to end a pack after an operation would let the waits overlap. It was not built.
+A token needs a pack boundary, so at first each exact commit waited for its acknowledgement: 3 to 5 s of CPU in 12 to 24 s on a local cluster. Now a `Save` says
+after which operations a pack must end, and the next batch is made while one is on its way. A large commit still waits, because a node can check a `Publish` only once it has the parts.
+Sent in one batch, the two were retried until the import timed out.
+
+A tag on a side commit needs a cut too. The first option above is used for just those commits: after the merge, the tree visits the commit for one pack, and returns.
 
 ## People's edits
 
 Git's change is merged three ways into the live file. If that clashes, it is made on the newest older view that takes it, and sent as an
 operation with no other parents, because any newer parent would lend it depth (see `ordering-concurrent-changes.md`). Reduction then opens
-an ordinary conflict between the two real authors.
+an ordinary conflict between the two real authors. The edit is marked as waiting, so that it cannot win by Git's date.
 
 **What went wrong.** The first version took any old view that would merge, and otherwise sent a plain diff against the last view that
 only Git had written. Twelve seeded histories passed. With 120, seed 39 lost a line of Git's: it was neither in the tree nor in any side of a
@@ -53,7 +55,16 @@ The first and last gave the same count of every verdict on the 3,031 replayed me
 Asking `git blame` for `--histogram` as a control told us nothing: in 2.47 its answers hardly moved.
 
 A seeded history in which each line names its author found one more fault: a line that the main branch had removed, and a merge brought back,
-went to the merge's author. Such lines are now looked up in the file's operations. One line at flask's tip is still wrongly a merge's.
+went to the merge's author. Such lines are now looked up in the file's operations.
+
+That first design followed lines only between two exact commits, and within one file. A merge got all of a file that one side had deleted, and all of another
+history that it brought in. Now the import keeps a blame for every commit that still has a child to come, in maps that share their unchanged parts, and
+does what `git blame` does, whatever is in the tree. A line from another file is written again with a credit. A side commit's line that fits nowhere in the tree is
+signed in a part that no claim lists, for the merge to credit.
+
+**What went wrong.** `git blame` can give one line of an ancestor to two places in a merge, one through each parent. We copied that, and every tree and author was right.
+But undoing click's busiest author and then that undo lost four blank lines, as an undo knows a line by its writer and number. A line now gets one place, and the other
+takes an equal line that is spare.
 
 ## Real merges
 

@@ -49,6 +49,18 @@ that author's chain. And taking back only the contested hunk no longer lets the 
 
 The drop stays for a change that leaves no line of the old attempt, such as another value, a binary or a name. Nothing can double there.
 
+## A held change to several files
+
+Such a change is withdrawn whole or not at all, so the drop is used only if the new land replaces every edit of it. Otherwise the new edits
+built on the old ones, as above. That gave two conflicts. A test kept the second: the tree got both files of a rename, and lacked the module
+that the first land had added. Such a land is now refused until the conflict is decided. To sign the whole change again would be kinder, but the
+index would have to go back for files that the user has not touched, and that was not built.
+
+A decision that keeps a held new file makes another file with its bytes. A sync then found the user's file gone from the tree and in the way of the new one.
+It now takes the two for one file if the new one has the same path and bytes, and credits the old.
+
+All of this is in `repo/src/unsynced.rs`, which knows nothing of disks.
+
 ## What is left
 
 After deciding for your own edit, changing the same lines before a sync makes a needless conflict, if the tree's file

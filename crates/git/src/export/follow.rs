@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use gix::ObjectId;
 use ogv_client::{Authors, CheckedOut, Client};
 use ogv_core::api::{Changed, Filter, OpKind, Summary, Target};
-use ogv_core::{Code, FileId, RepoPath, Result, Token, Wanted};
+use ogv_core::{Code, FileId, RepoPath, Result, Signed, Token, Wanted};
 use ogv_edit::diff_lines;
 
 use super::branch::Branch;
@@ -92,8 +92,12 @@ async fn steps(exact: &Client, branch: &Branch, since: Token) -> Result<Vec<Step
     let mut ops: Vec<Summary> = log.try_collect().await?;
     let is_cut_short = ops.len() == MOST_OPERATIONS;
     ops.retain(|op| {
-        !matches!(op.kind, OpKind::Grant | OpKind::Revoke | OpKind::Tag | OpKind::Chunk | OpKind::Staged)
+        !matches!(
+            op.kind,
+            OpKind::Grant | OpKind::Revoke | OpKind::Tag | OpKind::Chunk | OpKind::Staged | OpKind::Void
+        )
     });
+    put_claims_at_their_steps(exact, &mut ops).await?;
     let mut packs = BTreeMap::<_, Vec<Summary>>::new();
     ops.into_iter().rev().for_each(|op| packs.entry(op.position).or_default().push(op));
     // A pack's cut holds those of all the packs that it rests on, so their sizes put them in order.
@@ -127,6 +131,28 @@ async fn steps(exact: &Client, branch: &Branch, since: Token) -> Result<Vec<Step
         None => steps.push(Step { ops: Vec::new(), cut: exact.token(), is_import: false }),
     }
     Ok(steps)
+}
+
+/// A claimed change enters the tree with the step that publishes it, which has no message and may be a node's.
+async fn put_claims_at_their_steps(exact: &Client, ops: &mut Vec<Summary>) -> Result<()> {
+    let mut claims = BTreeMap::new();
+    for steps in Vec::from_iter(ops.iter_mut().filter(|op| op.kind == OpKind::Step)).chunks_mut(8 * AHEAD) {
+        let parents = Vec::from_iter(steps.iter().flat_map(|step| &step.parents).copied());
+        let found = exact.operations(&parents).await?.into_iter().map(|(signed, _)| (signed.id, signed));
+        let found = BTreeMap::from_iter(found.filter(|(_, signed)| signed.op.claim().is_some()));
+        for step in steps {
+            let Some(Signed { id, op, .. }) = step.parents.iter().find_map(|id| found.get(id)) else {
+                continue;
+            };
+            let decides = op.edits().iter().any(|edit| !edit.settles().is_empty());
+            step.kind = if decides { OpKind::Decision } else { OpKind::Publish };
+            (step.id, step.author, step.vouched) = (*id, op.author, op.vouched.clone());
+            (step.message, step.labels) = (op.message.clone(), op.labels.clone());
+            claims.entry(*id).or_insert(step.position);
+        }
+    }
+    ops.retain(|op| op.kind != OpKind::Step && claims.get(&op.id).is_none_or(|&at| at == op.position));
+    Ok(())
 }
 
 impl Writer<'_> {

@@ -202,6 +202,22 @@ async fn changes_in_one_pack_are_separate_commits_unless_they_share_a_file() {
 }
 
 #[tokio::test]
+async fn a_mirror_gives_a_claimed_change_its_own_message() {
+    let world = World::new().await;
+    let mut draft = ogv_edit::Draft::new();
+    for path in ["f", "g"] {
+        draft.create(ogv_core::Entry { path: path.into(), mode: Mode::File }, "a\n").unwrap();
+    }
+    let op = world.client.land(draft, "Both").await.unwrap().op;
+    world.write("f", "b").await;
+    let to = Export { repository: world.repo.path(), branch: "out", message: "Export" };
+    let done = ogv_git::Mirror::new(to).catch_up(&world.client).await.unwrap();
+    let first = world.git().commit(world.git().parents(done.commit).unwrap()[0]).unwrap();
+    assert_eq!((done.commits, world.git_tree(first.id)), (2, tree(&[("f", "a"), ("g", "a")])));
+    assert!(first.message.starts_with(&format!("Both\n\nOgv-Op: {op}\n")), "{}", first.message);
+}
+
+#[tokio::test]
 async fn what_ogv_took_back_after_an_export_does_not_return_with_it() {
     let world = World::new().await;
     let base = world.commit("ana", &[], &tree(&[("f", "a b c d e"), ("g", "g"), ("h", "h")]));

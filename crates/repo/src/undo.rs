@@ -48,7 +48,7 @@ struct Chosen {
     files: BTreeMap<FileId, Vec<OpId>>,
     /// The files that they are known only to move, whose lines need not be read.
     only_moved: BTreeMap<FileId, bool>,
-    /// The files that they give each path.
+    /// The files that the decisions among them give each path.
     named: BTreeMap<RepoPath, BTreeSet<FileId>>,
 }
 
@@ -57,11 +57,12 @@ impl Chosen {
         if self.ops.insert(signed.id, whole).is_some() {
             return;
         }
+        let is_decision = signed.op.edits().iter().any(|edit| !edit.settles().is_empty());
         for (file, edit) in files_of(signed).zip(signed.op.edits()) {
             self.add_file(file, signed.id, matches!(edit, Edit::Name { .. }) && edit.entry().is_some());
-            edit.entry()
-                .into_iter()
-                .for_each(|entry| _ = self.named.entry(entry.path.clone()).or_default().insert(file));
+            if let Some(entry) = edit.entry().filter(|_| is_decision) {
+                self.named.entry(entry.path.clone()).or_default().insert(file);
+            }
         }
     }
 

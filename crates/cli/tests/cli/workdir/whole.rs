@@ -206,3 +206,16 @@ fn a_last_line_that_gains_its_ending_keeps_its_author_through_two_lands() {
     }
     assert_eq!(bob.credited("f"), "a@ann b@ann c@bob d@bob");
 }
+
+#[test]
+fn an_undo_leaves_a_file_whose_path_is_taken_by_one_that_cannot_move_back() {
+    let (_cluster, ann, bob) = story(&[("p", "p"), ("q", "q"), ("f", "f")]);
+    fs::remove_file(ann.at("p")).unwrap();
+    ann.land();
+    ann.ok(&["mv", "q", "p"]);
+    ann.put("f", "F").land();
+    bob.ok(&["sync"]);
+    bob.put("q", "new").land();
+    assert_eq!(bob.json(&["undo", "--author", "ann"])["held"], false);
+    assert_eq!(tree(&bob), ["f: f", "p: q", "q: new@bob"]);
+}

@@ -71,7 +71,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             run_bytes: 128 << 10,
-            cache_bytes: 64 << 20,
+            cache_bytes: 16 << 20,
             fetch_bytes: 4 << 20,
             window_bytes: 32 << 20,
             longest_gathering: Duration::from_millis(20),

@@ -1,0 +1,107 @@
+# The journal
+
+Each page records one design decision: the problem, the options that were tried, and why one was chosen. Pages are written when the work is done and are not
+kept up to date, so their figures belong to the commits that they name, and a later page may replace an earlier design. [The manual](../README.md#documentation) describes the present.
+
+## Start here
+
+| Page | About |
+|---|---|
+| [Ordering concurrent changes: what four other systems do](ordering-concurrent-changes.md) | Why the tree is worked out from a set, and what four other systems do |
+| [The trade-offs that were built both ways](trade-offs.md) | The questions that were built both ways, with the commits of each side |
+| [The baseline](baseline.md) | The first whole version, which later ones are measured against |
+| [The full run](full-run.md) | What the runs at full size found |
+
+## The rule and its formats
+
+| Page | About |
+|---|---|
+| [Keeping a track reduced](incremental-reduction.md) | How an edit costs only what it changes |
+| [An answer for every edit](malformed-edits.md) | What replicas make of nonsense that a key has signed |
+| [A second format for operations](operation-format-2.md) | What the first format could not say, and how two formats live together |
+| [Claims and holds in the rule](claims-in-the-rule.md) | How a change is whole although reduction goes file by file |
+| [A conflict costs its own size](sides-from-the-nearest-lines.md) | Showing one conflict without reading the file's history |
+| [Files as images](images.md) | The compact form in which files are kept and sent |
+| [Bundles and the full replay](bundles-and-replay.md) | What a backup holds, and how it is checked in little memory |
+
+## Changes, decisions and undo
+
+| Page | About |
+|---|---|
+| [Driving a claim](driving-a-claim.md) | Landing a whole change in two calls |
+| [A line is the edit that first wrote it](a-line-and-its-writer.md) | What makes two lines the same line |
+| [Bringing a line back only once](reviving-lines.md) | Why two decisions cannot both restore one line |
+| [Deciding only what was seen](deciding-what-was-seen.md) | How `decide` knows what its user was shown |
+| [A merged file that undoes unseen work](merged-files.md) | When a merged file is refused |
+| [Undo from a trace](undo-by-trace.md) | Undo at a cost that follows the change |
+| [Undo](undo.md) | The earlier undo, which read a file's whole history |
+| [Making conflicts drain](draining-conflicts.md) | Why conflicts pile up, and the rules that clients once had to follow |
+
+## Storing and replicating
+
+| Page | About |
+|---|---|
+| [The pack logs](pack-logs.md) | Compressing and syncing small packs |
+| [What a pack costs, and catching up](cost-of-a-pack.md) | Fewer wake-ups and packets for each pack |
+| [What a pack rests on, and how parents are checked](cuts-and-receipts.md) | Small tokens, and checking parents without a look-up |
+| [Making a lost disk and a replaced process safe](incarnations.md) | A node that cannot tell whether its disk is current |
+| [Asking what has been acknowledged](asking-for-the-latest.md) | Answers that silently lacked acknowledged work |
+| [Global against regional placement](placement.md) | What it costs to survive the loss of a region |
+| [A region whose copy is down when it is cut off](stand-ins.md) | Writing on in a region that is cut off |
+| [Agreeing on the layout](one-layout.md) | The one thing on which nodes vote |
+| [When saved packs are gone](accepting-a-loss.md) | What a cluster does after a fault beyond its promises |
+
+## Views
+
+| Page | About |
+|---|---|
+| [Where a view keeps its files](view-storage.md) | Logs of patches, and checkpoints |
+| [The view's table: an LSM tree, a B-tree or memory](the-views-table.md) | Three ways to keep the indexes |
+| [Old text: kept in the view, or fetched from the stores](old-text.md) | Whether a region needs each edit twice |
+| [Taking in an edit, and large work beside it](taking-in-an-edit.md) | What applying an edit costs |
+| [Finding conflicts, and telling their authors](finding-conflicts.md) | The index of open conflicts, and notices in place of polling |
+| [Keeping the hot file from taking the cluster](hot-file.md) | One file that hundreds of agents edit |
+| [Dealing shards and seats](dealing-shards.md) | Spreading a dead node's reads |
+| [Moving a shard](moving-shards.md) | Moving files between nodes under load |
+| [Shards by directory](shards-by-directory.md) | Whether files of one directory should share a node |
+
+## Requests, and many machines
+
+| Page | About |
+|---|---|
+| [Hubs, leaves and ticks](hubs-and-ticks.md) | A feed whose cost does not grow with the cluster |
+| [Followers](followers.md) | The earlier design for large clusters, which hubs replaced |
+| [Sharing packets](sharing-packets.md) | What a packet costs on small machines |
+| [Overload](overload.md) | Landing as much past capacity as at it |
+| [Silent nodes, slow nodes and hedges](silent-nodes.md) | Telling a dead node from a busy one |
+| [Nodes as processes](running-nodes.md) | A node's folder, its data and its logs |
+| [Plain HTTP against binary frames](http-against-frames.md) | Why there are two protocols |
+| [Repeating a signed HTTP request](repeated-requests.md) | What someone can do with a stolen header |
+
+## Working copies, Git and other interfaces
+
+| Page | About |
+|---|---|
+| [The working copy's index](working-copy-index.md) | A quick `status`, and a sync that can be killed |
+| [Landing again before a sync](landing-again-before-a-sync.md) | What a second land is signed against |
+| [Syncing whole changes](syncing-whole-changes.md) | Never leaving half a change in a copy |
+| [What an import and a land take](what-goes-in.md) | Keeping secrets out of history |
+| [Where a short command's time goes](short-commands.md) | Start-up time on the command line |
+| [Putting a Git history into one tree](git-import.md) | Branches, merges and their authors in one line of history |
+| [Python bindings](python-bindings.md) | One package for blocking code and for asyncio |
+| [Python's results: plain data, with sides that come later](plain-results-and-lazy-sides.md) | Results that can be pickled, and cheap lists of conflicts |
+| [What an agent has read](what-an-agent-has-read.md) | What an MCP edit is made against |
+| [Several conversations on one MCP server](conversations-on-one-server.md) | Subagents that share one key |
+| [The web page](web-page.md) | Guarding a page that can sign |
+
+## Checking
+
+| Page | About |
+|---|---|
+| [The simulator](simulator.md) | Real nodes on a simulated disk, network and clock |
+| [Checking the promises from outside](history-check.md) | Judging real processes by what their clients saw |
+| [An account of every line](account-of-every-line.md) | Checking what clients sign against what users meant |
+| [A second implementation, from the manual alone](second-implementation.md) | Whether the specification says what the code does |
+| [Fuzzing, and hostile clients](fuzzing.md) | Input that could end every node |
+| [Planted bugs](planted-bugs.md) | Showing that each check can fail |
+| [The load generator](load-generator.md) | A benchmark that cannot hide a stall |

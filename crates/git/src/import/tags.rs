@@ -66,6 +66,11 @@ pub(super) async fn make(client: &Client, git: &Git, tags: Tags, report: &mut Im
     {
         cuts.entry(record.commit).or_default().push(record);
     }
+    // Tags are listed in the order that they were made, so that should be the order of history.
+    let mut tags = Vec::from_iter(tags);
+    tags.sort_by_key(|(commit, _)| {
+        cuts.get(commit).and_then(|records| records.iter().map(|it| it.number).min())
+    });
     let mut digests = TreeDigests::default();
     for (commit, names) in tags {
         let mut found = None;

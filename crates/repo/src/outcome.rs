@@ -242,6 +242,7 @@ impl Client {
             landed.held |= outcome.is_held();
             landed.files.push(outcome);
         }
+        self.check_rules(&mut landed).await;
         Ok(landed)
     }
 
@@ -261,6 +262,8 @@ impl Client {
         };
         landed.removed = account.removed.iter().map(lost).collect();
         landed.dropped = account.dropped.iter().map(lost).collect();
+        // A held `Create` is dropped on each of its two tracks.
+        landed.dropped.dedup_by(|one, other| one.lines == 0 && one == other);
         for (left, by) in &account.left {
             let by = by.as_ref().map(|by| format!(" by {}, in {}", authors.name(by), by.edit.op.short()));
             landed.left.push(Left { reason: left.reason.clone() + &by.unwrap_or_default(), ..left.clone() });

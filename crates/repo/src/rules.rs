@@ -7,7 +7,7 @@ use ogv_core::{Code, RepoPath, Result};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Client, Remedy, Rule};
+use crate::{Client, Landed, Left, Remedy, Rule};
 
 /// The tracked file, at the root.
 pub const RULES_PATH: &str = ".ogvrules";
@@ -20,10 +20,12 @@ pub struct Rules(Vec<Rule>);
 
 impl Rules {
     /// Also gives what is wrong with each line that it has to skip.
-    pub fn parse(text: &[u8]) -> (Self, Vec<String>) {
+    pub fn parse(text: &[u8]) -> (Self, Vec<Left>) {
         let (mut rules, mut faults, text) = (Vec::new(), Vec::new(), String::from_utf8_lossy(text));
-        for (line, number) in text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..) {
+        let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
+        for (line, index) in lines.map(str::trim).zip(0..) {
             let rule = match line.rsplit_once('=').map(|(glob, remedy)| (glob.trim(), remedy.trim())) {
+                _ if line.contains('\0') => Err("it is not in UTF-8".into()),
                 _ if line.is_empty() || line.starts_with('#') => continue,
                 Some((glob, "all")) if !glob.is_empty() => {
                     Rule::new(glob, Remedy::All).map_err(|cause| cause.message)
@@ -32,7 +34,11 @@ impl Rules {
             };
             match rule {
                 Ok(rule) => rules.push(rule),
-                Err(fault) => faults.push(format!("line {number} of {RULES_PATH}: {fault}")),
+                Err(fault) => faults.push(Left {
+                    path: RULES_PATH.into(),
+                    line: Some(index),
+                    reason: format!("line {} is saved, but is no rule: {fault}", index + 1),
+                }),
             }
         }
         (Self(rules), faults)
@@ -68,5 +74,15 @@ impl Client {
         });
         *self.session.rules.0.lock() = Some((Instant::now(), rules.clone()));
         Ok(rules)
+    }
+
+    /// Tells whoever has changed the rules of each line that has no effect. Nobody else would notice.
+    pub(crate) async fn check_rules(&self, landed: &mut Landed) {
+        let is_rules = |path: &RepoPath| path.as_bytes() == RULES_PATH.as_bytes();
+        if landed.files.iter().any(|file| is_rules(&file.path) && !file.is_held())
+            && let Ok(view) = Box::pin(self.read_path(RULES_PATH)).await
+        {
+            landed.left.extend(Rules::parse(&view.lines.text).1);
+        }
     }
 }

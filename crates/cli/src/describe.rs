@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use anyhow::{Context as _, Result};
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp, Zoned, civil};
-use ogv_client::report::Credit;
+use ogv_client::report::{Conflict, Credit};
 use ogv_core::{Entry, Kind, Mode};
 use ogv_workdir::Skipped;
 use serde_json::{Value, json};
@@ -19,6 +19,14 @@ static ZONE: LazyLock<TimeZone> = LazyLock::new(|| {
     let rules = std::env::var_os("TZ").is_none().then(|| std::fs::read("/etc/localtime").ok()).flatten();
     rules.and_then(|rules| TimeZone::tzif("local", &rules).ok()).unwrap_or_else(TimeZone::system)
 });
+
+/// What a conflict is about, such as "2 edits change the same lines".
+pub fn dispute(conflict: &Conflict) -> String {
+    match conflict.total {
+        1 => "1 edit waits, with no rival in the tree".into(),
+        total => format!("{total} edits {}", conflict.kind.dispute()),
+    }
+}
 
 /// Who an operation is by.
 #[derive(Clone, Copy)]

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use anyhow::Result;
 use ogv_client::report::{Conflict, Suggested};
-use ogv_client::{Landed, Lost, Outcome};
+use ogv_client::{Landed, Lost, Outcome, Why};
 use ogv_core::OpId;
 use serde_json::{Value, json};
 
@@ -14,6 +14,8 @@ use crate::output::{Out, Safe, hint, style};
 
 /// Rows of each kind that a person is shown. JSON has them all.
 const ROWS: usize = 20;
+/// The files that are named of those that are held only because their change is.
+const NAMED: usize = 8;
 
 impl Context {
     /// For a change that was made in the repository, and not in the working copy's files.
@@ -58,7 +60,7 @@ impl Context {
     pub fn print_foreseen(&self, landed: &Landed) -> Result<()> {
         self.print(&as_json(landed), |out| {
             writeln!(out, "{}; nothing was saved", if landed.held { "Would be held" } else { "Would land" })?;
-            let applied = landed.files.iter().filter(|file| !file.is_held());
+            let applied = by_path(landed).filter(|file| !file.is_held());
             rows(out, applied.map(|file| format!("{}: would change", Safe::new(&file.path.0))))?;
             write_details(out, landed, "would ")
         })
@@ -92,9 +94,17 @@ pub fn as_json(landed: &Landed) -> Value {
     })
 }
 
+fn by_path(landed: &Landed) -> impl Iterator<Item = &Outcome> {
+    let mut files = Vec::from_iter(&landed.files);
+    files.sort_by_key(|file| &file.path);
+    files.into_iter()
+}
+
 fn write_details(out: &mut Out, landed: &Landed, would: &str) -> Result<()> {
     let palette = out.palette;
-    let contested = landed.files.iter().filter_map(|file| {
+    let (companions, files): (Vec<_>, Vec<_>) =
+        by_path(landed).partition(|it| it.why == Some(Why::WithChange));
+    let contested = files.iter().filter_map(|file| {
         let met = landed.met.iter().filter(|conflict| conflict.paths.contains(&file.path));
         let ids =
             Vec::from_iter(met.map(|conflict| palette.paint(style::ID, conflict.id.short()).to_string()));
@@ -109,11 +119,18 @@ fn write_details(out: &mut Out, landed: &Landed, would: &str) -> Result<()> {
         Some(format!("{}: {}{place}{why}", Safe::new(&file.path.0), palette.paint(style::BAD, verdict)))
     });
     rows(out, contested)?;
+    if !companions.is_empty() {
+        let paths = Vec::from_iter(companions.iter().take(NAMED).map(|it| Safe::new(&it.path.0).to_string()));
+        let more = if companions.len() > NAMED { ", and more" } else { "" };
+        writeln!(out, "  held with the rest of the change: {}{more}", paths.join(", "))?;
+    }
     let verbs = if would.is_empty() { ["removed", "dropped", "left"] } else { ["remove", "drop", "leave"] };
     for (lost, verb, thing) in [(&landed.removed, verbs[0], "line"), (&landed.dropped, verbs[1], "held line")]
     {
         let row = |it: &Lost| {
-            let (path, lines) = (Safe::new(&it.path.0), describe::count(it.lines as usize, thing));
+            let lines =
+                if it.lines == 0 { "a held edit".into() } else { describe::count(it.lines as usize, thing) };
+            let path = Safe::new(&it.path.0);
             format!("{path}: {would}{verb} {lines} by {}, of {}", Who(&it.credit), it.credit.op.short())
         };
         rows(out, lost.iter().map(row))?;

@@ -76,6 +76,7 @@ impl Standing {
 pub struct Lost {
     pub path: RepoPath,
     pub credit: Credit,
+    /// How many. It is 0 for a held edit that is dropped whole and has no lines, or whose lines were not read.
     pub lines: u32,
 }
 

@@ -95,8 +95,7 @@ fn write(out: &mut Out, update: &Update, as_json: bool) -> Result<()> {
     for conflict in &update.opened {
         let (word, id) =
             (palette.paint(style::BAD, "conflict"), palette.paint(style::ID, conflict.id.short()));
-        let (path, count) = (Safe::new(&conflict.path.0), describe::count(conflict.total as usize, "edit"));
-        writeln!(out, "{word:9} {path}: {id}, {count} {}", conflict.kind.dispute())?;
+        writeln!(out, "{word:9} {}: {id}, {}", Safe::new(&conflict.path.0), describe::dispute(conflict))?;
     }
     for Notice { op, path, happened, by, .. } in &update.notices {
         let (word, sentence) = match happened {

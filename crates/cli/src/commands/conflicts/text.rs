@@ -29,11 +29,10 @@ struct Page<'a> {
 pub fn write(out: &mut Out, conflict: &Conflict, me: OpId, full: bool) -> Result<()> {
     let id = out.palette.paint(style::ID.bold(), conflict.id.short());
     let paths = Vec::from_iter(conflict.paths.iter().map(|path| Safe::new(&path.0).to_string()));
-    let (paths, count) =
-        (out.palette.paint(style::BOLD, paths.join(", ")), describe::count(conflict.total as usize, "edit"));
-    writeln!(out, "Conflict {id} in {paths}: {count} {}", conflict.kind.dispute())?;
+    let paths = out.palette.paint(style::BOLD, paths.join(", "));
+    writeln!(out, "Conflict {id} in {paths}: {}", describe::dispute(conflict))?;
     if conflict.files as usize > conflict.paths.len() {
-        writeln!(out, "The change is held whole, with all its {} files.", conflict.files)?;
+        writeln!(out, "The change is held whole, and has {} files.", conflict.files)?;
     }
     let mut page = Page { out, conflict, me, full };
     let crowded = !full && conflict.contenders.len() > IN_DETAIL;

@@ -1,10 +1,12 @@
 //! Questions about files that take several parts of the view.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use ogv_core::api::{Changed, Content, FileAnswer, OPERATIONS_PER_CHANGE, Page, Reading, Target};
 use ogv_core::{
     Edit, Entry, FileId, FileView, ImageUpdate, ImageVersion, OpId, Patch, Piece, RepoPath, Result, Role,
-    TrackKind, Wanted, WantedConflicts, fail,
+    Step, TrackKind, Wanted, WantedConflicts, fail,
 };
 use ogv_reduce::ImageState;
 
@@ -224,15 +226,25 @@ impl View {
     }
 
     /// Whether some patch of the file's content is in one cut and not the other, and may change its lines.
+    /// A hold or a void seldom does, so there the bytes tell.
     fn content_differs(&self, ix: FileIx, one: &Snapshot, other: &Snapshot) -> Result<bool> {
-        let changes_lines = |patch: &Result<Patch>| {
-            patch.as_ref().map_or(true, |it| !it.is_claimed() && !matches!(it.role, Role::Listing(..)))
-        };
-        Ok(self
-            .patches_between(ix, TrackKind::Content, one, other)
-            .find(changes_lines)
-            .transpose()?
-            .is_some())
+        let (mut held, mut is_in_doubt) = (BTreeSet::new(), false);
+        for patch in self.patches_between(ix, TrackKind::Content, one, other) {
+            match patch? {
+                Patch { role: Role::Part | Role::Claim(_) | Role::Listing(..), .. } => {}
+                Patch { role: Role::Step(Step::Publish, _), .. } => return Ok(true),
+                Patch { role: Role::Step(..), .. } => is_in_doubt = true,
+                Patch { role: Role::Hold(edits), .. } => held.extend(edits.iter().map(|(_, edit)| edit.op)),
+                Patch { role: Role::Edits, op, .. } if held.contains(&op) => {}
+                Patch { role: Role::Edits, .. } => return Ok(true),
+            }
+        }
+        Ok((is_in_doubt || !held.is_empty()) && self.bytes_differ(self.files.get(ix).id, one, other))
+    }
+
+    /// A file that cannot be read whole at both cuts counts as differing.
+    pub(crate) fn bytes_differ(&self, file: FileId, one: &Snapshot, other: &Snapshot) -> bool {
+        !self.content(file, one).is_ok_and(|one| self.content(file, other).is_ok_and(|other| one == other))
     }
 
     /// The patches of a track that are in one cut and not the other, newest first and without their edits.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{ConflictFilter, Hindrance, SetFacts, Verdict};
 use ogv_core::{
-    Age, Basis, DirectoryMove, FileId, OpId, RepoPath, Result, Role, Shard, ShardSet, Step, Token, TrackKind,
+    Age, Basis, DirectoryMove, FileId, OpId, RepoPath, Result, Shard, ShardSet, Step, Token, TrackKind,
 };
 use ogv_reduce::{Obstacle, claims_clash, path_obstacles};
 
@@ -269,11 +269,10 @@ impl Trial<'_> {
         for scope in paths {
             for changed in view.changed(&since, scope, None, usize::MAX - 1, self.snapshot)?.items {
                 let ix = view.files.read().find(changed.file).expect("it has just been listed");
-                let mut patches = view.patches_between(ix, TrackKind::Content, &since, self.snapshot);
-                let counts = |role: Role| matches!(role, Role::Edits | Role::Step(Step::Publish, _));
-                let is_edited =
-                    patches.try_fold(false, |any, patch| patch.map(|patch| any || counts(patch.role)))?;
-                if self.is_asked(ix) && (is_edited || changed.before != changed.after) {
+                // A decision that drops an edit changes no line. Once the claim has failed, that is not worth a read.
+                let differs =
+                    || !self.obstacles.is_empty() || view.bytes_differ(changed.file, &since, self.snapshot);
+                if self.is_asked(ix) && (changed.before != changed.after || differs()) {
                     self.hinder(changed.file, Hindrance::Changed);
                 }
             }

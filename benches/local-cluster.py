@@ -4,7 +4,6 @@
 local-cluster.py loads "--rate 5000" "--rate 5000 --beside move"    runs of `ogv bench`, in order
 local-cluster.py history 20000 200000 2000000                       costs at each count of operations
 local-cluster.py replay                                             `ogv replay` on one core
-local-cluster.py appends                                            1,200 agents beside `ogv resolve`
 local-cluster.py stages                                             the nodes' time by stage, from perf
 """
 
@@ -27,7 +26,7 @@ STAGES = {
     "hashes": "blake3",
     "transport": "rustls|ring_core|aes|ogv_net::connection|tcp_|sock_",
     "checkouts": "checkout|gather::",
-    "upkeep": "ogv_view::(settle|commit|digest|.*::learn)|fjall|lsm_tree|audit",
+    "upkeep": "ogv_view::(settle|commit|digest|.*::learn)|storage::table|audit",
     "reduce": "ogv_view::cache::.*catch_up|ogv_view::chain::.*::(update|reduce)",
     "apply": "ogv_view::(apply|prepare|ahead)|keep_applying",
     "read": "ogv_view::read|ogv_node::read|ogv_reduce",
@@ -144,15 +143,6 @@ def replay(cluster: Cluster, rate: int) -> None:
     print(f"replay: {count} operations, {bundle.stat().st_size >> 20} MiB, {count / took:.0f}/s on one core")
 
 
-def appends(cluster: Cluster) -> None:
-    url = cluster.nodes[0]["url"]
-    with subprocess.Popen([cluster.ogv, "resolve", "*.log=all"], stdout=subprocess.DEVNULL) as bot:
-        try:
-            print(run(cluster.ogv.parent / "examples/appends", url, "1200", "6"), end="")
-        finally:
-            bot.terminate()
-
-
 def stages(cluster: Cluster, rate: int) -> None:
     """Needs a build with frame pointers."""
     cluster.bench(f"--rate {rate} --seconds 3")
@@ -175,7 +165,7 @@ def main() -> None:
     parser.add_argument("--files", type=int, default=50_000)
     parser.add_argument("--rate", type=int, default=14_000, help="at which a history or a profile is made")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("job", choices=["loads", "history", "replay", "appends", "stages"])
+    parser.add_argument("job", choices=["loads", "history", "replay", "stages"])
     parser.add_argument("values", nargs=argparse.REMAINDER)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
@@ -191,8 +181,6 @@ def main() -> None:
                     history(cluster, [int(size) for size in options.values], options.rate)
                 case "replay":
                     replay(cluster, options.rate)
-                case "appends":
-                    appends(cluster)
                 case "stages":
                     stages(cluster, options.rate)
         finally:

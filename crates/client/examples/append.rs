@@ -1,8 +1,8 @@
 //! Appends a line to a file: `append URL PATH LINE`.
 
+use ogv_client::edit::Draft;
+use ogv_client::types::api::Target;
 use ogv_client::{Home, Options};
-use ogv_core::api::Target;
-use ogv_edit::Draft;
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {

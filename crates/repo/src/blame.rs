@@ -7,13 +7,18 @@ use ogv_core::{FileView, Result, Source, Token, Wanted, split_lines};
 
 use crate::{Authors, Client};
 
+/// A file with the author of each line, from [`Client::blame`].
 #[derive(Clone, Debug)]
 pub struct Blame {
+    /// The file, with the lines that were asked for.
     pub view: FileView,
+    /// The grants of those who wrote them.
     pub authors: Authors,
+    /// The cut that was read.
     pub token: Token,
 }
 
+/// One line, and who wrote it.
 #[derive(Clone, Copy, Debug)]
 pub struct BlameLine<'a> {
     /// Counted from 0.
@@ -22,11 +27,14 @@ pub struct BlameLine<'a> {
     pub text: &'a [u8],
     /// The vouched name if there is one, or else the signer's.
     pub name: &'a str,
+    /// The edit that first wrote it.
     pub source: &'a Source,
+    /// The grant of the key that signed that edit.
     pub signer: &'a Author,
 }
 
 impl Blame {
+    /// Each line, in order.
     pub fn lines(&self) -> impl Iterator<Item = BlameLine<'_>> {
         let texts = split_lines(&self.view.lines.text).chain([&[][..]]);
         let lines = self.view.authors(&self.view.lines).zip(texts).zip(self.view.first_line..);

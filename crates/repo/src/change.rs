@@ -17,32 +17,43 @@ use crate::{Client, Plan, reply};
 /// Paths asked about at once. Each answer is tiny.
 const LOOKS: usize = 128;
 
+/// One thing to do to the tree. [`Client::plan`] makes one change of any number of them.
 #[derive(Clone, Debug)]
 pub enum Change {
+    /// Adds a file with these bytes. Its path must be free.
     Create(Entry, Bytes),
     /// To a file, as it was read.
     To(Arc<FileView>, Wish),
     /// Moves every file that is under `from` now.
     MoveDirectory {
+        /// The directory as it is.
         from: RepoPath,
+        /// Its new path.
         to: RepoPath,
     },
 }
 
-/// Each is about the text as it was read, and not as other wishes leave it.
+/// What to do to a file. Each wish is about the text as it was read, and not as other wishes leave it.
 #[derive(Clone, Debug)]
 pub enum Wish {
     /// `old` stands there exactly once or, with `every`, at least once.
     Replace {
+        /// The text to find.
         old: Bytes,
+        /// What takes its place.
         new: Bytes,
+        /// Whether to replace it wherever it stands.
         every: bool,
     },
     /// These lines, counted from 0 in the whole file, become this text.
     Splice(Range<u32>, Bytes),
+    /// Gives the whole file new bytes. Lines that stay keep their authors.
     Write(Bytes),
+    /// Gives it a new path. Others' edits follow it there.
     Move(RepoPath),
+    /// Makes it an ordinary file, an executable or a link.
     Chmod(Mode),
+    /// Deletes it. The whole file must have been read.
     Delete,
 }
 

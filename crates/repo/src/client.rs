@@ -100,6 +100,7 @@ impl Client {
         Ok(ogv_transport::Client::connect(network, addresses, key, options).await?.into())
     }
 
+    /// The connections that this client uses, which other keys can share.
     pub fn cluster(&self) -> &Cluster {
         &self.session.cluster
     }
@@ -109,6 +110,7 @@ impl Client {
         Level(self.calls.level() as u8)
     }
 
+    /// What signs this client's operations.
     pub fn signer(&self) -> &Signer {
         &self.session.signer
     }
@@ -192,6 +194,7 @@ impl Cluster {
 pub struct Embedded(ogv_transport::Embedded);
 
 impl Embedded {
+    /// For the node with this id in this layout.
     pub fn new(layout: SignedLayout, node: NodeId) -> Result<Self> {
         ogv_transport::Embedded::new(layout, node).map(Self)
     }

@@ -23,16 +23,20 @@ const LANDING: u64 = 2000;
 /// A whole file with its open conflicts and their sides.
 #[derive(Clone, Debug)]
 pub struct Conflicts {
+    /// The file, whose `conflicts` have their sides.
     pub view: FileView,
+    /// The grants of its lines' and contenders' authors.
     pub authors: Authors,
     /// Each contender's operation, for its message and labels.
     pub operations: BTreeMap<OpId, Signed>,
+    /// The cut that was read.
     pub token: Token,
 }
 
 /// Which open conflicts to list.
 #[derive(Clone, Debug, Default)]
 pub struct Listing {
+    /// Only those in this file or directory. The empty path is the whole tree.
     pub scope: RepoPath,
     /// Only those that name an edit by this grant.
     pub author: Option<OpId>,
@@ -41,9 +45,11 @@ pub struct Listing {
 /// Some conflicts, in outline.
 #[derive(Clone, Debug)]
 pub struct ConflictPage {
+    /// By ascending id.
     pub conflicts: Vec<Conflict>,
     /// If there are more: what to go on after, with a client that reads exactly at `token`.
     pub next: Option<String>,
+    /// The cut that was read.
     pub token: Token,
 }
 

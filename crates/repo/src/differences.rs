@@ -9,7 +9,9 @@ use crate::Client;
 /// One file at two cuts. It is `None` where it was not in the tree.
 #[derive(Clone, Debug)]
 pub struct Difference {
+    /// At the earlier cut.
     pub before: Option<(Entry, Content)>,
+    /// At the later cut.
     pub after: Option<(Entry, Content)>,
 }
 

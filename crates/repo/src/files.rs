@@ -7,6 +7,7 @@ use ogv_core::{Carried, Code, FileView, RepoPath, Result, SourceIx, Span, Token,
 use crate::{Client, wrong_reply};
 
 impl Client {
+    /// Reads one file, by its path or its id. `wanted` picks its lines, and what else to report.
     pub async fn read(&self, target: Target, wanted: Wanted) -> Result<FileView> {
         Ok(self.read_all(vec![(target, wanted)]).await?.remove(0))
     }

@@ -101,6 +101,7 @@ pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
 pub struct Home(pub PathBuf);
 
 impl Home {
+    /// Finds it, without creating anything.
     pub fn locate() -> Result<Self> {
         let chosen = std::env::var_os("OGV_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
         match chosen.or_else(|| Some(dirs::config_dir()?.join("ogv"))) {
@@ -109,6 +110,7 @@ impl Home {
         }
     }
 
+    /// Where the user's own key is kept.
     pub fn key_path(&self) -> PathBuf {
         self.0.join("key.json")
     }

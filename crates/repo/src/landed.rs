@@ -12,6 +12,7 @@ use crate::report::{Conflict, Credit};
 pub struct Landed {
     /// All zeros unless `saved`.
     pub op: OpId,
+    /// A cut that has the change. Another client that observes it sees the change too.
     pub token: Token,
     /// False after a dry run, and for a decision that came too late: its caller looks again.
     pub saved: bool,
@@ -40,6 +41,7 @@ pub struct Landed {
 pub struct Outcome {
     /// Its path, or the last that it had.
     pub path: RepoPath,
+    /// Whether the file has the change.
     pub fate: Standing,
     /// Why it is held.
     pub why: Option<Why>,
@@ -47,6 +49,7 @@ pub struct Outcome {
     pub view: FileView,
 }
 
+/// What has become of a change's edits to one file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
@@ -61,6 +64,7 @@ pub enum Standing {
 }
 
 impl Standing {
+    /// As JSON spells it.
     pub fn name(self) -> &'static str {
         match self {
             Self::Applied => "applied",
@@ -74,7 +78,9 @@ impl Standing {
 /// Some lines of one operation, in one file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lost {
+    /// The file.
     pub path: RepoPath,
+    /// The operation that wrote them.
     pub credit: Credit,
     /// How many. It is 0 for a held edit that is dropped whole and has no lines, or whose lines were not read.
     pub lines: u32,

@@ -17,8 +17,11 @@ const PAGES: Range<u32> = 32..1024;
 /// An operation, with what it takes to show it.
 #[derive(Clone, Debug)]
 pub struct Shown {
+    /// The operation itself.
     pub signed: Signed,
+    /// The grant of its signer.
     pub author: Author,
+    /// The pack in which it is saved.
     pub position: Position,
     /// The operations that it publishes or lists, which hold its edits.
     pub parts: Vec<Signed>,

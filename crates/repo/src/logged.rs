@@ -17,7 +17,9 @@ pub struct Search {
     pub scope: RepoPath,
     /// A name, `SPONSOR/NAME` or a public key.
     pub author: Option<String>,
+    /// It has all of these labels.
     pub labels: BTreeMap<String, String>,
+    /// Its stamp is in this range, in milliseconds since 1970.
     pub stamps: Option<Range<u64>>,
     /// It is not in this cut.
     pub since: Option<Token>,
@@ -30,10 +32,15 @@ pub struct Search {
 /// An operation without its text.
 #[derive(Clone, Debug)]
 pub struct Logged {
+    /// Its id, author and time.
     pub credit: Credit,
+    /// What sort of operation it is.
     pub kind: OpKind,
+    /// Its author's message.
     pub message: String,
+    /// Such as the model and the run.
     pub labels: BTreeMap<String, String>,
+    /// The operations that it builds on.
     pub parents: Vec<OpId>,
     /// Each with its path, or the last that it had.
     pub files: Vec<(FileId, RepoPath)>,
@@ -98,6 +105,7 @@ impl Client {
         Ok(credited.boxed())
     }
 
+    /// Looks up the author of one entry of [`Client::log`].
     pub async fn credited(&self, summary: Summary) -> Result<Logged> {
         let Summary { id, author, vouched, parents, stamp, message, labels, kind, files, .. } = summary;
         let credit = Credit::new(id, self.authors([author]).await?.get(author), vouched.as_deref(), stamp);

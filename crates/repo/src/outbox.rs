@@ -17,6 +17,7 @@ use crate::{Client, Landed, Parcel, Plan, write_private};
 /// A change that is signed, and may or may not be saved.
 #[derive(Clone, Debug)]
 pub struct Unconfirmed {
+    /// The signed change.
     pub parcel: Arc<Parcel>,
     /// From [`Client::once`]: names what its caller was asked to do.
     pub request: Option<Hash>,

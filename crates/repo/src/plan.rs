@@ -19,11 +19,13 @@ pub type Remake = Arc<dyn Fn(Arc<FileView>) -> BoxFuture<'static, Result<Option<
 /// A draft, and how to land it. Nothing is signed or saved yet.
 #[derive(Clone, Default)]
 pub struct Plan {
+    /// The edits.
     pub draft: Draft,
     /// The message, unless another is given.
     pub summary: String,
     /// Lets each file apply or be held alone.
     pub each_file: bool,
+    /// What to do, in place of being held, about a file that has changed since it was read.
     pub remake: Option<Remake>,
     /// Reads each file back with its lines and their authors.
     pub reads_lines: bool,
@@ -46,9 +48,11 @@ pub struct Plan {
 /// A part of a change that is too large to hold in memory, from [`Client::stage`](crate::Client::stage).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Staged {
+    /// The operation that holds the part.
     pub op: OpId,
     /// The file of each of its edits.
     pub files: Vec<FileId>,
+    /// Whether it was saved for a claim to list. If not, its files land or are held one by one.
     pub is_claimed: bool,
 }
 
@@ -68,6 +72,7 @@ impl Plan {
 /// A signed change. It applies once, however often and from wherever it is sent.
 #[derive(Clone, Debug)]
 pub struct Parcel {
+    /// Its operations, in the order that they must be saved.
     pub sealed: Sealed,
     pub(crate) notes: Notes,
 }
@@ -95,10 +100,12 @@ impl From<Sealed> for Parcel {
 }
 
 impl Parcel {
+    /// The id by which the change is known.
     pub fn op(&self) -> OpId {
         self.sealed.op
     }
 
+    /// The message that it was signed with.
     pub fn message(&self) -> &str {
         self.sealed.operations().last().map_or("", |last| &last.op.message)
     }
@@ -109,10 +116,12 @@ impl Parcel {
         ogv_edit::view_after(view, &self.sealed)
     }
 
+    /// For storing it, or handing it to another process. It holds no secret.
     pub fn to_bytes(&self) -> Vec<u8> {
         codec::append(&(self.sealed.op, self.sealed.submissions(), &self.notes), vec![FORMAT])
     }
 
+    /// Reads what [`Parcel::to_bytes`] gave.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let Some((&FORMAT, rest)) = bytes.split_first() else {
             fail!(UnsupportedVersion, "this is not a signed change of format {FORMAT}"; "upgrade ogv");

@@ -26,16 +26,20 @@ const REMEMBERED: usize = 4096;
 /// Merges one file three ways, or gives `None` to leave the conflict open.
 pub type Tool = Arc<dyn Fn(RepoPath, Versions) -> BoxFuture<'static, Result<Option<Bytes>>> + Send + Sync>;
 
+/// How a bot decides a conflict.
 #[derive(Clone)]
 pub enum Remedy {
     /// Keeps every block.
     All,
+    /// Combines changes to different lines or words, and leaves the conflict open if they overlap.
     Merge(Grain),
+    /// Has a tool merge in each held edit.
     Tool(Tool),
     /// Where several made the very same change, keeps it once.
     Once,
 }
 
+/// A remedy for the paths that match a glob.
 #[derive(Clone)]
 pub struct Rule {
     paths: GlobMatcher,
@@ -69,6 +73,7 @@ pub struct Round {
     pub open: u64,
 }
 
+/// The bot behind `ogv resolve`. It decides routine conflicts by rules, and leaves the rest.
 pub struct Resolver {
     client: Client,
     rules: Vec<Rule>,

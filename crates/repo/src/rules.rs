@@ -44,6 +44,7 @@ impl Rules {
         (Self(rules), faults)
     }
 
+    /// Whether this file is such a list.
     pub fn keeps_all(&self, path: &RepoPath) -> bool {
         self.0.iter().any(|rule| rule.matches(path))
     }

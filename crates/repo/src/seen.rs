@@ -14,8 +14,11 @@ use crate::{Client, write_private};
 /// A conflict at the cut where it was shown. It is small, and can be stored or sent to another process.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Seen {
+    /// Its id.
     pub conflict: ConflictId,
+    /// The cut at which it was shown.
     pub token: Token,
+    /// How much of it was shown, which bounds what a decision may remove.
     pub sight: Sight,
     /// Spares a look-up.
     pub file: Option<FileId>,
@@ -86,6 +89,7 @@ impl Sightings {
         Self { file, sightings: sightings.unwrap_or_default() }
     }
 
+    /// How it was last shown, if it was.
     pub fn last(&self, conflict: ConflictId) -> Option<Seen> {
         let found = self.sightings.iter().find(|it| it.conflicts.contains(&conflict))?;
         let sight = if found.has_sides { Sight::Sides } else { Sight::Outline };
@@ -117,6 +121,7 @@ impl Sightings {
         }
     }
 
+    /// For a conflict that has been decided.
     pub fn forget(&mut self, conflict: ConflictId) {
         if self.sightings.iter_mut().any(|old| old.conflicts.remove(&conflict)) {
             self.save();

@@ -18,6 +18,7 @@ const BATCH: usize = 64;
 /// How much of an operation to tell.
 #[derive(Clone, Debug)]
 pub struct Telling {
+    /// Whether to fetch each edit's hunks.
     pub with_lines: bool,
     /// This file's edits come before the others.
     pub first: Option<FileId>,
@@ -25,11 +26,16 @@ pub struct Telling {
     pub edits: Range<usize>,
 }
 
+/// An operation as `ogv show` prints it, from [`Client::tell`].
 #[derive(Clone, Debug)]
 pub struct Told {
+    /// Its id, author and time.
     pub credit: Credit,
+    /// Its author's message.
     pub message: String,
+    /// Such as the model and the run.
     pub labels: BTreeMap<String, String>,
+    /// The operations that it builds on.
     pub parents: Vec<OpId>,
     /// What it does, if it changes no file.
     pub purpose: Option<String>,
@@ -37,21 +43,27 @@ pub struct Told {
     pub part_of: Option<OpId>,
     /// How many edits it has, with those of its parts.
     pub total: usize,
+    /// Those that were asked for.
     pub edits: Vec<ToldEdit>,
 }
 
+/// What an operation does to one file.
 #[derive(Clone, Debug)]
 pub struct ToldEdit {
+    /// The file's id.
     pub file: FileId,
     /// The file's path now, or the last that it had.
     pub path: RepoPath,
     /// Such as "new file" or "changed".
     pub what: String,
+    /// What has become of the edit, if that is known.
     pub fate: Option<Fate>,
+    /// Empty unless lines were asked for.
     pub hunks: Vec<TracedHunk>,
 }
 
 impl ToldEdit {
+    /// Such as "applied", for a person to read.
     pub fn fate_in_words(&self) -> Option<String> {
         Some(match self.fate? {
             Fate::Applied => "applied".into(),
@@ -65,6 +77,7 @@ impl ToldEdit {
 }
 
 impl Telling {
+    /// Every edit.
     pub fn whole(with_lines: bool) -> Self {
         Self { with_lines, first: None, edits: 0..usize::MAX }
     }

@@ -43,15 +43,20 @@ struct Made {
 pub struct TracedHunk {
     /// Where its first added line stood, counted from 0, if [`Client::tell`] found it in the file.
     pub line: Option<u32>,
-    /// The lines around it there, apart from those of other hunks.
+    /// The lines above it there, apart from those of other hunks.
     pub above: Vec<Bytes>,
+    /// Likewise below it.
     pub below: Vec<Bytes>,
+    /// The lines that it took out, each with its ending.
     pub removed: Vec<Bytes>,
+    /// The lines that it put there.
     pub added: Vec<Bytes>,
+    /// Whether some of its lines are left out.
     pub is_cut_short: bool,
 }
 
 impl TracedHunk {
+    /// Whether its lines are not text to show.
     pub fn is_binary(&self) -> bool {
         self.removed.iter().chain(&self.added).any(|line| is_binary(line))
     }
@@ -65,10 +70,12 @@ pub struct Tracer<'a> {
 }
 
 impl<'a> Tracer<'a> {
+    /// With nothing fetched yet.
     pub fn new(client: &'a Client) -> Self {
         Self { client, operations: BTreeMap::new(), made: BTreeMap::new() }
     }
 
+    /// The lines that an edit removes and adds.
     pub async fn hunks(&mut self, edit: &Edit) -> Result<Vec<TracedHunk>> {
         let mut hunks = Vec::new();
         for (spends, pieces) in Vec::from_iter(hunks_of(edit)) {

@@ -24,6 +24,7 @@ const LISTED: usize = 10;
 pub enum Undone {
     /// A part of a large change stands for all of it.
     Operation(OpId),
+    /// Every operation that passes this filter.
     Passing(Filter),
 }
 
@@ -34,6 +35,7 @@ pub struct Undo {
     pub op: Option<String>,
     /// A name, `SPONSOR/NAME` or a public key.
     pub author: Option<String>,
+    /// Only the operations that have all of these labels.
     pub labels: BTreeMap<String, String>,
     /// Only the files that are, or were last, within these. With none, all files.
     pub paths: Vec<RepoPath>,

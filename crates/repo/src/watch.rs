@@ -24,6 +24,7 @@ const PACE: Duration = Duration::from_millis(50);
 /// What to watch.
 #[derive(Clone, Debug, Default)]
 pub struct Watching {
+    /// A file or a directory. The empty path is the whole tree.
     pub scope: RepoPath,
     /// Only what happens to this grant's edits.
     pub author: Option<OpId>,
@@ -32,6 +33,7 @@ pub struct Watching {
 /// What happened between two cuts.
 #[derive(Clone, Debug, Default)]
 pub struct Update {
+    /// The earlier cut.
     pub since: Token,
     /// Watching from this goes on with no gap.
     pub token: Token,
@@ -48,14 +50,19 @@ pub struct Update {
 /// Something that happened to an edit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
+    /// The edit's operation.
     pub op: OpId,
+    /// Its file.
     pub path: RepoPath,
+    /// What happened.
     pub happened: Happened,
+    /// The conflict, if one is known.
     pub conflict: Option<ConflictId>,
     /// The decision, if one did it.
     pub by: Option<Credit>,
 }
 
+/// What can happen to an edit after it is saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Happened {
@@ -87,6 +94,7 @@ impl Update {
         self.changed.retain(|it| it.before != it.after || !untouched.contains(&it.file));
     }
 
+    /// Whether it has no news.
     pub fn is_empty(&self) -> bool {
         self.changed.is_empty() && self.opened.is_empty() && self.notices.is_empty()
     }

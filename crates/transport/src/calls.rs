@@ -57,6 +57,7 @@ impl Client {
         Ok(self.request(wait).await?.token)
     }
 
+    /// Reads one file, by its path or its id.
     pub async fn read(&self, target: Target, wanted: Wanted) -> Result<FileView> {
         Ok(self.read_with_token(target, wanted).await?.0)
     }
@@ -241,6 +242,7 @@ impl Client {
         Ok((reply!(response.reply, Digest), response.token))
     }
 
+    /// Each node's health, alarms and metrics.
     pub async fn status(&self) -> Result<Vec<NodeStatus>> {
         Ok(reply!(self.call(Call::Status).await?.reply, Status))
     }

@@ -46,10 +46,12 @@ impl Client {
         Self { cluster, session, turn, timeout, retries: true, node: None, exact: None, answerer: None }
     }
 
+    /// The connections that this client uses.
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
     }
 
+    /// The key that it signs with.
     pub fn key(&self) -> &SecretKey {
         &self.session.bearer.key
     }

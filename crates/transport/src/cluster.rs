@@ -27,6 +27,7 @@ use crate::routes::{Routes, Turn};
 use crate::tuning::ROUTED_PATHS;
 use crate::{Client, reply, wrong_reply};
 
+/// How to connect. The defaults suit most programs.
 #[derive(Clone)]
 pub struct Options {
     /// How long one request is retried.

@@ -11,10 +11,14 @@ use crate::{Client, Stream, reply, start, wrong_reply};
 /// Files asked for in one call.
 const BATCH: usize = 512;
 
+/// One file of a checkout.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CheckedOut {
+    /// Its id.
     pub file: FileId,
+    /// Its path and mode.
     pub entry: Entry,
+    /// Its bytes or, for a large file, where they are.
     pub content: Content,
 }
 

@@ -13,8 +13,23 @@ use crate::stdio::Patient;
 const USAGE: u8 = 2;
 const RETRYABLE: u8 = 75;
 
+/// As with `grep`, only the exit status says so.
+#[derive(Debug)]
+pub struct NothingFound;
+
+impl std::fmt::Display for NothingFound {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.write_str("nothing was found")
+    }
+}
+
+impl std::error::Error for NothingFound {}
+
 /// The code is that of the first [`ogv_core::Error`] among the causes.
 pub fn report(failure: &anyhow::Error, as_json: bool) -> ExitCode {
+    if failure.is::<NothingFound>() {
+        return ExitCode::FAILURE;
+    }
     let io = failure.chain().find_map(|cause| cause.downcast_ref::<io::Error>());
     if io.is_some_and(|cause| cause.kind() == io::ErrorKind::BrokenPipe) {
         // The reader, such as `head` or a pager, has all that it wants.

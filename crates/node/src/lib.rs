@@ -8,6 +8,7 @@
 //! | `cluster` | Who the other nodes are, and calls to them |
 //! | `views` | Opens this node's views, and says how far they are |
 //! | `feed` | Brings saved packs to views |
+//! | `search` | Finds lines and files in one view |
 //! | `query` | Answers reads |
 //! | `ingest` | Checks operations, and seals them into packs for `ogv_store` |
 //! | `duties` | The work that a node signs itself |
@@ -24,6 +25,7 @@ mod node;
 mod query;
 mod rpc;
 mod scheduler;
+mod search;
 mod tuning;
 mod views;
 mod vitals;

@@ -17,12 +17,15 @@ use crate::namespace::{Namespace, Paths};
 use crate::operations::{Frontier, Operations};
 use crate::sets::{PendingClaim, Sets};
 use crate::shards::{Moves, Shards};
+use crate::sieve::Sieves;
 use crate::storage::{FileIx, Key, Storage};
 use crate::timeline::{Head, Timeline};
 use crate::{Catalog, Config, View};
 
 /// The part of the memory for caches that is for notices.
 const NOTICES_SHARE: u64 = 64;
+/// The part of it that sieves may take from the others.
+const SIEVES_SHARE: u64 = 3;
 
 /// What the parts keep in memory alone. It is committed with the rows, after the logs are synced.
 #[derive(Default, Serialize, Deserialize)]
@@ -92,6 +95,7 @@ impl View {
                 contents: contents.clone(),
                 operations: operations.clone(),
             },
+            sieves: Sieves::new(cache_bytes / SIEVES_SHARE),
             applying: Mutex::default(),
             shards,
             storage,

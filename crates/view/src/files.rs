@@ -212,14 +212,19 @@ impl Files {
 
     /// The files of `shards` that are `wanted`.
     pub fn select(&self, shards: ShardSet, wanted: impl Fn(FileIx, &File) -> bool) -> Vec<FileIx> {
+        self.pick(shards, |ix, file| wanted(ix, file).then_some(ix))
+    }
+
+    /// What `take` gives for the files of `shards`.
+    pub fn pick<T>(&self, shards: ShardSet, take: impl Fn(FileIx, &File) -> Option<T>) -> Vec<T> {
         let (mut found, blocks) = (Vec::new(), self.read().blocks.len());
         for block in 0..blocks {
             let table = self.read();
             let numbered = ((block * FILES_PER_BLOCK) as FileIx..).zip(&table.blocks[block]);
             found.extend(
                 numbered
-                    .filter(|(ix, file)| shards.contains(Shard::of_file(file.id)) && wanted(*ix, file))
-                    .map(|(ix, _)| ix),
+                    .filter(|(_, file)| shards.contains(Shard::of_file(file.id)))
+                    .filter_map(|(ix, file)| take(ix, file)),
             );
         }
         found

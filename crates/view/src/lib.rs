@@ -19,7 +19,8 @@
 //! | `namespace` | Which file has which path |
 //! | `content` | Reduced files |
 //! | `conflicts`, `digest` | The index of open conflicts; the running sums |
-//! | `apply`, `commit`, `moving`, `read`, `check`, `trial`, `audit` | No state: the work that takes several parts |
+//! | `sieve` | Which words each file may have |
+//! | `apply`, `commit`, `moving`, `read`, `search`, `check`, `trial`, `audit` | No state: the work that takes several parts |
 
 mod apply;
 mod audit;
@@ -36,8 +37,10 @@ mod moving;
 mod namespace;
 mod operations;
 mod read;
+mod search;
 mod sets;
 mod shards;
+mod sieve;
 mod slice;
 mod storage;
 mod timeline;
@@ -59,8 +62,10 @@ use ogv_core::{
     ClusterId, Cut, FileId, OpId, Position, ReceiptKey, RepoPath, Result, Shard, ShardSet, Signed, Token,
 };
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+pub use search::{Candidate, Hunt, Names, Searchable};
 use serde::{Deserialize, Serialize};
 pub use sets::PendingClaim;
+pub use sieve::{FOLDED_INTO_ASCII, Needs};
 pub use slice::{Piece, Slice, pieces};
 pub use timeline::Snapshot;
 
@@ -94,6 +99,7 @@ pub struct View {
     contents: Arc<content::Contents>,
     conflicts: conflicts::Conflicts,
     digests: digest::Digests,
+    sieves: sieve::Sieves,
     /// Held while packs are applied, and while a commit sets aside what it will save.
     applying: Mutex<()>,
 }
@@ -261,10 +267,16 @@ impl View {
 
     /// Lets the caches of files fill only so many eighths of their memory.
     pub fn limit_caches(&self, eighths: u64) {
-        self.contents.limit_caches(eighths);
+        self.sieves.limit(eighths);
+        self.contents.limit_caches(eighths, self.sieves.bytes());
     }
 
-    pub fn metrics(&self) -> [(&'static str, f64); 13] {
+    /// Takes the memory that sieves have come to need from the caches of files.
+    pub fn lend_to_sieves(&self) {
+        self.limit_caches(self.sieves.eighths());
+    }
+
+    pub fn metrics(&self) -> [(&'static str, f64); 14] {
         let [(cached_files, image_bytes), (cached_tracks, track_bytes)] = self.contents.load();
         let [saved_images, saved_tracks] =
             self.chains.checkpoint_bytes.each_ref().map(|it| it.load(Ordering::Relaxed));
@@ -281,6 +293,7 @@ impl View {
             ("view_image_checkpoint_bytes_total", saved_images as f64),
             ("view_cache_bytes", (image_bytes + track_bytes) as f64),
             ("view_track_cache_bytes", track_bytes as f64),
+            ("view_sieve_bytes", self.sieves.bytes() as f64),
             ("view_cached_tracks", cached_tracks as f64),
             ("view_cached_files", cached_files as f64),
         ]

@@ -109,6 +109,7 @@ impl View {
         for ix in files {
             self.files.write().change(ix).content = Chain::default();
             self.contents.forget(ix);
+            self.sieves.put(ix, None);
         }
         self.storage.logs.discard(Space::of(shard));
         self.operations.forget_recent();

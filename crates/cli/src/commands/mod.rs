@@ -15,7 +15,9 @@ mod decide;
 mod demo;
 mod diff;
 mod digest;
+mod find;
 mod git;
+mod grep;
 mod import;
 mod key;
 mod land;
@@ -67,6 +69,8 @@ commands! {
     Sync => sync,
     Cat => cat,
     Ls => ls,
+    Grep => grep,
+    Find => find,
     Log => log,
     Show => show,
     Blame => blame,
@@ -106,6 +110,7 @@ impl Command {
         use Command::*;
         match self {
             Status(_) | Diff(_) | Mv(_) | Cat(_) | Ls(_) | Log(_) | Show(_) | Blame(_) => Some(1),
+            Grep(_) | Find(_) => Some(1),
             Conflicts(_) | Decide(_) | Tag(_) | Watch(_) | Completions(_) | Man(_) => Some(1),
             Land(_) | Sync(_) => Some(2),
             Clone(_) => Some(4),

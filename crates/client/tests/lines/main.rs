@@ -5,6 +5,7 @@ mod actions;
 mod decisions;
 mod guards;
 mod model;
+mod search;
 mod sizes;
 mod story;
 mod undo;

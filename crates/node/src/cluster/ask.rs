@@ -1,9 +1,18 @@
 //! What one node asks another's view or store, for reads that came after the first release.
 
-use ogv_core::api::{LogCursor, LogFilter, Reading};
+use ogv_core::api::{LogCursor, LogFilter, Reading, SearchCursor, Searching};
 use ogv_core::{FileId, OpId, Position, RepoPath, ShardSet, Token};
 use ogv_view::{Checking, Listing};
 use serde::{Deserialize, Serialize};
+
+/// Up to `limit` matches in some shards, from `from` on.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SearchPart {
+    pub searching: Searching,
+    pub shards: ShardSet,
+    pub from: SearchCursor,
+    pub limit: u32,
+}
 
 /// Each is answered with a `Result` of what its handler in `query/ask.rs` returns. New ones go at the end.
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,4 +44,5 @@ pub enum Ask {
     },
     /// Of a store: the operations at these places in their packs.
     Summarise(Vec<(Position, u32)>),
+    Grep(SearchPart),
 }

@@ -11,7 +11,7 @@ mod scatter;
 mod topology;
 
 pub use agreement::Agreement;
-pub use ask::Ask;
+pub use ask::{Ask, SearchPart};
 pub use ballot::Vote;
 pub use membership::Membership;
 pub use message::{FeedRequest, PeerCall, Question, reply};

@@ -74,6 +74,9 @@ impl Query {
                 self.check_token(&since)?;
                 Answer::Changes(self.changes(since, scope, after, limit, &token).await?)
             }
+            Search { searching, from, limit } => {
+                Answer::Search(self.search(&live, searching, (from, limit), &snapshot).await?)
+            }
             Moved { paths, since } => {
                 self.check_token(&since)?;
                 let since = live.snapshot(&since, true).await?;

@@ -11,6 +11,7 @@ mod gather;
 mod history;
 mod log;
 mod operations;
+mod search;
 
 use std::sync::Arc;
 

@@ -18,6 +18,8 @@ pub enum Work {
     Checkout,
     /// A list of conflicts, which at an old cut may take a core for seconds.
     List,
+    /// Searching some files. All searches together take half of the cores at most.
+    Search,
     Digest,
     /// Hashing files ahead of an audit.
     Audit,
@@ -29,7 +31,7 @@ pub enum Work {
 }
 
 pub struct Turns {
-    classes: [Semaphore; 7],
+    classes: [Semaphore; 8],
     files: [Semaphore; FILE_LANES],
 }
 
@@ -37,18 +39,20 @@ pub type Turn<'a> = SemaphorePermit<'a>;
 
 impl Turns {
     pub fn new(cores: usize) -> Self {
-        let at_once = [SLOW_JOBS, LOADS, cores.div_ceil(2), cores.clamp(2, 3), 1, 1, STAGING_BYTES];
+        let half = cores.div_ceil(2);
+        let at_once = [SLOW_JOBS, LOADS, half, cores.clamp(2, 3), half, 1, 1, STAGING_BYTES];
         Self { classes: at_once.map(Semaphore::new), files: std::array::from_fn(|_| Semaphore::new(2)) }
     }
 
     /// Work that clients can pile up is refused after a while.
     pub async fn take(&self, work: Work) -> Result<Turn<'_>> {
-        let [slow, load, checkout, list, digest, audit, stage] = &self.classes;
+        let [slow, load, checkout, list, search, digest, audit, stage] = &self.classes;
         let (class, count, patience) = match work {
             Work::Slow => (slow, 1, Duration::MAX),
             Work::Load => (load, 1, Duration::MAX),
             Work::Checkout => (checkout, 1, Duration::MAX),
             Work::List => (list, 1, ROOM_WAIT),
+            Work::Search => (search, 1, ROOM_WAIT),
             Work::Digest => (digest, 1, Duration::MAX),
             Work::Audit => (audit, 1, Duration::MAX),
             Work::Stage(bytes) => (stage, bytes.min(STAGING_BYTES) as u32, Duration::MAX),
@@ -57,7 +61,8 @@ impl Turns {
         match timeout(patience, class.acquire_many(count)).await {
             Ok(turn) => Ok(turn.expect("no semaphore is closed")),
             Err(_) => {
-                fail!(Overloaded, "too many are reading conflicts on this node"; "wait a moment and try again")
+                let doing = if matches!(work, Work::Search) { "searching" } else { "reading conflicts" };
+                fail!(Overloaded, "too many are {doing} on this node"; "wait a moment and try again")
             }
         }
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ogv_core::api::{Subject, Target};
 use ogv_core::{Code, Cut, Error, Hash, Result, ShardSet, Token, Wanted, WantedConflicts, codec, fail};
 use ogv_disk::{background, blocking};
+use ogv_net::Lease;
 use ogv_view::{Slice, Snapshot, View};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard, watch};
@@ -45,6 +46,8 @@ pub struct LiveView {
     pub was_audited: AtomicBool,
     /// When it was last asked for its sums.
     pub(super) digested: Mutex<Option<Instant>>,
+    /// When it was last searched for a word.
+    pub(super) searched: Mutex<Option<Instant>>,
     is_ready: AtomicBool,
     is_closed: AtomicBool,
     failure: Mutex<Option<Error>>,
@@ -69,6 +72,7 @@ impl LiveView {
             scheduler,
             was_audited,
             digested,
+            searched: Mutex::default(),
             is_ready,
             is_closed,
             failure,
@@ -221,6 +225,11 @@ impl LiveView {
 
     pub async fn turn(&self, work: Work) -> Result<Turn<'_>> {
         self.scheduler.turn(work).await
+    }
+
+    /// Counts memory in the node's budget for as long as the result is kept.
+    pub fn charge(&self, bytes: usize) -> Lease {
+        self.scheduler.budget.charge(bytes)
     }
 
     pub async fn until(&self, is_enough: impl Fn(&Cut) -> bool) -> Arc<Cut> {

@@ -6,6 +6,7 @@ mod live;
 mod manager;
 mod moves;
 mod set;
+mod sifting;
 mod sums;
 mod upkeep;
 mod waiters;

@@ -57,6 +57,7 @@ impl ViewManager {
         let mut served = self.feed(live);
         served.tasks.spawn(served.live.clone().keep_materialising());
         served.tasks.spawn(served.live.clone().keep_hashing());
+        served.tasks.spawn(served.live.clone().keep_sifting());
         self.views.replace(Some(served.live.clone()));
         served
     }

@@ -12,6 +12,7 @@ mod picture;
 mod seeding;
 mod step;
 mod tracked;
+mod unpacked;
 
 use alloc::{boxed::Box, vec::Vec};
 
@@ -21,6 +22,7 @@ use ogv_core::{Age, EditId, FileId, ImageUpdate, ImageVersion, OpId, Patch, Rece
 pub use picture::Picture;
 use serde::{Deserialize, Serialize};
 use step::{Known, Step};
+pub use unpacked::Unpacked;
 
 use crate::track::pool::make_room;
 use crate::track::record::{Depth, Ending};

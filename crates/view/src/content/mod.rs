@@ -100,9 +100,9 @@ impl Contents {
         Self { files, timeline, chains, namespace, images, tracks, cache_bytes: bytes }
     }
 
-    /// Lets the caches fill only so many eighths of their memory.
-    pub fn limit_caches(&self, eighths: u64) {
-        let bytes = self.cache_bytes / 8 * eighths;
+    /// Lets the caches fill only so many eighths of their memory, less what is `lent`.
+    pub fn limit_caches(&self, eighths: u64, lent: u64) {
+        let bytes = (self.cache_bytes / 8 * eighths).saturating_sub(lent);
         self.images.set_capacity(bytes - bytes / TRACKS_SHARE);
         self.tracks.set_capacity(bytes / TRACKS_SHARE);
     }

@@ -6,6 +6,7 @@
 mod list;
 mod paths;
 mod tree;
+mod walk;
 
 use std::sync::Arc;
 
@@ -177,7 +178,7 @@ impl Namespace {
     }
 
     /// Of the files that have ever claimed `path`, the one that has it in the tree.
-    fn holder(&self, path: &[u8], claimants: &[Claimant], snapshot: &Snapshot) -> Result<Option<Holder>> {
+    pub fn holder(&self, path: &[u8], claimants: &[Claimant], snapshot: &Snapshot) -> Result<Option<Holder>> {
         match self.best(path, claimants, snapshot)? {
             Some((ix, _)) if self.rival(ix, snapshot)?.is_some() => Ok(None),
             best => Ok(best),

@@ -9,6 +9,7 @@ mod ignoring;
 mod landing;
 mod merging;
 mod reading;
+mod searching;
 mod syncing;
 mod tutorial;
 mod whole;

@@ -4,6 +4,7 @@ mod claims;
 mod conflicts;
 mod log;
 mod query;
+mod search;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,6 +14,7 @@ pub use claims::*;
 pub use conflicts::*;
 pub use log::*;
 pub use query::*;
+pub use search::*;
 use serde::{Deserialize, Serialize};
 
 use crate::*;

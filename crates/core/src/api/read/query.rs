@@ -37,6 +37,8 @@ pub enum Query {
         paths: Vec<RepoPath>,
         since: Token,
     },
+    /// Up to `limit` matches from `from` on.
+    Search { searching: Searching, from: SearchCursor, limit: u32 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +52,7 @@ pub enum Answer {
     FileLog(LogPage),
     Changes(Page<FileChanges>),
     Moved(Vec<Option<RepoPath>>),
+    Search(SearchPage),
 }
 
 impl Query {
@@ -67,6 +70,7 @@ impl Query {
             Query::Set(op) => (Aim::Shard(Shard::of_op(*op)), Pace::Quick),
             Query::FileLog { target, .. } => (target.aim(), Pace::Sweep),
             Query::Conflicts { .. } | Query::Log { .. } | Query::Changes { .. } => (Aim::Any, Pace::Sweep),
+            Query::Search { .. } => (Aim::Any, Pace::Sweep),
             Query::Moved { .. } => (Aim::Any, Pace::Quick),
         }
     }
@@ -77,7 +81,7 @@ impl Query {
             |it: &Reading| it.wanted.fates.is_empty() && it.wanted.conflicts == WantedConflicts::None;
         match self {
             Query::Files { readings, .. } => readings.iter().all(is_plain),
-            Query::Log { .. } | Query::FileLog { .. } | Query::Changes { .. } => true,
+            Query::Log { .. } | Query::FileLog { .. } | Query::Changes { .. } | Query::Search { .. } => true,
             _ => false,
         }
     }

@@ -1,0 +1,209 @@
+//! A search's pattern and globs, compiled, and the lines of one text that match.
+
+use std::ops::Range;
+
+use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
+use memchr::{memchr, memchr_iter, memrchr};
+use ogv_core::api::Searching;
+use ogv_core::{Result, error, fail};
+use ogv_view::{FOLDED_INTO_ASCII, Names, Needs};
+use regex_automata::meta::Regex;
+use regex_automata::nfa::thompson::WhichCaptures;
+use regex_syntax::hir::{
+    Class, ClassBytes, ClassBytesRange, ClassUnicode, ClassUnicodeRange, Hir, HirKind, Look, Repetition,
+};
+
+use crate::search::tuning::{AUTOMATON_BYTES, CACHE_BYTES, LINE_STEPS, SLICE_STEPS};
+
+const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+
+pub struct Pattern {
+    regex: Regex,
+    pub needs: Needs,
+    /// The most steps that a byte of text can take: how many places in the pattern a match may have reached at once.
+    width: usize,
+}
+
+/// A line that matches, as its number from 0 and its bytes, and the bytes of it that match first.
+pub struct Match {
+    pub number: u32,
+    pub line: Range<usize>,
+    pub at: Range<usize>,
+}
+
+/// How far a text was searched.
+#[derive(PartialEq)]
+pub enum Reached {
+    End,
+    Line(u32),
+    /// A line that might take too long.
+    LongLine,
+}
+
+impl Pattern {
+    pub fn new(text: &str, &Searching { fixed, word, ignore_case, .. }: &Searching) -> Result<Self> {
+        let refusal = |cause: &dyn std::fmt::Display| {
+            let cause = cause.to_string();
+            let cause = cause.lines().last().unwrap_or_default().trim_start_matches("error: ");
+            error!(Invalid, "the pattern cannot be used: {cause}"; "mend it, or search for it as fixed text")
+        };
+        let text = if fixed { regex_syntax::escape(text) } else { text.into() };
+        let mut parser = regex_syntax::ParserBuilder::new();
+        let parsed = parser.utf8(false).case_insensitive(ignore_case).build().parse(&text);
+        let parsed = within_a_line(parsed.map_err(|cause| refusal(&cause))?)?;
+        let [start, end] = [Look::WordStartHalfUnicode, Look::WordEndHalfUnicode].map(Hir::look);
+        let whole = if word { Hir::concat(vec![start, parsed.clone(), end]) } else { parsed.clone() };
+        // Building a whole automaton ahead can take a small pattern seconds, and cannot be stopped.
+        let config = Regex::config()
+            .dfa(false)
+            .utf8_empty(false)
+            .which_captures(WhichCaptures::Implicit)
+            .nfa_size_limit(Some(AUTOMATON_BYTES))
+            .hybrid_cache_capacity(CACHE_BYTES);
+        let regex = Regex::builder().configure(config).build_from_hir(&whole);
+        let regex = regex.map_err(|_| refusal(&"it is too large"))?;
+        // Plain text is found in one pass, however long it is.
+        let width = if whole.properties().is_literal() { 1 } else { width(&parsed).max(1) };
+        Ok(Self { regex, needs: needs(&parsed), width })
+    }
+
+    /// Up to `most` matches from line `first` on. Now and then, but not before its first line, it asks whether to stop.
+    pub fn find(
+        &self,
+        text: &[u8],
+        first: u32,
+        most: usize,
+        is_late: impl Fn() -> bool,
+    ) -> (Vec<Match>, Reached) {
+        let end_of_line = |at: usize| memchr(b'\n', &text[at..]).map_or(text.len(), |end| at + end + 1);
+        let mut start =
+            (0..first).try_fold(0, |at, _| (at < text.len()).then(|| end_of_line(at))).unwrap_or(text.len());
+        let (mut found, mut number, mut end) = (Vec::new(), first, start);
+        while start < text.len() {
+            if found.len() == most || start == end && number > first && is_late() {
+                return (found, Reached::Line(number));
+            }
+            if start == end {
+                end = end_of_line(text.len().min(start + SLICE_STEPS / self.width));
+                if (end - start).saturating_mul(self.width) > LINE_STEPS {
+                    return (found, Reached::LongLine);
+                }
+            }
+            let from =
+                if start == 0 && text.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { start };
+            // Without its last newline, or there would be an empty line after that.
+            let lines = &text[from..end];
+            let Some(matched) = self.regex.find(lines.strip_suffix(b"\n").unwrap_or(lines)) else {
+                let passed = if end < text.len() { memchr_iter(b'\n', lines).count() } else { 0 };
+                (start, number) = (end, number + passed as u32);
+                continue;
+            };
+            let at = from + matched.start()..from + matched.end();
+            let line = memrchr(b'\n', &text[..at.start]).map_or(0, |end| end + 1)..end_of_line(at.end);
+            number += memchr_iter(b'\n', &text[start..line.start]).count() as u32;
+            found.push(Match { number, at: at.start - line.start..at.end - line.start, line: line.clone() });
+            (start, number) = (line.end, number + 1);
+        }
+        (found, Reached::End)
+    }
+}
+
+/// The same pattern, but that it matches no newline, and takes each line for the whole text.
+fn within_a_line(pattern: Hir) -> Result<Hir> {
+    let each = |parts: Vec<Hir>| parts.into_iter().map(within_a_line).collect::<Result<Vec<_>>>();
+    Ok(match pattern.into_kind() {
+        HirKind::Empty => Hir::empty(),
+        HirKind::Literal(text) if text.0.contains(&b'\n') => {
+            fail!(Invalid, "a pattern matches within one line, and this one has a newline")
+        }
+        HirKind::Literal(text) => Hir::literal(text.0),
+        HirKind::Class(mut class) => {
+            match &mut class {
+                Class::Unicode(it) => it.difference(&ClassUnicode::new([ClassUnicodeRange::new('\n', '\n')])),
+                Class::Bytes(it) => it.difference(&ClassBytes::new([ClassBytesRange::new(b'\n', b'\n')])),
+            }
+            Hir::class(class)
+        }
+        HirKind::Look(Look::Start) => Hir::look(Look::StartLF),
+        HirKind::Look(Look::End) => Hir::look(Look::EndLF),
+        HirKind::Look(look) => Hir::look(look),
+        HirKind::Capture(group) => within_a_line(*group.sub)?,
+        HirKind::Repetition(it) => Hir::repetition(Repetition { sub: within_a_line(*it.sub)?.into(), ..it }),
+        HirKind::Concat(parts) => Hir::concat(each(parts)?),
+        HirKind::Alternation(parts) => Hir::alternation(each(parts)?),
+    })
+}
+
+fn width(pattern: &Hir) -> usize {
+    match pattern.kind() {
+        HirKind::Empty | HirKind::Look(_) | HirKind::Class(_) => 1,
+        HirKind::Literal(text) => text.0.len(),
+        HirKind::Capture(group) => width(&group.sub),
+        HirKind::Repetition(it) => width(&it.sub).saturating_mul(it.max.unwrap_or(it.min).max(1) as usize),
+        HirKind::Concat(parts) | HirKind::Alternation(parts) => {
+            parts.iter().map(width).fold(0, usize::saturating_add)
+        }
+    }
+}
+
+fn needs(pattern: &Hir) -> Needs {
+    match pattern.kind() {
+        HirKind::Literal(text) => Needs::text(&text.0),
+        HirKind::Repetition(it) if it.min > 0 => needs(&it.sub),
+        HirKind::Alternation(parts) => Needs::Any(parts.iter().map(needs).collect()),
+        HirKind::Concat(parts) => {
+            // The plain parts are spelled out, with a space for each other part.
+            let (mut spelled, mut all) = (Vec::new(), Vec::new());
+            for part in parts {
+                match part.kind() {
+                    HirKind::Literal(text) => spelled.extend_from_slice(&text.0),
+                    HirKind::Class(class) => spelled.push(one_letter(class).unwrap_or(b' ')),
+                    _ => (spelled.push(b' '), all.push(needs(part))).1,
+                }
+            }
+            Needs::All([Needs::text(&spelled)].into_iter().chain(all).collect())
+        }
+        _ => Needs::NOTHING,
+    }
+}
+
+/// The letter of ASCII that a class has, if it has only that, in any cases.
+fn one_letter(class: &Class) -> Option<u8> {
+    let Class::Unicode(class) = class else { return None };
+    let letters = class.iter().flat_map(|range| range.start()..=range.end());
+    let mut letters = letters.filter(|it| !FOLDED_INTO_ASCII.contains(it)).map(|it| it.to_ascii_lowercase());
+    let first = letters.next().filter(char::is_ascii)?;
+    letters.all(|other| other == first).then_some(first as u8)
+}
+
+/// Which paths a search's globs let through.
+pub fn names(searching: &Searching) -> Result<Names> {
+    let ignore_case = searching.ignore_case && searching.pattern.is_none();
+    let [mut wanted, mut unwanted] = [GlobSetBuilder::new(), GlobSetBuilder::new()];
+    for given in &searching.globs {
+        let (set, glob) = match given.strip_prefix('!') {
+            Some(glob) => (&mut unwanted, glob),
+            None => (&mut wanted, &given[..]),
+        };
+        let glob = glob.trim_end_matches('/');
+        let glob =
+            if glob.contains('/') { glob.trim_start_matches('/').into() } else { format!("**/{glob}") };
+        // As in `.gitignore`, leaving out a directory leaves out all that is in it.
+        let beneath = (given.starts_with('!') || given.ends_with('/')).then(|| format!("{glob}/**"));
+        for glob in beneath.into_iter().chain((!given.ends_with('/')).then_some(glob)) {
+            let built = GlobBuilder::new(&glob).literal_separator(true).case_insensitive(ignore_case).build();
+            set.add(built.map_err(|cause| error!(Invalid, "{given:?} is no glob: {}", cause.kind()))?);
+        }
+    }
+    let build = |set: GlobSetBuilder| -> Result<GlobSet> {
+        set.build().map_err(|cause| error!(Invalid, "the globs cannot be used: {cause}"))
+    };
+    let (wanted, unwanted) = (build(wanted)?, build(unwanted)?);
+    if searching.globs.is_empty() {
+        return Ok(Box::new(|_| true));
+    }
+    Ok(Box::new(move |path| {
+        let path = globset::Candidate::from_bytes(path);
+        (wanted.is_empty() || wanted.is_match_candidate(&path)) && !unwanted.is_match_candidate(&path)
+    }))
+}

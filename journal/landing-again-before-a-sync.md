@@ -51,10 +51,15 @@ The drop stays for a change that leaves no line of the old attempt, such as anot
 
 ## A held change to several files
 
-Such a change is withdrawn whole or not at all, so the drop is used only if the new land replaces every edit of it. Otherwise the new edits
-built on the old ones, as above. That gave two conflicts. A test kept the second: the tree got both files of a rename, and lacked the module
-that the first land had added. Such a land is now refused until the conflict is decided. To sign the whole change again would be kinder, but the
-index would have to go back for files that the user has not touched, and that was not built.
+Such a change is withdrawn whole or not at all. At first, a land that replaced only some of its edits built on the old ones, as above. That gave two conflicts.
+A test kept the second: the tree got both files of a rename, and lacked the module that the first land had added. Refusing such a land was safe, but left a
+person stuck: `sync --merge` brought nothing back, as the index said that the work had landed, so the only way on was to decide untested text.
+
+One step now serves both. A *recall* sets the index back to each file's version without its held edits, and touches no file. The work is then a local change like any other, so
+`status`, `diff`, `sync --merge` and `--each-file` needed nothing new. The special case that kept changes whole while drafting is gone.
+
+The old attempt could be dropped at the recall, or by the land that replaces it. The first is simpler, but the work would then be only on one disk, and a
+discard would lose what had been acknowledged. So it stays held, and someone may take it meanwhile. The land therefore goes out only once its withdrawal is published.
 
 A decision that keeps a held new file makes another file with its bytes. A sync then found the user's file gone from the tree and in the way of the new one.
 It now takes the two for one file if the new one has the same path and bytes, and credits the old.

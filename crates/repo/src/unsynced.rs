@@ -11,8 +11,8 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use ogv_core::api::{Ack, Content, Target};
 use ogv_core::{
-    Edit, EditId, Entry, FileId, FileView, Hash, OpId, Result, Signed, Token, TrackKind, Wanted,
-    WantedConflicts, error, fail,
+    EditId, Entry, FileId, FileView, Hash, OpId, Result, Signed, Token, TrackKind, Wanted, WantedConflicts,
+    error,
 };
 use ogv_edit::{Draft, apply_signed, diff_lines, is_binary, predict};
 use rustc_hash::FxHashMap;
@@ -21,16 +21,22 @@ use crate::{Client, Parcel, Plan};
 
 const WITHDRAWAL: &str = "Withdraw an attempt that a later one replaces";
 
-/// A file as a copy last saw or landed it.
+/// How a copy came by its version of a file.
 #[derive(Clone, Copy)]
-pub struct Own<'a> {
+pub struct Trail<'a> {
     pub file: FileId,
-    pub entry: &'a Entry,
-    pub hash: Hash,
     /// The last cut that had the copy's version. `None` if the first of `ahead` creates the file.
     pub seen: Option<&'a Token>,
     /// The edits that the copy has landed since.
     pub ahead: &'a [EditId],
+}
+
+/// A file as a copy last saw or landed it.
+#[derive(Clone, Copy)]
+pub struct Own<'a> {
+    pub trail: Trail<'a>,
+    pub entry: &'a Entry,
+    pub hash: Hash,
 }
 
 /// What a copy has done to one file.
@@ -62,10 +68,13 @@ pub struct Succession {
     pub withdrawal: Draft,
     /// Its files that have edits ahead.
     pub ahead: BTreeSet<FileId>,
+    /// Files whose change builds on a held change to several. Whoever kept this land would get only their share
+    /// of that, so the copy must [recall](Client::held_edits) it, and draft again.
+    pub on_held_change: BTreeSet<FileId>,
 }
 
 /// A file as last seen, and the operations with its edits since.
-struct Lineage {
+pub(crate) struct Lineage {
     seen: Option<FileView>,
     edits: Vec<(EditId, Arc<Signed>)>,
 }
@@ -84,44 +93,31 @@ impl Client {
         current: &Token,
         changes: Vec<Local<'_>>,
     ) -> Result<Vec<Footing>> {
-        let owns = changes.iter().filter_map(|it| Some((it.was?, it.content.is_some() || it.now.is_none())));
-        let ahead = Vec::from_iter(changes.iter().flat_map(|it| it.was).filter(|own| !own.ahead.is_empty()));
+        let owns =
+            changes.iter().filter_map(|it| Some((it.was?.trail, it.content.is_some() || it.now.is_none())));
+        let ahead = Vec::from_iter(
+            changes.iter().flat_map(|it| it.was).map(|own| own.trail).filter(|it| !it.ahead.is_empty()),
+        );
         let wanted = Wanted { conflicts: WantedConflicts::Outline, ..Wanted::default() };
         let reads = Vec::from_iter(ahead.iter().map(|own| (Target::File(own.file), wanted.clone())));
         let (exact, owns) = (self.at(current.clone()), Vec::from_iter(owns));
         let (lineages, nows) = futures::try_join!(self.lineages(&owns), exact.read_all(reads))?;
         land.ahead.extend(ahead.iter().map(|own| own.file));
         let (mut lineages, mut nows) = (lineages.into_iter(), nows.into_iter());
-        let mut files = Vec::new();
-        for change in changes {
-            let existing = change.was.map(|own| {
-                let now = if own.ahead.is_empty() { None } else { nows.next() };
-                Existing::new(own, lineages.next().expect("each file was read"), now, &change)
-            });
-            files.push((existing.transpose()?, change));
-        }
-        keep_changes_whole(Vec::from_iter(files.iter_mut().flat_map(|(existing, _)| existing)));
-        if !land.plan.each_file {
-            files.iter().flat_map(|(existing, _)| existing).try_for_each(Existing::refuse_half)?;
-        }
-        let add = |(existing, change)| match existing {
-            Some(existing) => land.change(existing, change),
-            None => land.create(change).map(|()| Footing::default()),
+        let add = |change: Local| {
+            let Some(own) = change.was else { return land.create(change).map(|()| Footing::default()) };
+            let now = if own.trail.ahead.is_empty() { None } else { nows.next() };
+            let existing = Existing::new(own, lineages.next().expect("each file was read"), now, &change)?;
+            land.on_held_change.extend(existing.is_on_held_change.then_some(own.trail.file));
+            land.change(existing, change)
         };
-        files.into_iter().map(add).collect()
+        changes.into_iter().map(add).collect()
     }
 
     /// The bytes of each file as a copy has them.
     pub async fn own_contents(&self, files: &[Own<'_>]) -> Result<Vec<Content>> {
-        let content = |lineage: Lineage| {
-            let lines = lineage.view(&mut BTreeSet::new())?.lines;
-            Ok(lines.blob.map_or(Content::Text(lines.text), Content::Blob))
-        };
-        self.lineages(&Vec::from_iter(files.iter().map(|&own| (own, true))))
-            .await?
-            .into_iter()
-            .map(content)
-            .collect()
+        let lineages = self.lineages(&Vec::from_iter(files.iter().map(|own| (own.trail, true)))).await?;
+        lineages.iter().map(|lineage| lineage.view(&mut BTreeSet::new()).map(content_of)).collect()
     }
 
     /// Saves what a land has so far outside the tree, so that it need not be held in memory.
@@ -136,9 +132,12 @@ impl Client {
         Ok(())
     }
 
-    /// Signs a land: what withdraws earlier attempts, and then the change. Deliver those that are there, in order.
+    /// Signs a land: what withdraws earlier attempts, and then the change. Deliver those that are there, in order,
+    /// and the second only if the first is saved.
     pub async fn sign_succession(&self, land: Succession, message: &str) -> Result<[Option<Parcel>; 2]> {
-        let Succession { mut plan, previous, withdrawal, ahead } = land;
+        let Succession { mut plan, previous, withdrawal, ahead, .. } = land;
+        // If somebody has decided first, it must leave no conflict of its own.
+        let withdrawal = Plan { is_routine: true, ..withdrawal.into() };
         let withdrawal = (!withdrawal.is_empty()).then(|| self.sign(withdrawal, WITHDRAWAL)).transpose()?;
         if plan.is_empty() {
             return Ok([withdrawal, None]);
@@ -168,7 +167,7 @@ impl Client {
     }
 
     /// Each file comes with whether its lines are needed.
-    async fn lineages(&self, files: &[(Own<'_>, bool)]) -> Result<Vec<Lineage>> {
+    pub(crate) async fn lineages(&self, files: &[(Trail<'_>, bool)]) -> Result<Vec<Lineage>> {
         let mut reads = FxHashMap::<&Token, Vec<_>>::default();
         for (own, needs_lines) in files {
             let wanted =
@@ -184,7 +183,7 @@ impl Client {
         let (views, ops) = futures::try_join!(try_join_all(reads), self.by_id(ops))?;
         let mut views = FxHashMap::from_iter(views);
         let ops = FxHashMap::from_iter(ops.into_iter().map(|(id, signed)| (id, Arc::new(signed))));
-        let lineage = |(own, _): &(Own, _)| Lineage {
+        let lineage = |(own, _): &(Trail, _)| Lineage {
             seen: own.seen.and_then(|cut| views.get_mut(cut)?.next()),
             edits: own.ahead.iter().map(|edit| (*edit, ops[&edit.op].clone())).collect(),
         };
@@ -194,7 +193,7 @@ impl Client {
 
 impl Lineage {
     /// The file without the edits in `left_out`, to which it adds those that are built on them.
-    fn view(&self, left_out: &mut BTreeSet<EditId>) -> Result<FileView> {
+    pub(crate) fn view(&self, left_out: &mut BTreeSet<EditId>) -> Result<FileView> {
         let mut edits = self.edits.iter();
         let seen =
             self.seen.clone().or_else(|| edits.next().and_then(|(id, op)| predict::created_by(op, id.index)));
@@ -216,71 +215,44 @@ struct Existing {
     lineage: Lineage,
     /// The file in the tree, if the copy has edits ahead.
     now: Option<FileView>,
-    /// The copy's held edits that the change spends from.
-    built_on: BTreeSet<EditId>,
+    /// Whether the change spends from a held change to several files.
+    is_on_held_change: bool,
     footing: Footing,
 }
 
 impl Existing {
     fn new(own: Own, lineage: Lineage, now: Option<FileView>, change: &Local) -> Result<Self> {
-        let (mut footing, mut built_on) = (Footing::default(), BTreeSet::new());
+        let (mut footing, mut is_on_held_change) = (Footing::default(), false);
         if let Some(now) = &now {
             let versions =
                 [Some((own.entry, own.hash)), change.now.as_ref().map(|(entry, hash)| (entry, *hash))];
             footing.caught_up = versions.iter().any(|&version| is_version(now, version));
             let (view, held) = (lineage.view(&mut BTreeSet::new())?, held_in(now));
-            let is_replaced =
-                |edit: &EditId| !footing.caught_up && held.contains_key(edit) && own.ahead.contains(edit);
+            let is_replaced = |edit: &EditId| {
+                !footing.caught_up && held.contains_key(edit) && own.trail.ahead.contains(edit)
+            };
             footing.replaced = change.built_on(own, &view).into_iter().filter(is_replaced).collect();
             lineage.view(&mut footing.replaced)?;
-            built_on.clone_from(&footing.replaced);
+            is_on_held_change = lineage
+                .edits
+                .iter()
+                .any(|(id, signed)| footing.replaced.contains(id) && has_several_files(signed));
             // A line that two edits wrote could be kept twice, so the change then builds on the first.
             if change.keeps_lines_of(&footing.replaced, &view) {
                 footing.replaced.retain(|edit| held.get(edit) == Some(&TrackKind::Name));
             }
         }
-        Ok(Self { lineage, now, built_on, footing })
-    }
-
-    /// Whoever kept an edit that builds on one file of a held change would get that file's share of it alone.
-    fn refuse_half(&self) -> Result<()> {
-        for (id, signed) in &self.lineage.edits {
-            let stays = self.built_on.contains(id) && !self.footing.replaced.contains(id);
-            if stays && signed.op.is_claimed() && (has_parts(signed) || signed.op.files(id.op).len() > 1) {
-                fail!(
-                    Invalid, "nothing has landed, as this builds on a change of yours that is held";
-                    "decide that first: `ogv conflicts --mine` shows it"
-                );
-            }
-        }
-        Ok(())
+        Ok(Self { lineage, now, is_on_held_change, footing })
     }
 }
 
-/// A claimed change is withdrawn whole or not at all. So unless every edit of it is replaced, the files build on it.
-fn keep_changes_whole(mut files: Vec<&mut Existing>) {
-    loop {
-        let replaced = BTreeSet::from_iter(files.iter().flat_map(|file| &file.footing.replaced).copied());
-        let is_split = |(id, signed): &(EditId, Arc<Signed>)| {
-            let stays =
-                |(index, edit)| does_something(edit) && !replaced.contains(&EditId { op: signed.id, index });
-            replaced.contains(id)
-                && signed.op.is_claimed()
-                && (has_parts(signed) || (0..).zip(signed.op.edits()).any(stays))
-        };
-        let split = files.iter_mut().filter(|file| file.lineage.edits.iter().any(is_split));
-        if split.map(|file| file.footing.replaced.clear()).count() == 0 {
-            return;
-        }
-    }
+fn has_several_files(signed: &Signed) -> bool {
+    let has_parts = signed.op.claim().is_none_or(|claim| !claim.lists.is_empty());
+    signed.op.is_claimed() && (has_parts || signed.op.files(signed.id).len() > 1)
 }
 
-fn has_parts(claimed: &Signed) -> bool {
-    claimed.op.claim().is_none_or(|claim| !claim.lists.is_empty())
-}
-
-fn does_something(edit: &Edit) -> bool {
-    matches!(edit, Edit::Create { .. } | Edit::Name { change: Some(_), .. }) || !edit.hunks().is_empty()
+pub(crate) fn content_of(view: FileView) -> Content {
+    view.lines.blob.map_or(Content::Text(view.lines.text), Content::Blob)
 }
 
 impl Parcel {

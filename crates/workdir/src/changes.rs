@@ -218,7 +218,7 @@ impl WorkingCopy {
 
     pub(crate) fn own<'a>(&'a self, was: &'a Was) -> Own<'a> {
         let Tracked { file, hash, .. } = was.tracked;
-        Own { file, entry: &was.entry, hash, seen: self.state.seen(file), ahead: self.state.ahead(file) }
+        Own { trail: self.state.trail(file), entry: &was.entry, hash }
     }
 
     /// The bytes of a changed file, or `None` if it is too large to compare by lines.

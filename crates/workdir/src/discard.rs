@@ -38,6 +38,7 @@ impl WorkingCopy {
         while obstacles.leave_blocked(&mut verdicts) {}
 
         let (mut state, mut left) = (State { steps_discard: true, ..self.state.clone() }, Vec::new());
+        state.recalled.discard(is_named);
         for (candidate, verdict) in verdicts {
             match verdict {
                 Verdict::Step(step) => state.steps.push(*step),

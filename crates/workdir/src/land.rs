@@ -1,7 +1,7 @@
 //! Turns local changes into one signed change, each against the version of its file that was last seen.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::{Client, Landed, Local, Succession};
+use ogv_client::{Client, Landed, Local, Recall, Succession};
 use ogv_core::api::Content;
 use ogv_core::{Entry, Level, RepoPath, Result, Token, fail};
 
@@ -61,8 +61,36 @@ impl WorkingCopy {
             }
             _ => self.resend(client).await?,
         };
+        let which = match self.land_changes(client, how, true, progress).await? {
+            Ok(landing) => return Ok(Landing { resent, ..landing }),
+            Err(which) => which,
+        };
+        let state = self.state.clone();
+        let records = self.recall(&client.at(client.latest().await?), which).await?;
+        let landing = self.land_changes(client, how, false, progress).await;
+        if how.dry_run {
+            self.commit(&records, state)?;
+        }
+        match landing? {
+            Ok(landing) => Ok(Landing { resent, ..landing }),
+            Err(_) => Client::decided_meanwhile(),
+        }
+    }
+
+    /// Lands nothing if held edits must be recalled first, and says which.
+    async fn land_changes(
+        &mut self,
+        client: &Client,
+        how: &Land<'_>,
+        is_first_try: bool,
+        progress: Progress<'_>,
+    ) -> Result<Result<Landing, Recall>> {
         let Changes { files, skipped } = self.changes_to_land(client, how).await?;
-        let mut landing = Landing { resent, skipped, ..Landing::default() };
+        if how.each_file && files.is_empty() && is_first_try {
+            return Ok(Err(Recall::Changes));
+        }
+        let replaces_recalled = self.replaces_recalled(&files)?;
+        let mut landing = Landing { skipped, ..Landing::default() };
         let mut land = Succession { previous: self.state.previous, ..Succession::new(how.each_file) };
         if let Some(paths) = how.if_unchanged.filter(|_| !files.is_empty()) {
             if client.level() < Level::READ_CLAIMS {
@@ -70,31 +98,39 @@ impl WorkingCopy {
             }
             match self.basis(paths) {
                 Ok(basis) => land.plan.draft.claiming.read = Some(basis),
-                Err(missed) => return Ok(Landing { missed, is_refused: true, ..landing }),
+                Err(missed) => return Ok(Ok(Landing { missed, is_refused: true, ..landing })),
             }
         }
-        if files
-            .iter()
-            .flat_map(|change| &change.was)
-            .any(|was| !self.state.ahead(was.tracked.file).is_empty())
+        if replaces_recalled
+            || files
+                .iter()
+                .flat_map(|change| &change.was)
+                .any(|was| !self.state.ahead(was.tracked.file).is_empty())
         {
             client.latest().await?;
         }
         let (current, moves) = (client.token(), self.moved_directories(&files, how.scopes)?);
         let outcomes = self.draft(client, how, &mut land, &current, &files, progress).await?;
+        if !land.on_held_change.is_empty() {
+            return Ok(Err(Recall::Of(land.on_held_change)));
+        }
+        if replaces_recalled {
+            client.withdraw_recalled(&mut land, &self.state.recalled.edits).await?;
+        }
         let moves_directory = !moves.is_empty();
         land.plan.draft.claiming.moves = moves;
         land.plan.seen = Some(self.state.moved_at.as_ref().unwrap_or(&self.state.token).clone());
         if how.dry_run {
-            return self.foresee(client, how, land, landing).await;
+            return self.foresee(client, how, land, landing).await.map(Ok);
         }
 
         let parcels = client.sign_succession(land, how.message).await?;
-        let pending = Pending { moves_directory, ..Pending::signed(&parcels, outcomes, current) };
+        let pending =
+            Pending { moves_directory, replaces_recalled, ..Pending::signed(&parcels, outcomes, current) };
         match self.send(client, pending, parcels).await? {
             Some(unsaved) if !unsaved.saved => {
                 let missed = unsaved.files.into_iter().map(|file| file.path).collect();
-                return Ok(Landing { missed, is_refused: true, ..landing });
+                return Ok(Ok(Landing { missed, is_refused: true, ..landing }));
             }
             landed => landing.landed = landed,
         }
@@ -106,7 +142,7 @@ impl WorkingCopy {
         let added = files.iter().filter(|it| it.was.is_none()).map(|it| it.path().clone()).collect();
         let missed =
             self.state.missed.paths.iter().filter(|_| landing.landed.as_ref().is_some_and(|it| !it.held));
-        Ok(Landing { added, missed: missed.cloned().collect(), ..landing })
+        Ok(Ok(Landing { added, missed: missed.cloned().collect(), ..landing }))
     }
 
     async fn changes_to_land(&mut self, client: &Client, how: &Land<'_>) -> Result<Changes> {
@@ -162,7 +198,7 @@ impl WorkingCopy {
                 ..record
             };
             outcomes.extend(records.into_iter().zip(footings).map(with_footing));
-            if bytes >= BATCH_BYTES && !rest.is_empty() && !how.dry_run {
+            if bytes >= BATCH_BYTES && !rest.is_empty() && !how.dry_run && land.on_held_change.is_empty() {
                 client.stage_succession(land).await.map_err(unsent)?;
             }
             progress(outcomes.len(), changes.len());

@@ -20,6 +20,7 @@ mod missed;
 mod moves;
 mod obstacles;
 mod pending;
+mod recall;
 mod rename;
 mod restored;
 mod resume;

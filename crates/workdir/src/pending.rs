@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::index::{Tracked, Updates};
 use crate::sealed::{seal, unseal};
-use crate::state::Apart;
+use crate::state::{Apart, State};
 use crate::tree::failed;
 use crate::{Home, WorkingCopy};
 
@@ -33,6 +33,8 @@ pub struct Pending {
     /// The cut at which it was drafted.
     pub drafted_at: Token,
     pub moves_directory: bool,
+    /// Whether it says the copy's recalled edits again.
+    pub replaces_recalled: bool,
 }
 
 /// What a land means for one file's record.
@@ -68,7 +70,7 @@ impl Pending {
     pub fn new(parcels: &Parcels, outcomes: Vec<Outcome>, drafted_at: Token) -> Self {
         let (op, parcels) = (parcels[1].as_ref().map(Parcel::op), parcels.each_ref());
         let parcels = parcels.map(|parcel| parcel.as_ref().map(|it| it.to_bytes().into()));
-        Self { op, parcels, outcomes, drafted_at, moves_directory: false }
+        Self { op, parcels, outcomes, drafted_at, moves_directory: false, replaces_recalled: false }
     }
 
     /// Gives each outcome its edits, and a new file its id. New files are signed in the order of the outcomes.
@@ -132,11 +134,14 @@ impl WorkingCopy {
         parcels: Parcels,
     ) -> Result<Option<Landed>> {
         let mut results = [None, None];
-        for (parcel, result) in parcels.iter().zip(&mut results) {
+        for ((parcel, result), is_withdrawal) in parcels.iter().zip(&mut results).zip([true, false]) {
             *result = match (
                 OptionFuture::from(parcel.as_ref().map(|it| client.deliver(it))).await.transpose(),
                 pending.op,
             ) {
+                (Ok(Some(withdrawal)), _) if !withdrawal.saved && is_withdrawal => {
+                    return self.forget(pending).and(Client::decided_meanwhile());
+                }
                 (Ok(landed), _) => landed,
                 (Err(cause), Some(op)) if cause.retryable() => {
                     return Err(error!(
@@ -151,6 +156,8 @@ impl WorkingCopy {
         let [_, landed] = results;
         if landed.as_ref().is_none_or(|landed| landed.saved) && !pending.outcomes.is_empty() {
             self.record(client, pending).await?;
+        } else if pending.replaces_recalled {
+            self.commit(&Updates::new(), State { recalled: Default::default(), ..self.state.clone() })?;
         }
         self.forget(pending).map(|()| landed)
     }
@@ -172,7 +179,10 @@ impl WorkingCopy {
         );
         // Taking a file to be ahead is always right, so a saved land does not fail for want of a read.
         let in_tree = in_tree.unwrap_or_else(|_| vec![false; outcomes.len()]);
-        let mut state = crate::state::State { missed, ..self.state.clone() };
+        let mut state = State { missed, ..self.state.clone() };
+        if pending.replaces_recalled {
+            state.recalled = Default::default();
+        }
         let (here, drafted_at) = (state.name(&exact.token()), state.name(&pending.drafted_at));
         let mut updates =
             Updates::from_iter(outcomes.iter().filter_map(|each| Some((each.was.clone()?.0, None))));

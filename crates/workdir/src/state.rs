@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use ogv_client::Trail;
 use ogv_core::api::Ack;
 use ogv_core::{EditId, FileId, Hash, RepoPath, Token, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::apply::Step;
 use crate::missed::Missed;
+use crate::recall::Recalled;
 use crate::withheld::Withheld;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -39,6 +41,7 @@ pub struct State {
     pub missed: Missed,
     /// The cut just after the last land that moved a directory, if there has been one since the last sync.
     pub moved_at: Option<Token>,
+    pub recalled: Recalled,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -86,6 +89,10 @@ impl State {
 
     pub fn ahead(&self, file: FileId) -> &[EditId] {
         self.apart.get(&file).map_or(&[], |apart| &apart.ahead)
+    }
+
+    pub fn trail(&self, file: FileId) -> Trail<'_> {
+        Trail { file, seen: self.seen(file), ahead: self.ahead(file) }
     }
 
     /// The name for `token` in [`Apart::seen`].

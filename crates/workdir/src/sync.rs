@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::{Client, Happened, Landed, Notice, Watching, is_version};
+use ogv_client::{Client, Happened, Landed, Notice, Recall, Watching, is_version};
 use ogv_core::api::Target;
 use ogv_core::{Entry, FileId, RepoPath, Result, Token, Wanted};
 use rayon::prelude::*;
@@ -50,7 +50,13 @@ impl WorkingCopy {
             None => drop(client.latest().await?),
         }
         let exact = client.at(to.cut.clone().unwrap_or_else(|| client.token()));
+        if to.cut.is_none() && !matches!(to.merging, Merging::Never) {
+            self.recall(&exact, Recall::All).await?;
+        }
         let mut synced = self.sync_once(&exact, to, progress).await?;
+        if to.cut.is_none() {
+            self.forget_decided(&exact, &synced.left).await?;
+        }
         // A file that was saved just as it was to be replaced must not stay behind the rest of its change.
         for _ in 0..RETRIES {
             if synced.torn.is_empty() {

@@ -92,6 +92,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     } else {
         cx.print_landed(&landed)?
     }
+    if landed.saved && landed.held {
+        hint("or merge it here with `ogv sync --merge`, test, and land again");
+    }
     if !missed.is_empty() {
         hint(format!(
             "since your last sync, others have changed {}; `ogv sync` brings that in",

@@ -61,19 +61,86 @@ fn a_second_attempt_at_all_of_a_held_change_replaces_the_first() {
     assert!(ann.open_conflicts().is_empty());
 }
 
-/// To keep such a land would put half of the held change in the tree.
 #[test]
-fn nothing_lands_on_part_of_a_held_change() {
+fn a_land_that_builds_on_part_of_a_held_change_replaces_all_of_it() {
     for (path, words) in [("def", "a newer b"), ("added", "n more")] {
         let (_cluster, ann, bob) = held_rename();
-        let conflicts = bob.land();
+        bob.land();
         assert!(bob.put("other", "O").land().is_empty());
-        assert_eq!(bob.put(path, words).error(&["land", "-m", "More"])["code"], "invalid");
+        let changes = bob.put(path, words).changes();
+        assert!(bob.ok(&["land", "--dry-run"]).starts_with("Would be held"));
+        assert_eq!(bob.changes(), changes);
+        let refused = bob.error(&["land", "-m", "Part", path]);
+        assert!(refused["message"].as_str().unwrap().contains(r#""use""#), "{refused}");
+
+        let conflicts = bob.land();
+        assert_eq!(strings(&ann.json(&["conflicts"])["conflicts"], "id"), conflicts);
+        assert_eq!(tree(&ann), ["def: a old b", "other: O@bob", "use: c old#@ann d"]);
+        let files = snapshot(&bob.dir);
         bob.ok(&["decide", &conflicts[0], "--keep", "bob"]);
-        assert_eq!(bob.json(&["sync"])["left"], serde_json::json!([]));
-        assert!(bob.land().is_empty());
-        assert_eq!(ann.ok(&["cat", path]), lines(words));
+        for copy in [&ann, &bob] {
+            copy.ok(&["sync"]);
+            copy.assert_clean();
+            assert_eq!(snapshot(&copy.dir), files);
+        }
     }
+}
+
+#[test]
+fn a_held_change_is_merged_in_the_copy_and_lands_in_its_place() {
+    let (_cluster, ann, bob) = story(&[("f", "a"), ("gone", "g"), ("old", "1 2"), ("p", "p"), ("q", "q")]);
+    ann.put("f", "ann").land();
+    bob.ok(&["mv", "old", "new"]);
+    fs::remove_file(bob.at("gone")).unwrap();
+    fs::rename(bob.at("q"), bob.at("p")).unwrap();
+    assert_eq!(bob.put("f", "bob").put("new", "1 3").put("added", "n").land().len(), 1);
+    assert_eq!(bob.json(&["sync", "--merge"])["merge"], serde_json::json!(["f"]));
+    assert_eq!(ann.open_conflicts().len(), 1);
+    assert!(bob.put("f", "ann bob").land().is_empty());
+    assert_eq!(tree(&ann), ["added: n@bob", "f: ann@ann bob@bob", "new: 1 3@bob", "p: q@bob"]);
+    assert!(ann.open_conflicts().is_empty());
+    bob.assert_clean();
+}
+
+#[test]
+fn a_held_edit_is_merged_in_the_copy_and_stays_held_if_that_is_discarded() {
+    for discards in [false, true] {
+        let (_cluster, ann, bob) = story(&[("f", "a 1 2 z")]);
+        ann.put("f", "ann 1 2 z").land();
+        bob.put("f", "bob 1 2 z").land();
+        assert_eq!(bob.json(&["sync", "--merge"])["merge"], serde_json::json!(["f"]));
+        if discards {
+            bob.ok(&["sync", "--discard", "f"]);
+        }
+        bob.put("f", "ann 1 2 bob").land();
+        assert_eq!(
+            (&*bob.credited("f"), bob.open_conflicts().len()),
+            ("ann@ann 1 2 bob@bob", discards.into())
+        );
+    }
+}
+
+#[test]
+fn a_held_change_that_is_taken_during_its_merge_does_not_land_twice() {
+    let (_cluster, ann, bob) = held_rename();
+    let conflicts = bob.land();
+    bob.ok(&["sync", "--merge"]);
+    ann.ok(&["decide", &conflicts[0], "--keep", "bob"]);
+    let refused = bob.put("use", "c new d").error(&["land", "-m", "Merged"]);
+    assert!(refused["message"].as_str().unwrap().contains("somebody has decided"), "{refused}");
+    bob.ok(&["sync", "--merge"]);
+    bob.assert_clean();
+    assert!(bob.put("def", "a newer b").land().is_empty());
+    assert_eq!(tree(&ann), ["added: n@bob", "def: a newer@bob b", "other: o", "use: c new@bob d"]);
+}
+
+#[test]
+fn each_file_lands_what_it_can_of_a_change_that_is_held() {
+    let (_cluster, ann, bob) = held_rename();
+    bob.land();
+    bob.ok(&["land", "-m", "Rename", "--each-file"]);
+    assert_eq!(tree(&ann), ["added: n@bob", "def: a new@bob b", "other: o", "use: c old#@ann d"]);
+    assert_eq!(strings(&ann.json(&["conflicts"])["conflicts"], "kind"), ["content"]);
 }
 
 #[test]

@@ -1,0 +1,124 @@
+//! Makes held lands local changes again. The files stay as they are, and the index goes back.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_client::{Client, HeldEdits, Recall};
+use ogv_core::{Entry, RepoPath, Result, fail};
+use serde::{Deserialize, Serialize};
+
+use crate::changes::{Change, hash_of};
+use crate::index::{Tracked, Updates};
+use crate::state::State;
+use crate::{Skipped, WorkingCopy};
+
+/// The files whose earlier versions are in memory at once.
+const BATCH: usize = 1024;
+/// How many paths a refusal names.
+const NAMED: usize = 8;
+
+/// Held edits that are among the local changes again. The land that says them again withdraws them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Recalled {
+    pub edits: HeldEdits,
+    /// Where their files were and are, apart from those whose changes have been discarded.
+    pub paths: BTreeSet<RepoPath>,
+}
+
+impl WorkingCopy {
+    /// Gives the records that it replaced.
+    pub(crate) async fn recall(&mut self, exact: &Client, which: Recall) -> Result<Updates> {
+        let ahead = self.state.apart.iter().filter(|(_, apart)| !apart.ahead.is_empty());
+        let mut trails = Vec::from_iter(ahead.map(|(file, _)| self.state.trail(*file)));
+        let mut held = exact.held_edits(&trails, which).await?;
+        if held.is_empty() {
+            return Ok(Updates::new());
+        }
+        trails.retain(|trail| held.contains_key(&trail.file));
+        let (mut state, mut earlier, mut updates) = (self.state.clone(), Vec::new(), Updates::new());
+        for trails in trails.chunks(BATCH) {
+            for (trail, version) in trails.iter().zip(exact.without_held(trails, &held).await?) {
+                let (file, mut apart) =
+                    (trail.file, state.apart.remove(&trail.file).expect("it has edits ahead"));
+                updates.extend(apart.place.clone().map(|place| (place, None)));
+                let Some((Entry { path, mode }, content)) = version else { continue };
+                let hash = hash_of(&content);
+                self.bases.keep(&hash, content);
+                apart.ahead.retain(|edit| !held[&file].contains(edit));
+                earlier.push((apart, path, Tracked { file, mode, hash, stamp: None }));
+            }
+        }
+        self.bases.finish();
+        // If a file was moved onto the path of one that was deleted, the next scan finds the moves again.
+        let places =
+            BTreeSet::from_iter(earlier.iter().map(|(apart, path, _)| apart.place.as_ref().unwrap_or(path)));
+        let keeps_moves = places.len() == earlier.len();
+        for (mut apart, path, tracked) in earlier {
+            let place = apart.place.take().filter(|_| keeps_moves).unwrap_or(path.clone());
+            state.recalled.paths.insert(path.clone());
+            (apart.place, apart.moved_from) = (Some(place.clone()), Some(path).filter(|path| *path != place));
+            state.apart.insert(tracked.file, apart);
+            updates.insert(place, Some(tracked));
+        }
+        let replaced: BTreeMap<_, _> = self.index.get(updates.keys().cloned())?;
+        if let Some((path, _)) = replaced.iter().find(|(_, tracked)| !held.contains_key(&tracked.file)) {
+            fail!(
+                Invalid, "a held change of yours deletes or moves {path:?}, and another file is there now";
+                "decide that change first: `ogv conflicts --mine` shows it"
+            );
+        }
+        state.recalled.paths.extend(updates.keys().cloned());
+        while let Some((file, edits)) = held.pop_first() {
+            state.recalled.edits.entry(file).or_default().extend(edits);
+        }
+        self.commit(&updates, state)?;
+        Ok(updates.into_keys().map(|path| (path.clone(), replaced.get(&path).copied())).collect())
+    }
+
+    /// Whether these changes say the recalled edits again. They may not leave out some of their files.
+    pub(crate) fn replaces_recalled(&mut self, changes: &[Change]) -> Result<bool> {
+        let paths = self.state.recalled.paths.clone();
+        let is_recalled = |change: &&Change| change.entries().any(|entry| paths.contains(&entry.path));
+        let taken = BTreeSet::from_iter(
+            changes.iter().filter(is_recalled).flat_map(Change::entries).map(|it| &it.path),
+        );
+        if taken.is_empty() {
+            return Ok(false);
+        }
+        let others = Vec::from_iter(paths.iter().filter(|path| !taken.contains(path)).cloned());
+        let survey = if others.is_empty() { Vec::new() } else { self.survey(&others, true)?.files };
+        let left_out =
+            survey.iter().filter(is_recalled).map(Change::path).filter(|path| !taken.contains(path));
+        let left_out = Vec::from_iter(left_out.take(NAMED).map(|path| format!("{path:?}")));
+        if !left_out.is_empty() {
+            fail!(
+                Invalid, "nothing has landed, as this is only part of a held change of yours, and lacks {}", left_out.join(", ");
+                "name those too, with --ignored if they need it, or discard them"
+            );
+        }
+        Ok(true)
+    }
+
+    /// Forgets the recalled edits that have been decided, once a sync has brought what became of them.
+    pub(crate) async fn forget_decided(&mut self, exact: &Client, left: &[Skipped]) -> Result<()> {
+        let Recalled { edits, paths } = &self.state.recalled;
+        let open = exact.still_held(edits).await?;
+        if open == *edits || left.iter().any(|it| paths.contains(&it.path)) {
+            return Ok(());
+        }
+        let paths = if open.is_empty() { BTreeSet::new() } else { paths.clone() };
+        self.commit(
+            &Updates::new(),
+            State { recalled: Recalled { edits: open, paths }, ..self.state.clone() },
+        )
+    }
+}
+
+impl Recalled {
+    /// Once all their changes are discarded, the edits are left to be decided.
+    pub fn discard(&mut self, is_discarded: impl Fn(&RepoPath) -> bool) {
+        self.paths.retain(|path| !is_discarded(path));
+        if self.paths.is_empty() {
+            self.edits.clear();
+        }
+    }
+}

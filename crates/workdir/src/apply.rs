@@ -57,6 +57,8 @@ pub struct Synced {
     pub to_merge: Vec<Skipped>,
     /// The user's edits of which a decision has taken lines out, since the last sync.
     pub removed: Vec<Notice>,
+    /// Files that had the user's held edits, which are now only in their conflicts.
+    pub held: Vec<RepoPath>,
 }
 
 #[derive(Clone, Copy, PartialEq)]

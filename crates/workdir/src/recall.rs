@@ -25,15 +25,19 @@ pub struct Recalled {
 }
 
 impl WorkingCopy {
+    /// The edits that were landed from here since the last sync, and are held.
+    pub(crate) async fn held(&self, exact: &Client, which: Recall) -> Result<HeldEdits> {
+        let ahead = self.state.apart.iter().filter(|(_, apart)| !apart.ahead.is_empty());
+        exact.held_edits(&Vec::from_iter(ahead.map(|(file, _)| self.state.trail(*file))), which).await
+    }
+
     /// Gives the records that it replaced.
     pub(crate) async fn recall(&mut self, exact: &Client, which: Recall) -> Result<Updates> {
-        let ahead = self.state.apart.iter().filter(|(_, apart)| !apart.ahead.is_empty());
-        let mut trails = Vec::from_iter(ahead.map(|(file, _)| self.state.trail(*file)));
-        let mut held = exact.held_edits(&trails, which).await?;
+        let mut held = self.held(exact, which).await?;
         if held.is_empty() {
             return Ok(Updates::new());
         }
-        trails.retain(|trail| held.contains_key(&trail.file));
+        let trails = Vec::from_iter(held.keys().map(|file| self.state.trail(*file)));
         let (mut state, mut earlier, mut updates) = (self.state.clone(), Vec::new(), Updates::new());
         for trails in trails.chunks(BATCH) {
             for (trail, version) in trails.iter().zip(exact.without_held(trails, &held).await?) {

@@ -53,7 +53,13 @@ impl WorkingCopy {
         if to.cut.is_none() && !matches!(to.merging, Merging::Never) {
             self.recall(&exact, Recall::All).await?;
         }
+        let held = self.held(&exact, Recall::All).await.unwrap_or_default();
+        let places = held.keys().filter_map(|file| Some((*file, self.state.apart.get(file)?.place.clone()?)));
+        let places = Vec::from_iter(places);
         let mut synced = self.sync_once(&exact, to, progress).await?;
+        synced.held =
+            places.into_iter().filter(|it| self.state.ahead(it.0).is_empty()).map(|it| it.1).collect();
+        synced.held.sort();
         if to.cut.is_none() {
             self.forget_decided(&exact, &synced.left).await?;
         }

@@ -20,7 +20,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// Bring the working copy up to date, keeping every local edit
 ///
 /// Edits are merged with what arrives. A file in which they clash is left as it is, with the files that were changed
-/// together with it. Landing it then records the conflict, and --merge lets you merge it here first.
+/// together with it. Landing it then records the conflict, and --merge lets you merge it here first. After a land
+/// that was held, --merge merges that change here too.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  ogv sync\n  ogv sync --merge\n  ogv sync --discard src/main.rs")]
 pub struct Args {
@@ -131,6 +132,7 @@ fn report(
         "updated": synced.updated,
         "merged": names(synced.merged.iter().collect()),
         "merge": names(synced.to_merge.iter().map(|it| &it.path).collect()),
+        "held": names(synced.held.iter().collect()),
         "left": describe::skipped(&synced.left),
         "removed": removals_as_json(&synced.removed),
         "resent": resent.map(|landed| json!({"op": landed.op, "conflicts": landed.conflicts})),
@@ -152,6 +154,12 @@ fn report(
             (updated, left) => writeln!(out, "Updated {}, and left {left}", describe::count(updated, "file")),
         }?)
     })?;
+    if !synced.held.is_empty() && !cx.json {
+        let files = describe::count(synced.held.len(), "file");
+        hint(format!(
+            "your held work in {files} is now only in its conflict, which `ogv conflicts --mine` shows"
+        ));
+    }
     if copy.is_pinned() && !cx.json {
         hint(PINNED);
     }

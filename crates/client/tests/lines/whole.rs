@@ -9,6 +9,7 @@ use ogv_client::{Change, Choice, Parcel, Plan, Remake, Wish};
 use ogv_core::api::Saving;
 use ogv_core::*;
 use ogv_edit::Why;
+use tokio::time::sleep;
 
 use crate::story::*;
 use crate::world::{World, create};
@@ -23,6 +24,21 @@ impl World {
             assert!(saved.iter().all(Result::is_ok), "{saved:?}");
         }
         parcel
+    }
+
+    /// Takes a step for a claim, as its driver would.
+    async fn step(&self, who: char, claim: &Parcel, step: Step) {
+        let (driver, claim) = (self.by(who), claim.op());
+        let after = vec![api::Ack { op: claim, receipt: Default::default() }];
+        let about = ogv_edit::About { after, ..driver.about("") };
+        let signed = driver.signer().sign(Body::Step { claim, step }, &about).unwrap();
+        driver.submit(vec![signed.submission()]).await.unwrap();
+    }
+
+    /// The same author after a crash, who remembers nothing.
+    fn restarted(&self, who: char) -> ogv_client::Client {
+        let signer = self.by(who).signer();
+        self.admin.cluster().client_for(signer.key.clone(), signer.author)
     }
 
     /// Both are saved before either looks. Gives whether each is held.
@@ -129,24 +145,14 @@ fn a_pending_change_is_not_in_the_tree_and_is_held_once_its_driver_is_gone() {
         let parcel = world.claim('A', world.plan('A', [put(&f, "a"), put(&g, "a")]).await).await;
         assert_eq!((&*world.tree().await, world.open().await.len()), ("f: old | g: old", 0));
         let since = world.now().await;
-        tokio::time::sleep(Duration::from_secs(5)).await;
+        sleep(Duration::from_secs(5)).await;
         world.now().await;
         let update = world.admin.update_since(since, &RepoPath::from("g").into()).await.unwrap();
         assert_eq!(update.opened.len(), 1);
         assert_eq!(world.only_conflict().await.kind, ConflictKind::HeldChange);
         // Its author comes back from a crash, with only the bytes.
         let again = Parcel::from_bytes(&parcel.to_bytes()).unwrap();
-        let signer = world.by('A').signer();
-        assert!(
-            world
-                .admin
-                .cluster()
-                .client_for(signer.key.clone(), signer.author)
-                .deliver(&again)
-                .await
-                .unwrap()
-                .held
-        );
+        assert!(world.restarted('A').deliver(&again).await.unwrap().held);
         world.decide('A', keep("A")).await;
         assert_eq!(world.tree().await, "f: a@A | g: a@A");
     })
@@ -156,14 +162,9 @@ fn a_pending_change_is_not_in_the_tree_and_is_held_once_its_driver_is_gone() {
 fn an_edit_between_the_look_and_the_publish_ends_in_a_conflict() {
     run(async |world| {
         let [f, g] = world.start_with([("f", "old"), ("g", "old")]).await;
-        let (a, claim) =
-            (world.by('A'), world.claim('A', world.plan('A', [put(&f, "a"), put(&g, "a")]).await).await);
-        let (claim, ordinary) = (claim.sealed.op, world.land('B', [put(&f, "b")]).await);
-        assert!(!ordinary.held);
-        let after = vec![api::Ack { op: claim, receipt: Default::default() }];
-        let about = ogv_edit::About { after, ..a.about("") };
-        let publish = a.signer().sign(Body::Step { claim, step: Step::Publish }, &about).unwrap();
-        a.submit(vec![publish.submission()]).await.unwrap();
+        let claim = world.claim('A', world.plan('A', [put(&f, "a"), put(&g, "a")]).await).await;
+        assert!(!world.land('B', [put(&f, "b")]).await.held);
+        world.step('A', &claim, Step::Publish).await;
         assert_eq!(
             (&*world.tree().await, &*held_text(&world.only_conflict().await)),
             ("f: a@A | g: a@A", "b\n")
@@ -298,4 +299,105 @@ fn a_dry_run_says_what_landing_does_and_saves_nothing() {
         assert_eq!(world.now().await, before);
         assert_eq!(told(world.by('B').land(plan, "").await.unwrap()), foreseen);
     })
+}
+
+const MOMENT: Duration = Duration::from_millis(300);
+
+#[test]
+fn the_older_claim_waits_for_a_younger_one_that_has_looked_already() {
+    run(async |world| {
+        let [f, g, h] = world.start_with([("f", "old"), ("g", "old"), ("h", "old")]).await;
+        let older = world.by('A').sign(world.plan('A', [put(&f, "a"), put(&g, "a")]).await, "").unwrap();
+        let younger = world.claim('B', world.plan('B', [put(&g, "b"), put(&h, "b")]).await).await;
+        let publishing = sleep(MOMENT).then(|()| world.step('B', &younger, Step::Publish));
+        let (landed, ()) = futures::join!(world.by('A').deliver(&older), publishing);
+        assert_eq!((landed.unwrap().held, &*world.tree().await), (true, "f: old | g: b@B | h: b@B"));
+    })
+}
+
+#[test]
+fn the_oldest_claim_does_not_wait_for_rivals_that_come_after_its_look() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "old"), ("g", "old")]).await;
+        let plan = async |who, word| world.plan(who, [put(&f, word), put(&g, word)]).await;
+        let (oldest, late) = (world.by('A').sign(plan('A', "a").await, "").unwrap(), plan('C', "c").await);
+        let pending = world.claim('B', plan('B', "b").await).await;
+        let others = async {
+            sleep(MOMENT).await;
+            let late = world.claim('C', late).await;
+            world.step('B', &pending, Step::Void).await;
+            late.op()
+        };
+        let (landed, late) = futures::join!(world.by('A').deliver(&oldest), others);
+        assert!(!landed.unwrap().held);
+        assert_eq!(world.by('C').set(late).await.unwrap().unwrap().steps, []);
+    })
+}
+
+#[test]
+fn no_younger_claim_slips_in_while_an_older_one_is_made_again() {
+    run(async |world| {
+        let mut plan = stale_reformat(&world).await;
+        let quick = remake(str::to_uppercase).unwrap();
+        plan.remake = Some(Arc::new(move |view| {
+            let made = quick(view);
+            sleep(MOMENT).then(|()| made).boxed()
+        }));
+        let mut views = world.files(world.by('B')).await;
+        views.retain(|view| view.lines.text == "word\n");
+        let younger =
+            sleep(MOMENT / 2).then(|()| world.land('B', [put(&views[0], "b"), put(&views[1], "b")]));
+        let (older, younger) = futures::join!(world.by('A').land(plan, ""), younger);
+        assert_eq!([older.unwrap().held, younger.held], [false, true]);
+    })
+}
+
+/// Whether `work` ended before it had been woken so often. If not it is dropped, as when its process dies.
+async fn ends_within(wakes: usize, work: impl Future) -> bool {
+    let (mut work, mut left) = (std::pin::pin!(work), wakes);
+    std::future::poll_fn(|context| match left.checked_sub(1) {
+        Some(fewer) => {
+            left = fewer;
+            work.as_mut().poll(context).map(|_| true)
+        }
+        None => false.into(),
+    })
+    .await
+}
+
+#[test]
+fn a_client_that_dies_at_any_step_leaves_its_change_whole_or_held() {
+    for has_rival in [false, true] {
+        let dies_after = |wakes| {
+            crate::world::run_at(Level::KNOWN, async |world| {
+                let [f, g] = world.start_with([("f", "old"), ("g", "old")]).await;
+                // It gives way to an older rival that never ends, and then tries again.
+                if has_rival {
+                    world.claim('B', world.plan('B', [put(&f, "b"), put(&g, "b")]).await).await;
+                }
+                let plan = world.plan('A', [put(&f, "a"), put(&g, "a"), create("h", "a\n")]).await;
+                let bytes = world.by('A').sign(plan, "").unwrap().to_bytes();
+                let parcel = Parcel::from_bytes(&bytes).unwrap();
+                let has_ended = ends_within(wakes, world.by('A').deliver(&parcel)).await;
+                let is_accounted_for = async || {
+                    let (tree, open) = (world.tree().await, world.open().await);
+                    let held = Vec::from_iter(open.iter().filter(|it| held_text(it).contains("a\n")));
+                    assert!(held.iter().all(|it| (it.kind, it.files) == (ConflictKind::HeldChange, 3)));
+                    match (&*tree, held.len()) {
+                        ("f: a@A | g: a@A | h: a@A", 0) | ("f: old | g: old", 1) => true,
+                        ("f: old | g: old", 0) => false,
+                        _ => panic!("after {wakes}: {tree}, with {held:#?}"),
+                    }
+                };
+                sleep(Duration::from_secs(5)).await;
+                let is_saved = world.admin.at(world.now().await).operation(parcel.op()).await.is_ok();
+                assert_eq!(is_accounted_for().await, is_saved, "after {wakes}");
+                let again = world.restarted('A').deliver(&parcel).await.unwrap();
+                assert!(is_accounted_for().await);
+                assert_eq!(again.held, !world.tree().await.contains("@A"), "after {wakes}");
+                has_ended
+            })
+        };
+        assert!((1..).find(|&wakes| dies_after(wakes)) > Some(2));
+    }
 }

@@ -10,7 +10,9 @@ use ogv_core::RepoPath;
 
 pub async fn there_and_back(client: &Client) -> Result<()> {
     let mut commits = BTreeMap::<_, usize>::new();
-    for record in ogv_git::records(client).await? {
+    // A bot that only merges has next to no lines.
+    let records = ogv_git::records(client).await?.into_iter();
+    for record in records.filter(|it| !it.summary.labels.contains_key("git.parents")) {
         *commits.entry(record.summary.vouched).or_default() += 1;
     }
     let (author, count) =

@@ -139,3 +139,33 @@ async fn a_page_of_the_log_ends_early_among_large_operations_and_loses_none() {
     let log: Vec<_> = admin.log(Default::default()).map_ok(|summary| summary.id).try_collect().await.unwrap();
     assert!(log[..12].iter().rev().eq(&ops));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_regions_that_claim_one_line_exactly_one_lands() {
+    let fixture = Fixture::start(6, 3).await;
+    let (admin, regions) = (&fixture.admin, fixture.admin.cluster().layout().layout.regions());
+    let agents = [fixture.agent("a").await, fixture.agent("b").await];
+    for round in 0..10 {
+        let paths = ["f", "g", "h"].map(|name| format!("{round}/{name}"));
+        let mut views = Vec::new();
+        for path in &paths {
+            create(admin, path, "old\n").await;
+            views.push(admin.read_path(&path[..]).await.unwrap());
+        }
+        let claim = async |side: usize| {
+            let (agent, mut draft) = (agents[side].in_region(&regions[side]).unwrap(), Draft::new());
+            views[side..][..2].iter().for_each(|view| draft.write(view, format!("{side}\n")).unwrap());
+            agent.land(draft, "Claim").await.unwrap().held
+        };
+        let held = futures::join!(claim(0), claim(1));
+        admin.latest().await.unwrap();
+        let mut tree = Vec::new();
+        for path in &paths {
+            tree.extend(admin.read_path(&path[..]).await.unwrap().lines.text);
+        }
+        match (held, str::from_utf8(&tree).unwrap()) {
+            ((false, true), "0\n0\nold\n") | ((true, false), "old\n1\n1\n") => {}
+            other => panic!("{other:?}"),
+        }
+    }
+}

@@ -237,6 +237,24 @@ fn if_unchanged_refuses_after_the_work_of_others_only() {
 }
 
 #[test]
+fn what_is_held_or_dropped_has_changed_nothing() {
+    let (cluster, ann, bob) = held_rename();
+    let cat = copy(&cluster, "cat");
+    bob.land();
+    let landed = cat.put("other", "O").json(&["land", "-m", "Beside", "--if-unchanged"]);
+    assert_eq!(landed["others_changed"].to_string(), "[]");
+    assert_eq!(bob.json(&["sync", "--merge"])["merge"], serde_json::json!(["use"]));
+    bob.put("use", "c new# d").ok(&["land", "-m", "Merged", "--if-unchanged"]);
+    assert!(ann.open_conflicts().is_empty());
+
+    ann.ok(&["sync"]);
+    cat.put("use", "c cat d").land();
+    let landed = ann.put("other", "o").json(&["land", "-m", "Beside", "--if-unchanged"]);
+    assert_eq!(landed["others_changed"].to_string(), "[]");
+    assert_eq!(cat.json(&["sync"])["held"], serde_json::json!(["use"]));
+}
+
+#[test]
 fn a_land_names_what_others_have_changed_since_the_last_sync() {
     let (_cluster, ann, bob) = story(&[("f", "f"), ("g", "g"), ("h", "h")]);
     let missed = |words| bob.put("f", words).json(&["land", "-m", "Change"])["others_changed"].to_string();

@@ -6,12 +6,15 @@ use std::ops::Range;
 use ogv_core::{Contender, EditId, Error, FileView, Proposal, Result, Side, error, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::contest::{copies_lines, ends, require_sides, sides};
+use crate::contest::{copied_lines, ends, require_sides, sides};
 use crate::hunks::require_whole;
 use crate::line::{Line, LineId, ending, ids, is_opaque, is_same_text, lines_of, own_lines};
 use crate::merge::{merge_by, merge_lines};
 use crate::rewrite::Rewrite;
 use crate::{Grain, diff_lines};
+
+/// How far around a line that comes back a decision spends, if the line may have had other places.
+const OTHER_PLACES: u32 = 64;
 
 /// What some stretches of a file should become.
 pub(crate) struct Blend<'a> {
@@ -21,6 +24,8 @@ pub(crate) struct Blend<'a> {
     settled: FxHashSet<EditId>,
     /// The lines that are in the file, or will be.
     pub present: FxHashSet<LineId>,
+    /// The lines that those only copy. Rival decisions may each have given one a place of its own.
+    copied: FxHashSet<LineId>,
 }
 
 /// A side, ready to be compared.
@@ -46,8 +51,15 @@ impl<'a> Version<'a> {
 impl<'a> Blend<'a> {
     pub fn new(view: &'a FileView, settled: &[&Contender]) -> Self {
         let rewrite = Rewrite::new(view);
-        let (present, settled) = (ids(&rewrite.standing).collect(), settled.iter());
-        Self { view, rewrite, present, settled: settled.map(|each| view.source(each.source).edit).collect() }
+        let (present, edits) = (ids(&rewrite.standing).collect(), settled.iter());
+        let copied = edits.clone().flat_map(|each| copied_lines(view, each)).collect();
+        Self {
+            view,
+            rewrite,
+            present,
+            copied,
+            settled: edits.map(|each| view.source(each.source).edit).collect(),
+        }
     }
 
     /// Puts the versions of `taken` in place of their rivals'. Lines that others have since added beside the
@@ -131,7 +143,7 @@ impl<'a> Blend<'a> {
     pub fn combine(&mut self, edits: &[&'a Contender], grain: Option<Grain>) -> Result<()> {
         let (view, ends) = (self.view, ends(edits));
         let mut theirs = FxHashSet::default();
-        if edits.iter().any(|edit| copies_lines(view, edit)) {
+        if edits.iter().any(|edit| copied_lines(view, edit).next().is_some()) {
             // A line that it brings back may stand anywhere by now.
             require_whole(view)?;
             theirs.extend(
@@ -205,8 +217,8 @@ impl<'a> Blend<'a> {
             let mut lines: Vec<Line> = Vec::new();
             for &text in &new[change.after] {
                 let (line, from) = pool.take(text, lines.last()).unwrap_or((Line::new(text), None));
-                if let Some(at) = from.filter(|_| line.id().is_some_and(|id| !self.settled.contains(&id.0))) {
-                    self.rewrite.spend(at);
+                if let Some((id, at)) = line.id().zip(from) {
+                    self.guard(id, &at);
                 }
                 lines.push(line);
             }
@@ -239,10 +251,19 @@ impl<'a> Blend<'a> {
     /// The least that must be replaced, but all of a stretch in which a line comes back.
     fn set(&mut self, at: &Range<u32>, lines: &[Line<'a>]) -> Result<()> {
         let standing = FxHashSet::from_iter(ids(self.rewrite.now(at)?));
-        if ids(lines).any(|id| !standing.contains(&id) && !self.settled.contains(&id.0)) {
-            self.rewrite.spend(at.clone());
-        }
+        ids(lines).filter(|id| !standing.contains(id)).for_each(|id| self.guard(id, at));
         self.rewrite.set(at, lines)
+    }
+
+    /// A line that a settled edit wrote comes only with that edit's one settling. Any other could come back twice,
+    /// so this spends the gaps where another edit would put it.
+    fn guard(&mut self, line: LineId, at: &Range<u32>) {
+        if !self.settled.contains(&line.0) {
+            let around = if self.copied.contains(&line) { OTHER_PLACES } else { 0 };
+            let (first, count) = (self.view.first_line, self.rewrite.standing.len() as u32);
+            self.rewrite
+                .spend(at.start.saturating_sub(around).max(first)..(at.end + around).min(first + count));
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use ogv_core::{
 };
 
 use crate::hunks::FileDraft;
-use crate::line::{is_opaque, is_same_text, lines_of, own_lines};
+use crate::line::{LineId, is_opaque, is_same_text, lines_of, own_lines};
 
 pub(crate) struct Contest<'a> {
     pub view: &'a FileView,
@@ -171,10 +171,13 @@ pub fn only_adds(view: &FileView, contender: &Contender) -> bool {
     !sides(contender).is_empty() && sides(contender).iter().all(adds)
 }
 
-/// Whether its own hunks bring back lines that others wrote, as an undo's do.
-pub(crate) fn copies_lines(view: &FileView, contender: &Contender) -> bool {
+/// The lines of others that its own hunks bring back, as an undo's do.
+pub(crate) fn copied_lines<'a>(
+    view: &'a FileView,
+    contender: &'a Contender,
+) -> impl Iterator<Item = LineId> + 'a {
     let own = view.source(contender.source).edit;
-    sides(contender).iter().any(|side| {
+    sides(contender).iter().flat_map(move |side| {
         let copies = own_lines(view, side).into_iter().filter_map(|line| line.id()).filter(|id| id.0 != own);
         let mut copies = BTreeSet::from_iter(copies);
         if !copies.is_empty() {
@@ -183,6 +186,6 @@ pub(crate) fn copies_lines(view: &FileView, contender: &Contender) -> bool {
                 .filter_map(|line| line.id())
                 .for_each(|id| _ = copies.remove(&id));
         }
-        !copies.is_empty()
+        copies
     })
 }

@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 
 use crate::blend::Blend;
 use crate::contest::{
-    Contest, contenders, copies_lines, ends, find_conflict, has_hunks, in_tree, require_sides, sides,
+    Contest, contenders, copied_lines, ends, find_conflict, has_hunks, in_tree, require_sides, sides,
 };
 use crate::draft::has_lines;
 use crate::hunks::{Replacement, require_whole};
@@ -89,7 +89,7 @@ pub fn edits_to_merge(view: &FileView, conflict: ConflictId) -> Result<Vec<EditI
 pub fn lines_needed(view: &FileView) -> Range<u32> {
     let held = || contenders(view).filter(|each| !each.in_tree);
     if view.conflicts.iter().any(|conflict| conflict.kind.track() != Some(TrackKind::Content))
-        || held().any(|each| each.settles.is_empty() && copies_lines(view, each))
+        || held().any(|each| each.settles.is_empty() && copied_lines(view, each).next().is_some())
     {
         return 0..view.total_lines;
     }

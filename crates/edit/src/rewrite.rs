@@ -50,7 +50,7 @@ impl<'a> Rewrite<'a> {
     /// Spends every gap of a stretch, changed or not. Two edits that bring back one line both do this where
     /// it belongs, so only one of them can apply.
     pub fn spend(&mut self, at: Range<u32>) {
-        self.spent.push(at);
+        self.spent.extend(Some(at).filter(|at| self.spent.last() != Some(at)));
     }
 
     pub fn is_empty(&self) -> bool {

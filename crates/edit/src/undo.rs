@@ -118,7 +118,8 @@ impl Draft {
                 let returns = undo.trace.names.windows(2).filter(|pair| pair[0].deletes && !pair[1].deletes);
                 let returned = BTreeSet::from_iter(returns.map(|pair| view.source(pair[1].source).edit.op));
                 let mut edits = undo.trace.edits.iter().filter(|edit| !edit.hunks.is_empty());
-                let is_more = edits.any(|edit| !returned.contains(&view.source(edit.source).edit.op));
+                let is_more = edits.any(|edit| !returned.contains(&view.source(edit.source).edit.op))
+                    || restores && view.entry.is_none();
                 if is_more && !rewrite.is_empty() && !goes {
                     left = vec![(
                         undo.left(None, "the file has been deleted".into()),
@@ -252,9 +253,12 @@ impl<'a> Lines<'a> {
     fn take_back(&mut self, edit: &'a Traced) {
         // Of an edit that a decision took along with others, it takes back what that decision did for it.
         let remover = edit.taken_by.unwrap_or(edit.source);
-        // The lines that a lost decision copied are its subjects', which stay.
+        // A lost decision, or an edit that an undo opened again, has only copied the lines of others, which stay.
+        let is_opened_again = || {
+            edit.keeps && edit.hunks.iter().flat_map(|hunk| &hunk.added).all(|run| run.edit != edit.source)
+        };
         if self.covered.contains(&remover) == edit.taken_by.is_some()
-            || edit.taken_by.is_some() && !edit.settles.is_empty()
+            || edit.taken_by.is_some() && (!edit.settles.is_empty() || is_opened_again())
         {
             return;
         }

@@ -13,7 +13,7 @@ use ogv_core::*;
 use proptest::test_runner::{Config, RngAlgorithm, TestCaseError, TestRng, TestRunner};
 
 use crate::actions::{Action, Deed, How, Step, history};
-use crate::model::{Model, Record, State, Verdict, Words, shown, struck, words};
+use crate::model::{Model, Record, State, Verdict, Words, new_lines, shown, struck, words};
 use crate::require;
 use crate::world::{NAMES, World, create, run_at, write};
 
@@ -276,13 +276,6 @@ impl Play {
 
     async fn decide(&mut self, step: &Step, conflict: &Conflict, how: &How) -> Verdict {
         let (before, mut written, mut wanted) = (self.state(), Words::new(), Words::new());
-        let new_lines = |contender: &ogv_client::report::Contender| -> Words {
-            let texts = |side: &ogv_client::report::Side| {
-                [&side.text, &side.base].map(|it| words(it.as_deref().unwrap_or_default()))
-            };
-            let sides = contender.sides.iter().map(texts);
-            sides.flat_map(|[text, base]| text.into_iter().filter(move |word| !base.contains(word))).collect()
-        };
         let held = Vec::from_iter(conflict.contenders.iter().filter(|each| !each.in_tree));
         let own_lines = |contender: &&ogv_client::report::Contender| {
             let record = self.model.records.iter().find(|record| record.op == contender.edit.op);
@@ -294,6 +287,10 @@ impl Play {
             How::Keep(which) => {
                 let kept = &conflict.contenders[which % conflict.contenders.len()];
                 wanted.extend(own_lines(&kept).into_iter().filter(|_| !kept.in_tree));
+                // A deleted file returns with all of its edits, and one may have removed another's line.
+                if conflict.kind == ConflictKind::DeletedAndEdited {
+                    wanted = &wanted - &struck(conflict);
+                }
                 Choice::Keep(kept.edit.to_string())
             }
             How::Drop => Choice::Drop,
@@ -339,6 +336,9 @@ impl Play {
                     return Ok(());
                 };
                 let Some(old) = side.now.clone().filter(|now| now.ends_with(b"\n")) else { return Ok(()) };
+                if words(&old).iter().all(|word| self.model.writers[word].len() > 1) {
+                    return Ok(());
+                }
                 let new = self.fresh(1);
                 written.extend(new.clone());
                 Choice::Replace { old, new: self.text(&new, true) }
@@ -351,9 +351,7 @@ impl Play {
         };
         let landed = self.land(step, plan).await?;
         if landed.saved {
-            // A deleted file's lines come with its return, and go again if that is undone.
-            let deleted = Words::from_iter(before.deleted.iter().flat_map(|view| words(&view.lines.text)));
-            let returned = &(&State::read(&self.world).await.in_tree() & &deleted) - &before.in_tree();
+            let returned = before.returned(&State::read(&self.world).await);
             self.note(
                 step.who,
                 landed.op,
@@ -448,6 +446,7 @@ impl Play {
             );
             target.is_undone |= is_whole;
         }
+        record.brought.extend(before.returned(&State::read(&self.world).await));
         self.note(step.who, landed.op, record, &Words::new());
         let after = self.look().await?;
         let is_theirs = |(word, who): &(&String, &usize)| self.model.writers[*word] == [NAMES[**who]];

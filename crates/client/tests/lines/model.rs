@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use ogv_client::report::Conflict;
+use ogv_client::report::{Conflict, Contender};
 use ogv_core::*;
 
 use crate::world::World;
@@ -65,6 +65,11 @@ pub fn shown(conflict: &Conflict) -> Words {
         .collect()
 }
 
+pub fn new_lines(contender: &Contender) -> Words {
+    let of = |text: &Option<Bytes>| Words::from_iter(words(text.as_deref().unwrap_or_default()));
+    contender.sides.iter().flat_map(|side| &of(&side.text) - &of(&side.base)).collect()
+}
+
 /// The lines that its held contenders remove.
 pub fn struck(conflict: &Conflict) -> Words {
     let sides = conflict.contenders.iter().filter(|each| !each.in_tree).flat_map(|each| &each.sides);
@@ -85,6 +90,14 @@ impl State {
 
     pub fn in_tree(&self) -> Words {
         self.files.iter().flat_map(|view| words(&view.lines.text)).collect()
+    }
+
+    /// The lines that a step has brought back into the tree, and that go again if it is undone: those of a deleted
+    /// file, and any that were not held. What was held must then be held again.
+    pub fn returned(&self, after: &State) -> Words {
+        let held = self.conflicts.iter().flat_map(|it| &it.contenders).filter(|each| !each.in_tree);
+        let deleted = Words::from_iter(self.deleted.iter().flat_map(|view| words(&view.lines.text)));
+        &(&after.in_tree() - &self.in_tree()) - &(&held.flat_map(new_lines).collect() - &deleted)
     }
 
     /// In the tree, or on a side of an open conflict.

@@ -176,5 +176,9 @@ fn divide(base: &Runs, side: &Runs, edit: Ref, shape: &Shape) -> Vec<Stretch> {
             stretches.push(done);
         }
     }
+    // It may only take back what it is built on. No sides at all would pass for an outline.
+    if stretches.is_empty() {
+        stretches.push(starting(0));
+    }
     stretches
 }

@@ -39,6 +39,14 @@ def record_draft(api: Api, mark: str, drafted: Json, effects: Json) -> list[Json
     return [api.signed(envelope) for envelope in drafted["operations"]]
 
 
+def replaced_by_keeping(conflict: Json, kept: Json) -> list[Json]:
+    """The stretches that were shown as what would go. An overruled drop has none of its own, and reverts its rivals'."""
+    if kept["in_tree"]:
+        return []
+    shown = conflict["contenders"] if kept.get("proposes") == "drop" else [kept]
+    return [side for contender in shown for side in contender["sides"]]
+
+
 class Agent:
     def __init__(self, api: Api, project: Project, token: str, home: str, seed: str) -> None:
         self.api, self.project, self.token = api, project, token
@@ -133,7 +141,7 @@ class Agent:
             choice, kept = {"all": True}, []
         else:
             contender = self.rng.choice(conflict["contenders"])
-            choice, kept = {"keep": contender["edit"]}, [] if contender["in_tree"] else contender["sides"]
+            choice, kept = {"keep": contender["edit"]}, replaced_by_keeping(conflict, contender)
         old = file["text"].splitlines(keepends=True)
         replaced = [line for side in kept for line in old[side["start"] : side["end"]]]
         if conflict["kind"] == "name":

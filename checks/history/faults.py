@@ -32,14 +32,13 @@ class Faults:
 
     def run(self, seconds: float, kinds: list[str], longest_s: float = 4) -> None:
         """Deals every kind once, in a seeded order, before any comes again."""
-        cluster, recorder = self.cluster, self.cluster.recorder
         deadline = time.monotonic() + seconds
         deck: list[str] = []
         while time.monotonic() < deadline:
-            self._calm()
+            self.note_calm(self.rng.uniform(0.2, 1.5))
             deck = deck or self.rng.sample(kinds, len(kinds))
             self.inject(deck.pop(), self.rng.uniform(0.3, 1) * longest_s)
-        recorder.add("calm", start=recorder.now(), rebuilds=self._rebuilds(cluster.status()))
+        self.note_calm()
 
     def inject(self, kind: str, hold_s: float) -> None:
         began = self.cluster.recorder.now()
@@ -75,10 +74,11 @@ class Faults:
                 lambda node: node["name"] not in fault["nodes"] or node["metrics"].get("store_scrubs_total"),
             )
 
-    def _calm(self) -> None:
+    def note_calm(self, seconds: float = 0) -> None:
+        """Only a record with a calm is known to list its faults, and so is held to freshness between them."""
         recorder = self.cluster.recorder
         start = recorder.now()
-        time.sleep(self.rng.uniform(0.2, 1.5))
+        time.sleep(seconds)
         recorder.add("calm", start=start, rebuilds=self._rebuilds(self.cluster.status()))
 
     @staticmethod

@@ -183,6 +183,12 @@ def has_changed(history: History, file: str, since: Cut, cut: Cut) -> bool:
     return kinds == {"publish"} or any(change["op"] not in history.claims for change in new)
 
 
+def later_attempts(history: History, changes: set[str], cut: Cut) -> set[str]:
+    """The claims in a cut that try one of these changes again. A log shows them, as it does staged parts."""
+    sequels = (op for op in history.operations if op.get("sequel", [""])[0] == "attempt")
+    return {op["op"] for op in sequels if op["sequel"][1][0] in changes and history.cuts.holds(cut, op["op"])}
+
+
 def listings_are_whole(history: History) -> Found:
     final = history.cuts.of(history.final["token"]) or {}
     listed = [item for event in history.final_calls("list") for item in event["answer"]["items"]]
@@ -203,5 +209,6 @@ def listings_are_whole(history: History) -> Found:
         if file := history.first_names.get(claim(event["query"].get("path", ""))):
             due = {change["op"] for change in history.visible(file, cut)}
             shown = {item["op"] for item in event["answer"]["items"]}
-            if not shown <= due or len(shown) != min(len(due), event["query"]["limit"]):
+            is_full = len(shown) == event["query"]["limit"] or due <= shown
+            if not shown <= due | later_attempts(history, due, cut) or not is_full:
                 yield violation("a file's log is not its operations in that cut", event)

@@ -3,6 +3,7 @@
 from ..ending import Ending
 from ..faults import KINDS, Faults
 from ..model import History
+from ..promises_of_sets import owed_freshness
 from ..record import load
 from ..report import coverage, report, violations
 from ..runs import Shape, clients_only, local_cluster
@@ -16,12 +17,14 @@ def test_the_promises_hold_through_every_kind_of_fault(plan):
         with clients.running_workshop(3, plan.seconds), clients.running():
             for kind in KINDS:
                 faults.inject(kind, hold_s=0.5)
+        faults.note_calm()
         Ending(clients).record()
     history = History(load(plan.record))
     assert report(history)
     assert coverage(history)["faults"].keys() == KINDS.keys()
     assert coverage(history)["operations"] > 0
     assert coverage(history)["incomplete answers"] > 0
+    assert owed_freshness(history)
 
 
 def test_clients_alone_check_a_cluster_that_someone_else_runs(plan):

@@ -289,6 +289,34 @@ fn of_two_decisions_that_differ_the_loser_is_in_a_conflict() {
 }
 
 #[test]
+fn keeping_an_overruled_drop_removes_only_lines_that_were_shown_and_names_them() {
+    run(async |world| {
+        contest(&world).await;
+        let seen = world.only_conflict().await.seen;
+        let against = world.by('D').plan_decision(&seen, keep("A")).await.unwrap();
+        world.decide('C', keep("B")).await;
+        world.clock.fetch_add(1, Relaxed);
+        assert!(world.race(world.by('D'), against).await.unwrap().held);
+        for (who, line, word) in [('A', 0, "above"), ('E', 1, "over"), ('B', 4, "far")] {
+            assert!(!world.land(who, [splice(&world.read("f").await, line..line + 1, word)]).await.held);
+        }
+
+        let conflict = world.only_conflict().await;
+        let side = &conflict.contenders[0].sides[0];
+        assert_eq!(side.now.as_deref(), Some(&b"above\nover\n"[..]));
+        assert_eq!(side.base.as_deref(), Some(&b"top\na\n"[..]));
+        let unseen = conflict.seen.with_sight(Sight::Outline);
+        assert_eq!(world.by('D').choose(&unseen, keep("D"), "").await.unwrap_err().code, Code::Invalid);
+
+        let landed = world.decide('D', keep("D")).await;
+        let mut losers = Vec::from_iter(landed.removed.iter().map(|it| &it.credit.author));
+        losers.sort();
+        assert_eq!(losers, ["A", "E"]);
+        assert_eq!(world.blame("f").await, "top a@A 1 2 far@B end");
+    })
+}
+
+#[test]
 fn two_equal_edits_are_not_both_told_that_they_landed() {
     run(async |world| {
         let [f] = world.start_with([("f", "count=41")]).await;

@@ -27,7 +27,7 @@ pub fn in_order(world: &World) -> Repository {
 
 #[test]
 fn every_order_repeat_and_restart_equals_the_definition() {
-    for seed in seeds(280) {
+    for seed in seeds(400) {
         let (world, mut rng) = (World::new(seed), StdRng::seed_from_u64(seed));
         let expected = views(&in_order(&world), &world);
         for restarts in [0.0, 0.2, 1.0] {

@@ -70,7 +70,7 @@ fn check_sums(view: &View, crowd: &Crowd) {
 
 #[tokio::test]
 async fn no_answer_depends_on_batches_or_on_what_was_in_memory() {
-    for seed in 0..crate::seeds(12) {
+    for seed in 0..crate::seeds(30) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let (crowd, mut disk) = (Crowd::new(random, 150, 10, 0), MemoryDisk::new(seed));
@@ -101,7 +101,7 @@ async fn no_answer_depends_on_batches_or_on_what_was_in_memory() {
 
 #[tokio::test]
 async fn work_done_ahead_changes_no_depth_or_name_in_a_crowd() {
-    for seed in 0..crate::seeds(12) {
+    for seed in 0..crate::seeds(30) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let crowd = Crowd::new(random, 150, 10, 0);

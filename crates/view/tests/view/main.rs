@@ -155,7 +155,7 @@ fn check(views: &[Arc<View>], world: &World, (token, cut): &(Token, Cut), (since
 
 #[tokio::test]
 async fn views_equal_the_model_at_every_cut_whatever_they_have_been_through() {
-    for seed in 0..seeds(12) {
+    for seed in 0..seeds(40) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let (world, mut disk) = (World::new(random, 160), MemoryDisk::new(seed));
@@ -192,7 +192,7 @@ async fn views_equal_the_model_at_every_cut_whatever_they_have_been_through() {
 
 #[tokio::test]
 async fn work_done_ahead_changes_no_answer_however_stale_it_is() {
-    for seed in 0..seeds(12) {
+    for seed in 0..seeds(40) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let (world, disk) = (World::new(random, 160), MemoryDisk::new(seed));

@@ -47,7 +47,7 @@ fn check_every_file(view: &View, world: &World, count: usize, (token, cut): (Tok
 
 #[test]
 fn a_rewound_file_is_the_models_in_every_field() {
-    for seed in 0..crate::seeds(8) {
+    for seed in 0..crate::seeds(20) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let world = World::new(random, 120);

@@ -23,6 +23,8 @@ use crate::{Client, Plan, wrong_reply};
 const RENEWAL: Duration = Duration::from_millis(700);
 /// A claim may push an ordinary edit out of the tree only if it has read that file so lately.
 const FRESH_CHECK: Duration = Duration::from_millis(500);
+/// A verdict that was asked for longer ago than this may lack edits that have landed since, which it would push out.
+const FRESH_VERDICT: Duration = Duration::from_secs(1);
 /// After so many attempts, a wide change may push out what has landed since the last. It would never land otherwise.
 const PATIENT_ATTEMPTS: usize = 3;
 const ATTEMPTS: usize = 24;
@@ -77,6 +79,8 @@ struct Driver<'a> {
     withdraws: bool,
     /// `None` for a node, which cannot list another's edits.
     attempts: Option<Attempts<'a>>,
+    /// When the latest attempt was sent.
+    sent: Instant,
 }
 
 impl Drop for Driver<'_> {
@@ -115,6 +119,7 @@ impl Client {
             seen: &None,
             withdraws: false,
             attempts: None,
+            sent: Instant::now(),
         };
         let driving = async { driver.run(client.look(claim.id, &None, Vec::new()).await?, None).await };
         Ok(client.renewing(&latest, driving).await?.step)
@@ -144,6 +149,7 @@ impl Client {
             seen: &notes.seen,
             withdraws: notes.is_decision || body.read.is_some(),
             attempts: Some(Attempts::new(sealed, notes, plan)),
+            sent: Instant::now(),
         };
         // A claim that nobody has saved can have no `Publish`.
         if known.is_none() && self.is_unsaved(signed.id).await? {
@@ -256,6 +262,10 @@ impl Driver<'_> {
         let deadline = Instant::now().checked_add(self.client.timeout());
         for number in 1.. {
             verdict = self.wait_for_rivals(verdict, deadline).await?;
+            if self.is_overtaken() && verdict.steps.iter().all(|(step, _)| *step == Step::Renew) {
+                let claim = self.claim.lock().op;
+                verdict = self.client.look(claim, self.seen, Vec::new()).await?;
+            }
             let is_voided = verdict.steps.iter().any(|(step, _)| matches!(step, Step::Void | Step::Withdraw));
             let is_published = verdict.steps.iter().any(|(step, _)| *step == Step::Publish);
             let older = Vec::from_iter(
@@ -299,6 +309,13 @@ impl Driver<'_> {
             };
         }
         unreachable!("the attempts are counted")
+    }
+
+    /// Whether to try the claim once more on a newer cut. Younger rivals that this finds are not waited for: they
+    /// wait for this one. A wide change is spared, since its trial always takes long.
+    fn is_overtaken(&self) -> bool {
+        let is_wide = self.attempts.as_ref().is_some_and(Attempts::is_wide);
+        self.sent.elapsed() > FRESH_VERDICT && self.rights != Rights::None && !is_wide
     }
 
     fn allows(&self, file: FileId, hindrance: &Hindrance, attempt: usize) -> bool {
@@ -360,6 +377,7 @@ impl Driver<'_> {
     async fn try_again(&mut self, next: &Sealed, voids: Option<Ack>) -> Result<Verdict> {
         let (client, (last, earlier)) = (self.client, next.stages.split_last().ok_or_else(wrong_reply)?);
         let receipts = client.save_stages(earlier).await?;
+        self.sent = Instant::now();
         let after = Some(Ack { op: next.op, receipt: Default::default() });
         let void = voids.map(|claim| client.sign_step(claim, Step::Void, after)).transpose()?;
         let ops = last.iter().chain(&void).map(|outgoing| with_receipts(outgoing, &receipts)).collect();

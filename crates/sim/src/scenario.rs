@@ -30,10 +30,13 @@ use crate::{Cast, check, looking};
 const IDLE: Time = 8000;
 
 pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
-    if cast == Cast::Users {
-        let level = if world.rng.gen_bool(0.8) { Level::SUPPORTED } else { Level::FORMAT_1 };
-        found_at(world, level)?;
-    }
+    // At level 0 nodes hold nothing back and sign nothing, so all that the untidy send contends.
+    let (level, nonce) = match cast {
+        Cast::Untidy => (Level::FORMAT_1, 0),
+        Cast::Users if world.rng.gen_bool(0.8) => (Level::SUPPORTED, world.rng.r#gen()),
+        Cast::Users => (Level::FORMAT_1, world.rng.r#gen()),
+    };
+    found_at(world, level, nonce)?;
     world.add_machines()?;
     let admins = connect(world)?;
     let agents = hire(world, &admins, cast)?;
@@ -92,10 +95,10 @@ async fn raise_level(admin: Client, delay: Duration) -> Result<()> {
 }
 
 /// Gives a world that has not started another genesis.
-fn found_at(world: &mut World, level: Level) -> Result<()> {
+fn found_at(world: &mut World, level: Level, nonce: u64) -> Result<()> {
     world.tell(format!("the repository is at level {level}"));
-    world.genesis = Operation::genesis_at(level, world.admin.public(), "admin", 0, world.rng.r#gen())
-        .sign(&world.admin)?;
+    world.genesis =
+        Operation::genesis_at(level, world.admin.public(), "admin", 0, nonce).sign(&world.admin)?;
     let layout = Layout { genesis: world.genesis.bytes.clone(), ..world.layout().clone() };
     world.layouts = vec![layout.sign(&world.admin)];
     Ok(())

@@ -188,8 +188,8 @@ impl User {
         for path in &conflict.paths {
             let side = held.clone().flat_map(|each| &each.sides).find(|side| side.path == *path);
             let view = self.agent.read(Target::Path(path.clone()), Some(conflict.seen.token.clone())).await?;
-            let Some((side, view)) =
-                side.zip(view.filter(|view| view.file == conflict.file || conflict.paths.len() > 1))
+            // Another file may have that path by now, and lines that are copied from it are the copier's.
+            let Some((side, view)) = side.zip(view.filter(|view| view.conflict(conflict.id).is_some()))
             else {
                 continue;
             };

@@ -8,7 +8,7 @@ use ogv_core::api::Target;
 use ogv_core::{Body, Edit, EditId, Fate, FileId, OpId, Signed, Step, Wanted};
 use ogv_reduce::Repository;
 
-use super::Truth;
+use super::{Truth, is_decision_or_undo};
 use crate::history::{Counts, History};
 use crate::process::Time;
 
@@ -38,12 +38,19 @@ pub fn check(
         let is_displaced =
             |&mut (file, edit, _): &mut _| fate(&repository, file, edit) != Some(Fate::Applied);
         for (file, edit, landed) in standing.extract_if(.., is_displaced) {
-            let (kind, fate) =
-                (ops.iter().find_map(|signed| exception(signed)), fate(&repository, file, edit));
-            let ids = Vec::from_iter(ops.iter().map(|signed| signed.id));
+            let (kind, fate) = (
+                ops.iter().find_map(|signed| exception(truth, &repository, signed, file)),
+                fate(&repository, file, edit),
+            );
+            let followed = |signed: &Signed| match signed.op.body {
+                Body::Step { claim, .. } => truth.signed(claim).map(|claim| &claim.op),
+                _ => None,
+            };
+            let cause = Vec::from_iter(ops.iter().map(|signed| (signed.id, &signed.op, followed(signed))));
             ensure!(
                 kind.is_some() && matches!(fate, Some(Fate::Open(_) | Fate::Settled(_))),
-                "Kept: {edit:?} landed at {landed} ms, and is {fate:?} after {ids:?}, first sent at {sent} ms"
+                "Kept: {edit:?} landed at {landed} ms, and is {fate:?} after what was first sent at {sent} ms.\n  {:?}\n  {cause:?}",
+                truth.signed(edit.op).map(|signed| &signed.op)
             );
             counts.add(kind.unwrap_or_default(), 1);
         }
@@ -52,10 +59,24 @@ pub fn check(
 }
 
 /// Which of the rule's exceptions lets this operation take out an edit that landed long ago.
-fn exception(signed: &Signed) -> Option<&'static str> {
+fn exception(truth: &Truth, repository: &Repository, signed: &Signed, file: FileId) -> Option<&'static str> {
     let has_name_edit = signed.op.edits().iter().any(|edit| matches!(edit, Edit::Name { .. }));
     match signed.op.body {
         Body::Step { step: Step::Void | Step::Withdraw, .. } => Some("displaced by a late Void"),
+        Body::Step { step: Step::Publish, claim } => {
+            let claim = truth.signed(claim)?;
+            let edits = || {
+                claim.op.edits().iter().zip(0..).map(|(edit, index)| (EditId { op: claim.id, index }, edit))
+            };
+            let names_another = edits().any(|(id, edit)| edit.entry().is_some() && edit.file(id) != file);
+            let is_pathless = || {
+                repository
+                    .read(&Target::File(file), &Wanted::default())
+                    .is_ok_and(|view| view.entry.is_some() && !view.in_tree)
+            };
+            (is_decision_or_undo(claim) && names_another && is_pathless())
+                .then_some("lost its path to a decision or undo")
+        }
         _ => (has_name_edit && !signed.op.is_claimed()).then_some("displaced by an unclaimed Name edit"),
     }
 }

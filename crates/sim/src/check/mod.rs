@@ -1,6 +1,7 @@
 //! Holds what the clients were told against the packs that the healed cluster has, and their replay.
 
 mod kept;
+mod unchanged;
 mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail, ensure};
 use ogv_core::api::{Content, Target};
 use ogv_core::{
-    Body, Cut, Digests, Edit, Fate, Features, FileId, FileView, Format, Level, OpId, Pack, Placement,
-    Position, Receipt, RepoPath, Signed, Source, Token, Wanted, split_lines,
+    Body, Cut, Digests, Edit, EditId, Fate, Features, FileId, FileView, Format, Level, Manner, OpId, Pack,
+    Placement, Position, Receipt, RepoPath, Signed, Source, Token, Wanted, split_lines,
 };
 use ogv_reduce::Repository;
 use ogv_reduce::plain::{Replay, comparable};
@@ -61,13 +62,20 @@ pub fn promises(world: &World, packs: Vec<Pack>) -> Result<Counts> {
             "Saved: {op:?} landed, and is not in its result's token"
         );
         let is_claimed = applied.iter().all(|(_, edit)| history.sent[&edit.op].op.is_claimed());
+        // An undo may also open another file's edit again, which waits and so changes nothing.
+        let edits = history.sent[op].op.edits().iter().zip(0..);
+        let edits = edits.filter(|(edit, _)| edit.terms().manner != Manner::Waits);
+        let files = BTreeSet::from_iter(edits.map(|(edit, index)| edit.file(EditId { op: *op, index })));
+        let is_one_file = matches!(history.sent[op].op.body, Body::Edits(_)) && files.len() <= 1;
         ensure!(
-            is_claimed || !is_whole || level < Level::CLAIMS,
-            "Whole: {op:?} changes several files with no claim"
+            is_claimed || is_one_file || !is_whole || level < Level::CLAIMS,
+            "Whole: several files are changed with no claim, by {:?}",
+            history.sent[op].op
         );
     }
     counts.add("landings", history.landings.len());
     whole::check(&mut truth, history, placement, &mut counts)?;
+    unchanged::check(&mut truth, &mut counts)?;
     if level >= Level::FORMAT_2 && placement == Placement::Global {
         kept::check(&truth, history, &world.network.from_clients, &mut counts)?;
     }
@@ -215,8 +223,9 @@ impl<'a> Truth<'a> {
         let is_excused = self.signed(writer.edit.op).is_some_and(|signed| signed.op.format == Format::One);
         ensure!(
             is_named || is_excused,
-            "Authors: {:?} is credited to {name:?}",
-            text.escape_ascii().to_string()
+            "Authors: {:?} is credited to {name:?}, in {:?}",
+            text.escape_ascii().to_string(),
+            self.signed(writer.edit.op).map(|signed| &signed.op)
         );
         Ok(())
     }
@@ -259,6 +268,11 @@ impl<'a> Truth<'a> {
         }
         Ok(())
     }
+}
+
+/// Users give their own changes no message, and the layer gives one to each decision and undo.
+fn is_decision_or_undo(claim: &Signed) -> bool {
+    !claim.op.message.is_empty()
 }
 
 fn same<T: PartialEq + std::fmt::Debug>(told: &T, replayed: &T) -> Result<()> {

@@ -5,9 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use ogv_core::api::Target;
-use ogv_core::{Body, Cut, Edit, EditId, Fate, FileId, Manner, OpId, Placement, Signed, Step, Wanted};
+use ogv_core::{
+    Body, ConflictKind, Cut, Edit, EditId, Fate, FileId, Manner, OpId, Placement, Signed, Step, Wanted,
+    WantedConflicts,
+};
 
-use super::Truth;
+use super::{Truth, is_decision_or_undo};
 use crate::history::{Counts, History};
 
 /// One attempt, and what has followed it in a cut.
@@ -42,8 +45,8 @@ struct Scene<'a> {
     ops: BTreeMap<OpId, &'a Signed>,
     attempts: BTreeMap<OpId, Attempt<'a>>,
     fates: BTreeMap<EditId, Fate>,
-    /// The files that are not deleted, and have lost their paths.
-    pathless: BTreeSet<FileId>,
+    /// The files that are not deleted, and have lost their paths, each with the files in that conflict.
+    pathless: BTreeMap<FileId, BTreeSet<FileId>>,
 }
 
 /// Checks the cut of every pack and every read, and last the whole.
@@ -100,11 +103,16 @@ impl<'a> Scene<'a> {
         for (id, edit) in attempts.values().flat_map(|attempt| &attempt.edits) {
             asked.entry(edit.file(*id)).or_default().insert(id.op);
         }
-        let (mut fates, mut pathless) = (BTreeMap::new(), BTreeSet::new());
+        let (mut fates, mut pathless) = (BTreeMap::new(), BTreeMap::new());
         for (file, ops) in asked {
             let wanted = Wanted { lines: Some(0..0), fates: Vec::from_iter(ops), ..Wanted::default() };
             let view = truth.repository(cut)?.read(&Target::File(file), &wanted)?;
-            pathless.extend((view.entry.is_some() && !view.in_tree).then_some(file));
+            if view.entry.is_some() && !view.in_tree {
+                let wanted = Wanted { conflicts: WantedConflicts::All, ..wanted };
+                let open = truth.repository(cut)?.read(&Target::File(file), &wanted)?.conflicts;
+                let over_path = open.into_iter().filter(|conflict| conflict.kind == ConflictKind::PathTaken);
+                pathless.insert(file, over_path.flat_map(|it| it.contenders).map(|it| it.file).collect());
+            }
             fates.extend(view.fates);
         }
         Ok(Self { ops, attempts, fates, pathless })
@@ -127,10 +135,11 @@ impl<'a> Scene<'a> {
                     );
                 }
                 let is_out = fate != Fate::Applied && edit.terms().manner != Manner::Loose;
-                if attempt.is_firm() && (is_out || self.pathless.contains(&edit.file(id))) {
-                    let Some(kind) = self.exception(claim, fate, may_split) else {
+                if attempt.is_firm() && (is_out || self.pathless.contains_key(&edit.file(id))) {
+                    let Some(kind) = self.exception(claim, edit.file(id), fate, may_split) else {
                         bail!(
-                            "Whole: the claim {claim:?} is firm, and {id:?} is {fate:?} or its file has no path"
+                            "Whole: the claim {claim:?} is firm, and {id:?} is {fate:?} or its file has no path{}",
+                            self.story_of(edit.file(id))
                         );
                     };
                     let is_named = matches!(fate, Fate::Applied | Fate::Open(_) | Fate::Settled(_));
@@ -143,7 +152,7 @@ impl<'a> Scene<'a> {
     }
 
     /// Which of the rule's exceptions could have split a firm claim.
-    fn exception(&self, claim: OpId, fate: Fate, may_split: bool) -> Option<&'static str> {
+    fn exception(&self, claim: OpId, file: FileId, fate: Fate, may_split: bool) -> Option<&'static str> {
         let mut crossed = self.attempts.iter().filter(|(_, attempt)| attempt.is_crossed()).map(|(id, _)| *id);
         let unclaimed = self.ops.values().filter(|signed| !signed.op.is_claimed());
         let mut unclaimed_names =
@@ -156,8 +165,41 @@ impl<'a> Scene<'a> {
                 Some("split by a late Void")
             }
             () if unclaimed_names.next().is_some() => Some("split by an unclaimed Name edit"),
+            () if fate == Fate::Applied && self.contends_on_purpose(file) => {
+                Some("put in a path conflict by a decision or undo")
+            }
             () => may_split.then_some("split until regions met"),
         }
+    }
+
+    /// Whether a firm decision or undo has named `file`, or the file that has its path. Those may name a file at a path
+    /// that is taken, so that the two contend for it.
+    fn contends_on_purpose(&self, file: FileId) -> bool {
+        let firm = self.attempts.iter().filter(|(_, attempt)| attempt.is_firm());
+        let mut deliberate = firm.filter(|(id, _)| is_decision_or_undo(self.ops[id]));
+        let is_party = |other| other == file || self.pathless[&file].contains(&other);
+        deliberate.any(|(_, attempt)| {
+            attempt.edits.iter().any(|(id, edit)| edit.entry().is_some() && is_party(edit.file(*id)))
+        })
+    }
+
+    /// Every edit of a file, by its author's clock, with the steps that its operation has had.
+    fn story_of(&self, file: FileId) -> String {
+        let mut ops = Vec::from_iter(self.ops.values());
+        ops.sort_by_key(|signed| signed.op.stamp);
+        let mut story = String::new();
+        for Signed { id, op, .. } in ops.into_iter().copied() {
+            let steps = self.attempts.get(id).map(|attempt| &attempt.steps);
+            for (edit, index) in op.edits().iter().zip(0..) {
+                if edit.file(EditId { op: *id, index }) == file {
+                    story += &format!(
+                        "\n  {} {id:?}.{index} {:?} {:?} {steps:?} {edit:?}",
+                        op.stamp, op.format, op.message
+                    );
+                }
+            }
+        }
+        story
     }
 
     fn ancestors(&self, op: OpId) -> BTreeSet<OpId> {

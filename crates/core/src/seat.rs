@@ -6,6 +6,9 @@ use crate::{ClusterId, Group, Layout, NodeId, NodeInfo, Placement, ShardSet};
 
 /// Every view and every token has an entry for each seat that writes, so a region has no more hubs than this.
 const MOST_HUBS: usize = 24;
+/// Up to this size, a region has no leaves. They would save few packets, add two waits to a write, and load the hubs'
+/// disks unevenly.
+const FEWEST_HUBS: usize = 8;
 const SEATS: usize = 3;
 /// The work of a seat, which takes writes, votes and feeds leaves, against that of a copy.
 const SEAT_WORK: usize = 3;
@@ -14,7 +17,9 @@ const COPY_WORK: usize = 1;
 /// How many hubs suit a region of so many nodes. Each hub talks to every other and to its own leaves, and this
 /// number makes the sum of those about the least.
 fn hubs_for(nodes: usize) -> usize {
-    (1..MOST_HUBS).find(|hubs| hubs * hubs >= 2 * nodes).unwrap_or(MOST_HUBS)
+    (nodes.min(FEWEST_HUBS)..MOST_HUBS)
+        .find(|&hubs| hubs == nodes || hubs * hubs >= 2 * nodes)
+        .unwrap_or(MOST_HUBS)
 }
 
 impl Layout {

@@ -18,7 +18,12 @@ use crate::scenario::connect;
 use crate::world::{World, describe};
 
 /// A running cluster with the usual tuning, and the admin's client in each region.
-fn cluster(nodes: usize, regions: usize, placement: Placement, tune: fn(&mut World)) -> (World, Vec<Client>) {
+fn cluster(
+    nodes: usize,
+    regions: usize,
+    placement: Placement,
+    tune: impl FnOnce(&mut World),
+) -> (World, Vec<Client>) {
     let mut world = World::new(1);
     let nodes = (0..nodes).map(|node| describe(node, node % regions));
     let layout = Layout::plan(world.layout().cluster, world.genesis.bytes.clone(), placement, nodes);

@@ -2,6 +2,16 @@
 
 use super::*;
 
+/// Three regions, each with so many hubs. The other nodes are leaves.
+fn with_hubs(hubs: usize, nodes: usize, step: Option<Time>) -> (World, Vec<Client>) {
+    cluster(nodes, 3, Placement::Global, |world| {
+        let mut layout = world.layout().clone();
+        layout.groups.truncate(hubs);
+        layout.spread_shards();
+        (world.layouts, world.step) = (vec![layout.sign(&world.admin)], step.unwrap_or(world.step));
+    })
+}
+
 impl World {
     /// A leaf of region r0, its hub, and a client that calls only the leaf.
     fn leaf(&self, admin: &Client) -> (NodeId, NodeId, Client) {
@@ -25,7 +35,7 @@ impl World {
 #[test]
 fn a_leaf_gets_around_a_frozen_or_dead_hub_quickly_and_goes_back_to_it() {
     for is_frozen in [true, false] {
-        let (mut world, clients) = cluster(18, 3, Placement::Global, |world| world.step = 1);
+        let (mut world, clients) = with_hubs(4, 18, Some(1));
         let (leaf, hub, client) = world.leaf(&clients[0]);
         world.slowest_landing(&client, leaf, 0..10);
         let usual = world.slowest_landing(&client, leaf, 10..20);
@@ -49,7 +59,7 @@ fn a_leaf_gets_around_a_frozen_or_dead_hub_quickly_and_goes_back_to_it() {
 
 #[test]
 fn a_region_that_has_lost_every_hub_still_reads_the_others_work() {
-    let (mut world, clients) = cluster(30, 3, Placement::Global, |_| {});
+    let (mut world, clients) = with_hubs(5, 30, None);
     let hubs = world.layout().hubs("r0");
     hubs.iter().for_each(|&hub| world.cut_power(hub).unwrap());
     let saved = world.create(1, &clients[1], "new");
@@ -62,8 +72,8 @@ fn a_region_that_has_lost_every_hub_still_reads_the_others_work() {
 
 #[test]
 fn a_leaf_sends_no_more_messages_where_there_are_more_groups() {
-    let messages = [12, 48].map(|nodes| {
-        let (mut world, clients) = cluster(nodes, 3, Placement::Global, |_| {});
+    let messages = [(3, 12), (6, 48)].map(|(hubs, nodes)| {
+        let (mut world, clients) = with_hubs(hubs, nodes, None);
         let (leaf, ..) = world.leaf(&clients[0]);
         world.run_for(12_000);
         let (before, began) = (world.metric(leaf.0, "feed_messages_total"), world.now);
@@ -75,7 +85,7 @@ fn a_leaf_sends_no_more_messages_where_there_are_more_groups() {
 
 #[test]
 fn a_thousand_callers_share_one_round_of_the_latest() {
-    let (mut world, clients) = cluster(12, 3, Placement::Global, |world| world.step = 1);
+    let (mut world, clients) = with_hubs(3, 12, Some(1));
     let (_, _, client) = world.leaf(&clients[0]);
     world.wait(0, async move { Ok(client.everything().await?) });
     world.run_for(3000);

@@ -38,8 +38,9 @@ pub struct Link {
     pub is_flushing: bool,
     /// When this node has said that it will speak.
     beat_at: Instant,
-    /// The last message that was more than a heartbeat, and the last that asked for this node's own callers.
-    ticked_at: Option<Instant>,
+    /// The last message had no room for all that was due.
+    has_backlog: bool,
+    /// The last message that asked for this node's own callers.
     asked_at: Option<Instant>,
     /// Someone who reads from this node waits for a round of these groups.
     pub hurried: BTreeSet<u16>,
@@ -114,7 +115,7 @@ impl Machine {
             has_news: false,
             is_flushing: false,
             beat_at: now,
-            ticked_at: None,
+            has_backlog: false,
             asked_at: None,
             hurried: BTreeSet::new(),
             terms,
@@ -249,9 +250,10 @@ impl Machine {
         }
     }
 
-    /// Messages with news are at least a tick apart, and wait up to half a tick more for a good moment. For a hub that
-    /// is when its own pack is saved, or when it speaks on another link anyway. For a leaf it is when its hub has just
-    /// spoken. So a busy region falls into step: each node wakes seldom, and its packets carry each other's acknowledgements.
+    /// A node speaks on all its links at once, so that its readers hear of each pack together, and it wakes seldom. It
+    /// does so whenever its own pack is saved, as authors wait for that. Otherwise it leaves a tick between two times,
+    /// and up to half a tick more for a good moment. For a leaf that is when its hub has just spoken, so that their
+    /// packets carry each other's acknowledgements.
     pub(super) fn send_what_is_due(&mut self) {
         let (soon, tick) = (self.now + tuning::TIMER_SLACK, self.tick);
         let is_pressing = |link: &Link| {
@@ -262,23 +264,26 @@ impl Machine {
                     && link.outcomes.is_empty())
                 || (link.sources > 0 && link.asked_at < self.wanted && self.wanted <= Some(self.now))
         };
-        let after = |link: &Link, time: Duration| link.ticked_at.map_or(self.now, |at| at + time);
-        let is_waiting = |link: &&Link| !link.is_flushing && is_pressing(link);
-        let is_moment = std::mem::take(&mut self.has_saved)
-            || self.links.values().filter(is_waiting).any(|link| {
-                after(link, if link.outcomes.is_empty() { tick + tick / 2 } else { tick }) <= soon
-            });
+        let rest = |link: &Link| match () {
+            () if !link.terms.is_empty() => Duration::ZERO,
+            () if link.readers == 0 && link.heard_at == Some(self.now) => tick - tick / 4,
+            () if link.outcomes.is_empty() => tick + tick / 2,
+            () => tick,
+        };
+        let waiting = self.links.values().filter(|link| !link.is_flushing && is_pressing(link));
+        let moment = waiting.map(rest).min().map(|rest| match self.spoke_at {
+            Some(at) if !self.has_saved => at + rest,
+            _ => self.now,
+        });
         let mut due = Vec::new();
         for (&id, link) in &self.links {
-            let is_answer = link.readers == 0 && link.heard_at == Some(self.now);
-            let at = match is_pressing(link) {
-                true if (is_moment || is_answer) && after(link, tick - tick / 4) <= soon => self.now,
-                true if link.outcomes.is_empty() => after(link, tick + tick / 2).min(link.beat_at),
-                true => after(link, tick).min(link.beat_at),
-                false => link.beat_at,
+            let at = match moment.filter(|_| is_pressing(link)) {
+                _ if link.has_backlog => self.now,
+                Some(moment) => moment.min(link.beat_at),
+                None => link.beat_at,
             };
             match link.is_flushing {
-                false if at <= soon => due.push((id, is_pressing(link))),
+                false if at <= soon => due.push(id),
                 false => self.wake_at = self.wake_at.min(at),
                 true => {}
             }
@@ -286,10 +291,14 @@ impl Machine {
                 self.wake_at = self.wake_at.min(link.suspect_at);
             }
         }
-        due.into_iter().for_each(|(id, is_pressing)| self.send(id, is_pressing));
+        if moment.is_some_and(|moment| moment <= soon) {
+            self.spoke_at = Some(self.now);
+        }
+        self.has_saved = false;
+        due.into_iter().for_each(|id| self.send(id));
     }
 
-    fn send(&mut self, id: LinkId, is_pressing: bool) {
+    fn send(&mut self, id: LinkId) {
         let (now, round, mut room) = (self.now, self.round_of(self.now), tuning::MESSAGE_BYTES);
         let (writes, seen) = self.writes_for(id, &mut room);
         let link = self.links.get_mut(&id).expect("only open links are due");
@@ -318,8 +327,7 @@ impl Machine {
             link.asked_at = Some(now);
         }
         // A backlog goes as fast as the link takes it.
-        let is_full = has_more || !link.writes.is_empty();
-        link.ticked_at = if is_pressing { Some(now).filter(|_| !is_full) } else { link.ticked_at };
+        link.has_backlog = has_more || !link.writes.is_empty();
         (link.has_news, link.is_flushing, link.beat_at) = (has_more, true, now + next_within);
         let (terms, outcomes) = (std::mem::take(&mut link.terms), std::mem::take(&mut link.outcomes));
         let layout_version = self.routes.layout_version;

@@ -104,6 +104,8 @@ pub struct Machine {
     must_ask_store: bool,
     /// A pack that this node wrote has been saved, in this step.
     has_saved: bool,
+    /// When it last spoke on every link that had something to say.
+    spoke_at: Option<Instant>,
     /// Whether sources must be chosen again now, and not only at `review_at`.
     is_unsettled: bool,
     review_at: Instant,
@@ -138,6 +140,7 @@ impl Machine {
             store_asked: None,
             must_ask_store: false,
             has_saved: false,
+            spoke_at: None,
             is_unsettled: true,
             review_at: now,
             last_parcel_at: None,
@@ -173,10 +176,10 @@ impl Machine {
             self.tidy_links();
         }
         self.place_writes();
-        self.deliver();
         self.wake_at = self.review_at;
         self.ask_store();
         self.send_what_is_due();
+        self.deliver();
         self.evict();
         std::mem::take(&mut self.outputs)
     }
@@ -321,10 +324,15 @@ impl Machine {
         }
     }
 
-    /// A node's own views get their parcels at once, and in one batch.
+    /// A node's own views get their parcels in one batch, and those of its own store no sooner than its readers. A
+    /// view that was ahead would give clients tokens for which the next node must wait.
     fn deliver(&mut self) {
         let (mut batches, mut room) = (BTreeMap::<ViewId, Batch>::new(), usize::MAX);
-        for group in &mut self.groups {
+        let are_told = !self.links.values().any(|link| link.has_news && !link.is_flushing);
+        for (index, group) in self.groups.iter_mut().enumerate() {
+            if !are_told && self.routes.groups.get(index).is_some_and(|route| route.is_held) {
+                continue;
+            }
             for view in group.views_with_news() {
                 group.read(Reader::View(view), batches.entry(view).or_default(), &mut room);
             }

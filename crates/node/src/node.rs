@@ -71,8 +71,14 @@ impl Node {
         tokio::spawn(membership.clone().keep_levelling());
         tokio::spawn(peers.clone().keep_measuring());
         let pace = Pace::start(peers.clone());
-        let (feeds, handed) =
-            Feeds::start(membership.clone(), views.clone(), pace.clone(), vitals.clone(), tuning.clone());
+        let (feeds, handed) = Feeds::start(
+            membership.clone(),
+            views.clone(),
+            pace.clone(),
+            scheduler.budget.clone(),
+            vitals.clone(),
+            tuning.clone(),
+        );
 
         let query = Arc::new(Query {
             views: views.clone(),

@@ -27,7 +27,7 @@ fn added_nodes_get_seats_only_in_groups_as_safe_as_the_first() {
         assert_eq!(groups(Placement::Global, "abc", added), ["abc+"]);
     }
     assert_eq!(groups(Placement::Global, "aaaabc", ""), ["abc+"]);
-    assert_eq!(groups(Placement::Regional, "aaabbbbbbb", "abbb"), ["aaa+b", "bbb+a", "bbb+a"]);
+    assert_eq!(groups(Placement::Regional, "aaabbbbbbb", "abbb"), ["aaa+b", "bbb+a", "bbb+a", "bbb+a"]);
 }
 
 #[test]
@@ -36,14 +36,14 @@ fn a_new_region_gets_a_copy_of_every_group() {
 }
 
 #[test]
-fn groups_grow_with_the_square_root_of_a_region() {
+fn groups_grow_with_a_small_region_and_then_with_its_square_root() {
     let hubs = |placement, size| plan_of(placement, [size; 3]).hubs("a").len();
     assert_eq!(
-        [1, 2, 3, 4, 8, 12, 112, 333].map(|size| hubs(Placement::Global, size)),
-        [1, 2, 3, 3, 4, 5, 15, 24]
+        [1, 2, 3, 4, 8, 32, 112, 333].map(|size| hubs(Placement::Global, size)),
+        [1, 2, 3, 4, 8, 8, 15, 24]
     );
-    assert_eq!([1, 3, 8, 12, 112, 333].map(|size| hubs(Placement::Regional, size)), [1, 3, 3, 6, 15, 24]);
-    assert_eq!(groups(Placement::Global, &"abc".repeat(8), &"abc".repeat(4)).len(), 5);
+    assert_eq!([1, 3, 8, 12, 112, 333].map(|size| hubs(Placement::Regional, size)), [1, 3, 6, 9, 15, 24]);
+    assert_eq!(groups(Placement::Global, &"abc".repeat(32), &"abc".repeat(8)).len(), 9);
 }
 
 #[test]
@@ -64,12 +64,12 @@ fn in_a_large_region_the_leaves_serve_all_the_files_and_each_has_some() {
 
 #[test]
 fn leaves_form_a_new_group_in_place_of_a_retired_one() {
-    let old = plan_of(Placement::Global, [8; 3]);
+    let old = plan_of(Placement::Global, [10; 3]);
     let mut layout = old.clone();
     layout.groups[1].retired = true;
     layout.open_groups(|_| true);
     layout.check_follows(&old).unwrap();
-    assert_eq!(layout.hubs("a"), [0, 2, 3, 4].map(NodeId));
+    assert_eq!(layout.hubs("a"), [0, 2, 3, 4, 5, 6, 7, 8].map(NodeId));
 }
 
 fn plan_of(placement: Placement, sizes: [usize; 3]) -> Layout {
@@ -104,9 +104,9 @@ fn nodes_without_a_seat_get_more_shards() {
     let layout = plan_of(Placement::Global, [10, 8, 6]);
     let shares =
         |region| Vec::from_iter(layout.in_region(region).map(|id| layout.node(id).shards.iter().count()));
-    assert_eq!(shares("a"), [15, 14, 14, 14, 33, 33, 34, 33, 33, 33]);
-    assert_eq!(shares("b"), [23, 22, 23, 22, 42, 41, 42, 41]);
-    assert_eq!(shares("c"), [37, 36, 36, 37, 55, 55]);
+    assert_eq!(shares("a"), [21, 20, 21, 20, 21, 20, 34, 33, 33, 33]);
+    assert_eq!(shares("b"), [29, 29, 29, 29, 28, 29, 42, 41]);
+    assert_eq!(shares("c"), [43, 43, 42, 43, 43, 42]);
 }
 
 #[test]
@@ -116,7 +116,7 @@ fn unequal_regions_have_as_many_global_groups_as_the_smallest_has_nodes() {
 
 #[test]
 fn copies_go_first_to_nodes_without_a_seat() {
-    let layout = plan_of(Placement::Regional, [8, 8, 8]);
+    let layout = plan_of(Placement::Regional, [16; 3]);
     for id in layout.ids() {
         let copies = layout.groups.iter().filter(|group| group.copies.contains(&id)).count();
         assert!(copies <= usize::from(!layout.takes_writes(id)));
@@ -140,7 +140,7 @@ fn a_hot_shard_goes_to_a_node_without_a_seat_and_counts_as_many() {
     layout.spread_shards_with(&[], &[Shard(7)].into());
     let hosts =
         layout.serving(Shard(7)).map(|id| (layout.takes_writes(id), layout.node(id).shards.iter().count()));
-    assert_eq!(Vec::from_iter(hosts), [(false, 9), (false, 18), (false, 34)]);
+    assert_eq!(Vec::from_iter(hosts), [(false, 9), (false, 18), (true, 20)]);
     for count in [1, 2, 9, 40, 256] {
         let (hot, mut large) = (Shard::all().take(count).collect(), plan_of(Placement::Global, [1, 32, 70]));
         large.spread_shards_with(&[], &hot);

@@ -6,22 +6,22 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ogv_core::{Cut, NodeId, Position, Result, Shard, error};
-use ogv_net::Connection;
+use ogv_net::{Budget, Connection};
 use ogv_store::Store;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Membership, Pace, Peers};
 use crate::feed::ViewFeed;
-use crate::feed::borrowed::Borrowed;
 use crate::feed::driver::{Driver, Look, Request};
 use crate::feed::losses::Losses;
 use crate::feed::machine::{Input, Latest, LinkId, Machine, Wait};
 use crate::feed::message::Entrant;
 use crate::feed::routes::Routes;
-use crate::feed::supply::FETCHES;
-use crate::feed::tuning::FRESH;
+use crate::feed::shelf::Shelf;
+use crate::feed::supply::Backlog;
+use crate::feed::tuning::{BACKLOG_SHARE, FRESH, MOST_BACKLOG_BYTES, REVIEW};
 use crate::feed::v1::Released;
 use crate::tuning::Tuning;
 use crate::views::Views;
@@ -41,9 +41,13 @@ pub struct Feeds {
     /// Recent times, oldest first, each with a cut of all that the groups in reach had acknowledged by then.
     pub(super) news: Mutex<VecDeque<(Instant, Arc<Cut>)>>,
     pub(super) store_hurried: Notify,
-    pub(super) fetches: Semaphore,
+    pub(super) backlog: Backlog,
     pub(super) released: Released,
-    pub(super) borrowed: Mutex<Borrowed>,
+    /// What a stand-in has fetched from another region. With regional placement, a region that is cut off goes on
+    /// writing on top of whatever any of its views has, so that must stay within reach of the others.
+    pub(super) borrowed: Mutex<Shelf>,
+    /// The memory for work in hand.
+    pub(super) budget: Arc<Budget>,
     /// A sample of the pieces that this node's views have been sent, by shard.
     pub(super) piece_counts: Mutex<BTreeMap<Shard, u64>>,
     pub losses: Losses,
@@ -61,6 +65,7 @@ impl Feeds {
         membership: Arc<Membership>,
         views: Arc<Views>,
         pace: Arc<Pace>,
+        budget: Arc<Budget>,
         vitals: Arc<Vitals>,
         tuning: Tuning,
     ) -> (Arc<Self>, mpsc::UnboundedReceiver<Handed>) {
@@ -69,7 +74,6 @@ impl Feeds {
         let machine = Mutex::new(Machine::new(peers.me, routes, tuning.feed, Instant::now()));
         let ((requests, asked), (hand, handed)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let (news, store_hurried, released, losses, followed, last_view) = Default::default();
-        let fetches = Semaphore::new(FETCHES);
         let feeds = Arc::new(Self {
             peers,
             membership,
@@ -82,7 +86,8 @@ impl Feeds {
             requests,
             news,
             store_hurried,
-            fetches,
+            backlog: Backlog::new(),
+            budget,
             released,
             borrowed: Mutex::default(),
             piece_counts: Mutex::default(),
@@ -94,8 +99,24 @@ impl Feeds {
         tokio::spawn(feeds.clone().keep_looking_for_losses());
         tokio::spawn(Driver::new(feeds.clone(), asked, hand).run());
         tokio::spawn(feeds.clone().keep_reading_store());
+        tokio::spawn(feeds.clone().keep_counting_memory());
         tokio::spawn(feeds.clone().keep_polling_released_nodes());
         (feeds, handed)
+    }
+
+    /// Charges what the feed holds to the budget, so that requests leave room for it.
+    async fn keep_counting_memory(self: Arc<Self>) {
+        loop {
+            let views = Vec::from_iter(self.followed.lock().iter().filter_map(Weak::upgrade));
+            let waiting: usize = views.into_iter().map(|view| view.make_room(self.share_of_memory())).sum();
+            let _lease = self.budget.charge(waiting + self.backlog.tidy());
+            sleep(REVIEW).await;
+        }
+    }
+
+    /// For each view's inbox, and for the backlog that is kept for other views. It shrinks when memory is short.
+    pub(super) fn share_of_memory(&self) -> usize {
+        MOST_BACKLOG_BYTES.min(self.budget.room() / BACKLOG_SHARE)
     }
 
     fn ask(&self, request: Request) {

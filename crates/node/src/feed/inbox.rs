@@ -7,11 +7,11 @@ use ogv_view::Slice;
 
 /// Each stream has its own bound, so the slice that the others wait for always finds room.
 const STREAM_BYTES: usize = 8 << 20;
-/// Where many streams have slices waiting, they share this.
-const ALL_BYTES: usize = 96 << 20;
 
 pub struct Inbox {
     pub received: Cut,
+    /// Where many streams have slices waiting, they share so many bytes.
+    pub room: usize,
     /// What has been handed out to be applied.
     taken: Cut,
     streams: BTreeMap<StreamId, Queue>,
@@ -25,8 +25,8 @@ struct Queue {
 }
 
 impl Inbox {
-    pub fn new(applied: &Cut) -> Self {
-        Self { received: applied.clone(), taken: applied.clone(), streams: BTreeMap::new() }
+    pub fn new(applied: &Cut, room: usize) -> Self {
+        Self { received: applied.clone(), room, taken: applied.clone(), streams: BTreeMap::new() }
     }
 
     /// Keeps a place for a slice, if it is the next of its stream.
@@ -61,7 +61,7 @@ impl Inbox {
     }
 
     pub fn full_streams(&self) -> impl Iterator<Item = StreamId> {
-        let room = STREAM_BYTES.min(ALL_BYTES / self.streams.len().max(1));
+        let room = STREAM_BYTES.min(self.room / self.streams.len().max(1));
         self.streams.iter().filter(move |(_, queue)| queue.bytes >= room).map(|(stream, _)| *stream)
     }
 

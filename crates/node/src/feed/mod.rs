@@ -4,7 +4,6 @@
 //! own packs, and `view` takes what it delivers. A view that has missed some fetches them from a holder's `supply`.
 //! `v1` lets all that work beside nodes of the first release.
 
-mod borrowed;
 mod decoded;
 mod driver;
 mod feeds;
@@ -15,6 +14,7 @@ mod machine;
 mod message;
 mod parcel;
 mod routes;
+mod shelf;
 mod stored;
 mod supply;
 mod tuning;

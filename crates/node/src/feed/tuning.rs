@@ -49,6 +49,9 @@ pub const MESSAGE_BYTES: usize = 256 << 10;
 pub const FAR_BEHIND: u64 = 128;
 /// Memory for the packs that a stand-in has brought into a region which goes on writing when it is cut off.
 pub const STAND_IN_BYTES: usize = 128 << 20;
+/// A backlog that is in memory takes no more than one part in so many of the budget for work, and than this.
+pub const BACKLOG_SHARE: usize = 8;
+pub const MOST_BACKLOG_BYTES: usize = 96 << 20;
 /// Of packs, before they are cut down, in the answer to one fetch.
 pub const FETCH_BYTES: usize = 4 << 20;
 

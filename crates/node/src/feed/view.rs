@@ -21,7 +21,7 @@ use crate::feed::losses::Losses;
 use crate::feed::machine::{Input, ViewId};
 use crate::feed::message::Batch;
 use crate::feed::parcel::Parcel;
-use crate::feed::tuning::{FAR_BEHIND, OVERDUE, RETRY};
+use crate::feed::tuning::{FAR_BEHIND, OVERDUE, RETRY, STAND_IN_BYTES};
 use crate::feed::{Feeds, Wait};
 use crate::views::LiveView;
 
@@ -81,6 +81,13 @@ impl ViewFeed {
         }
     }
 
+    /// Bounds its inbox, and gives the bytes that are in it.
+    pub(super) fn make_room(&self, room: usize) -> usize {
+        let mut inbox = self.inbox.lock();
+        inbox.room = room;
+        inbox.bytes()
+    }
+
     /// The packs that it lacks, and has been told to fetch or needs for others.
     pub(super) fn awaited(&self, losses: &Losses) -> Cut {
         let (mut awaited, inbox) = (self.lacking.lock().clone(), self.inbox.lock());
@@ -109,7 +116,7 @@ impl Feeds {
     pub fn follow(self: &Arc<Self>, live: Arc<LiveView>, tasks: &mut JoinSet<Result<()>>) {
         let feed = Arc::new(ViewFeed {
             id: self.last_view.fetch_add(1, Relaxed),
-            inbox: Mutex::new(Inbox::new(&live.fed())),
+            inbox: Mutex::new(Inbox::new(&live.fed(), self.share_of_memory())),
             intake: Intake::new(self.tuning.ahead_bytes),
             received: Notify::new(),
             lacking: Mutex::default(),
@@ -177,7 +184,7 @@ impl Feeds {
                 fail!(Behind, "node {} lacks those packs too", node.0);
             }
             if is_borrowed {
-                self.borrowed.lock().keep(&parcels);
+                self.borrowed.lock().keep(&parcels, STAND_IN_BYTES / 2);
             }
             Ok(parcels)
         };

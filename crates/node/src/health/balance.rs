@@ -1,8 +1,8 @@
-//! Which shards should move, given how busy each node is. It sees no clock and no network.
+//! Which shards should move and which groups retire, given how busy and full each node is. It sees no clock and no network.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{Layout, NodeId, Shard, ShardSet};
+use ogv_core::{Group, Layout, NodeId, Placement, Shard, ShardSet};
 use serde::{Deserialize, Serialize};
 
 /// A node sheds shards when it uses this share of its cores, and this many times the median of its region.
@@ -10,6 +10,8 @@ const CROWDED: f64 = 0.65;
 const UNEVEN: f64 = 1.25;
 /// Each node that gains shards has the stores read all of history, so few do at once.
 const RECEIVERS: usize = 3;
+/// A disk is filling when its node's data is this many times its free space.
+const FILLING: u64 = 5;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
@@ -17,6 +19,10 @@ pub struct Load {
     pub busy: f64,
     /// How many pieces of packs each of its shards has had lately.
     pub pieces: BTreeMap<Shard, u64>,
+    /// The bytes of its packs, of all its data, and that are free on its disk.
+    pub stored: u64,
+    pub used: u64,
+    pub free: u64,
 }
 
 /// The nodes of `region` that answer and have shards, idlest first. One with none has been drained, or is a busy hub.
@@ -87,6 +93,26 @@ pub fn replace(layout: &mut Layout, gone: &BTreeSet<NodeId>, loads: &BTreeMap<No
     }
 }
 
+/// Retires the group with the fullest seat, if that is filling and another group has twice its room.
+pub fn retire_filling(layout: &mut Layout, loads: &BTreeMap<NodeId, Load>) {
+    let fullest = |(index, group): (usize, &Group)| {
+        let seats = group.seats.iter().map(|seat| loads.get(seat)).collect::<Option<Vec<_>>>()?;
+        Some((index, seats.into_iter().min_by_key(|load| load.free)?)).filter(|_| !group.retired)
+    };
+    let mut groups = Vec::from_iter(layout.groups.iter().enumerate().filter_map(fullest));
+    groups.sort_by_key(|(_, load)| load.free);
+    let Some(&(index, full)) = groups.first().filter(|(_, it)| it.used > FILLING * it.free) else { return };
+    let has_room = |load: &Load| load.free > 2 * full.free;
+    // A region that writes by itself must go on doing so.
+    let region = |group: usize| &layout.node(layout.groups[group].seats[0]).region;
+    let can_take_over =
+        |other: usize| layout.placement == Placement::Global || region(other) == region(index);
+    if groups.iter().any(|&(other, load)| has_room(load) && can_take_over(other)) {
+        layout.groups[index].retired = true;
+        layout.open_groups(|id| loads.get(&id).is_some_and(has_room));
+    }
+}
+
 /// Whether another node of its region has its shards too. Such nodes must keep the same ones.
 fn has_twin(layout: &Layout, node: NodeId) -> bool {
     let own = layout.node(node);
@@ -101,7 +127,7 @@ fn hand_over(layout: &mut Layout, shard: Shard, from: NodeId, to: NodeId) {
 
 #[cfg(test)]
 mod tests {
-    use ogv_core::{ClusterId, Placement};
+    use ogv_core::ClusterId;
 
     use super::*;
 
@@ -119,7 +145,7 @@ mod tests {
                 layout.node(id).shards.iter().map(|it| (it, each + if it == HOT { hot } else { 0.0 }));
             let pieces = BTreeMap::from_iter(costs.map(|(shard, cost)| (shard, (cost * 1e4) as u64)));
             let as_hub = if layout.takes_writes(id) { 0.2 } else { 0.0 };
-            (id, Load { busy: as_hub + pieces.values().sum::<u64>() as f64 / 1e4, pieces })
+            (id, Load { busy: as_hub + pieces.values().sum::<u64>() as f64 / 1e4, pieces, ..Load::default() })
         };
         layout.members().map(load).collect()
     }
@@ -146,6 +172,22 @@ mod tests {
         assert_eq!(crowded(&layout, &loads), BTreeSet::new());
         loads.values_mut().for_each(|load| load.busy = 0.85 + load.busy / 4.0);
         assert_eq!(crowded(&layout, &loads), BTreeSet::new());
+    }
+
+    #[test]
+    fn a_group_is_retired_only_if_its_own_data_fills_a_disk_and_another_has_room() {
+        for (used, free, others_free, is_retired) in
+            [(21, 4, 12, true), (19, 6, 20, false), (21, 4, 5, false), (1, 1, 12, false)]
+        {
+            let mut layout = region_of(12);
+            let (before, mut loads) = (layout.clone(), loads(&layout, 0.0, 0.0));
+            loads.values_mut().for_each(|load| load.free = others_free);
+            loads.insert(layout.groups[1].seats[2], Load { used, free, ..Load::default() });
+            (0..3).for_each(|_| retire_filling(&mut layout, &loads));
+            layout.check_follows(&before).unwrap();
+            let retired = Vec::from_iter(layout.groups.iter().map(|group| group.retired));
+            assert_eq!(retired, if is_retired { &[false, true, false, false][..] } else { &[false; 3] });
+        }
     }
 
     #[test]

@@ -1,4 +1,5 @@
 //! Moves shards unasked: away from a node that is much busier than its region, and from one that has long been gone.
+//! It also retires a group whose disks are filling.
 //!
 //! One of the first seats watches all nodes, and proposes a layout like an admin. If two ever do, the vote refuses one.
 
@@ -8,20 +9,22 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use ogv_core::api::Health;
-use ogv_core::{Code, NodeId, Result, SecretKey, fail};
+use ogv_core::{Code, NodeId, Result, SecretKey, ShardSet, fail};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Agreement, PeerCall, Vote};
 use crate::health::Status;
-use crate::health::balance::{Load, crowded, relieve, replace};
+use crate::health::balance::{Load, crowded, relieve, replace, retire_filling};
 
 const PERIOD: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(2);
 const WATCHERS: usize = 3;
 const ASKED_AT_ONCE: usize = 128;
-/// A node must be crowded at so many looks in a row.
-const LOOKS: u32 = 3;
+/// A node must be crowded at so many looks in a row, and at one more for each so many bytes of a region's packs. A
+/// move reads all of those, so the crowding should have cost about as much.
+const LOOKS: u64 = 3;
+const BYTES_PER_LOOK: u64 = 1 << 30;
 /// After a move, none follows for this many times as long as it took. A move costs more as history grows.
 const REST: u32 = 2;
 
@@ -35,7 +38,7 @@ pub struct Balancer {
 /// What a watcher remembers between two looks.
 #[derive(Default)]
 struct Watch {
-    crowded_for: BTreeMap<NodeId, u32>,
+    crowded_for: BTreeMap<NodeId, u64>,
     silent_since: BTreeMap<NodeId, Instant>,
     moving_since: Option<Instant>,
     rests_until: Option<Instant>,
@@ -49,11 +52,14 @@ impl Balancer {
     /// Since the last call. A node that is catching up, or has another layout, has no load to go by.
     pub fn load(&self, layout_version: u64) -> Option<Load> {
         let (status, now) = (self.status.own(), Instant::now());
-        let seconds = status.metrics.get("cpu_seconds_total").copied().unwrap_or_default();
+        let metric = |name: &str| status.metrics.get(name).copied().unwrap_or_default();
+        let seconds = metric("cpu_seconds_total");
         let before = self.spent.lock().replace((seconds, now)).filter(|(_, at)| now > *at);
         let busy = before
             .map_or(0.0, |(spent, at)| (seconds - spent) / (now - at).as_secs_f64() / self.cores as f64);
-        let load = Load { busy, pieces: self.status.feeds.take_piece_counts() };
+        let [stored, used, free] =
+            ["store_bytes", "disk_bytes", "disk_free_bytes"].map(|it| metric(it) as u64);
+        let load = Load { busy, pieces: self.status.feeds.take_piece_counts(), stored, used, free };
         Some(load).filter(|_| status.health == Health::Ready && status.layout_version == layout_version)
     }
 
@@ -120,19 +126,28 @@ impl Balancer {
         if let Some(since) = watch.moving_since.take_if(|_| is_settled) {
             watch.rests_until = Some(Instant::now() + REST * since.elapsed());
         }
-        let may_move =
-            is_settled && layout == *present && watch.rests_until.is_none_or(|time| time <= Instant::now());
+        if is_settled {
+            retire_filling(&mut layout, &loads);
+        }
+        // The neighbours of a node that is down are busy only until it is back.
+        let are_all_up = watch.silent_since.keys().all(|&id| present.node(id).shards == ShardSet::default());
+        let may_move = is_settled
+            && are_all_up
+            && layout == *present
+            && watch.rests_until.is_none_or(|time| time <= Instant::now());
         let crowded = if may_move { crowded(present, &loads) } else { BTreeSet::new() };
         let looks = |node: NodeId| (node, 1 + watch.crowded_for.get(&node).unwrap_or(&0));
         watch.crowded_for = crowded.into_iter().map(looks).collect();
-        if watch.crowded_for.values().any(|&looks| looks >= LOOKS) {
+        let history = loads.values().map(|load| load.stored).sum::<u64>() / present.regions().len() as u64;
+        if watch.crowded_for.values().any(|&looks| looks >= LOOKS + history / BYTES_PER_LOOK) {
             watch.crowded_for.keys().for_each(|&node| relieve(&mut layout, node, &loads));
         }
         if layout != *present {
             let moved = Vec::from_iter(
                 layout.nodes.iter().zip(&present.nodes).filter(|(a, b)| a != b).map(|it| &it.0.name),
             );
-            tracing::info!(nodes = ?moved, "moving shards");
+            let retired = layout.groups.iter().zip(&present.groups).position(|(a, b)| a.retired != b.retired);
+            tracing::info!(nodes = ?moved, retired, "moving shards, or retiring a group");
             layout.version += 1;
             agreement.set_layout(layout.sign(key)).await?;
             watch.moving_since = Some(Instant::now());

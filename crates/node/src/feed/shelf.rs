@@ -1,35 +1,37 @@
-//! Whole packs that a stand-in has fetched from another region, and not been pushed.
-//!
-//! With regional placement, a region that is cut off goes on writing on top of whatever any of its views has. So what
-//! a view has taken from afar must stay within reach of the others.
+//! Whole parcels that were fetched for one view, and are kept for the others of its region.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use ogv_core::{Position, ShardSet};
 
 use crate::feed::parcel::Parcel;
-use crate::feed::tuning::{FETCH_BYTES, STAND_IN_BYTES};
+use crate::feed::tuning::FETCH_BYTES;
 
 #[derive(Default)]
-pub struct Borrowed {
+pub struct Shelf {
     parcels: BTreeMap<Position, Parcel>,
     oldest_first: VecDeque<Position>,
     bytes: usize,
 }
 
-impl Borrowed {
-    pub fn keep(&mut self, parcels: &[Parcel]) {
+impl Shelf {
+    /// The oldest go once there are more than `room` bytes.
+    pub fn keep(&mut self, parcels: &[Parcel], room: usize) {
         for parcel in parcels {
             if self.parcels.insert(parcel.position, parcel.clone()).is_none() {
                 self.oldest_first.push_back(parcel.position);
                 self.bytes += parcel.weight();
             }
         }
-        while self.bytes > STAND_IN_BYTES / 2
+        while self.bytes > room
             && let Some(oldest) = self.oldest_first.pop_front()
         {
             self.bytes -= self.parcels.remove(&oldest).map_or(0, |parcel| parcel.weight());
         }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     /// Some of those from `first` on, with no gap.

@@ -18,6 +18,7 @@ struct State {
     steered: Instant,
     /// The seconds that requests have stood, and their number. Both fade.
     stood: f64,
+    unseen: f64,
     requests: f64,
     /// For how long the delay has been high. A delay that has just ended comes back without another wait.
     standing: Duration,
@@ -26,16 +27,18 @@ struct State {
 
 impl Default for AdmissionDelay {
     fn default() -> Self {
-        let (stood, requests, standing, seconds) = Default::default();
-        Self(Mutex::new(State { steered: Instant::now(), stood, requests, standing, seconds }))
+        let (stood, unseen, requests, standing, seconds) = Default::default();
+        Self(Mutex::new(State { steered: Instant::now(), stood, unseen, requests, standing, seconds }))
     }
 }
 
 impl AdmissionDelay {
-    /// Notes how long a request stood in this node's queues.
-    pub fn note(&self, delay: Duration) {
+    /// Notes how long a request stood in its connection's queue. One that has a connection of its own has no such
+    /// queue, and has stood `unseen` in that for a thread.
+    pub fn note(&self, delay: Duration, unseen: Duration) {
         let mut state = self.0.lock();
         state.stood += delay.min(LONGEST_SAMPLE).as_secs_f64();
+        state.unseen += unseen.min(LONGEST_SAMPLE).as_secs_f64();
         state.requests += 1.0;
     }
 
@@ -67,10 +70,13 @@ impl AdmissionDelay {
 impl State {
     fn steer(&mut self, now: Instant) {
         let span = now - std::mem::replace(&mut self.steered, now);
-        let fewest = SHORT_QUEUE / TARGET * (span.as_secs_f64() + SMOOTHING);
-        let delay = self.stood / self.requests.max(fewest);
+        let mean = |stood: f64, queue: f64| {
+            stood / self.requests.max(queue / TARGET * (span.as_secs_f64() + SMOOTHING))
+        };
+        let delay = mean(self.stood, SHORT_QUEUE) + mean(self.unseen, SHORT_THREAD_QUEUE);
         let kept = SMOOTHING / (SMOOTHING + span.as_secs_f64());
-        (self.stood, self.requests) = (kept * self.stood, kept * self.requests);
+        (self.stood, self.unseen, self.requests) =
+            (kept * self.stood, kept * self.unseen, kept * self.requests);
         // A pause of the whole process is not a long time of overload.
         let busy = span.min(2 * TICK);
         if self.standing < ONSET {
@@ -113,7 +119,7 @@ mod tests {
                 queue.push_back(since + level.as_millis() as u32);
             }
             for arrived in queue.drain(..queue.len().min(4)) {
-                admission.note(ms(now - arrived));
+                admission.note(ms(now - arrived), Duration::ZERO);
                 due.push_back(now + THINKING);
                 if now >= 10_000 {
                     (served, longest, highest) = (served + 1, longest.max(now - arrived), highest.max(level));
@@ -128,6 +134,19 @@ mod tests {
         for clients in [2000, 4000] {
             let (served, longest, _) = serve(clients, |_| false).await;
             assert!(served > 39_000 && longest < 50, "{served} were served, after up to {longest} ms");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_for_a_thread_sets_a_delay_unless_requests_are_too_few_to_be_its_cause() {
+        for (gap, is_delayed) in [(2, true), (20, false)] {
+            let admission = AdmissionDelay::default();
+            for _ in 0..3000 / gap {
+                tokio::time::advance(Duration::from_millis(gap)).await;
+                admission.note(Duration::ZERO, Duration::from_millis(40));
+                admission.level();
+            }
+            assert_eq!(admission.level() > Duration::ZERO, is_delayed);
         }
     }
 

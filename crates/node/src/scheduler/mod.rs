@@ -76,8 +76,7 @@ impl Scheduler {
     /// For a call that has been `queued` here, and had `waited` at its client before.
     pub fn schedule(&self, call: &Call, queued: Duration, waited: Duration) -> Start {
         self.arrived.notify_one();
-        // A request on a connection of its own has stood in the queue for a thread before anyone saw it.
-        self.delay.note(queued + Duration::from_micros(self.thread_wait.load(Relaxed)));
+        self.delay.note(queued, Duration::from_micros(self.thread_wait.load(Relaxed)));
         let delay = self.delay.for_call(call);
         match delay.saturating_sub(queued + waited) {
             left if left > LONGEST_HOLD => Start::Later(delay),

@@ -35,6 +35,8 @@ pub const TARGET: f64 = 0.015;
 pub const ONSET: Duration = Duration::from_secs(1);
 /// Fewer requests in hand than this are not a queue, however slow each is, as with a cold disk.
 pub const SHORT_QUEUE: f64 = 48.0;
+/// The same for requests that wait for a thread, where the disk plays no part.
+pub const SHORT_THREAD_QUEUE: f64 = 6.0;
 /// Requests come in bursts, so the wait is averaged over about this many seconds.
 pub const SMOOTHING: f64 = 0.1;
 /// How fast the admission delay moves for each second that the wait is off the target. Much more would swing, as the write and

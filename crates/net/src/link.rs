@@ -81,6 +81,11 @@ impl Link {
         self.shared.silent_since.lock().map(|since| since.elapsed())
     }
 
+    /// The connection, if it is up.
+    pub fn current(&self) -> Option<Rpc> {
+        if let State::Up(rpc) = &*self.shared.state.lock() { Some(rpc.clone()) } else { None }
+    }
+
     /// The connection, if it is up. Otherwise it is made in the background.
     pub fn ready(&self) -> Option<Rpc> {
         self.rpc().now_or_never()?.ok()

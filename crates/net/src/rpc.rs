@@ -49,6 +49,8 @@ struct Calls {
     must_ping: bool,
     /// The last ping, unless something has come since.
     pinged: Option<Instant>,
+    /// The first such ping, and the signs of life until then.
+    doubted: Option<(Instant, u64)>,
     closed: bool,
 }
 
@@ -110,10 +112,18 @@ impl Rpc {
     pub fn ping(&self) {
         let mut calls = self.0.calls.lock();
         if calls.pinged.is_none_or(|last| last.elapsed() >= PING_SPACING) {
-            calls.pinged = Some(Instant::now());
+            let (now, signs) = (Instant::now(), self.signs_of_life());
+            calls.pinged = Some(now);
+            calls.doubted = calls.doubted.filter(|(_, before)| *before == signs).or(Some((now, signs)));
             self.0.outgoing.try_send((HEARTBEAT, Bytes::new(), Duration::ZERO)).ok();
             self.0.called.notify_one();
         }
+    }
+
+    /// For how long pings have gone unanswered, with not a byte of anything else either.
+    pub fn unanswered(&self) -> Duration {
+        let doubted = self.0.calls.lock().doubted.filter(|(_, before)| *before == self.signs_of_life());
+        doubted.map_or(Duration::ZERO, |(since, _)| since.elapsed())
     }
 
     /// Grows whenever anything comes, even part of a message.

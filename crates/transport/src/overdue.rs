@@ -23,6 +23,8 @@ pub(crate) struct Watch<'a> {
     pub(crate) bytes_saved: Option<usize>,
     /// If it waits for something to happen, the time by which it is answered.
     pub(crate) poll: Option<Duration>,
+    /// The node is in another region, and the next is a neighbour that is quicker while this one is being connected.
+    pub(crate) is_detour: bool,
     pub(crate) sent: Instant,
     /// If two nodes are slow, so most likely is a third.
     pub(crate) is_first: bool,
@@ -30,6 +32,12 @@ pub(crate) struct Watch<'a> {
 
 impl Watch<'_> {
     pub(crate) async fn overdue(self) {
+        if self.is_detour && self.link.current().is_none() {
+            sleep(NEAR).await;
+            if self.link.current().is_none() {
+                return;
+            }
+        }
         let due = self.sent + self.expected();
         // Pings for every idle subscriber would be most of a node's packets. The client's other calls stand in for them.
         while self.poll.is_some() && Instant::now() + MEMORY < due && !self.peer.reads.is_suspect() {

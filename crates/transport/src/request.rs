@@ -113,6 +113,7 @@ impl Client {
             return Ok(Answers { token: Token::default(), replies, news: News::default(), ticket: None });
         }
         let (nodes, hedges) = (&nodes, &self.cluster.0.hedges);
+        let is_home = |node| routes.is_in(node, self.turn.region);
         hedges.earn();
         let attempt = |rank: usize| {
             let (node, sent) = (nodes[rank], Instant::now());
@@ -126,11 +127,12 @@ impl Client {
                 bytes_saved: plan.bytes_saved,
                 sent,
                 is_first: rank == 0,
+                is_detour: !is_home(node) && nodes.get(rank + 1).is_some_and(|&next| is_home(next)),
                 poll: patience_for_poll(chain),
             };
             let waited_ms = (sent - retry.began).as_millis() as u32;
             let approach = Approach { waited_ms, has_choice: retry.rounds == 0 && rank + 1 < nodes.len() };
-            let avoid = if rank > 0 { Some(nodes[0]) } else { avoid }.filter(|&avoid| avoid != node);
+            let avoid = avoid.or((rank > 0).then(|| nodes[0])).filter(|&avoid| avoid != node);
             let call = async move {
                 let attempt = Attempt { approach, is_repeat: false, avoid };
                 let answers = self.attempt(peer, plan, attempt, chain, retry).await?;
@@ -140,7 +142,7 @@ impl Client {
                 // Both sides of a cut give up on each other at once, and the one whose token is taken keeps the client.
                 if rank > 0
                     && answers.replies.iter().any(|reply| matches!(reply, Ok(Reply::Incomplete)))
-                    && !routes.is_in(node, self.turn.region)
+                    && !is_home(node)
                 {
                     sleep(LONG_DELAY).await;
                 }
@@ -149,11 +151,7 @@ impl Client {
                 }
                 Ok(answers)
             };
-            (call, async move {
-                watch.overdue().await;
-                // The neighbour that is asked next passes calls on, which is only to last until this has connected.
-                nodes[rank..].iter().take(3).for_each(|&next| drop(routes.peer(next).link().ready()));
-            })
+            (call, watch.overdue())
         };
         let transferred = || nodes.iter().filter_map(|&node| routes.peer(node).transferred()).max();
         retry.bound(hedged_by(0..nodes.len(), attempt), transferred).await

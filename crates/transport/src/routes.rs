@@ -163,6 +163,14 @@ impl Routes {
                 chosen.swap(0, 1);
             }
         }
+        // A new connection to another region takes two round trips. A neighbour has one, and is asked meanwhile.
+        if let (Route::Shard(_), &[own, far, ..]) = (route, &chosen[..])
+            && !self.is_in(far, turn.region)
+            && self.peer(far).link().current().is_none()
+        {
+            let is_up = |node: &&NodeId| **node != own && self.peer(**node).link().current().is_some();
+            chosen.splice(2..2, self.regions[turn.region].nodes.iter().find(is_up).copied());
+        }
         if !matches!(route, Route::Home) && !chosen.contains(&self.entry) {
             chosen.push(self.entry);
         }

@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use ogv_core::{Code, NodeId, Result, codec, error, fail};
-use ogv_net::{Link, Network, hedged};
+use ogv_net::{HEDGE_DELAY, Link, Network, Rpc, hedged_by};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::message::PeerCall;
 use crate::cluster::topology::Topology;
@@ -19,6 +19,9 @@ use crate::vitals::Counter;
 
 /// The silence after which a call that may take long anywhere is also sent elsewhere.
 pub const SLOW_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// A node whose answer takes this much more than a round trip is pinged, and has this long to show life.
+const LATE: Duration = Duration::from_millis(20);
+const PING_WAIT: Duration = Duration::from_millis(50);
 /// A link is closed when it has had no call for this long.
 const IDLE_TIME: Duration = Duration::from_secs(60);
 /// The distance to another region is the quickest of so many calls.
@@ -99,7 +102,7 @@ impl Peers {
             // Any answer will do, and every release refuses this at once.
             let (asked, call) =
                 (Instant::now(), self.send_bytes(envoy, Lane::Usual, &PeerCall::Store(Bytes::new())));
-            let Ok(Ok(_)) = tokio::time::timeout(SLOW_HEDGE_DELAY, call).await else { break };
+            let Ok(Ok(_)) = timeout(SLOW_HEDGE_DELAY, call).await else { break };
             least = Some(least.unwrap_or(Duration::MAX).min(asked.elapsed()));
         }
         let region = self.topology().layout().node(envoy).region.clone();
@@ -125,6 +128,46 @@ impl Peers {
             (!topology.is_near(id)).then(|| self.round_trip(id).unwrap_or(Duration::MAX))
         });
         route
+    }
+
+    /// The same, with the nodes that have stopped last.
+    pub(super) fn in_order_to_ask(&self, route: &[NodeId]) -> Vec<NodeId> {
+        let mut route = self.by_distance(route);
+        route.sort_by_cached_key(|&id| self.has_stopped(id));
+        route
+    }
+
+    fn link_to(&self, node: NodeId) -> Option<Link> {
+        self.links.lock().get(&(node, Lane::Usual)).map(|(link, _)| link.clone())
+    }
+
+    fn distance(&self, node: NodeId) -> Duration {
+        if self.topology().is_near(node) {
+            Duration::ZERO
+        } else {
+            self.round_trip(node).unwrap_or(HEDGE_DELAY)
+        }
+    }
+
+    /// Whether it has left a ping unanswered. Its first byte clears it.
+    fn has_stopped(&self, node: NodeId) -> bool {
+        let Some(link) = self.link_to(node) else { return false };
+        let unanswered = link.current().map_or(Duration::ZERO, |rpc| rpc.unanswered());
+        link.is_silent() || !unanswered.is_zero() && unanswered >= PING_WAIT + self.distance(node)
+    }
+
+    /// Ends when a call to `node` should go elsewhere too: after `delay`, or sooner if the node has stopped.
+    pub(super) async fn overdue(&self, node: NodeId, delay: Duration) {
+        let stopped = async {
+            let mut pause = LATE + self.distance(node);
+            while !self.has_stopped(node) {
+                sleep(pause).await;
+                self.link_to(node).and_then(|link| link.current()).inspect(Rpc::ping);
+                sleep(PING_WAIT + self.distance(node)).await;
+                pause *= 2;
+            }
+        };
+        timeout(delay, stopped).await.ok();
     }
 
     fn send<T: DeserializeOwned>(
@@ -210,7 +253,7 @@ impl Peers {
         to: NodeId,
         call: &PeerCall,
     ) -> Result<T> {
-        match tokio::time::timeout(limit, self.call(to, call)).await {
+        match timeout(limit, self.call(to, call)).await {
             Ok(answer) => answer,
             Err(_) => fail!(Unavailable, "node {} did not answer in time; try again", to.0),
         }
@@ -223,6 +266,6 @@ impl Peers {
         delay: Duration,
         call: &PeerCall,
     ) -> Result<T> {
-        hedged(self.by_distance(route), delay, |to| self.call(to, call)).await
+        hedged_by(self.in_order_to_ask(route), |to| (self.call(to, call), self.overdue(to, delay))).await
     }
 }

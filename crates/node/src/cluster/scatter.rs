@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, FutureExt, OptionFuture, join_all};
 use ogv_core::{NodeId, Result};
-use ogv_net::hedged;
+use ogv_net::hedged_by;
 use serde::de::DeserializeOwned;
 
 use crate::cluster::message::PeerCall;
@@ -37,7 +37,7 @@ impl Peers {
             .into_iter()
             .enumerate()
             .for_each(|(index, route)| by_route.entry(route).or_default().push(index));
-        let routes = Vec::from_iter(by_route.keys().map(|route| self.by_distance(route)));
+        let routes = Vec::from_iter(by_route.keys().map(|route| self.in_order_to_ask(route)));
         let bound = routes.iter().zip(by_route.values()).map(|(route, items)| (&route[..], &items[..]));
         self.scatter_on(bound.collect(), delay, ask).await
     }
@@ -58,14 +58,15 @@ impl Peers {
             items.sort_unstable();
             // That node, and then whoever comes after it for each item.
             let attempts = next.into_iter().flat_map(|next| [Some(next), None]).collect::<Vec<_>>();
-            let outcome = hedged(attempts, delay, |to| {
+            let outcome = hedged_by(attempts, |to| {
                 let (items, rest) = (&items, &rest);
-                async move {
+                let call = async move {
                     if let Some(to) = to {
                         return Ok(vec![(items.clone(), self.call(to, &ask(items)).await?)]);
                     }
                     all_of(self.scatter_on(rest.clone(), delay, ask).await)
-                }
+                };
+                (call, OptionFuture::from(to.map(|to| self.overdue(to, delay))).map(drop))
             });
             let outcome = outcome.await;
             (items, outcome)

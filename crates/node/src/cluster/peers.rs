@@ -177,10 +177,13 @@ impl Peers {
         call: &PeerCall,
     ) -> impl Future<Output = Result<T>> + use<T> {
         let answer = self.send_bytes(to, lane, call);
+        let is_for_a_client = matches!(call, PeerCall::Answer { .. } | PeerCall::Ask(..));
         async move {
-            // That is what a node says of a call which its release does not have.
+            // That is what a node says of a call which its release does not have. The node's own parts fall back on it.
             codec::decode::<Result<T>>(&answer.await?)?.map_err(|error| match error.code {
-                Code::Malformed if error.message.starts_with("the bytes cannot be decoded") => {
+                Code::Malformed
+                    if is_for_a_client && error.message.starts_with("the bytes cannot be decoded") =>
+                {
                     error!(Unavailable, "node {} runs an older release", to.0; "finish upgrading the nodes")
                 }
                 _ => error,

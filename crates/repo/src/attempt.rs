@@ -34,6 +34,11 @@ struct Listed {
     settles: Vec<EditId>,
 }
 
+/// Whether the file has changed under the claim's edits, so that only new ones could land.
+pub(crate) fn is_stale(hindrance: &Hindrance) -> bool {
+    matches!(hindrance, Hindrance::Stale | Hindrance::Displaces | Hindrance::Unseen)
+}
+
 impl<'a> Attempts<'a> {
     pub fn new(first: &'a Sealed, notes: &'a Notes, plan: Option<&'a Plan>) -> Self {
         let (listed, read, added, left) = Default::default();
@@ -42,6 +47,11 @@ impl<'a> Attempts<'a> {
 
     pub fn read_at(&self, file: FileId) -> Option<Instant> {
         self.read.get(&file).copied()
+    }
+
+    /// If so, that may still fail once the file has been read.
+    pub fn can_remake(&self, file: FileId) -> bool {
+        self.plan.is_some_and(|plan| plan.remake.is_some() || plan.draft.only_inserts(file))
     }
 
     pub fn is_wide(&self) -> bool {
@@ -55,8 +65,6 @@ impl<'a> Attempts<'a> {
         age: Age,
         obstacles: &[(FileId, Hindrance)],
     ) -> Result<Option<Sealed>> {
-        let is_stale =
-            |it: &Hindrance| matches!(it, Hindrance::Stale | Hindrance::Displaces | Hindrance::Unseen);
         let can_be_met =
             |it: &Hindrance| is_stale(it) && self.plan.is_some() || matches!(it, Hindrance::LeftBehind(_));
         let Some(first) = self.first.claim().filter(|_| obstacles.iter().all(|(_, it)| can_be_met(it)))

@@ -14,7 +14,7 @@ use ogv_edit::{About, Outgoing, Sealed};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::attempt::Attempts;
+use crate::attempt::{Attempts, is_stale};
 use crate::land::{Sent, with_receipts};
 use crate::outcome::ReadBack;
 use crate::{Client, Plan, wrong_reply};
@@ -261,8 +261,11 @@ impl Driver<'_> {
     async fn run(&mut self, mut verdict: Verdict, then: Option<Call>) -> Result<End> {
         let deadline = Instant::now().checked_add(self.client.timeout());
         for number in 1.. {
-            verdict = self.wait_for_rivals(verdict, deadline).await?;
-            if self.is_overtaken() && verdict.steps.iter().all(|(step, _)| *step == Step::Renew) {
+            verdict = self.wait_for_rivals(verdict, number, deadline).await?;
+            if self.is_overtaken()
+                && !self.is_lost(&verdict.obstacles, number)
+                && verdict.steps.iter().all(|(step, _)| *step == Step::Renew)
+            {
                 let claim = self.claim.lock().op;
                 verdict = self.client.look(claim, self.seen, Vec::new()).await?;
             }
@@ -286,7 +289,9 @@ impl Driver<'_> {
                 verdict = self.wait_for_end(deadline).await?;
                 continue;
             }
-            let may_go_on = number < ATTEMPTS && deadline.is_none_or(|deadline| Instant::now() < deadline);
+            let may_go_on = number < ATTEMPTS
+                && deadline.is_none_or(|deadline| Instant::now() < deadline)
+                && !self.is_lost(&obstacles, number);
             let Some(attempts) = self.attempts.as_mut().filter(|_| may_go_on && !self.withdraws) else {
                 let end = self
                     .end(if self.withdraws { Step::Withdraw } else { Step::Void }, obstacles, then)
@@ -331,12 +336,29 @@ impl Driver<'_> {
         }
     }
 
-    /// Until each rival that was pending at the look has ended, or an older one is pending.
-    async fn wait_for_rivals(&self, mut verdict: Verdict, deadline: Option<Instant>) -> Result<Verdict> {
+    /// Whether the change cannot land, however its rivals end. To stay pending, or to try again, would only make
+    /// others wait or give way, and on a busy file those would do the same to yet more.
+    fn is_lost(&self, obstacles: &[(FileId, Hindrance)], attempt: usize) -> bool {
+        let can_remake =
+            |file| !self.withdraws && self.attempts.as_ref().is_some_and(|it| it.can_remake(file));
+        let is_final = |(file, hindrance): &(FileId, Hindrance)| {
+            is_stale(hindrance) && !self.allows(*file, hindrance, attempt) && !can_remake(*file)
+        };
+        self.rights == Rights::All && obstacles.iter().any(is_final)
+    }
+
+    /// Until each rival that was pending at the look has ended, or an older one is pending, or the change is lost.
+    async fn wait_for_rivals(
+        &self,
+        mut verdict: Verdict,
+        attempt: usize,
+        deadline: Option<Instant>,
+    ) -> Result<Verdict> {
         let mut awaited = Vec::from_iter(verdict.rivals.iter().map(|(_, claim)| *claim));
         loop {
             awaited.retain(|claim| verdict.rivals.iter().any(|(_, rival)| rival == claim));
-            if awaited.is_empty() || verdict.rivals.iter().any(|(age, _)| *age < self.age) {
+            let has_older = verdict.rivals.iter().any(|(age, _)| *age < self.age);
+            if awaited.is_empty() || has_older || self.is_lost(&verdict.obstacles, attempt) {
                 return Ok(verdict);
             }
             within(deadline)?;

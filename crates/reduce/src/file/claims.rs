@@ -81,7 +81,9 @@ impl FileState<'_> {
         let (renames, writes) = (names.has_hunks(claim)?, content.has_hunks(claim)?);
         let (names_then, mut obstacle) = names.as_published(claim)?;
         let path_claim = names_then.claim();
-        if path_claim.is_none() || !content.is_unopposed(claim)? {
+        if content.meets_firm(claim)? {
+            obstacle = Some(Obstacle::Stale);
+        } else if path_claim.is_none() || !content.is_unopposed(claim)? {
             let (content_then, more) = content.as_published(claim)?;
             let then = FileState { names: &names_then, content: &content_then, rival: None, ..*self };
             let is_edited = then.reading()?.is_some_and(|reading| reading.clash.is_some());
@@ -207,6 +209,28 @@ impl Reader<'_> {
             // What needs an edit came later than it.
             if Some(&edit) < latest && seen.insert(edit) {
                 todo.extend(self.record(edit)?.dependents());
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether a firm edit spends a slot of one of its own, or needs an edit that does. One of the two would then be out
+    /// of the tree, so there is no need to find out which by taking back all that has been built there since.
+    fn meets_firm(&mut self, claim: OpId) -> Result<bool> {
+        let (mut todo, mut seen) = (Vec::new(), Set::default());
+        for edit in self.claimed_by(claim)? {
+            let record = self.record(edit)?;
+            if !record.applied() {
+                self.spenders(record.shape.slots(edit), &mut todo)?;
+            }
+        }
+        while let Some(edit) = todo.pop() {
+            if seen.insert(edit) {
+                let record = self.record(edit)?;
+                if record.is_claimed() {
+                    return Ok(true);
+                }
+                todo.extend(record.dependents());
             }
         }
         Ok(false)

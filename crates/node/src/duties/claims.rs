@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ogv_core::api::{Answer, Call, Query, Reply};
-use ogv_core::{Body, OpId, Result, Step, Token, fail};
+use ogv_core::{Body, Code, OpId, Result, Step, Token, fail};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
@@ -32,9 +32,9 @@ impl Duties {
                 let client = duties.client(&live, duties.signer.grant(&live).await?);
                 drop(live);
                 client.observe(&token)?;
-                if drives {
-                    client.drive(&claim).await?;
-                } else {
+                // Two nodes that are sent it at once both drive it, and the one that publishes refuses the other's Void.
+                let is_ended = drives && !is_refused(client.drive(&claim).await)?;
+                if !is_ended {
                     await_end(&client, claim.id).await?;
                 }
                 Ok(client.token())
@@ -98,6 +98,13 @@ fn watch(live: &LiveView, watched: &mut Watched) {
         )
     });
     *watched = pending.collect();
+}
+
+fn is_refused(driven: Result<Step>) -> Result<bool> {
+    match driven {
+        Err(error) if error.code == Code::Invalid => Ok(true),
+        driven => driven.map(|_| false),
+    }
 }
 
 async fn await_end(client: &ogv_repo::Client, claim: OpId) -> Result<()> {

@@ -135,7 +135,9 @@ class Author:
                 choice = {"keep": conflict.contenders[place].op}
             case "content":
                 # The tree's lines, then the held ones that are new, then one of the decider's own.
-                held = (it for each in seen["contenders"] for it in each["lines"] if it not in each["around"])
+                # A line that it copied from another file of the change would be its own.
+                here = shown(conflict, only=conflict.path)["contenders"]
+                held = (it for each in here for it in each["lines"] if it not in each["around"])
                 adds, merged = self._new(mark, 0, 1), dict.fromkeys([*seen["text"], *held])
                 choice = {"content": text_for(conflict.path, [*merged, *adds], True)}
             case _:

@@ -41,7 +41,7 @@ class Account:
         for act in self.acts.values():
             self.by_era[act["era"]].append(act)
             self.undos[act.get("undoes", "")].append(act)
-            for line in self.removable(act):
+            for line in self.removable(act) | self.removable_with_undos(act):
                 self.removers[line].append(act)
 
     def removable(self, act: Json) -> set[str]:
@@ -74,6 +74,23 @@ class Account:
         if act["how"] != "content" or conflict["kind"] != "content":
             return lines
         return lines - set(conflict["text"]) - {it for each in conflict["contenders"] for it in each["lines"]}
+
+    def removable_with_undos(self, act: Json) -> set[str]:
+        """An undo has two contenders: its removal, if that is held, and its copy of what the undone decision had settled.
+
+        To take the first is to remove what it is shown to remove. To drop the second is to choose against its lines,
+        although they may stand in the tree until the removal.
+        """
+        lines = set[str]()
+        for place, each in enumerate(act["shown"]["contenders"] if act["kind"] == "decide" else ()):
+            if not each["in_tree"] and self.acts.get(each["mark"], act)["kind"] == "undo":
+                is_dropped = act["how"] == "drop" or (act["how"] == "keep" and place != act["kept"])
+                undone = self.acts[self.acts[each["mark"]]["undoes"]]
+                taken = {line for it in undone.get("shown", {}).get("contenders", ()) for line in it["lines"]}
+                lines |= (
+                    set(each["lines"]) if is_dropped else taken & set(each["around"]) - set(each["lines"])
+                )
+        return lines
 
     def brought(self, act: Json) -> set[str]:
         """What undoing it may remove. The lines that a decision took in go back to a conflict instead."""
@@ -197,9 +214,21 @@ def has_exceptions(history: History) -> bool:
     return is_crossed or any(survey["placement"] == "regional" for survey in history.events("survey"))
 
 
+def is_split_by_a_decision(history: History, act: Json, scene: Json) -> bool:
+    """A decision or an undo may put a file at a path that is taken. Then all that is missing is in that conflict."""
+    books, missing = account(history), written(act) - in_tree(scene)
+    for conflict in filter(lambda conflict: conflict["kind"] == "path_taken", scene["conflicts"]):
+        if any(
+            books.acts.get(each["mark"], act)["kind"] in ("decide", "undo") for each in conflict["contenders"]
+        ):
+            missing -= {line for each in conflict["contenders"] for line in each["lines"]}
+    return all(books.may_be_gone(line, scene) for line in missing)
+
+
 def changes_land_whole(history: History) -> Found:
     for act, scene in halves(history):
-        if not (has_exceptions(history) and act["mark"] in in_conflicts(scene)[0]):
+        is_excepted = has_exceptions(history) and act["mark"] in in_conflicts(scene)[0]
+        if not is_excepted and not is_split_by_a_decision(history, act, scene):
             yield violation("one cut has part of a change to several files", act, scene)
 
 

@@ -38,17 +38,18 @@ def lines_in(*texts: str | None) -> list[str]:
     return [line for text in texts for line in (text or "").splitlines()]
 
 
-def shown(conflict: ogv.Conflict) -> Json:
-    """All that the report of a conflict says."""
+def shown(conflict: ogv.Conflict, only: str | None = None) -> Json:
+    """All that the report of a conflict says, or what it says of one path."""
     text = lines_in(conflict.text)  # Fetches the sides, and any contenders that the outline lacks.
     contenders = [
         {
             "mark": each.message,
             "in_tree": each.in_tree,
-            "lines": lines_in(*(side.text for side in each.sides)),
-            "around": lines_in(*(text for side in each.sides for text in (side.base, side.now))),
+            "lines": lines_in(*(side.text for side in sides)),
+            "around": lines_in(*(text for side in sides for text in (side.base, side.now))),
         }
         for each in conflict.contenders
+        for sides in [[side for side in each.sides if only in (None, side.path)]]
     ]
     return {
         "kind": conflict.kind,

@@ -272,14 +272,21 @@ impl Draft {
                 }
             }
         }
-        let rewrite = blend.rewrite;
+        let mut rewrite = blend.rewrite;
+        let originals = settled.iter().filter(|each| each.settles.is_empty());
+        let copies = FxHashSet::from_iter(originals.flat_map(|each| copied_lines(view, each)));
+        let counts_on_lines =
+            !matches!(treatment, Treatment::Revert) && !copies.is_empty() && rewrite.count_on(&copies);
         let (removed, is_target) =
             (Vec::from_iter(rewrite.removed()?.into_iter().cloned()), rewrite.leaves_a_target());
         let mut present: FxHashSet<LineId> = ids(&rewrite.standing).chain(rewrite.placed()).collect();
         ids(&removed).for_each(|id| _ = present.remove(&id));
         let placed = rewrite.placed();
-        let replacements =
-            if rewrite.is_empty() { Vec::new() } else { rewrite.replacements(self.file(view))? };
+        let replacements = if rewrite.is_empty() && !counts_on_lines {
+            Vec::new()
+        } else {
+            rewrite.replacements(self.file(view))?
+        };
         self.settle_by(view, replacements, &settled, &rivals)?;
         self.file(view).placed.extend(placed);
         self.account.remove(view, &removed);

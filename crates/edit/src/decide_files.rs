@@ -96,11 +96,12 @@ impl Draft {
         require_whole(holder)?;
         let hash = |lines: &Lines| lines.blob.as_ref().map_or(Hash::of(&lines.text), |it| it.hash);
         let is_text = |entry: &Entry, lines| !is_opaque(lines) && entry.mode != ogv_core::Mode::Symlink;
+        let mut rewrite = Rewrite::new(holder);
+        rewrite.count_on(&ids(&lines_of(from, lines)).collect());
         match (decision, only_file(holder, decision)?) {
-            (_, Some(merged)) => self.merge_into(holder, merged, &[], Some((from, lines))),
-            _ if hash(lines) == hash(&holder.lines) && *entry == holder.last_entry => Ok(()),
+            (_, Some(merged)) => return self.merge_into(holder, merged, &[], Some((from, lines))),
+            _ if hash(lines) == hash(&holder.lines) && *entry == holder.last_entry => {}
             (Decision::All, _) if is_text(entry, lines) && is_text(&holder.last_entry, &holder.lines) => {
-                let mut rewrite = Rewrite::new(holder);
                 let standing = FxHashSet::from_iter(ids(&rewrite.standing));
                 let new = lines_of(from, lines)
                     .into_iter()
@@ -109,11 +110,11 @@ impl Draft {
                 if !new.is_empty() {
                     rewrite.put(end..end, new);
                 }
-                let replacements = rewrite.replacements(self.file(holder))?;
-                self.replace(holder, replacements, &[])
             }
             _ => fail!(Ambiguous, "two different files claim {path:?}"; "keep one, or give the merged file"),
         }
+        let replacements = rewrite.replacements(self.file(holder))?;
+        self.replace(holder, replacements, &[])
     }
 
     /// Gives a file new bytes. Those that `shown` has, or the lines of another file, keep their writers.
@@ -136,6 +137,7 @@ impl Draft {
         require_whole(view)?;
         let mut blend = Blend::new(view, &[]);
         blend.write(merged, shown, others.clone())?;
+        blend.rewrite.count_on(&ids(&others).collect());
         let (rewrite, placed) = (&blend.rewrite, blend.rewrite.placed());
         others.retain(|line| line.id().is_none_or(|id| !placed.contains(&id)));
         self.account.remove(from, &others);

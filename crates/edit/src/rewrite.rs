@@ -53,6 +53,17 @@ impl<'a> Rewrite<'a> {
         self.spent.extend(Some(at).filter(|at| self.spent.last() != Some(at)));
     }
 
+    /// Spends the gaps around each of these lines that stands already, and says whether there is one.
+    ///
+    /// An undo opens a held edit again before it removes that edit's lines. A decision that is made between the two
+    /// has nothing to put in, and only this makes it contend with the removal.
+    pub fn count_on(&mut self, lines: &FxHashSet<LineId>) -> bool {
+        let (places, before) = ((self.view.first_line..).zip(&self.standing), self.spent.len());
+        let standing = places.filter(|(_, line)| line.id().is_some_and(|id| lines.contains(&id)));
+        self.spent.extend(standing.map(|(at, _)| at..at + 1));
+        self.spent.len() > before
+    }
+
     pub fn is_empty(&self) -> bool {
         self.changes.is_empty()
     }

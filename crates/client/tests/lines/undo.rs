@@ -1,9 +1,10 @@
 //! An undo takes back what is left of some operations, and loses nobody else's work.
 
-use ogv_client::{Remedy, Wish};
+use ogv_client::{Choice, Remedy, Undo, Wish};
 use ogv_core::*;
 
 use crate::story::*;
+use crate::world::create;
 
 #[test]
 fn undoing_the_undo_of_an_author_gives_the_same_lines_and_writers() {
@@ -37,8 +38,40 @@ fn undoing_a_bot_loses_none_of_what_it_kept_or_dropped() {
             world.undo_author("D").await.unwrap();
             assert_eq!(world.blame("f").await, "log a@A");
             assert!(held_text(&world.only_conflict().await).contains("b\n"));
-            world.decide('C', ogv_client::Choice::All).await;
+            world.decide('C', Choice::All).await;
             assert!(world.blame("f").await.contains("b@B"));
+        })
+    }
+}
+
+/// An undo saves what it opens again before it removes the lines, so a decision can be made between the two.
+#[test]
+fn a_decision_that_counts_on_lines_contends_with_the_undo_that_removes_them() {
+    for is_decision_first in [true, false] {
+        run(async |world| {
+            let [f, g] = world.start_with([("f", "old"), ("g", "old")]).await;
+            world.land('A', [put(&g, "a")]).await;
+            world.land('B', [put(&f, "old b1"), put(&g, "old b2"), create("h", "b3\n")]).await;
+            let decided = world.decide('C', Choice::All).await;
+            let undo = Undo { op: Some(decided.op.to_string()), ..Undo::default() };
+            let undo = world.by('D').sign(world.by('D').plan_undo(&undo).await.unwrap(), "").unwrap();
+            let mut stages = undo.sealed.submissions();
+            stages.pop();
+            for ops in stages {
+                world.by('D').submit(ops).await.unwrap();
+            }
+
+            let seen = world.only_conflict().await.seen;
+            let early = world.by('E').plan_decision(&seen, Choice::All).await.unwrap();
+            if is_decision_first {
+                world.by('E').land(early, "").await.unwrap();
+                assert!(world.by('D').deliver(&undo).await.unwrap().held);
+            } else {
+                world.by('D').deliver(&undo).await.unwrap();
+                world.by('E').land(early, "").await.unwrap();
+            }
+            let all = world.tree().await + &String::from_iter(world.open().await.iter().map(held_text));
+            assert!(["b1", "b2", "b3"].iter().all(|line| all.contains(line)), "{all}");
         })
     }
 }

@@ -313,6 +313,13 @@ impl Draft {
         file.is_loose
     }
 
+    /// Only its loose insertions, if it has any.
+    pub fn loose_part(&self) -> Option<Draft> {
+        let loose =
+            self.changed.iter().filter(|(_, file)| file.is_loose).map(|(id, file)| (*id, file.clone()));
+        Some(Draft { changed: loose.collect(), ..Draft::new() }).filter(|part| !part.is_empty())
+    }
+
     /// Signs the chunks of the blobs that were given as bytes, and names them in their edits.
     fn cut_chunks(&mut self, signer: &Signer) -> Result<Vec<Outgoing>> {
         let (mut signed, mut blobs) = (BTreeMap::new(), BTreeMap::new());

@@ -75,6 +75,9 @@ impl Client {
             let manner = Manner { if_stale, is_checked, plan: kept.as_ref() };
             let (in_flight, Parcel { sealed, notes }) = (self.in_flight(change.clone()), &*change.parcel);
             let stale = match in_flight.answered(self.send_change(sealed, notes, manner).await)? {
+                Sent::Landed(landed) if notes.entries.is_some() && !notes.is_decision => {
+                    return Ok(self.once_listed(*landed).await);
+                }
                 Sent::Landed(landed) => return self.decide_the_rest(*landed, kept, message).await,
                 Sent::Stale(files) => files,
             };
@@ -138,6 +141,7 @@ impl Client {
             windows,
             staged,
             sweeps,
+            entries: draft.loose_part(),
         };
         let sealed = draft.seal(self.signer(), &about)?;
         if sealed.claim().is_some() && !self.session.is_proxy {
@@ -177,8 +181,9 @@ impl Client {
     }
 
     async fn deliver_with(&self, sealed: &Sealed, notes: &Notes) -> Result<Landed> {
-        match self.send_change(sealed, notes, Manner::default()).await? {
-            Sent::Landed(landed) => Ok(*landed),
+        let entries = notes.entries.clone().map(Plan::from);
+        match self.send_change(sealed, notes, Manner { plan: entries.as_ref(), ..Manner::default() }).await? {
+            Sent::Landed(landed) => Ok(self.once_listed(*landed).await),
             Sent::Stale(files) => self.unsaved(&files).await,
         }
     }

@@ -89,6 +89,9 @@ pub(crate) struct Notes {
     pub windows: BTreeMap<FileId, Range<u32>>,
     pub staged: Vec<Staged>,
     pub sweeps: Vec<(FileId, Bytes)>,
+    /// Its entries in lists, which the process that signed it can make again if they are stale.
+    #[serde(skip)]
+    pub entries: Option<Draft>,
 }
 
 const FORMAT: u8 = 1;

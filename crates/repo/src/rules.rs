@@ -5,14 +5,17 @@ use std::time::Duration;
 
 use ogv_core::{Code, RepoPath, Result};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
+use crate::report::{Conflict, Suggested};
 use crate::{Client, Landed, Left, Remedy, Rule};
 
 /// The tracked file, at the root.
 pub const RULES_PATH: &str = ".ogvrules";
 /// How long a client goes by the rules that it has read.
 const FRESH: Duration = Duration::from_secs(2);
+/// How long an author waits for a node to keep a held entry.
+const KEEPING: Duration = Duration::from_secs(2);
 
 /// The paths in which insertions at one place are all kept.
 #[derive(Clone, Default)]
@@ -75,6 +78,24 @@ impl Client {
         });
         *self.session.rules.0.lock() = Some((Instant::now(), rules.clone()));
         Ok(rules)
+    }
+
+    /// If all that is held of a change is entries in lists, a node is about to keep them. Waits for that, so
+    /// that the author is not asked to decide.
+    pub(crate) async fn once_listed(&self, landed: Landed) -> Landed {
+        let only_adds = |it: &Conflict| it.suggested == Suggested::All && it.kind.track().is_some();
+        if !landed.held || landed.met.is_empty() || !landed.met.iter().all(only_adds) {
+            return landed;
+        }
+        let kept = async {
+            let rules = self.rules().await.ok()?;
+            landed.met.iter().all(|it| rules.keeps_all(&it.path)).then_some(())?;
+            timeout(KEEPING, self.wait_for(landed.op)).await.ok()?.ok()
+        };
+        match Box::pin(kept).await {
+            Some(kept) => Landed { left: landed.left, ..kept },
+            None => landed,
+        }
     }
 
     /// Tells whoever has changed the rules of each line that has no effect. Nobody else would notice.

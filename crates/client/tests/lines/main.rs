@@ -4,6 +4,7 @@ mod account;
 mod actions;
 mod decisions;
 mod guards;
+mod lists;
 mod model;
 mod search;
 mod sizes;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use ogv_core::api::{Notice, NoticeCursor, Subject, Subscription};
 use ogv_core::{Fate, FileId, Level, OpId, RepoPath, Result, Shard};
+use ogv_repo::Rules;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -15,6 +16,23 @@ use crate::duties::tuning::{LIST_FAILURES, LISTEN, ROUND};
 /// The files that are being decided, each with whether a conflict has opened in it since it was read.
 #[derive(Default)]
 pub struct Lists(Mutex<BTreeMap<FileId, bool>>);
+
+/// Files with new conflicts, which the rules did not name. Those rules may have been a moment out of date.
+#[derive(Default)]
+struct PassedOver {
+    files: BTreeMap<FileId, RepoPath>,
+    by: Arc<Rules>,
+}
+
+impl PassedOver {
+    /// Once the rules have been read again, gives those that they name after all, and forgets the rest.
+    fn review(&mut self, rules: Arc<Rules>) -> impl Iterator<Item = (FileId, RepoPath)> + use<> {
+        let files =
+            if Arc::ptr_eq(&rules, &self.by) { BTreeMap::new() } else { std::mem::take(&mut self.files) };
+        self.by = rules.clone();
+        files.into_iter().filter(move |(_, path)| rules.keeps_all(path))
+    }
+}
 
 impl Duties {
     pub(super) async fn keep_lists(self: Arc<Self>) {
@@ -40,7 +58,12 @@ impl Duties {
                 .find(|&id| topology.layout().node(id).shards.contains(shard))
         };
         let shards = own.shards.iter().filter(|&shard| has(shard) == Some(self.peers.me)).collect();
+        let mut passed_over = PassedOver::default();
         while self.peers.topology().layout().version == topology.layout().version {
+            if !passed_over.files.is_empty() {
+                let rules = reader.rules().await?;
+                passed_over.review(rules).for_each(|(file, path)| self.note_conflict(file, path));
+            }
             let subscription =
                 Subscription { subject: Subject::Scope(RepoPath::default()), shards, cursor: cursor.clone() };
             let Ok(heard) = timeout(LISTEN, self.query.notices(&subscription)).await else { continue };
@@ -48,8 +71,12 @@ impl Duties {
             for Notice { file, path, .. } in
                 heard.notices.into_iter().filter(|it| matches!(it.fate, Fate::Open(_)))
             {
-                if reader.rules().await?.keeps_all(&path) {
+                let rules = reader.rules().await?;
+                passed_over.review(rules.clone()).for_each(|(file, path)| self.note_conflict(file, path));
+                if rules.keeps_all(&path) {
                     self.note_conflict(file, path);
+                } else {
+                    passed_over.files.insert(file, path);
                 }
             }
             *cursor = heard.cursor;

@@ -1,13 +1,15 @@
 //! The options that every command takes, and what follows from them.
 
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::Result;
+use ogv_client::Client;
+use ogv_core::Token;
 use serde::Serialize;
 
 use crate::output::{Colour, Out};
-use crate::session::Session;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Options for every command")]
@@ -38,6 +40,16 @@ pub struct Context {
     pub key_is_given: bool,
     #[arg(skip)]
     pub session: Session,
+}
+
+/// What a command finds out once.
+#[derive(Default)]
+pub struct Session {
+    pub home: OnceLock<ogv_core::Result<Option<ogv_workdir::Home>>>,
+    /// A client of the working copy's cluster, and the token that it began with.
+    pub client: OnceLock<(Client, Token)>,
+    /// The first client that it made, of any cluster.
+    pub connected: OnceLock<Client>,
 }
 
 fn seconds(text: &str) -> Result<Duration> {

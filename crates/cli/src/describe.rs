@@ -7,12 +7,13 @@ use std::sync::LazyLock;
 use anyhow::{Context as _, Result};
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp, Zoned, civil};
+use ogv_client::Landed;
 use ogv_client::report::{Conflict, Credit};
 use ogv_core::{Entry, Kind, Mode};
 use ogv_workdir::Skipped;
 use serde_json::{Value, json};
 
-use crate::output::{Palette, Safe, style};
+use crate::output::{Palette, Safe, hint, style};
 
 /// `TimeZone::system` lists every zone on the disk to learn this one's name, which is never shown.
 static ZONE: LazyLock<TimeZone> = LazyLock::new(|| {
@@ -164,5 +165,12 @@ impl<'a> Names<'a> {
                 _ => Ok(()),
             }
         })
+    }
+}
+
+pub fn tell_of_earlier(earlier: &[Landed]) {
+    for landed in earlier {
+        let how = if landed.held { ", and is held; see `ogv conflicts --mine`" } else { "" };
+        hint(format!("the earlier operation {} is confirmed now{how}", landed.op.short()));
     }
 }

@@ -9,7 +9,7 @@ use ogv_core::OpId;
 use serde_json::{Value, json};
 
 use crate::context::Context;
-use crate::describe::{self, Who};
+use crate::describe::{self, Who, tell_of_earlier};
 use crate::output::{Out, Safe, hint, style};
 
 /// Rows of each kind that a person is shown. JSON has them all.
@@ -64,13 +64,6 @@ impl Context {
             rows(out, applied.map(|file| format!("{}: would change", Safe::new(&file.path.0))))?;
             write_details(out, landed, "would ")
         })
-    }
-}
-
-pub fn tell_of_earlier(earlier: &[Landed]) {
-    for landed in earlier {
-        let how = if landed.held { ", and is held; see `ogv conflicts --mine`" } else { "" };
-        hint(format!("the earlier operation {} is confirmed now{how}", landed.op.short()));
     }
 }
 

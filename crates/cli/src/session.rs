@@ -1,27 +1,16 @@
 //! Which repository a command talks to, with which key, and at which cut.
 
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 
 use anyhow::{Result, bail};
 use ogv_client::{Client, Home, Landed, Options, Plan, Sightings};
-use ogv_core::{Code, Error, Hash, RepoPath, SecretKey, Token, codec, fail};
+use ogv_core::{Code, Error, Hash, RepoPath, SecretKey, codec, fail};
 use ogv_workdir::WorkingCopy;
 
 use crate::context::Context;
-use crate::landed::tell_of_earlier;
+use crate::describe::tell_of_earlier;
 use crate::options::ReadArgs;
 use crate::output::hint;
-
-/// What a command finds out once.
-#[derive(Default)]
-pub struct Session {
-    home: OnceLock<ogv_core::Result<Option<ogv_workdir::Home>>>,
-    /// A client of the working copy's cluster, and the token that it began with.
-    client: OnceLock<(Client, Token)>,
-    /// The first client that it made, of any cluster.
-    connected: OnceLock<Client>,
-}
 
 /// For an empty answer, which a misspelt path would give too.
 pub async fn hint_if_absent(client: &Client, scope: &RepoPath) -> Result<()> {

@@ -189,3 +189,17 @@ pub(crate) fn copied_lines<'a>(
         copies
     })
 }
+
+/// Those of `edits` whose lines were read, with their own sides or with those of one that is built on them.
+pub(crate) fn with_sides(mut edits: Vec<&Contender>) -> Vec<&Contender> {
+    let by_source = BTreeMap::from_iter(edits.iter().map(|each| (each.source, *each)));
+    let mut todo = Vec::from_iter(edits.iter().copied().filter(|each| each.proposal != Proposal::Omitted));
+    let mut known = BTreeSet::new();
+    while let Some(each) = todo.pop() {
+        if known.insert(each.source) {
+            todo.extend(each.builds_on.iter().filter_map(|under| by_source.get(under)));
+        }
+    }
+    edits.retain(|each| known.contains(&each.source));
+    edits
+}

@@ -13,11 +13,12 @@ use rustc_hash::FxHashSet;
 use crate::blend::Blend;
 use crate::contest::{
     Contest, contenders, copied_lines, ends, find_conflict, has_hunks, in_tree, require_sides, sides,
+    with_sides,
 };
 use crate::draft::has_lines;
-use crate::hunks::{Replacement, require_whole};
+use crate::hunks::require_whole;
 use crate::line::{Line, LineId, ids, lines_of, own_lines};
-use crate::routine::with_sides;
+use crate::replacement::Replacement;
 use crate::{Case, Draft, Grain, Left, is_written_merge};
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -10,8 +10,9 @@ use ogv_core::{
 };
 
 use crate::contest::in_tree;
-use crate::hunks::{FileDraft, Replacement, require_lines, require_whole};
+use crate::hunks::{FileDraft, require_lines, require_whole};
 use crate::line::{Line, ending, is_same_text, lines_of};
+use crate::replacement::Replacement;
 use crate::rewrite::{Rewrite, replacement};
 use crate::swaps::{moved_records, spending};
 use crate::{Account, Change, Claiming, diff_lines, is_binary, lacks_lines};

@@ -12,20 +12,7 @@ use rustc_hash::FxHashSet;
 
 use crate::insertion::Insertion;
 use crate::line::LineId;
-
-/// Lines `at` of the file become `pieces`.
-pub(crate) struct Replacement {
-    pub at: Range<u32>,
-    pub pieces: Vec<Piece>,
-    /// Their lines are counted from the first of `pieces`.
-    pub credits: Vec<Credit>,
-}
-
-impl Replacement {
-    pub fn new(at: Range<u32>, pieces: Vec<Piece>) -> Self {
-        Self { at, pieces, credits: Vec::new() }
-    }
-}
+use crate::replacement::{Replacement, window};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct FileDraft {
@@ -258,11 +245,6 @@ fn join_touching(replacements: Vec<Replacement>) -> Result<Vec<Replacement>> {
         }
     }
     Ok(joined)
-}
-
-/// The lines that the view holds.
-pub(crate) fn window(view: &FileView) -> Range<u32> {
-    view.first_line..view.first_line + view.lines.origins.iter().map(|run| run.count).sum::<u32>()
 }
 
 pub(crate) fn require_lines(view: &FileView, at: &Range<u32>) -> Result<()> {

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use ogv_core::{FileId, FileView, Piece};
 
 use crate::Draft;
-use crate::hunks::{Replacement, window};
 use crate::line::LineId;
+use crate::replacement::{Replacement, window};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Insertion {

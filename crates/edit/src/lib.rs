@@ -24,6 +24,7 @@ mod moves;
 mod parts;
 pub mod predict;
 mod reopen;
+mod replacement;
 mod rewrite;
 mod routine;
 mod seal;

@@ -7,8 +7,9 @@ use ogv_core::{Credit, FileView, Piece, Result, Span, fail};
 use rustc_hash::FxHashSet;
 
 use crate::diff::diff;
-use crate::hunks::{FileDraft, Replacement, require_lines};
+use crate::hunks::{FileDraft, require_lines};
 use crate::line::{Line, LineId, ending, ids, join, lines_of};
+use crate::replacement::Replacement;
 
 pub(crate) struct Rewrite<'a> {
     pub view: &'a FileView,

@@ -1,10 +1,8 @@
 //! What a bot may decide, with nobody looking.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use ogv_core::{Cause, Conflict, Contender, FileView, Proposal, Result, TrackKind};
 
-use crate::contest::{Contest, in_tree, is_written_merge, only_adds};
+use crate::contest::{Contest, in_tree, is_written_merge, only_adds, with_sides};
 use crate::decide::Treatment;
 use crate::{Draft, Grain};
 
@@ -63,18 +61,4 @@ impl Draft {
         );
         Ok(())
     }
-}
-
-/// Those of `edits` whose lines were read, with their own sides or with those of one that is built on them.
-pub(crate) fn with_sides(mut edits: Vec<&Contender>) -> Vec<&Contender> {
-    let by_source = BTreeMap::from_iter(edits.iter().map(|each| (each.source, *each)));
-    let mut todo = Vec::from_iter(edits.iter().copied().filter(|each| each.proposal != Proposal::Omitted));
-    let mut known = BTreeSet::new();
-    while let Some(each) = todo.pop() {
-        if known.insert(each.source) {
-            todo.extend(each.builds_on.iter().filter_map(|under| by_source.get(under)));
-        }
-    }
-    edits.retain(|each| known.contains(&each.source));
-    edits
 }

@@ -9,8 +9,9 @@ use ogv_core::{FileView, split_lines};
 use rustc_hash::FxHashMap;
 
 use crate::Change;
-use crate::hunks::{FileDraft, Replacement};
+use crate::hunks::FileDraft;
 use crate::line::lines_of;
+use crate::replacement::Replacement;
 use crate::rewrite::replacement;
 
 /// The runs of old lines that the diff leaves in place, although they stand beside a line that is there once and

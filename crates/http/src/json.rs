@@ -8,8 +8,6 @@ use ogv_core::{Entry, Kind, Mode, Result};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::error::malformed;
-
 /// A string if the bytes are UTF-8, and otherwise an object with their Base64. Nothing is ever altered.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(untagged, expecting = "expected a string, or an object with `base64`")]
@@ -37,7 +35,9 @@ pub fn to_base64(bytes: &[u8]) -> String {
 }
 
 pub fn from_base64(text: &str) -> Result<Vec<u8>> {
-    STANDARD.decode(text).map_err(|cause| malformed(format!("a value is not standard Base64: {cause}")))
+    STANDARD
+        .decode(text)
+        .map_err(|cause| ogv_core::error!(Malformed, "a value is not standard Base64: {cause}"))
 }
 
 /// The name of a variant that has no fields.

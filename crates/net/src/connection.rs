@@ -1,15 +1,14 @@
 //! A duplex of whole messages, over a socket or in memory.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use ogv_core::{Result, limits};
-use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
-use tokio::time::Instant;
+use tokio::sync::mpsc;
 
+use crate::activity::Activity;
 use crate::frames::{self, FrameReader, FrameWriter};
 use crate::tuning::{MEMORY_QUEUE, STRANGER_BYTES, TICK, TRANSFER_BYTES};
 use crate::{Budget, Lease, Need, TlsStream, closed};
@@ -47,36 +46,6 @@ enum Outlet {
 enum Inlet {
     Memory(mpsc::Receiver<Bytes>),
     Socket(FrameReader),
-}
-
-/// Signs of life from the other end. Part of a message counts.
-#[derive(Default)]
-pub(crate) struct Activity {
-    count: AtomicU64,
-    pub(crate) noted: Notify,
-    /// When a large message last made progress.
-    transferred: Mutex<Option<Instant>>,
-    pub(crate) transferring: Notify,
-}
-
-impl Activity {
-    pub(crate) fn note(&self) {
-        self.count.fetch_add(1, Relaxed);
-        self.noted.notify_one();
-    }
-
-    pub(crate) fn count(&self) -> u64 {
-        self.count.load(Relaxed)
-    }
-
-    pub(crate) fn note_transfer(&self) {
-        *self.transferred.lock() = Some(Instant::now());
-        self.transferring.notify_one();
-    }
-
-    pub(crate) fn transferred(&self) -> Option<Instant> {
-        *self.transferred.lock()
-    }
 }
 
 /// What the answering end has learned of its caller.

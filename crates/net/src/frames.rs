@@ -16,7 +16,7 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::timeout;
 
 use crate::TlsStream;
-use crate::connection::Activity;
+use crate::activity::Activity;
 use crate::tuning::{READ_BYTES, STALLED, TRANSFER_BYTES, WRITE_BYTES};
 
 thread_local! {

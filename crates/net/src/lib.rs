@@ -4,6 +4,7 @@
 //! concurrent calls, a [`Link`] keeps one alive, and [`hedged`] spreads a call over several. All of that
 //! runs unchanged in the simulator. [`Tls`] and [`Acceptor`] are the real network.
 
+mod activity;
 mod budget;
 mod certificates;
 mod connection;

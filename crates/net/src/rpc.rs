@@ -11,7 +11,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
-use crate::connection::Activity;
+use crate::activity::Activity;
 use crate::tuning::{CALL_QUEUE, PING_SPACING, TICK};
 use crate::{Connection, Receiver, Sender, closed, pause_until};
 

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use ogv_core::Result;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::connection::Activity;
+use crate::activity::Activity;
 use crate::rpc::{ALIVE, BODY_BYTES, HEARTBEAT, RECEIVING};
 use crate::tuning::{BATCH, CONNECTION_BYTES, REQUESTS, STARTS, TICK, UNREAD_BYTES};
 use crate::{Connection, Gate, Receiver, Sender};

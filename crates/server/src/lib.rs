@@ -1,5 +1,6 @@
 //! A node as a real process, and the directory from which a cluster of them is made and run.
 
+mod accept;
 mod cluster;
 mod config;
 mod data;

@@ -7,13 +7,14 @@ use anyhow::{Context, Result};
 use ogv_net::{Accepted, Acceptor};
 use ogv_node::Node;
 use rustix::process::{Resource, getrlimit};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use ogv_http::Api;
 
+use crate::accept::next_socket;
 use crate::v1::Released;
 
 /// More wait in the kernel's queue.
@@ -33,17 +34,6 @@ pub async fn bind(address: &str) -> Result<TcpListener> {
         anyhow::Ok(socket.listen(BACKLOG)?)
     };
     bind.await.with_context(|| format!("cannot listen on {address} (choose a free address with --listen)"))
-}
-
-/// Outlasts failures such as running out of files, which pass as connections close.
-pub async fn next_socket(listener: &TcpListener) -> TcpStream {
-    loop {
-        match listener.accept().await {
-            Ok((socket, _)) => return socket,
-            Err(cause) => tracing::warn!(%cause, "cannot accept a connection"),
-        }
-        sleep(Duration::from_millis(100)).await;
-    }
 }
 
 pub async fn serve(listener: TcpListener, acceptor: Acceptor, node: Arc<Node>, api: Api, released: Released) {

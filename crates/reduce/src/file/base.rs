@@ -9,8 +9,8 @@ use alloc::vec::Vec;
 
 use ogv_core::{Result, Span};
 
+use super::budget::Budget;
 use super::reader::Reader;
-use super::sides::Budget;
 use crate::Map;
 use crate::track::Lookup;
 use crate::track::record::{Line, Ref};

@@ -11,9 +11,9 @@ use ogv_core::{
 };
 
 use super::Reading;
+use super::budget::Budget;
 use super::conflicts::{Found, Member};
 use super::reader::{Reader, Sources};
-use super::sides::Budget;
 use crate::track::record::Ref;
 use crate::track::{Lookup, require_known};
 

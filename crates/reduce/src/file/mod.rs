@@ -1,6 +1,7 @@
 //! A whole file: its two tracks, and whether another has its path.
 
 mod base;
+mod budget;
 mod claims;
 mod conflicts;
 mod contenders;

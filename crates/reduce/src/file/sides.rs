@@ -9,37 +9,12 @@ use core::ops::Range;
 use ogv_core::{Proposal, Result, Side, Span};
 
 use super::base::{NO_FILE, base_of};
+use super::budget::Budget;
 use super::reader::{Reader, Sources};
 use crate::Set;
 use crate::track::Lookup;
 use crate::track::record::{CREATE, Ref, Shape};
 use crate::track::runs::{NONE, Runs};
-
-/// What one read may still spend on sides.
-pub struct Budget {
-    bytes: usize,
-    /// Hunks put in, and runs of gaps brought back.
-    steps: usize,
-}
-
-impl Default for Budget {
-    fn default() -> Self {
-        Self { bytes: 48 << 20, steps: 4 << 20 }
-    }
-}
-
-impl Budget {
-    /// For the lines that stand in place of the sides, which share the answer with them.
-    pub fn for_what_stands() -> Self {
-        Self { bytes: 12 << 20, ..Self::default() }
-    }
-
-    /// Whether there is any left.
-    pub fn spend(&mut self, steps: usize, bytes: usize) -> bool {
-        (self.steps, self.bytes) = (self.steps.saturating_sub(steps), self.bytes.saturating_sub(bytes));
-        self.steps > 0 && self.bytes > 0
-    }
-}
 
 /// A hunk costs as much as this many runs.
 const STEPS_FOR_A_HUNK: usize = 4;

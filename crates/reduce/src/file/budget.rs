@@ -1,0 +1,27 @@
+//! The bound on the work and the size of one answer's sides.
+
+/// What one read may still spend on sides.
+pub struct Budget {
+    bytes: usize,
+    /// Hunks put in, and runs of gaps brought back.
+    steps: usize,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self { bytes: 48 << 20, steps: 4 << 20 }
+    }
+}
+
+impl Budget {
+    /// For the lines that stand in place of the sides, which share the answer with them.
+    pub fn for_what_stands() -> Self {
+        Self { bytes: 12 << 20, ..Self::default() }
+    }
+
+    /// Whether there is any left.
+    pub fn spend(&mut self, steps: usize, bytes: usize) -> bool {
+        (self.steps, self.bytes) = (self.steps.saturating_sub(steps), self.bytes.saturating_sub(bytes));
+        self.steps > 0 && self.bytes > 0
+    }
+}

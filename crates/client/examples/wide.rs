@@ -1,6 +1,6 @@
 //! Changes to very many files, beside small writers: `wide URL FILES WRITERS`, with your own key as the admin's.
 //!
-//! It moves the files, undoes that, and reformats them. All the while, writers edit the same files, and a reader
+//! It reformats the files, moves them, and undoes that. All the while, writers edit the same files, and a reader
 //! checks that no cut has part of a change. At the end, every line of the writers must be there once.
 
 use std::collections::BTreeSet;
@@ -41,12 +41,12 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let nothing = async { Ok(tokio::time::sleep(Duration::from_secs(3)).map(|()| Landed::default()).await) };
     scene.time("nothing", nothing).await?;
+    let files = scene.files.clone();
+    scene.time("reformat", async { admin.land(reformat(&admin, &files).await?, "").await }).await?;
     let moving =
         async { admin.land(admin.plan(vec![Change::MoveDirectory { from: old, to: new }]).await?, "").await };
     let undo = Undo { op: Some(scene.time("move", moving).await?.op.to_string()), ..Undo::default() };
     scene.time("undo", async { admin.land(admin.plan_undo(&undo).await?, "").await }).await?;
-    let files = scene.files.clone();
-    scene.time("reformat", async { admin.land(reformat(&admin, &files).await?, "").await }).await?;
     Ok(scene.check().await?)
 }
 

@@ -22,6 +22,15 @@ struct Undo<'a> {
     view: &'a FileView,
     trace: &'a Trace,
     undone: &'a Undone,
+    /// The held edits that a decision took, and that only carried the lines of others. Those stay.
+    copiers: BTreeSet<SourceIx>,
+}
+
+/// Whether it is a decision, or an edit that an undo opened again.
+fn is_copier(edit: &Traced) -> bool {
+    let mut added = edit.hunks.iter().flat_map(|hunk| &hunk.added).peekable();
+    !edit.settles.is_empty()
+        || edit.keeps && added.peek().is_some() && added.all(|run| run.edit != edit.source)
 }
 
 /// Whether undoing in a view that has its trace takes the whole file. Taking back a move does not.
@@ -45,7 +54,9 @@ impl Draft {
             require_whole(view)?;
         }
         let Some(trace) = &view.trace else { fail!(Invalid, "the file was read without its trace") };
-        let (undo, left) = (Undo { view, trace, undone }, self.account.left.len());
+        let copiers = trace.edits.iter().filter(|it| it.taken_by.is_some() && is_copier(it));
+        let copiers = copiers.map(|edit| edit.source).collect();
+        let (undo, left) = (Undo { view, trace, undone, copiers }, self.account.left.len());
         // A file that was never in the tree has only held edits.
         if !view.gaps.is_empty() {
             self.undo_applied(&undo)?;
@@ -104,13 +115,15 @@ impl Draft {
             None => {
                 let unseen = delete.filter(|_| !goes).map_or(&[][..], |delete| &delete.unseen);
                 let is_last = delete.is_some_and(|delete| delete.source == view.named_by);
-                let is_edited = view.conflicts.iter().any(|it| {
-                    it.kind == ConflictKind::DeletedAndEdited
-                        && it.contenders.iter().any(|each| !each.in_tree && undo.is_undone(each.source))
-                });
-                if view.entry.is_some() || is_edited || !is_last && !unseen.is_empty() {
+                let edited = view.conflicts.iter().filter(|it| it.kind == ConflictKind::DeletedAndEdited);
+                let editors =
+                    edited.flat_map(|it| &it.contenders).filter(|each| !each.in_tree).map(|each| each.source);
+                let (own, others): (Vec<_>, Vec<_>) = editors.partition(|&each| undo.is_undone(each));
+                if view.entry.is_some() || !own.is_empty() || !is_last && !unseen.is_empty() {
+                    // Deleting it again closes the conflict only for the edits that are undone.
+                    let unseen = [unseen, &others].concat();
                     self.file(view).name(view, None, &[])?;
-                    self.file(view).unsee(view, unseen);
+                    self.file(view).unsee(view, &unseen);
                     self.tolerant.extend((!unseen.is_empty()).then_some(view.file));
                     self.account.remove(view, if view.entry.is_some() { &rewrite.standing } else { &[] });
                 }
@@ -144,7 +157,10 @@ impl<'a> Undo<'a> {
         let mut added = edit.hunks.iter().flat_map(|hunk| &hunk.added);
         self.is_undone(edit.source)
             || !edit.settles.is_empty()
-                && edit.settles.iter().all(|settled| self.is_undone(settled.source))
+                && edit
+                    .settles
+                    .iter()
+                    .all(|it| self.is_undone(it.source) && !self.copiers.contains(&it.source))
                 && added.all(|run| self.view.source(run.edit).edit != own)
     }
 
@@ -209,7 +225,7 @@ struct Lines<'a> {
     /// Each line that had to stay as another edit made it, and that edit.
     rewritten: BTreeSet<(u32, SourceIx)>,
     /// The gaps where a line cannot come back, as what replaced it is gone.
-    lacking: BTreeMap<LineId, u32>,
+    lacking: BTreeMap<LineId, Option<u32>>,
 }
 
 impl<'a> Lines<'a> {
@@ -253,12 +269,8 @@ impl<'a> Lines<'a> {
     fn take_back(&mut self, edit: &'a Traced) {
         // Of an edit that a decision took along with others, it takes back what that decision did for it.
         let remover = edit.taken_by.unwrap_or(edit.source);
-        // A lost decision, or an edit that an undo opened again, has only copied the lines of others, which stay.
-        let is_opened_again = || {
-            edit.keeps && edit.hunks.iter().flat_map(|hunk| &hunk.added).all(|run| run.edit != edit.source)
-        };
         if self.covered.contains(&remover) == edit.taken_by.is_some()
-            || edit.taken_by.is_some() && (!edit.settles.is_empty() || is_opened_again())
+            || self.undo.copiers.contains(&edit.source)
         {
             return;
         }
@@ -295,16 +307,17 @@ impl<'a> Lines<'a> {
                     }
                     _ => {
                         is_whole = false;
-                        let at = match last {
-                            Some(at) => edit.taken_by.is_none().then(|| self.gone[at].1.at),
+                        match last {
+                            Some(at) => self
+                                .lacking
+                                .extend(edit.taken_by.is_none().then(|| (id, Some(self.gone[at].1.at)))),
                             // It replaced a held line, and so a decision that took both never put that in the tree.
-                            None => new
-                                .iter()
-                                .find_map(|id| self.standing.get(id))
-                                .filter(|_| is_due)
-                                .map(|&at| at as u32),
-                        };
-                        self.lacking.extend(at.map(|at| (id, at)));
+                            None if is_due => {
+                                let at = new.iter().find_map(|id| self.standing.get(id));
+                                self.lacking.insert(id, at.map(|&at| at as u32));
+                            }
+                            None => {}
+                        }
                         self.rewritten
                             .extend(last.filter(|_| new.is_empty()).and_then(|at| self.rewriter(at)));
                     }
@@ -354,11 +367,16 @@ impl<'a> Lines<'a> {
         let lacking =
             BTreeSet::from_iter(self.lacking.into_values()).into_iter().filter(|_| self.rewritten.is_empty());
         let lacking = lacking.map(|at| {
-            let reason = format!(
-                "what it replaced at line {} stays out, as others have since changed the lines there",
-                at + 1
-            );
-            (undo.left(Some(at), reason), None)
+            let reason = match at {
+                Some(at) => format!(
+                    "what it replaced at line {} stays out, as others have since changed the lines there",
+                    at + 1
+                ),
+                None => {
+                    "a line that it removed stays out, as that was held and has no place in the file".into()
+                }
+            };
+            (undo.left(at, reason), None)
         });
         (self.rewrite, left.chain(lacking).collect(), self.shown.is_empty())
     }

@@ -287,9 +287,9 @@ impl Play {
             How::Keep(which) => {
                 let kept = &conflict.contenders[which % conflict.contenders.len()];
                 wanted.extend(own_lines(&kept).into_iter().filter(|_| !kept.in_tree));
-                // A deleted file returns with all of its edits, and one may have removed another's line.
+                // A deleted file returns with all of its edits, and a later one may have removed its lines.
                 if conflict.kind == ConflictKind::DeletedAndEdited {
-                    wanted = &wanted - &struck(conflict);
+                    wanted.retain(|word| tree.contains(word));
                 }
                 Choice::Keep(kept.edit.to_string())
             }

@@ -72,7 +72,7 @@ fn parse() -> Result<Cli, clap::Error> {
 }
 
 fn main() -> ExitCode {
-    startup::allow_huge_pages(false);
+    startup::refuse_huge_pages();
     let Cli { command, context } = match parse() {
         Ok(cli) => cli,
         Err(usage) => return failure::report_usage(&usage),

@@ -5,22 +5,20 @@ use std::io;
 
 use tokio::runtime::{Builder, Runtime};
 
-/// The allocator asks for huge pages, and the kernel clears 2 MiB for each that is touched.
-pub fn allow_huge_pages(allowed: bool) {
+/// The allocator asks for huge pages, and the kernel clears and keeps 2 MiB for each that is touched. That is most of
+/// a short command's time, and a gigabyte of an idle node's memory.
+pub fn refuse_huge_pages() {
     #[cfg(target_os = "linux")]
-    rustix::thread::disable_transparent_huge_pages(!allowed).ok();
+    rustix::thread::disable_transparent_huge_pages(true).ok();
 }
 
 /// With this many threads, or for long work one a core.
 pub fn runtime(threads: Option<usize>) -> io::Result<Runtime> {
     let mut runtime = Builder::new_multi_thread();
-    match threads {
-        Some(threads) => {
-            // Once threads share the table of open files, Linux stalls them all each time that it grows.
-            rustix::io::fcntl_dupfd_cloexec(io::stderr(), 511).ok();
-            runtime.worker_threads(threads);
-        }
-        None => allow_huge_pages(true),
+    if let Some(threads) = threads {
+        // Once threads share the table of open files, Linux stalls them all each time that it grows.
+        rustix::io::fcntl_dupfd_cloexec(io::stderr(), 511).ok();
+        runtime.worker_threads(threads);
     }
     runtime.enable_all().build()
 }

@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use crate::clock::{Clock, WallClock};
 use crate::cluster::{Agreement, Membership, Pace, Peers, Topology};
 use crate::duties::Duties;
-use crate::feed::{Decoded, Feeds};
+use crate::feed::Feeds;
 use crate::health::{Auditor, Balancer, Gauges, Status, keep_comparing_clocks};
 use crate::ingest::{Admission, Keys, Packer, Signer, node_key};
 use crate::query::Query;
@@ -84,7 +84,7 @@ impl Node {
             views: views.clone(),
             peers: peers.clone(),
             store: store.clone(),
-            decoded: Arc::<Decoded>::default(),
+            places: feeds.places.clone(),
             genesis: genesis.clone(),
             receipts,
             vitals: vitals.clone(),

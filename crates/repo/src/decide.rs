@@ -184,7 +184,7 @@ impl Client {
         if !self.decide_again(&mut plan).await? {
             return Ok(landed);
         }
-        let mut rest = Box::pin(self.land_plan(plan, message, None)).await?;
+        let mut rest = self.land_plan(plan, message, None).await?;
         rest.removed.extend(landed.removed);
         Ok(rest)
     }

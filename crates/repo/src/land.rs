@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use ogv_core::api::{Ack, Call, IfStale, Reply, Saved, Saving, Submission};
 use ogv_core::{Body, EditId, FileId, Grant, Hash, Level, OpId, PublicKey, Receipt, Result};
 use ogv_edit::{About, Draft, Outgoing, Sealed};
@@ -52,12 +53,17 @@ impl Client {
     }
 
     /// The node checks a plan as it saves it. If it is stale and can be made again, the node refuses it instead.
-    pub(crate) async fn land_plan(
-        &self,
-        mut plan: Plan,
-        message: &str,
+    /// It is boxed, or every caller would have its own copy of the code.
+    pub(crate) fn land_plan<'a>(
+        &'a self,
+        plan: Plan,
+        message: &'a str,
         request: Option<Hash>,
-    ) -> Result<Landed> {
+    ) -> BoxFuture<'a, Result<Landed>> {
+        Box::pin(self.keep_landing(plan, message, request))
+    }
+
+    async fn keep_landing(&self, mut plan: Plan, message: &str, request: Option<Hash>) -> Result<Landed> {
         let (mut tries, mut is_checked) = (0, false);
         self.claim_if_moved(&mut plan).await?;
         loop {
@@ -180,12 +186,17 @@ impl Client {
         self.deliver_with(sealed, &Notes::default()).await
     }
 
-    async fn deliver_with(&self, sealed: &Sealed, notes: &Notes) -> Result<Landed> {
-        let entries = notes.entries.clone().map(Plan::from);
-        match self.send_change(sealed, notes, Manner { plan: entries.as_ref(), ..Manner::default() }).await? {
-            Sent::Landed(landed) => Ok(self.once_listed(*landed).await),
-            Sent::Stale(files) => self.unsaved(&files).await,
-        }
+    fn deliver_with<'a>(&'a self, sealed: &'a Sealed, notes: &'a Notes) -> BoxFuture<'a, Result<Landed>> {
+        Box::pin(async move {
+            let entries = notes.entries.clone().map(Plan::from);
+            match self
+                .send_change(sealed, notes, Manner { plan: entries.as_ref(), ..Manner::default() })
+                .await?
+            {
+                Sent::Landed(landed) => Ok(self.once_listed(*landed).await),
+                Sent::Stale(files) => self.unsaved(&files).await,
+            }
+        })
     }
 
     async fn send_change(&self, sealed: &Sealed, notes: &Notes, manner: Manner<'_>) -> Result<Sent> {

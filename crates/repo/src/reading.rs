@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::future::BoxFuture;
 use ogv_core::api::Target;
 use ogv_core::{
     ConflictId, ConflictKind, Edit, FileId, FileView, Mode, OpId, Proposal, RepoPath, Result, Signed, Token,
@@ -61,15 +62,17 @@ pub(crate) fn open(view: &FileView, id: ConflictId) -> Result<&ogv_core::Conflic
 
 impl Client {
     /// The sides of the operations in `first` are the last to be left out of a crowded conflict.
-    pub(crate) async fn read_conflict(
+    pub(crate) fn read_conflict(
         &self,
         file: FileId,
         id: ConflictId,
         first: Vec<OpId>,
-    ) -> Result<(Reading, Token)> {
-        let wanted = Wanted { conflicts: WantedConflicts::Deciding { id, first }, ..Wanted::default() };
-        let (view, token) = self.read_with_token(Target::File(file), wanted).await?;
-        Ok((self.at(token.clone()).reading_of(view, id).await?, token))
+    ) -> BoxFuture<'_, Result<(Reading, Token)>> {
+        Box::pin(async move {
+            let wanted = Wanted { conflicts: WantedConflicts::Deciding { id, first }, ..Wanted::default() };
+            let (view, token) = self.read_with_token(Target::File(file), wanted).await?;
+            Ok((self.at(token.clone()).reading_of(view, id).await?, token))
+        })
     }
 
     /// From a view of a whole file that has the conflict.

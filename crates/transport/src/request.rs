@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use ogv_core::api::{Aim, Answers, Approach, Call, Chain, News, Pace, Reply, Request, Response};
 use ogv_core::{Code, Error, NodeId, Placement, Result, Token, fail};
 use ogv_net::hedged_by;
@@ -69,7 +70,12 @@ impl Client {
         only(self.send(&request.into(), &mut Retry::new(self.timeout)).await?)
     }
 
-    async fn send(&self, chain: &Chain, retry: &mut Retry) -> Result<Answers> {
+    /// Boxed, or every caller would have its own copy of the code, and a large future.
+    fn send<'a>(&'a self, chain: &'a Chain, retry: &'a mut Retry) -> BoxFuture<'a, Result<Answers>> {
+        Box::pin(self.keep_sending(chain, retry))
+    }
+
+    async fn keep_sending(&self, chain: &Chain, retry: &mut Retry) -> Result<Answers> {
         loop {
             if retry.rounds > 0 {
                 self.refresh_layout();

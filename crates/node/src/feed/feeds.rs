@@ -51,6 +51,7 @@ pub struct Feeds {
     /// A sample of the pieces that this node's views have been sent, by shard.
     pub(super) piece_counts: Mutex<BTreeMap<Shard, u64>>,
     pub losses: Losses,
+    pub places: Arc<super::Places>,
     /// This node's views. Each is kept by its tasks.
     pub(super) followed: Mutex<Vec<Weak<ViewFeed>>>,
     pub(super) last_view: AtomicU64,
@@ -93,6 +94,7 @@ impl Feeds {
             piece_counts: Mutex::default(),
             losses,
             followed,
+            places: Arc::default(),
             last_view,
         });
         feeds.peers.topology().layout().losses().for_each(|first| feeds.losses.make_void(first));

@@ -4,7 +4,6 @@
 //! own packs, and `view` takes what it delivers. A view that has missed some fetches them from a holder's `supply`.
 //! `v1` lets all that work beside nodes of the first release.
 
-mod decoded;
 mod driver;
 mod feeds;
 mod inbox;
@@ -13,6 +12,7 @@ mod losses;
 mod machine;
 mod message;
 mod parcel;
+mod places;
 mod routes;
 mod shelf;
 mod stored;
@@ -22,10 +22,10 @@ pub mod v1;
 mod view;
 mod wire;
 
-pub use decoded::{Decoded, bytes_of};
 pub use feeds::{Feeds, Handed};
 pub use machine::{LinkId, Wait};
 pub use message::Entrant;
+pub use places::{Places, bytes_of};
 pub use tuning::Tuning;
 use view::ViewFeed;
 pub use wire::is_feed_link;

@@ -18,7 +18,11 @@ type Entry<'a> = (Option<Shard>, &'a [u8]);
 impl Parcel {
     /// What views of `shards` need of a pack.
     pub fn cut(pack: &Pack, shards: ShardSet) -> Result<Parcel> {
-        let ops = pack.ops.iter().cloned().map(Signed::decode).collect::<Result<Vec<_>>>()?;
+        Ok(Self::of(pack, &super::places::decode(pack)?, shards))
+    }
+
+    /// The same, given its operations.
+    pub fn of(pack: &Pack, ops: &[Signed], shards: ShardSet) -> Parcel {
         let mut encoded = codec::encode(&pack.rests_on);
         let mut entries = Vec::with_capacity(encoded.len() + super::bytes_of(pack));
         let mut put = |audience: Option<Shard>, encoded: &[u8]| {
@@ -26,13 +30,13 @@ impl Parcel {
             entries.extend_from_slice(encoded);
         };
         put(None, &encoded);
-        ogv_view::pieces(pack.position, &ops, shards, |audience, piece| {
+        ogv_view::pieces(pack.position, ops, shards, |audience, piece| {
             encoded.clear();
             encoded = codec::append(&piece, std::mem::take(&mut encoded));
             put(audience, &encoded);
         });
         entries.shrink_to_fit();
-        Ok(Parcel { position: pack.position, entries: entries.into() })
+        Parcel { position: pack.position, entries: entries.into() }
     }
 
     /// Each entry, with the bytes that it takes up.

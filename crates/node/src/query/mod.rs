@@ -20,7 +20,7 @@ use ogv_core::{ReceiptKey, Signed};
 use ogv_store::Store;
 
 use crate::cluster::Peers;
-use crate::feed::Decoded;
+use crate::feed::Places;
 use crate::views::Views;
 use crate::vitals::Vitals;
 
@@ -28,7 +28,7 @@ pub struct Query {
     pub views: Arc<Views>,
     pub peers: Arc<Peers>,
     pub store: Arc<Store>,
-    pub decoded: Arc<Decoded>,
+    pub places: Arc<Places>,
     pub genesis: Arc<Signed>,
     pub receipts: ReceiptKey,
     pub vitals: Arc<Vitals>,

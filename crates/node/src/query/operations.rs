@@ -129,20 +129,20 @@ impl Query {
     ) -> Result<Vec<T>> {
         let mut answer = Filling::new(size);
         for (op, position) in wanted {
-            let ops = match position.number {
-                0 => Arc::from([Signed::clone(&self.genesis)]),
+            let found = match position.number {
+                0 => Some(Signed::clone(&self.genesis)).filter(|genesis| genesis.id == op),
                 number => {
-                    let (decoded, pack) = (
-                        self.decoded.clone(),
+                    let (places, pack) = (
+                        self.places.clone(),
                         self.stored(position.stream, number..number + 1).await?.remove(0),
                     );
-                    sized(bytes_of(&pack), move || decoded.of(&pack)).await?
+                    sized(bytes_of(&pack), move || places.find(op, &pack)).await?
                 }
             };
-            let Some(signed) = ops.iter().find(|signed| signed.id == op) else {
+            let Some(signed) = found else {
                 fail!(Corrupt, "operation {op} is not where the index says; run `ogv verify`");
             };
-            if !answer.add(take(signed, position)) {
+            if !answer.add(take(&signed, position)) {
                 break;
             }
         }

@@ -4,6 +4,7 @@ use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use ogv_core::api::{Call, Pace, Reply, Request, Response, Saving, Target, Welcome};
 use ogv_core::{Code, NodeId, OpId, PublicKey, Result, Shard, SignedLayout, Token, error, fail};
 use ogv_net::Need;
@@ -57,13 +58,20 @@ impl Service {
         self.answer_or_forward(Caller { hops, ..Caller::new(key) }, request).await
     }
 
-    pub(super) async fn answer_or_forward(&self, caller: Caller, request: Request) -> Result<Response> {
-        match self.answer_here(caller.key, &request).await {
-            Err(error) if caller.hops > 0 && matches!(error.code, Code::Unavailable | Code::Behind) => {
-                Box::pin(self.forward(caller, request, error)).await
+    /// Boxed, or every caller would have its own copy of the code, and a large future.
+    pub(super) fn answer_or_forward(
+        &self,
+        caller: Caller,
+        request: Request,
+    ) -> BoxFuture<'_, Result<Response>> {
+        Box::pin(async move {
+            match self.answer_here(caller.key, &request).await {
+                Err(error) if caller.hops > 0 && matches!(error.code, Code::Unavailable | Code::Behind) => {
+                    Box::pin(self.forward(caller, request, error)).await
+                }
+                answer => answer,
             }
-            answer => answer,
-        }
+        })
     }
 
     async fn answer_here(&self, key: PublicKey, request: &Request) -> Result<Response> {

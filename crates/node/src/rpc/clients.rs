@@ -118,7 +118,7 @@ impl Service {
             let request = Request { token: token.clone(), exact, call };
             let answer = match replies.is_empty() {
                 true => Ok(self.receive(caller, approach, request, arrived).await?),
-                false => Box::pin(self.answer_or_forward(caller, request)).await,
+                false => self.answer_or_forward(caller, request).await,
             };
             let reply = answer.map(|response| {
                 token = response.token;

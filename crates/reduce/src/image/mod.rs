@@ -19,6 +19,7 @@ use alloc::{boxed::Box, vec::Vec};
 use bytes::Bytes;
 use ogv_core::api::Content;
 use ogv_core::{Age, EditId, FileId, ImageUpdate, ImageVersion, OpId, Patch, Receipt, Source, Span};
+pub use packing::Frame;
 pub use picture::Picture;
 use serde::{Deserialize, Serialize};
 use step::{Known, Step};
@@ -175,9 +176,9 @@ impl Image {
     }
 
     /// Replaces the base and the gaps. The tail is left to the caller.
-    fn set_base(&mut self, base: &Step) {
-        let mut bytes = Vec::with_capacity(96 * base.sources.len() + base.text.len() / 2 + 256);
-        let offsets = base.write(&mut bytes);
+    fn set_base(&mut self, base: &Step, frame: Option<Frame>) {
+        let mut bytes = Vec::with_capacity(96 * base.sources.len() + 64);
+        let offsets = base.write(&mut bytes, frame);
         let gaps = base.splices.iter().flat_map(|splice| &splice.gaps);
         self.gaps = gaps.map(|run| Span { edit: offsets[run.edit as usize], ..*run }).collect();
         self.gaps.shrink_to_fit();
@@ -187,7 +188,7 @@ impl Image {
     /// Folds the tail into the base, which changes no version.
     fn fold(&mut self) {
         let picture = self.picture().expect("it has a base");
-        self.set_base(&picture.as_base());
+        self.set_base(&picture.as_base(), None);
         let kept_from = if self.base.len() < LARGE_BASE { self.tail.len() } else { self.after_base as usize };
         self.tail = self.tail[kept_from - HASH_BYTES..].to_vec();
         self.first_offset += (kept_from - HASH_BYTES) as u64;
@@ -201,7 +202,7 @@ impl Image {
             self.fold();
         }
         let mut bytes = Vec::with_capacity(160 * step.sources.len() + step.text.len());
-        let (offsets, start) = (step.write(&mut bytes), (self.base.len() + self.tail.len()) as u32);
+        let (offsets, start) = (step.write(&mut bytes, None), (self.base.len() + self.tail.len()) as u32);
         let hash = short_hash(&[&self.version().hash, &bytes]);
         make_room(&mut self.tail, bytes.len() + HASH_BYTES);
         self.tail.extend_from_slice(&bytes);

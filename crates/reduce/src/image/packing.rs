@@ -3,13 +3,13 @@
 
 extern crate std;
 
-use alloc::vec::Vec;
+use alloc::{borrow::Cow, vec::Vec};
 use core::cell::RefCell;
 
 use zstd::zstd_safe::{CCtx, DCtx, compress_bound};
 
-/// Shorter text gains too little from compression to pay for it.
-const WORTH_PACKING: usize = 1024;
+/// Packing and unpacking shorter text takes many times longer than sending it.
+const WORTH_PACKING: usize = 4096;
 const LEVEL: i32 = 1;
 
 std::thread_local! {
@@ -17,8 +17,29 @@ std::thread_local! {
     static UNPACKER: RefCell<DCtx<'static>> = RefCell::default();
 }
 
+/// Bytes that someone has compressed already, as one Zstandard frame with no dictionary.
+#[derive(Clone, Copy)]
+pub struct Frame<'a> {
+    pub packed: &'a [u8],
+    pub plain: &'a [u8],
+}
+
+/// How many bytes a frame has before the text that is wanted of it, and after.
+pub type Margins = (u8, u8);
+
+/// The text, packed unless it is shortest as it is. A `frame` that holds it and little else is used as it is.
+pub fn pack<'a>(text: &'a [u8], frame: Option<Frame<'a>>) -> (Cow<'a, [u8]>, Margins) {
+    let reuse = |Frame { packed, plain }: Frame<'a>| {
+        let spare = plain.len().checked_sub(text.len()).filter(|_| packed.len() < text.len())?;
+        let before =
+            (0..=u8::try_from(spare).ok()?).rev().find(|&at| plain[at.into()..].starts_with(text))?;
+        Some((packed.into(), (before, spare as u8 - before)))
+    };
+    frame.and_then(reuse).unwrap_or_else(|| (compress(text).map_or(text.into(), Cow::Owned), (0, 0)))
+}
+
 /// `None` unless it is shorter so.
-pub fn pack(text: &[u8]) -> Option<Vec<u8>> {
+fn compress(text: &[u8]) -> Option<Vec<u8>> {
     let mut packed = (text.len() >= WORTH_PACKING).then(|| Vec::with_capacity(compress_bound(text.len())))?;
     PACKER
         .with_borrow_mut(|zstd| zstd.compress(&mut packed, text, LEVEL))
@@ -26,8 +47,12 @@ pub fn pack(text: &[u8]) -> Option<Vec<u8>> {
     (packed.len() < text.len()).then_some(packed)
 }
 
-/// `None` unless it holds `size` bytes.
-pub fn unpack(packed: &[u8], size: usize) -> Option<Vec<u8>> {
-    let mut text = Vec::with_capacity(size);
-    (UNPACKER.with_borrow_mut(|zstd| zstd.decompress(&mut text, packed)) == Ok(size)).then_some(text)
+/// `None` unless it holds `size` bytes between its margins.
+pub fn unpack(packed: &[u8], size: usize, (before, after): Margins) -> Option<Vec<u8>> {
+    let (end, whole) = (usize::from(before) + size, usize::from(before) + size + usize::from(after));
+    let mut text = Vec::with_capacity(whole);
+    (UNPACKER.with_borrow_mut(|zstd| zstd.decompress(&mut text, packed)) == Ok(whole)).then_some(())?;
+    text.truncate(end);
+    text.drain(..usize::from(before));
+    Some(text)
 }

@@ -5,7 +5,7 @@ use alloc::{borrow::Cow, vec::Vec};
 use ogv_core::{Blob, Carried, Code, EditId, Error, OpId, Result, Source, SourceIx, Span, codec, limits};
 use serde::{Deserialize, Serialize};
 
-use super::packing::{pack, unpack};
+use super::packing::{Frame, pack, unpack};
 
 /// An edit that a step refers to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +44,7 @@ pub fn damaged() -> Error {
 
 impl<'a> Step<'a> {
     /// Appends it to `bytes`, and gives where each of its sources starts there.
-    pub fn write(&self, bytes: &mut Vec<u8>) -> Vec<u32> {
+    pub fn write(&self, bytes: &mut Vec<u8>, frame: Option<Frame>) -> Vec<u32> {
         let append =
             |bytes: &mut Vec<u8>, write: &dyn Fn(Vec<u8>) -> Vec<u8>| *bytes = write(core::mem::take(bytes));
         append(bytes, &|bytes| codec::append(&self.sources.len(), bytes));
@@ -54,21 +54,25 @@ impl<'a> Step<'a> {
             offset
         });
         let offsets = Vec::from_iter(offsets);
-        let packed = pack(&self.text);
-        let text = packed.as_deref().unwrap_or(&self.text);
-        let rest = (&self.carried, &self.splices, &self.blob, self.text.len(), text.len());
+        let (text, margins) = pack(&self.text, frame);
+        let rest = (&self.carried, &self.splices, &self.blob, self.text.len(), text.len(), margins);
         append(bytes, &|bytes| codec::append(&rest, bytes));
-        bytes.extend_from_slice(text);
+        bytes.reserve_exact(text.len());
+        bytes.extend_from_slice(&text);
         offsets
     }
 
     /// Reads the step that `bytes` start with, and gives what follows it. `room` is how much text may still come.
     pub fn read(bytes: &'a [u8], room: &mut usize) -> Result<(Self, &'a [u8])> {
-        let ((sources, carried, splices, blob, size, stored), rest) =
+        let ((sources, carried, splices, blob, size, stored, margins), rest) =
             codec::take(bytes).map_err(|_| damaged())?;
         let (text, rest) = rest.split_at_checked(stored).ok_or_else(damaged)?;
         *room = room.checked_sub(size).ok_or_else(damaged)?;
-        let text = if size == stored { text.into() } else { unpack(text, size).ok_or_else(damaged)?.into() };
+        let text = if size == stored {
+            text.into()
+        } else {
+            unpack(text, size, margins).ok_or_else(damaged)?.into()
+        };
         Ok((Self { sources, carried, splices, blob, text }, rest))
     }
 }

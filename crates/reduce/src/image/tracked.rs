@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ogv_core::{Patch, Receipt, Result, Span};
 
 use super::step::{Known, Splice, Step};
-use super::{Contest, Deepest, HASH_BYTES, Image, MOST_SPLICES, MOST_TEXT, short_hash};
+use super::{Contest, Deepest, Frame, HASH_BYTES, Image, MOST_SPLICES, MOST_TEXT, short_hash};
 use crate::file::reader::{Reader, Sources};
 use crate::track::Lookup;
 use crate::track::record::{CREATE, Ending, Ref, ending_of};
@@ -35,7 +35,7 @@ impl Track {
         {
             Some(step) if step.splices.is_empty() => {}
             Some(step) => image.push(&step),
-            None => image.draw(&mut reader)?,
+            None => image.draw(&mut reader, None)?,
         }
         image.take_note(&mut reader)?;
         Ok(changes)
@@ -45,6 +45,11 @@ impl Track {
 impl Image {
     /// Of a content track, which need not have been kept until the image is next given a patch that it cannot take.
     pub fn of(track: &Track, archive: &dyn Archive) -> Result<Image> {
+        Self::reusing(None, track, archive)
+    }
+
+    /// The same, but quicker if `frame` has the track's text, as that of a patch which creates the file does.
+    pub fn reusing(frame: Option<Frame>, track: &Track, archive: &dyn Archive) -> Result<Image> {
         let (base, tail, gaps, pending) = Default::default();
         let (first_offset, after_base, splices, size, created, deepest, held, latest, contest) =
             Default::default();
@@ -67,20 +72,23 @@ impl Image {
             pending,
         };
         let mut reader = Reader::new(track, archive);
-        image.draw(&mut reader)?;
+        image.draw(&mut reader, frame)?;
         image.take_note(&mut reader)?;
         Ok(image)
     }
 
     /// Starts again from the whole file, with versions that no reader knows.
-    fn draw(&mut self, reader: &mut Reader) -> Result<()> {
+    fn draw(&mut self, reader: &mut Reader, frame: Option<Frame>) -> Result<()> {
         let track = reader.track;
         if track.exists() && track.text_size() <= MOST_TEXT {
             let (window, mut sources) = (reader.window(0, u32::MAX), Sources::default());
             let whole = reader.excerpt(0, &window, &mut sources)?;
             let splices = vec![Splice { at: 0, spent: 0, gaps: whole.gaps, origins: whole.lines.origins }];
             let text = whole.lines.text[..].into();
-            self.set_base(&Step { splices, blob: whole.lines.blob, text, ..with_sources(reader, sources)? });
+            self.set_base(
+                &Step { splices, blob: whole.lines.blob, text, ..with_sources(reader, sources)? },
+                frame,
+            );
         } else {
             (self.base, self.gaps) = (Bytes::new(), Vec::new());
         }

@@ -1,10 +1,10 @@
 //! Bringing a file's image along the chain of its content.
 
 use ogv_core::{Patch, Result, codec};
-use ogv_reduce::Image;
+use ogv_reduce::{Frame, Image};
 
 use super::checkpoint::Head;
-use super::{Chain, Chains, Changes, Link, Prepared, Progress, Reduced, TrackId};
+use super::{Chain, Chains, Changes, Link, Prepared, Progress, Reduced, TrackId, with_edits};
 use crate::storage::{decode, uncompressed};
 use crate::timeline::Snapshot;
 
@@ -37,8 +37,14 @@ impl Chains {
         }
         let mut reduced = self.restore(id, head)?;
         let first = Vec::from_iter(links.drain(..links.len().min(usize::from(head.offset == 0))));
-        self.add(&mut reduced, &first, None, None, &mut None)?;
-        let image = Image::of(&reduced.track, &self.archive(&reduced))?;
+        // The text of a large new file is logged compressed, which is how its image wants it.
+        let (patch, logged) = first.first().map(|link| self.decoder(id).head(link)).transpose()?.unzip();
+        let plain = logged.as_ref().map(|it| self.storage.compressor.expand(it)).transpose()?;
+        let patch = patch.zip(plain.as_ref()).map(|(head, edits)| with_edits(head, edits)).transpose()?;
+        self.add(&mut reduced, &first, patch, None, &mut None)?;
+        let packed = logged.as_deref().and_then(|it| self.storage.compressor.standard_frame(it));
+        let frame = packed.zip(plain.as_deref()).map(|(packed, plain)| Frame { packed, plain });
+        let image = Image::reusing(frame, &reduced.track, &self.archive(&reduced))?;
         Ok((Imaged { image, progress: reduced.progress }, links, Some(reduced)))
     }
 

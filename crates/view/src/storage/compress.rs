@@ -95,6 +95,11 @@ impl Compressor {
         compressed(edits, WORTH_TRYING, numbered.last()).map_or_else(|| sent.clone(), Bytes::from)
     }
 
+    /// A record as a Zstandard frame, if it is one that needs no dictionary.
+    pub fn standard_frame<'a>(&self, stored: &'a [u8]) -> Option<&'a [u8]> {
+        stored.strip_suffix(&[ZSTD])
+    }
+
     pub fn expand(&self, stored: &Bytes) -> Result<Bytes> {
         let expand = || {
             let (&how, body) = stored.split_last()?;

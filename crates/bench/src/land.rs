@@ -126,7 +126,7 @@ pub async fn ordinary(run: &Arc<Run>, who: usize, due: Instant, rng: &mut SmallR
     let outline = match run.load.shape {
         Shape::Simple => Outline::single(&run.skew, rng),
         Shape::Peak | Shape::Append => Outline::draw(&run.skew, rng),
-        Shape::Fleet => Outline::draw(&run.skew, rng).roughened(&run.skew, rng),
+        Shape::Fleet => Outline::draw(&run.skew, rng).roughened(&run.skew, run.load.lock_share, rng),
     };
     let work = prepare(run, &run.agents[who], &outline, rng).await?;
     land(run, who, work, due, rng).await.map(|(done, _)| done)

@@ -15,6 +15,7 @@ const PEAK_CHECKOUTS: f64 = 10.0;
 const LARGE_SHARE: u32 = 25;
 /// A multiple of 10, so that an arbiter is in the region of the client that it is numbered after.
 const FIRST_ARBITER: u32 = 1_000_000_000;
+const LOCK_SHARE: f64 = 0.1;
 const IN_FLIGHT: u32 = 3;
 const MOST_IN_FLIGHT: u32 = 16;
 
@@ -59,6 +60,7 @@ pub struct Options {
     pub clients: Option<u32>,
     pub hot_agents: Option<u32>,
     pub hot_rate: Option<f64>,
+    pub lock_share: Option<f64>,
     pub in_flight: Option<u32>,
     pub seed: u64,
     pub beside: Option<Beside>,
@@ -79,6 +81,8 @@ pub struct Load {
     pub hot_rate: f64,
     /// How many conflicts the arbiters leave open on the hot file.
     pub hot_conflicts: u32,
+    /// In a fleet, the share of the changes to several files that also edit the lock file.
+    pub lock_share: f64,
     /// The most operations that a client has in hand. It takes a second only if that is overdue.
     pub in_flight: u32,
     pub checkouts_per_s: f64,
@@ -101,6 +105,7 @@ impl Options {
             hot_agents: 0,
             hot_rate: 0.0,
             hot_conflicts: 0,
+            lock_share: self.lock_share.unwrap_or(LOCK_SHARE),
             in_flight: self.in_flight.unwrap_or(IN_FLIGHT),
             checkouts_per_s: 0.0,
             seed,
@@ -118,6 +123,9 @@ impl Options {
         }
         if !(1..=MOST_IN_FLIGHT).contains(&load.in_flight) {
             fail!(Invalid, "a client has from 1 to {MOST_IN_FLIGHT} operations in hand; change --in-flight");
+        }
+        if !(0.0..=1.0).contains(&load.lock_share) {
+            fail!(Invalid, "a share is from 0 to 1; change --lock-share");
         }
         if shape == Shape::Simple {
             return Ok(load);

@@ -134,10 +134,10 @@ impl Outline {
         outline
     }
 
-    /// In a fleet, one change to several files in ten also edits the lock file, and one in 200 is wide.
-    pub fn roughened(mut self, skew: &Skew, rng: &mut SmallRng) -> Self {
+    /// In a fleet, `lock_share` of the changes to several files also edit the lock file, and one in 200 is wide.
+    pub fn roughened(mut self, skew: &Skew, lock_share: f64, rng: &mut SmallRng) -> Self {
         if self.edits.len() > 1 || self.create.is_some() || self.delete || self.rename.is_some() {
-            self.locks = rng.gen_bool(0.1);
+            self.locks = rng.gen_bool(lock_share);
             if rng.gen_bool(0.005) {
                 let (files, count) = (tree::files_of(self.project, skew.files), rng.gen_range(WIDE));
                 let chosen = rand::seq::index::sample(rng, files.len(), files.len().min(count)).into_iter();
@@ -190,7 +190,7 @@ mod tests {
     fn a_fleet_has_the_stated_lock_file_edits_and_wide_changes() {
         let (skew, mut rng) = (Skew::new(1, 1_500_000), SmallRng::seed_from_u64(1));
         let drawn =
-            Vec::from_iter((0..290_000).map(|_| Outline::draw(&skew, &mut rng).roughened(&skew, &mut rng)));
+            Vec::from_iter((0..290_000).map(|_| Outline::draw(&skew, &mut rng).roughened(&skew, 0.1, &mut rng)));
         // With the hot file's 10,000 edits, 24,000 of them would change several files.
         let locks = drawn.iter().filter(|outline| outline.locks).count();
         let wide = drawn.iter().filter(|outline| WIDE.contains(&outline.edits.len())).count();

@@ -51,6 +51,9 @@ pub struct Args {
     /// How much of the rate goes to the hot file [default: a thirtieth]
     #[arg(long, value_name = "N")]
     hot_rate: Option<f64>,
+    /// In a fleet, the share of changes to several files that also edit the lock file [default: 0.1]
+    #[arg(long, value_name = "SHARE")]
+    lock_share: Option<f64>,
     /// The most operations that a client has in hand, while arrivals find no client free [default: 3]
     #[arg(long, value_name = "N")]
     in_flight: Option<u32>,
@@ -117,6 +120,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         clients,
         hot_agents,
         hot_rate,
+        lock_share: args.lock_share,
         in_flight,
         seed,
         beside,

@@ -189,8 +189,9 @@ mod tests {
     #[test]
     fn a_fleet_has_the_stated_lock_file_edits_and_wide_changes() {
         let (skew, mut rng) = (Skew::new(1, 1_500_000), SmallRng::seed_from_u64(1));
-        let drawn =
-            Vec::from_iter((0..290_000).map(|_| Outline::draw(&skew, &mut rng).roughened(&skew, 0.1, &mut rng)));
+        let drawn = Vec::from_iter(
+            (0..290_000).map(|_| Outline::draw(&skew, &mut rng).roughened(&skew, 0.1, &mut rng)),
+        );
         // With the hot file's 10,000 edits, 24,000 of them would change several files.
         let locks = drawn.iter().filter(|outline| outline.locks).count();
         let wide = drawn.iter().filter(|outline| WIDE.contains(&outline.edits.len())).count();

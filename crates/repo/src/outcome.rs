@@ -208,13 +208,20 @@ impl Client {
         let mut views = views.into_iter().collect::<Result<Vec<_>>>()?;
         let mut landed = self.accounted(&read_back.notes.account).await?;
         // Each file was read at a cut of its own, and a conflict can be decided only as it was at one that is known.
+        let mut exact = None;
         if views.iter().any(|view| !view.conflicts.is_empty()) {
-            views = self.at(landed.token.clone()).read_all(read_back.reads()).await?;
+            let (then, mut reads) = (self.at(landed.token.clone()), read_back.reads());
+            reads.iter_mut().for_each(|(_, wanted)| wanted.lines = Some(0..0));
+            let heads = then.read_all(reads).await?;
+            match heads.iter().zip(&views).all(|(head, view)| stands_alike(head, view)) {
+                true => exact = Some(heads),
+                false => views = then.read_all(read_back.reads()).await?,
+            }
         }
         (landed.op, landed.saved) = (read_back.op, true);
         landed.left.append(&mut read_back.left);
         let mut met: BTreeMap<ConflictId, Vec<&FileView>> = BTreeMap::new();
-        for view in &views {
+        for view in exact.as_ref().unwrap_or(&views) {
             let names_it = |conflict: &&ogv_core::Conflict| {
                 conflict.contenders.iter().any(|each| own.contains(&view.source(each.source).edit.op))
             };
@@ -270,6 +277,12 @@ impl Client {
         }
         Ok(landed)
     }
+}
+
+/// Whether two reads of a file say the same of a change to it.
+fn stands_alike(one: &FileView, other: &FileView) -> bool {
+    let ids = |view: &FileView| Vec::from_iter(view.conflicts.iter().map(|it| (it.id, it.kind)));
+    (&one.fates, &one.entry, one.in_tree, ids(one)) == (&other.fates, &other.entry, other.in_tree, ids(other))
 }
 
 /// The places where others have written `old`, which was to be replaced everywhere.

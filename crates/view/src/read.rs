@@ -126,8 +126,7 @@ impl View {
                     }
                     let head = update.is_some().then(|| Wanted { lines: Some(0..0), ..wanted.clone() });
                     let wanted = head.as_ref().unwrap_or(wanted);
-                    let is_large = seen.state().content.text_size() > LARGEST_TEXT;
-                    if is_large && wanted.lines.is_none() {
+                    if wanted.lines.is_none() && seen.state().content.text_size() > LARGEST_TEXT {
                         return too_large(self.files.get(ix).id);
                     }
                     let view = seen.state().view(wanted)?;

@@ -1,11 +1,10 @@
 //! The held edits that still matter, indexed so that a change finds those it affects and no others.
 
-use alloc::collections::{BTreeMap, BTreeSet};
-
 use ogv_core::{Age, Cause, ConflictId, ConflictKind, EditId, Span, TrackKind};
 use serde::{Deserialize, Serialize};
 
 use super::record::{RIGHT, Record, Ref};
+use super::shared::{SharedMap, SharedSet};
 
 /// Stands in the index for keeping an edit, as if that were one more of its slots.
 const KEPT: u32 = RIGHT - 1;
@@ -49,7 +48,7 @@ pub struct Entry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Open {
     pub place: Place,
-    pub waiting: BTreeMap<EditId, Ref>,
+    pub waiting: SharedMap<EditId, Ref>,
     equal: u32,
     overruled: u32,
     pending: u32,
@@ -71,23 +70,23 @@ impl Open {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
-    entries: BTreeMap<Ref, Entry>,
+    entries: SharedMap<Ref, Entry>,
     /// The slots that they spend: (maker, size class, start, end, edit). Spans of one class differ in length by
     /// less than twice, so those that overlap a given one are close together.
-    slots: BTreeSet<(Ref, u32, u32, u32, Ref)>,
+    slots: SharedSet<(Ref, u32, u32, u32, Ref)>,
     /// (`with`, edit).
-    followers: BTreeSet<(Ref, Ref)>,
+    followers: SharedSet<(Ref, Ref)>,
     /// (`twin`, edit), for the quiet copies and for the open edits.
-    twins: [BTreeSet<(Ref, Ref)>; 2],
-    pub conflicts: BTreeMap<ConflictId, Open>,
+    twins: [SharedSet<(Ref, Ref)>; 2],
+    pub conflicts: SharedMap<ConflictId, Open>,
 }
 
-fn paired_with(pairs: &BTreeSet<(Ref, Ref)>, first: Ref) -> impl Iterator<Item = Ref> {
-    pairs.range((first, 0)..=(first, Ref::MAX)).map(|&(_, second)| second)
+fn paired_with(pairs: &SharedSet<(Ref, Ref)>, first: Ref) -> impl Iterator<Item = Ref> {
+    pairs.range((first, 0)..=(first, Ref::MAX)).map(|(&(_, second), ())| second)
 }
 
-fn toggle<T: Ord>(set: &mut BTreeSet<T>, item: T, present: bool) {
-    _ = if present { set.insert(item) } else { set.remove(&item) };
+fn toggle<T: Ord + Copy>(set: &mut SharedSet<T>, item: T, present: bool) {
+    _ = if present { set.insert(item, ()) } else { set.remove(&item) };
 }
 
 impl Entry {
@@ -135,20 +134,20 @@ impl Ledger {
 
     /// Those that need or settle this edit.
     pub fn referring_to(&self, edit: Ref) -> impl Iterator<Item = Ref> {
-        self.slots.range((edit, 0, 0, 0, 0)..(edit, u32::MAX, 0, 0, 0)).map(|entry| entry.4)
+        self.slots.range((edit, 0, 0, 0, 0)..(edit, u32::MAX, 0, 0, 0)).map(|(entry, ())| entry.4)
     }
 
     /// Reports those that spend any of these slots, apart from their own right to apply.
     pub fn spending(&self, slots: Span<Ref>, mut found: impl FnMut(Ref)) {
         let (maker, mut next_class) = (slots.edit, 0);
-        while let Some(&(_, class, ..)) =
+        while let Some((&(_, class, ..), ())) =
             self.slots.range((maker, next_class, 0, 0, 0)..(maker, u32::MAX, 0, 0, 0)).next()
         {
             let earliest = slots.start.saturating_sub(u32::MAX >> (31 - class));
             let near = self
                 .slots
                 .range((maker, class, earliest, 0, 0)..(maker, class, slots.start + slots.count, 0, 0));
-            near.filter(|entry| entry.3 > slots.start).for_each(|entry| found(entry.4));
+            near.filter(|(entry, ())| entry.3 > slots.start).for_each(|(entry, ())| found(entry.4));
             next_class = class + 1;
         }
     }
@@ -185,8 +184,11 @@ impl Ledger {
         else {
             return;
         };
-        let new = Open { place, waiting: BTreeMap::new(), equal: 0, overruled: 0, pending: 0 };
-        let open = self.conflicts.entry(conflict).or_insert(new);
+        let new = Open { place, waiting: SharedMap::default(), equal: 0, overruled: 0, pending: 0 };
+        if !self.conflicts.contains_key(&conflict) {
+            self.conflicts.insert(conflict, new);
+        }
+        let open = self.conflicts.get_mut(&conflict).expect("it is there");
         let counts = [
             (&mut open.equal, cause == Cause::Equal),
             (&mut open.overruled, cause == Cause::Overruled),
@@ -204,6 +206,6 @@ impl Ledger {
     }
 
     pub fn weight(&self) -> usize {
-        self.entries.len() * 224 + self.slots.len() * 32 + self.conflicts.len() * 640
+        self.entries.len() * 224 + self.slots.len() * 32 + self.conflicts.len() * 320
     }
 }

@@ -12,6 +12,7 @@ mod records;
 mod rewind;
 pub(crate) mod runs;
 mod seed;
+pub(crate) mod shared;
 mod spending;
 mod warm;
 pub(crate) mod work;
@@ -38,7 +39,7 @@ use work::Work;
 use crate::{Archive, PathClaim, Set};
 
 /// The version of heads and spilled records. They are caches: discard those of any other version.
-pub const CHECKPOINT_FORMAT: u32 = 6;
+pub const CHECKPOINT_FORMAT: u32 = 7;
 
 /// A track as bytes. Store `spilled` in its archive before using the track again.
 #[derive(Clone, Debug)]
@@ -48,7 +49,7 @@ pub struct Checkpoint {
     pub spilled: Vec<(OpId, Vec<u8>)>,
 }
 
-/// Its size follows the live text and the open conflicts, never the length of history.
+/// Its size follows the live text and the open conflicts, never the length of history. A copy shares nearly all of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Track {
     pub(crate) records: Records,
@@ -165,10 +166,8 @@ impl Track {
         let small =
             |&(lines, at): &(Span<Ref>, u32)| self.pool.bytes(at, lines.count).len() <= DEAD_SEGMENT_BYTES;
         // The lines of stubs could not be fetched again.
-        let of_stubs = self
-            .pool
-            .segments()
-            .take_while(|(lines, _)| self.seed.is_some_and(|seed| lines.edit < seed.stubs));
+        let of_stubs =
+            self.pool.segments().filter(|(lines, _)| self.seed.is_some_and(|seed| lines.edit < seed.stubs));
         let dead = written.chain(replaced).filter(small).chain(of_stubs);
         self.pool =
             self.pool.keeping(dead.chain(self.line_runs().map(|run| (run.lines(), run.at))).collect());
@@ -207,6 +206,11 @@ impl Track {
         if self.pool.has_grown() {
             self.drop_dead_text(self.records.count().saturating_sub(RECENT));
         }
+    }
+
+    /// The greatest stamp of any edit.
+    pub fn latest(&self) -> u64 {
+        self.latest
     }
 
     /// The operation of its deepest edit.

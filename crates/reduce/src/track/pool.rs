@@ -1,6 +1,6 @@
 //! The bytes of lines, by the edit that wrote them. A line is kept once, however often it is copied.
 
-use alloc::{format, vec::Vec};
+use alloc::{format, sync::Arc, vec::Vec};
 
 use ogv_core::{Edit, Piece, Result, Span, fail};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -9,17 +9,22 @@ use super::record::{Header, Ref};
 use super::warm::warm_end;
 use crate::Archive;
 
+/// Once a pool has this much text of its own, that joins what its copies share.
+const MOST_UNSHARED: usize = 32 << 10;
+
 /// A blob is a line of no bytes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pool {
+    /// The lines that come before those of `ends`. It has no such part itself.
+    shared: Option<Arc<Pool>>,
     #[serde(with = "as_bytes")]
     text: Vec<u8>,
     /// Where each line ends in `text`.
     #[serde(serialize_with = "write_ends", deserialize_with = "read_ends")]
     ends: Vec<usize>,
-    /// Ascending and apart: some lines of an edit, and the place of the first among `ends`.
+    /// Ascending and apart: some lines of an edit, and the place of the first.
     segments: Vec<(Span<Ref>, u32)>,
-    /// How long `text` was when dead lines were last dropped.
+    /// How much text it had when dead lines were last dropped.
     tidy: usize,
 }
 
@@ -36,15 +41,34 @@ impl Pool {
     pub fn find(&self, lines: Span<Ref>) -> Option<u32> {
         let past =
             self.segments.partition_point(|(span, _)| (span.edit, span.start) <= (lines.edit, lines.start));
-        let (span, at) = self.segments[..past].last()?;
-        let covered =
-            span.edit == lines.edit && lines.start.saturating_add(lines.count) <= span.start + span.count;
-        covered.then(|| at + (lines.start - span.start))
+        let covers = |(span, _): &&(Span<Ref>, u32)| {
+            span.edit == lines.edit && lines.start.saturating_add(lines.count) <= span.start + span.count
+        };
+        let own =
+            self.segments[..past].last().filter(covers).map(|(span, at)| at + (lines.start - span.start));
+        own.or_else(|| self.shared.as_ref()?.find(lines))
     }
 
+    /// The place of the first line of `ends`.
+    fn first(&self) -> u32 {
+        self.shared.as_ref().map_or(0, |shared| shared.ends.len() as u32)
+    }
+
+    fn size(&self) -> usize {
+        self.text.len() + self.shared.as_ref().map_or(0, |shared| shared.text.len())
+    }
+
+    /// The part that has this place, and the place within that.
+    fn part(&self, at: u32) -> (&Pool, u32) {
+        let shared = self.shared.as_deref().filter(|_| at < self.first());
+        shared.map_or_else(|| (self, at - self.first()), |shared| (shared, at))
+    }
+
+    /// The lines must have been taken in together.
     pub fn bytes(&self, at: u32, count: u32) -> &[u8] {
-        let offset = |line: u32| line.checked_sub(1).map_or(0, |previous| self.ends[previous as usize]);
-        &self.text[offset(at)..offset(at + count)]
+        let (Pool { text, ends, .. }, at) = self.part(at);
+        let offset = |line: u32| line.checked_sub(1).map_or(0, |previous| ends[previous as usize]);
+        &text[offset(at)..offset(at + count)]
     }
 
     pub fn lines(&self, at: u32, count: u32) -> impl Iterator<Item = &[u8]> {
@@ -77,10 +101,31 @@ impl Pool {
                 }
             }
             let count = (self.ends.len() - at) as u32;
-            self.note(Span { edit: origin, start, count }, at as u32);
+            self.note(Span { edit: origin, start, count }, self.first() + at as u32);
             start += count;
         }
         self.segments.extend(later);
+        self.share();
+    }
+
+    /// Moves its own lines to the shared part, if they are many. No place changes.
+    fn share(&mut self) {
+        // A bound that grows with the pool keeps the work linear, whatever the copies do.
+        if self.text.len() < MOST_UNSHARED.max(self.size() / 32) {
+            return;
+        }
+        let Some(shared) = self.shared.as_mut().map(Arc::make_mut) else {
+            *self =
+                Pool { tidy: self.tidy, shared: Some(Arc::new(core::mem::take(self))), ..Pool::default() };
+            return;
+        };
+        let (base, own) = (shared.text.len(), core::mem::take(&mut self.segments));
+        make_room(&mut shared.text, self.text.len());
+        shared.text.extend(core::mem::take(&mut self.text));
+        shared.ends.extend(core::mem::take(&mut self.ends).into_iter().map(|end| base + end));
+        shared.segments.retain(|(span, _)| own.binary_search_by_key(&span.edit, |it| it.0.edit).is_err());
+        shared.segments.extend(own);
+        shared.segments.sort();
     }
 
     /// Takes in the lines of the edit with this header from its patch, and gives the place of some of them.
@@ -97,16 +142,20 @@ impl Pool {
     }
 
     pub fn segments(&self) -> impl Iterator<Item = (Span<Ref>, u32)> {
-        self.segments.iter().copied()
+        self.shared.iter().flat_map(|shared| &shared.segments).chain(&self.segments).copied()
     }
 
     /// A pool of only these lines, each given with its place here.
     pub fn keeping(&self, mut wanted: Vec<(Span<Ref>, u32)>) -> Pool {
         wanted.sort_unstable();
         let mut pool = Pool::default();
-        let lines = wanted.iter().map(|(span, _)| span.count as usize).sum::<usize>().min(self.ends.len());
+        let lines = wanted
+            .iter()
+            .map(|(span, _)| span.count as usize)
+            .sum::<usize>()
+            .min(self.first() as usize + self.ends.len());
         let bytes = wanted.iter().map(|&(span, at)| self.bytes(at, span.count).len()).sum::<usize>();
-        pool.text.reserve_exact(bytes.min(self.text.len()));
+        pool.text.reserve_exact(bytes.min(self.size()));
         pool.ends.reserve_exact(lines);
         for (span, at) in wanted {
             let last = pool.segments.last().filter(|(last, _)| last.edit == span.edit);
@@ -115,19 +164,21 @@ impl Pool {
                 let (at, count) = (at + had, span.count - had);
                 pool.note(Span { start: span.start + had, count, ..span }, pool.ends.len() as u32);
                 pool.text.extend_from_slice(self.bytes(at, count));
-                let ends = &self.ends[at as usize..][..count as usize];
+                let (part, at) = self.part(at);
+                let ends = &part.ends[at as usize..][..count as usize];
                 let (old_end, new_end) = (ends[ends.len() - 1], pool.text.len());
                 pool.ends.extend(ends.iter().map(|end| new_end - (old_end - end)));
             }
         }
         pool.text.shrink_to_fit();
         pool.tidy = pool.text.len();
+        pool.share();
         pool
     }
 
     /// Whether enough has come since [`Pool::keeping`] to pay for another.
     pub fn has_grown(&self) -> bool {
-        self.text.len() > 2048 + self.tidy + self.tidy / 3
+        self.size() > 2048 + self.tidy + self.tidy / 3
     }
 
     pub fn warm(&self) {
@@ -137,7 +188,10 @@ impl Pool {
     }
 
     pub fn weight(&self) -> usize {
-        self.text.capacity() + size_of::<usize>() * self.ends.capacity() + size_of_val(&self.segments[..])
+        self.text.capacity()
+            + size_of::<usize>() * self.ends.capacity()
+            + size_of_val(&self.segments[..])
+            + self.shared.as_deref().map_or(0, Pool::weight)
     }
 
     /// Records that these lines come right after those of the last segment, if that is of the same edit.

@@ -2,7 +2,7 @@
 //!
 //! A name edit has the shape of a content edit with one hunk and no lines, so one rule serves both tracks.
 
-use alloc::{boxed::Box, collections::BTreeMap, vec::Vec};
+use alloc::{boxed::Box, vec::Vec};
 use core::cmp::Reverse;
 use core::ops::Range;
 
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::marks::Marks;
 use super::runs::{NONE, Run};
+use super::shared::SharedMap;
 use super::spending::{Spending, Spent};
 
 /// An edit, by its order of arrival. All that an edit refers to has a lower number. No answer depends on it.
@@ -147,7 +148,7 @@ pub struct Record {
     /// How many of those are firm.
     pub firm_keepers: u32,
     /// For some of its lines, the gap before it that an applied edit made last. The others have its own.
-    pub fronts: BTreeMap<u32, (Ref, u32)>,
+    pub fronts: SharedMap<u32, (Ref, u32)>,
     pub marks: Option<Box<Marks>>,
     /// The edits that have it as their witness, and some that once did.
     pub holds: Vec<Ref>,

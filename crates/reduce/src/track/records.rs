@@ -2,7 +2,6 @@
 //!
 //! A record is spilled under a key made from its number. The key of its operation leads to those numbers.
 
-use alloc::collections::BTreeSet;
 use alloc::{borrow::Cow, format, sync::Arc, vec::Vec};
 use core::ops::Range;
 
@@ -12,8 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::pool::make_room;
 use super::record::{Header, Record, Ref};
+use super::shared::{SharedMap, SharedSet};
 use super::warm::warm_end;
-use crate::{Archive, Map};
+use crate::Archive;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Records {
@@ -31,14 +31,14 @@ pub struct Records {
     #[serde(skip)]
     stale: usize,
     /// By ascending edit.
-    directory: Vec<Packed>,
+    directory: Arc<Vec<Packed>>,
     /// The packed edits by the start of their operation's id, ascending.
-    by_op: Vec<(u32, Ref)>,
+    by_op: Arc<Vec<(u32, Ref)>>,
     /// The same for the operations added since.
     #[serde(skip)]
-    added: BTreeSet<(u32, Ref)>,
+    added: SharedSet<(u32, Ref)>,
     #[serde(skip)]
-    decoded: Map<Ref, Decoded>,
+    decoded: SharedMap<Ref, Decoded>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -101,7 +101,7 @@ impl Records {
 
     pub fn push(&mut self, record: Record) {
         if record.header.siblings.start == self.count {
-            self.added.insert((prefix(record.id().op), self.count));
+            self.added.insert((prefix(record.id().op), self.count), ());
         }
         self.decoded
             .insert(self.count, Decoded { record: Arc::new(record), archived: false, is_packed: false });
@@ -170,7 +170,7 @@ impl Records {
         let range = (prefix(op), 0)..=(prefix(op), Ref::MAX);
         let packed = &self.by_op[self.by_op.partition_point(|entry| entry < range.start())..];
         let packed = packed.iter().take_while(|entry| range.contains(entry));
-        for &(_, edit) in self.added.range(range.clone()).chain(packed) {
+        for &(_, edit) in self.added.range(range.clone()).map(|(key, ())| key).chain(packed) {
             let header = self.header(edit, archive)?;
             if header.source.edit.op == op {
                 return Ok(Some(Group::of(&header)));
@@ -201,8 +201,10 @@ impl Records {
 
     /// Packs the decoded records behind the others, but for those that would be slow to decode again.
     pub fn rest(&mut self) {
-        let mut resting = Vec::from_iter(self.decoded.extract_if(|_, decoded| !decoded.record.is_large()));
-        resting.sort_unstable_by_key(|(edit, _)| *edit);
+        let (large, resting): (Vec<_>, Vec<_>) =
+            self.decoded.drain().partition(|(_, it)| it.record.is_large());
+        self.decoded.extend(large);
+        let (directory, by_op) = (Arc::make_mut(&mut self.directory), Arc::make_mut(&mut self.by_op));
         let (mut bytes, mut added) = (Vec::with_capacity(256 * resting.len()), Vec::new());
         for (edit, Decoded { record, archived, is_packed }) in resting {
             if is_packed {
@@ -212,18 +214,17 @@ impl Records {
             bytes = codec::append(&record, bytes);
             let start = self.packed.len() + self.fresh.len() + before;
             let new = Packed { edit, start, length: (bytes.len() - before) as u32, archived };
-            match self.directory.binary_search_by_key(&edit, |packed| packed.edit) {
-                Ok(at) => self.stale += core::mem::replace(&mut self.directory[at], new).length as usize,
+            match directory.binary_search_by_key(&edit, |packed| packed.edit) {
+                Ok(at) => self.stale += core::mem::replace(&mut directory[at], new).length as usize,
                 Err(_) => added.push(new),
             }
         }
-        self.directory.append(&mut added);
-        self.directory.sort_by_key(|packed| packed.edit);
+        directory.append(&mut added);
+        directory.sort_by_key(|packed| packed.edit);
         make_room(&mut self.fresh, bytes.len());
         self.fresh.extend_from_slice(&bytes);
-        self.by_op.extend(core::mem::take(&mut self.added));
-        self.by_op.sort();
-        self.decoded.shrink_to_fit();
+        by_op.extend(self.added.drain().map(|(key, ())| key));
+        by_op.sort();
         if self.stale > 1024 + (self.packed.len() + self.fresh.len()) / 3 {
             self.drop_stale();
         }
@@ -234,7 +235,7 @@ impl Records {
         for at in 0..self.directory.len() {
             let start = packed.len();
             packed.extend_from_slice(self.bytes(&self.directory[at]));
-            self.directory[at].start = start;
+            Arc::make_mut(&mut self.directory)[at].start = start;
         }
         (self.packed, self.fresh, self.stale) = (packed.into(), Vec::new(), 0);
     }
@@ -284,11 +285,11 @@ impl Records {
             }
         }
         by_op.sort_unstable();
-        (self.packed, self.directory, self.by_op) = (packed.into_boxed_slice().into(), directory, by_op);
+        (self.packed, self.directory, self.by_op) =
+            (packed.into_boxed_slice().into(), directory.into(), by_op.into());
         (self.fresh, self.stale) = (Vec::new(), 0);
-        self.added.clear();
-        self.decoded.retain(|&edit, _| stay_decoded && keep(edit));
-        self.decoded.shrink_to_fit();
+        self.added = SharedSet::default();
+        self.decoded = self.decoded.drain().filter(|&(edit, _)| stay_decoded && keep(edit)).collect();
         spilled
     }
 

@@ -1,11 +1,12 @@
 //! A file's gaps and lines in order, as runs in blocks, so that finding or replacing a gap costs the same in any file.
 
-use alloc::{collections::BTreeMap, vec::Vec};
+use alloc::{sync::Arc, vec::Vec};
 
 use ogv_core::Span;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::record::Ref;
+use super::shared::SharedMap;
 use super::warm::warm_end;
 
 pub const NONE: u32 = u32::MAX;
@@ -60,7 +61,7 @@ pub struct Runs {
     /// Each block's place in `blocks`, by its id.
     places: Vec<u32>,
     /// The id of each run's block, by its maker and first gap. It is empty until there has been a second block.
-    index: BTreeMap<(Ref, u32), u32>,
+    index: SharedMap<(Ref, u32), u32>,
     gaps: u64,
 }
 
@@ -68,7 +69,7 @@ pub struct Runs {
 struct Block {
     id: u32,
     gaps: u64,
-    runs: Vec<Run>,
+    runs: Arc<Vec<Run>>,
 }
 
 fn gaps_in(runs: &[Run]) -> u64 {
@@ -86,14 +87,14 @@ fn push(runs: &mut Vec<Run>, run: Run) {
 impl Runs {
     pub fn new(runs: Vec<Run>) -> Self {
         let gaps = gaps_in(&runs);
-        let blocks = Vec::from_iter((gaps > 0).then_some(Block { id: 0, gaps, runs }));
+        let blocks = Vec::from_iter((gaps > 0).then_some(Block { id: 0, gaps, runs: runs.into() }));
         let mut runs = Self { blocks, gaps, ..Self::default() };
         runs.split(0);
         runs
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Run> {
-        self.blocks.iter().flat_map(|block| &block.runs)
+        self.blocks.iter().flat_map(|block| block.runs.iter())
     }
 
     /// The runs from the one that holds this gap of the file, and how far into it that gap is.
@@ -101,14 +102,14 @@ impl Runs {
         let mut rest = u64::from(gap);
         let mut passes = |gaps: u64| rest.checked_sub(gaps).inspect(|&less| rest = less).is_some();
         let blocks = &self.blocks[self.blocks.iter().take_while(|block| passes(block.gaps)).count()..];
-        let first = blocks.first().map_or(&[][..], |block| &block.runs);
+        let first = blocks.first().map_or(&[][..], |block| &block.runs[..]);
         let first = &first[first.iter().take_while(|run| passes(run.count.into())).count()..];
-        (first.iter().chain(blocks.iter().skip(1).flat_map(|block| &block.runs)), rest as u32)
+        (first.iter().chain(blocks.iter().skip(1).flat_map(|block| block.runs.iter())), rest as u32)
     }
 
     /// For changing only their `at`.
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Run> {
-        self.blocks.iter_mut().flat_map(|block| &mut block.runs)
+        self.blocks.iter_mut().flat_map(|block| Arc::make_mut(&mut block.runs))
     }
 
     pub fn line_count(&self) -> u64 {
@@ -128,9 +129,7 @@ impl Runs {
     fn find(&self, maker: Ref, gap: u32) -> Option<(usize, usize)> {
         let block = match self.index.is_empty() {
             true => 0,
-            false => {
-                self.places[*self.index.range((maker, 0)..=(maker, gap)).next_back()?.1 as usize] as usize
-            }
+            false => self.places[self.index.at_most(&(maker, gap))?.1 as usize] as usize,
         };
         Some((block, self.blocks.get(block)?.runs.iter().position(|run| run.holds(maker, gap))?))
     }
@@ -154,7 +153,7 @@ impl Runs {
         push(&mut laid, runs[first].slice(0, skip));
 
         let mut later =
-            runs[first + 1..].iter().chain(self.blocks[block + 1..].iter().flat_map(|it| &it.runs));
+            runs[first + 1..].iter().chain(self.blocks[block + 1..].iter().flat_map(|it| it.runs.iter()));
         let (mut rest, mut taken) = (runs[first].slice(skip, runs[first].count - skip), first + 1 - from);
         let mut staying = None;
         for &(mut span) in old {
@@ -189,7 +188,7 @@ impl Runs {
         while count > 0 {
             let Block { gaps, runs, .. } = &mut self.blocks[past];
             let here = count.min(runs.len() - from);
-            for run in runs.drain(from..from + here) {
+            for run in Arc::make_mut(runs).drain(from..from + here) {
                 (*gaps, self.gaps) = (*gaps - u64::from(run.count), self.gaps - u64::from(run.count));
                 self.index.remove(&(run.maker, run.gap));
             }
@@ -198,7 +197,7 @@ impl Runs {
         let Block { id, gaps, runs } = &mut self.blocks[block];
         self.index.extend(laid.iter().filter(|_| is_indexed).map(|run| ((run.maker, run.gap), *id)));
         (*gaps, self.gaps) = (*gaps + gaps_in(&laid), self.gaps + gaps_in(&laid));
-        runs.splice(start..start, laid);
+        Arc::make_mut(runs).splice(start..start, laid);
         if self.blocks[block..past].iter().any(|block| block.runs.is_empty()) {
             self.blocks.retain(|block| !block.runs.is_empty());
             self.renumber();
@@ -215,8 +214,11 @@ impl Runs {
             (core::mem::take(&mut long.runs), long.id, self.places.len().max(1) as u32);
         let ids = [first_id].into_iter().chain(next_id..);
         let pieces = runs.chunks(BLOCK_RUNS / 2).zip(ids);
-        let pieces =
-            Vec::from_iter(pieces.map(|(runs, id)| Block { id, gaps: gaps_in(runs), runs: runs.to_vec() }));
+        let pieces = Vec::from_iter(pieces.map(|(runs, id)| Block {
+            id,
+            gaps: gaps_in(runs),
+            runs: runs.to_vec().into(),
+        }));
         let entries = pieces.iter().flat_map(|it| it.runs.iter().map(|run| ((run.maker, run.gap), it.id)));
         match self.index.is_empty() {
             true => self.index = entries.collect(),

@@ -1,14 +1,14 @@
 //! Which applied hunks spend one edit's gaps.
 
-use alloc::collections::BTreeMap;
 use alloc::{boxed::Box, vec::Vec};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::record::Ref;
+use super::shared::SharedMap;
 
-/// The most entries that are moved to make or close one place in the list.
-const LONGEST_SHIFT: usize = 2048;
+/// A longer list would be slow to change, and to copy.
+const LONGEST_LIST: usize = 256;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Spent {
@@ -28,8 +28,7 @@ impl Spent {
 #[derive(Clone, Debug, Default)]
 pub struct Spending {
     list: Vec<Spent>,
-    #[allow(clippy::box_collection, reason = "every record has the field, and nearly none the tree")]
-    tree: Option<Box<BTreeMap<u32, Spent>>>,
+    tree: Option<Box<SharedMap<u32, Spent>>>,
 }
 
 impl Spending {
@@ -49,7 +48,7 @@ impl Spending {
 
     pub fn insert(&mut self, spent: Spent) {
         let at = self.place(spent.start);
-        match self.tree_for_change_at(at) {
+        match self.tree_for_change() {
             Some(tree) => drop(tree.insert(spent.end(), spent)),
             None => self.list.insert(at, spent),
         }
@@ -57,7 +56,7 @@ impl Spending {
 
     pub fn remove(&mut self, start: u32, count: u32) {
         let at = self.place(start);
-        match self.tree_for_change_at(at) {
+        match self.tree_for_change() {
             Some(tree) => drop(tree.remove(&(start + count))),
             None => drop(self.list.remove(at)),
         }
@@ -67,8 +66,8 @@ impl Spending {
         self.list.partition_point(|spent| spent.end() <= gap)
     }
 
-    fn tree_for_change_at(&mut self, at: usize) -> Option<&mut BTreeMap<u32, Spent>> {
-        if self.list.len() - at > LONGEST_SHIFT {
+    fn tree_for_change(&mut self) -> Option<&mut SharedMap<u32, Spent>> {
+        if self.list.len() > LONGEST_LIST {
             let list = core::mem::take(&mut self.list);
             self.tree = Some(Box::new(list.into_iter().map(|spent| (spent.end(), spent)).collect()));
         }
@@ -79,7 +78,7 @@ impl Spending {
 impl Serialize for Spending {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match &self.tree {
-            Some(tree) => serializer.collect_seq(tree.values()),
+            Some(tree) => Vec::from_iter(tree.values()).serialize(serializer),
             None => self.list.serialize(serializer),
         }
     }

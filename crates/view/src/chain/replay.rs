@@ -11,7 +11,7 @@ use crate::timeline::Snapshot;
 
 /// A rewind takes back at most this many links, and one more for so many bytes of the track's checkpoint. That
 /// is about half of the links between two checkpoints.
-const LEAST_REWIND: usize = 12;
+const LEAST_REWIND: usize = 32;
 const HEAD_BYTES_PER_REWOUND_LINK: usize = 256;
 const PATCHES_PER_BATCH: usize = 4096;
 
@@ -55,15 +55,11 @@ impl Chains {
         self.add(reduced, &self.links_between(id, through, tail, None)?, None, None, changes)
     }
 
-    /// The track as it was at `snapshot`, given one that has all of `chain`, if that takes only a few links back out.
-    pub fn rewind(
-        &self,
-        now: &Arc<Reduced>,
-        chain: &Chain,
-        snapshot: &Snapshot,
-    ) -> Result<Option<Arc<Reduced>>> {
+    /// The track as it was at `snapshot`, given one that has at least its links, if that takes only a few links back out.
+    pub fn rewind(&self, now: &Arc<Reduced>, snapshot: &Snapshot) -> Result<Option<Arc<Reduced>>> {
         let most = LEAST_REWIND + now.progress.head_bytes / HEAD_BYTES_PER_REWOUND_LINK;
-        let links = self.links_after(now.progress.id, *chain, snapshot.lower).take(most + 1).map(|link| {
+        let chain = Chain { tail: now.progress.through, tick: now.progress.tick, ..Chain::default() };
+        let links = self.links_after(now.progress.id, chain, snapshot.lower).take(most + 1).map(|link| {
             link.map(|link| Recent { locator: link.offset, stays: snapshot.cut.contains(link.pack.position) })
         });
         let links = links.collect::<Result<Vec<_>>>()?;

@@ -173,11 +173,13 @@ impl Index {
             FxHashSet::from_iter(all.take_while(|key| key.0 == author).map(|key| key.2))
         });
         let may_pass = |ix: &FileIx| {
-            let Some(ConflictFilter { ids, .. }) = filter else { return true };
+            let Some(ConflictFilter { ids, scope, .. }) = filter else { return true };
             let has_id = |file: &OpenFile| {
-                ids.clone()
-                    .filter(|ids| !ids.is_empty())
-                    .is_none_or(|ids| file.ids.range(ids).next().is_some())
+                file.path.is_within(scope)
+                    && ids
+                        .clone()
+                        .filter(|ids| !ids.is_empty())
+                        .is_none_or(|ids| file.ids.range(ids).next().is_some())
             };
             self.open.get(ix).is_some_and(has_id) && theirs.as_ref().is_none_or(|theirs| theirs.contains(ix))
         };

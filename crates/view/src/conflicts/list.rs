@@ -124,13 +124,18 @@ impl Conflicts {
             }
         }
         let (is_all, mut items, mut bytes) = (found.len() < most, Vec::new(), 0);
+        let mut crowded = BTreeMap::new();
         let mut found = found.into_iter().filter(|(id, _)| Some(*id) != after).peekable();
         while let Some((id, files)) = found.next_if(|_| items.len() < limit && bytes < limits::PAGE_BYTES) {
             let mut conflict = OpenConflict { id, files: Vec::new(), file_count: files.len() as u32 };
             for (ix, seen) in
                 files.into_values().take(if filter.ids.is_some() { usize::MAX } else { LISTED_FILES })
             {
+                let seen = seen.or_else(|| crowded.get(&ix).cloned());
                 let seen = seen.map_or_else(|| self.contents.visit(ix, snapshot).map(Rc::new), Ok)?;
+                if seen.state().content.conflict_ids().nth(1).is_some() {
+                    crowded.insert(ix, seen.clone());
+                }
                 conflict.files.extend(seen.state().outline(id, LISTED_CONTENDERS)?);
             }
             bytes += codec::size(&conflict);

@@ -9,11 +9,16 @@ use rustc_hash::FxBuildHasher;
 
 use crate::chain::{Changes, Imaged, Reduced};
 use crate::storage::FileIx;
+use crate::timeline::Tick;
 
-/// A spare track that is further behind than this many patches is not worth catching up.
-const SPARE_PATCHES: u32 = 256;
-/// Copying a track of this weight takes as long as adding some tens of patches.
-const LARGE: usize = 256 << 10;
+/// A busy file's track is kept as it was after each so many patches, and for so many milliseconds by their stamps.
+const PATCHES_PER_VERSION: u32 = 24;
+const VERSIONS_MS: u64 = 30_000;
+/// Past so many versions, every other one of the older half goes.
+const MOST_VERSIONS: usize = 128;
+/// What a version does not share with the next is about this part of its weight, and so many bytes.
+const UNSHARED: usize = 64;
+const UNSHARED_BYTES: usize = 32 << 10;
 /// What an entry of the cache takes besides its value.
 const OVERHEAD: usize = 96;
 
@@ -45,33 +50,44 @@ pub struct Cached {
 #[derive(Clone)]
 pub struct Tracked {
     pub current: Arc<Reduced>,
-    /// A large one as it was when a reader last had it in use.
-    spare: Option<Arc<Reduced>>,
+    /// Oldest first. A read at a past cut takes back only what the next of these has beyond that.
+    earlier: Arc<Vec<Arc<Reduced>>>,
 }
 
 impl Tracked {
     pub fn new(reduced: Reduced) -> Self {
-        Self { current: Arc::new(reduced), spare: None }
+        Self { current: Arc::new(reduced), earlier: Arc::default() }
     }
 
-    /// The track, to be moved on. One that is being read cannot be. Two that take turns, each adding every patch, cost
-    /// less than a copy each time, so this may be further behind than `current` was.
+    /// The track, to be moved on.
     pub fn unshared(&mut self) -> &mut Reduced {
-        let now = self.current.progress;
-        self.spare.take_if(|spare| {
-            spare.progress.head != now.head || now.patches - spare.progress.patches > SPARE_PATCHES
-        });
-        if Arc::strong_count(&self.current) > 1 && self.current.track.weight() >= LARGE {
-            let next = self
-                .spare
-                .take()
-                .filter(|it| Arc::strong_count(it) == 1)
-                .unwrap_or_else(|| self.current.clone());
-            self.spare = Some(std::mem::replace(&mut self.current, next));
+        let (now, latest) = (self.current.progress, self.current.track.latest());
+        let last = self.earlier.last().map(|last| last.progress);
+        let since =
+            now.patches.saturating_sub(last.filter(|it| it.head == now.head).map_or(0, |it| it.patches));
+        if since >= PATCHES_PER_VERSION && last.is_none_or(|last| last.through < now.through) {
+            let earlier = Arc::make_mut(&mut self.earlier);
+            earlier.retain(|version| latest.saturating_sub(version.track.latest()) < VERSIONS_MS);
+            let (is_full, mut places) = (earlier.len() >= MOST_VERSIONS, 0..);
+            earlier.retain(|_| {
+                places.next().is_some_and(|at| !is_full || at % 2 == 1 || at > MOST_VERSIONS / 2)
+            });
+            earlier.push(self.current.clone());
         }
         let reduced = Arc::make_mut(&mut self.current);
         reduced.track.warm();
         reduced
+    }
+
+    /// The oldest version that has every link up to this tick, if it can tell.
+    pub fn version_past(&self, tick: Tick) -> Option<Arc<Reduced>> {
+        let earlier = &self.earlier[self.earlier.partition_point(|version| version.progress.tick <= tick)..];
+        earlier.first().or(Some(&self.current).filter(|it| it.progress.tick > tick)).cloned()
+    }
+
+    /// Takes the earlier versions of another track of its file.
+    pub fn succeeding(self, old: Option<Tracked>) -> Self {
+        Self { earlier: old.map(|old| old.earlier).unwrap_or_default(), ..self }
     }
 }
 
@@ -86,8 +102,8 @@ impl Weighter<FileIx, Cached> for ByWeight {
 
 impl Weighter<FileIx, Tracked> for ByWeight {
     fn weight(&self, _: &FileIx, tracked: &Tracked) -> u64 {
-        let tracks = tracked.spare.iter().chain([&tracked.current]);
-        tracks.map(|reduced| OVERHEAD + size_of::<Reduced>() + reduced.track.weight()).sum::<usize>() as u64
+        let current = OVERHEAD + size_of::<Reduced>() + tracked.current.track.weight();
+        (current + tracked.earlier.len() * (current / UNSHARED + current.min(UNSHARED_BYTES))) as u64
     }
 }
 

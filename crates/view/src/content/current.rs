@@ -185,7 +185,10 @@ impl Contents {
         match prepared.and_then(|prepared| self.files.install(prepared)) {
             Some(progress) => {
                 loaded.iter_mut().for_each(|loaded| loaded.content.progress.restart(&progress));
-                self.tracks.insert(ix, Tracked::new(Reduced { progress, ..reduced }));
+                self.tracks.insert(
+                    ix,
+                    Tracked::new(Reduced { progress, ..reduced }).succeeding(self.tracks.peek(&ix)),
+                );
             }
             None => _ = self.tracks.remove(&ix),
         }

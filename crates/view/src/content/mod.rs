@@ -175,29 +175,28 @@ impl Contents {
         if effort == Effort::Quick {
             return Ok(None);
         }
-        let mut latest = None;
-        if loaded.is_some() && self.has_track(ix) {
+        let mut later = self.tracks.peek(&ix).and_then(|tracked| tracked.version_past(snapshot.upper));
+        if later.is_none() && loaded.is_some() && self.has_track(ix) {
             let current = self.catch_up(&mut loaded, ix, &file, effort)?.expect("only a quick look gives up");
-            latest = self.track(current, &file, effort, true)?;
+            later = self.track(current, &file, effort, true)?;
         }
         drop(loaded);
-        self.look_back(ix, &file, latest, snapshot, ask).map(Some)
+        self.look_back(ix, &file, later, snapshot, ask).map(Some)
     }
 
-    /// `latest` is the content's track with all the links of `file`, if that is at hand.
+    /// `later` is the content's track with at least the links of `snapshot`, if one is at hand.
     fn look_back<T>(
         &self,
         ix: FileIx,
         file: &File,
-        latest: Option<Arc<Reduced>>,
+        later: Option<Arc<Reduced>>,
         snapshot: Snapshot,
         ask: impl FnOnce(ImageState) -> Result<Option<T>>,
     ) -> Result<Looked<'_, T>> {
         let (chains, id, rival) =
             (&self.chains, file.track(ix, TrackKind::Content), self.namespace.rival(ix, &snapshot)?);
         let names = Arc::new(chains.reduce_at(file.track(ix, TrackKind::Name), &file.names, &snapshot)?);
-        let mut content =
-            latest.map(|latest| chains.rewind(&latest, &file.content, &snapshot)).transpose()?.flatten();
+        let mut content = later.map(|later| chains.rewind(&later, &snapshot)).transpose()?.flatten();
         if content.is_none() {
             let image = chains.image_at(id, &file.content, &snapshot)?;
             if let Some(answer) = image

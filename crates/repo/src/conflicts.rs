@@ -54,14 +54,15 @@ pub struct ConflictPage {
 }
 
 impl Client {
-    /// Open conflicts in outline, all at one cut.
+    /// Open conflicts in outline, all at one cut. Unless this client is exact, some that close meanwhile are left out.
     pub fn list_conflicts(&self, listing: Listing) -> Stream<Conflict> {
+        let skips_closed = !self.is_exact();
         let pages = stream::try_unfold(Some((self.clone(), None)), move |next| {
             let listing = listing.clone();
             async move {
                 let Some((client, after)): Option<(Client, Option<String>)> = next else { return Ok(None) };
                 let limit = if after.is_none() { FIRST_PAGE } else { PAGE };
-                let page = client.conflict_page(&listing, after.as_deref(), limit).await?;
+                let page = client.page_of(&listing, after.as_deref(), limit, skips_closed).await?;
                 let next = page.next.map(|after| (client.at(page.token), Some(after)));
                 Result::<_>::Ok(Some((stream::iter(page.conflicts).map(Ok), next)))
             }
@@ -76,9 +77,19 @@ impl Client {
         after: Option<&str>,
         limit: u32,
     ) -> Result<ConflictPage> {
+        self.page_of(listing, after, limit, false).await
+    }
+
+    async fn page_of(
+        &self,
+        listing: &Listing,
+        after: Option<&str>,
+        limit: u32,
+        skips_closed: bool,
+    ) -> Result<ConflictPage> {
         let (Listing { scope, author }, pending_before) =
             (listing.clone(), self.cluster().now().saturating_sub(LANDING));
-        let filter = ConflictFilter { scope, author, ids: None, pending_before };
+        let filter = ConflictFilter { scope, author, ids: None, pending_before, skips_closed };
         let (page, token) =
             self.open_conflict_page(filter, after.map(str::parse).transpose()?, limit).await?;
         let files = page.items.iter().flat_map(|open| &open.files);

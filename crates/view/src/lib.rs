@@ -209,9 +209,10 @@ impl View {
     pub fn conflicts(&self, listing: &Listing, snapshot: &Snapshot) -> Result<Page<OpenConflict>> {
         let pending = match listing.filter.pending_before {
             0 => Vec::new(),
-            _ => self.files_pending(&listing.filter, snapshot)?,
+            _ if listing.is_exact => self.files_pending(&listing.filter, snapshot)?,
+            _ => self.files_pending(&listing.filter, &self.timeline.now())?,
         };
-        self.conflicts.list(listing, pending, snapshot)
+        self.conflicts.list(listing, &pending, snapshot)
     }
 
     /// The files on which a claim that passes `filter` may be pending at `snapshot`, with repeats.

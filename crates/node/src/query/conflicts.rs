@@ -27,9 +27,9 @@ impl Query {
         (snapshot, is_exact): (&Snapshot, bool),
     ) -> Result<Page<OpenConflict>> {
         let limit = limit.clamp(1, CONFLICTS_PER_PAGE);
-        let mut pages = Vec::new();
+        let (mut pages, is_exact) = (Vec::new(), is_exact && !filter.skips_closed);
         // A crowded file has them all on one node, so a page that comes out short is asked for in full.
-        for is_shared in [true, false] {
+        for is_shared in [filter.scope.0.is_empty(), false] {
             let ask = |shards: ShardSet| {
                 let share = 2 * limit * shards.iter().count() as u32 / Shard::COUNT as u32 + SPARE_CONFLICTS;
                 let limit = if is_shared { share.min(limit) } else { limit } as usize;
@@ -42,7 +42,7 @@ impl Query {
                 .flat_map(|page| &page.items)
                 .filter(|it| sure.is_none_or(|end| it.id <= end))
                 .count();
-            if sure.is_none() || count >= limit as usize {
+            if !is_shared || sure.is_none() || count >= limit as usize {
                 break;
             }
         }

@@ -165,26 +165,10 @@ impl Index {
         self.by_tick.insert((tick, ix));
     }
 
-    /// The files whose conflicts at `snapshot` may be other than the index has them. Given a filter, it leaves out those
-    /// that are known to have none that passes now.
-    pub fn unsure_at(&self, snapshot: &Snapshot, filter: Option<&ConflictFilter>) -> Vec<FileIx> {
-        let theirs = filter.and_then(|filter| filter.author).map(|author| {
-            let all = self.by_author.range((author, ConflictId::default(), 0)..).map(|(key, _)| key);
-            FxHashSet::from_iter(all.take_while(|key| key.0 == author).map(|key| key.2))
-        });
-        let may_pass = |ix: &FileIx| {
-            let Some(ConflictFilter { ids, scope, .. }) = filter else { return true };
-            let has_id = |file: &OpenFile| {
-                file.path.is_within(scope)
-                    && ids
-                        .clone()
-                        .filter(|ids| !ids.is_empty())
-                        .is_none_or(|ids| file.ids.range(ids).next().is_some())
-            };
-            self.open.get(ix).is_some_and(has_id) && theirs.as_ref().is_none_or(|theirs| theirs.contains(ix))
-        };
+    /// The files whose conflicts at `snapshot` may be other than the index has them.
+    pub fn unsure_at(&self, snapshot: &Snapshot) -> Vec<FileIx> {
         let contested = self.by_tick.range((snapshot.lower + 1, 0)..).map(|&(_, ix)| ix);
-        self.queue.behind(snapshot.upper).chain(contested.filter(may_pass)).collect()
+        self.queue.behind(snapshot.upper).chain(contested).collect()
     }
 
     pub fn open_files(&self) -> Vec<FileIx> {

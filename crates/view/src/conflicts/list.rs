@@ -1,5 +1,5 @@
 //! Lists of the conflicts that are open at a cut. The index has those of most files. The few that have been contested
-//! since the cut are reduced as they were then.
+//! since the cut are reduced as they were then, or else only the conflicts that they still have are looked for there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -86,21 +86,37 @@ impl Conflicts {
     /// `pending` is the files on which a claim that the filter wants may be pending.
     pub fn list(
         &self,
+        listing: &Listing,
+        pending: &[FileIx],
+        snapshot: &Snapshot,
+    ) -> Result<Page<OpenConflict>> {
+        let (mut items, mut after) = (Vec::new(), listing.after);
+        loop {
+            let rest = Listing { after, limit: listing.limit - items.len(), ..listing.clone() };
+            let Page { items: some, more } = self.candidates(&rest, pending, snapshot)?;
+            let is_cut_short = some.len() < rest.limit;
+            after = some.last().map(|last| last.id);
+            items.extend(some.into_iter().filter(|conflict| !conflict.files.is_empty()));
+            if !more || items.len() == listing.limit || is_cut_short && !items.is_empty() {
+                return Ok(Page { items, more });
+            }
+        }
+    }
+
+    /// A page in which a conflict that has opened since the cut has no files.
+    fn candidates(
+        &self,
         &Listing { ref filter, shards, after, limit, is_exact }: &Listing,
-        pending: Vec<FileIx>,
+        pending: &[FileIx],
         snapshot: &Snapshot,
     ) -> Result<Page<OpenConflict>> {
         let first = after.max(filter.ids.as_ref().map(|ids| *ids.start())).unwrap_or_default();
         let most = limit + 2;
         let (table, index) = (self.files.read(), self.index.lock());
         let is_asked = |ix: FileIx| shards.contains(Shard::of_file(table.get(ix).id));
-        let unsure = BTreeSet::from_iter(
-            index
-                .unsure_at(snapshot, Some(filter).filter(|_| !is_exact))
-                .into_iter()
-                .chain(pending)
-                .filter(|&ix| is_asked(ix)),
-        );
+        let unsure =
+            if is_exact { index.unsure_at(snapshot) } else { index.queue.behind(snapshot.upper).collect() };
+        let unsure = BTreeSet::from_iter(unsure.iter().chain(pending).copied().filter(|&ix| is_asked(ix)));
         let mut found: BTreeMap<ConflictId, FilesOf> = BTreeMap::new();
         for (id, ix) in index.find(filter, first, most, |ix| is_asked(ix) && !unsure.contains(&ix)) {
             found.entry(id).or_default().insert(table.get(ix).id, (ix, None));
@@ -136,7 +152,13 @@ impl Conflicts {
                 if seen.state().content.conflict_ids().nth(1).is_some() {
                     crowded.insert(ix, seen.clone());
                 }
-                conflict.files.extend(seen.state().outline(id, LISTED_CONTENDERS)?);
+                let passes = passing(&seen, &ConflictFilter { ids: Some(id..=id), ..filter.clone() }, id, 1)?
+                    .contains(&id);
+                let outline = if passes { seen.state().outline(id, LISTED_CONTENDERS)? } else { None };
+                match outline.filter(|view| view.last_entry.path.is_within(&filter.scope)) {
+                    Some(view) => conflict.files.push(view),
+                    None => conflict.file_count -= 1,
+                }
             }
             bytes += codec::size(&conflict);
             items.push(conflict);
@@ -148,7 +170,7 @@ impl Conflicts {
     pub fn list_files(&self, sought: &Sought, snapshot: &Snapshot) -> Result<Page<Conflicted>> {
         let &Sought { ref scope, author, after, limit, .. } = sought;
         let index = self.index.lock();
-        let candidates = [index.unsure_at(snapshot, None), index.open_files()].concat();
+        let candidates = [index.unsure_at(snapshot), index.open_files()].concat();
         drop(index);
         let outline = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, fates: Vec::new() };
         let (limit, mut items, mut bytes) = (limit as usize, Vec::new(), 0);

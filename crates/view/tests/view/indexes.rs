@@ -92,6 +92,7 @@ async fn a_list_of_conflicts_is_the_models_by_any_filter_at_any_cut() {
             author: AUTHORS.choose(random).copied().filter(|_| random.gen_bool(0.4)),
             ids: open.choose(random).filter(|_| random.gen_bool(0.2)).map(|(it, _)| it.id..=it.id),
             pending_before: *[0, u64::MAX, 30_000].choose(random).unwrap(),
+            skips_closed: false,
         };
         let passing = |with_any_rival: bool| {
             let passes = |(conflict, view): &&(Conflict, FileView)| {

@@ -17,6 +17,8 @@ pub struct ConflictFilter {
     pub ids: Option<RangeInclusive<ConflictId>>,
     /// A change that is still landing passes only if its first attempt has an earlier stamp than this.
     pub pending_before: u64,
+    /// One that has been closed since the cut may be left out even if the request is exact, which is far cheaper.
+    pub skips_closed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

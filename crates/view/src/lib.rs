@@ -59,7 +59,8 @@ use ogv_core::api::{
     ConflictFilter, Conflicted, Listed, LogCursor, LogFilter, OpenConflict, Page, Subject, Target,
 };
 use ogv_core::{
-    ClusterId, Cut, FileId, OpId, Position, ReceiptKey, RepoPath, Result, Shard, ShardSet, Signed, Token,
+    ClusterId, ConflictId, Cut, FileId, OpId, Position, ReceiptKey, RepoPath, Result, Shard, ShardSet,
+    Signed, Token,
 };
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 pub use search::{Candidate, Hunt, Names, Searchable};
@@ -207,12 +208,25 @@ impl View {
 
     /// Some of the open conflicts, by ascending id. It is quickest once no file [is behind](View::files_behind).
     pub fn conflicts(&self, listing: &Listing, snapshot: &Snapshot) -> Result<Page<OpenConflict>> {
-        let pending = match listing.filter.pending_before {
-            0 => Vec::new(),
-            _ if listing.is_exact => self.files_pending(&listing.filter, snapshot)?,
-            _ => self.files_pending(&listing.filter, &self.timeline.now())?,
+        let Listing { filter, is_exact, .. } = listing;
+        let pending = match filter.pending_before {
+            0 => conflicts::Pending::Claims(Vec::new()),
+            _ if *is_exact => conflicts::Pending::Files(self.files_pending(filter, snapshot)?),
+            _ => conflicts::Pending::Claims(self.claims_pending(filter)?),
         };
         self.conflicts.list(listing, &pending, snapshot)
+    }
+
+    /// The conflict of each claim that is pending now and may pass `filter`, with each of its files.
+    fn claims_pending(&self, filter: &ConflictFilter) -> Result<Vec<(ConflictId, storage::FileIx)>> {
+        let mut found = Vec::new();
+        for PendingClaim { id, author, age, .. } in self.sets.pending() {
+            if age.stamp < filter.pending_before && filter.author.is_none_or(|sought| sought == author) {
+                let members = self.sets.get(id)?.unwrap_or_default().members;
+                found.extend(members.iter().map(|member| (ogv_reduce::change_id(age), member.ix)));
+            }
+        }
+        Ok(found)
     }
 
     /// The files on which a claim that passes `filter` may be pending at `snapshot`, with repeats.

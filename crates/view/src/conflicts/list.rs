@@ -38,6 +38,14 @@ pub struct Listing {
     pub is_exact: bool,
 }
 
+/// The claims that a list may want and that are in no index, as they have not ended.
+pub enum Pending {
+    /// The files on which one may have been pending at the cut.
+    Files(Vec<FileIx>),
+    /// The conflicts of those that are pending still, each with its files.
+    Claims(Vec<(ConflictId, FileIx)>),
+}
+
 /// The files of one conflict, each as it was at the cut if that has been worked out.
 type FilesOf<'a> = BTreeMap<FileId, (FileIx, Option<Rc<Seen<'a>>>)>;
 
@@ -83,11 +91,10 @@ fn passing(
 }
 
 impl Conflicts {
-    /// `pending` is the files on which a claim that the filter wants may be pending.
     pub fn list(
         &self,
         listing: &Listing,
-        pending: &[FileIx],
+        pending: &Pending,
         snapshot: &Snapshot,
     ) -> Result<Page<OpenConflict>> {
         let (mut items, mut after) = (Vec::new(), listing.after);
@@ -107,7 +114,7 @@ impl Conflicts {
     fn candidates(
         &self,
         &Listing { ref filter, shards, after, limit, is_exact }: &Listing,
-        pending: &[FileIx],
+        pending: &Pending,
         snapshot: &Snapshot,
     ) -> Result<Page<OpenConflict>> {
         let first = after.max(filter.ids.as_ref().map(|ids| *ids.start())).unwrap_or_default();
@@ -116,16 +123,33 @@ impl Conflicts {
         let is_asked = |ix: FileIx| shards.contains(Shard::of_file(table.get(ix).id));
         let unsure =
             if is_exact { index.unsure_at(snapshot) } else { index.queue.behind(snapshot.upper).collect() };
+        let (pending, claims) = match pending {
+            Pending::Files(files) => (&files[..], &[][..]),
+            Pending::Claims(claims) => (&[][..], &claims[..]),
+        };
         let unsure = BTreeSet::from_iter(unsure.iter().chain(pending).copied().filter(|&ix| is_asked(ix)));
         let mut found: BTreeMap<ConflictId, FilesOf> = BTreeMap::new();
         for (id, ix) in index.find(filter, first, most, |ix| is_asked(ix) && !unsure.contains(&ix)) {
             found.entry(id).or_default().insert(table.get(ix).id, (ix, None));
         }
+        let is_in_range = |id| id >= first && filter.ids.as_ref().is_none_or(|ids| ids.contains(&id));
+        let claims =
+            claims.iter().filter(|&&(id, ix)| is_in_range(id) && is_asked(ix) && !unsure.contains(&ix));
+        let claims = Vec::from_iter(claims.map(|&(id, ix)| (id, table.get(ix).id, ix)));
         drop((index, table));
+        let is_within = |ix| {
+            Result::<_>::Ok(
+                filter.scope.0.is_empty()
+                    || self.namespace.named(ix, snapshot)?.last_path.is_within(&filter.scope),
+            )
+        };
+        for (id, file, ix) in claims {
+            if is_within(ix)? {
+                found.entry(id).or_default().insert(file, (ix, None));
+            }
+        }
         for ix in unsure {
-            if filter.scope.0.is_empty()
-                || self.namespace.named(ix, snapshot)?.last_path.is_within(&filter.scope)
-            {
+            if is_within(ix)? {
                 let Some(seen) =
                     self.contents.visit_conflicted(ix, snapshot, filter.pending_before > 0)?.map(Rc::new)
                 else {
@@ -134,9 +158,9 @@ impl Conflicts {
                 for id in passing(&seen, filter, first, most)? {
                     found.entry(id).or_default().insert(self.files.get(ix).id, (ix, Some(seen.clone())));
                 }
-                while found.len() > most {
-                    found.pop_last();
-                }
+            }
+            while found.len() > most {
+                found.pop_last();
             }
         }
         let (is_all, mut items, mut bytes) = (found.len() < most, Vec::new(), 0);

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 pub use index::Index;
 use index::{Party, Update};
-pub use list::{Listing, Sought};
+pub use list::{Listing, Pending, Sought};
 pub use notices::{From, Heard, Notices};
 use ogv_core::api::Notice;
 use ogv_core::{ConflictId, ConflictKind, Fate, OpId, Result, Source, TrackKind, Wanted};

@@ -103,6 +103,25 @@ impl Client {
         Ok(ConflictPage { conflicts, next, token })
     }
 
+    /// Some files, and the cut that they were all read at. Unless this client is exact, that is a recent one, at which
+    /// a busy file is far cheaper to read.
+    pub(crate) async fn read_at_one_cut(
+        &self,
+        mut reads: Vec<(Target, Wanted)>,
+    ) -> Result<(Vec<FileView>, Token)> {
+        match (reads.len(), reads.pop()) {
+            (_, None) => Ok((Vec::new(), self.token())),
+            (1, Some((target, wanted))) => {
+                self.read_with_token(target, wanted).await.map(|(view, token)| (vec![view], token))
+            }
+            (_, Some(last)) => {
+                let exact = self.snapshot().await?;
+                reads.push(last);
+                Ok((exact.read_all(reads).await?, exact.token()))
+            }
+        }
+    }
+
     /// From the views that have a conflict at `token`, of `count` files in all.
     pub(crate) async fn outline(
         &self,

@@ -22,6 +22,7 @@ use crate::{Client, Landed, Lost, Outcome};
 /// The files of a change that are each read back. Of a larger one, only those with conflicts are.
 const READ_BACK_FILES: usize = 64;
 const SECOND_LOOK: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(120);
 
 /// The file of each of an operation's edits.
 pub(crate) fn files_of(signed: &Signed) -> impl Iterator<Item = FileId> {
@@ -123,7 +124,7 @@ impl Client {
         let (client, notes) = (self.live(), Notes::default());
         let change = client.change_of(op).await?;
         let read_back = ReadBack::new(change.id, &change.operations, &notes);
-        let mut news = None;
+        let (mut news, mut pause) = (None, SECOND_LOOK);
         loop {
             let since = client.token();
             let landed = client.outcome_now(read_back.clone()).await?;
@@ -143,7 +144,9 @@ impl Client {
                 }
                 Ok(())
             };
-            timeout(if waits { Duration::MAX } else { SECOND_LOOK }, hear).await.unwrap_or(Ok(()))?;
+            // So may one that was displaced and came back at once, which is rare.
+            pause = if waits { LONGEST_PAUSE.min(4 * pause) } else { SECOND_LOOK };
+            timeout(pause, hear).await.unwrap_or(Ok(()))?;
         }
     }
 
@@ -208,15 +211,17 @@ impl Client {
         let mut views = views.into_iter().collect::<Result<Vec<_>>>()?;
         let mut landed = self.accounted(&read_back.notes.account).await?;
         // Each file was read at a cut of its own, and a conflict can be decided only as it was at one that is known.
-        let mut exact = None;
+        let (mut exact, mut cut) = (None, landed.token.clone());
         if views.iter().any(|view| !view.conflicts.is_empty()) {
-            let (then, mut reads) = (self.at(landed.token.clone()), read_back.reads());
+            let mut reads = read_back.reads();
             reads.iter_mut().for_each(|(_, wanted)| wanted.lines = Some(0..0));
-            let heads = then.read_all(reads).await?;
+            let heads;
+            (heads, cut) = self.read_at_one_cut(reads).await?;
             match heads.iter().zip(&views).all(|(head, view)| stands_alike(head, view)) {
                 true => exact = Some(heads),
-                false => views = then.read_all(read_back.reads()).await?,
+                false => (views, cut) = self.read_at_one_cut(read_back.reads()).await?,
             }
+            landed.token = self.token();
         }
         (landed.op, landed.saved) = (read_back.op, true);
         landed.left.append(&mut read_back.left);
@@ -230,9 +235,7 @@ impl Client {
         for (id, mut files) in met {
             files.sort_by_key(|view| !read_back.obstacles.contains_key(&view.file));
             landed.conflicts.push(id);
-            landed
-                .met
-                .push(self.outline(id, &files, read_back.files.len().max(files.len()), &landed.token).await?);
+            landed.met.push(self.outline(id, &files, read_back.files.len().max(files.len()), &cut).await?);
         }
         for view in views {
             let is_counted = |edit: EditId, fate: Fate| {

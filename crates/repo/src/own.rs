@@ -83,8 +83,7 @@ impl Client {
             }
         }
         update.notices.dedup_by(|a, b| (a.op, a.happened, a.conflict) == (b.op, b.happened, b.conflict));
-        let shown = self.token();
-        let views = self.at(shown.clone()).read_all(without_lines(reads, WantedConflicts::Own)).await?;
+        let (views, shown) = self.read_at_one_cut(without_lines(reads, WantedConflicts::Own)).await?;
         let mut opened = BTreeMap::<_, Vec<&FileView>>::new();
         views.iter().for_each(|view| {
             view.conflicts.iter().for_each(|it| opened.entry(it.id).or_default().push(view))

@@ -220,11 +220,10 @@ impl View {
     /// The conflict of each claim that is pending now and may pass `filter`, with each of its files.
     fn claims_pending(&self, filter: &ConflictFilter) -> Result<Vec<(ConflictId, storage::FileIx)>> {
         let mut found = Vec::new();
-        for PendingClaim { id, author, age, .. } in self.sets.pending() {
-            if age.stamp < filter.pending_before && filter.author.is_none_or(|sought| sought == author) {
-                let members = self.sets.get(id)?.unwrap_or_default().members;
-                found.extend(members.iter().map(|member| (ogv_reduce::change_id(age), member.ix)));
-            }
+        for PendingClaim { id, age, .. } in self.sets.pending() {
+            let set = if age.stamp < filter.pending_before { self.sets.get(id)? } else { None };
+            let members = set.iter().filter(|set| set.may_be_by(filter.author)).flat_map(|set| &set.members);
+            found.extend(members.map(|member| (ogv_reduce::change_id(age), member.ix)));
         }
         Ok(found)
     }

@@ -41,7 +41,10 @@ impl Turns {
     pub fn new(cores: usize) -> Self {
         let half = cores.div_ceil(2);
         let at_once = [SLOW_JOBS, LOADS, half, cores.clamp(2, 3), half, 1, 1, STAGING_BYTES];
-        Self { classes: at_once.map(Semaphore::new), files: std::array::from_fn(|_| Semaphore::new(2)) }
+        Self {
+            classes: at_once.map(Semaphore::new),
+            files: std::array::from_fn(|_| Semaphore::new(cores.div_ceil(2).min(4))),
+        }
     }
 
     /// Work that clients can pile up is refused after a while.

@@ -218,9 +218,13 @@ impl LiveView {
         if wanted.conflicts == WantedConflicts::None {
             return Ok(None);
         }
-        // Those who decide a few conflicts do not wait behind those who read them all.
-        let is_survey = matches!(wanted.conflicts, WantedConflicts::Outline | WantedConflicts::All);
-        self.turn(Work::Contest(Hash::of(&codec::encode(&(target, is_survey))).0[0])).await.map(Some)
+        // Those who land do not wait behind those who decide, nor those behind whoever reads every conflict.
+        let class = match wanted.conflicts {
+            WantedConflicts::Own(_) => 0,
+            WantedConflicts::Outline | WantedConflicts::All => 1,
+            _ => 2,
+        };
+        self.turn(Work::Contest(Hash::of(&codec::encode(target)).0[0].wrapping_add(class))).await.map(Some)
     }
 
     pub async fn turn(&self, work: Work) -> Result<Turn<'_>> {

@@ -15,6 +15,7 @@ pub use list::{Listing, Pending, Sought};
 pub use notices::{From, Heard, Notices};
 use ogv_core::api::Notice;
 use ogv_core::{ConflictId, ConflictKind, Fate, OpId, Result, Source, TrackKind, Wanted};
+use ogv_reduce::ConflictChange;
 use parking_lot::{Mutex, RwLock};
 pub use queue::Stir;
 
@@ -145,12 +146,20 @@ impl Conflicts {
 
     /// Brings the index up to date with a file, and makes the notices. Says whether it is deleted and has no conflict.
     fn tell(&self, ix: FileIx, seen: &Seen, changes: Changes, authors: &mut Vec<OpId>) -> Result<bool> {
+        // An edit may have been read as held, and settled before the index heard of it.
+        let ended = changes.iter().flatten().filter(|(_, it)| it.before.is_some() && it.after.is_none());
+        let mut fleeting = BTreeMap::from_iter(ended.map(|(_, it)| (it.edit.edit, it.clone())));
         let (update, tick, state) = (update_for(seen, changes)?, seen.snapshot.lower, seen.state());
         let path = update.path.clone();
         let moved = self.index.lock().update(ix, tick, update);
+        moved.iter().for_each(|(party, _)| _ = fleeting.remove(&party.edit.edit));
         let closed =
             moved.iter().filter(|(_, [_, after])| after.is_none()).map(|(party, _)| party.edit.edit.op);
-        let wanted = Wanted { lines: Some(0..0), fates: closed.collect(), ..Wanted::default() };
+        let wanted = Wanted {
+            lines: Some(0..0),
+            fates: closed.chain(fleeting.keys().map(|edit| edit.op)).collect(),
+            ..Wanted::default()
+        };
         let fates = if wanted.fates.is_empty() {
             BTreeMap::new()
         } else {
@@ -164,6 +173,12 @@ impl Conflicts {
                 after.map(Fate::Open).or_else(|| fates.get(&edit.edit).copied()).unwrap_or(Fate::Withdrawn);
             authors.extend(holder.map(|(_, author)| author).into_iter().chain([edit.author]));
             notices.push(Notice { file, path: path.clone(), edit, before, fate, holder }, tick);
+        }
+        for (id, ConflictChange { edit, before, .. }) in fleeting {
+            if let Some(&fate @ Fate::Settled(_)) = fates.get(&id) {
+                authors.push(edit.author);
+                notices.push(Notice { file, path: path.clone(), edit, before, fate, holder: None }, tick);
+            }
         }
         drop(notices);
         Ok(!state.names.has_path() && state.open_conflicts()? == 0)

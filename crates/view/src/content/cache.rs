@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ogv_core::Cut;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -17,7 +18,7 @@ const VERSIONS_MS: u64 = 30_000;
 /// Past so many versions, every other one of the older half goes.
 const MOST_VERSIONS: usize = 128;
 /// What a version does not share with the next is about this part of its weight, and so many bytes.
-const UNSHARED: usize = 64;
+const UNSHARED: usize = 32;
 const UNSHARED_BYTES: usize = 32 << 10;
 /// What an entry of the cache takes besides its value.
 const OVERHEAD: usize = 96;
@@ -103,8 +104,38 @@ impl Weighter<FileIx, Cached> for ByWeight {
 impl Weighter<FileIx, Tracked> for ByWeight {
     fn weight(&self, _: &FileIx, tracked: &Tracked) -> u64 {
         let current = OVERHEAD + size_of::<Reduced>() + tracked.current.track.weight();
-        (current + tracked.earlier.len() * (current / UNSHARED + current.min(UNSHARED_BYTES))) as u64
+        (current + tracked.earlier.len() * unshared_weight(&tracked.current)) as u64
     }
+}
+
+/// A file, the newest checkpoint of its content when this was made, and a cut.
+pub type Past = (FileIx, u64, Arc<Cut>);
+
+impl Weighter<Past, (Arc<Reduced>, u64)> for ByWeight {
+    fn weight(&self, _: &Past, (_, weight): &(Arc<Reduced>, u64)) -> u64 {
+        *weight
+    }
+}
+
+/// Busy tracks as they were at cuts that were read lately, with what each adds to the memory. Whoever has listed a
+/// file's conflicts goes on to read them at that cut.
+pub type Pasts = Cache<Past, (Arc<Reduced>, u64), ByWeight, FxBuildHasher>;
+
+pub fn new_pasts(bytes: u64) -> Pasts {
+    let mut options = OptionsBuilder::new();
+    let options = options.shards(1).weight_capacity(bytes).estimated_items_capacity(256).build();
+    Cache::with_options(
+        options.expect("both capacities are set"),
+        ByWeight,
+        FxBuildHasher,
+        DefaultLifecycle::default(),
+    )
+}
+
+/// What a track takes beside another that it was copied from.
+pub fn unshared_weight(reduced: &Reduced) -> usize {
+    let whole = size_of::<Reduced>() + reduced.track.weight();
+    whole / UNSHARED + whole.min(UNSHARED_BYTES)
 }
 
 pub type ByFile<T> = Cache<FileIx, T, ByWeight, FxBuildHasher>;

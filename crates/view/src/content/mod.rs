@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cache::{ByFile, Cached, Loaded, Tracked};
+use cache::{ByFile, Cached, Loaded, Pasts, Tracked};
 use ogv_core::{ConflictKind, Result, TrackKind};
 use ogv_reduce::{Archive, FileState, Image, ImageState, PathClaim, Track};
 
@@ -23,6 +23,9 @@ use crate::timeline::{Snapshot, Tick, Timeline};
 const QUICK_WAIT: Duration = Duration::from_micros(300);
 /// Tracks get this part of the memory, and images the rest.
 const TRACKS_SHARE: u64 = 4;
+/// Tracks at past cuts get this part more, if they are this heavy.
+const PASTS_SHARE: u64 = 32;
+const HEAVY_TRACK: usize = 256 << 10;
 const IMAGE_SHARDS: usize = 8;
 
 /// How much work a read may do on the caller's thread.
@@ -82,6 +85,7 @@ pub struct Contents {
     namespace: Arc<Namespace>,
     images: ByFile<Cached>,
     tracks: ByFile<Tracked>,
+    pasts: Pasts,
     cache_bytes: u64,
 }
 
@@ -97,7 +101,16 @@ impl Contents {
             cache::new_cache(bytes - bytes / TRACKS_SHARE, IMAGE_SHARDS),
             cache::new_cache(bytes / TRACKS_SHARE, 1),
         );
-        Self { files, timeline, chains, namespace, images, tracks, cache_bytes: bytes }
+        Self {
+            files,
+            timeline,
+            chains,
+            namespace,
+            images,
+            tracks,
+            pasts: cache::new_pasts(bytes / PASTS_SHARE),
+            cache_bytes: bytes,
+        }
     }
 
     /// Lets the caches fill only so many eighths of their memory, less what is `lent`.
@@ -196,7 +209,7 @@ impl Contents {
         let (chains, id, rival) =
             (&self.chains, file.track(ix, TrackKind::Content), self.namespace.rival(ix, &snapshot)?);
         let names = Arc::new(chains.reduce_at(file.track(ix, TrackKind::Name), &file.names, &snapshot)?);
-        let mut content = later.map(|later| chains.rewind(&later, &snapshot)).transpose()?.flatten();
+        let mut content = later.map(|later| self.rewound(&later, file, &snapshot)).transpose()?.flatten();
         if content.is_none() {
             let image = chains.image_at(id, &file.content, &snapshot)?;
             if let Some(answer) = image
@@ -209,6 +222,28 @@ impl Contents {
             content = Some(Arc::new(chains.reduce_at(id, &file.content, &snapshot)?));
         }
         Ok(Looked::Track(self.seen(names, content.expect("it has been reduced"), rival, snapshot)))
+    }
+
+    fn rewound(
+        &self,
+        later: &Arc<Reduced>,
+        file: &File,
+        snapshot: &Snapshot,
+    ) -> Result<Option<Arc<Reduced>>> {
+        if later.track.weight() < HEAVY_TRACK || file.content.head == 0 {
+            return self.chains.rewind(later, snapshot);
+        }
+        let key = (later.progress.id.ix, file.content.head, snapshot.cut.clone());
+        let make = || {
+            Ok(match self.chains.rewind(later, snapshot)? {
+                Some(rewound) => (rewound, cache::unshared_weight(later) as u64),
+                None => (
+                    Arc::new(self.chains.reduce_at(later.progress.id, &file.content, snapshot)?),
+                    later.track.weight() as u64,
+                ),
+            })
+        };
+        self.pasts.get_or_insert_with(&key, make).map(|(track, _)| Some(track))
     }
 
     fn seen(

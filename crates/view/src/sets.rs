@@ -42,13 +42,6 @@ pub struct Set {
     own: Option<Box<Own>>,
 }
 
-impl Set {
-    /// Whether it may have an edit by this grant, if one is given.
-    pub fn may_be_by(&self, author: Option<OpId>) -> bool {
-        self.author.zip(author).is_none_or(|(own, sought)| own == start_of(sought))
-    }
-}
-
 /// A `Publish` has no effect but on a staged part, and a step none but on a claim.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub enum Kind {
@@ -327,7 +320,9 @@ impl Sets {
         };
         let mut files = Vec::new();
         for (id, _) in all.into_iter().filter(|(_, age)| age.is_none_or(passes)) {
-            let set = self.get(id)?.filter(|set| set.may_be_by(filter.author));
+            let set = self.get(id)?.filter(|set| {
+                set.author.zip(filter.author).is_none_or(|(own, sought)| own == start_of(sought))
+            });
             files.extend(set.iter().flat_map(|set| &set.members).map(|member| member.ix));
         }
         Ok(Some(files))

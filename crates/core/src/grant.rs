@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, Driver, Edit, Manner, OpId, Operation, PublicKey, RepoPath, Result, Step, fail};
+use crate::{
+    Body, Driver, Edit, Error, Manner, OpId, Operation, PublicKey, RepoPath, Result, Step, error, fail,
+};
 
 /// Binds a key to a name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +41,15 @@ pub struct Limits {
 impl Limits {
     pub fn may_write(&self, path: &RepoPath) -> bool {
         self.write.as_ref().is_none_or(|scopes| scopes.iter().any(|scope| path.is_within(scope)))
+    }
+
+    /// Why the key of `name` may not change `path`.
+    pub fn refusal(&self, name: &str, path: &RepoPath) -> Error {
+        let scopes = self.write.as_deref().unwrap_or_default();
+        let mut named = Vec::from_iter(scopes.iter().take(5).map(|scope| format!("{scope:?}")));
+        named.extend((scopes.len() > named.len()).then(|| format!("{} more", scopes.len() - named.len())));
+        let named = named.join(", ");
+        error!(Forbidden, "the key of {name:?} may not change {path:?}, as it is limited to {named}"; "ask for a wider one")
     }
 
     pub fn is_read_only(&self) -> bool {
@@ -108,9 +119,7 @@ impl Grant {
             fail!(Forbidden, "the key of {name:?} may only read"; "ask for one that may write");
         }
         match op.edits().iter().filter_map(Edit::entry).find(|entry| !limits.may_write(&entry.path)) {
-            Some(entry) => {
-                fail!(Forbidden, "the key of {name:?} may not change {:?}", entry.path; "ask for a wider one")
-            }
+            Some(entry) => Err(limits.refusal(name, &entry.path)),
             None => Ok(()),
         }
     }

@@ -1,10 +1,13 @@
 //! Whom a user means by a name, and the keys that are made and stopped for them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use ogv_core::api::{Ack, Author};
-use ogv_core::{Body, Code, Grant, Hash, Kind, Limits, OpId, PublicKey, Result, SecretKey, fail};
+use futures::TryStreamExt;
+use ogv_core::api::{Ack, Author, Call, KeyFacts, Query, Whose};
+use ogv_core::{Body, Code, Grant, Hash, Kind, Level, Limits, OpId, PublicKey, Result, SecretKey, fail};
+use ogv_edit::Outgoing;
+use ogv_transport::answer;
 
 use crate::{Client, create_key, read_key};
 
@@ -41,24 +44,74 @@ fn refuse_several<T>(who: &str, found: &[Author]) -> Result<T> {
     fail!(Ambiguous, "{who:?} could be any of {}", listed.join(", "); "give SPONSOR/NAME, or the key")
 }
 
-/// A grant with no limits keeps the form that every feature level admits.
-fn granting(grant: Grant, limits: Limits) -> Body {
-    if limits == Limits::default() { Body::Grant(grant) } else { Body::LimitedGrant(grant, limits) }
-}
-
 impl Client {
+    /// Some grants as they stand now, with their limits.
+    pub async fn keys(&self, whose: Whose) -> Result<Vec<KeyFacts>> {
+        let call = move |last: Option<&KeyFacts>, _| {
+            Call::Query(Query::Keys { whose: whose.clone(), after: last.map(|it| it.author.id) })
+        };
+        self.pages(call, |reply| Ok(answer!(reply, Keys))).try_concat().await
+    }
+
+    /// The grants that `who` fits as a name or as `SPONSOR/NAME`, or as the start of a key if it has so many digits.
+    pub async fn keys_called(&self, who: &str, digits: usize) -> Result<Vec<KeyFacts>> {
+        let is_key = who.len() >= digits && who.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let tails = who.match_indices('/').map(|(at, _)| &who[at + 1..]);
+        let mut lists = Vec::from_iter(tails.chain([who]).map(|name| Whose::Named(name.into())));
+        lists.extend(who.strip_suffix(EVERY_AGENT).map(|sponsor| Whose::AgentsOf(sponsor.into())));
+        lists.extend(is_key.then(|| Whose::KeyStart(who.to_ascii_lowercase())));
+        let found = futures::future::try_join_all(lists.into_iter().map(|whose| self.keys(whose))).await?;
+        let fits = |it: &KeyFacts| is_named(&it.author, who) || is_key && key_starts_with(&it.author, who);
+        Ok(BTreeMap::from_iter(found.into_iter().flatten().filter(fits).map(|it| (it.author.id, it)))
+            .into_values()
+            .collect())
+    }
+
+    /// The paths and the time that `limits` leaves open are those of this key.
+    async fn granting(&self, grant: Grant, mut limits: Limits) -> Result<Body> {
+        if self.level() >= Level::LIMITED_KEYS
+            && let Some(own) = self.live().keys(Whose::Grant(self.signer().author)).await?.pop()
+        {
+            (limits.write, limits.expires) =
+                (limits.write.or(own.limits.write), limits.expires.or(own.limits.expires));
+        }
+        // A grant with no limits keeps the form that every feature level admits.
+        Ok(if limits == Limits::default() { Body::Grant(grant) } else { Body::LimitedGrant(grant, limits) })
+    }
+
+    /// The operation of [`Client::grant_within`], for a caller that sends it itself.
+    pub async fn sign_grant(&self, grant: Grant, limits: Limits, message: &str) -> Result<Outgoing> {
+        self.signer().sign(self.granting(grant, limits).await?, &self.about(message))
+    }
+
+    /// The operation of [`Client::revoke`], likewise.
+    pub fn sign_revocation(&self, key: PublicKey, message: &str) -> Result<Outgoing> {
+        self.signer().sign(Body::Revoke(key), &self.about(message))
+    }
+
+    /// Stops all the agents of one person, and gives those that were still in force.
+    pub async fn revoke_agents(&self, sponsor: &str) -> Result<Vec<Author>> {
+        let sponsor = self.who(sponsor).await?.swap_remove(0).grant.name;
+        let (mut agents, now) = (self.keys(Whose::AgentsOf(sponsor)).await?, self.cluster().now());
+        agents.retain(|it| !it.author.revoked && !it.limits.has_expired(now));
+        // An agent stops with whoever granted it, and that one can then grant no more.
+        let ids = BTreeSet::from_iter(agents.iter().map(|it| it.author.id));
+        let first = BTreeSet::from_iter(
+            agents.iter().filter(|it| !ids.contains(&it.by)).map(|it| it.author.grant.key),
+        );
+        let revocations = first.into_iter().map(|key| Ok(self.sign_revocation(key, "")?.submission()));
+        self.submit(revocations.collect::<Result<_>>()?).await?;
+        Ok(agents.into_iter().map(|it| it.author).collect())
+    }
+
     /// As [`Client::grant`], for a key that may change only some paths, or only for a time.
     pub async fn grant_within(&self, grant: Grant, limits: Limits) -> Result<Ack> {
-        self.write(granting(grant, limits)).await
+        self.write(self.granting(grant, limits).await?).await
     }
 
     /// Every grant that `who` fits, as a name, as `SPONSOR/NAME`, or as a public key or its start.
     pub async fn all_called(&self, who: &str) -> Result<Vec<Author>> {
-        let mut found = self.all_authors().await?;
-        found.retain(|author| {
-            is_named(author, who) || who.len() >= KEY_DIGITS && key_starts_with(author, who)
-        });
-        Ok(found)
+        Ok(self.keys_called(who, KEY_DIGITS).await?.into_iter().map(|it| it.author).collect())
     }
 
     /// As [`Client::all_called`], but they must be the grants of one person, or of one sponsor's agent, unless
@@ -75,12 +128,13 @@ impl Client {
 
     /// Revokes the one key that `who` means. That is for good, so any doubt is refused.
     pub async fn revoke_named(&self, who: &str) -> Result<(Author, Ack)> {
-        let authors = self.all_authors().await?;
-        let fits = |author: &&Author| is_named(author, who) || key_starts_with(author, who);
-        let mut found = Vec::from_iter(authors.iter().filter(fits).cloned());
-        // Of one holder's keys, those that are revoked already are not meant.
-        let in_force = BTreeSet::from_iter(found.iter().filter(|it| !it.revoked).map(full_name));
-        found.retain(|it| !it.revoked || !in_force.contains(&full_name(it)));
+        let (mut found, now) = (self.keys_called(who, 1).await?, self.cluster().now());
+        // Of one holder's keys, those that have stopped already are not meant.
+        let works = |it: &KeyFacts| !it.author.revoked && !it.limits.has_expired(now);
+        let in_force =
+            BTreeSet::from_iter(found.iter().filter(|it| works(it)).map(|it| full_name(&it.author)));
+        found.retain(|it| works(it) || !in_force.contains(&full_name(&it.author)));
+        let found = Vec::from_iter(found.into_iter().map(|it| it.author));
         let Some(author) = found.first().cloned() else {
             fail!(NotFound, "no granted key is called {who:?}, or starts with that"; "check its spelling");
         };
@@ -92,7 +146,7 @@ impl Client {
             fail!(Ambiguous, "no key is called {who:?}, though that of {name:?} starts so"; "if you mean that one, give its name");
         }
         let outlasts = |it: &Author| it.grant.key != *key && it.sponsor.as_ref() != Some(name);
-        if !authors.iter().any(|it| it.grant.admin && !it.revoked && outlasts(it)) {
+        if !self.keys(Whose::Admins).await?.iter().any(|it| works(it) && outlasts(&it.author)) {
             fail!(Invalid, "that would leave the repository with no admin"; "grant another admin first");
         }
         let ack = self.revoke(*key).await?;
@@ -110,7 +164,7 @@ impl Client {
         let body = async {
             let key = create_key(file)?.public();
             is_made = true;
-            Ok(granting(grant(key), limits))
+            self.granting(grant(key), limits).await
         };
         match self.write_once(&("new key", std::path::absolute(file)?.as_os_str()), body).await {
             Ok(signed) => Ok((read_key(file)?.public(), signed.id)),
@@ -137,7 +191,7 @@ impl Client {
         let agent = match self.cluster().client(key.clone()).await {
             Err(error) if error.code == Code::UnknownKey => {
                 let grant = Grant { key: key.public(), name, kind: Kind::Agent, admin: false, vouch: false };
-                self.cluster().client_for(key, self.grant(grant).await?.op)
+                self.cluster().client_for(key, self.grant_within(grant, Limits::default()).await?.op)
             }
             known => known?,
         };

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_core::api::{Author, By, Call, Filter, LogFilter, OpKind, Reply, Summary, Target};
+use ogv_core::api::{Author, By, Call, Filter, LogFilter, OpKind, Reply, Summary, Target, Whose};
 use ogv_core::{Body, Code, Cut, FileId, OpId, Position, RepoPath, Result, Signed, StreamId, Token, Wanted};
 use ogv_transport::in_order;
 use rustc_hash::FxHashSet;
@@ -63,8 +63,8 @@ impl Client {
         }
         let (Filter { author, labels, stamps, scope }, mut by) = (filter, None);
         if let Some(name) = author {
-            let named = self.all_authors().await?.into_iter().filter(|it| it.grant.name == name);
-            by = Some(By { grants: named.map(|it| it.id).collect(), vouched: Some(name) });
+            let named = self.keys(Whose::Named(name.clone())).await?.into_iter();
+            by = Some(By { grants: named.map(|it| it.author.id).collect(), vouched: Some(name) });
         }
         Ok(self.indexed(LogFilter { by, labels, stamps, scope: scope.unwrap_or_default() }))
     }

@@ -118,7 +118,7 @@ impl View {
 
     fn freeze(&self) -> Result<()> {
         let (applying, running) = (self.applying.lock(), self.digests.running());
-        self.storage.check()?;
+        self.storage.check().and(self.catalog().check())?;
         let moves = self.shards.moves().clone();
         let mut manifest = Manifest {
             head: Some(self.timeline.save()),

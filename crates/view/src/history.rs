@@ -125,7 +125,8 @@ impl History {
     ) -> Result<Found> {
         let mut conditions = Vec::from_iter(filter.labels.iter().map(|label| vec![hashed(b'l', &label)]));
         if let Some(by) = &filter.by {
-            let grants = by.grants.iter().filter_map(|&grant| self.storage.authors.find(grant)).map(author);
+            let numbers = by.grants.iter().filter_map(|&grant| self.storage.authors.find(grant).transpose());
+            let grants = numbers.collect::<Result<Vec<_>>>()?.into_iter().map(author);
             conditions.push(grants.chain(by.vouched.iter().map(|name| hashed(b'v', name))).collect());
         }
         if conditions.is_empty() && !filter.scope.0.is_empty() {

@@ -3,12 +3,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
 use ogv_client::Client;
-use ogv_core::api::{Ack, Author};
+use ogv_core::api::{Ack, Author, KeyFacts, Whose};
 use ogv_core::{Grant, Kind, Limits, OpId, PublicKey};
 use serde_json::json;
 
 use crate::context::Context;
-use crate::options::agents_of;
+use crate::describe::{count, time};
 use crate::output::{Safe, style};
 
 /// Make, grant, revoke and list keys
@@ -44,8 +44,11 @@ enum Command {
     /// Stop a key, and the agents that it sponsors, for good; what they wrote stays
     Revoke {
         /// A name, SPONSOR/NAME, or a public key or six or more of its first digits
-        #[arg(id = "public", value_name = "WHO")]
-        key: String,
+        #[arg(id = "public", value_name = "WHO", required_unless_present = "sponsor")]
+        key: Option<String>,
+        /// Instead, stop all of this person's agents
+        #[arg(long, value_name = "WHO", conflicts_with = "public")]
+        sponsor: Option<String>,
     },
     /// List the grants
     List {
@@ -105,7 +108,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
                 cx,
             )
         }
-        Command::Revoke { key } => revoke(&cx.connect_latest().await?, &key, cx).await,
+        Command::Revoke { key: Some(key), .. } => revoke(&cx.connect_latest().await?, &key, cx).await,
+        Command::Revoke { sponsor, .. } => {
+            revoke_agents(&cx.connect_latest().await?, &sponsor.unwrap_or_default(), cx).await
+        }
         Command::List { sponsor } => list(&cx.connect_latest().await?, sponsor, cx).await,
         Command::Show => {
             let key = cx.secret_key()?.public();
@@ -150,32 +156,52 @@ async fn revoke(client: &Client, who: &str, cx: &Context) -> Result<()> {
     cx.print(&value, |out| Ok(writeln!(out, "Revoked {key}, the key of {}.", Safe::new(name))?))
 }
 
+async fn revoke_agents(client: &Client, sponsor: &str, cx: &Context) -> Result<()> {
+    let stopped = client.revoke_agents(sponsor).await?;
+    let keys = stopped.iter().map(|it| json!({"key": it.grant.key, "name": it.grant.name}));
+    let value = json!({"revoked": Vec::from_iter(keys), "token": client.token().to_string()});
+    cx.print(&value, |out| {
+        Ok(writeln!(out, "Revoked {} of {}.", count(stopped.len(), "agent"), Safe::new(sponsor))?)
+    })
+}
+
 async fn list(client: &Client, sponsor: Option<String>, cx: &Context) -> Result<()> {
-    let mut authors = match agents_of(client, sponsor).await? {
-        Some(agents) => client.all_called(&agents).await?,
-        None => client.all_authors().await?,
+    let whose = match sponsor {
+        Some(sponsor) => Whose::AgentsOf(client.who(&sponsor).await?.swap_remove(0).grant.name),
+        None => Whose::All,
     };
-    authors.sort_by(|a, b| a.grant.name.cmp(&b.grant.name));
-    let described = authors.iter().map(|Author { id, grant, sponsor, revoked }| {
+    let (mut keys, now) = (client.keys(whose).await?, client.cluster().now());
+    keys.sort_by(|a, b| a.author.grant.name.cmp(&b.author.grant.name));
+    let paths = |limits: &Limits| {
+        limits.write.as_ref().map(|all| Vec::from_iter(all.iter().map(ToString::to_string)))
+    };
+    let described = keys.iter().filter(|_| cx.json).map(|KeyFacts { author, limits, .. }| {
+        let Author { id, grant, sponsor, revoked } = author;
         json!({
             "key": grant.key, "name": grant.name, "kind": grant.kind, "admin": grant.admin,
             "vouch": grant.vouch, "sponsor": sponsor, "revoked": revoked, "op": id,
+            "write": paths(limits), "expires": limits.expires, "expired": limits.has_expired(now),
+            "can_grant": limits.can_grant,
         })
     });
     cx.print(&json!({"keys": Vec::from_iter(described)}), |out| {
-        for Author { grant, sponsor, revoked, .. } in &authors {
+        for KeyFacts { author: Author { grant, sponsor, revoked, .. }, limits, .. } in &keys {
             let (key, name) = (out.palette.paint(style::ID, grant.key.short()), Safe::new(&grant.name));
-            match sponsor {
-                Some(sponsor) => write!(out, "{key}  {name:24} agent of {}", Safe::new(sponsor))?,
-                None if grant.kind == Kind::Node => write!(out, "{key}  {name:24} node")?,
-                None => write!(out, "{key}  {name:24} person")?,
-            }
-            let marks = [(grant.admin, ", admin"), (grant.vouch, ", may vouch"), (*revoked, ", revoked")];
-            writeln!(
-                out,
-                "{}",
-                String::from_iter(marks.iter().filter(|(on, _)| *on).map(|(_, mark)| *mark))
-            )?;
+            let mut words = vec![match sponsor {
+                Some(sponsor) => format!("agent of {sponsor}"),
+                None if grant.kind == Kind::Node => "node".into(),
+                None => "person".into(),
+            }];
+            let marks = [(grant.admin, "admin"), (grant.vouch, "may vouch"), (limits.can_grant, "may grant")];
+            words.extend(marks.into_iter().filter(|(on, _)| *on).map(|(_, mark)| mark.into()));
+            words.extend(paths(limits).map(|all| match all.is_empty() {
+                true => "read-only".into(),
+                false => format!("changes only {}", all.join(" ")),
+            }));
+            let tense = if limits.has_expired(now) { "expired" } else { "expires" };
+            words.extend(limits.expires.map(|end| format!("{tense} {}", time(end))));
+            words.extend(revoked.then(|| "revoked".into()));
+            writeln!(out, "{key}  {name:24} {}", Safe::new(&words.join(", ")))?;
         }
         Ok(())
     })

@@ -29,7 +29,10 @@ impl Keys {
     pub async fn authenticate(&self, live: &LiveView, key: PublicKey) -> Result<OpId> {
         let caller = || {
             let catalog = live.view.catalog();
-            catalog.caller(key).and_then(|grant| self.check_expiry(&catalog, grant).map(|()| grant))
+            let caller = catalog.caller(key);
+            // A damaged view is rebuilt, and the caller goes elsewhere.
+            catalog.check().or_else(|damage| live.watch(Err(damage)))?;
+            caller.and_then(|grant| self.check_expiry(&catalog, grant).map(|()| grant))
         };
         match caller() {
             Err(_) if key == self.own => Ok(OpId::default()),
@@ -42,7 +45,7 @@ impl Keys {
     }
 
     pub fn check_expiry(&self, catalog: &Catalog, grant: OpId) -> Result<()> {
-        match catalog.limits(grant).and_then(|limits| limits.expires) {
+        match catalog.limits(grant).expires {
             Some(end) if self.clock.now() >= end => {
                 fail!(Forbidden, "the key of {:?} has expired", catalog.name(grant).unwrap_or_default(); "ask for a new one")
             }

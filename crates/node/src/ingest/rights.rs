@@ -44,7 +44,7 @@ impl Rights {
     ) -> Result<(PublicKey, Position)> {
         let is_known = || {
             let catalog = live.view.catalog();
-            catalog.name(signed.op.author).is_some() && catalog.features().reaches(signed.op.level()).is_ok()
+            catalog.has_grant(signed.op.author) && catalog.features().reaches(signed.op.level()).is_ok()
         };
         if !is_known() {
             Box::pin(self.keys.learn(live, is_known)).await?;
@@ -56,9 +56,8 @@ impl Rights {
         }
         catalog.features().admits(&signed.op)?;
         self.keys.check_expiry(&catalog, signed.op.author)?;
-        let is_person = |id: &OpId| catalog.author(*id).is_some_and(|it| it.grant.kind == Kind::Person);
         if let Some(new) = signed.op.grant().filter(|new| new.kind == Kind::Agent)
-            && catalog.named(&new.name).iter().any(is_person)
+            && catalog.is_persons(&new.name)
         {
             fail!(Forbidden, "{:?} is a person's name, so an agent cannot take it", new.name; "choose another");
         }
@@ -74,7 +73,7 @@ impl Rights {
         };
         names_others
             || signed.op.edits().iter().any(|edit| !edit.terms().credits.is_empty())
-            || live.view.catalog().limits(signed.op.author).is_some_and(|limits| limits.write.is_some())
+            || live.view.catalog().limits(signed.op.author).write.is_some()
     }
 
     /// What depends on other operations, or on other nodes. Its parents are saved.
@@ -147,8 +146,16 @@ impl Rights {
     /// A key that is limited to paths changes only files that are under them now.
     async fn check_paths(&self, signed: &Signed, name: &str, context: Context<'_>) -> Result<()> {
         let view = &context.live.view;
-        let limits = view.catalog().limits(signed.op.author).filter(|it| it.write.is_some()).cloned();
-        let Some(limits) = limits.filter(|_| !context.is_import) else { return Ok(()) };
+        let limits = view.catalog().limits(signed.op.author);
+        if limits.write.is_none() || context.is_import {
+            return Ok(());
+        }
+        // Others' new files would follow such a move, even if the claim moves no file.
+        let mut moved =
+            signed.op.claim().into_iter().flat_map(|claim| &claim.moves).flat_map(|it| [&it.from, &it.to]);
+        if let Some(path) = moved.find(|path| !limits.may_write(path)) {
+            return Err(limits.refusal(name, path));
+        }
         if let Body::Publish(parts) = &signed.op.body {
             for part in parts {
                 if self.claimant(*part, context).await?.author != signed.op.author {
@@ -173,7 +180,7 @@ impl Rights {
                 }
             };
             if !limits.may_write(&path) {
-                fail!(Forbidden, "the key of {name:?} may not change {path:?}"; "ask for a wider one");
+                return Err(limits.refusal(name, &path));
             }
         }
         Ok(())

@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ogv_core::api::{self, Answer, Call, FILES_PER_READ, Reply, Request, Response};
+use ogv_core::api::{self, Answer, Call, FILES_PER_READ, Page, Reply, Request, Response, Whose};
 use ogv_core::{OpId, Result, Token, fail};
-use ogv_disk::blocking;
 use ogv_view::{Snapshot, Sought, View};
 
 use crate::query::Query;
@@ -13,6 +12,9 @@ use crate::query::bounds::page;
 use crate::query::gather::Reach;
 use crate::scheduler::Work;
 use crate::views::LiveView;
+
+/// New grants wait while a page of them is read.
+const KEYS_PER_PAGE: usize = 2000;
 
 impl Query {
     pub fn check_token(&self, token: &Token) -> Result<()> {
@@ -77,6 +79,9 @@ impl Query {
             Search { searching, from, limit } => {
                 Answer::Search(self.search(&live, searching, (from, limit), &snapshot).await?)
             }
+            Keys { whose, after } => Answer::Keys(
+                live.slowly(move |view| view.catalog().keys(&whose, after, KEYS_PER_PAGE)).await?,
+            ),
             Moved { paths, since } => {
                 self.check_token(&since)?;
                 let since = live.snapshot(&since, true).await?;
@@ -120,7 +125,9 @@ impl Query {
                 Reply::Authors(BTreeSet::from_iter(ids).into_iter().filter_map(author).collect())
             }
             Call::Grants { after } => {
-                Reply::Grants(blocking(move || live.view.catalog().authors(after, page(u32::MAX))).await)
+                let keys = move |view: &View| view.catalog().keys(&Whose::All, after, KEYS_PER_PAGE);
+                let Page { items, more } = live.slowly(keys).await?;
+                Reply::Grants(Page { items: items.into_iter().map(|facts| facts.author).collect(), more })
             }
             Call::Tags { name, after } => {
                 Reply::Tags(live.view.catalog().tags(name.as_deref(), after, page(1000), snapshot))

@@ -94,3 +94,24 @@ async fn a_node_with_a_fast_clock_raises_an_alarm_and_gives_clients_the_right_ti
     cluster.admin.on_node(NodeId(0)).cut().await.unwrap();
     assert!(cluster.admin.cluster().now().abs_diff(cluster.nodes[1].news().clock) < 20);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_limited_key_cannot_redirect_a_directory_and_an_expired_one_can_be_renewed() {
+    let cluster = Cluster::at(Level::KNOWN).await;
+    let limits = |seconds: u64| Limits {
+        write: Some(vec!["docs".into()]),
+        expires: Some(EPOCH + 1000 * seconds),
+        can_grant: false,
+    };
+    let agent = cluster.limited("bot", Some(limits(60))).await;
+    let moves = vec![DirectoryMove { from: "src".into(), to: "docs/src".into() }];
+    let edits = vec![creation("docs/f")];
+    let claim = Claim { first: None, driver: Driver::Author, edits, lists: Vec::new(), moves, read: None };
+    assert_refused(land(&agent, Body::Claim(Box::new(claim))).await, Code::Forbidden, "limited to \"docs\"");
+
+    sleep(Duration::from_secs(60)).await;
+    assert_refused(agent.cut().await, Code::Forbidden, "expired");
+    land(&cluster.admin, Body::LimitedGrant(agent_grant("bot").1, limits(120))).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    agent.cut().await.unwrap();
+}

@@ -1,6 +1,6 @@
 //! Every kind of row in a view's table. Numbers are big-endian, so that rows sort by them.
 
-use ogv_core::{OpId, RepoPath, StreamId, TrackKind};
+use ogv_core::{OpId, PublicKey, RepoPath, StreamId, TrackKind};
 
 use super::log::Space;
 use super::table::KeyBytes;
@@ -26,21 +26,30 @@ pub enum Key<'a> {
     Dictionary(u32),
     /// That some file has claimed a path beneath this.
     Directory(&'a [u8]),
-    /// The catalog's events, in the order applied.
+    /// The catalog's tags and levels, in the order applied.
     Event(u64),
     Extent(Space, u32),
     File(FileIx),
+    Grant(OpId),
+    /// A key's grants, and whether it is revoked.
+    Holder(PublicKey),
     /// The start of the history index's rows for a term of some kind.
     History(u8, &'a [u8]),
     /// What a file adds to the running sums.
     Leaves(FileIx),
+    /// That a grant is in the list of some kind for the name with this hash.
+    Listed(u8, [u8; 16], OpId),
     Manifest,
     /// That a claim moves this directory.
     Move(&'a [u8], OpId),
+    /// The number of an author or a stream, by the kind of its other row.
+    Number([u8; 1], &'a [u8]),
     /// Where an operation of this view's shards is stored.
     Operation(OpId),
     /// That a file has claimed this path at some time.
     Path(&'a [u8], FileIx),
+    /// That some key is revoked.
+    Revocations,
     /// The edits of a staged part, a part or a claim.
     Set(OpId),
     /// The page at this offset has a record of this track whose key starts like this one. Newest first.
@@ -66,6 +75,11 @@ impl Key<'_> {
             Key::Event(number) => join(&[b"e", &number.to_be_bytes()]),
             Key::Extent(space, index) => join(&[b"x", &space.0.to_be_bytes(), &index.to_be_bytes()]),
             Key::File(ix) => join(&[b"f", &ix.to_be_bytes()]),
+            Key::Grant(op) => join(&[b"g", &op.0]),
+            Key::Holder(key) => join(&[b"k", &key.0]),
+            Key::Listed(kind, name, op) => join(&[&[b'G', kind], &name, &op.0]),
+            Key::Number(kind, id) => join(&[b"N", &kind, id]),
+            Key::Revocations => join(&[b"R"]),
             Key::History(kind, term) => join(&[&[b'h', kind], term]),
             Key::Leaves(ix) => join(&[b"l", &ix.to_be_bytes()]),
             Key::Manifest => join(&[b"z"]),
@@ -99,7 +113,7 @@ impl Key<'_> {
 /// The start of a key by which rows of its kind are looked up, if they are often looked for in vain.
 pub fn filtered(key: &[u8]) -> Option<&[u8]> {
     match key.first()? {
-        b'o' => key.get(..33),
+        b'g' | b'k' | b'o' => key.get(..33),
         b'S' => key.get(..1 + SET_ID),
         b's' => key.get(..6 + SPILLED_KEY),
         b'b' => key.get(..17),

@@ -96,7 +96,7 @@ impl Storage {
         if self.is_broken() {
             fail!(Unavailable, "this node's view failed and is being reopened"; "ask another node");
         }
-        Ok(())
+        self.authors.check().and(self.streams.check())
     }
 
     /// Bounds the logs' buffers. Call it with no lock held.

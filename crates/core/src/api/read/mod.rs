@@ -2,6 +2,7 @@
 
 mod claims;
 mod conflicts;
+mod keys;
 mod log;
 mod query;
 mod search;
@@ -12,6 +13,7 @@ use std::ops::Range;
 use bytes::Bytes;
 pub use claims::*;
 pub use conflicts::*;
+pub use keys::*;
 pub use log::*;
 pub use query::*;
 pub use search::*;

@@ -39,6 +39,8 @@ pub enum Query {
     },
     /// Up to `limit` matches from `from` on.
     Search { searching: Searching, from: SearchCursor, limit: u32 },
+    /// Grants as they stand now, by ascending id.
+    Keys { whose: Whose, after: Option<OpId> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +55,7 @@ pub enum Answer {
     Changes(Page<FileChanges>),
     Moved(Vec<Option<RepoPath>>),
     Search(SearchPage),
+    Keys(Page<KeyFacts>),
 }
 
 impl Query {
@@ -70,7 +73,7 @@ impl Query {
             Query::Set(op) => (Aim::Shard(Shard::of_op(*op)), Pace::Quick),
             Query::FileLog { target, .. } => (target.aim(), Pace::Sweep),
             Query::Conflicts { .. } | Query::Log { .. } | Query::Changes { .. } => (Aim::Any, Pace::Sweep),
-            Query::Search { .. } => (Aim::Any, Pace::Sweep),
+            Query::Search { .. } | Query::Keys { .. } => (Aim::Any, Pace::Sweep),
             Query::Moved { .. } => (Aim::Any, Pace::Quick),
         }
     }

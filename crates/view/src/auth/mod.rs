@@ -1,15 +1,19 @@
-//! Keys, tags and the feature level. They are few, so every view has them all, in memory.
+//! Who may sign what, and the tags and the feature level. Every view has them all.
 
+mod grants;
+
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
+use std::sync::Arc;
 
-use ogv_core::api::{Author, Page, Tagged};
+use ogv_core::api::{Author, KeyFacts, Page, Tagged, Whose};
 use ogv_core::{
     Body, Features, Grant, Kind, Limits, OpId, Position, PublicKey, Result, Signed, Tag, Token, fail,
 };
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use self::grants::{Granted, Grants, List};
 use crate::storage::{Key, Rows};
 use crate::timeline::Snapshot;
 
@@ -46,20 +50,8 @@ impl Event {
     }
 }
 
-struct Granted {
-    grant: Grant,
-    limits: Limits,
-    by: OpId,
-    stamp: u64,
-    position: Position,
-}
-
-#[derive(Default)]
 pub struct Catalog {
-    grants: FxHashMap<OpId, Granted>,
-    by_key: FxHashMap<PublicKey, Vec<OpId>>,
-    by_name: FxHashMap<String, Vec<OpId>>,
-    revoked: BTreeSet<PublicKey>,
+    grants: Grants,
     features: Features,
     /// By stamp and id, with the author and every copy's position.
     tags: BTreeMap<(u64, OpId), (Tag, OpId, Vec<Position>)>,
@@ -69,28 +61,37 @@ pub struct Catalog {
 
 impl Catalog {
     pub(crate) fn load(genesis: &Signed, rows: &Rows) -> Result<Catalog> {
-        let mut catalog = Catalog { features: Features::of(genesis), ..Catalog::default() };
+        let (grants, features, (tags, tags_by_name)) =
+            (Grants::load(rows.clone())?, Features::of(genesis), Default::default());
+        let mut catalog = Catalog { grants, features, tags, tags_by_name, events: 0 };
         catalog.add(Event::of(genesis, Position::default()).expect("a genesis grants a key"));
-        rows.each(&Key::Event(0).kind(), |_, event| catalog.add(event))?;
-        Ok(catalog)
+        rows.each(&Key::Event(0).kind(), |_, event| {
+            catalog.events += 1;
+            catalog.add(event);
+        })?;
+        catalog.check().map(|()| catalog)
+    }
+
+    /// Fails if some look-up of a grant could not read the table, and so found nothing.
+    pub fn check(&self) -> Result<()> {
+        self.grants.check()
     }
 
     pub(crate) fn record(&mut self, event: Event, rows: &Rows) {
-        rows.put(Key::Event(self.events), &event);
+        if matches!(event.change, Change::Level(_) | Change::Tag(_)) {
+            rows.put(Key::Event(self.events), &event);
+            self.events += 1;
+        }
         self.add(event);
     }
 
     fn add(&mut self, Event { op, author, stamp, position, change }: Event) {
-        self.events += 1;
         match change {
-            Change::Grant(..) if self.grants.contains_key(&op) => {}
             Change::Grant(grant, limits) => {
-                self.by_name.entry(grant.name.clone()).or_default().push(op);
-                self.by_key.entry(grant.key).or_default().push(op);
-                self.grants.insert(op, Granted { grant, limits, by: author, stamp, position });
+                self.grants.add(op, Granted { grant, limits, by: author, stamp, position })
             }
             Change::Level(features) => self.features.merge(features),
-            Change::Revoke(key) => drop(self.revoked.insert(key)),
+            Change::Revoke(key) => self.grants.revoke(key),
             Change::Tag(tag) => {
                 self.tags_by_name.entry(tag.name.clone()).or_default().insert((stamp, op));
                 self.tags.entry((stamp, op)).or_insert((tag, author, Vec::new())).2.push(position)
@@ -102,64 +103,63 @@ impl Catalog {
         self.features
     }
 
-    /// Those for whom a grant acts: whoever granted it if it is an agent's, and so on up to a person.
-    fn sponsors<'a>(&'a self, granted: &'a Granted) -> impl Iterator<Item = &'a Granted> {
-        let above = |it: &Granted| self.grants.get(&it.by).filter(|_| it.grant.kind == Kind::Agent);
-        std::iter::successors(above(granted), move |it| above(it))
+    /// What is no grant may change nothing.
+    pub fn limits(&self, id: OpId) -> Limits {
+        let nothing = || Limits { write: Some(Vec::new()), ..Limits::default() };
+        self.grants.get(id).map_or_else(nothing, |granted| granted.limits.clone())
     }
 
-    fn sponsor<'a>(&'a self, granted: &'a Granted) -> Option<&'a Grant> {
-        self.sponsors(granted).last().map(|it| &it.grant)
-    }
-
-    /// An agent acts for its sponsors, so it stops when one of them does.
-    fn is_revoked(&self, granted: &Granted) -> bool {
-        let mut all = self.sponsors(granted).chain([granted]);
-        !self.revoked.is_empty() && all.any(|it| self.revoked.contains(&it.grant.key))
-    }
-
-    pub fn limits(&self, id: OpId) -> Option<&Limits> {
-        self.grants.get(&id).map(|granted| &granted.limits)
-    }
-
-    /// The grants of this name, revoked or not.
-    pub fn named(&self, name: &str) -> &[OpId] {
-        self.by_name.get(name).map_or(&[], |ids| ids)
+    /// Whether some person has this name, revoked or not.
+    pub fn is_persons(&self, name: &str) -> bool {
+        !self.grants.listed(List::PeopleNamed(name), None, 1).is_empty()
     }
 
     /// The grants of this key, revoked or not.
-    pub fn of_key(&self, key: PublicKey) -> &[OpId] {
-        self.by_key.get(&key).map_or(&[], |ids| ids)
+    pub fn of_key(&self, key: PublicKey) -> Vec<OpId> {
+        self.grants.holder(key).map_or(Vec::new(), |holder| holder.grants.clone())
     }
 
     pub fn author(&self, id: OpId) -> Option<Author> {
-        let granted = self.grants.get(&id)?;
-        let sponsor = self.sponsor(granted).map(|sponsor| sponsor.name.clone());
-        Some(Author { id, grant: granted.grant.clone(), sponsor, revoked: self.is_revoked(granted) })
+        let granted = self.grants.get(id)?;
+        let sponsor = self.grants.sponsors(&granted).last().map(|sponsor| sponsor.grant.name.clone());
+        Some(Author { id, grant: granted.grant.clone(), sponsor, revoked: self.grants.is_revoked(&granted) })
     }
 
     /// By ascending id.
-    pub fn authors(&self, after: Option<OpId>, limit: usize) -> Page<Author> {
-        let ids = BTreeSet::from_iter(self.grants.keys().copied().filter(|id| Some(*id) > after));
-        Page::of(ids.into_iter().take(limit + 1).filter_map(|id| self.author(id)).collect(), limit)
-    }
-
-    pub fn name(&self, id: OpId) -> Option<&str> {
-        self.grants.get(&id).map(|granted| granted.grant.name.as_str())
-    }
-
-    /// The grant that `key` acts under: of those in force, the one with most rights, then the oldest.
-    pub fn caller(&self, key: PublicKey) -> Result<OpId> {
-        let Some(ids) = self.by_key.get(&key) else {
-            fail!(
-                UnknownKey,
-                "the key {key} has no grant in this repository"; "ask an admin to grant it"
-            );
+    pub fn keys(&self, whose: &Whose, after: Option<OpId>, limit: usize) -> Result<Page<KeyFacts>> {
+        let facts = |id| {
+            let granted = self.grants.get(id)?;
+            Some(KeyFacts { author: self.author(id)?, limits: granted.limits.clone(), by: granted.by })
         };
-        let in_force =
-            ids.iter().map(|id| (&self.grants[id], *id)).filter(|(granted, _)| !self.is_revoked(granted));
-        match in_force.min_by_key(|(it, id)| (!it.grant.admin, it.grant.kind == Kind::Agent, it.stamp, *id)) {
+        let found = self.grants.find(whose, after, limit + 1).into_iter().filter_map(facts).collect();
+        self.check().map(|()| Page::of(found, limit))
+    }
+
+    pub fn has_grant(&self, id: OpId) -> bool {
+        self.grants.get(id).is_some()
+    }
+
+    pub fn name(&self, id: OpId) -> Option<String> {
+        self.grants.get(id).map(|granted| granted.grant.name.clone())
+    }
+
+    /// The grant that `key` acts under: of those not revoked, one that lasts longest, then has most rights, then is oldest.
+    pub fn caller(&self, key: PublicKey) -> Result<OpId> {
+        let holder = self.grants.holder(key).filter(|holder| !holder.grants.is_empty());
+        let granted = holder
+            .iter()
+            .flat_map(|holder| &holder.grants)
+            .filter_map(|&id| Some((self.grants.get(id)?, id)));
+        let best = granted.filter(|(it, _)| !self.grants.is_revoked(it)).min_by_key(|(it, id)| {
+            let end = Reverse(it.limits.expires.unwrap_or(u64::MAX));
+            (end, !it.grant.admin, it.grant.kind == Kind::Agent, it.stamp, *id)
+        });
+        self.check()?;
+        match best {
             Some((_, id)) => Ok(id),
+            None if holder.is_none() => {
+                fail!(UnknownKey, "the key {key} has no grant in this repository"; "ask an admin to grant it")
+            }
             None => fail!(
                 RevokedKey,
                 "the key {key}, or its sponsor's, is revoked; ask an admin to grant a new one"
@@ -170,30 +170,39 @@ impl Catalog {
     /// Checks that the author of `signed` may make it. Gives the key that must have signed it, and where
     /// its grant is stored.
     pub fn authorise(&self, signed: &Signed) -> Result<(PublicKey, Position)> {
+        let verdict = self.judge(signed);
+        self.check().and(verdict)
+    }
+
+    fn judge(&self, signed: &Signed) -> Result<(PublicKey, Position)> {
         let id = signed.op.author;
-        let Some(author) = self.grants.get(&id) else {
+        let Some(author) = self.grants.get(id) else {
             fail!(
                 UnknownKey,
                 "the operation's author, {id}, is no grant in this repository; have the key granted first"
             );
         };
         let Grant { key, name, admin, .. } = &author.grant;
-        if self.is_revoked(author) {
+        if self.grants.is_revoked(&author) {
             fail!(
                 RevokedKey,
                 "the key of {name:?}, or its sponsor's, is revoked; ask an admin to grant a new one"
             );
         }
         author.grant.permits_within(&author.limits, &signed.op)?;
+        let grants_of =
+            |key| Vec::from_iter(self.of_key(key).into_iter().filter_map(|id| self.grants.get(id)));
         match &signed.op.body {
             Body::Grant(new) | Body::LimitedGrant(new, _)
-                if !admin && self.of_key(new.key).iter().any(|other| self.grants[other].by != id) =>
+                if !admin && grants_of(new.key).iter().any(|other| other.by != id) =>
             {
                 fail!(Forbidden, "someone else has granted the key {} already; make a new key", new.key)
             }
             Body::Revoke(target) if !admin && target != key => {
-                let is_theirs = |other| self.sponsors(&self.grants[other]).any(|it| it.grant.key == *key);
-                if self.of_key(*target).is_empty() || !self.of_key(*target).iter().all(is_theirs) {
+                let grants = grants_of(*target);
+                let is_theirs =
+                    |other: &Arc<Granted>| self.grants.sponsors(other).any(|it| it.grant.key == *key);
+                if grants.is_empty() || !grants.iter().all(is_theirs) {
                     fail!(
                         Forbidden,
                         "{name:?} may revoke only their own key and their own agents'; ask an admin"

@@ -1,0 +1,189 @@
+//! Every grant and revocation. They are in the table, and only those in use are in memory.
+
+use std::ops::ControlFlow;
+use std::sync::{Arc, OnceLock};
+
+use ogv_core::api::Whose;
+use ogv_core::{Error, Grant, Hash, Kind, Limits, OpId, Position, PublicKey, Result};
+use quick_cache::sync::Cache;
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+
+use crate::storage::{Key, Rows};
+
+/// How many grants, and how many keys, are kept in memory.
+const CACHED: usize = 1 << 15;
+/// The most keys that are found by their first digits.
+const KEYS_BY_START: usize = 1000;
+
+#[derive(Serialize, Deserialize)]
+pub struct Granted {
+    pub grant: Grant,
+    pub limits: Limits,
+    pub by: OpId,
+    pub stamp: u64,
+    pub position: Position,
+}
+
+/// What is known of a key.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Holder {
+    pub grants: Vec<OpId>,
+    pub is_revoked: bool,
+}
+
+/// The lists that a grant can be in.
+#[derive(Clone, Copy)]
+pub enum List<'a> {
+    All,
+    Admins,
+    Named(&'a str),
+    PeopleNamed(&'a str),
+    AgentsOf(&'a str),
+}
+
+impl List<'_> {
+    fn key(self, op: OpId) -> Key<'static> {
+        let (kind, name) = match self {
+            List::All => (b'*', ""),
+            List::Admins => (b'a', ""),
+            List::Named(name) => (b'n', name),
+            List::PeopleNamed(name) => (b'p', name),
+            List::AgentsOf(name) => (b's', name),
+        };
+        Key::Listed(kind, Hash::of(name.as_bytes()).0.as_chunks().0[0], op)
+    }
+}
+
+type Recent<K, V> = Cache<K, Arc<V>, quick_cache::UnitWeighter, FxBuildHasher>;
+
+/// A look-up that cannot read the table finds nothing, and [`Grants::check`] fails from then on.
+pub struct Grants {
+    rows: Rows,
+    grants: Recent<OpId, Granted>,
+    holders: Recent<PublicKey, Holder>,
+    has_revoked: bool,
+    failure: OnceLock<Error>,
+}
+
+impl Grants {
+    pub fn load(rows: Rows) -> Result<Self> {
+        fn recent<K: Eq + std::hash::Hash, V>() -> Recent<K, V> {
+            Cache::with(CACHED / 32, CACHED as u64, Default::default(), FxBuildHasher, Default::default())
+        }
+        let has_revoked = rows.get::<()>(Key::Revocations)?.is_some();
+        Ok(Self { rows, grants: recent(), holders: recent(), has_revoked, failure: OnceLock::new() })
+    }
+
+    /// Call it after the look-ups that an answer rests on.
+    pub fn check(&self) -> Result<()> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    fn noted<T: Default>(&self, read: Result<T>) -> T {
+        read.map_err(|error| self.failure.set(error)).unwrap_or_default()
+    }
+
+    pub fn get(&self, id: OpId) -> Option<Arc<Granted>> {
+        self.grants.get(&id).or_else(|| {
+            let granted = Arc::new(self.noted(self.rows.get::<Granted>(Key::Grant(id)))?);
+            self.grants.insert(id, granted.clone());
+            Some(granted)
+        })
+    }
+
+    /// `None` if the key has never been granted or revoked.
+    pub fn holder(&self, key: PublicKey) -> Option<Arc<Holder>> {
+        self.holders.get(&key).or_else(|| {
+            let holder = Arc::new(self.noted(self.rows.get::<Holder>(Key::Holder(key)))?);
+            self.holders.insert(key, holder.clone());
+            Some(holder)
+        })
+    }
+
+    /// Those for whom a grant acts: whoever granted it if it is an agent's, and so on up to a person.
+    pub fn sponsors(&self, granted: &Granted) -> impl Iterator<Item = Arc<Granted>> {
+        let above = |it: &Granted| (it.grant.kind == Kind::Agent).then(|| self.get(it.by)).flatten();
+        std::iter::successors(above(granted), move |it| above(it))
+    }
+
+    /// An agent acts for its sponsors, so it stops when one of them does.
+    pub fn is_revoked(&self, granted: &Granted) -> bool {
+        let is_revoked = |key| self.holder(key).is_some_and(|holder| holder.is_revoked);
+        self.has_revoked
+            && (is_revoked(granted.grant.key) || self.sponsors(granted).any(|it| is_revoked(it.grant.key)))
+    }
+
+    /// A second copy changes nothing.
+    pub fn add(&mut self, id: OpId, granted: Granted) {
+        if self.get(id).is_some() {
+            return;
+        }
+        let (Grant { key, name, kind, admin, .. }, sponsor) =
+            (&granted.grant, self.sponsors(&granted).last());
+        let lists = [
+            Some(List::All),
+            Some(List::Named(name)),
+            admin.then_some(List::Admins),
+            (*kind == Kind::Person).then_some(List::PeopleNamed(name)),
+            sponsor.as_ref().map(|sponsor| List::AgentsOf(&sponsor.grant.name)),
+        ];
+        lists.into_iter().flatten().for_each(|list| self.rows.put(list.key(id), &()));
+        self.change_holder(*key, |holder| holder.grants.push(id));
+        self.rows.put(Key::Grant(id), &granted);
+    }
+
+    pub fn revoke(&mut self, key: PublicKey) {
+        self.change_holder(key, |holder| holder.is_revoked = true);
+        self.rows.put(Key::Revocations, &());
+        self.has_revoked = true;
+    }
+
+    fn change_holder(&mut self, key: PublicKey, change: impl FnOnce(&mut Holder)) {
+        let mut holder = self.holder(key).map(Arc::unwrap_or_clone).unwrap_or_default();
+        change(&mut holder);
+        self.rows.put(Key::Holder(key), &holder);
+        self.holders.remove(&key);
+    }
+
+    /// Up to `count` of a list's grants, by ascending id.
+    pub fn listed(&self, list: List, after: Option<OpId>, count: usize) -> Vec<OpId> {
+        let (first, mut ids) = (list.key(after.unwrap_or_default()).bytes(), Vec::new());
+        let scanned = self.rows.scan(&first[..first.len() - size_of::<OpId>()], &first, |key, ()| {
+            ids.extend(key.last_chunk().copied().map(OpId).filter(|id| Some(*id) > after));
+            Ok(if ids.len() < count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        });
+        self.noted(scanned.map(|_| ids))
+    }
+
+    /// Up to `count` grants, by ascending id.
+    pub fn find(&self, whose: &Whose, after: Option<OpId>, count: usize) -> Vec<OpId> {
+        let mut ids = match whose {
+            Whose::All => return self.listed(List::All, after, count),
+            Whose::Admins => return self.listed(List::Admins, after, count),
+            Whose::Named(name) => return self.listed(List::Named(name), after, count),
+            Whose::AgentsOf(name) => return self.listed(List::AgentsOf(name), after, count),
+            Whose::Grant(id) => vec![*id],
+            Whose::KeyStart(digits) => self.by_key_start(digits),
+        };
+        ids.sort_unstable();
+        ids.into_iter().filter(|id| Some(*id) > after).take(count).collect()
+    }
+
+    fn by_key_start(&self, digits: &str) -> Vec<OpId> {
+        let bound = |filler: &str| {
+            Some(Key::Holder((digits.to_owned() + &filler.repeat(64)).get(..64)?.parse().ok()?))
+        };
+        let (Some(first), Some(last), mut ids) = (bound("0"), bound("f"), Vec::new()) else {
+            return Vec::new();
+        };
+        let scanned = self.rows.scan(&first.kind(), &first.bytes(), |key, holder: Holder| {
+            if key > &last.bytes()[..] || ids.len() >= KEYS_BY_START {
+                return Ok(ControlFlow::Break(()));
+            }
+            ids.extend(holder.grants);
+            Ok(ControlFlow::Continue(()))
+        });
+        self.noted(scanned.map(|_| ids))
+    }
+}

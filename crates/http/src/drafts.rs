@@ -39,9 +39,15 @@ pub struct Wish {
     move_directories: Vec<DirectoryMove>,
     /// Instead of those: takes back what is left of some operations.
     undo: Option<Undoing>,
+    /// Instead: grants a key to an agent.
+    grant: Option<crate::keys::NewKey>,
+    /// Instead: stops this public key, and the agents that it has granted, for good.
+    revoke: Option<String>,
     /// Lets each file apply or be held alone. Otherwise the change lands whole, or is held whole.
     #[serde(default)]
     each_file: bool,
+    /// Lands only if nothing has changed since a cut. Otherwise its outcome is not `saved`, and it leaves no conflict.
+    if_unchanged: Option<Unchanged>,
     /// Gives only `foreseen`, and no operations.
     #[serde(default)]
     dry_run: bool,
@@ -52,6 +58,20 @@ pub struct Wish {
 struct DirectoryMove {
     path: Text,
     to: Text,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Unchanged {
+    /// A token or a tag.
+    since: String,
+    /// Only these files or directories count. The default is the whole tree.
+    #[serde(default)]
+    paths: Vec<Text>,
+}
+
+pub fn typed(paths: Vec<Text>) -> Result<Vec<RepoPath>> {
+    paths.into_iter().map(|path| path.into_bytes().map(RepoPath::as_typed)).collect()
 }
 
 /// Either `op`, or `author` or `labels`.
@@ -179,8 +199,31 @@ impl Wish {
             .drafting_for(client.welcome().await?.caller.id)
             .with_labels(std::mem::take(&mut self.labels));
         let (message, dry_run) = (std::mem::take(&mut self.message), self.dry_run);
+        if self.grant.is_some() || self.revoke.is_some() {
+            let is_alone = self.create.len() + self.change.len() + self.move_directories.len() == 0;
+            let outgoing = match (self.grant, self.revoke) {
+                (grant, revoke)
+                    if !is_alone || dry_run || self.undo.is_some() || grant.is_some() && revoke.is_some() =>
+                {
+                    fail!(Malformed, "a `grant` or a `revoke` stands alone"; "make it a draft of its own")
+                }
+                (Some(new), _) => Box::pin(new.sign(&client, &message)).await?,
+                (_, key) => client.sign_revocation(key.unwrap_or_default().parse()?, &message)?,
+            };
+            let (op, operations) =
+                (Some(outgoing.signed.id.to_string()), vec![Envelope::unsigned(&outgoing)]);
+            return Ok(Drafted { op, operations, foreseen: None });
+        }
         let takes_away = self.undo.is_some() || self.change.iter().any(|change| change.decide.is_some());
-        let plan = self.plan(&client).await?;
+        let condition = self.if_unchanged.take();
+        if condition.is_some() && takes_away {
+            fail!(Malformed, "`if_unchanged` is for edits, and not for a decision or an undo");
+        }
+        let mut plan = self.plan(&client).await?;
+        if let Some(Unchanged { since, paths }) = condition {
+            let since = Box::pin(client.at_named(&since)).await?.token();
+            client.require_unchanged(&mut plan, &since, typed(paths)?)?;
+        }
         let foreseen = if dry_run || takes_away || !plan.draft.account.left.is_empty() {
             Some(Box::pin(client.dry_run(plan.clone())).await?.into())
         } else {
@@ -198,10 +241,7 @@ impl Wish {
             if create.len() + change.len() + move_directories.len() > 0 {
                 fail!(Malformed, "an undo stands alone"; "make the other changes in a draft of their own");
             }
-            let paths = paths
-                .into_iter()
-                .map(|path| path.into_bytes().map(RepoPath::as_typed))
-                .collect::<Result<_>>()?;
+            let paths = typed(paths)?;
             return Box::pin(client.plan_undo(&Undo { op, author, labels, paths })).await;
         }
         let (decisions, edits): (Vec<_>, Vec<_>) =

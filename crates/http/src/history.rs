@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use futures::{StreamExt, TryStreamExt};
-use ogv_client::Search;
+use ogv_client::{Client, Search};
 use ogv_core::api::OpKind;
 use ogv_core::{FileId, OpId, RepoPath, Result};
 use serde::{Deserialize, Serialize};
@@ -25,10 +25,12 @@ pub struct Conditions {
     from: Option<u64>,
     /// The stamp to stop before.
     until: Option<u64>,
+    /// A token or a tag. Only the operations that it lacks are listed.
+    since: Option<String>,
 }
 
 impl Conditions {
-    fn search(self, scope: RepoPath, after: Option<OpId>) -> Result<Search> {
+    async fn search(self, client: &Client, scope: RepoPath, after: Option<OpId>) -> Result<Search> {
         let label = self
             .label
             .as_deref()
@@ -38,7 +40,7 @@ impl Conditions {
             author: self.author,
             stamps: Search::between(self.from, self.until),
             scope,
-            since: None,
+            since: client.token_named(self.since.as_deref()).await?,
             after,
             with_carriers: true,
         })
@@ -92,7 +94,8 @@ pub async fn log(
     Params(conditions): Params<Conditions>,
     Params(paging): Params<Paging>,
 ) -> Answer<Page<Logged>> {
-    let search = conditions.search(scope.path(), paging.cursor(|cursor| cursor.parse().ok())?)?;
+    let search =
+        conditions.search(&client, scope.path(), paging.cursor(|cursor| cursor.parse().ok())?).await?;
     let (exact, limit) = (client.snapshot().await?, paging.limit() as usize);
     let logged = |ogv_client::Logged { credit, kind, message, labels, parents, files }| {
         let (op, vouched) =

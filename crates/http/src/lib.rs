@@ -9,10 +9,12 @@ mod error;
 mod files;
 mod history;
 mod json;
+mod keys;
 mod operations;
 mod outcomes;
 mod query;
 mod repository;
+mod search;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -104,6 +106,7 @@ fn calls() -> OpenApiRouter {
         .routes(routes!(files::raw))
         .routes(routes!(files::list))
         .routes(routes!(files::changes))
+        .routes(routes!(search::search))
         .routes(routes!(conflicts::conflicts))
         .routes(routes!(conflicts::sides))
         .routes(routes!(conflicts::conflict))

@@ -100,7 +100,11 @@ pub async fn submit(Caller(client): Caller, body: Bytes) -> Result<Response, Fai
     let results = Vec::from_iter(results);
     let error = results.iter().find_map(|result| result.as_ref().err()).cloned();
     let outcome = match last.filter(|_| error.is_none()) {
-        Some(last) => Box::pin(client.outcome_of(&Signed::decode(last)?)).await.ok().map(Outcome::from),
+        Some(last) => {
+            let last = Signed::decode(last)?;
+            let outcome = async { client.with_condition(client.outcome_of(&last).await?).await };
+            Box::pin(outcome).await.ok().map(Outcome::from)
+        }
         None => None,
     };
     let verdicts = results.into_iter().map(|result| match result {

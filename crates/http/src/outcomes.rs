@@ -18,6 +18,8 @@ const WAIT: Duration = Duration::from_secs(20);
 
 #[derive(Serialize, ToSchema)]
 pub struct Outcome {
+    /// False of a draft, and of a change whose `if_unchanged` did not hold. Then `files` are those that had changed.
+    saved: bool,
     /// Whether any of it is out of the tree.
     held: bool,
     /// The ids of the open conflicts that name it, whether it is in the tree or held.
@@ -60,7 +62,7 @@ struct Lost {
 }
 
 impl From<Landed> for Outcome {
-    fn from(Landed { held, conflicts, files, left, removed, dropped, token, .. }: Landed) -> Self {
+    fn from(Landed { saved, held, conflicts, files, left, removed, dropped, token, .. }: Landed) -> Self {
         let file = |it: ogv_client::Outcome| FileOutcome {
             path: Text::of(&it.path.0),
             fate: it.fate.name(),
@@ -75,7 +77,16 @@ impl From<Landed> for Outcome {
         };
         let [removed, dropped] = [removed, dropped].map(|all| all.into_iter().map(lost).collect());
         let (files, token) = (files.into_iter().map(file).collect(), token.to_string());
-        Self { held, conflicts: strings(conflicts), files, left: left.collect(), removed, dropped, token }
+        Self {
+            saved,
+            held,
+            conflicts: strings(conflicts),
+            files,
+            left: left.collect(),
+            removed,
+            dropped,
+            token,
+        }
     }
 }
 
@@ -94,9 +105,9 @@ pub struct Asked {
 pub async fn outcome(Caller(client): Caller, Params(Asked { id, wait }): Params<Asked>) -> Answer<Outcome> {
     let op = id.parse()?;
     if wait && let Some(decided) = client.decided_within(op, WAIT).await? {
-        return Ok(Json(decided.into()));
+        return Ok(Json(client.with_condition(decided).await?.into()));
     }
-    Ok(Json(client.outcome(op).await?.into()))
+    Ok(Json(client.with_condition(client.outcome(op).await?).await?.into()))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -62,6 +62,8 @@ arguments! {
         pub end: Option<u32>,
         /// From your last read of this file, if you have read some of it.
         pub version: Option<String>,
+        /// Look at the past: a tag, an operation's id, or a time such as 2026-01-31T09:00Z.
+        pub at: Option<String>,
     }
 
     pub struct List {
@@ -75,6 +77,34 @@ arguments! {
         pub after: Option<String>,
     }
 
+    pub struct Search {
+        /// A regular expression that a line must match, as for ripgrep. Without it, files are found by `name`.
+        pub pattern: Option<String>,
+        /// Only in this file or directory.
+        #[serde(default)]
+        pub path: String,
+        /// Only files whose name has this text or fits this glob, such as `*.py`.
+        pub name: Option<String>,
+        /// Take the pattern as plain text.
+        #[serde(default)]
+        pub fixed: bool,
+        /// Match only whole words.
+        #[serde(default)]
+        pub word: bool,
+        #[serde(default)]
+        pub ignore_case: bool,
+        /// List only the files that have a match.
+        #[serde(default)]
+        pub files_only: bool,
+        /// Lines to show around each match, up to 10.
+        #[serde(default)]
+        pub context: u32,
+        /// Look at the past: a tag, an operation's id, or a time such as 2026-01-31T09:00Z.
+        pub at: Option<String>,
+        /// From the last page.
+        pub after: Option<String>,
+    }
+
     pub struct Log {
         /// Only operations on this file or directory.
         #[serde(default)]
@@ -84,6 +114,8 @@ arguments! {
         /// Only those with all these labels, such as model and run.
         #[serde(default)]
         pub labels: BTreeMap<String, String>,
+        /// Only those after this tag, operation or time.
+        pub since: Option<String>,
         /// Go on after this operation.
         pub after: Option<String>,
     }
@@ -128,6 +160,9 @@ arguments! {
         /// Replace `old` everywhere.
         #[serde(default)]
         pub all: bool,
+        /// With `all`: only where `old` is a whole word, as for a rename.
+        #[serde(default)]
+        pub word: bool,
         pub content: Option<String>,
         pub move_to: Option<String>,
         #[serde(default)]
@@ -147,6 +182,9 @@ signing! {
         /// Replace it everywhere instead.
         #[serde(default)]
         pub all: bool,
+        /// With `all`: only where `old` is a whole word, as for a rename.
+        #[serde(default)]
+        pub word: bool,
         /// From the first line of your last read of this file. It stays good through your own changes.
         #[serde(skip_serializing)]
         pub version: Option<String>,
@@ -179,6 +217,8 @@ signing! {
         /// Let each file apply or be held alone.
         #[serde(default)]
         pub each_file: bool,
+        /// The `cut` of a search. The change then lands only if nothing within that search's path has changed since.
+        pub if_unchanged: Option<String>,
         /// Say what would happen, and save nothing.
         #[serde(default)]
         pub dry_run: bool,

@@ -6,6 +6,7 @@ mod calls;
 mod conflicts;
 mod page;
 mod reading;
+mod search;
 mod sides;
 mod tools;
 mod writing;
@@ -45,6 +46,7 @@ struct Memory {
     /// The cut at which it last learnt where directories are.
     oriented: Option<Token>,
     sent: calls::Record,
+    searches: search::Cuts,
     /// What the agent last called itself.
     model: Option<String>,
 }

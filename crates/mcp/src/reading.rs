@@ -55,8 +55,14 @@ impl args::Lines {
 impl Agent {
     /// Fetches the whole file, so that a later change to any of it is against this moment.
     pub async fn read_lines(&self, asked: args::Read) -> Result<String> {
-        let (version, asked) =
-            (asked.version, args::Lines { path: asked.path, start: asked.start, end: asked.end });
+        let args::Read { path: named, start, end, version, at } = asked;
+        let asked = args::Lines { path: named, start, end };
+        if let Some(at) = at {
+            // What is past gives no version, as a change against it would only be held.
+            let view = self.latest().await?.at_named(&at).await?.read_path(path(&asked.path)).await?;
+            let (page, shown, _) = fill(&view, asked.range()?);
+            return Ok(asked.frame(&view, shown, &page, None));
+        }
         let (range, mut memory) = (asked.range()?, self.memory.lock().await);
         let client = self.latest().await?;
         memory.oriented.get_or_insert_with(|| client.token());
@@ -66,21 +72,7 @@ impl Agent {
                 memory.reader.forget(&path(&asked.path));
             }
         })?;
-        let (mut page, mut shown) = (Page::new(TEXT_BYTES), range.start..range.start);
-        if !is_shown_as_text(&view) {
-            let version = memory.reader.show(view.clone(), 0..usize::MAX, version.as_deref());
-            return Ok(asked.frame(&view, shown, &page, Some(&version)));
-        }
-        let mut is_cut = false;
-        for line in split_lines(&view.lines.text).skip(range.start as usize).take(range.len()) {
-            let text = page::line(line, TEXT_BYTES);
-            if !page.add(&format!("{}\t{text}", shown.end + 1)) {
-                break;
-            }
-            (shown.end, is_cut) = (shown.end + 1, text.len() > TEXT_BYTES);
-        }
-        // A line that is cut short fills a page alone, and does not count as read.
-        let read = shown.start as usize..shown.end as usize - usize::from(is_cut);
+        let (page, shown, read) = fill(&view, range);
         let version = memory.reader.show(view.clone(), read, version.as_deref());
         Ok(asked.frame(&view, shown, &page, Some(&version)))
     }
@@ -153,6 +145,7 @@ impl Agent {
             scope,
             author: asked.author,
             labels: asked.labels,
+            since: client.token_named(asked.since.as_deref()).await?,
             after,
             ..Search::default()
         });
@@ -178,6 +171,24 @@ impl Agent {
         }
         if page.text.is_empty() { none(client, "operations", &asked.path).await } else { Ok(page.text) }
     }
+}
+
+/// A page from the start of `range`, the lines that it shows, and those that count as read.
+fn fill(view: &FileView, range: Range<u32>) -> (Page, Range<u32>, Range<usize>) {
+    let (mut page, mut shown, mut is_cut) = (Page::new(TEXT_BYTES), range.start..range.start, false);
+    if !is_shown_as_text(view) {
+        return (page, shown, 0..usize::MAX);
+    }
+    for line in split_lines(&view.lines.text).skip(range.start as usize).take(range.len()) {
+        let text = page::line(line, TEXT_BYTES);
+        if !page.add(&format!("{}\t{text}", shown.end + 1)) {
+            break;
+        }
+        (shown.end, is_cut) = (shown.end + 1, text.len() > TEXT_BYTES);
+    }
+    // A line that is cut short fills a page alone, and does not count as read.
+    let read = shown.start as usize..shown.end as usize - usize::from(is_cut);
+    (page, shown, read)
 }
 
 /// An empty answer, which a misspelt path would give too.

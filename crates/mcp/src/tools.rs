@@ -52,7 +52,13 @@ impl Agent {
         self.answer(unless_cancelled(&call, self.list_paths(list)).await)
     }
 
-    /// Replace exact text in a file that you have read, and save it for everyone at once.
+    /// Find lines in the whole repository, with their authors, or find files by name. You can `edit` what a pattern finds without reading it.
+    #[tool(annotations(read_only_hint = true, open_world_hint = false))]
+    async fn search(&self, call: Call, Parameters(search): Parameters<args::Search>) -> Answer {
+        self.answer(unless_cancelled(&call, self.search_tree(search)).await)
+    }
+
+    /// Replace exact text in a file that you have read or searched, and save it for everyone at once.
     #[tool(annotations(
         read_only_hint = false,
         destructive_hint = true,
@@ -60,8 +66,8 @@ impl Agent {
         open_world_hint = false
     ))]
     async fn edit(&self, call: Call, Parameters(edit): Parameters<args::Edit>) -> Answer {
-        let (why, args::Edit { path, old, new, all, version, .. }) = (edit.why(), edit);
-        let step = Step { path, old: Some(old), new: Some(new), all, version, ..Step::default() };
+        let (why, args::Edit { path, old, new, all, word, version, .. }) = (edit.why(), edit);
+        let step = Step { path, old: Some(old), new: Some(new), all, word, version, ..Step::default() };
         self.answer(self.save(&call, step.into(), why).await)
     }
 
@@ -115,15 +121,9 @@ impl Agent {
         open_world_hint = false
     ))]
     async fn land(&self, call: Call, Parameters(land): Parameters<args::Land>) -> Answer {
-        let why = land.why();
-        self.answer(
-            self.save(
-                &call,
-                Request::Change { steps: land.changes, each_file: land.each_file, dry_run: land.dry_run },
-                why,
-            )
-            .await,
-        )
+        let (why, args::Land { changes, each_file, if_unchanged, dry_run, .. }) = (land.why(), land);
+        let request = Request::Change { steps: changes, each_file, if_unchanged, dry_run };
+        self.answer(self.save(&call, request, why).await)
     }
 
     /// Show who wrote each line of a file, and in which operation.

@@ -15,14 +15,14 @@ use crate::{Agent, Memory};
 /// What a tool that writes is asked to do.
 #[derive(Serialize)]
 pub enum Request {
-    Change { steps: Vec<args::Step>, each_file: bool, dry_run: bool },
+    Change { steps: Vec<args::Step>, each_file: bool, if_unchanged: Option<String>, dry_run: bool },
     Decide(args::Decide),
     Undo(args::Undo),
 }
 
 impl From<args::Step> for Request {
     fn from(step: args::Step) -> Self {
-        Self::Change { steps: vec![step], each_file: false, dry_run: false }
+        Self::Change { steps: vec![step], each_file: false, if_unchanged: None, dry_run: false }
     }
 }
 
@@ -75,6 +75,7 @@ impl Agent {
             let (verdict, files) = (if foreseen.held { "be held" } else { "land" }, files(&foreseen));
             return Ok(format!("Nothing was saved. It would {verdict}, in {files}.{}", details(&foreseen)));
         }
+        let has_condition = plan.draft.claiming.read.is_some();
         let reorients = !plan.draft.claiming.moves.is_empty() || !plan.draft.account.left.is_empty();
         intended.iter().for_each(|intended| memory.reader.sending(intended));
         let landed = client.land(plan, &message).await;
@@ -88,6 +89,10 @@ impl Agent {
             news: News::Delivered,
         };
         let (landed, reader) = (note(memory, call, sent, landed)?, &mut memory.reader);
+        if has_condition && !landed.saved {
+            let changed = files(&landed);
+            fail!(Invalid, "nothing was saved, as {changed} changed after that search"; "search again, and make the change from that");
+        }
         if reorients {
             memory.oriented = Some(landed.token.clone());
         }
@@ -125,12 +130,16 @@ fn note(memory: &mut Memory, call: &Call, sent: Sent, landed: Result<Landed>) ->
 async fn prepare(client: &Client, memory: &Memory, request: Request) -> Result<Prepared> {
     let reader = &memory.reader;
     Ok(match request {
-        Request::Change { steps, each_file, dry_run } => {
+        Request::Change { steps, each_file, if_unchanged, dry_run } => {
             let steps = steps.into_iter().map(args::Step::parse).collect::<Result<_>>()?;
             let mut intended = reader.plan(client, steps).await?;
             let mut plan =
                 client.plan_as_of(memory.oriented.clone(), std::mem::take(&mut intended.changes)).await?;
             plan.each_file = each_file;
+            if let Some(cut) = if_unchanged {
+                let (since, scope) = memory.searches.get(&cut)?;
+                client.require_unchanged(&mut plan, since, vec![scope.clone()])?;
+            }
             Prepared { plan, dry_run, intended: Some(intended), decides: None }
         }
         Request::Decide(args::Decide { id, state, keep, old, new, content, version, .. }) => {
@@ -165,6 +174,8 @@ async fn prepare(client: &Client, memory: &Memory, request: Request) -> Result<P
 impl args::Step {
     fn parse(self) -> Result<Step> {
         let intent = match (self.old, self.new, self.content, self.move_to, self.delete) {
+            _ if self.word && !self.all => fail!(Invalid, "`word` goes with `all`"),
+            (Some(old), Some(new), None, None, false) if self.word => Intent::Rename { old, new },
             (Some(old), Some(new), None, None, false) => Intent::Replace { old, new, every: self.all },
             (None, None, Some(content), None, false) => Intent::Write(content),
             (None, None, None, Some(to), false) => Intent::Move(path(&to)),

@@ -10,7 +10,7 @@ import ogv
 import pytest
 
 pytestmark = pytest.mark.anyio
-READING = {"read", "list", "blame", "log", "conflicts", "show", "wait"}
+READING = {"read", "list", "blame", "log", "conflicts", "show", "wait", "search"}
 START = "one\ntwo\nthree\nfour\nfive\n"
 
 

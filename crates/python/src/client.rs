@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use ogv_client::{Choice, Difference, Grain, Home, Listing, Options, Plan, Search, Undo, Watching, read_key};
-use ogv_core::api::Content;
-use ogv_core::{Code, Entry, Result, Wanted, fail};
+use ogv_core::api::{Content, Searching};
+use ogv_core::{Code, Entry, Grant, Kind, Limits, Result, Wanted, fail};
 use pyo3::exceptions::{PyTimeoutError, PyValueError};
 use pyo3::prelude::*;
 
@@ -66,8 +66,7 @@ pub fn connect(url: String, key: Option<PathBuf>, labels: Labels, timeout: Optio
 
 fn warn_if_incomplete(py: Python<'_>, client: &ogv_client::Client) -> PyResult<()> {
     if !client.is_complete() {
-        let category = py.import("ogv")?.getattr("IncompleteWarning")?;
-        py.import("warnings")?.call_method1("warn", (ogv_client::INCOMPLETE, category))?;
+        records::warn(py, ogv_client::INCOMPLETE)?;
     }
     Ok(())
 }
@@ -232,6 +231,41 @@ impl Client {
         self.job(work, plain)
     }
 
+    /// Makes a key file for an agent, grants it, and gives its public key. It may change only the paths in `write`, so
+    /// with an empty list nothing, and works for `expires` seconds. The limits that are not given are this key's own.
+    #[pyo3(signature = (file, *, name, write = None, expires = None, can_grant = false))]
+    fn new_key(
+        &self,
+        file: PathBuf,
+        name: String,
+        write: Option<Vec<Place>>,
+        expires: Option<f64>,
+        can_grant: bool,
+    ) -> PyResult<Job> {
+        let end = |life: Duration| {
+            self.client.cluster().now().saturating_add(life.as_millis().try_into().unwrap_or(u64::MAX))
+        };
+        let limits = Limits {
+            write: write.map(Place::scopes),
+            expires: expires.map(seconds).transpose()?.map(end),
+            can_grant,
+        };
+        let grant = |key| Grant { key, name, kind: Kind::Agent, admin: false, vouch: false };
+        Ok(self.job(
+            async move |client| Ok(client.live().new_key(&file, grant, limits).await?.0.to_string()),
+            plain,
+        ))
+    }
+
+    /// Stops a key, given by its name or its public half, and the agents that it has granted. That is for good.
+    fn revoke(&self, who: String) -> Job {
+        let work = async move |client: ogv_client::Client| {
+            client.live().latest().await?;
+            Ok(client.live().revoke_named(&who).await?.0.grant.key.to_string())
+        };
+        self.job(work, plain)
+    }
+
     /// The names of all tags, oldest first.
     fn tags(&self) -> Job {
         self.job(
@@ -249,6 +283,37 @@ impl Client {
         )
     }
 
+    /// The lines within `paths` that match a regular expression, by path, each with its author. With `fixed` the pattern
+    /// is plain text, and with `word` it must match whole words. It warns of files that it could not search.
+    #[pyo3(signature = (pattern, *paths, fixed = false, word = false, ignore_case = false, globs = None, context = 0, limit = None))]
+    #[expect(clippy::too_many_arguments)]
+    fn grep(
+        &self,
+        pattern: String,
+        paths: Vec<Place>,
+        fixed: bool,
+        word: bool,
+        ignore_case: bool,
+        globs: Option<Vec<String>>,
+        context: u32,
+        limit: Option<usize>,
+    ) -> Job {
+        let (pattern, paths, globs) = (Some(pattern), Place::scopes(paths), globs.unwrap_or_default());
+        let searching =
+            Searching { pattern, fixed, word, ignore_case, paths, globs, files_only: false, context };
+        self.job(async move |client| client.search_all(&searching, limit).await, records::matches)
+    }
+
+    /// The paths of the files whose name has this text, in any case, or fits this glob.
+    #[pyo3(signature = (name, *paths, limit = None))]
+    fn find(&self, name: &str, paths: Vec<Place>, limit: Option<usize>) -> Job {
+        let searching = ogv_client::by_name(name, Place::scopes(paths));
+        self.job(
+            async move |client| client.search_all(&searching, limit).await,
+            |py, found| plain(py, Vec::from_iter(found.files.iter().map(|file| Text::from(&file.path)))),
+        )
+    }
+
     /// Who wrote each line, from `start` up to `end`.
     #[pyo3(signature = (path, start = 0, end = None))]
     fn blame(&self, path: Place, start: u32, end: Option<u32>) -> Job {
@@ -256,24 +321,27 @@ impl Client {
     }
 
     /// The operations that pass every filter given, newest first. A file's follow it across renames.
-    #[pyo3(signature = (path = None, *, author = None, labels = None, limit = None))]
+    /// `since` is a token, a tag or a time: only what that cut lacks is listed.
+    #[pyo3(signature = (path = None, *, author = None, labels = None, since = None, limit = None))]
     fn log(
         &self,
         path: Option<Place>,
         author: Option<String>,
         labels: Option<Labels>,
+        since: Option<String>,
         limit: Option<usize>,
     ) -> Job {
-        let search = Search {
+        let mut search = Search {
             scope: Place::scope(path),
             author,
             labels: labels.unwrap_or_default(),
             ..Search::default()
         };
-        self.job(
-            |client| client.search_log(search).take(limit.unwrap_or(usize::MAX)).try_collect::<Vec<_>>(),
-            |py, found| each(py, found, |op| records::operation(py, op)),
-        )
+        let work = async move |client: ogv_client::Client| {
+            search.since = client.token_named(since.as_deref()).await?;
+            client.search_log(search).take(limit.unwrap_or(usize::MAX)).try_collect::<Vec<_>>().await
+        };
+        self.job(work, |py, found| each(py, found, |op| records::operation(py, op)))
     }
 
     /// The open conflicts within `path`. With `mine`, those that name this key's edits. Each fetches its sides,
@@ -312,7 +380,11 @@ impl Client {
     /// With `each_file`, each file applies or is held alone. `remake` is given each file that has changed under
     /// its edit, and returns a new edit of it, a list of them, or `None`. With `blame`, each outcome has the
     /// file's lines. With `dry_run`, nothing is saved.
-    #[pyo3(signature = (*edits, message, each_file = false, remake = None, blame = false, dry_run = false))]
+    ///
+    /// `if_unchanged` is a token or tag. The change then lands only if nothing has changed after that cut, or nothing
+    /// `within` some paths. Otherwise the result is not `saved`, and its `files` are those that have changed.
+    #[pyo3(signature = (*edits, message, each_file = false, remake = None, blame = false, dry_run = false, if_unchanged = None, within = None))]
+    #[expect(clippy::too_many_arguments)]
     fn land(
         &self,
         edits: Vec<Py<Edit>>,
@@ -321,9 +393,22 @@ impl Client {
         remake: Option<Py<PyAny>>,
         blame: bool,
         dry_run: bool,
+        if_unchanged: Option<String>,
+        within: Option<Vec<Place>>,
     ) -> Job {
-        let options = writes::Options { message, dry_run, remake };
-        writes::land(&self.runtime, &self.client, self.planning(&edits, each_file, blame), options)
+        let (client, plan) = (self.client.live(), self.planning(&edits, each_file, blame));
+        let plan = async move {
+            if within.as_ref().is_some_and(|paths| paths.is_empty() || if_unchanged.is_none()) {
+                fail!(Invalid, "`within` needs some paths, and `if_unchanged`");
+            }
+            let mut plan = plan.await?;
+            if let Some(since) = if_unchanged {
+                let since = client.at_named(&since).await?.token();
+                client.require_unchanged(&mut plan, &since, Place::scopes(within.unwrap_or_default()))?;
+            }
+            Ok(plan)
+        };
+        writes::land(&self.runtime, &self.client, plan, writes::Options { message, dry_run, remake })
     }
 
     /// The first half of `land`. It saves nothing.
@@ -419,7 +504,7 @@ impl Client {
         message: Option<String>,
     ) -> Job {
         let (client, names_none) = (self.client.live(), paths.as_ref().is_some_and(Vec::is_empty));
-        let paths = paths.into_iter().flatten().map(|path| Place::scope(Some(path))).collect();
+        let paths = Place::scopes(paths.unwrap_or_default());
         let undo = Undo { op, author, labels: labels.unwrap_or_default(), paths };
         let plan = async move {
             if names_none {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ogv_client::report::Credit;
-use ogv_client::{Blame, Landed, Logged, Lost, Notice, Update};
+use ogv_client::{Blame, Found, Landed, Logged, Lost, Notice, Update};
 use ogv_core::api::Listed;
 use ogv_core::{Code, Entry, Error, OpId};
 use pyo3::IntoPyObjectExt;
@@ -98,6 +98,21 @@ pub fn blame(py: Python<'_>, blame: Blame) -> Made {
         blame.lines(),
         |line| record!(py, Line: credits[&line.source.edit], line.number, string(py, line.text)?),
     )
+}
+
+pub fn warn(py: Python<'_>, text: &str) -> PyResult<()> {
+    let category = py.import("ogv")?.getattr("IncompleteWarning")?;
+    py.import("warnings")?.call_method1("warn", (text, category)).map(drop)
+}
+
+pub fn matches(py: Python<'_>, found: Found) -> Made {
+    for (path, why) in &found.skipped {
+        warn(py, &format!("{path:?} was not searched: {}", why.words()))?;
+    }
+    each(py, found.matches(), |(path, hit, by)| {
+        let [text, above, below] = [&hit.text, &hit.above, &hit.below].map(|bytes| string(py, bytes));
+        record!(py, Match: credit(py, &by)?, hit.line, text?, Text::from(path), above?, below?)
+    })
 }
 
 pub fn operation(py: Python<'_>, op: Logged) -> Made {

@@ -20,6 +20,10 @@ impl Place {
         place.map(|place| RepoPath::as_typed(place.0.0)).unwrap_or_default()
     }
 
+    pub fn scopes(places: Vec<Self>) -> Vec<RepoPath> {
+        places.into_iter().map(|place| Self::scope(Some(place))).collect()
+    }
+
     pub fn target(self) -> Target {
         Target::Path(Self::scope(Some(self)))
     }

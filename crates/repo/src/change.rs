@@ -45,6 +45,8 @@ pub enum Wish {
         /// Whether to replace it wherever it stands.
         every: bool,
     },
+    /// Replaces `old` wherever it is a whole word, which is at least once.
+    Rename { old: Bytes, new: Bytes },
     /// These lines, counted from 0 in the whole file, become this text.
     Splice(Range<u32>, Bytes),
     /// Gives the whole file new bytes. Lines that stay keep their authors.
@@ -287,9 +289,25 @@ pub fn rewritten(view: &FileView, text: &[u8], wishes: &[Wish]) -> Result<Option
                 parts
                     .extend(places(view, text, old, *every)?.into_iter().map(|at| (at..at + old.len(), new)));
             }
+            Wish::Rename { old, new } => {
+                let is_letter = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_' || !byte.is_ascii();
+                let is_word = |at: &Range<usize>| {
+                    !text[..at.start].last().is_some_and(is_letter)
+                        && !text.get(at.end).is_some_and(is_letter)
+                };
+                let (all, before) = (places(view, text, old, true)?.into_iter(), parts.len());
+                parts.extend(all.map(|at| at..at + old.len()).filter(is_word).map(|at| (at, new)));
+                if parts.len() == before {
+                    fail!(NotFound, "the text to replace is in {path:?} only within longer words");
+                }
+            }
             Wish::Write(new) => {
-                let is_text =
-                    |it: &&Wish| matches!(it, Wish::Write(_) | Wish::Replace { .. } | Wish::Splice(..));
+                let is_text = |it: &&Wish| {
+                    matches!(
+                        it,
+                        Wish::Write(_) | Wish::Replace { .. } | Wish::Rename { .. } | Wish::Splice(..)
+                    )
+                };
                 if wishes.iter().filter(is_text).count() > 1 {
                     fail!(Invalid, "{path:?} is both written whole and changed again; do one or the other");
                 }

@@ -26,6 +26,11 @@ impl Client {
     /// What landing the plan would do now. Nothing is saved.
     pub async fn dry_run(&self, plan: impl Into<Plan>) -> Result<Landed> {
         let mut plan = plan.into();
+        if let Some(basis) = &plan.draft.claiming.read
+            && let changed @ [_, ..] = &self.changed_within(basis).await?[..]
+        {
+            return self.unsaved(changed).await;
+        }
         let mut files = self.check(&plan.draft).await?;
         let stale = Vec::from_iter(files.iter().filter(|file| file.is_held()).map(|file| file.view.file));
         if !stale.is_empty() {

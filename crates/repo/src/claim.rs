@@ -117,7 +117,7 @@ impl Client {
             claim: &latest,
             tolerant: &tolerant,
             seen: &None,
-            withdraws: false,
+            withdraws: body.read.is_some(),
             attempts: None,
             sent: Instant::now(),
         };
@@ -176,6 +176,10 @@ impl Client {
             Err(stale) => return Ok(Sent::Stale(stale)),
         };
         if end.step == Step::Withdraw {
+            // One that gave way to a rival has no obstacle to name, but that rival has ended by now.
+            if let Some(basis) = body.read.as_ref().filter(|_| end.obstacles.is_empty()) {
+                return Ok(Sent::Stale(Box::pin(self.changed_within(basis)).await?));
+            }
             return Ok(Sent::Stale(end.obstacles.into_iter().map(|(file, _)| file).collect()));
         }
         let attempts = driver.attempts.take().expect("an author has them");

@@ -39,6 +39,7 @@ mod signing;
 mod tags;
 mod told;
 mod trace;
+mod unchanged;
 mod undo;
 mod unseen;
 mod unsynced;

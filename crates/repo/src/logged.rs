@@ -54,6 +54,12 @@ impl Search {
 }
 
 impl Client {
+    /// The cut that a token, a tag, an operation or a time names, if one is given.
+    pub async fn token_named(&self, name: Option<&str>) -> Result<Option<Token>> {
+        let Some(name) = name else { return Ok(None) };
+        Ok(Some(Box::pin(self.at_named(name)).await?.token()))
+    }
+
     /// Operations, newest first, all at one cut.
     pub fn search_log(&self, search: Search) -> Stream<Logged> {
         let client = self.clone();

@@ -50,6 +50,22 @@ pub fn by_name(name: &str, paths: Vec<RepoPath>) -> Searching {
 }
 
 impl Client {
+    /// Every match, or the first `limit`, however long that takes.
+    pub async fn search_all(&self, searching: &Searching, limit: Option<usize>) -> Result<Found> {
+        let mut all = Found { next: Some(SearchCursor::default()), ..Found::default() };
+        let (mut client, mut room) = (self.clone(), limit.unwrap_or(usize::MAX));
+        while let Some(from) = all.next.take_if(|_| room > 0) {
+            let found = client.search(searching, from, room, Duration::MAX).await?;
+            room -= found.files.iter().map(FileHits::count).sum::<usize>();
+            client = self.at(found.token.clone());
+            all.files.extend(found.files);
+            all.skipped.extend(found.skipped);
+            all.authors.0.extend(found.authors.0);
+            (all.next, all.token) = (found.next, found.token);
+        }
+        Ok(all)
+    }
+
     /// Up to `limit` matches from `from` on, all at one cut. It goes on until it has so many, or they fill an answer,
     /// or `patience` is up. So the result may be empty and still have a `next`.
     pub async fn search(

@@ -159,6 +159,29 @@ def test_links_and_the_open_file_follow_a_move_and_a_file_is_found_by_name(page,
     expect(page.locator(".line code")).to_have_text(["text"])
 
 
+def test_a_search_shows_lines_with_authors_in_pages_and_leads_to_them(page, copy, scope):
+    copy("writer", agent=False).land(
+        {"a.py": b"hay\n" + MARKUP.encode() + b" Needle\n", "b.md": b"needles\n" * 250}
+    )
+    page.locator("header").get_by_role("link", name="Search").click()
+    page.get_by_label("Path", exact=True).fill(scope)
+    page.get_by_label("Text to find").fill("needle")
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("status")).to_have_text("200 lines so far")
+    page.locator(".more").click()
+    expect(page.locator(".hit")).to_have_count(251)
+    expect(page.locator(".hits .file")).to_have_text([f"{scope}/a.py", f"{scope}/b.md"])
+    page.get_by_label("Whole words").check()
+    page.get_by_role("button", name="Search").click()
+    expect(page.locator(".hit code")).to_have_text([f"{MARKUP} Needle"])
+    expect(page.locator(".hit mark")).to_have_text("Needle")
+    expect(page.locator(".hit .who")).to_have_text("writer")
+    page.locator(".hit").click()
+    expect(page.locator(".line.chosen code")).to_contain_text("Needle")
+    page.goto("#/search?text=a(&regex=on")
+    expect(page.get_by_role("alert").last).to_contain_text("unclosed group")
+
+
 def test_history_is_filtered_by_label_and_time_and_suggests_authors(page, cluster, scope):
     for run in "ab":
         agent = ogv.connect(cluster.url, key=cluster.key("labeller"), labels={"run": run})

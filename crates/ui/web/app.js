@@ -9,11 +9,12 @@ import { find, startGoTo } from "./goto.js";
 import { history } from "./history.js";
 import { operation } from "./operation.js";
 import { follow, startPulse } from "./pulse.js";
+import { search } from "./search.js";
 import { tags } from "./tags.js";
 import { files } from "./tree.js";
 import { author, count, here, number, readable, to, withOp } from "./words.js";
 
-const VIEWS = new Map(Object.entries({ activity, files, history, conflicts, tags, cluster, find }));
+const VIEWS = new Map(Object.entries({ activity, files, search, history, conflicts, tags, cluster, find }));
 // These show the present, whatever tag was being looked at.
 const LIVE = ["activity", "tags", "cluster"];
 

@@ -19,7 +19,7 @@ export async function find(main, { params, signal }) {
     if (whole && paths.length === 1) return location.replace(to(`files/${paths[0]}`));
     const found = h("span.dim", count(paths.length, "file"), !whole && " so far; the rest of the tree was not searched");
     const list = paths.length ? h(".body.found", paths.map((path) => pathLink(path))) : empty("No path, operation or open conflict has that in its name");
-    fill(main, h(".pane", h(".bar", h("h1", `Paths with “${text}”`), h(".grow"), found), list));
+    fill(main, h(".pane", h(".bar", h("h1", `Files named “${text}”`), h(".grow"), found, h("a.button", { href: to("search", { text }) }, "Search inside files")), list));
   } catch (error) {
     if (!signal.aborted) fill(main, problem(error));
   }

@@ -68,6 +68,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let Landing { resent, landed, added, skipped, missed, is_refused } =
         copy.land(&client, &how, &follow(&progress("Landing"))).await?;
     warn_skipped("skipped", &skipped);
+    if is_refused && missed.is_empty() {
+        fail!(Invalid, "nothing has landed, as another change was landing at the same moment"; "run `ogv sync`, test, and land again");
+    }
     if is_refused {
         let paths = named(&missed);
         fail!(Invalid, "nothing has landed, as these have changed since your last sync: {paths}"; "run `ogv sync`, test, and land again");

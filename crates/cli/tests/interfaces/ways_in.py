@@ -207,7 +207,7 @@ class Http:
         )
         self.secret, self.tokens = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(self.key["secret"])), {}
 
-    def request(self, name, body=None, **query):
+    def request(self, name, body=None, /, **query):
         method, data = ("GET", b"") if body is None else ("POST", json.dumps(body).encode())
         target, digest, now = (
             f"/v1/{name}?{urlencode(query)}",
@@ -222,16 +222,19 @@ class Http:
             raise Refused(answer["error"]["code"], answer)
         return answer
 
-    def call(self, name, body=None, **query):
+    def call(self, name, body=None, /, **query):
         return self.request(name, body, after=self.request("latest")["token"], **query)
+
+    def send(self, draft):
+        for operation in draft["operations"]:
+            operation["signature"] = self.secret.sign(b"ogv1 op:" + bytes.fromhex(operation["id"])).hex()
+        return self.request("operations", {"operations": draft["operations"], "outcome": True})
 
     def post(self, **wish):
         draft = self.call("drafts", {"message": "Change", **wish})
         if not draft["operations"]:
             return result(draft["foreseen"])
-        for operation in draft["operations"]:
-            operation["signature"] = self.secret.sign(b"ogv1 op:" + bytes.fromhex(operation["id"])).hex()
-        saved = self.request("operations", {"operations": draft["operations"], "outcome": True})
+        saved = self.send(draft)
         outcome = self.request("outcome", id=draft["op"], after=saved["token"])
         assert outcome["files"] == saved["outcome"]["files"]
         return result(draft.get("foreseen", outcome) | {"op": draft["op"], "held": outcome["held"]})

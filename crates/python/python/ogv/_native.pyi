@@ -3,7 +3,7 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from types import GenericAlias
 from typing import Any, Generic, Literal, Self, TypeAlias, TypeVar, final
 
-from ogv._records import Conflict, Content, Difference, Entry, Landed, Line, Operation, Update
+from ogv._records import Conflict, Content, Difference, Entry, Landed, Line, Match, Operation, Update
 
 __all__ = [
     "Bell",
@@ -104,9 +104,31 @@ class Client:
     def diff(
         self, since: str, until: str | None = None, *, path: _Path | None = None
     ) -> Job[list[Difference]]: ...
+    def new_key(
+        self,
+        file: str | os.PathLike[str],
+        *,
+        name: str,
+        write: Sequence[_Path] | None = None,
+        expires: float | None = None,
+        can_grant: bool = False,
+    ) -> Job[str]: ...
+    def revoke(self, who: str) -> Job[str]: ...
     def tag(self, name: str) -> Job[str]: ...
     def tags(self) -> Job[list[str]]: ...
     def ls(self, path: _Path | None = None, *, recursive: bool = True) -> Job[list[Entry]]: ...
+    def grep(
+        self,
+        pattern: str,
+        *paths: _Path,
+        fixed: bool = False,
+        word: bool = False,
+        ignore_case: bool = False,
+        globs: list[str] | None = None,
+        context: int = 0,
+        limit: int | None = None,
+    ) -> Job[list[Match]]: ...
+    def find(self, name: str, *paths: _Path, limit: int | None = None) -> Job[list[str]]: ...
     def blame(self, path: _Path, start: int = 0, end: int | None = None) -> Job[list[Line]]: ...
     def log(
         self,
@@ -114,6 +136,7 @@ class Client:
         *,
         author: str | None = None,
         labels: dict[str, str] | None = None,
+        since: str | None = None,
         limit: int | None = None,
     ) -> Job[list[Operation]]: ...
     def conflicts(self, path: _Path | None = None, *, mine: bool = False) -> Job[list[Conflict]]: ...
@@ -127,6 +150,8 @@ class Client:
         remake: _Remake | None = None,
         blame: bool = False,
         dry_run: bool = False,
+        if_unchanged: str | None = None,
+        within: Sequence[_Path] | None = None,
     ) -> Job[Landed]: ...
     def sign(self, *edits: Edit, message: str, each_file: bool = False) -> Job[Change]: ...
     def send(self, change: Change) -> Job[Landed]: ...

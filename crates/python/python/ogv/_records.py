@@ -13,7 +13,7 @@ from ogv._native import Change, Client
 
 
 class IncompleteWarning(RuntimeWarning):
-    """A replica group is cut off or has no majority, so reads may lack its newest work."""
+    """An answer may lack something: a replica group is out of reach, or a file could not be searched."""
 
 
 class Error(Exception):
@@ -114,6 +114,14 @@ class Line(Credit):
     """Counted from 0."""
     text: str
     """With its line ending. A large or binary file is one line, with no text."""
+
+
+@dataclass(slots=True)
+class Match(Line):
+    path: str
+    above: str
+    """The lines of context, as is `below`."""
+    below: str
 
 
 @dataclass(slots=True)

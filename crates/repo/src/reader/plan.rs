@@ -32,6 +32,11 @@ pub enum Intent {
         new: String,
         every: bool,
     },
+    /// Replaces `old` wherever it is a whole word.
+    Rename {
+        old: String,
+        new: String,
+    },
     /// Creates the file, if it was not read.
     Write(String),
     Move(RepoPath),
@@ -176,6 +181,7 @@ impl Intended {
                 let [old, new] = replacement(&base.known, old, new);
                 Wish::Replace { old, new, every }
             }
+            Intent::Rename { old, new } => Wish::Rename { old: old.into(), new: new.into() },
             Intent::Write(content) => Wish::Write(rewrite(&base.known, content)),
             Intent::Move(to) => Wish::Move(to),
             Intent::Delete => Wish::Delete,
@@ -191,6 +197,7 @@ impl Intended {
             match &wish {
                 // A replacement quotes all that it removes.
                 Wish::Replace { old, every, .. } => file.replaced.extend(every.then(|| old.clone())),
+                Wish::Rename { old, .. } => file.replaced.push(old.clone()),
                 Wish::Move(to) => file.path = Some(to.clone()),
                 Wish::Delete if base.known != now => return base.refuse_unseen(now),
                 Wish::Delete => (file.path, ()) = (None, base.refuse_undoing(others, b"", &is_own)?),

@@ -86,7 +86,7 @@ impl Version {
     /// The text that the holder means the file to have, if `wishes` change it.
     pub fn meant(&self, wishes: &[Wish]) -> Result<Option<Bytes>> {
         let is_whole = wishes.iter().any(|wish| matches!(wish, Wish::Write(_)));
-        if is_whole || wishes.iter().any(|wish| matches!(wish, Wish::Replace { .. })) {
+        if is_whole || wishes.iter().any(|wish| matches!(wish, Wish::Replace { .. } | Wish::Rename { .. })) {
             require_text(&self.view)?;
         }
         if let Some(line) = self.unread.filter(|_| is_whole) {

@@ -9,6 +9,7 @@ mod files;
 mod history;
 mod names;
 mod operation;
+mod search;
 
 use std::sync::Arc;
 
@@ -52,6 +53,7 @@ pub fn router(client: Client) -> Router {
         .route("/file", post(files::file))
         .route("/lines", post(files::lines))
         .route("/find", post(names::find))
+        .route("/search", post(search::search))
         .route("/tags", post(names::tags))
         .route("/authors", post(names::authors))
         .route("/activity", post(activity::activity))

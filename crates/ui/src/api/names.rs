@@ -4,18 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::Json;
-use futures::TryStreamExt;
-use ogv_core::RepoPath;
+use ogv_client::by_name;
 use serde::Deserialize;
 use serde_json::json;
-use tokio::time::{Instant, timeout_at};
 
 use super::{Aimed, Shared};
 use crate::wire::{Answer, Path, Who};
 
 const OFFERED: usize = 20;
 const TAGS: usize = 1000;
-/// A search by name reads the tree's listing, so in a very large tree it stops early, and says so.
+/// A search by name that takes longer stops early, and says so.
 const SEARCH_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize)]
@@ -23,22 +21,11 @@ pub struct Typed {
     text: String,
 }
 
-/// The files whose paths contain the text, whatever its case.
 pub async fn find(Aimed(client): Aimed, Json(Typed { text }): Json<Typed>) -> Answer {
-    let (text, deadline) = (text.to_lowercase(), Instant::now() + SEARCH_TIME);
-    let (mut files, mut found, mut is_whole) = (client.list(RepoPath::default(), true), Vec::new(), false);
-    while !is_whole
-        && found.len() < 10 * OFFERED
-        && let Ok(next) = timeout_at(deadline, files.try_next()).await
-    {
-        match next? {
-            Some(file) if file.path.to_string().to_lowercase().contains(&text) => {
-                found.push(Path::of(&file.path))
-            }
-            next => is_whole = next.is_none(),
-        }
-    }
-    Ok(Json(json!({"paths": found, "whole": is_whole})))
+    let searching = by_name(&text, Vec::new());
+    let found = client.search(&searching, Default::default(), 10 * OFFERED, SEARCH_TIME).await?;
+    let paths = Vec::from_iter(found.files.iter().map(|file| Path::of(&file.path)));
+    Ok(Json(json!({"paths": paths, "whole": found.next.is_none()})))
 }
 
 pub async fn authors(session: Shared, Json(Typed { text }): Json<Typed>) -> Answer {

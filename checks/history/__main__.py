@@ -39,7 +39,7 @@ def parser() -> argparse.ArgumentParser:
     add = local.add_argument
     add("--placement", choices=("global", "regional"), default="global")
     add("--nodes", type=int, choices=(3, 6, 9, 18), help="by default 3, or 9 with regional placement")
-    add("--readers", type=int, default=0, help="more nodes in one region; past 32 there, they are followers")
+    add("--readers", type=int, default=0, help="more nodes in one region; most of them are leaves")
     add("--round-trips", default="0", metavar="MS,MS,MS", help="delays between the regions")
     add("--faults", nargs="+", choices=KINDS, default=list(KINDS), metavar="KIND", help=", ".join(KINDS))
     add("--bench", type=int, default=0, metavar="RATE", help="run `ogv bench` at this rate as well")

@@ -32,7 +32,7 @@ class Cluster:
         self.refresh()
 
     def urls(self) -> list[str]:
-        """The newest nodes first, so that followers have clients."""
+        """The newest nodes first, so that leaves have clients."""
         return [node["url"] for node in reversed(self.nodes.values())]
 
     def refresh(self) -> None:

@@ -137,12 +137,12 @@ class Faults:
         return {**fault, "serving": {"urls": rest, "reads": False, "writes": True}}
 
     def behead(self) -> Json:
-        """Stops a node with the most followers, and perhaps some or all of those."""
-        nodes, followers = self.cluster.nodes, {name: [name] for name in self.names}
+        """Stops a hub with the most leaves, and perhaps some or all of those."""
+        nodes, leaves = self.cluster.nodes, {name: [name] for name in self.names}
         for name, node in nodes.items():
-            followers.get(node["follows"], []).append(name)
-        most = max(map(len, followers.values()))
-        chain = self.rng.choice([chain for chain in followers.values() if len(chain) == most])
+            leaves.get(node["follows"], []).append(name)
+        most = max(map(len, leaves.values()))
+        chain = self.rng.choice([chain for chain in leaves.values() if len(chain) == most])
         names = chain[: self.rng.randint(1, most)]
         self.rng.choice((self.cluster.kill, self.cluster.pause))(names)
         fault = self._without(names)
@@ -160,7 +160,7 @@ class Faults:
         return self._without(names)
 
     def lose_region(self) -> Json:
-        """With global placement its disks go too. So does a seatless node elsewhere, with its followers."""
+        """With global placement its disks go too. So does a leaf elsewhere, with the other leaves of its hub."""
         cluster, nodes = self.cluster, self.cluster.nodes
         region = nodes[self.rng.choice(self.names)]["region"]
         names = [name for name in self.names if nodes[name]["region"] == region]
@@ -170,8 +170,8 @@ class Faults:
         for name in names:
             cluster.wipe(name)
         if seatless := [name for name in self.names if name not in names and nodes[name]["group"] is None]:
-            leader = nodes[chosen := self.rng.choice(seatless)]["follows"] or chosen
-            chain = [name for name in seatless if leader in (name, nodes[name]["follows"])]
+            hub = nodes[chosen := self.rng.choice(seatless)]["follows"] or chosen
+            chain = [name for name in seatless if hub in (name, nodes[name]["follows"])]
             cluster.kill(chain)
             names += chain
         return self._without(names)

@@ -95,9 +95,9 @@ def coverage(history: History) -> Json:
         "acts": dict(Counter(act.get("how", act["kind"]) for act in history.events("act") if act["saved"])),
         "refusals": dict(Counter(refusal["code"] for refusal in history.events("refusal"))),
         "changes seen in part": sum(1 for _ in lines.halves(history)),
-        "highest toll": max((node["toll_seconds"] for node in nodes), default=0),
+        "longest admission delay": max((node["toll_seconds"] for node in nodes), default=0),
         "audits": max((node["audits_total"] for node in nodes), default=0),
-        "followers fed": len({node["name"] for node in nodes if node["relayed_slices_total"]}),
+        "nodes fed by a hub": len({node["name"] for node in nodes if node["relayed_slices_total"]}),
         "faults": dict(Counter(fault["kind"] for fault in history.events("fault"))),
     }
 

@@ -172,7 +172,7 @@ impl Repository {
             let (rivals, trial) =
                 self.with_state(file, |state| Ok((state.rivals(claim)?, state.trial(claim)?)))?;
             verdict.rivals.extend(rivals);
-            verdict.obstacles.extend(trial.obstacle.map(|obstacle| (id, obstacle)));
+            verdict.obstacles.extend(trial.obstacles.last().map(|&gravest| (id, gravest)));
             changed.extend(trial.changes.then_some(id));
             then.replace(file.names.0.claim(), trial.path_claim);
         }

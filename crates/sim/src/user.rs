@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use ogv_client::report::Conflict;
 use ogv_client::{Change, Choice, Landed, Listing, Parcel, Plan, Undo, Wish};
 use ogv_core::api::{Listed, Target};
-use ogv_core::{Code, Entry, Fate, FileView, Mode, RepoPath, split_lines};
+use ogv_core::{Basis, Code, Entry, Fate, FileView, Level, Mode, RepoPath, split_lines};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
@@ -109,7 +109,7 @@ impl User {
 
     /// Edits up to `most` files, and perhaps adds an entry to the list.
     async fn edit(&mut self, most: usize) -> Result<()> {
-        let count = most.min(2 + self.roll(2));
+        let (count, began) = (most.min(2 + self.roll(2)), self.agent.client.token().packs);
         let mut changes = Vec::from_iter(self.read_some(count).await?.iter().map(|view| self.splice(view)));
         if self.roll(4) == 0
             && let Some(list) = self.agent.read(Target::Path(LIST.into()), None).await?
@@ -127,6 +127,10 @@ impl User {
                     let line = format!("{name} again {}\n", history.lock().count("files made again"));
                     Box::pin(async move { Ok(Some(vec![Wish::Splice(0..0, line.into())])) })
                 }));
+            }
+            3 if self.agent.client.level() >= Level::READ_CLAIMS => {
+                plan.draft.claiming.read =
+                    Some(Basis { cut: began, paths: vec![self.any_directory().into()] })
             }
             _ => {}
         }

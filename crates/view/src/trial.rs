@@ -23,7 +23,7 @@ struct Trial<'a> {
     shards: ShardSet,
     snapshot: &'a Snapshot,
     rivals: BTreeSet<(Age, OpId)>,
-    obstacles: BTreeMap<FileId, Hindrance>,
+    obstacles: BTreeSet<(FileId, Hindrance)>,
 }
 
 impl View {
@@ -127,8 +127,7 @@ impl Trial<'_> {
     }
 
     fn hinder(&mut self, file: FileId, hindrance: Hindrance) {
-        let known = self.obstacles.entry(file).or_insert(Hindrance::Displaces);
-        *known = hindrance.max(known.clone());
+        self.obstacles.insert((file, hindrance));
     }
 
     /// The claim's files on whose name tracks it has edits, in any shard. With `renamed`, not those that it only keeps.
@@ -155,7 +154,7 @@ impl Trial<'_> {
             let Some((rivals, trial)) = tried else { return Ok(None) };
             self.rivals.extend(rivals);
             changed.extend(trial.changes.then_some(ix));
-            if let Some(obstacle) = trial.obstacle {
+            for obstacle in trial.obstacles {
                 self.hinder(self.view.files.get(ix).id, hindrance(obstacle));
             }
         }
@@ -266,14 +265,16 @@ impl Trial<'_> {
     fn try_read(&mut self, Basis { cut, paths }: &Basis) -> Result<()> {
         let view = self.view;
         let since = view.at(&Token { cluster: self.snapshot.token.cluster, packs: cut.clone() })?;
+        let mut has_failed = false;
         for scope in paths {
             for changed in view.changed(&since, scope, None, usize::MAX - 1, self.snapshot)?.items {
                 let ix = view.files.read().find(changed.file).expect("it has just been listed");
                 // A decision that drops an edit changes no line. Once the claim has failed, that is not worth a read.
-                let differs =
-                    || !self.obstacles.is_empty() || view.bytes_differ(changed.file, &since, self.snapshot);
+
+                let differs = || has_failed || view.bytes_differ(changed.file, &since, self.snapshot);
                 if self.is_asked(ix) && (changed.before != changed.after || differs()) {
                     self.hinder(changed.file, Hindrance::Changed);
+                    has_failed = true;
                 }
             }
         }

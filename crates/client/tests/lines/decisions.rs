@@ -317,6 +317,24 @@ fn keeping_an_overruled_drop_removes_only_lines_that_were_shown_and_names_them()
 }
 
 #[test]
+fn a_decision_that_may_contend_for_a_path_still_displaces_nothing() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        for (who, path) in [('A', "a"), ('B', "b")] {
+            let mut plan = world.plan(who, [to(&f, Wish::Move(path.into()))]).await;
+            plan.each_file = true;
+            world.by(who).land(plan, "").await.unwrap();
+        }
+        let seen = world.only_conflict().await.seen;
+        let late = world.by('D').plan_decision(&seen, keep("B")).await.unwrap();
+        world.decide('C', Choice::Drop).await;
+        world.land('C', [create("b", "2\n")]).await;
+        assert!(!world.by('D').land(late, "").await.unwrap().saved);
+        assert_eq!((&*world.tree().await, world.open().await.len()), ("a: 1 | b: 2@C", 0));
+    })
+}
+
+#[test]
 fn two_equal_edits_are_not_both_told_that_they_landed() {
     run(async |world| {
         let [f] = world.start_with([("f", "count=41")]).await;

@@ -1,6 +1,6 @@
 //! What landing asks of views: the check before saving, and the trial of a claim.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ogv_core::api::{SetFacts, Verdict};
@@ -90,7 +90,7 @@ impl Query {
             live.watch(live.view.shards_for_trial(claim, &live.snapshot(token, true).await?))?;
         // Only the view of the claim's own shard can say that there is no such claim.
         let is_unsure = shards.iter().count() == Shard::COUNT;
-        let (mut rivals, mut obstacles) = (BTreeSet::new(), BTreeMap::new());
+        let (mut rivals, mut obstacles) = (BTreeSet::new(), BTreeSet::new());
         if !has_ended {
             let ask = |shards| Ask::Trial { claim, shards, seen: seen.clone() };
             for part in
@@ -98,10 +98,7 @@ impl Query {
             {
                 has_ended |= !part.steps.is_empty();
                 rivals.extend(part.rivals);
-                for (file, hindrance) in part.obstacles {
-                    let known = obstacles.remove(&file);
-                    obstacles.extend(known.max(Some(hindrance)).map(|gravest| (file, gravest)));
-                }
+                obstacles.extend(part.obstacles);
             }
         }
         if has_ended || is_unsure {

@@ -30,8 +30,8 @@ pub enum Obstacle {
 /// One file, as if a claim were published.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Trial {
-    /// The gravest that this file alone can show, so never `PathTaken`.
-    pub obstacle: Option<Obstacle>,
+    /// Those that this file alone can show, so never `PathTaken`.
+    pub obstacles: BTreeSet<Obstacle>,
     /// The claim gives the file lines or a name, so the file must then have its path, unless the claim deletes it.
     pub changes: bool,
     /// The path that the file would claim.
@@ -79,10 +79,10 @@ impl FileState<'_> {
         let (mut content, mut names) =
             (Reader::new(self.content, self.content_archive), Reader::new(self.names, self.names_archive));
         let (renames, writes) = (names.has_hunks(claim)?, content.has_hunks(claim)?);
-        let (names_then, mut obstacle) = names.as_published(claim)?;
-        let path_claim = names_then.claim();
+        let (names_then, obstacle) = names.as_published(claim)?;
+        let (path_claim, mut obstacles) = (names_then.claim(), BTreeSet::from_iter(obstacle));
         if content.meets_firm(claim)? {
-            obstacle = Some(Obstacle::Stale);
+            obstacles.insert(Obstacle::Stale);
         } else if path_claim.is_none() || !content.is_unopposed(claim)? {
             let (content_then, more) = content.as_published(claim)?;
             let then = FileState { names: &names_then, content: &content_then, rival: None, ..*self };
@@ -92,9 +92,9 @@ impl FileState<'_> {
                 None if writes && !renames => Some(Obstacle::Deleted),
                 _ => None,
             };
-            obstacle = obstacle.max(more).max(gone);
+            obstacles.extend(more.into_iter().chain(gone));
         }
-        Ok(Trial { obstacle, changes: renames || writes, path_claim })
+        Ok(Trial { obstacles, changes: renames || writes, path_claim })
     }
 }
 

@@ -165,7 +165,7 @@ impl<'a> Scene<'a> {
                 Some("split by a late Void")
             }
             () if unclaimed_names.next().is_some() => Some("split by an unclaimed Name edit"),
-            () if fate == Fate::Applied && self.contends_on_purpose(file) => {
+            () if is_about_name && self.pathless.contains_key(&file) && self.contends_on_purpose(file) => {
                 Some("put in a path conflict by a decision or undo")
             }
             () => may_split.then_some("split until regions met"),

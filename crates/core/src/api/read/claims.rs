@@ -23,7 +23,8 @@ pub struct Verdict {
     pub steps: Vec<(Step, OpId)>,
     /// The pending claims that are its rivals, oldest first.
     pub rivals: Vec<(Age, OpId)>,
-    /// What would go wrong if it were published, by ascending file.
+    /// What would go wrong if it were published, ascending. A file may have several, since a driver puts up with
+    /// some that are graver than others.
     pub obstacles: Vec<(FileId, Hindrance)>,
 }
 

@@ -287,13 +287,17 @@ impl View {
         Ok(found.into_iter().map(|(_, op, author)| (op, author)).take(OPERATIONS_PER_CHANGE).collect())
     }
 
-    /// The stamp, id and author of a claim that lists edits of this track.
+    /// The stamp, id and author of a claim that lists edits of this track. Its patch is seldom far from its step,
+    /// whereas its row may have a great many files.
     fn claim_of(&self, ix: FileIx, kind: TrackKind, claim: OpId) -> Result<Option<(u64, OpId, OpId)>> {
-        let members = self.sets.get(claim)?.unwrap_or_default().members;
-        let Some(member) = members.iter().find(|it| (it.ix, it.track) == (ix, kind)) else { return Ok(None) };
-        let id = self.files.get(ix).track(ix, kind);
-        let Some(link) = self.chains.links(id, member.at, 0).next().transpose()? else { return Ok(None) };
-        let patch = self.chains.decoder(id).head(&link)?.0;
-        Ok(Some((patch.stamp, claim, patch.author)))
+        let file = self.files.get(ix);
+        let (id, mut decoder) = (file.track(ix, kind), self.chains.decoder(file.track(ix, kind)));
+        for link in self.chains.links(id, file.chain(kind).tail, 0) {
+            let patch = decoder.head(&link?)?.0;
+            if patch.op == claim && matches!(patch.role, Role::Claim(_) | Role::Listing(..)) {
+                return Ok(Some((patch.stamp, claim, patch.author)));
+            }
+        }
+        Ok(None)
     }
 }

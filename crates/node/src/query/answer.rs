@@ -60,6 +60,11 @@ impl Query {
             Conflicts { filter, after, limit } => Answer::Conflicts(
                 self.open_conflicts(filter, after, limit, (&snapshot, request.exact)).await?,
             ),
+            // Whoever waits for a wide claim must not have it tried again and again.
+            Trial { claim, after, .. } if after == [claim] => {
+                let steps = self.set(claim, &token).await?.map(|facts| facts.steps).unwrap_or_default();
+                Answer::Trial(api::Verdict { steps, ..Default::default() })
+            }
             Trial { claim, seen, .. } => {
                 seen.iter().try_for_each(|seen| self.check_token(seen))?;
                 Answer::Trial(self.trial(claim, seen, &token).await?)

@@ -22,6 +22,7 @@ pub enum Query {
     Notices(Subscription),
     /// What stands between a claim and its `Publish`. It first waits a moment for the claims in `after` to end.
     /// `seen` is the cut that its author worked on, if the moves of directories since then are to count.
+    /// If `after` is the claim itself, the answer has only its steps.
     Trial { claim: OpId, after: Vec<OpId>, seen: Option<Token> },
     /// What is known of a staged part, a part or a claim, if the operation is one.
     Set(OpId),

@@ -278,12 +278,18 @@ impl Draft {
         let copies = FxHashSet::from_iter(originals.flat_map(|each| copied_lines(view, each)));
         let counts_on_lines =
             !matches!(treatment, Treatment::Revert) && !copies.is_empty() && rewrite.count_on(&copies);
+        // Edits that cancel each other out are taken all the same, so that an undo of the later one can tell.
+        let chained = settled.iter().filter(|each| !each.builds_on.is_empty() && each.settles.is_empty());
+        let cancelled = chained.flat_map(|each| sides(each)).next();
+        let cancelled =
+            cancelled.filter(|_| matches!(treatment, Treatment::Combine { .. }) && rewrite.is_empty());
+        cancelled.inspect(|side| rewrite.spend(side.at.clone()));
         let (removed, is_target) =
             (Vec::from_iter(rewrite.removed()?.into_iter().cloned()), rewrite.leaves_a_target());
         let mut present: FxHashSet<LineId> = ids(&rewrite.standing).chain(rewrite.placed()).collect();
         ids(&removed).for_each(|id| _ = present.remove(&id));
         let placed = rewrite.placed();
-        let replacements = if rewrite.is_empty() && !counts_on_lines {
+        let replacements = if rewrite.is_empty() && !counts_on_lines && cancelled.is_none() {
             Vec::new()
         } else {
             rewrite.replacements(self.file(view))?

@@ -46,7 +46,6 @@ pub use markers::{has_markers, merge_with_markers};
 pub use merge::{Grain, merge};
 pub use moves::{Sketch, likeliest_sources, pair_moves};
 pub use parts::{Claiming, UNDO_LABEL};
-pub use reopen::reopened;
 pub use routine::{Routine, is_routine_attempt};
 pub use seal::{About, Outgoing, Sealed, Signer};
-pub use undo::{Undone, needs_lines};
+pub use undo::{Undone, needs_lines, needs_operations};

@@ -13,8 +13,8 @@ use crate::hunks::FileDraft;
 use crate::{Draft, Undone};
 
 /// The settled edits that an undo opens again: those that undone decisions settled, and the equal edits that were
-/// dropped in favour of undone ones. [`Draft::undo`] needs their operations.
-pub fn reopened<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = &'a Dropped> {
+/// dropped in favour of undone ones.
+pub(crate) fn reopened<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = &'a Dropped> {
     let op = |source: SourceIx| view.source(source).edit.op;
     let edits = view.trace.iter().flat_map(|trace| &trace.edits);
     let applied = edits.filter(move |edit| edit.taken_by.is_none() && undone.contains_key(&op(edit.source)));

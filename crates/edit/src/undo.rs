@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    ConflictKind, Entry, FileView, Gone, Mode, Named, OpId, Result, Signed, Source, SourceIx, Span, Trace,
-    Traced, TracedHunk, TrackKind, fail,
+    ConflictKind, EditId, Entry, FileView, Gone, Manner, Mode, Named, OpId, Result, Signed, Source, SourceIx,
+    Span, Trace, Traced, TracedHunk, TrackKind, fail,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::contest::Contest;
 use crate::hunks::require_whole;
 use crate::line::{Line, LineId, ids, is_opaque, run_of};
+use crate::reopen::reopened;
 use crate::rewrite::Rewrite;
 use crate::{Draft, Left};
 
@@ -22,15 +23,23 @@ struct Undo<'a> {
     view: &'a FileView,
     trace: &'a Trace,
     undone: &'a Undone,
-    /// The held edits that a decision took, and that only carried the lines of others. Those stay.
+    /// The held edits that a decision took, and that only carried the lines of others, which stay: lost decisions,
+    /// and what an undo opened again.
     copiers: BTreeSet<SourceIx>,
 }
 
-/// Whether it is a decision, or an edit that an undo opened again.
-fn is_copier(edit: &Traced) -> bool {
-    let mut added = edit.hunks.iter().flat_map(|hunk| &hunk.added).peekable();
-    !edit.settles.is_empty()
-        || edit.keeps && added.peek().is_some() && added.all(|run| run.edit != edit.source)
+/// The held edits that a decision took, and that add only the lines of others.
+fn taken_copies(view: &FileView) -> impl Iterator<Item = &Traced> {
+    view.trace.iter().flat_map(|trace| &trace.edits).filter(|edit| {
+        let mut added = edit.hunks.iter().flat_map(|hunk| &hunk.added).peekable();
+        edit.taken_by.is_some() && added.peek().is_some() && added.all(|run| run.edit != edit.source)
+    })
+}
+
+/// The operations that [`Draft::undo`] needs for this file.
+pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = OpId> {
+    let sources = reopened(view, undone).map(|it| it.source).chain(taken_copies(view).map(|it| it.source));
+    sources.map(|source| view.source(source).edit.op)
 }
 
 /// Whether undoing in a view that has its trace takes the whole file. Taking back a move does not.
@@ -43,7 +52,7 @@ pub fn needs_lines(view: &FileView) -> bool {
 
 impl Draft {
     /// Takes back what is left of `undone` in one file, and gives restored lines their earlier writers.
-    /// The view is of the whole file, with `WantedConflicts::Undoing`, and `operations` has those [`reopened`](crate::reopened).
+    /// The view is of the whole file, with `WantedConflicts::Undoing`, and `operations` has those that it [needs](needs_operations).
     pub fn undo(
         &mut self,
         view: &FileView,
@@ -54,8 +63,14 @@ impl Draft {
             require_whole(view)?;
         }
         let Some(trace) = &view.trace else { fail!(Invalid, "the file was read without its trace") };
-        let copiers = trace.edits.iter().filter(|it| it.taken_by.is_some() && is_copier(it));
-        let copiers = copiers.map(|edit| edit.source).collect();
+        let is_opened_again = |edit: &&Traced| {
+            let EditId { op, index } = view.source(edit.source).edit;
+            let signed = operations.get(&op).and_then(|signed| signed.op.edits().get(index as usize));
+            edit.keeps || signed.is_some_and(|edit| edit.terms().manner == Manner::Waits)
+        };
+        let lost = trace.edits.iter().filter(|it| it.taken_by.is_some() && !it.settles.is_empty());
+        let copiers =
+            lost.chain(taken_copies(view).filter(is_opened_again)).map(|edit| edit.source).collect();
         let (undo, left) = (Undo { view, trace, undone, copiers }, self.account.left.len());
         // A file that was never in the tree has only held edits.
         if !view.gaps.is_empty() {
@@ -82,7 +97,7 @@ impl Draft {
         let mut lines = Lines::new(undo);
         undo.trace.edits.iter().rev().for_each(|edit| lines.take_back(edit));
         let restores = lines.shown.values().any(|place| matches!(place, Place::Gone(_)));
-        let (rewrite, mut left, is_emptied) = lines.finish();
+        let (mut rewrite, mut left, is_emptied) = lines.finish();
         let (entry, delete) = undo.name(&mut left);
         // A file goes with its creator's lines, and so does one that a decision made of them.
         let is_theirs = undo.is_undone(0) || !rewrite.is_empty() && view.carried.iter().any(|it| it.by == 0);
@@ -99,6 +114,10 @@ impl Draft {
                 let becomes_link = !rewrite.is_empty() || view.last_entry.mode != Mode::Symlink;
                 if entry.mode == Mode::Symlink && becomes_link && !rewrite.leaves_a_target() {
                     entry.mode = Mode::File;
+                }
+                // Lines that someone adds meanwhile must contend with this, or they would be in the link's target.
+                if entry.mode == Mode::Symlink && view.last_entry.mode != Mode::Symlink {
+                    rewrite.spend(0..view.total_lines);
                 }
                 match rewrite.replacements(self.file(view)) {
                     Ok(replacements) if replacements.is_empty() => {}

@@ -7,7 +7,7 @@ use ogv_core::api::{Filter, OpKind, Summary, Target};
 use ogv_core::{
     Code, Edit, Fate, FileId, FileView, Kind, OpId, RepoPath, Result, Signed, Wanted, WantedConflicts, fail,
 };
-use ogv_edit::{Draft, Left, UNDO_LABEL, needs_lines, reopened};
+use ogv_edit::{Draft, Left, UNDO_LABEL, needs_lines, needs_operations};
 use serde::Serialize;
 
 use crate::outcome::files_of;
@@ -201,10 +201,8 @@ impl Client {
         while !todo.is_empty() {
             let mut views = client.traces(&todo.split_off(todo.len().saturating_sub(BATCH)), &chosen).await?;
             views.retain(is_chosen);
-            let settled = views
-                .iter()
-                .flat_map(|view| reopened(view, &chosen.ops).map(|it| view.source(it.source).edit.op));
-            let operations = client.by_id(settled.collect()).await?;
+            let needed = views.iter().flat_map(|view| needs_operations(view, &chosen.ops));
+            let operations = client.by_id(needed.collect()).await?;
             views.iter().try_for_each(|view| draft.undo(view, &chosen.ops, &operations))?;
             let takers = BTreeSet::from_iter(
                 views.iter().filter_map(|view| taker(view, &chosen)).filter(|&it| decisions.insert(it)),

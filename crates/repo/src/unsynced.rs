@@ -11,8 +11,8 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use ogv_core::api::{Ack, Content, Target};
 use ogv_core::{
-    EditId, Entry, FileId, FileView, Hash, OpId, Result, Signed, Token, TrackKind, Wanted, WantedConflicts,
-    error,
+    EditId, Entry, Fate, FileId, FileView, Hash, OpId, Result, Signed, Token, TrackKind, Wanted,
+    WantedConflicts, error, fail,
 };
 use ogv_edit::{Draft, apply_signed, diff_lines, is_binary, predict};
 use rustc_hash::FxHashMap;
@@ -98,8 +98,10 @@ impl Client {
         let ahead = Vec::from_iter(
             changes.iter().flat_map(|it| it.was).map(|own| own.trail).filter(|it| !it.ahead.is_empty()),
         );
-        let wanted = Wanted { conflicts: WantedConflicts::Outline, ..Wanted::default() };
-        let reads = Vec::from_iter(ahead.iter().map(|own| (Target::File(own.file), wanted.clone())));
+        let reads = Vec::from_iter(ahead.iter().map(|own| {
+            let fates = own.ahead.iter().map(|edit| edit.op).collect();
+            (Target::File(own.file), Wanted { conflicts: WantedConflicts::Outline, fates, lines: None })
+        }));
         let (exact, owns) = (self.at(current.clone()), Vec::from_iter(owns));
         let (lineages, nows) = futures::try_join!(self.lineages(&owns), exact.read_all(reads))?;
         land.ahead.extend(ahead.iter().map(|own| own.file));
@@ -228,6 +230,12 @@ impl Existing {
                 [Some((own.entry, own.hash)), change.now.as_ref().map(|(entry, hash)| (entry, *hash))];
             footing.caught_up = versions.iter().any(|&version| is_version(now, version));
             let (view, held) = (lineage.view(&mut BTreeSet::new())?, held_in(now));
+            if !footing.caught_up && !change.replaced_writers(&view).is_disjoint(&taken_in(now)) {
+                fail!(
+                    Invalid, "nothing has landed, as this changes lines of yours in {:?} that a decision has given a new place", own.entry.path;
+                    "run `ogv sync --merge`, and land again"
+                );
+            }
             let is_replaced = |edit: &EditId| {
                 !footing.caught_up && held.contains_key(edit) && own.trail.ahead.contains(edit)
             };
@@ -320,6 +328,12 @@ impl Local<'_> {
         }
     }
 
+    /// The edits that wrote those lines.
+    fn replaced_writers(&self, view: &FileView) -> BTreeSet<EditId> {
+        let writers = Vec::from_iter(view.authors(&view.lines).map(|author| author.edit));
+        self.replaced_lines(view).into_iter().flat_map(|lines| &writers[lines]).copied().collect()
+    }
+
     fn keeps_lines_of(&self, edits: &BTreeSet<EditId>, view: &FileView) -> bool {
         if edits.is_empty() {
             return false;
@@ -342,4 +356,12 @@ impl Local<'_> {
 fn held_in(view: &FileView) -> BTreeMap<EditId, TrackKind> {
     let contenders = view.conflicts.iter().flat_map(|conflict| &conflict.contenders);
     contenders.filter(|it| !it.in_tree).map(|it| (view.source(it.source).edit, it.track)).collect()
+}
+
+/// The edits among a view's fates that were held, and whose lines a decision has put in the file.
+fn taken_in(view: &FileView) -> BTreeSet<EditId> {
+    let settled =
+        view.fates.iter().filter(|(_, fate)| matches!(fate, Fate::Settled(_))).map(|(edit, _)| *edit);
+    let writers = BTreeSet::from_iter(view.lines.origins.iter().map(|run| view.source(run.edit).edit));
+    settled.filter(|edit| writers.contains(edit)).collect()
 }

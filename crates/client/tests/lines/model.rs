@@ -108,9 +108,14 @@ impl State {
             .iter()
             .filter(|it| it.kind == ConflictKind::DeletedAndEdited)
             .flat_map(|it| &it.text);
+        // To keep a drop that was overruled is to put back what its subject replaced.
+        let overruled = self.conflicts.iter().filter(|it| matches!(it.kind, ConflictKind::Overruled(_)));
+        let reverted =
+            overruled.flat_map(|it| &it.contenders).flat_map(|each| &each.sides).flat_map(|side| &side.base);
         sides
             .flat_map(|side| &side.text)
             .chain(edited)
+            .chain(reverted)
             .flat_map(|text| words(text))
             .chain(self.in_tree())
             .collect()

@@ -304,3 +304,15 @@ fn an_undo_leaves_a_file_whose_path_is_taken_by_one_that_cannot_move_back() {
     assert_eq!(bob.json(&["undo", "--author", "ann"])["held"], false);
     assert_eq!(tree(&bob), ["f: f", "p: q", "q: new@bob"]);
 }
+
+#[test]
+fn an_entry_that_was_kept_in_a_list_is_not_there_twice_once_it_is_reworded() {
+    let (_cluster, ann, bob) = story(&[("log", "top end"), (".ogvrules", "log=all")]);
+    ann.put("log", "top x end").land();
+    assert!(bob.put("log", "top y end").land().is_empty());
+    let refused = bob.put("log", "top y2 end").error(&["land", "-m", "Reword"]);
+    assert!(refused["message"].as_str().unwrap().contains("a new place"), "{refused}");
+    bob.ok(&["sync", "--merge"]);
+    assert!(bob.put("log", "top x y2 end").land().is_empty());
+    assert_eq!(ann.credited("log"), "top x@ann y2@bob end");
+}

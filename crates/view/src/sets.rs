@@ -12,7 +12,7 @@ use ogv_core::{
 };
 use ogv_reduce::change_id;
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::files::Place;
@@ -111,6 +111,8 @@ struct Claims {
     pending: BTreeMap<OpId, PendingClaim>,
     /// Oldest first, with every one since the tick `forgotten`. Each has its age if it was in `pending`.
     ended: VecDeque<(Tick, OpId, Option<Age>)>,
+    /// When each of those first ended.
+    endings: FxHashMap<OpId, Tick>,
     forgotten: Tick,
 }
 
@@ -122,9 +124,15 @@ impl Claims {
     /// `tick` is given if this is news.
     fn end(&mut self, claim: OpId, tick: Option<Tick>) {
         let age = self.pending.remove(&claim).map(|claim| claim.age);
-        self.ended.extend(tick.map(|tick| (tick, claim, age)));
-        if self.ended.len() > RECENT_ENDINGS {
-            self.forgotten = self.ended.pop_front().map_or(0, |(tick, ..)| tick);
+        if let Some(tick) = tick {
+            self.ended.push_back((tick, claim, age));
+            self.endings.entry(claim).or_insert(tick);
+        }
+        if self.ended.len() > RECENT_ENDINGS
+            && let Some((tick, oldest, _)) = self.ended.pop_front()
+        {
+            self.forgotten = tick;
+            self.endings.remove(&oldest);
         }
     }
 }
@@ -138,7 +146,7 @@ impl Sets {
     /// `pending` and `tick` are those of the last commit.
     pub fn new(storage: Arc<Storage>, pending: Vec<PendingClaim>, tick: Tick) -> Self {
         let pending = pending.into_iter().map(|claim| (claim.id, claim)).collect();
-        Self { storage, claims: Mutex::new(Claims { pending, ended: VecDeque::new(), forgotten: tick }) }
+        Self { storage, claims: Mutex::new(Claims { pending, forgotten: tick, ..Claims::default() }) }
     }
 
     pub fn get(&self, op: OpId) -> Result<Option<Set>> {
@@ -300,7 +308,7 @@ impl Sets {
 
     /// Whether a claim is among the last that have ended, by `tick`.
     pub fn has_just_ended(&self, claim: OpId, tick: Tick) -> bool {
-        self.claims.lock().ended.iter().rev().any(|&(at, other, _)| other == claim && at <= tick)
+        self.claims.lock().endings.get(&claim).is_some_and(|&at| at <= tick)
     }
 
     /// The files on which a claim that passes `filter` may be pending at `snapshot`, with repeats.

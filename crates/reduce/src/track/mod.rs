@@ -199,7 +199,9 @@ impl Track {
         const LONG: usize = 1024;
         const RECENT: u32 = 2;
         let (decoded, packed) = self.records.forms();
-        if self.has_open_conflicts() || packed > LONG.max(16 * decoded) {
+        // Every read of a file looks at its name, and most files have had one or two name edits.
+        let is_short_name = self.records.kind == TrackKind::Name && self.records.count() <= RECENT;
+        if is_short_name || self.has_open_conflicts() || packed > LONG.max(16 * decoded) {
             return;
         }
         self.records.rest();

@@ -75,6 +75,20 @@ impl Progress {
     }
 }
 
+/// A [`Progress`] without its track.
+pub(super) type Stashed = ([u64; 4], u32, [usize; 2]);
+
+impl Progress {
+    pub(super) fn stashed(&self) -> Stashed {
+        ([self.through, self.tick, self.head, self.lowest], self.patches, [self.bytes, self.head_bytes])
+    }
+
+    pub(super) fn unstashed(id: TrackId, stashed: Stashed) -> Self {
+        let ([through, tick, head, lowest], patches, [bytes, head_bytes]) = stashed;
+        Self { id, through, tick, head, patches, bytes, lowest, head_bytes }
+    }
+}
+
 /// A checkpoint that is in the log, and not yet in its chain.
 pub struct Prepared {
     /// Of what was saved, once it is.

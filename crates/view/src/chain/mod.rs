@@ -6,6 +6,7 @@ mod image;
 mod recent;
 mod record;
 mod replay;
+mod stashed;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

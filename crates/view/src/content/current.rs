@@ -14,6 +14,8 @@ use crate::storage::FileIx;
 const QUICK_LINKS: usize = 16;
 /// With so many conflicts open, a file's track is needed again at once, so it takes every patch as that comes.
 const CROWDED: u32 = 4;
+/// A file is stashed once loading it has taken so many links, each of which may be a read of the disk.
+const STASHED_LINKS: usize = 3;
 
 impl Contents {
     /// Brings `loaded` to the ends of the chains of `file`, unless that takes more than `effort`.
@@ -24,31 +26,49 @@ impl Contents {
         file: &File,
         effort: Effort,
     ) -> Result<Option<&'a mut Loaded>> {
-        let content = file.track(ix, TrackKind::Content);
-        let links = match loaded {
-            Some(old) => {
-                self.chains.links_between(content, old.content.progress.through, file.content.tail, None)?
-            }
+        let (links, replayed) = match loaded {
+            Some(old) => (self.links_after(old, file)?, 0),
             None if effort == Effort::Quick && file.content.tick != file.renamed => return Ok(None),
             None => {
-                let names = Arc::new(self.chains.reduce(
-                    file.track(ix, TrackKind::Name),
-                    &file.names,
-                    file.names.tail,
-                )?);
-                let (content, links, reduced) = self.chains.load_image(content, &file.content)?;
-                // One that has only made the image of a new file is as quickly made again.
-                reduced
-                    .filter(|it| it.progress.head != 0)
-                    .into_iter()
-                    .for_each(|it| self.tracks.insert(ix, Tracked::new(it)));
-                *loaded = Some(Loaded { names, content, changes: None, was_contested: false });
-                links
+                let (new, links, replayed) = self.read_in(ix, file)?;
+                *loaded = Some(new);
+                (links, replayed)
             }
         };
         let current = loaded.as_mut().expect("it is loaded");
         let is_done = self.move_on(current, file, &links, effort).inspect_err(|_| *loaded = None)?;
+        if let Some(current) = loaded.as_ref().filter(|_| effort == Effort::Full && replayed >= STASHED_LINKS)
+        {
+            self.chains.stash(&current.names, &current.content);
+        }
         Ok(loaded.as_mut().filter(|_| is_done))
+    }
+
+    fn links_after(&self, loaded: &Loaded, file: &File) -> Result<Vec<Link>> {
+        let Progress { id, through, .. } = loaded.content.progress;
+        self.chains.links_between(id, through, file.content.tail, None)
+    }
+
+    /// Also gives the links that its content lacks, and how many links the stash would have saved.
+    fn read_in(&self, ix: FileIx, file: &File) -> Result<(Loaded, Vec<Link>, usize)> {
+        let (names, content) = (file.track(ix, TrackKind::Name), file.track(ix, TrackKind::Content));
+        let new =
+            |names, content| Loaded { names: Arc::new(names), content, changes: None, was_contested: false };
+        if let Some((names, content)) = self.chains.unstash((names, &file.names), (content, &file.content)) {
+            let loaded = new(names, content);
+            let links = self.links_after(&loaded, file)?;
+            let replayed = links.len() + usize::from(loaded.names.progress.through != file.names.tail);
+            return Ok((loaded, links, replayed));
+        }
+        let names = self.chains.reduce(names, &file.names, file.names.tail)?;
+        let (content, links, reduced) = self.chains.load_image(content, &file.content)?;
+        let mut replayed = links.len() + (names.progress.patches as usize).saturating_sub(1);
+        // One that has only made the image of a new file is as quickly made again.
+        if let Some(restored) = reduced.filter(|it| it.progress.head != 0) {
+            self.tracks.insert(ix, Tracked::new(restored));
+            replayed += STASHED_LINKS;
+        }
+        Ok((new(names, content), links, replayed))
     }
 
     fn move_on(&self, loaded: &mut Loaded, file: &File, links: &[Link], effort: Effort) -> Result<bool> {

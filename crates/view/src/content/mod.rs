@@ -136,6 +136,7 @@ impl Contents {
     pub fn forget(&self, ix: FileIx) {
         self.images.remove(&ix);
         self.tracks.remove(&ix);
+        self.chains.drop_stashed(ix);
     }
 
     fn cached(&self, ix: FileIx, effort: Effort) -> Cached {

@@ -5,6 +5,7 @@ pub mod keys;
 mod log;
 mod numbers;
 mod rows;
+mod stash;
 mod table;
 pub mod varint;
 
@@ -22,6 +23,7 @@ use ogv_disk::{Disk, File, blocking};
 pub use rows::Rows;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use stash::Stash;
 use table::Table;
 
 /// Whoever appends writes the logs out past this. Upkeep does so long before.
@@ -32,6 +34,7 @@ const UNWRITTEN_BYTES: usize = 256 << 20;
 pub struct Storage {
     pub logs: Logs,
     pub rows: Rows,
+    pub stash: Stash,
     pub compressor: Compressor,
     pub authors: Numbers<OpId>,
     pub streams: Numbers<StreamId>,
@@ -62,6 +65,7 @@ impl Storage {
     /// Opens what is in `directory` at its last commit, and gives the manifest of that, if there has been one.
     pub fn open<M: DeserializeOwned>(disk: Arc<dyn Disk>, directory: &str) -> Result<(Storage, Option<M>)> {
         let file = disk.open(&format!("{directory}/log"))?;
+        let stash = Stash::new(disk.open(&format!("{directory}/stash"))?)?;
         let rows = Rows(Arc::new(Table::open(disk, format!("{directory}/table"), keys::filtered)?));
         let (ends, manifest) = rows.get::<(Ends, M)>(Key::Manifest)?.unzip();
         let storage = Storage {
@@ -71,6 +75,7 @@ impl Storage {
             streams: Numbers::load(&rows, Key::Stream)?,
             is_broken: AtomicBool::new(false),
             rows,
+            stash,
         };
         Ok((storage, manifest))
     }

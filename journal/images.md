@@ -45,3 +45,6 @@ were live in a calm image cannot disturb anything before it, so the earlier edit
 
 Treating the image as one large `Create` would have been less code to build, but conflict ids and the order of slots depend on the real makers, and every answer would have needed translating. Each maker
 instead gets a made-up hunk for each of its runs. The first version took every stub to be applied. The random histories found a settled edit whose lines a decision had copied, reported as applied.
+
+Views never came to use it. They keep a checkpoint of the track beside the image, and so about 500 lines of the rule's most delicate code ran only in their own tests. It was taken out again.
+Commit `5a7ae9a` has it, should a file's first contest ever show in a profile.

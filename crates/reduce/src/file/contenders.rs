@@ -14,8 +14,8 @@ use super::Reading;
 use super::budget::Budget;
 use super::conflicts::{Found, Member};
 use super::reader::{Reader, Sources};
+use crate::track::Lookup;
 use crate::track::record::Ref;
-use crate::track::{Lookup, require_known};
 
 /// One answer lists no further conflict once it has this many contenders.
 const CONTENDERS: usize = 100_000;
@@ -41,11 +41,6 @@ impl Sided {
 impl Reading<'_> {
     pub fn conflicts(&mut self, wanted: &WantedConflicts, sources: &mut Sources) -> Result<Vec<Conflict>> {
         use WantedConflicts::*;
-        if let Undoing(ops) = wanted {
-            ops.iter().try_for_each(|&op| {
-                require_known(self.content.track.is_after_seed(op, self.content.archive)?)
-            })?;
-        }
         let (mut conflicts, mut sided, mut count) = (Vec::new(), Vec::new(), 0);
         self.each_conflict(wanted, |reading, found| {
             let behind = if let Deciding { .. } = wanted { reading.behind(&found)? } else { Vec::new() };
@@ -139,7 +134,6 @@ impl Reader<'_> {
     /// Hunks are left empty.
     fn contender(&mut self, edit: Ref, sources: &mut Sources) -> Result<Contender> {
         let (record, ledger) = (self.record(edit)?, &self.track.ledger);
-        require_known(!record.header.class.is_stub())?;
         let (shape, source) = (&record.shape, sources.of(self, edit)?);
         let (mut settles, mut keeps, mut builds_on) = (Vec::new(), Vec::new(), Vec::new());
         for settled in self.sorted(shape.settles.iter().copied())? {

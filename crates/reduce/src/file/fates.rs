@@ -8,13 +8,12 @@ use super::Reading;
 use super::conflicts::Member;
 use super::reader::Reader;
 use crate::track::record::{CREATE, Ref};
-use crate::track::{Filed, Lookup, require_known};
+use crate::track::{Filed, Lookup};
 
 impl Reading<'_> {
     pub fn fates(&mut self, ops: &[OpId]) -> Result<Vec<(EditId, Fate)>> {
         let (mut fates, mut seen) = (Vec::<(EditId, Fate)>::new(), BTreeSet::new());
         for &op in ops.iter().filter(|op| ops.len() == 1 || seen.insert(**op)) {
-            self.require_fates(op)?;
             let first = fates.len();
             for track in TrackKind::BOTH {
                 for edit in self.reader(track).edits_of(op)? {
@@ -32,15 +31,6 @@ impl Reading<'_> {
             fates[first..].sort_unstable_by_key(|(id, _)| id.index);
         }
         Ok(fates)
-    }
-
-    /// A track that started from an image knows an earlier operation only if that has one edit, and it a stub.
-    fn require_fates(&mut self, op: OpId) -> Result<()> {
-        let Some(seed) = self.content.track.seed else { return Ok(()) };
-        require_known(match self.content.edits_of(op)?.next() {
-            Some(edit) => edit >= seed.stubs || self.content.header(edit)?.is_alone(),
-            None => self.names.track.has_since(op, seed.latest, self.names.archive)?,
-        })
     }
 
     fn fate(&mut self, member: Member) -> Result<(EditId, Fate)> {

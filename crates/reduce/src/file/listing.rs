@@ -57,9 +57,9 @@ impl Track {
 
     /// Whether the track has this edit, and only a claim may settle it.
     pub fn is_claimed(&self, edit: EditId, archive: &dyn Archive) -> Result<bool> {
-        let Some(edit) = self.find(edit, archive)? else { return Ok(false) };
-        let record = self.records.read(edit, archive)?;
-        crate::track::require_known(!record.header.class.is_stub()).map(|()| record.is_claimed())
+        let record =
+            self.records.find(edit, archive)?.map(|edit| self.records.read(edit, archive)).transpose()?;
+        Ok(record.is_some_and(|record| record.is_claimed()))
     }
 
     /// As [`Track::conflict_ids`], from `first` on.

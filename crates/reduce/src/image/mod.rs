@@ -9,7 +9,6 @@
 mod direct;
 mod packing;
 mod picture;
-mod seeding;
 mod step;
 mod tracked;
 mod unpacked;

@@ -16,10 +16,10 @@ use crate::track::record::extend_spans;
 pub struct Picture {
     version: ImageVersion,
     /// Only those that the rest refers to, each edit once, but for a writer whom several credits name.
-    pub(super) sources: Vec<Known>,
+    sources: Vec<Known>,
     carried: Vec<Carried>,
     pub(super) lines: Lines,
-    pub(super) gaps: Vec<Span<SourceIx>>,
+    gaps: Vec<Span<SourceIx>>,
 }
 
 /// Reads some spans in order, by the numbers of the things that they stand for.
@@ -149,11 +149,6 @@ impl Picture {
         self.lines.text.len() + size_of_val(&self.sources[..]) + spans
     }
 
-    /// Which edit has the lines of this source, if it is a credited writer.
-    pub(super) fn carrier_of(&self, source: SourceIx) -> Option<Carried> {
-        self.carried.binary_search_by_key(&source, |it| it.writer).ok().map(|at| self.carried[at])
-    }
-
     pub(crate) fn lines(&self) -> &Lines {
         &self.lines
     }
@@ -261,7 +256,8 @@ impl Picture {
         let mut some_of = |spans: &[Span<SourceIx>], wanted: Range<u32>| {
             let mut found = Vec::with_capacity(spans.len().min(wanted.len()));
             Cursor { spans, passed: 0 }.take(wanted, |span| {
-                let credit = self.carrier_of(span.edit).map(|it| (number_of(it.by, None), it.shift));
+                let credit = self.carried.binary_search_by_key(&span.edit, |it| it.writer).ok();
+                let credit = credit.map(|at| (number_of(self.carried[at].by, None), self.carried[at].shift));
                 found.push(Span { edit: number_of(span.edit, credit), ..span });
                 Some(())
             });

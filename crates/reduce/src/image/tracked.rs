@@ -136,7 +136,8 @@ fn with_sources(reader: &mut Reader, sources: Sources) -> Result<Step<'static>> 
     let mut known = Vec::with_capacity(edits.len());
     for (source, edit) in sources.list.into_iter().zip(edits) {
         let header = edit.map(|edit| reader.header(edit)).transpose()?;
-        let (depth, is_alone) = header.map_or((0, false), |header| (header.depth, header.is_alone()));
+        let (depth, is_alone) =
+            header.map_or((0, false), |header| (header.depth, header.siblings.len() == 1));
         known.push(Known { source, depth, is_alone });
     }
     Ok(Step { sources: known, carried: sources.carried, ..Step::default() })

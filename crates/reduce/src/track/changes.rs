@@ -5,8 +5,7 @@ use alloc::vec::Vec;
 use ogv_core::{Age, ConflictId, ConflictKind, Edit, EditId, Patch, Receipt, Result, Source, Span};
 
 use super::ledger::{Entry, Place};
-use super::record::{Class, Ref, right_of};
-use super::seed::require_known;
+use super::record::{Ref, right_of};
 use super::work::{Notes, Work};
 use super::{Lookup, Track};
 use crate::Archive;
@@ -83,8 +82,7 @@ impl Track {
 
     /// Whether this operation has edits on the track.
     pub fn has(&self, op: ogv_core::OpId, archive: &dyn Archive) -> Result<bool> {
-        let has = !Reader::new(self, archive).edits_of(op)?.is_empty();
-        require_known(has || self.seed.is_none()).map(|()| has)
+        Ok(!Reader::new(self, archive).edits_of(op)?.is_empty())
     }
 
     /// Whether this operation has edits on the track, and a later stamp than `stamp`.
@@ -96,7 +94,7 @@ impl Track {
     /// edit has one of its slots, or it needs a held one. What the track has not heard of is taken to be applied.
     pub fn contests(&self, edit: &Edit, archive: &dyn Archive) -> Result<bool> {
         let mut reader = Reader::new(self, archive);
-        let find = |id: EditId| self.find(id, archive);
+        let find = |id: EditId| self.records.find(id, archive);
         let name_slot = match edit {
             Edit::Name { change: Some(change), .. } => Some(Span { edit: change.spends, start: 0, count: 1 }),
             _ => None,
@@ -106,10 +104,6 @@ impl Track {
         for Span { edit, start, count } in gaps.chain(kept) {
             let Some(edit) = find(edit)? else { continue };
             let maker = reader.record(edit)?;
-            require_known(
-                maker.header.class != Class::Opaque
-                    && (count == 0 || !maker.has_forgotten(Span { edit, start, count })),
-            )?;
             if !maker.applied()
                 || count > 0 && maker.spent_among(Span { edit, start, count }).next().is_some()
             {

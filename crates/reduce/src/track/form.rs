@@ -5,7 +5,6 @@ use alloc::{boxed::Box, vec::Vec};
 use ogv_core::{Edit, EditId, Error, Format, Patch, Piece, Rename, Result, Span, TrackKind, count_lines};
 
 use super::record::{CREATE, Class, Ending, Hunk, Line, Name, Ref, Shape, ending_of, overlap};
-use super::seed::require_known;
 use super::work::Work;
 use crate::copy_bytes;
 
@@ -71,15 +70,10 @@ impl Forming<'_, '_> {
             }
         };
         self.shape.settles = self.resolve_all(settles)?;
-        for &settled in &self.shape.settles {
-            require_known(!self.work.load(settled)?.header.class.is_stub())?;
-        }
         self.shape.keeps = self.resolve_all(keeps)?;
         self.shape.keeps.dedup();
         for &kept in &self.shape.keeps {
-            let kept = self.work.load(kept)?;
-            require_known(kept.header.class != Class::Opaque)?;
-            require(!kept.malformed())?;
+            require(!self.work.load(kept)?.malformed())?;
         }
         require(self.patch.format == Format::Two || self.shape.settles.first() != Some(&CREATE))?;
         for &settled in self.shape.settles.iter().filter(|_| Class::of(self.patch, edit) != Class::Claimed) {
@@ -106,7 +100,7 @@ impl Forming<'_, '_> {
 
     fn resolve(&self, id: EditId) -> Result<Ref, Stop> {
         require(self.patch.parents.binary_search(&id.op).is_ok())?;
-        self.work.track.find(id, self.work.archive)?.ok_or(Stop::Malformed)
+        self.work.track.records.find(id, self.work.archive)?.ok_or(Stop::Malformed)
     }
 
     fn resolve_all(&self, ids: &[EditId]) -> Result<Vec<Ref>, Stop> {
@@ -121,7 +115,6 @@ impl Forming<'_, '_> {
         for span in spans {
             let edit = self.resolve(span.edit)?;
             let maker = self.work.load(edit)?;
-            require_known(!maker.has_forgotten(Span { edit, start: span.start, count: span.count }))?;
             let (maker, mut start, end) = (&maker.shape, span.start, span.start.saturating_add(span.count));
             require(start < end && end <= maker.gap_count())?;
             while start < end {
@@ -178,10 +171,7 @@ impl Forming<'_, '_> {
         let origins = origin.shape.origins(lines.start..lines.start.saturating_add(lines.count));
         let written: u32 =
             origins.take_while(|piece| piece.edit == lines.edit).map(|piece| piece.count).sum();
-        match origin.header.class.is_stub() {
-            true => require_known(lines.count > 0 && self.work.track.pool.find(lines).is_some())?,
-            false => require(written == lines.count && written > 0)?,
-        }
+        require(written == lines.count && written > 0)?;
         let at = self.work.place_of(lines)?;
         let pool = &self.work.track.pool;
         let size = pool.bytes(at, lines.count).len() as u64;

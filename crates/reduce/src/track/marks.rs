@@ -6,7 +6,6 @@ use ogv_core::{Age, EditId, OpId, Patch, Result, Role, Step};
 use serde::{Deserialize, Serialize};
 
 use super::record::{CREATE, Record, Ref, Standing};
-use super::seed::require_known;
 use super::work::Work;
 
 /// All are counts, so that a rewind can take one back although it came twice.
@@ -145,8 +144,7 @@ impl Work<'_> {
     }
 
     fn mark_by_id(&mut self, id: EditId, patch: &Patch, by: i32) -> Result<()> {
-        let Some(edit) = self.track.find(id, self.archive)? else { return Ok(()) };
-        require_known(!self.load(edit)?.header.class.is_stub())?;
+        let Some(edit) = self.track.records.find(id, self.archive)? else { return Ok(()) };
         if self.load(edit)?.header.class.is_in_claim() != matches!(patch.role, Role::Hold(_)) {
             self.mark(edit, patch, by)?;
             self.reconsider(edit)?;

@@ -11,7 +11,6 @@ pub(crate) mod record;
 mod records;
 mod rewind;
 pub(crate) mod runs;
-mod seed;
 pub(crate) mod shared;
 mod spending;
 mod warm;
@@ -32,14 +31,12 @@ use record::{CREATE, RIGHT, Record, Ref, right_of};
 use records::Records;
 pub use rewind::Recent;
 use runs::{Run, Runs};
-pub use seed::needs_history;
-pub(crate) use seed::{Seed, require_known};
 use work::Work;
 
 use crate::{Archive, PathClaim, Set};
 
 /// The version of heads and spilled records. They are caches: discard those of any other version.
-pub const CHECKPOINT_FORMAT: u32 = 7;
+pub const CHECKPOINT_FORMAT: u32 = 8;
 
 /// A track as bytes. Store `spilled` in its archive before using the track again.
 #[derive(Clone, Debug)]
@@ -62,8 +59,6 @@ pub struct Track {
     pub(crate) held: Option<(u32, u64)>,
     /// The greatest stamp of any edit.
     pub(crate) latest: u64,
-    /// If it started from an image.
-    pub(crate) seed: Option<Seed>,
     /// Not always the strongest edit: a firm one can be shallow.
     pub(crate) deepest: Ref,
 }
@@ -79,7 +74,6 @@ impl Track {
             pending,
             held: None,
             latest: 0,
-            seed: None,
             deepest: CREATE,
         }
     }
@@ -165,10 +159,7 @@ impl Track {
             self.contested_lines().into_iter().filter_map(|lines| Some((lines, self.pool.find(lines)?)));
         let small =
             |&(lines, at): &(Span<Ref>, u32)| self.pool.bytes(at, lines.count).len() <= DEAD_SEGMENT_BYTES;
-        // The lines of stubs could not be fetched again.
-        let of_stubs =
-            self.pool.segments().filter(|(lines, _)| self.seed.is_some_and(|seed| lines.edit < seed.stubs));
-        let dead = written.chain(replaced).filter(small).chain(of_stubs);
+        let dead = written.chain(replaced).filter(small);
         self.pool =
             self.pool.keeping(dead.chain(self.line_runs().map(|run| (run.lines(), run.at))).collect());
         for run in self.runs.iter_mut().filter(|run| run.has_lines()) {
@@ -179,7 +170,7 @@ impl Track {
     /// The lines of the `Create` at and beside the gaps that held edits spend. Fetching one would take the whole file.
     fn contested_lines(&self) -> Vec<Span<Ref>> {
         let mut lines = Vec::new();
-        if self.ledger.is_empty() || self.seed.is_some() {
+        if self.ledger.is_empty() {
             return lines;
         }
         let total = self.records.kept(CREATE).shape.gap_count() - 1;

@@ -29,14 +29,6 @@ pub struct Pool {
 }
 
 impl Pool {
-    /// A pool of these lines, whose bytes stand end to end in `text`.
-    pub fn of_lines(lines: &[Span<Ref>], text: &[u8]) -> Self {
-        let mut ends = Vec::from_iter(memchr::memchr_iter(b'\n', text).map(|at| at + 1));
-        ends.resize(lines.iter().map(|span| span.count as usize).sum(), text.len());
-        let places = lines.iter().scan(0, |at, &span| Some((span, core::mem::replace(at, *at + span.count))));
-        Self { text: text.into(), ends, ..Self::default() }.keeping(places.collect())
-    }
-
     /// The place of these lines, if they are all here.
     pub fn find(&self, lines: Span<Ref>) -> Option<u32> {
         let past =

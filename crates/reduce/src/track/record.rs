@@ -37,10 +37,6 @@ impl Depth {
         Self(depth, goes_first, Reverse((source.stamp, source.edit)))
     }
 
-    pub fn goes_first(&self) -> bool {
-        self.1
-    }
-
     pub fn depth(&self) -> u32 {
         self.0
     }
@@ -55,12 +51,6 @@ pub enum Class {
     Waiting,
     Claimed,
     Loose,
-    /// From before the image that the track started with. It is applied, and only its live gaps and lines are known.
-    Stub,
-    /// A stub whose operation may have other edits on the track, which are not known.
-    OneOfSeveral,
-    /// From before that image too, but nothing is known of it other than its depth and its live lines.
-    Opaque,
 }
 
 impl Class {
@@ -76,10 +66,6 @@ impl Class {
 
     pub fn is_in_claim(self) -> bool {
         matches!(self, Self::Claimed | Self::Loose)
-    }
-
-    pub fn is_stub(self) -> bool {
-        matches!(self, Self::Stub | Self::OneOfSeveral | Self::Opaque)
     }
 
     pub fn waits(self) -> bool {
@@ -105,11 +91,6 @@ pub struct Header {
 impl Header {
     pub fn rank(&self) -> Rank {
         Rank(self.siblings.start == CREATE, self.class == Class::Claimed, self.deepness())
-    }
-
-    /// Whether it is known to be the only edit that its operation has on this track.
-    pub fn is_alone(&self) -> bool {
-        self.siblings.len() == 1 && !matches!(self.class, Class::OneOfSeveral | Class::Opaque)
     }
 
     pub fn deepness(&self) -> Depth {
@@ -253,11 +234,6 @@ pub fn ending_of(text: &[u8]) -> Ending {
 }
 
 impl Hunk {
-    /// Stands in a stub for gaps that were not live.
-    pub fn unknown(first_gap: u32, lines: u32) -> Self {
-        Self { spends: NONE..NONE, first_gap, lines, ending: Ending::Whole, before: None, after: None }
-    }
-
     pub fn last_gap(&self) -> u32 {
         self.first_gap + self.lines
     }
@@ -326,15 +302,6 @@ impl Record {
         let of_right = if self.applied() { Some(slots.edit) } else { self.settled_by };
         let of_right = of_right.filter(|_| slots.start == RIGHT).map(|by| (RIGHT, by));
         self.spent_among(slots).map(move |spent| (spent.start.max(slots.start), spent.by)).chain(of_right)
-    }
-
-    /// Whether it is a stub, and some of these gaps of its own were not live.
-    pub fn has_forgotten(&self, gaps: Span<Ref>) -> bool {
-        let (shape, end) = (&self.shape, gaps.start.saturating_add(gaps.count));
-        let hunks =
-            || shape.hunks[shape.hunk_of(gaps.start)..].iter().take_while(|hunk| hunk.first_gap < end);
-        self.header.class.is_stub()
-            && (end > shape.gap_count() || hunks().any(|hunk| hunk.spends.start == NONE))
     }
 
     /// The last gap before one of its lines that an applied edit made. It is live unless the line is gone.

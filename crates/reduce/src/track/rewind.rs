@@ -20,8 +20,7 @@ impl Track {
     /// A copy that has never been given some patches. It is only for reading: add nothing to it.
     ///
     /// `recent` lists every patch from the first that goes, by ascending locator, and none that stays may descend
-    /// from one that goes. `None` if one that stays repeats one that goes, as its receipt is not on record,
-    /// or if one that goes may be from before the image that the track started with.
+    /// from one that goes. `None` if one that stays repeats one that goes, as its receipt is not on record.
     pub fn rewound(&self, recent: &[Recent], archive: &dyn Archive) -> Result<Option<Track>> {
         let (mut going, mut staying, mut recorded) = (Vec::new(), Vec::new(), BTreeSet::new());
         for edit in (0..self.records.count()).rev() {
@@ -33,9 +32,6 @@ impl Track {
         let mut unmarking = Vec::new();
         for other in recent.iter().filter(|patch| !recorded.contains(&patch.locator)) {
             let patch = archive.patch(other.locator)?;
-            if !other.stays && self.may_be_before_seed(&patch, archive)? {
-                return Ok(None);
-            }
             if patch.edits.is_empty() {
                 unmarking.extend((!other.stays).then_some(patch));
             } else if let Some(first) = self.records.group(patch.op, archive)?.filter(|_| other.stays)

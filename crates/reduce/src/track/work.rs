@@ -96,7 +96,6 @@ impl<'a> Work<'a> {
         if known.is_some() {
             return Ok(());
         }
-        self.track.require_new(patch, depth, self.archive)?;
         self.track.latest = self.track.latest.max(patch.stamp);
         let sharers = edits.clone().filter(|(_, edit)| !edit.hunks().is_empty()).count();
         for (own, (index, edit)) in siblings.clone().zip(edits) {

@@ -2,10 +2,10 @@
 
 use ogv_core::*;
 use ogv_reduce::plain::Replay;
-use ogv_reduce::{FileState, Image, ImageState, MemoryArchive, Picture, Recent, Track, needs_history};
+use ogv_reduce::{FileState, Image, ImageState, MemoryArchive, Picture, Track};
 use rand::prelude::*;
 
-use crate::authors::{Set, deciding, edits, nth, settling};
+use crate::authors::{Set, deciding, edits, nth};
 use crate::random::seeds;
 use crate::world::{World, patches_of, shuffled};
 
@@ -103,13 +103,6 @@ impl Kept {
         kept
     }
 
-    /// Whether a track that starts from the image asks for history when it is given this.
-    fn is_beyond_a_seeded_track(&self, signed: &Signed) -> bool {
-        let patch = signed.patches().into_values().next().unwrap();
-        let added = self.image.track().unwrap().add(&patch, Receipt::default(), 0, &self.archive);
-        added.is_err_and(|error| needs_history(&error))
-    }
-
     fn states(&self) -> (FileState<'_>, ImageState<'_>) {
         let Self { names, content, image, archive, .. } = self;
         (
@@ -178,75 +171,6 @@ fn an_image_and_its_readers_agree_with_the_track_and_the_definition() {
 }
 
 #[test]
-fn a_track_that_starts_from_an_image_agrees_with_a_whole_one_or_asks_for_history() {
-    // Patches taken and refused; reads answered, with a conflict too, and refused; and rewinds.
-    let mut counts = [0; 6];
-    for seed in seeds(120) {
-        let (world, mut rng) = (World::calm(seed), StdRng::seed_from_u64(seed));
-        let (file, order) = (world.files()[0], shuffled(&world.log, &mut rng));
-        let (mut kept, mut seeded) = (Kept::new(file), Vec::<(Track, MemoryArchive, Image)>::new());
-        for (count, signed) in (1..).zip(&order) {
-            let repeat = rng.gen_bool(0.1).then(|| order[rng.gen_range(0..count)]);
-            for patch in [*signed].into_iter().chain(repeat).flat_map(|it| patches_of(&world.log, it, file)) {
-                let before = kept.content.clone();
-                kept.add(patch.clone(), true);
-                seeded.retain_mut(|(track, archive, image)| {
-                    let locator = archive.push(patch.clone());
-                    let added = track.add_with_image(image, [(&patch, receipt(&patch), locator)], archive);
-                    counts[usize::from(added.is_err())] += 1;
-                    if let (Ok(_), Ok(Some(rewound))) =
-                        (&added, track.rewound(&[Recent { locator, stays: false }], archive))
-                    {
-                        let state =
-                            FileState { content: &rewound, content_archive: archive, ..kept.states().0 };
-                        assert_eq!(
-                            state.leaves(),
-                            FileState { content: &before, ..kept.states().0 }.leaves(),
-                            "seed {seed}"
-                        );
-                        counts[5] += 1;
-                    }
-                    if added.is_ok() && rng.gen_bool(0.2) {
-                        archive.spill(track.checkpoint_keeping(rng.gen_range(0..3)).spilled);
-                    }
-                    added.inspect_err(|error| assert!(needs_history(error), "{error}")).is_ok()
-                });
-            }
-            let whole = kept.states().0;
-            let ops = Vec::from_iter(rng.gen_bool(0.5).then(|| order[rng.gen_range(0..count)].id));
-            let conflicts =
-                if rng.gen_bool(0.5) { WantedConflicts::All } else { WantedConflicts::Naming(ops.clone()) };
-            let wanted = Wanted { lines: None, conflicts, fates: ops };
-            for (track, archive, image) in &seeded {
-                let state = FileState { content: track, content_archive: archive, ..whole };
-                assert_eq!(
-                    (state.leaves(), track.content()),
-                    (whole.leaves(), kept.content.content()),
-                    "seed {seed}"
-                );
-                assert_eq!(image.content(), kept.image.content());
-                match state.view(&wanted) {
-                    Ok(view) => {
-                        assert_eq!(spelt_out(&view), spelt_out(&whole.view(&wanted).unwrap()), "seed {seed}");
-                        counts[2 + usize::from(!view.conflicts.is_empty())] += 1;
-                    }
-                    Err(error) if needs_history(&error) => counts[4] += 1,
-                    Err(error) => panic!("{error}"),
-                }
-            }
-            // Half start from an image that has itself come from such a track.
-            let image = seeded.last().filter(|_| rng.gen_bool(0.5)).map_or(&kept.image, |it| &it.2).clone();
-            if let Some(track) = (seeded.len() < 4).then(|| image.track()).flatten() {
-                let mut archive = MemoryArchive::default();
-                kept.patches.iter().for_each(|patch| _ = archive.push(patch.clone()));
-                seeded.push((track, archive, image));
-            }
-        }
-    }
-    assert!(counts.iter().all(|&count| count > 100) && counts[0] > 5 * counts[1], "{counts:?}");
-}
-
-#[test]
 fn a_settled_edit_that_comes_again_is_not_applied_although_its_gaps_are_live() {
     let base = Set::new();
     let (file, edit) = (base.read("f").file, edits(1_000, [base.write("f", &[0], "held")]));
@@ -255,27 +179,7 @@ fn a_settled_edit_that_comes_again_is_not_applied_although_its_gaps_are_live() {
     let drop = edits(2_000, [deciding(TrackKind::Content, file, &[held.edit], &[])]);
     let settled = base.and([&edit, &hold, &drop]);
     let mut kept = Kept::of(&settled.and([&edits(3_000, [settled.write("f", &[3], "later")])]));
-    assert!(kept.is_beyond_a_seeded_track(&edit));
     assert!(!kept.add(edit.patches().remove(&file).unwrap(), true));
-}
-
-#[test]
-fn a_seeded_track_guesses_neither_the_depth_of_an_unknown_parent_nor_the_fate_of_a_copied_edit() {
-    let base = Set::new();
-    let [first, held] =
-        [(1_000, "first"), (1_001, "held")].map(|(stamp, new)| edits(stamp, [base.write("f", &[0], new)]));
-    let mut set = base.and([&first, &held]);
-    let mut take = settling(set.write("f", &[0], "-"), &[nth(&held, 0)]);
-    let Edit::Content { hunks, .. } = &mut take else { unreachable!() };
-    hunks[0].lines = vec![Piece::Copy(Span { edit: nth(&held, 0), start: 0, count: 1 })];
-    set = set.and([&edits(2_000, [take])]);
-    let kept = Kept::of(&set);
-    let seeded = FileState { content: &kept.image.track().unwrap(), ..kept.states().0 };
-    assert!(needs_history(&seeded.view(&Wanted { fates: vec![held.id], ..Wanted::default() }).unwrap_err()));
-
-    let kept = Kept::of(&set.and([&edits(3_000, [set.write("f", &[0], "later")])]));
-    assert!(kept.is_beyond_a_seeded_track(&edits(4_000, [base.and([&first]).write("f", &[3], "slow")])));
-    assert!(!kept.is_beyond_a_seeded_track(&edits(4_000, [set.write("f", &[3], "quicker")])));
 }
 
 /// Long enough for many folds, of a base large enough that the tail before it is kept.

@@ -3,6 +3,7 @@
 mod feeds;
 mod layouts;
 mod losses;
+mod stalls;
 
 use std::time::Duration;
 

@@ -20,6 +20,8 @@ struct Seen {
     suspected: Option<(Instant, Instant)>,
     returned: Option<Instant>,
     pulse: Option<Pulse>,
+    /// When it left a ping unanswered, unless it has answered since.
+    fell_silent: Option<Instant>,
     /// A moving average, and when it last moved.
     latency: Option<(Duration, Instant)>,
 }
@@ -29,6 +31,10 @@ impl Health {
     pub(crate) fn note_answer(&self) {
         let (mut seen, now) = (self.0.lock(), Instant::now());
         seen.answered = Some(now);
+        if let Some(since) = seen.fell_silent.take() {
+            let pulse = seen.pulse.get_or_insert(Pulse::new(PING_WAIT));
+            pulse.note(pulse.grace(now) + (now - since), now);
+        }
         if seen.suspected.take().is_some_and(|(since, _)| now - since > MEMORY) {
             seen.returned = Some(now);
         }
@@ -40,7 +46,9 @@ impl Health {
         let average = self.usual().map_or(time, |old| ((share - 1) * old + time.min(2 * old + LATE)) / share);
         let (mut seen, now) = (self.0.lock(), Instant::now());
         seen.latency = Some((average, now));
-        seen.pulse.get_or_insert(Pulse::new(PING_WAIT)).note(time.saturating_sub(average), now);
+        // A slow call may only have been a large one, so it is left to false alarms to lengthen the grace further.
+        let late = time.saturating_sub(average).min(PING_WAIT);
+        seen.pulse.get_or_insert(Pulse::new(PING_WAIT)).note(late, now);
     }
 
     /// How late a sign of life may be.
@@ -55,6 +63,12 @@ impl Health {
     /// How long its calls take, however long ago that was.
     pub(crate) fn usual(&self) -> Option<Duration> {
         self.0.lock().latency.map(|(average, _)| average)
+    }
+
+    /// It has not answered a ping.
+    pub(crate) fn note_silence(&self) {
+        self.0.lock().fell_silent.get_or_insert_with(Instant::now);
+        self.suspect();
     }
 
     pub(crate) fn suspect(&self) {

@@ -49,7 +49,10 @@ impl Watch<'_> {
         Box::pin(async {
             tokio::select! {
                 biased;
-                () = self.dead() => [&self.peer.reads, &self.peer.writes].iter().for_each(|it| it.suspect()),
+                () = self.dead() => {
+                    self.peer.reads.note_silence();
+                    self.peer.writes.suspect();
+                }
                 () = self.slow() => {}
             }
         })

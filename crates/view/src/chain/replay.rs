@@ -12,7 +12,7 @@ use crate::timeline::Snapshot;
 /// A rewind takes back at most this many links, and one more for so many bytes of the track's checkpoint. That
 /// is about half of the links between two checkpoints.
 const LEAST_REWIND: usize = 32;
-const HEAD_BYTES_PER_REWOUND_LINK: usize = 256;
+const HEAD_BYTES_PER_REWOUND_LINK: usize = 96;
 const PATCHES_PER_BATCH: usize = 4096;
 
 /// A reduced track, and how far along its chain that is.

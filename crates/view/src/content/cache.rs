@@ -8,18 +8,11 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 
+use super::versions::Versions;
 use crate::chain::{Changes, Imaged, Reduced};
 use crate::storage::FileIx;
 use crate::timeline::Tick;
 
-/// A busy file's track is kept as it was after each so many patches, and for so many milliseconds by their stamps.
-const PATCHES_PER_VERSION: u32 = 24;
-const VERSIONS_MS: u64 = 30_000;
-/// Past so many versions, every other one of the older half goes.
-const MOST_VERSIONS: usize = 128;
-/// What a version does not share with the next is about this part of its weight, and so many bytes.
-const UNSHARED: usize = 32;
-const UNSHARED_BYTES: usize = 32 << 10;
 /// What an entry of the cache takes besides its value.
 const OVERHEAD: usize = 96;
 
@@ -51,8 +44,7 @@ pub struct Cached {
 #[derive(Clone)]
 pub struct Tracked {
     pub current: Arc<Reduced>,
-    /// Oldest first. A read at a past cut takes back only what the next of these has beyond that.
-    earlier: Arc<Vec<Arc<Reduced>>>,
+    pub earlier: Arc<Versions>,
 }
 
 impl Tracked {
@@ -60,20 +52,10 @@ impl Tracked {
         Self { current: Arc::new(reduced), earlier: Arc::default() }
     }
 
-    /// The track, to be moved on.
-    pub fn unshared(&mut self) -> &mut Reduced {
-        let (now, latest) = (self.current.progress, self.current.track.latest());
-        let last = self.earlier.last().map(|last| last.progress);
-        let since =
-            now.patches.saturating_sub(last.filter(|it| it.head == now.head).map_or(0, |it| it.patches));
-        if since >= PATCHES_PER_VERSION && last.is_none_or(|last| last.through < now.through) {
-            let earlier = Arc::make_mut(&mut self.earlier);
-            earlier.retain(|version| latest.saturating_sub(version.track.latest()) < VERSIONS_MS);
-            let (is_full, mut places) = (earlier.len() >= MOST_VERSIONS, 0..);
-            earlier.retain(|_| {
-                places.next().is_some_and(|at| !is_full || at % 2 == 1 || at > MOST_VERSIONS / 2)
-            });
-            earlier.push(self.current.clone());
+    /// The track, to be moved on. Its earlier versions may take `room` bytes.
+    pub fn unshared(&mut self, room: usize) -> &mut Reduced {
+        if self.earlier.is_due(&self.current) {
+            Arc::make_mut(&mut self.earlier).keep(self.current.clone(), room);
         }
         let reduced = Arc::make_mut(&mut self.current);
         reduced.track.warm();
@@ -82,8 +64,7 @@ impl Tracked {
 
     /// The oldest version that has every link up to this tick, if it can tell.
     pub fn version_past(&self, tick: Tick) -> Option<Arc<Reduced>> {
-        let earlier = &self.earlier[self.earlier.partition_point(|version| version.progress.tick <= tick)..];
-        earlier.first().or(Some(&self.current).filter(|it| it.progress.tick > tick)).cloned()
+        self.earlier.past(tick).or(Some(&self.current).filter(|it| it.progress.tick > tick)).cloned()
     }
 
     /// Takes the earlier versions of another track of its file.
@@ -104,7 +85,7 @@ impl Weighter<FileIx, Cached> for ByWeight {
 impl Weighter<FileIx, Tracked> for ByWeight {
     fn weight(&self, _: &FileIx, tracked: &Tracked) -> u64 {
         let current = OVERHEAD + size_of::<Reduced>() + tracked.current.track.weight();
-        (current + tracked.earlier.len() * unshared_weight(&tracked.current)) as u64
+        (current + tracked.earlier.weight()) as u64
     }
 }
 
@@ -130,12 +111,6 @@ pub fn new_pasts(bytes: u64) -> Pasts {
         FxBuildHasher,
         DefaultLifecycle::default(),
     )
-}
-
-/// What a track takes beside another that it was copied from.
-pub fn unshared_weight(reduced: &Reduced) -> usize {
-    let whole = size_of::<Reduced>() + reduced.track.weight();
-    whole / UNSHARED + whole.min(UNSHARED_BYTES)
 }
 
 pub type ByFile<T> = Cache<FileIx, T, ByWeight, FxBuildHasher>;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ogv_core::{Result, TrackKind};
 
 use super::cache::{Cached, Loaded, Tracked};
-use super::{Contents, Effort};
+use super::{Contents, Effort, HEAVY_TRACK};
 use crate::chain::{Chain, Link, Progress, Reduced, Refused};
 use crate::files::File;
 use crate::storage::FileIx;
@@ -88,7 +88,21 @@ impl Contents {
             return Ok(false);
         };
         loaded.was_contested = true;
-        self.chains.add_to_both(&mut loaded.content, tracked.unshared(), refused, &mut loaded.changes)?;
+        if loaded.content.image.open_conflicts() >= CROWDED && tracked.current.track.weight() >= HEAVY_TRACK {
+            let (now, next) = (tracked.current.clone(), refused.0[0].pack.tick);
+            Arc::make_mut(&mut tracked.earlier).keep_recent(
+                now,
+                &loaded.content.image,
+                next,
+                self.room_for_versions(),
+            );
+        }
+        self.chains.add_to_both(
+            &mut loaded.content,
+            tracked.unshared(self.room_for_versions()),
+            refused,
+            &mut loaded.changes,
+        )?;
         self.tracks.insert(loaded.content.progress.id.ix, tracked);
         Ok(true)
     }
@@ -121,7 +135,7 @@ impl Contents {
         {
             Some(mut tracked) => {
                 if will_change || tracked.current.progress.through < through {
-                    self.chains.advance(tracked.unshared(), through, &mut None)?;
+                    self.chains.advance(tracked.unshared(self.room_for_versions()), through, &mut None)?;
                 }
                 Ok(Some(tracked))
             }

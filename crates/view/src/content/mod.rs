@@ -4,6 +4,7 @@
 
 mod cache;
 mod current;
+mod versions;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -26,6 +27,8 @@ const TRACKS_SHARE: u64 = 4;
 /// Tracks at past cuts get this part more, if they are this heavy.
 const PASTS_SHARE: u64 = 32;
 const HEAVY_TRACK: usize = 256 << 10;
+/// Each kind of one file's earlier versions may take this part of the tracks' memory.
+const VERSIONS_SHARE: u64 = 4;
 const IMAGE_SHARDS: usize = 8;
 
 /// How much work a read may do on the caller's thread.
@@ -125,6 +128,10 @@ impl Contents {
         [(self.images.len(), self.images.weight()), (self.tracks.len(), self.tracks.weight())]
     }
 
+    fn room_for_versions(&self) -> usize {
+        (self.tracks.capacity() / VERSIONS_SHARE) as usize
+    }
+
     pub fn is_loaded(&self, ix: FileIx) -> bool {
         self.images.peek(&ix).is_some_and(|cached| cached.weight > 0)
     }
@@ -189,7 +196,18 @@ impl Contents {
         if effort == Effort::Quick {
             return Ok(None);
         }
-        let mut later = self.tracks.peek(&ix).and_then(|tracked| tracked.version_past(snapshot.upper));
+        let (then, mut later) = match self.tracks.peek(&ix) {
+            Some(tracked) => (tracked.earlier.at(&snapshot), tracked.version_past(snapshot.upper)),
+            None => (None, None),
+        };
+        if let Some(then) = then {
+            drop(loaded);
+            let (names, rival) = self.names_at(ix, &file, &snapshot)?;
+            return Ok(Some(match ask_image(chains, &names, &then.image, rival.as_ref(), ask)? {
+                Some(answer) => Looked::Image(answer, snapshot),
+                None => Looked::Track(self.seen(names, then.reduced.clone(), rival, snapshot)),
+            }));
+        }
         if later.is_none() && loaded.is_some() && self.has_track(ix) {
             let current = self.catch_up(&mut loaded, ix, &file, effort)?.expect("only a quick look gives up");
             later = self.track(current, &file, effort, true)?;
@@ -207,9 +225,8 @@ impl Contents {
         snapshot: Snapshot,
         ask: impl FnOnce(ImageState) -> Result<Option<T>>,
     ) -> Result<Looked<'_, T>> {
-        let (chains, id, rival) =
-            (&self.chains, file.track(ix, TrackKind::Content), self.namespace.rival(ix, &snapshot)?);
-        let names = Arc::new(chains.reduce_at(file.track(ix, TrackKind::Name), &file.names, &snapshot)?);
+        let (chains, id) = (&self.chains, file.track(ix, TrackKind::Content));
+        let (names, rival) = self.names_at(ix, file, &snapshot)?;
         let mut content = later.map(|later| self.rewound(&later, file, &snapshot)).transpose()?.flatten();
         if content.is_none() {
             let image = chains.image_at(id, &file.content, &snapshot)?;
@@ -225,6 +242,16 @@ impl Contents {
         Ok(Looked::Track(self.seen(names, content.expect("it has been reduced"), rival, snapshot)))
     }
 
+    fn names_at(
+        &self,
+        ix: FileIx,
+        file: &File,
+        snapshot: &Snapshot,
+    ) -> Result<(Arc<Reduced>, Option<PathClaim>)> {
+        let names = self.chains.reduce_at(file.track(ix, TrackKind::Name), &file.names, snapshot)?;
+        Ok((Arc::new(names), self.namespace.rival(ix, snapshot)?))
+    }
+
     fn rewound(
         &self,
         later: &Arc<Reduced>,
@@ -237,7 +264,7 @@ impl Contents {
         let key = (later.progress.id.ix, file.content.head, snapshot.cut.clone());
         let make = || {
             Ok(match self.chains.rewind(later, snapshot)? {
-                Some(rewound) => (rewound, cache::unshared_weight(later) as u64),
+                Some(rewound) => (rewound, versions::unshared_weight(later) as u64),
                 None => (
                     Arc::new(self.chains.reduce_at(later.progress.id, &file.content, snapshot)?),
                     later.track.weight() as u64,

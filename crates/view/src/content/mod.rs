@@ -26,7 +26,7 @@ const QUICK_WAIT: Duration = Duration::from_micros(300);
 const TRACKS_SHARE: u64 = 4;
 /// Tracks at past cuts get this part more, if they are this heavy.
 const PASTS_SHARE: u64 = 32;
-const HEAVY_TRACK: usize = 256 << 10;
+const HEAVY_TRACK: usize = 64 << 10;
 /// Each kind of one file's earlier versions may take this part of the tracks' memory.
 const VERSIONS_SHARE: u64 = 4;
 const IMAGE_SHARDS: usize = 8;

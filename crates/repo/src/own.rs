@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{By, LogFilter, Notices, Subject, Summary, Target};
-use ogv_core::{
-    Code, Cut, Fate, FileId, FileView, OpId, RepoPath, Result, Shard, Token, Wanted, WantedConflicts,
-};
+use ogv_core::{Cut, Fate, FileId, FileView, OpId, RepoPath, Result, Shard, Token, Wanted, WantedConflicts};
 
 use crate::report::{Conflict, Credit};
 use crate::{Client, Happened, Listing, Notice, Stream, Update, Watching};
@@ -45,19 +43,13 @@ impl Client {
         let (mut update, mut reads, mut decisions) =
             (Update { since, token, ..Update::default() }, BTreeMap::new(), BTreeMap::new());
         let notices = Vec::from_iter(heard.notices.iter().filter(|notice| notice.path.is_within(scope)));
-        let deciders =
-            notices.iter().filter_map(|it| if let Fate::Settled(by) = it.fate { Some(by.op) } else { None });
+        let deciders = Vec::from_iter(notices.iter().filter_map(|it| Some(&it.decision.as_ref()?.0)));
         // A notice may be newer than its cursor.
-        let (deciders, mut newest) = (BTreeSet::from_iter(deciders), self.token());
-        notices.iter().for_each(|notice| newest.packs.add(notice.edit.receipt.position));
+        let (mut newest, edits) = (self.token(), notices.iter().map(|notice| &notice.edit));
+        newest.packs.extend(edits.chain(deciders.iter().copied()).map(|source| source.receipt.position));
         self.observe(&newest)?;
-        let deciders = match self.credits(deciders.clone()).await {
-            Err(error) if error.code == Code::NotFound => {
-                self.latest().await?;
-                self.credits(deciders).await?
-            }
-            found => found?,
-        };
+        let authors = self.authors(Vec::from_iter(deciders.iter().map(|source| source.author))).await?;
+        let deciders = BTreeMap::from_iter(deciders.iter().map(|it| (it.edit.op, Credit::of(it, &authors))));
         for notice in notices {
             let (op, path, is_own) = (notice.edit.edit.op, notice.path.clone(), notice.edit.author == author);
             match notice.fate {
@@ -66,7 +58,7 @@ impl Client {
                     let held = Notice { op, path, happened: Happened::Held, conflict: Some(id), by: None };
                     update.notices.extend((is_own && notice.before.is_none()).then_some(held));
                 }
-                Fate::Settled(by) if !is_own => {
+                Fate::Settled(by) if !is_own && notice.decision.as_ref().is_some_and(|it| it.1) => {
                     decisions.entry(notice.file).or_insert_with(Vec::new).push(by.op)
                 }
                 fate if is_own && notice.before.is_some() => {

@@ -6,7 +6,8 @@ use core::ops::ControlFlow;
 use ogv_core::{ConflictId, EditId, FileView, Result, Source, Wanted, WantedConflicts};
 
 use super::FileState;
-use super::reader::Sources;
+use super::reader::{Reader, Sources};
+use crate::track::Lookup;
 use crate::{Archive, Track};
 
 /// The conflict of a file that lies between its tracks, or between it and another file.
@@ -27,6 +28,22 @@ impl FileState<'_> {
         let waiting = waiting.collect::<Result<_>>()?;
         let holder = self.rival.map_or(&reading.naming.header.source, |winner| &winner.source).clone();
         Ok(Some(Clash { id: found.id, waiting, holder }))
+    }
+
+    /// An edit on either track, and whether its operation has hunks in the content.
+    pub fn decision(&self, id: EditId) -> Result<Option<(Source, bool)>> {
+        let (mut content, mut names) =
+            (Reader::new(self.content, self.content_archive), Reader::new(self.names, self.names_archive));
+        let mut has_hunks = false;
+        for edit in content.edits_of(id.op)? {
+            has_hunks |= !content.record(edit)?.shape.hunks.is_empty();
+        }
+        for reader in [&mut content, &mut names] {
+            if let Some(edit) = reader.track.records.find(id, reader.archive)? {
+                return Ok(Some((reader.header(edit)?.source.clone(), has_hunks)));
+            }
+        }
+        Ok(None)
     }
 
     /// The file with no lines and one conflict, if that is open: without sides, and with at most `limit` waiting edits.

@@ -165,6 +165,12 @@ impl Conflicts {
         } else {
             state.view(&wanted)?.fates.into_iter().collect()
         };
+        let mut decisions = BTreeMap::new();
+        for (&edit, fate) in &fates {
+            if let Fate::Settled(by) = *fate {
+                decisions.extend(state.decision(by)?.map(|decision| (edit, Box::new(decision))));
+            }
+        }
         let (file, mut notices, mut told) = (self.files.get(ix).id, self.notices.lock(), BTreeSet::new());
         for (Party { edit, holder, .. }, [before, after]) in
             moved.into_iter().filter(|(it, ids)| told.insert((it.edit.edit, *ids)))
@@ -172,12 +178,14 @@ impl Conflicts {
             let fate =
                 after.map(Fate::Open).or_else(|| fates.get(&edit.edit).copied()).unwrap_or(Fate::Withdrawn);
             authors.extend(holder.map(|(_, author)| author).into_iter().chain([edit.author]));
-            notices.push(Notice { file, path: path.clone(), edit, before, fate, holder }, tick);
+            let decision = decisions.get(&edit.edit).filter(|_| after.is_none()).cloned();
+            notices.push(Notice { file, path: path.clone(), edit, before, fate, holder, decision }, tick);
         }
         for (id, ConflictChange { edit, before, .. }) in fleeting {
             if let Some(&fate @ Fate::Settled(_)) = fates.get(&id) {
                 authors.push(edit.author);
-                notices.push(Notice { file, path: path.clone(), edit, before, fate, holder: None }, tick);
+                let (path, decision) = (path.clone(), decisions.get(&id).cloned());
+                notices.push(Notice { file, path, edit, before, fate, holder: None, decision }, tick);
             }
         }
         drop(notices);

@@ -86,4 +86,6 @@ pub struct Notice {
     pub fate: Fate,
     /// The edit that has the place which it contends for, or had that until this one ceased to wait, and its author.
     pub holder: Option<(EditId, OpId)>,
+    /// If it is settled: by which edit, and whether that one's operation changes any of the file's lines.
+    pub decision: Option<Box<(Source, bool)>>,
 }

@@ -103,6 +103,18 @@ pub struct Move {
     pub to: RepoPath,
     /// Of its copies.
     positions: Vec<Position>,
+    /// As in the claim's own row, which is too large to read for each path.
+    steps: Vec<(Step, Position)>,
+}
+
+impl Move {
+    pub fn steps(&self, snapshot: &Snapshot) -> impl Iterator<Item = Step> {
+        self.steps.iter().filter(|(_, at)| snapshot.cut.contains(*at)).map(|(step, _)| *step)
+    }
+
+    pub fn is_published(&self, snapshot: &Snapshot) -> bool {
+        self.steps(snapshot).next().is_some() && self.steps(snapshot).all(|step| step == Step::Publish)
+    }
 }
 
 #[derive(Default)]
@@ -213,7 +225,13 @@ impl Sets {
         }
         for DirectoryMove { from, to } in moves.iter().filter(|_| !pass.is_backfill) {
             let known = self.storage.rows.get(Key::Move(&from.0, id))?;
-            let mut row = known.unwrap_or(Move { claim: id, age, to: to.clone(), positions: Vec::new() });
+            let mut row = known.unwrap_or(Move {
+                claim: id,
+                age,
+                to: to.clone(),
+                positions: Vec::new(),
+                steps: Vec::new(),
+            });
             row.positions.push(pack.position);
             self.storage.rows.put(Key::Move(&from.0, id), &row);
         }
@@ -265,6 +283,12 @@ impl Sets {
         if !is_noted {
             row.steps.push((step, self.storage.shorten(position), op));
             self.storage.rows.put(Key::Set(set), &row);
+            for DirectoryMove { from, .. } in &row.moves {
+                if let Some(mut moved) = self.storage.rows.get::<Move>(Key::Move(&from.0, set))? {
+                    moved.steps.push((step, position));
+                    self.storage.rows.put(Key::Move(&from.0, set), &moved);
+                }
+            }
         }
         Ok(if is_news { row.members } else { Vec::new() })
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{ConflictFilter, Hindrance, SetFacts, Verdict};
 use ogv_core::{
-    Age, Basis, DirectoryMove, FileId, OpId, RepoPath, Result, Shard, ShardSet, Step, Token, TrackKind,
+    Age, Basis, DirectoryMove, FileId, OpId, RepoPath, Result, Shard, ShardSet, Token, TrackKind,
 };
 use ogv_reduce::{Obstacle, claims_clash, path_obstacles};
 
@@ -84,19 +84,10 @@ impl View {
     pub fn moved(&self, path: &RepoPath, since: &Snapshot, snapshot: &Snapshot) -> Result<Option<RepoPath>> {
         let (mut now, mut followed) = (path.clone(), BTreeSet::new());
         loop {
-            let mut moves = Vec::new();
-            for (directory, moved) in self.moves_above(&now, snapshot)? {
-                let set = self.sets.get(moved.claim)?.unwrap_or_default();
-                let is_published = |at| {
-                    let steps = self.sets.steps(&set, at)?;
-                    Ok::<_, ogv_core::Error>(
-                        !steps.is_empty() && steps.iter().all(|(step, ..)| *step == Step::Publish),
-                    )
-                };
-                if !followed.contains(&moved.claim) && is_published(snapshot)? && !is_published(since)? {
-                    moves.push((directory, moved));
-                }
-            }
+            let mut moves = self.moves_above(&now, snapshot)?;
+            moves.retain(|(_, it)| {
+                !followed.contains(&it.claim) && it.is_published(snapshot) && !it.is_published(since)
+            });
             let first = moves
                 .into_iter()
                 .min_by_key(|(directory, it)| (it.age, std::cmp::Reverse(directory.0.len())));
@@ -224,12 +215,9 @@ impl Trial<'_> {
         let view = self.view;
         for ix in self.named(true).into_iter().filter(|&ix| self.is_asked(ix)).collect::<Vec<_>>() {
             for path in self.paths_of(ix, self.claim)? {
-                for (_, Move { claim, age, .. }) in view.moves_above(&path, self.snapshot)? {
-                    let is_pending = view
-                        .sets
-                        .steps(&view.sets.get(claim)?.unwrap_or_default(), self.snapshot)?
-                        .is_empty();
-                    self.rivals.extend((is_pending && claim != self.claim).then_some((age, claim)));
+                for (_, moved) in view.moves_above(&path, self.snapshot)? {
+                    let is_rival = moved.steps(self.snapshot).next().is_none() && moved.claim != self.claim;
+                    self.rivals.extend(is_rival.then_some((moved.age, moved.claim)));
                 }
                 if let Some(moved) =
                     seen.map(|seen| view.moved(&path, seen, self.snapshot)).transpose()?.flatten()

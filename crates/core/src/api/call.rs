@@ -54,7 +54,8 @@ pub enum Call {
         skip: u32,
         limit: u32,
     },
-    /// The operations in some packs of one stream that pass `filter`, newest first.
+    /// The operations in some packs of one stream that pass `filter`, newest first. It leaves out the steps of
+    /// claims and the holds, whose kinds released clients cannot decode.
     Scan {
         stream: StreamId,
         packs: Range<u64>,
@@ -116,6 +117,13 @@ pub enum Call {
     Query(super::Query),
     /// The shard of the file at each path, as far as this node knows now. That only guides the next call.
     Shards(#[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")] Vec<RepoPath>),
+    /// As `Scan`, with the steps of claims and the holds too.
+    ScanAll {
+        stream: StreamId,
+        packs: Range<u64>,
+        filter: Filter,
+        limit: u32,
+    },
 }
 
 /// Which node answers a call without passing it on.
@@ -171,7 +179,9 @@ impl Call {
             History { target, .. } => (target.aim(), Pace::Sweep),
             Contents { files } => (first(files.first().map(|&file| Shard::of_file(file))), Pace::Sweep),
             Operations { ids } => (first(ids.first().map(|&op| Shard::of_op(op))), Pace::Sweep),
-            Scan { stream, .. } | Packs { stream, .. } => (Aim::Stream(*stream), Pace::Sweep),
+            Scan { stream, .. } | ScanAll { stream, .. } | Packs { stream, .. } => {
+                (Aim::Stream(*stream), Pace::Sweep)
+            }
             List { .. } | Changed { .. } | Conflicts { .. } | Contested { .. } => (Aim::Any, Pace::Sweep),
             Grants { .. } | Tags { .. } | Status | SetLayout(_) => (Aim::Any, Pace::Sweep),
             Digest | OwnDigest => (Aim::Home, Pace::Survey),
@@ -197,7 +207,13 @@ impl Call {
             Query(query) => query.is_new_work(),
             _ => matches!(
                 self,
-                List { .. } | Contents { .. } | Changed { .. } | History { .. } | Scan { .. } | Packs { .. }
+                List { .. }
+                    | Contents { .. }
+                    | Changed { .. }
+                    | History { .. }
+                    | Scan { .. }
+                    | ScanAll { .. }
+                    | Packs { .. }
             ),
         }
     }

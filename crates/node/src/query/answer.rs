@@ -160,6 +160,13 @@ impl Query {
                 Reply::History(self.history(&owner, target, skip, limit, &snapshot.token).await?)
             }
             Call::Scan { stream, packs, filter, limit } => {
+                let mut reply = self.scan(&live, stream, packs, filter, limit, snapshot).await?;
+                if let Reply::Scan { found, .. } = &mut reply {
+                    found.retain(|summary| !summary.kind.is_step());
+                }
+                reply
+            }
+            Call::ScanAll { stream, packs, filter, limit } => {
                 self.scan(&live, stream, packs, filter, limit, snapshot).await?
             }
             Call::Operations { ids } => Reply::Operations(self.operations(&ids, snapshot).await?),

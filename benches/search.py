@@ -2,17 +2,22 @@
 
 Usage: search.py DIRECTORY... [--word RARE_WORD] [--nodes 1]
        search.py --made 150000      for the benchmark's own files, checked out for ripgrep
+       search.py --beside 50000     what searches of so many files cost the landings of `peak`, on three nodes
 """
 
 import argparse
 import json
+import re
 import statistics
 import subprocess
+import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
-from harness import BUILT, Cluster, local_cluster
+from harness import BUILT, Cluster, local_cluster, percentile
 
 # Plain words, classes, anchors, alternatives, other scripts, and patterns that no sieve can help.
 SEARCHES = [
@@ -32,6 +37,7 @@ SEARCHES = [
     ["-l", "import|use"],
     ["-g", "*.md", "-i", "license"],
 ]
+COSTLY = r"(\w*[a-m]\w{0,30}\W*){8}\d{9}"
 RIPGREP = ["rg", "--no-config", "--hidden", "--no-ignore", "--glob=!.git", "--glob=!.ogv", "--line-number"]
 
 
@@ -86,10 +92,34 @@ def compare(cluster: Cluster, tree: Path, word: str, searches: list[list[str]]) 
     }
 
 
+def beside(cluster: Cluster, files: int, pattern: str | None, searchers: int) -> dict[str, object]:
+    """One run of the load, while some clients search again and again, with a second's pause."""
+    is_over, times = threading.Event(), []
+
+    def keep_searching(number: int) -> None:
+        command = [cluster.ogv, "grep", "-l", "--url", cluster.url(number % 3), pattern or ""]
+        while not is_over.wait(1):
+            began = time.perf_counter()
+            with suppress(subprocess.TimeoutExpired):
+                subprocess.run(command, env=cluster.env, capture_output=True, check=False, timeout=5)
+            times.append(1000 * (time.perf_counter() - began))
+
+    with ThreadPoolExecutor(max(searchers, 1)) as pool:
+        pool.map(keep_searching, range(searchers))
+        try:
+            run = cluster.json("bench", "--files", str(files), "--rate=2000", "--seconds=12", "--no-digests")
+        finally:
+            is_over.set()
+    servers = {name: round(run["servers"][name]) for name in ("cpu_us_per_op", "peak_memory_bytes")}
+    search = {"search p50": round(percentile(times, 50)), "search max": round(max(times, default=0))}
+    return {name: run[name] for name in ("landed_per_s", "p50_ms", "p99_ms")} | servers | search
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("trees", type=Path, nargs="*")
     parser.add_argument("--made", type=int, help="how many files")
+    parser.add_argument("--beside", type=int, help="how many files")
     parser.add_argument("--word", default="quarantine")
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--ogv", type=Path, default=BUILT)
@@ -100,15 +130,23 @@ def main() -> None:
             print(
                 json.dumps({"tree": tree.name} | compare(cluster, tree, options.word, SEARCHES)), flush=True
             )
+    if options.beside:
+        with local_cluster(options.ogv) as cluster:
+            print("nobody searches", beside(cluster, options.beside, None, 0), flush=True)
+            for node in range(3):
+                printed(
+                    [cluster.ogv, "grep", "--url", cluster.url(node), options.word], cluster, cluster.root
+                )
+            print("sieves are kept up", beside(cluster, options.beside, None, 0), flush=True)
+            print("three seek a rare word", beside(cluster, options.beside, options.word, 3), flush=True)
+            print("twelve run a costly pattern", beside(cluster, options.beside, COSTLY, 12), flush=True)
     if options.made:
         with local_cluster(options.ogv, options.nodes) as cluster:
             cluster.run("bench", "--files", str(options.made), "--rate=1000", "--seconds=5", "--no-digests")
             cluster.run("clone", cluster.url(0), tree := cluster.root / "copy")
             # The longest word of some file is in few others.
-            word = max(
-                cluster.run("cat", cluster.run("find", "*", "--limit=1").strip()).split(),
-                key=lambda it: it.isalpha() * len(it),
-            )
+            text = cluster.run("cat", cluster.run("find", "*", "--limit=1").strip())
+            word = max(re.findall("[a-z]+", text), key=len)
             print(json.dumps({"word": word} | compare(cluster, tree, word, [])))
 
 

@@ -6,7 +6,8 @@ PROJECT is a checkout of pallets/click, or of another project with a package in 
 Half of the agents rename one shared function everywhere. The others add a caller of it, with a test, in a new file:
 no line of that collides with a rename, but together they break the tests. All add to one list too, where lines do
 collide. Each agent syncs, merges, mends its change, runs the tests and lands with --if-unchanged, until it has landed.
-Then the tests are run on the tree as it was after each landing. With --plain they land with no condition, to compare.
+Then the tests are run on the tree as it was after each landing.
+To see that this can fail, give --plain: the agents then land with no condition, and leave the list alone.
 """
 
 import argparse
@@ -49,11 +50,15 @@ class Trial:
             "-qx",
             "-p",
             "no:cacheprovider",
+            f"--basetemp={copy}-scratch",
             "tests/agents",
             *self.options.tests,
         ]
         env = self.env | {"PYTHONPATH": os.pathsep.join([str(copy / "src"), self.env.get("PYTHONPATH", "")])}
-        return subprocess.run(command, env=env, cwd=copy, capture_output=True, check=False).returncode == 0
+        ran = subprocess.run(command, env=env, cwd=copy, capture_output=True, text=True, check=False)
+        if ran.returncode and not self.options.plain:
+            print(copy.name, ran.stdout[-1500:], file=sys.stderr)
+        return ran.returncode == 0
 
     def start(self) -> None:
         nodes = self.ogv("cluster", "up", self.root / "cluster", "--round-trips", "20,30,40")["nodes"]
@@ -73,8 +78,8 @@ class Trial:
         copy, key = self.root / f"agent-{number}", self.root / f"{number}.key"
         self.ogv("key", "new", key, "--name", f"agent-{number}", "--agent")
         self.ogv("clone", self.urls[number % len(self.urls)], copy, "--key", key)
-        with (copy / "AGENTS.txt").open("a") as names:
-            names.write(f"agent-{number}\n")
+        if not self.options.plain:
+            (copy / "AGENTS.txt").write_text((copy / "AGENTS.txt").read_text() + f"agent-{number}\n")
         if number % 2:
             add_caller(copy, number)
         while True:

@@ -24,5 +24,12 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let searching = ogv_client::by_name(&args.name, cx.paths(&args.paths)?);
-    super::grep::print_all(&searching, args.limit.map_or(usize::MAX, Into::into), false, &args.cut, cx).await
+    super::grep::print_all(
+        &searching,
+        args.limit.map_or(usize::MAX, Into::into),
+        Default::default(),
+        &args.cut,
+        cx,
+    )
+    .await
 }

@@ -48,6 +48,12 @@ pub struct Args {
     /// Show this many lines around each match
     #[arg(short = 'C', long, value_name = "LINES", default_value_t = 0)]
     context: u32,
+    /// Show this many lines after each match
+    #[arg(short = 'A', long, value_name = "LINES")]
+    after_context: Option<u32>,
+    /// Show this many lines before each match
+    #[arg(short = 'B', long, value_name = "LINES")]
+    before_context: Option<u32>,
     /// Search only files that fit this, such as '*.py'. With `!` first, leave them out
     #[arg(short, long)]
     glob: Vec<String>,
@@ -71,6 +77,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
+    let context = [args.before_context, args.after_context].map(|lines| lines.unwrap_or(args.context));
     let searching = Searching {
         pattern: Some(args.pattern),
         fixed: args.fixed_strings,
@@ -79,27 +86,29 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         paths: cx.paths(&args.paths)?,
         globs: args.glob,
         files_only: args.files_with_matches,
-        context: args.context,
+        context: context[0].max(context[1]),
     };
-    print_all(&searching, args.limit.map_or(usize::MAX, Into::into), args.blame, &args.cut, cx).await
+    let lines = Lines { blame: args.blame, context, ..Lines::default() };
+    print_all(&searching, args.limit.map_or(usize::MAX, Into::into), lines, &args.cut, cx).await
 }
 
 /// Prints a search's results as they come.
 pub async fn print_all(
     searching: &Searching,
     mut limit: usize,
-    blame: bool,
+    mut lines: Lines,
     cut: &ReadArgs,
     cx: &Context,
 ) -> Result<()> {
     let (mut client, mut out) = (cx.read(cut).await?, cx.paged());
-    let mut lines = Lines { blame, has_context: searching.context > 0, ..Lines::default() };
     let (mut from, mut skipped, mut is_empty) = (Some(SearchCursor::default()), Vec::new(), true);
     let has_lines = searching.pattern.is_some() && !searching.files_only;
     let mut items = Vec::new();
     while let Some(cursor) = from.take_if(|_| limit > 0) {
-        let found = client.search(searching, cursor, limit.min(Searching::PAGE as usize), PRINTING).await?;
+        let mut found =
+            client.search(searching, cursor, limit.min(Searching::PAGE as usize), PRINTING).await?;
         client = client.at(found.token.clone());
+        found.files.iter_mut().flat_map(|file| &mut file.hits).for_each(|hit| lines.trim(hit));
         for file in &found.files {
             (is_empty, limit) = (false, limit - file.count());
             match (has_lines, cx.json) {
@@ -150,9 +159,10 @@ fn as_json(path: &RepoPath, hit: &Hit, found: &Found) -> Value {
 
 /// Prints each line once, though the contexts of matches overlap.
 #[derive(Default)]
-struct Lines {
+pub struct Lines {
     blame: bool,
-    has_context: bool,
+    /// How many lines to show above a match, and below it.
+    context: [u32; 2],
     path: RepoPath,
     /// Lines of context that a later match may yet turn out to be, by number.
     waiting: BTreeMap<u32, Vec<u8>>,
@@ -161,6 +171,13 @@ struct Lines {
 }
 
 impl Lines {
+    /// The nodes give as much context on one side as on the other.
+    fn trim(&self, Hit { above, below, .. }: &mut Hit) {
+        let start = |text: &[u8], lines: u32| split_lines(text).take(lines as usize).map(<[u8]>::len).sum();
+        *above = above.slice(start(above, count_lines(above).saturating_sub(self.context[0]))..);
+        below.truncate(start(below, self.context[1]));
+    }
+
     fn add(&mut self, path: &RepoPath, hits: &[Hit], found: &Found, out: &mut Out) -> Result<()> {
         if *path != self.path {
             self.print(u32::MAX, out)?;
@@ -203,7 +220,9 @@ impl Lines {
     }
 
     fn begin(&mut self, number: u32, mark: char, out: &mut Out) -> Result<()> {
-        if self.next.replace(number + 1).is_some_and(|next| next == 0 || next != number) && self.has_context {
+        if self.next.replace(number + 1).is_some_and(|next| next == 0 || next != number)
+            && self.context != [0, 0]
+        {
             writeln!(out, "--")?;
         }
         let (path, palette) = (Safe::new(&self.path.0), out.palette);

@@ -153,7 +153,7 @@ async fn no_call_is_answered_without_a_granted_key() {
     for (key, refusal) in [(stranger, "401 unknown_key"), (revoked.signer().key.clone(), "401 revoked_key")] {
         let mut http = http.share(key).unwrap();
         for (path, item) in ogv_http::openapi().paths.paths {
-            let target = format!("{path}?path=f&id={op}&since={token}&at={token}");
+            let target = format!("{path}?path=f&pattern=s&id={op}&since={token}&at={token}");
             let method = if item.get.is_some() { "GET" } else { "POST" };
             let body = if item.get.is_some() { Bytes::new() } else { "{}".into() };
             assert_eq!(

@@ -18,6 +18,7 @@ fn grep_gathers_every_nodes_matches_in_order_with_context_and_authors() {
 
     let around = "notes-1-a\nnotes:2:pin\nnotes-3-b\nnotes:4:pin\nnotes-5-c\n--\nnotes-7-e\nnotes:8:pin\n";
     assert_eq!(ann.ok(&["grep", "-rn", "-C1", "pin"]), around);
+    assert_eq!(ann.ok(&["grep", "-A1", "-B0", "^[cd]$"]), "notes:5:c\nnotes:6:d\nnotes-7-e\n");
     assert_eq!(ann.cd("src").ok(&["grep", "-il", "NEEDLES", "."]), "src/07\n");
     assert_eq!(ann.ok(&["find", "NOTE"]), "notes\n");
     let none = ann.run(&["grep", "needles", "--at", "v1"]);

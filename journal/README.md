@@ -63,6 +63,7 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [Keeping the hot file from taking the cluster](hot-file.md) | One file that hundreds of agents edit |
 | [Dealing shards and seats](dealing-shards.md) | Spreading a dead node's reads |
 | [Moving a shard](moving-shards.md) | Moving files between nodes under load |
+| [Shards that find their own room](moving-shards-unasked.md) | Relieving a crowded or absent node with no operator |
 | [Shards by directory](shards-by-directory.md) | Whether files of one directory should share a node |
 
 ## Requests, and many machines

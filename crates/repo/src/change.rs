@@ -46,7 +46,12 @@ pub enum Wish {
         every: bool,
     },
     /// Replaces `old` wherever it is a whole word, which is at least once.
-    Rename { old: Bytes, new: Bytes },
+    Rename {
+        /// The word to find.
+        old: Bytes,
+        /// What takes its place.
+        new: Bytes,
+    },
     /// These lines, counted from 0 in the whole file, become this text.
     Splice(Range<u32>, Bytes),
     /// Gives the whole file new bytes. Lines that stay keep their authors.

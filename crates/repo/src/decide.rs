@@ -27,7 +27,12 @@ pub enum Choice {
     /// As `File`, for a held change with several contested files. Its other files are taken as they are.
     Files(BTreeMap<RepoPath, Bytes>),
     /// Replaces text that stands once in the file. What the held contenders do elsewhere is taken as it is.
-    Replace { old: Bytes, new: Bytes },
+    Replace {
+        /// The text to find.
+        old: Bytes,
+        /// What takes its place.
+        new: Bytes,
+    },
     /// Has a tool merge in each held edit.
     Tool(Tool),
     /// Drops every held contender, and leaves the tree as it is.

@@ -1,7 +1,8 @@
 //! The one layer under every interface. It alone knows what a change, a conflict report or an undo is.
 //!
 //! A change starts as a [`Plan`], is signed into a [`Parcel`], and ends as a [`Landed`]. The pure rules are
-//! in `ogv-edit`, and the calls in `ogv-transport`. Front ends parse, call this, and render.
+//! in `ogv-edit`, and the calls in `ogv-transport`. Front ends parse, call this, and render. What only
+//! the MCP server or a working copy needs is hidden from the reference.
 
 mod attempt;
 mod blame;
@@ -26,6 +27,7 @@ mod outcome;
 mod own;
 mod plan;
 mod presenting;
+#[doc(hidden)]
 pub mod reader;
 mod reading;
 mod recall;
@@ -60,6 +62,7 @@ pub use ogv_edit::{Grain, Left, Versions, Why};
 pub use ogv_transport::{Authors, CheckedOut, INCOMPLETE, Options, Stream, reply, wrong_reply};
 pub use outbox::Unconfirmed;
 pub use plan::{Parcel, Plan, Remake, Staged};
+#[doc(hidden)]
 pub use recall::{HeldEdits, Recall};
 pub use resolve::{Remedy, Resolver, Round, Rule, Tool};
 pub use rules::{RULES_PATH, Rules};
@@ -68,5 +71,6 @@ pub use seen::{Seen, Sight, Sightings};
 pub use told::{Telling, Told, ToldEdit};
 pub use trace::{TracedHunk, Tracer};
 pub use undo::{Undo, Undone};
+#[doc(hidden)]
 pub use unsynced::{Footing, Local, Own, Succession, Trail, is_version};
 pub use watch::{Happened, Notice, Update, Watching};

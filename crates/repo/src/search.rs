@@ -31,6 +31,7 @@ impl Found {
         hits.map(|(path, hit)| (path, hit, self.credit(hit)))
     }
 
+    /// Who wrote a line that matches.
     pub fn credit(&self, hit: &Hit) -> Credit {
         Credit::of(&hit.source, &self.authors)
     }

@@ -167,7 +167,9 @@ impl Load {
 
     /// The arbiters of a process that runs these clients. Their numbers lie above those of all clients.
     pub fn arbiters(&self, clients: &[u32]) -> Vec<u32> {
-        let count = (PEAK_ARBITERS * clients.len() as f64 / PEAK_CLIENTS).round().max(2.0) as usize;
+        let scale = (f64::from(self.clients) / PEAK_CLIENTS).max(self.hot_rate / PEAK_HOT_RATE);
+        let count = (PEAK_ARBITERS * scale * clients.len() as f64 / f64::from(self.clients)).round().max(2.0)
+            as usize;
         let own = clients.iter().take(if self.shape == Shape::Fleet { count } else { 0 });
         own.map(|client| FIRST_ARBITER + client).collect()
     }

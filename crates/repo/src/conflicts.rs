@@ -227,7 +227,15 @@ impl Client {
                     pending_before: u64::MAX,
                     ..ConflictFilter::default()
                 };
-                self.open_conflict_page(filter, None, 2).await?.0.items
+                // At a past cut, one that is still open is far cheaper to find, and a whole id can be of no other.
+                let skips_closed = self.is_exact() && first == last;
+                let cheap = ConflictFilter { skips_closed, ..filter.clone() };
+                match self.open_conflict_page(cheap, None, 2).await?.0.items {
+                    none if none.is_empty() && skips_closed => {
+                        self.open_conflict_page(filter, None, 2).await?.0.items
+                    }
+                    found => found,
+                }
             }
             _ => Vec::new(),
         };

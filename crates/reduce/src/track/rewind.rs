@@ -2,7 +2,7 @@
 
 use alloc::{collections::BTreeSet, vec::Vec};
 
-use ogv_core::Result;
+use ogv_core::{OpId, Receipt, Result};
 
 use super::Track;
 use super::record::{CREATE, Ref, Standing};
@@ -20,8 +20,13 @@ impl Track {
     /// A copy that has never been given some patches. It is only for reading: add nothing to it.
     ///
     /// `recent` lists every patch from the first that goes, by ascending locator, and none that stays may descend
-    /// from one that goes. `None` if one that stays repeats one that goes, as its receipt is not on record.
-    pub fn rewound(&self, recent: &[Recent], archive: &dyn Archive) -> Result<Option<Track>> {
+    /// from one that goes. `receipt_of` gives that of an operation's patch with some locator.
+    pub fn rewound(
+        &self,
+        recent: &[Recent],
+        receipt_of: impl Fn(OpId, u64) -> Receipt,
+        archive: &dyn Archive,
+    ) -> Result<Track> {
         let (mut going, mut staying, mut recorded) = (Vec::new(), Vec::new(), BTreeSet::new());
         for edit in (0..self.records.count()).rev() {
             let locator = self.records.header(edit, archive)?.locator;
@@ -29,7 +34,7 @@ impl Track {
             recorded.insert(locator);
             if recent[at].stays { staying.push(edit) } else { going.push(edit) }
         }
-        let mut unmarking = Vec::new();
+        let (mut unmarking, mut repeated) = (Vec::new(), Vec::new());
         for other in recent.iter().filter(|patch| !recorded.contains(&patch.locator)) {
             let patch = archive.patch(other.locator)?;
             if patch.edits.is_empty() {
@@ -37,14 +42,22 @@ impl Track {
             } else if let Some(first) = self.records.group(patch.op, archive)?.filter(|_| other.stays)
                 && going.binary_search_by(|edit| first.edits.start.cmp(edit)).is_ok()
             {
-                return Ok(None);
+                // The operation stays after all, with the receipt of its first copy that does.
+                going.retain(|edit| !first.edits.contains(edit));
+                staying.extend(first.edits.clone());
+                repeated.push((first.edits, receipt_of(patch.op, other.locator)));
             }
         }
         let mut track = match going.last() {
-            Some(&CREATE) => return Ok(Some(Track::new(self.records.file, self.records.kind))),
+            Some(&CREATE) => return Ok(Track::new(self.records.file, self.records.kind)),
             _ => self.clone(),
         };
         let mut work = Work::new(&mut track, archive);
+        for (edits, receipt) in repeated {
+            edits
+                .into_iter()
+                .try_for_each(|edit| work.change(edit).map(|it| it.header.source.receipt = receipt))?;
+        }
         going.iter().try_for_each(|&edit| work.withdraw(edit))?;
         unmarking.iter().rev().try_for_each(|patch| work.mark_all(patch, -1))?;
         if let Some(&first) = going.last() {
@@ -54,7 +67,7 @@ impl Track {
         }
         work.finish()?;
         track.pending.retain(|(_, edit), _| going.binary_search_by(|other| edit.cmp(other)).is_err());
-        Ok(Some(track))
+        Ok(track)
     }
 }
 

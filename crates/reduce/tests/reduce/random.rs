@@ -91,7 +91,7 @@ fn batches_with_repeats_and_checkpoints_equal_the_definition() {
 
 #[test]
 fn a_rewound_track_equals_one_that_never_had_the_patches() {
-    let (mut rewound, mut refused) = (0, 0);
+    let repeated = std::cell::Cell::new(0);
     for seed in seeds(400) {
         let (world, mut rng) = (World::new(seed), StdRng::seed_from_u64(seed));
         let (file, order) = (world.files()[0], shuffled(&world.log, &mut rng));
@@ -114,12 +114,12 @@ fn a_rewound_track_equals_one_that_never_had_the_patches() {
                 patches.iter().zip(stays).flat_map(|(own, stays)| own.iter().map(move |it| (it, stays)));
             let recent = (0..).zip(patches.clone()).map(|(locator, (_, stays))| Recent { locator, stays });
             let recent = Vec::from_iter(recent.skip_while(|it| it.stays));
-            let [Some(names), Some(content)] =
-                whole.each_ref().map(|(track, archive)| track.rewound(&recent, archive).unwrap())
-            else {
-                refused += 1;
-                continue;
+            let receipt_of = |_, _| {
+                repeated.set(repeated.get() + 1);
+                Receipt::default()
             };
+            let [names, content] =
+                whole.each_ref().map(|(track, archive)| track.rewound(&recent, receipt_of, archive).unwrap());
             let never = tracks_of(file, patches, &mut rng);
             let all_of =
                 |names: &Track,
@@ -136,10 +136,9 @@ fn a_rewound_track_equals_one_that_never_had_the_patches() {
                 all_of(&never[0].0, &never[1].0, &never),
                 "seed {seed}"
             );
-            rewound += 1;
         }
     }
-    assert!(refused > 0 && rewound > 4 * refused, "{rewound} were rewound, and {refused} refused");
+    assert!(repeated.get() > 0, "no patch that stayed repeated one that went");
 }
 
 /// Both tracks of the wanted patches, with rests and checkpoints on the way. A locator is a place in `log`.

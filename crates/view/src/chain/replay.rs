@@ -1,5 +1,6 @@
 //! Reducing a track along its chain, up to some link or to a past cut.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ogv_core::{Patch, Receipt, Result, TrackKind};
@@ -59,18 +60,24 @@ impl Chains {
     pub fn rewind(&self, now: &Arc<Reduced>, snapshot: &Snapshot) -> Result<Option<Arc<Reduced>>> {
         let most = LEAST_REWIND + now.progress.head_bytes / HEAD_BYTES_PER_REWOUND_LINK;
         let chain = Chain { tail: now.progress.through, tick: now.progress.tick, ..Chain::default() };
-        let links = self.links_after(now.progress.id, chain, snapshot.lower).take(most + 1).map(|link| {
-            link.map(|link| Recent { locator: link.offset, stays: snapshot.cut.contains(link.pack.position) })
-        });
-        let links = links.collect::<Result<Vec<_>>>()?;
-        if links.len() > most {
+        let links = self.links_after(now.progress.id, chain, snapshot.lower).take(most + 1);
+        let links = links.map(|link| link.map(|link| (link.offset, link.pack.position)));
+        let positions = links.collect::<Result<BTreeMap<_, _>>>()?;
+        if positions.len() > most {
             return Ok(None);
         }
-        let recent = Vec::from_iter(links.into_iter().rev().skip_while(|link| link.stays));
+        let recent = positions
+            .iter()
+            .map(|(&locator, &position)| Recent { locator, stays: snapshot.cut.contains(position) });
+        let recent = Vec::from_iter(recent.skip_while(|link| link.stays));
         if recent.is_empty() {
             return Ok(Some(now.clone()));
         }
-        Ok(now.track.rewound(&recent, &self.archive(now))?.map(|track| Arc::new(Reduced { track, ..**now })))
+        let receipt_of = |op, locator| self.receipts.issue(op, positions[&locator]);
+        Ok(Some(Arc::new(Reduced {
+            track: now.track.rewound(&recent, receipt_of, &self.archive(now))?,
+            ..**now
+        })))
     }
 
     /// The track with those links of `chain` that are in `snapshot`: from the newest checkpoint inside it,

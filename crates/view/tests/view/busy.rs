@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread;
 
-use ogv_core::api::Target;
+use ogv_core::api::{FileAnswer, Reading, Target};
 use ogv_core::*;
 use ogv_disk::MemoryDisk;
+use ogv_reduce::Picture;
 use ogv_view::{Config, Effort, View};
 use rand::prelude::*;
 
@@ -96,6 +97,30 @@ async fn no_answer_depends_on_batches_or_on_what_was_in_memory() {
         }
         feed(&view, &crowd.world, fed);
         check_sums(&view, &crowd);
+    }
+}
+
+#[test]
+fn a_crowded_file_is_read_again_at_the_cuts_of_earlier_reads() {
+    for seed in 0..crate::seeds(3) {
+        let crowd = Crowd::new(&mut StdRng::seed_from_u64(seed), 300, 10, 0);
+        let (view, target) = (open(&MemoryDisk::new(seed), &crowd.world), Target::File(crowd.busy[0]));
+        let (mut tokens, reading) = (Vec::new(), Reading { target, wanted: Gist::wanted(), known: None });
+        for fed in 1..=crowd.world.packs.len() {
+            feed(&view, &crowd.world, fed);
+            view.materialise(ALL).unwrap();
+            tokens.push(view.now().unwrap().token);
+            for (pack, token) in tokens.iter().enumerate().rev().step_by(7).take(6) {
+                let answer = view.answer(&reading, Some(&view.at(token).unwrap()), Effort::Full);
+                let read = match answer.unwrap().unwrap().1 {
+                    FileAnswer::View(read) => *read,
+                    FileAnswer::Image { head, update } => {
+                        Picture::updated(None, &update).unwrap().fill(*head, None).unwrap()
+                    }
+                };
+                assert_eq!(Gist::of(&read), crowd.after_pack[pack][0], "seed {seed}, pack {pack} of {fed}");
+            }
+        }
     }
 }
 

@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+import tarfile
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,7 @@ from .second.bundle import operations
 from .second.digests import digests
 
 HERE = Path(__file__).parent
+CRATES = HERE.parent.parent / "crates"
 
 
 @pytest.mark.parametrize(("tests", "fewest"), [("cases", 200), ("reduce", 400)])
@@ -21,6 +23,22 @@ def test_the_histories_of_the_rust_tests_have_the_same_digests(tests, fewest):
     assert len(bundles) >= fewest
     for bundle in bundles:
         assert digests(operations(bundle)) == json.loads(bundle.with_suffix(".json").read_text()), bundle
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_what_each_release_stored_has_the_same_digests(version, tmp_path):
+    with tarfile.open(CRATES / f"cli/tests/cli/operating/stored-v{version}.tar.gz") as archive:
+        (tmp_path / "bundle").write_bytes(archive.extractfile("backup.bundle").read())
+        assert (
+            digests(operations(tmp_path / "bundle")).items()
+            <= json.load(archive.extractfile("digests.json")).items()
+        )
+
+
+def test_the_stored_bundle_of_every_kind_has_the_same_digests():
+    bundle = CRATES / "bundle/tests/fixtures/level-4.bundle"
+    replayed = subprocess.run(["ogv", "replay", "--json", bundle], stdout=subprocess.PIPE, check=True).stdout
+    assert digests(operations(bundle)).items() <= json.loads(replayed).items()
 
 
 def test_a_run_on_a_hot_file_has_the_same_digests(tmp_path):

@@ -1,7 +1,8 @@
-//! What version 0.1 wrote must open for good. Never make the archive again: add another for a new format.
+//! What a release wrote must open for good. Never make an archive again: add another for a new format.
 //!
-//! It has a served repository, its bundle, its digests, and a working copy with a held edit and a local one.
-//! Its keys and certificates were made for it, and guard nothing.
+//! Each has a served repository, its bundle, its digests, and a working copy with a held edit and a local one.
+//! The second is at level 4. It also has a limited key, a held change, a moved directory, an entry in a list, an undo,
+//! and a claim that lists what it read. Their keys and certificates were made for them, and guard nothing.
 
 use std::process::Command;
 
@@ -14,17 +15,17 @@ use crate::harness::Ogv;
 
 const SERVE: [&str; 4] = ["serve", "repo", "--listen", "127.0.0.1:0"];
 
-fn unpack() -> (TempDir, Ogv) {
+fn unpack(version: u8) -> (TempDir, Ogv) {
     let dir = tempfile::tempdir().unwrap();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/operating/stored-v1.tar.gz");
-    assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&dir).status().unwrap().success());
+    let archive = format!("{}/tests/cli/operating/stored-v{version}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    assert!(Command::new("tar").args(["-xzf", &archive]).current_dir(&dir).status().unwrap().success());
     let ogv = Ogv::new(dir.path());
     (dir, ogv)
 }
 
 #[test]
 fn a_data_directory_a_bundle_and_a_working_copy_of_version_1_open() {
-    let (_dir, ogv) = unpack();
+    let (_dir, ogv) = unpack(1);
     let digests: Value = serde_json::from_str(&ogv.read("digests.json")).unwrap();
     let mut node = Process::start(&ogv, &SERVE);
     let ogv = ogv.with("OGV_URL", node.url());
@@ -40,8 +41,36 @@ fn a_data_directory_a_bundle_and_a_working_copy_of_version_1_open() {
 }
 
 #[test]
+fn a_repository_at_level_4_its_bundle_a_limited_key_and_a_working_copy_of_version_2_open() {
+    let (_dir, ogv) = unpack(2);
+    let digests: Value = serde_json::from_str(&ogv.read("digests.json")).unwrap();
+    let mut node = Process::start(&ogv, &SERVE);
+    let url = node.url();
+    let ogv = ogv.with("OGV_URL", &url);
+    assert_eq!(ogv.json(&["verify", "--at", digests["token"].as_str().unwrap()]), digests);
+    assert_eq!(without_token(ogv.json(&["replay", "backup.bundle"])), without_token(digests));
+    assert_eq!(ogv.ok(&["cat", "src/one", "--at", "start"]), "one\n");
+
+    ogv.ok(&["clone", "--key", "limited.json", &url, "limited"]);
+    let limited = ogv.cd("limited");
+    limited.write("own/z", "z");
+    limited.ok(&["land", "-m", "Within its paths"]);
+    limited.write("z", "z");
+    assert_eq!(limited.error(&["land", "-m", "Outside them"])["code"], "forbidden");
+
+    let work = ogv.cd("work");
+    work.ok(&["decide", "d0f1e911e377", "--keep", "bc3c1f3e6c39"]);
+    work.ok(&["decide", "f119915b933c", "--keep", "f5e926478634"]);
+    work.ok(&["sync"]);
+    assert_eq!(
+        ["settings.toml", "lib/one", "new", "notes"].map(|path| work.read(path)),
+        ["retries = 5\n\ntimeout = 30\n", "one\n1\n4\n", "new\n", "a\r\nb\r\nlocal"]
+    );
+}
+
+#[test]
 fn a_data_directory_or_working_copy_of_a_later_version_is_refused() {
-    let (_dir, ogv) = unpack();
+    let (_dir, ogv) = unpack(1);
     let (owner, settings) = ("repo/nodes/main/data/owner.toml", "work/.ogv/settings.json");
     ogv.write(owner, ogv.read(owner).replace("format = 1", "format = 2"));
     ogv.write(settings, ogv.read(settings).replace(r#""format": 1"#, r#""format": 3"#));

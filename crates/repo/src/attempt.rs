@@ -74,9 +74,7 @@ impl<'a> Attempts<'a> {
         if self.listed.is_empty() {
             self.list_first(client).await?;
         }
-        // Each file's last is its gravest.
-        let obstacles = BTreeMap::from_iter(obstacles.iter().map(|(file, hindrance)| (file, hindrance)));
-        let reads = obstacles.keys().map(|file| (Target::File(**file), Wanted::default()));
+        let reads = obstacles.iter().map(|(file, _)| (Target::File(*file), Wanted::default()));
         let (began, mut draft, mut left) = (Instant::now(), Draft::new(), Vec::new());
         for (view, (file, hindrance)) in client.read_all(reads.collect()).await?.into_iter().zip(obstacles) {
             let is_made = match (hindrance, self.plan) {

@@ -280,6 +280,8 @@ impl Driver<'_> {
             );
             let mut obstacles = std::mem::take(&mut verdict.obstacles);
             obstacles.retain(|(file, hindrance)| !self.allows(*file, hindrance, number));
+            // Of those that are left, each file's last is its gravest.
+            let obstacles = Vec::from_iter(BTreeMap::from_iter(obstacles));
             if is_published || is_voided && self.rights != Rights::All {
                 self.rights = if self.rights == Rights::All { Rights::Publish } else { self.rights };
                 let step = verdict.steps.iter().map(|(step, _)| *step).filter(|it| *it != Step::Renew).max();

@@ -4,9 +4,12 @@ import json
 import os
 import signal
 import subprocess
+import time
 from contextlib import contextmanager
 
 import pytest
+
+from checks.history.cluster import thread_states
 
 
 class Cluster:
@@ -57,6 +60,10 @@ class Cluster:
         for node in self.nodes[but:]:
             os.kill(node["pid"], signal.SIGSTOP)
         try:
+            # On a busy machine, a process's other threads go on answering until one has run to take the signal.
+            for node in self.nodes[but:]:
+                while thread_states(node["pid"]) - {"T"}:
+                    time.sleep(0.005)
             yield
         finally:
             for node in self.nodes:

@@ -101,6 +101,17 @@ impl Node {
     pub fn signal(&self, name: &str) {
         let kill = format!("kill -{name} {}", self.pid);
         assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+        // On a busy machine, its other threads go on answering until one has run to take the signal.
+        if name == "STOP" {
+            eventually("every thread has stopped", || self.is_stopped().then_some(()));
+        }
+    }
+
+    fn is_stopped(&self) -> bool {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.pid)).unwrap().flatten();
+        let mut states =
+            threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("stat")).ok());
+        states.all(|stat| stat.contains(") T "))
     }
 }
 

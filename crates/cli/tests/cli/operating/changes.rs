@@ -3,7 +3,7 @@ use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use ogv_core::{Level, Operation};
 use ogv_server::Host;
@@ -221,22 +221,26 @@ fn a_lone_node_with_old_packs_raises_an_alarm_until_the_loss_is_accepted() {
     let copy = |from: &Path, to: &Path| {
         assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success())
     };
-    wait(client(&cluster.ogv).land(creating("kept", "\n"), "")).unwrap();
-    copy(&packs, &old);
+    // The table grows once a commit is on the disk. They are seconds apart, so the second begins after "lost" has landed.
+    let await_commit = || {
+        let size = || column(&cluster, "metrics")[0]["view_table_bytes"].as_f64().unwrap();
+        let before = size();
+        eventually("the view is committed", || (size() > before).then_some(()));
+    };
     let writer = client(&cluster.ogv);
+    wait(writer.land(creating("kept", "\n"), "")).unwrap();
+    await_commit();
+    copy(&packs, &old);
     wait(writer.land(creating("lost", "\n"), "")).unwrap();
     // Only the view knows of the loss, and only if it has been committed.
-    let views = cluster.nodes[0].dir.join("views");
-    let table_files = || Command::new("find").arg(&views).args(["-type", "f"]).output().unwrap().stdout;
-    let before = table_files();
-    eventually("the view is committed", || (table_files() != before).then_some(()));
-    std::thread::sleep(Duration::from_millis(500));
+    await_commit();
     cluster.ogv.ok(&["cluster", "down", "cluster"]);
     fs::remove_dir_all(&packs).unwrap();
     copy(&old, &packs);
     cluster.start(&[]);
 
-    assert!(column(&cluster, "alarms").to_string().contains("no holder within reach"));
+    let has_alarm = || column(&cluster, "alarms").to_string().contains("no holder within reach");
+    eventually("its feed has found the loss", || has_alarm().then_some(()));
     assert_eq!(cluster.ogv.json(&["cluster", "accept-loss"])["accepted"], false);
     assert_eq!(cluster.ogv.json(&["cluster", "accept-loss", "--yes"])["lost"].as_array().unwrap().len(), 1);
     eventually("it serves again", || (cluster.ogv.run(&["ls"]).stdout == "kept\n").then_some(()));

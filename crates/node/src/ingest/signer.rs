@@ -5,12 +5,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ogv_core::{Body, Cut, Format, Grant, Kind, OpId, Operation, Position, Result, SecretKey, Signed, error};
 use tokio::sync::Mutex;
+use tokio::time::{Duration, timeout};
 
 use crate::clock::Clock;
 use crate::feed::Entrant;
 use crate::ingest::packer::Packer;
 use crate::views::LiveView;
 use crate::vitals::Vitals;
+
+/// An upgrade grants the nodes their key just after it has raised the level.
+const GRANT_TAKES: Duration = Duration::from_secs(2);
 
 /// The key of the nodes that share `secret`.
 pub fn node_key(secret: &[u8; 32]) -> SecretKey {
@@ -51,11 +55,12 @@ impl Signer {
     pub async fn grant(&self, live: &LiveView) -> Result<OpId> {
         if self.granted(live).is_none() {
             Box::pin(self.save_spare_grant(live)).await?;
+            Box::pin(timeout(GRANT_TAKES, live.until(|_| self.granted(live).is_some()))).await.ok();
         }
         self.granted(live).ok_or_else(|| {
             let message = "the nodes' key has no grant, so they cannot hold a stale edit or end a claim";
             self.vitals.raise(format!("{message}; an admin must run `ogv cluster upgrade`"));
-            error!(Invalid, "{message}"; "ask an admin to upgrade the cluster, which grants it")
+            error!(Unavailable, "{message}"; "ask an admin to upgrade the cluster, which grants it")
         })
     }
 

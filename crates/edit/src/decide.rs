@@ -207,7 +207,8 @@ impl Draft {
             (Proposal::Name(entry), _) => {
                 let taken = contest.carried(&[kept]);
                 self.rename_by(view, entry.clone(), &taken)?;
-                self.tolerant.insert(view.file);
+                // A name may have to contend for its path. A delete must not take lines that came after the choice.
+                self.tolerant.extend(entry.is_some().then_some(view.file));
                 self.drop_all(view, held, &[]);
                 self.fit_link(view)
             }

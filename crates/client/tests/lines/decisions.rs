@@ -335,6 +335,22 @@ fn a_decision_that_may_contend_for_a_path_still_displaces_nothing() {
 }
 
 #[test]
+fn keeping_a_delete_takes_no_line_that_landed_after_the_choice() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        for (who, wish) in [('A', Wish::Move("a".into())), ('B', Wish::Delete)] {
+            let mut plan = world.plan(who, [to(&f, wish)]).await;
+            plan.each_file = true;
+            world.by(who).land(plan, "").await.unwrap();
+        }
+        let late = world.by('D').plan_decision(&world.only_conflict().await.seen, keep("B")).await.unwrap();
+        world.land('C', [splice(&world.read("a").await, 1..1, "2")]).await;
+        assert!(!world.by('D').land(late, "").await.unwrap().saved);
+        assert_eq!(world.tree().await, "a: 1 2@C");
+    })
+}
+
+#[test]
 fn two_equal_edits_are_not_both_told_that_they_landed() {
     run(async |world| {
         let [f] = world.start_with([("f", "count=41")]).await;

@@ -201,12 +201,21 @@ def lasting(answer: Json) -> Json:
 def reads_repeat(history: History) -> Found:
     """The same question about the same cut has one answer, on any node at any time."""
     first: dict[object, Json] = {}
-    is_upgraded = any(fault["kind"] == "upgrade" for fault in history.events("fault"))
-    is_same = agree if is_upgraded else operator.eq
+    upgrades = [fault["start"] for fault in history.events("fault") if fault["kind"] == "upgrade"]
+    is_same = agree if upgrades else operator.eq
     calls = history.calls("file", "sides", "list", "conflicts", "log", "digest")
     for event, cut in history.with_cuts(calls):
         question = frozenset(item for item in event["query"].items() if item[0] not in ("at", "after"))
-        other = first.setdefault((event["call"], question, frozenset(cut.items())), event)
+        # Version 0.1 orders a file's log otherwise. While it runs, either version may answer at an upgraded node.
+        if (
+            event["call"] == "log"
+            and upgrades
+            and upgrades[0] < event["end"]
+            and event["start"] < upgrades[-1]
+        ):
+            continue
+        is_old_log = event["call"] == "log" and bool(upgrades) and event["end"] <= upgrades[0]
+        other = first.setdefault((event["call"], question, frozenset(cut.items()), is_old_log), event)
         if not is_same(lasting(event["answer"]), lasting(other["answer"])):
             yield violation(f"two answers to {event['call']} differ at one cut", other, event)
 

@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use ogv_client::report::Conflict;
 use ogv_client::{Change, Choice, Landed, Listing, Parcel, Plan, Undo, Wish};
 use ogv_core::api::{Listed, Target};
-use ogv_core::{Basis, Code, Entry, Fate, FileView, Level, Mode, RepoPath, split_lines};
+use ogv_core::{Basis, Code, Entry, Fate, FileView, Level, Mode, Proposal, RepoPath, Side, split_lines};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
@@ -188,20 +188,22 @@ impl User {
 
     /// In each contested file, the held side's new lines and one more go below those that stand there.
     async fn merge_by_hand(&mut self, conflict: &Conflict) -> Result<Choice> {
-        let (mut files, held) = (BTreeMap::new(), conflict.contenders.iter().filter(|each| !each.in_tree));
+        let mut files = BTreeMap::new();
         for path in &conflict.paths {
-            let side = held.clone().flat_map(|each| &each.sides).find(|side| side.path == *path);
             let view = self.agent.read(Target::Path(path.clone()), Some(conflict.seen.token.clone())).await?;
-            // Another file may have that path by now, and lines that are copied from it are the copier's.
-            let Some((side, view)) = side.zip(view.filter(|view| view.conflict(conflict.id).is_some()))
-            else {
-                continue;
-            };
+            // Other files may have had that path, and a line that is copied from one of them is the copier's.
+            let Some(view) = view else { continue };
+            let contenders = view.conflict(conflict.id).into_iter().flat_map(|it| &it.contenders);
+            let side = contenders.filter(|each| !each.in_tree).find_map(|each| match &each.proposal {
+                Proposal::Hunks(sides) => sides.first(),
+                _ => None,
+            });
+            let Some(Side { at, base, lines: held, .. }) = side else { continue };
             let (mut lines, own) = (Vec::from_iter(split_lines(&view.lines.text)), self.agent.new_lines(1));
-            let (base, text) = (side.base.clone().unwrap_or_default(), side.text.clone().unwrap_or_default());
-            let is_new = |line: &&[u8]| !lines.contains(line) && split_lines(&base).all(|old| old != *line);
-            let added = Vec::from_iter(split_lines(&text).filter(is_new).chain([own.as_bytes()]));
-            let at = lines.len().min(side.end as usize);
+            let (base, text) = (&base.text, &held.text);
+            let is_new = |line: &&[u8]| !lines.contains(line) && split_lines(base).all(|old| old != *line);
+            let added = Vec::from_iter(split_lines(text).filter(is_new).chain([own.as_bytes()]));
+            let at = lines.len().min(at.end as usize);
             lines.splice(at..at, added);
             files.insert(path.clone(), Bytes::from(lines.concat()));
         }

@@ -97,7 +97,7 @@ def beside(cluster: Cluster, files: int, pattern: str | None, searchers: int) ->
     is_over, times = threading.Event(), []
 
     def keep_searching(number: int) -> None:
-        command = [cluster.ogv, "grep", "-l", "--url", cluster.url(number % 3), pattern or ""]
+        command = [str(cluster.ogv), "grep", "-l", "--url", cluster.url(number % 3), pattern or ""]
         while not is_over.wait(1):
             began = time.perf_counter()
             with suppress(subprocess.TimeoutExpired):

@@ -92,8 +92,8 @@ impl Client {
     /// Stops all the agents of one person, and gives those that were still in force.
     pub async fn revoke_agents(&self, sponsor: &str) -> Result<Vec<Author>> {
         let sponsor = self.who(sponsor).await?.swap_remove(0).grant.name;
-        let (mut agents, now) = (self.keys(Whose::AgentsOf(sponsor)).await?, self.cluster().now());
-        agents.retain(|it| !it.author.revoked && !it.limits.has_expired(now));
+        let mut agents = self.keys(Whose::UnexpiredAgentsOf(sponsor, self.cluster().now())).await?;
+        agents.retain(|it| !it.author.revoked);
         // An agent stops with whoever granted it, and that one can then grant no more.
         let ids = BTreeSet::from_iter(agents.iter().map(|it| it.author.id));
         let first = BTreeSet::from_iter(

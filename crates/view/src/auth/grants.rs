@@ -51,8 +51,12 @@ impl List<'_> {
             List::PeopleNamed(name) => (b'p', name),
             List::AgentsOf(name) => (b's', name),
         };
-        Key::Listed(kind, Hash::of(name.as_bytes()).0.as_chunks().0[0], op)
+        Key::Listed(kind, hashed(name), op)
     }
+}
+
+fn hashed(name: &str) -> [u8; 16] {
+    Hash::of(name.as_bytes()).0.as_chunks().0[0]
 }
 
 type Recent<K, V> = Cache<K, Arc<V>, quick_cache::UnitWeighter, FxBuildHasher>;
@@ -129,6 +133,10 @@ impl Grants {
             sponsor.as_ref().map(|sponsor| List::AgentsOf(&sponsor.grant.name)),
         ];
         lists.into_iter().flatten().for_each(|list| self.rows.put(list.key(id), &()));
+        if let Some(sponsor) = &sponsor {
+            let end = granted.limits.expires.unwrap_or(u64::MAX);
+            self.rows.put(Key::Lasting(hashed(&sponsor.grant.name), end, id), &());
+        }
         self.change_holder(*key, |holder| holder.grants.push(id));
         self.rows.put(Key::Grant(id), &granted);
     }
@@ -163,11 +171,22 @@ impl Grants {
             Whose::Admins => return self.listed(List::Admins, after, count),
             Whose::Named(name) => return self.listed(List::Named(name), after, count),
             Whose::AgentsOf(name) => return self.listed(List::AgentsOf(name), after, count),
+            Whose::UnexpiredAgentsOf(name, now) => self.unexpired(name, *now),
             Whose::Grant(id) => vec![*id],
             Whose::KeyStart(digits) => self.by_key_start(digits),
         };
         ids.sort_unstable();
         ids.into_iter().filter(|id| Some(*id) > after).take(count).collect()
+    }
+
+    fn unexpired(&self, sponsor: &str, now: u64) -> Vec<OpId> {
+        let first = Key::Lasting(hashed(sponsor), now.saturating_add(1), OpId::default()).bytes();
+        let (family, mut ids) = (&first[..first.len() - size_of::<(u64, OpId)>()], Vec::new());
+        let scanned = self.rows.scan(family, &first, |key, ()| {
+            ids.extend(key.last_chunk().copied().map(OpId));
+            Ok(ControlFlow::<()>::Continue(()))
+        });
+        self.noted(scanned.map(|_| ids))
     }
 
     fn by_key_start(&self, digits: &str) -> Vec<OpId> {

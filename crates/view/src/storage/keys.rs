@@ -35,6 +35,8 @@ pub enum Key<'a> {
     Holder(PublicKey),
     /// The start of the history index's rows for a term of some kind.
     History(u8, &'a [u8]),
+    /// That a grant is an agent's, by the hash of its sponsor's name and then by when it expires.
+    Lasting([u8; 16], u64, OpId),
     /// What a file adds to the running sums.
     Leaves(FileIx),
     /// That a grant is in the list of some kind for the name with this hash.
@@ -81,6 +83,7 @@ impl Key<'_> {
             Key::Number(kind, id) => join(&[b"N", &kind, id]),
             Key::Revocations => join(&[b"R"]),
             Key::History(kind, term) => join(&[&[b'h', kind], term]),
+            Key::Lasting(sponsor, end, op) => join(&[b"E", &sponsor, &end.to_be_bytes(), &op.0]),
             Key::Leaves(ix) => join(&[b"l", &ix.to_be_bytes()]),
             Key::Manifest => join(&[b"z"]),
             Key::Move(from, claim) => join(&[b"m", from, &[0], &claim.0]),

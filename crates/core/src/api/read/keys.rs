@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Author;
 use crate::{Limits, OpId};
 
-/// Which grants to list. Revoked and expired ones are among them.
+/// Which grants to list. Revoked ones are among them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Whose {
     All,
@@ -16,6 +16,8 @@ pub enum Whose {
     AgentsOf(String),
     /// The keys that start with these hexadecimal digits. If those are very many, only some.
     KeyStart(String),
+    /// As `AgentsOf`, without those that have expired by this time.
+    UnexpiredAgentsOf(String, u64),
 }
 
 /// A grant, with all that binds its key.

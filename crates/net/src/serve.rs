@@ -103,10 +103,12 @@ struct Waiting(VecDeque<BoxFuture<'static, ()>>);
 impl Waiting {
     fn start(&mut self, most: usize) {
         let mut left = most.min(self.0.len());
-        while left > BATCH {
-            let batch = Vec::from_iter(self.0.drain(..BATCH));
+        // A busy connection's task has enough to do with reading and writing.
+        let is_busy = left > BATCH;
+        while is_busy && left > 0 {
+            let batch = Vec::from_iter(self.0.drain(..BATCH.min(left)));
+            left -= batch.len();
             tokio::spawn(async move { batch.into_iter().for_each(begin) });
-            left -= BATCH;
         }
         self.0.drain(..left).for_each(begin);
     }

@@ -17,6 +17,7 @@ use crate::scheduler::{Turn, Work};
 use crate::views::LiveView;
 
 const LOAD_WAIT: Duration = Duration::from_millis(25);
+const WARM_UP: Duration = Duration::from_secs(30);
 /// At most so many files are read on the caller's thread.
 const QUICK_FILES: usize = 32;
 
@@ -226,7 +227,7 @@ impl Query {
     }
 
     /// A slow read waits for its file's lane. A node that has just started has most files to load, and passes on the
-    /// reads that it has no time for.
+    /// reads that it has no time for. Later that would only spread an overload, as others must load the file too.
     async fn turns_for<'a>(
         &self,
         live: &'a LiveView,
@@ -237,8 +238,8 @@ impl Query {
         if !live.view.is_cold(target) {
             return Ok([lane, None]);
         }
-        let is_alone = self.peers.topology().layout().regions().len() == 1;
-        match timeout(if is_alone { Duration::MAX } else { LOAD_WAIT }, live.turn(Work::Load)).await {
+        let must_load = live.began.elapsed() > WARM_UP || self.peers.topology().layout().regions().len() == 1;
+        match timeout(if must_load { Duration::MAX } else { LOAD_WAIT }, live.turn(Work::Load)).await {
             Ok(turn) => Ok([lane, Some(turn?)]),
             Err(_) => fail!(Unavailable, "this node is busy loading files"; "try again, or ask another"),
         }

@@ -32,6 +32,7 @@ impl Service {
         let hops = if is_aimed { 0 } else { hops - 1 };
         let delay = if is_quick { HEDGE_DELAY } else { SLOW_HEDGE_DELAY };
         self.vitals.forwards.add(1);
+        tracing::debug!(cause = own.message, "passing a call on");
         let mut answer: Result<Response> =
             self.peers.call_any(&route, delay, &PeerCall::Answer { key, request, hops }).await;
         match &mut answer {

@@ -35,6 +35,8 @@ pub struct LiveView {
     is_gaining: bool,
     /// [`View::losses`] when it was made.
     losses: u64,
+    /// When the view was opened, or last had its shards changed.
+    pub began: Instant,
     pub lag: Lag,
     pub listeners: Arc<Listeners>,
     /// Held while packs are applied.
@@ -64,6 +66,7 @@ impl LiveView {
             shards,
             is_gaining: false,
             losses,
+            began: Instant::now(),
             lag,
             listeners,
             applying,

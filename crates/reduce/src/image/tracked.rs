@@ -3,15 +3,15 @@
 use alloc::{boxed::Box, vec, vec::Vec};
 
 use bytes::Bytes;
-use ogv_core::{Patch, Receipt, Result, Span};
+use ogv_core::{Edit, FileId, Patch, Piece, Receipt, Result, Role, Span, Terms, count_lines};
 
 use super::step::{Known, Splice, Step};
 use super::{Contest, Deepest, Frame, HASH_BYTES, Image, MOST_SPLICES, MOST_TEXT, short_hash};
 use crate::file::reader::{Reader, Sources};
 use crate::track::Lookup;
-use crate::track::record::{CREATE, Ending, Ref, ending_of};
+use crate::track::record::{CREATE, Depth, Ending, Ref, ending_of};
 use crate::track::work::{Notes, Spliced};
-use crate::{Archive, ConflictChange, Track};
+use crate::{Archive, ConflictChange, Track, source_of};
 
 /// Past so many, every patch goes to the track, which such a file keeps in memory anyway.
 const MOST_WATCHED: usize = 64;
@@ -35,7 +35,7 @@ impl Track {
         {
             Some(step) if step.splices.is_empty() => {}
             Some(step) => image.push(&step),
-            None => image.draw(&mut reader, None)?,
+            None => image.draw(&mut reader)?,
         }
         image.take_note(&mut reader)?;
         Ok(changes)
@@ -45,16 +45,44 @@ impl Track {
 impl Image {
     /// Of a content track, which need not have been kept until the image is next given a patch that it cannot take.
     pub fn of(track: &Track, archive: &dyn Archive) -> Result<Image> {
-        Self::reusing(None, track, archive)
+        let mut image = Image::empty(track.records.file);
+        let mut reader = Reader::new(track, archive);
+        image.draw(&mut reader)?;
+        image.take_note(&mut reader)?;
+        Ok(image)
     }
 
-    /// The same, but quicker if `frame` has the track's text, as that of a patch which creates the file does.
-    pub fn reusing(frame: Option<Frame>, track: &Track, archive: &dyn Archive) -> Result<Image> {
+    /// What [`Image::of`] gives for a track that has had only `patch`, if that just creates a file with some text. It is
+    /// quicker still if `frame` has that text.
+    pub fn created(patch: &Patch, receipt: Receipt, frame: Option<Frame>) -> Option<Image> {
+        let (Role::Edits, [(index, Edit::Create { content: Some(Piece::Text(text)), terms, .. })]) =
+            (&patch.role, &patch.edits[..])
+        else {
+            return None;
+        };
+        if *terms != Terms::default() || !(1..=MOST_TEXT).contains(&(text.len() as u64)) {
+            return None;
+        }
+        let (source, lines) = (source_of(patch, *index, receipt), count_lines(text));
+        let mut image = Image::empty(FileId(source.edit));
+        (image.ending, image.created, image.latest) = (ending_of(text), patch.stamp, patch.stamp);
+        image.set_deepest(source.clone(), Depth::of(0, false, &source));
+        let [gaps, origins] = [lines + 1, lines].map(|count| vec![Span { edit: 0, start: 0, count }]);
+        let (sources, splices) = (
+            vec![Known { source, depth: 0, is_alone: true }],
+            vec![Splice { at: 0, spent: 0, gaps, origins }],
+        );
+        image.set_base(&Step { sources, splices, text: text[..].into(), ..Step::default() }, frame);
+        image.start_tail();
+        Some(image)
+    }
+
+    fn empty(file: FileId) -> Image {
         let (base, tail, gaps, pending) = Default::default();
         let (first_offset, after_base, splices, size, created, deepest, held, latest, contest) =
             Default::default();
-        let (file, ending) = (track.records.file, Ending::Whole);
-        let mut image = Image {
+
+        Image {
             file,
             base,
             tail,
@@ -63,22 +91,18 @@ impl Image {
             splices,
             size,
             gaps,
-            ending,
+            ending: Ending::Whole,
             created,
             deepest,
             held,
             latest,
             contest,
             pending,
-        };
-        let mut reader = Reader::new(track, archive);
-        image.draw(&mut reader, frame)?;
-        image.take_note(&mut reader)?;
-        Ok(image)
+        }
     }
 
     /// Starts again from the whole file, with versions that no reader knows.
-    fn draw(&mut self, reader: &mut Reader, frame: Option<Frame>) -> Result<()> {
+    fn draw(&mut self, reader: &mut Reader) -> Result<()> {
         let track = reader.track;
         if track.exists() && track.text_size() <= MOST_TEXT {
             let (window, mut sources) = (reader.window(0, u32::MAX), Sources::default());
@@ -87,14 +111,18 @@ impl Image {
             let text = whole.lines.text[..].into();
             self.set_base(
                 &Step { splices, blob: whole.lines.blob, text, ..with_sources(reader, sources)? },
-                frame,
+                None,
             );
         } else {
             (self.base, self.gaps) = (Bytes::new(), Vec::new());
         }
+        self.start_tail();
+        Ok(())
+    }
+
+    fn start_tail(&mut self) {
         (self.tail, self.first_offset, self.after_base) =
             (short_hash(&[&self.base]).into(), 0, HASH_BYTES as u32);
-        Ok(())
     }
 
     /// Takes from the track all that decides what the image can do by itself.
@@ -121,7 +149,7 @@ impl Image {
         Ok(())
     }
 
-    pub(super) fn set_deepest(&mut self, source: ogv_core::Source, key: crate::track::record::Depth) {
+    pub(super) fn set_deepest(&mut self, source: ogv_core::Source, key: Depth) {
         let previous = match self.deepest.take() {
             Some(same) if same.key == key => same.previous,
             old => old.map(|old| (old.source.edit.op, old.key.depth(), old.source.stamp)),

@@ -73,6 +73,12 @@ impl Kept {
         let (locator, archive) = (self.archive.push(patch.clone()), &self.archive);
         self.names.add(&patch, receipt(&patch), locator, archive).unwrap();
         let mut expected = self.content.add_noting([(&patch, receipt(&patch), locator)], archive).unwrap();
+        if let Some(created) =
+            Image::created(&patch, receipt(&patch), None).filter(|_| self.patches.is_empty())
+        {
+            let drawn = Image::of(&self.content, archive).unwrap();
+            assert_eq!(ogv_core::codec::encode(&created), ogv_core::codec::encode(&drawn));
+        }
         let direct = may_be_direct.then(|| self.image.add(&patch, receipt(&patch))).flatten();
         let is_direct = direct.is_some();
         let mut changes = direct.unwrap_or_else(|| {

@@ -35,17 +35,25 @@ impl Chains {
             let (state, progress) = self.saved(id, head)?;
             return Ok((Imaged { image: decode(&state)?, progress }, links, None));
         }
-        let mut reduced = self.restore(id, head)?;
         let first = Vec::from_iter(links.drain(..links.len().min(usize::from(head.offset == 0))));
-        // The text of a large new file is logged compressed, which is how its image wants it.
-        let (patch, logged) = first.first().map(|link| self.decoder(id).head(link)).transpose()?.unzip();
-        let plain = logged.as_ref().map(|it| self.storage.compressor.expand(it)).transpose()?;
-        let patch = patch.zip(plain.as_ref()).map(|(head, edits)| with_edits(head, edits)).transpose()?;
-        self.add(&mut reduced, &first, patch, None, &mut None)?;
-        let packed = logged.as_deref().and_then(|it| self.storage.compressor.standard_frame(it));
-        let frame = packed.zip(plain.as_deref()).map(|(packed, plain)| Frame { packed, plain });
-        let image = Image::reusing(frame, &reduced.track, &self.archive(&reduced))?;
+        if let Some(imaged) = first.first().map(|link| self.created(id, head, link)).transpose()?.flatten() {
+            return Ok((imaged, links, None));
+        }
+        let mut reduced = self.restore(id, head)?;
+        self.add(&mut reduced, &first, None, None, &mut None)?;
+        let image = Image::of(&reduced.track, &self.archive(&reduced))?;
         Ok((Imaged { image, progress: reduced.progress }, links, Some(reduced)))
+    }
+
+    /// The image after a chain's first link, unless that takes a track. The text of a large new file is logged
+    /// compressed, which is how its image wants it.
+    fn created(&self, id: TrackId, empty: &Head, link: &Link) -> Result<Option<Imaged>> {
+        let (compressor, (head, logged)) = (&self.storage.compressor, self.decoder(id).head(link)?);
+        let plain = compressor.expand(&logged)?;
+        let frame = compressor.standard_frame(&logged).map(|packed| Frame { packed, plain: &plain });
+        let (patch, mut progress) = (with_edits(head, &plain)?, Progress::from(id, empty, 0));
+        progress.pass(link);
+        Ok(Image::created(&patch, self.receipt(&patch, link), frame).map(|image| Imaged { image, progress }))
     }
 
     /// Adds links for as long as the image can take them by itself.

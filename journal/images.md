@@ -20,7 +20,7 @@ A prototype had 4.2 KB for the second row. The rest is authors and receipts spel
 
 | For 170 lines | Image, bytes | A patch, against the track's |
 |---|---|---|
-| Fold at the base's size; compress text from 1 KiB (kept) | 7,750 | 1.3 times |
+| Fold at the base's size; compress text from 1 KiB ([now from 4](cost-of-the-peak.md)) | 7,750 | 1.3 times |
 | Compress from 256 bytes | 7,510 | 1.6 |
 | Fold at half the base's size | 6,710 | 1.9 |
 | Both | 6,570 | 2.2 |

@@ -120,6 +120,26 @@ pub fn count_lines(text: &[u8]) -> u32 {
 }
 
 impl Edit {
+    /// The same, but that it writes no lines.
+    pub fn without_text(&self) -> Edit {
+        match self {
+            Edit::Create { entry, terms, .. } => {
+                Edit::Create { entry: entry.clone(), content: None, terms: terms.clone() }
+            }
+            Edit::Content { file, hunks, settles, keeps, terms } => Edit::Content {
+                file: *file,
+                hunks: hunks
+                    .iter()
+                    .map(|hunk| Hunk { spends: hunk.spends.clone(), lines: Vec::new() })
+                    .collect(),
+                settles: settles.clone(),
+                keeps: keeps.clone(),
+                terms: terms.clone(),
+            },
+            Edit::Name { .. } => self.clone(),
+        }
+    }
+
     /// The file that this edit changes, given the edit's own id.
     pub fn file(&self, own: EditId) -> FileId {
         match self {

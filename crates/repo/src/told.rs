@@ -14,6 +14,8 @@ use crate::{Client, Seen, TracedHunk, Tracer};
 
 /// Files that are in memory at once, to place hunks in them.
 const BATCH: usize = 64;
+/// The parts of a large change that are fetched at once.
+const PARTS: usize = 8;
 
 /// How much of an operation to tell.
 #[derive(Clone, Debug)]
@@ -88,11 +90,17 @@ impl Client {
     pub async fn tell(&self, prefix: &str, telling: Telling) -> Result<Told> {
         let (signed, receipt) = self.operations(&[self.find(prefix).await?]).await?.remove(0);
         let listed = listed_by(&signed);
-        let parts = self.by_id(listed.iter().map(|(op, _)| *op).collect()).await?;
+        let mut parts = BTreeMap::new();
+        for some in Vec::from_iter(BTreeSet::from_iter(listed.iter().map(|(op, _)| *op))).chunks(PARTS) {
+            for (part, _) in self.operations(some).await? {
+                let keep = if telling.with_lines { Edit::clone } else { Edit::without_text };
+                parts.insert(part.id, Vec::from_iter(part.op.edits().iter().map(keep)));
+            }
+        }
         let of_parts = listed
             .iter()
-            .flat_map(|(op, places)| numbered(&parts[op]).filter(|(id, _)| places.contains(&id.index)));
-        let mut all = Vec::from_iter(of_parts.chain(numbered(&signed)));
+            .flat_map(|(op, places)| numbered(*op, &parts[op]).filter(|(id, _)| places.contains(&id.index)));
+        let mut all = Vec::from_iter(of_parts.chain(numbered(signed.id, signed.op.edits())));
         all.sort_by_key(|(id, edit)| Some(edit.file(*id)) != telling.first);
         let total = all.len();
         let (mut tracer, mut edits) = (Tracer::new(self), Vec::new());
@@ -213,8 +221,8 @@ fn listed_by(signed: &Signed) -> Vec<(OpId, Range<u32>)> {
     }
 }
 
-fn numbered(signed: &Signed) -> impl Iterator<Item = (EditId, &Edit)> {
-    (0..).zip(signed.op.edits()).map(|(index, edit)| (EditId { op: signed.id, index }, edit))
+fn numbered(op: OpId, edits: &[Edit]) -> impl Iterator<Item = (EditId, &Edit)> {
+    (0..).zip(edits).map(move |(index, edit)| (EditId { op, index }, edit))
 }
 
 fn what(edit: &Edit) -> String {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    Edit, EditId, FileId, Held, Hunk, Manner, OpId, Rename, RepoPath, Result, Signed, TrackKind, Wanted,
+    Edit, EditId, FileId, Held, Manner, OpId, Rename, RepoPath, Result, Signed, TrackKind, Wanted,
 };
 use ogv_reduce::{ImageState, Paths};
 use serde::{Deserialize, Serialize};
@@ -53,7 +53,7 @@ impl View {
             for (index, edit) in (0..).zip(signed.op.edits()) {
                 let file = edit.file(EditId { op: signed.id, index });
                 leaving.extend(matches!(edit, Edit::Name { change: Some(_), .. }).then_some(file));
-                all.entry((file, place)).or_default().push((index, without_text(edit)));
+                all.entry((file, place)).or_default().push((index, edit.without_text()));
             }
         }
         let mut writers = BTreeMap::<FileId, [usize; 2]>::new();
@@ -190,20 +190,4 @@ fn meets_unseen(seen: &Seen, checking: &Checking, track: TrackKind, edit: &Edit)
         }
         _ => false,
     })
-}
-
-fn without_text(edit: &Edit) -> Edit {
-    match edit {
-        Edit::Create { entry, terms, .. } => {
-            Edit::Create { entry: entry.clone(), content: None, terms: terms.clone() }
-        }
-        Edit::Content { file, hunks, settles, keeps, terms } => Edit::Content {
-            file: *file,
-            hunks: hunks.iter().map(|hunk| Hunk { spends: hunk.spends.clone(), lines: Vec::new() }).collect(),
-            settles: settles.clone(),
-            keeps: keeps.clone(),
-            terms: terms.clone(),
-        },
-        Edit::Name { .. } => edit.clone(),
-    }
 }

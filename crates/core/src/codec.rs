@@ -13,7 +13,7 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Encodes `value` after what `buffer` holds already.
 pub fn append<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8> {
-    postcard::to_extend(value, buffer).expect("every format is made of types that Postcard supports")
+    postcard::to_io(value, buffer).expect("every format is made of types that Postcard supports")
 }
 
 /// Decodes a value that takes up all of `bytes`.

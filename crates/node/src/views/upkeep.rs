@@ -66,7 +66,7 @@ impl LiveView {
         Ok(())
     }
 
-    /// A view that has not served yet has its cores to itself, and so comes to serve with its files reduced. One
+    /// Several threads share the work when much has gathered, as before a view first serves. A view
     /// whose clients have had to go elsewhere gets level first, and meanwhile does little of this.
     pub(super) async fn keep_materialising(self: Arc<Self>) -> Result<()> {
         loop {
@@ -76,7 +76,7 @@ impl LiveView {
             while batches > 0 {
                 let is_behind = self.is_ready() && self.lag.has_backlog();
                 let files = if is_behind { MATERIALISE_FILES_WHEN_BEHIND } else { MATERIALISE_FILES };
-                let at_once = batches.min(if self.is_ready() { 1 } else { MATERIALISERS });
+                let at_once = batches.min(if is_behind { 1 } else { MATERIALISERS });
                 try_join_all((0..at_once).map(|_| self.clone().materialise(files))).await?;
                 batches = if is_behind { 0 } else { batches - at_once };
             }

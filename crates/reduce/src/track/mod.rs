@@ -190,12 +190,14 @@ impl Track {
         const LONG: usize = 1024;
         const RECENT: u32 = 2;
         let (decoded, packed) = self.records.forms();
-        // Every read of a file looks at its name, and most files have had one or two name edits.
-        let is_short_name = self.records.kind == TrackKind::Name && self.records.count() <= RECENT;
+        let is_name = self.records.kind == TrackKind::Name;
+        let is_short_name = is_name && self.records.count() <= RECENT;
         if is_short_name || self.has_open_conflicts() || packed > LONG.max(16 * decoded) {
             return;
         }
-        self.records.rest();
+        // Every read of a file looks at these.
+        let in_use = [CREATE, self.named_by().unwrap_or(CREATE), self.deepest];
+        self.records.rest(if is_name { &in_use } else { &[] });
         if self.pool.has_grown() {
             self.drop_dead_text(self.records.count().saturating_sub(RECENT));
         }

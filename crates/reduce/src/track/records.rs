@@ -200,10 +200,16 @@ impl Records {
     }
 
     /// Packs the decoded records behind the others, but for those that would be slow to decode again.
-    pub fn rest(&mut self) {
-        let (large, resting): (Vec<_>, Vec<_>) =
-            self.decoded.drain().partition(|(_, it)| it.record.is_large());
-        self.decoded.extend(large);
+    /// Those `in_use` are left decoded too, and must be among the [kept](Self::kept).
+    pub fn rest(&mut self, in_use: &[Ref]) {
+        let (staying, resting): (Vec<_>, Vec<_>) =
+            self.decoded.drain().partition(|(edit, it)| it.record.is_large() || in_use.contains(edit));
+        self.decoded.extend(staying);
+        for &edit in in_use {
+            if let Some((_, archived)) = self.packed(edit).filter(|_| !self.decoded.contains_key(&edit)) {
+                self.decoded.insert(edit, Decoded { record: self.kept(edit), archived, is_packed: true });
+            }
+        }
         let (directory, by_op) = (Arc::make_mut(&mut self.directory), Arc::make_mut(&mut self.by_op));
         let (mut bytes, mut added) = (Vec::with_capacity(256 * resting.len()), Vec::new());
         for (edit, Decoded { record, archived, is_packed }) in resting {

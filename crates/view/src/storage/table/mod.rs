@@ -29,6 +29,8 @@ pub type Value = SmallVec<[u8; 16]>;
 pub type Filtered = fn(&[u8]) -> Option<&[u8]>;
 /// `None` deletes a row.
 type Layer = BTreeMap<KeyBytes, Option<Value>>;
+/// A layer for each kind of row that it has. A row's kind is the first byte of its key.
+type Frozen = BTreeMap<u8, Layer>;
 
 /// A scan first copies this many rows of each layer out of memory, and then ever more.
 const ROWS_PER_LOCK: std::ops::Range<usize> = 64..4096;
@@ -36,36 +38,45 @@ const ROWS_PER_LOCK: std::ops::Range<usize> = 64..4096;
 pub struct Table {
     directory: Directory,
     filtered: Filtered,
+    /// The newest rows, by kind, so that a stream of one kind holds up no reader of another. Rows move from here to
+    /// `layers`, so a reader looks here first.
+    fresh: Vec<RwLock<Layer>>,
     layers: RwLock<Layers>,
 }
 
 #[derive(Default)]
 struct Layers {
-    fresh: Layer,
     /// Being committed, or left by commits that failed. Newest first, as are the runs.
-    frozen: Vec<Arc<Layer>>,
+    frozen: Vec<Arc<Frozen>>,
     runs: Arc<[Arc<Run>]>,
 }
 
-impl Layers {
-    fn in_memory(&self) -> impl Iterator<Item = &Layer> {
-        std::iter::once(&self.fresh).chain(self.frozen.iter().map(|layer| &**layer))
-    }
+fn kind_of(key: &[u8]) -> u8 {
+    key.first().copied().unwrap_or(0)
 }
 
 impl Table {
     pub fn open(disk: Arc<dyn Disk>, directory: String, filtered: Filtered) -> Result<Table> {
         let (directory, runs) = Directory::open(disk, directory)?;
-        Ok(Table { directory, filtered, layers: RwLock::new(Layers { runs, ..Layers::default() }) })
+        let fresh = Vec::from_iter((0..=u8::MAX).map(|_| RwLock::default()));
+        Ok(Table { directory, filtered, fresh, layers: RwLock::new(Layers { runs, ..Layers::default() }) })
+    }
+
+    fn fresh(&self, kind: u8) -> &RwLock<Layer> {
+        &self.fresh[usize::from(kind)]
     }
 
     pub fn put(&self, key: KeyBytes, value: Option<Value>) {
-        self.layers.write().fresh.insert(key, value);
+        self.fresh(kind_of(&key)).write().insert(key, value);
     }
 
     pub fn get<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> Result<T>) -> Result<Option<T>> {
+        let kind = kind_of(key);
+        if let Some(value) = self.fresh(kind).read().get(key) {
+            return value.as_deref().map(read).transpose();
+        }
         let layers = self.layers.read();
-        if let Some(value) = layers.in_memory().find_map(|layer| layer.get(key)) {
+        if let Some(value) = layers.frozen.iter().find_map(|frozen| frozen.get(&kind)?.get(key)) {
             return value.as_deref().map(read).transpose();
         }
         let runs = layers.runs.clone();
@@ -114,17 +125,25 @@ impl Table {
 
     /// The rows from `first` on. They are complete up to the key that comes with them, if one does.
     fn merge_from(&self, prefix: &[u8], first: &[u8], most: usize) -> Result<(Merge, Option<KeyBytes>)> {
-        let (layers, mut sources, mut end) = (self.layers.read(), Vec::new(), None::<KeyBytes>);
-        for layer in layers.in_memory() {
+        let (mut sources, mut end) = (Vec::new(), None::<KeyBytes>);
+        let mut copy = |layer: &Layer| {
             let rows = layer.range::<[u8], _>((Included(first), Unbounded));
             let mut rows = rows.take_while(|(key, _)| key.starts_with(prefix));
             let copied = VecDeque::from_iter(
                 rows.by_ref().take(most).map(|(key, value)| (key.clone(), value.clone())),
             );
             let left = if copied.len() == most { rows.next().map(|(key, _)| key.clone()) } else { None };
-            end = end.into_iter().chain(left).min();
+            end = end.take().into_iter().chain(left).min();
             sources.extend((!copied.is_empty()).then_some(Source::Memory(copied)));
-        }
+        };
+        let kinds = prefix.first().map_or(0..=u8::MAX, |&kind| kind..=kind);
+        kinds.clone().for_each(|kind| copy(&self.fresh(kind).read()));
+        let layers = self.layers.read();
+        layers
+            .frozen
+            .iter()
+            .flat_map(|frozen| frozen.range(kinds.clone()))
+            .for_each(|(_, layer)| copy(layer));
         let runs = layers.runs.clone();
         drop(layers);
         for run in self.may_hold(&runs, prefix) {
@@ -135,7 +154,8 @@ impl Table {
 
     /// How many rows are not committed.
     pub fn rows_in_memory(&self) -> usize {
-        self.layers.read().in_memory().map(Layer::len).sum()
+        let fresh: usize = self.fresh.iter().map(|layer| layer.read().len()).sum();
+        fresh + self.layers.read().frozen.iter().flat_map(|it| it.values()).map(Layer::len).sum::<usize>()
     }
 
     pub fn stored_bytes(&self) -> u64 {

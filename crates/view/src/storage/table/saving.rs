@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use super::merge::{Merge, Source};
 use super::run::{Cursor, Listing, Run, Writer};
-use super::{KeyBytes, Layer, Table, Value};
+use super::{Frozen, KeyBytes, Table, Value, kind_of};
 use crate::storage::decode;
 
 const LIST: &str = "runs";
@@ -110,15 +110,20 @@ impl Draft {
 impl Table {
     /// Sets the rows so far aside for [`Table::commit`].
     pub fn freeze(&self) {
-        let mut layers = self.layers.write();
-        let fresh = std::mem::take(&mut layers.fresh);
-        layers.frozen.insert(0, Arc::new(fresh));
+        // All are locked at once, so that a commit which has a row has every row that was put before it.
+        let mut fresh = Vec::from_iter(self.fresh.iter().map(|layer| layer.write()));
+        let taken = (0..=u8::MAX).zip(&mut fresh).map(|(kind, layer)| (kind, std::mem::take(&mut **layer)));
+        let frozen = Frozen::from_iter(taken.filter(|(_, layer)| !layer.is_empty()));
+        self.layers.write().frozen.insert(0, Arc::new(frozen));
     }
 
     /// Adds rows to those that were last set aside.
     pub fn freeze_also(&self, rows: Vec<(KeyBytes, Value)>) {
-        let layer = Layer::from_iter(rows.into_iter().map(|(key, value)| (key, Some(value))));
-        self.layers.write().frozen.insert(0, Arc::new(layer));
+        let mut frozen = Frozen::new();
+        for (key, value) in rows {
+            frozen.entry(kind_of(&key)).or_default().insert(key, Some(value));
+        }
+        self.layers.write().frozen.insert(0, Arc::new(frozen));
     }
 
     /// Makes the rows that were set aside durable, all or none. One call at a time.
@@ -126,7 +131,7 @@ impl Table {
         let (table, frozen) = (self.clone(), self.layers.read().frozen.clone());
         let layers = frozen.len();
         let write = move || -> Result<_> {
-            let mut rows = Vec::from_iter(frozen.iter().flat_map(|layer| layer.iter()));
+            let mut rows = Vec::from_iter(frozen.iter().flat_map(|kinds| kinds.values()).flatten());
             rows.sort_by_key(|(key, _)| *key);
             rows.dedup_by_key(|(key, _)| *key);
             let filtered_keys = rows.iter().filter(|(key, _)| (table.filtered)(key).is_some()).count();

@@ -53,12 +53,13 @@ impl Config {
         Ok(Self { data: folder.join(&config.data), folder, ..config })
     }
 
-    /// The bytes of the cache, and of the work in hand, for a process with this `limit`. The nodes of one host share it.
+    /// The bytes of the cache, and of the work in hand, for a process with this `limit`. The nodes of one host share
+    /// it, unless each has been given its own.
     pub(crate) fn memory_shares(&self, limit: u64, layout: &Layout, id: NodeId) -> (u64, u64) {
         let host = |id| layout.node(id).address.rsplit_once(':').map(|(host, _)| host);
         let sharing = layout.ids().filter(|&other| host(other) == host(id)).count() as u64;
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
-        let quarter = (cores << 30).min(limit / 4) / sharing;
+        let quarter = (cores << 30).min(limit / 4) / if self.memory_mib.is_some() { 1 } else { sharing };
         (self.cache_mib.map_or(quarter, |mib| u64::from(mib) << 20), quarter)
     }
 }

@@ -71,7 +71,9 @@ def all_at_once(cluster: Cluster) -> str:
         *[["cat", "large"]] * 8,
     ]
     with ThreadPoolExecutor(1) as pool:
-        load = pool.submit(bench, cluster, "--rate=10000", "--shape=fleet", "--clients=1000", "--beside=reformat")
+        load = pool.submit(
+            bench, cluster, "--rate=10000", "--shape=fleet", "--clients=1000", "--beside=reformat"
+        )
         return f"{repeat(cluster, others)}, {load.result()}"
 
 
@@ -83,7 +85,10 @@ def reconnect(cluster: Cluster) -> str:
     """Every client has its own connections, and loses them all at once."""
     with ThreadPoolExecutor(1) as pool:
         load = pool.submit(bench, cluster, "--rate=300", "--shape=fleet", "--clients=9420", seconds=40)
-        while max(node["metrics"]["client_connections"] for node in statuses(cluster)) < 4000 and not load.done():
+        while (
+            max(node["metrics"].get("client_connections", 0) for node in statuses(cluster)) < 4000
+            and not load.done()
+        ):
             time.sleep(1)
         time.sleep(10)
         cluster.down()

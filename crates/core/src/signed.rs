@@ -87,13 +87,18 @@ impl Operation {
 impl Signed {
     /// Reads an operation of either format, and refuses any spelling but the canonical one.
     pub fn decode(bytes: Bytes) -> Result<Self> {
+        Self::decode_known(bytes, None)
+    }
+
+    /// The same, in half the time if the caller has the `id` from a node that has decoded these very bytes.
+    pub fn decode_known(bytes: Bytes, id: Option<OpId>) -> Result<Self> {
         check_size(bytes.len())?;
         let Some(([format, rest @ ..], signature)) = bytes.split_last_chunk::<SIGNATURE_BYTES>() else {
             fail!(Malformed, "{} bytes are too few for an operation", bytes.len());
         };
         let (id, op) = match format {
             1 => v1::decode(rest)?,
-            2 => Fields::decode(rest)?,
+            2 => Fields::decode(rest, id)?,
             _ => fail!(
                 UnsupportedVersion,
                 "operation format {format} is not supported: this release has 1 and 2";
@@ -119,17 +124,23 @@ impl<'a> Fields<'a> {
         Ok(Self { head, message: Cow::Borrowed(&op.message), labels: Cow::Borrowed(&op.labels), body })
     }
 
-    fn decode(bytes: &[u8]) -> Result<(OpId, Operation)> {
-        let (fields, rest) = codec::take::<Fields>(bytes)?;
-        check_items(fields.body.edits().iter().map(items_of).sum())?;
-        check_canonical(&fields, &bytes[..bytes.len() - rest.len()])?;
-        let lines = fields.lines()?;
+    /// Gives the id of the fields that `bytes` start with, before `rest`.
+    fn check(&self, bytes: &[u8], rest: &[u8]) -> Result<OpId> {
+        check_items(self.body.edits().iter().map(items_of).sum())?;
+        check_canonical(self, &bytes[..bytes.len() - rest.len()])?;
+        let lines = self.lines()?;
         let seed = match (lines, rest.try_into()) {
             (0, _) if rest.is_empty() => None,
             (1.., Ok(seed)) => Some(Seed(seed)),
             _ => fail!(Malformed, "an operation has a seed of 16 bytes if it has text, and otherwise none"),
         };
-        let (id, Fields { head, message, labels, body }) = (fields.id(seed, lines), fields);
+        Ok(self.id(seed, lines))
+    }
+
+    fn decode(bytes: &[u8], known: Option<OpId>) -> Result<(OpId, Operation)> {
+        let (fields, rest) = codec::take::<Fields>(bytes)?;
+        let id = known.map_or_else(|| fields.check(bytes, rest), Ok)?;
+        let Fields { head, message, labels, body } = fields;
         let body = body.convert(&mut decoding(&head.parents))?;
         let op = Operation {
             format: Format::Two,

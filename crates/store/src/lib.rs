@@ -3,6 +3,7 @@
 //! `replica` decides, and never sees a disk, a network or a clock. [`Store`] does what it says.
 
 mod catalog;
+mod labels;
 mod log;
 mod message;
 mod packing;

@@ -1,7 +1,7 @@
 //! What stores say to each other.
 
 use bytes::Bytes;
-use ogv_core::{Result, StreamId, codec, fail};
+use ogv_core::{Position, Result, StreamId, codec, fail};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +15,9 @@ pub enum Message {
     TellV1(Telling),
     /// Answered with records from `first` on. They are the same whoever sends them, so nobody is fenced.
     Fetch { stream: StreamId, first: u64, max_bytes: u32 },
-    /// With the version of the sender's layout. Answered with an [`Answer`], once the pushed records are synced.
-    Tell(Telling, u64),
+    /// With the version of the sender's layout, and the label of each pushed record. Answered with an [`Answer`], once
+    /// those are synced.
+    Tell(Telling, u64, Vec<Bytes>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +48,15 @@ pub enum Word {
 pub struct Push {
     pub stream: StreamId,
     pub records: Vec<Record>,
+}
+
+impl Telling {
+    pub fn pushed(&self) -> impl Iterator<Item = Position> {
+        let of_push = |push: &Push| {
+            Vec::from_iter(push.records.iter().map(|it| Position { stream: push.stream, number: it.number }))
+        };
+        self.push.iter().flat_map(of_push)
+    }
 }
 
 /// One start of one node. The greatest is the current one.

@@ -25,7 +25,7 @@ mod wire;
 pub use feeds::{Feeds, Handed};
 pub use machine::{LinkId, Wait};
 pub use message::Entrant;
-pub use places::{Places, bytes_of};
+pub use places::{Places, bytes_of, label_of};
 pub use tuning::Tuning;
 use view::ViewFeed;
 pub use wire::is_feed_link;

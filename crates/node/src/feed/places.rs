@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ogv_core::{OpId, Pack, Position, Result, Signed};
+use bytes::Bytes;
+use ogv_core::{OpId, Pack, Position, Result, Signed, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -30,6 +31,11 @@ pub fn decode(pack: &Pack) -> Result<Vec<Signed>> {
     pack.ops.iter().cloned().map(Signed::decode).collect()
 }
 
+/// What a writer attaches to a pack: the ids that it knows, in order.
+pub fn label_of(ids: &[Option<OpId>]) -> Bytes {
+    codec::encode(ids).into()
+}
+
 fn start_of(op: OpId) -> u32 {
     u32::from_le_bytes(op.0.as_chunks().0[0])
 }
@@ -40,8 +46,12 @@ fn weight(starts: Arc<[u32]>) -> usize {
 
 impl Places {
     /// A pack's operations, whose places it then knows for a while.
-    pub fn decode(&self, pack: &Pack) -> Result<Vec<Signed>> {
-        let ops = decode(pack)?;
+    pub fn decode(&self, pack: &Pack, label: &[u8]) -> Result<Vec<Signed>> {
+        let ids: Vec<Option<OpId>> =
+            if label.is_empty() { vec![None; pack.ops.len()] } else { codec::decode(label)? };
+        assert_eq!(ids.len(), pack.ops.len(), "a label is of its own pack");
+        let ops = pack.ops.iter().zip(ids).map(|(bytes, id)| Signed::decode_known(bytes.clone(), id));
+        let ops = ops.collect::<Result<Vec<_>>>()?;
         let starts = Arc::<[u32]>::from_iter(ops.iter().map(|signed| start_of(signed.id)));
         let recent = &mut *self.0.lock();
         if recent.packs.insert(pack.position, starts.clone()).is_none() {
@@ -64,6 +74,6 @@ impl Places {
                 return Ok(Some(signed));
             }
         }
-        Ok(self.decode(pack)?.into_iter().find(|signed| signed.id == op))
+        Ok(self.decode(pack, &[])?.into_iter().find(|signed| signed.id == op))
     }
 }

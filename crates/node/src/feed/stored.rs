@@ -70,11 +70,13 @@ impl Feeds {
             timeout(REVIEW, self.store.read(last.stream, first..last.number + 1, FETCH_BYTES / 4)).await;
         let packs = read.ok().and_then(Result::ok).unwrap_or_default();
         let bytes = packs.iter().map(|pack| bytes_of(pack)).sum();
-        let places = self.places.clone();
+        let (places, store) = (self.places.clone(), self.store.clone());
         let cut = move || {
             packs
                 .iter()
-                .map(|pack| Ok(Parcel::of(pack, &places.decode(pack)?, ShardSet::ALL)))
+                .map(|pack| {
+                    Ok(Parcel::of(pack, &places.decode(pack, &store.label(pack.position))?, ShardSet::ALL))
+                })
                 .collect::<Result<_>>()
         };
         sized(bytes, cut).await.unwrap_or_default()

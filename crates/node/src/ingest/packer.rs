@@ -16,7 +16,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::cluster::{Pace, Peers};
-use crate::feed::{Entrant, Feeds, Handed, LinkId};
+use crate::feed::{Entrant, Feeds, Handed, LinkId, label_of};
 use crate::ingest::throttle::Throttle;
 use crate::vitals::Vitals;
 use crate::work::{INLINE_BYTES, sized};
@@ -279,6 +279,7 @@ impl Packer {
 
     fn seal(&self, batch: Vec<Queued>, base: &mut Base, outcomes: &mut Outcomes) {
         let (mut fresh, mut ops, mut inside) = (Vec::new(), Vec::new(), FxHashSet::default());
+        let mut ids = Vec::new();
         for queued in batch {
             let known = self.known.lock();
             let sealed_at = |op: &OpId| known.ops.get(op).copied().flatten();
@@ -295,6 +296,8 @@ impl Packer {
             } else {
                 if inside.insert(op) {
                     ops.extend([&entrant.bytes].into_iter().chain(&entrant.riders).cloned());
+                    ids.push(Some(op));
+                    ids.resize(ops.len(), None);
                 }
                 fresh.push(queued);
             }
@@ -303,7 +306,7 @@ impl Packer {
             return;
         }
         let rests_on = base.addition(fresh.iter().map(|(entrant, _)| entrant));
-        let position = match self.store.append(rests_on.clone(), ops) {
+        let position = match self.store.append_labelled(rests_on.clone(), ops, label_of(&ids)) {
             Ok(position) => position,
             Err(error) => {
                 return fresh.into_iter().for_each(|queued| self.refuse(queued, error.clone(), outcomes));

@@ -107,7 +107,8 @@ impl Store {
     async fn tell(&self, to: NodeId, telling: Telling) -> Result<(Report, Word)> {
         let call = |message| within(TELL_TIMEOUT, to, self.peers.call(to, message::encode(&message)));
         if !self.state.lock().released.contains(&to) {
-            match call(Message::Tell(telling.clone(), self.layout_version())).await {
+            let labels = telling.pushed().map(|pack| self.label(pack)).collect();
+            match call(Message::Tell(telling.clone(), self.layout_version(), labels)).await {
                 // A node of the first release cannot read it. Once upgraded, it calls in the new way itself.
                 Err(error) if error.code == Code::Malformed => _ = self.state.lock().released.insert(to),
                 answer => {

@@ -20,6 +20,7 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::catalog::{Catalog, Kept};
+use crate::labels::Labels;
 use crate::log::{Log, by_size};
 use crate::message::{self, Answer, Message, Report, Telling, Word};
 use crate::packing::{Packer, Unpacker};
@@ -46,6 +47,7 @@ pub struct Store {
     state: Mutex<State>,
     packer: Mutex<Packer>,
     recent: Mutex<Recent>,
+    labels: Mutex<Labels>,
     logs: Mutex<BTreeMap<StreamId, OpenLog>>,
     disk_reads: Semaphore,
     unasked_repair: tokio::sync::Mutex<()>,
@@ -171,6 +173,7 @@ impl Store {
             state: Mutex::new(state),
             packer: Mutex::new(Packer::after(Position { stream, number: 0 }, tuning.run_bytes)),
             recent: Mutex::new(Recent::new(tuning.cache_bytes)),
+            labels: Mutex::default(),
             logs: Mutex::default(),
             disk_reads: Semaphore::new(DISK_READS_AT_ONCE),
             unasked_repair: Default::default(),
@@ -191,7 +194,8 @@ impl Store {
                 Ok(by_size(total_bytes(&records), move || message::encode(&records)).await)
             }
             Message::TellV1(telling) => Ok(message::encode(&self.told(from, telling).await?.0)),
-            Message::Tell(telling, version) => {
+            Message::Tell(telling, version, labels) => {
+                telling.pushed().zip(labels).for_each(|(pack, label)| self.labels.lock().add(pack, label));
                 self.state.lock().released.remove(&from);
                 self.compare_layouts(from, version);
                 let (report, word) = self.told(from, telling).await?;
@@ -352,11 +356,22 @@ impl Store {
     /// Seals the next pack of [`Store::stream`]. Call it from one task, after [`Store::writable`].
     /// Even if [`Store::saved`] fails, the pack may be saved later, and it is before any that follows it.
     pub fn append(&self, rests_on: Cut, ops: Vec<Bytes>) -> Result<Position> {
+        self.append_labelled(rests_on, ops, Bytes::new())
+    }
+
+    /// The bytes that the writer of a new pack has attached to it. They are not stored, and are often missing.
+    pub fn label(&self, pack: Position) -> Bytes {
+        self.labels.lock().get(pack)
+    }
+
+    /// As [`Store::append`], with a [label](Store::label).
+    pub fn append_labelled(&self, rests_on: Cut, ops: Vec<Bytes>, label: Bytes) -> Result<Position> {
         let (group, _) = self.state.lock().seat()?;
         let mut packer = self.packer.lock();
         let (record, pack) = packer.pack(&rests_on, &ops)?;
         let position = pack.position;
         self.recent.lock().add(pack);
+        self.labels.lock().add(position, label);
         count(&self.counters.packs_sealed, 1);
         self.step(group, Input::Sealed(record));
         Ok(position)

@@ -9,6 +9,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use ogv_client::Client;
 use ogv_core::api::{self, Call};
@@ -72,10 +73,12 @@ pub async fn admit(
     let (mut head, body) = request.into_parts();
     let body = Unread(body);
     let (key, body_hash) = guard.verify(&head).await?;
-    let node = guard.node.clone();
-    guard.clients.hear(node.news());
+    guard.clients.hear(guard.node.news());
+    let own = guard.clone();
     let client = guard.clients.client_as(guard.drafting_key.clone(), OpId::default(), move |request| {
-        answer(node.clone(), key, request)
+        // A node that is catching up learns the feature level with its first answer.
+        let guard = own.clone();
+        answer(own.node.clone(), key, request).inspect(move |_| guard.clients.hear(guard.node.news()))
     });
     let (client, mut revoked) = (client.without_retries(), None);
     let is_ordinary = head.extensions.get::<Proved>().is_some() && body.is_small();

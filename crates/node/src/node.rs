@@ -145,6 +145,7 @@ impl Node {
             clock,
             duties,
             vitals: vitals.clone(),
+            level_of_peers: Default::default(),
         });
         peers.set_loopback(Arc::<Service>::downgrade(&service));
 

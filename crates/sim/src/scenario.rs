@@ -83,7 +83,7 @@ pub fn play(world: &mut World, cast: Cast) -> Result<Counts> {
 }
 
 /// While the users work, and with no regard for the faults.
-async fn raise_level(admin: Client, delay: Duration) -> Result<()> {
+pub async fn raise_level(admin: Client, delay: Duration) -> Result<()> {
     tokio::time::sleep(delay).await;
     let raise = Body::Level(Raise { level: Level::SUPPORTED, admits_format_1: true });
     let outgoing = admin.signer().sign(raise, &admin.about(""))?;
@@ -95,7 +95,7 @@ async fn raise_level(admin: Client, delay: Duration) -> Result<()> {
 }
 
 /// Gives a world that has not started another genesis.
-fn found_at(world: &mut World, level: Level, nonce: u64) -> Result<()> {
+pub fn found_at(world: &mut World, level: Level, nonce: u64) -> Result<()> {
     world.tell(format!("the repository is at level {level}"));
     world.genesis =
         Operation::genesis_at(level, world.admin.public(), "admin", 0, nonce).sign(&world.admin)?;

@@ -2,6 +2,7 @@
 
 mod feeds;
 mod layouts;
+mod levels;
 mod losses;
 mod stalls;
 

@@ -67,7 +67,8 @@ impl Service {
         Box::pin(async move {
             match self.answer_here(caller.key, &request).await {
                 Err(error) if caller.hops > 0 && matches!(error.code, Code::Unavailable | Code::Behind) => {
-                    Box::pin(self.forward(caller, request, error)).await
+                    let answer = Box::pin(self.forward(caller, request, error)).await?;
+                    Box::pin(self.learn_level()).await.map(|()| answer)
                 }
                 answer => answer,
             }

@@ -139,10 +139,9 @@ impl Service {
     }
 
     pub fn news(&self) -> News {
-        let level = self.views.newest().map_or(0, |live| live.view.catalog().features().level().0);
         News {
             clock: self.clock.now(),
-            level: level.into(),
+            level: self.level().0.into(),
             layout_version: self.peers.topology().layout().version,
         }
     }

@@ -3,13 +3,16 @@
 mod answer;
 mod clients;
 mod forward;
+mod level;
 mod peers;
 mod v1;
 
 use std::sync::Arc;
 
 pub use clients::TicketKey;
+use ogv_core::Level;
 use ogv_store::Store;
+use tokio::sync::OnceCell;
 
 use crate::clock::Clock;
 use crate::cluster::{Agreement, Membership, Peers};
@@ -41,4 +44,6 @@ pub struct Service {
     pub clock: Arc<Clock>,
     pub duties: Arc<Duties>,
     pub vitals: Arc<Vitals>,
+    /// Asked for only if this node has had to answer before its view was ready.
+    pub level_of_peers: OnceCell<Level>,
 }

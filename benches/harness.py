@@ -61,10 +61,10 @@ class Cluster:
         )
         return sum(int(fields[11]) + int(fields[12]) for fields in stats) / TICKS
 
-    def peak_memory_bytes(self) -> int:
-        """The sum of the nodes' high-water marks."""
+    def memory_bytes(self, field: str) -> int:
+        """The sum over the nodes of `VmRSS`, or of their high-water marks, `VmHWM`."""
         statuses = (Path(f"/proc/{node['pid']}/status").read_text().split() for node in self.nodes)
-        return sum(int(words[words.index("VmHWM:") + 1]) << 10 for words in statuses)
+        return sum(int(words[words.index(f"{field}:") + 1]) << 10 for words in statuses)
 
     @contextmanager
     def profiled(self, samples: Path | None) -> Iterator[None]:
@@ -82,10 +82,12 @@ class Cluster:
 
 
 @contextmanager
-def local_cluster(ogv: Path, nodes: int = 3, round_trips: str = "0") -> Iterator[Cluster]:
+def local_cluster(
+    ogv: Path, nodes: int = 3, round_trips: str = "0", placement: str = "global"
+) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory(prefix="ogv-bench-") as scratch:
         cluster = Cluster(ogv, Path(scratch))
-        cluster.up("--nodes", str(nodes), "--round-trips", round_trips)
+        cluster.up("--nodes", str(nodes), "--round-trips", round_trips, "--placement", placement)
         try:
             yield cluster
         finally:

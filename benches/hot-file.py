@@ -3,6 +3,7 @@
 
 hot-file.py overwrite --agents 300 --open 1000     agents replace lines, beside conflicts that stay open
 hot-file.py append --agents 300                    agents append, with the file named in .ogvrules
+hot-file.py overwrite --seconds 100 --cut 60       a region is cut off meanwhile, and goes on deciding if it can
 
 Each agent has its own key and connection, and does the obvious thing: it reads the whole file, lands an edit,
 and if that is held, lists its conflicts there and decides them. It uses the `ogv` package that is installed.
@@ -19,10 +20,10 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
-from threading import Barrier
+from threading import Barrier, Event
 from typing import Any
 
 import ogv
@@ -37,6 +38,8 @@ GRACE_S = 20
 REVISITED = 2000
 # An observer reads the lines of the last few seconds, this often.
 OBSERVED_S, OBSERVE_EVERY_S = 5, 0.02
+# Open conflicts and memory are sampled this often, and a cut begins this long into the load.
+SAMPLE_S, CUT_AFTER_S = 10, 10
 
 
 def line(writer: str, serial: int, part: int = 0) -> str:
@@ -172,7 +175,11 @@ class Agent:
         in_tree = {each.op: each.in_tree for conflict in conflicts for each in conflict.contenders}
         for landed in chosen:
             if landed.op not in in_tree:
-                in_tree[landed.op] = (await self.repo.wait(landed)).files[0].fate == "applied"
+                try:
+                    in_tree[landed.op] = (await self.repo.wait(landed, timeout=3)).files[0].fate == "applied"
+                except TimeoutError:
+                    # A conflict names it, and the list would have had that if the edit were waiting there.
+                    in_tree[landed.op] = True
             self.tally.counts["revisited"] += 1
             self.tally.counts["displaced"] += not in_tree[landed.op]
 
@@ -209,7 +216,12 @@ async def work(members: list[Member], options: argparse.Namespace, gate: Barrier
     return [ordinary, hot]
 
 
-def work_in_process(members: list[Member], options: argparse.Namespace, gate: Barrier) -> list[Tally]:
+def work_in_process(
+    members: list[Member], options: argparse.Namespace, gate: Barrier, skew: float
+) -> list[Tally]:
+    os.environ["FAKETIME"] = f"{skew:+}"
+    time.sleep(2 if skew else 0)
+    assert not skew or "faketime" in os.environ.get("LD_PRELOAD", ""), "--skew needs libfaketime preloaded"
     try:
         return asyncio.run(work(members, options, gate))
     except BaseException:
@@ -230,6 +242,32 @@ def observe(url: str, stop: Any) -> dict[str, float]:
         shown = lines
         sizes.append((now, file.total_lines))
     return came
+
+
+def sample(cluster: Cluster, over: Event) -> list[tuple[int, int]]:
+    """The first region's open conflicts and the nodes' memory in MiB, from the start of the load."""
+    repo, samples = ogv.connect(cluster.url(0), timeout=300), []
+    while True:
+        samples.append((repo.read(HOT, 0, 0).open_conflicts, cluster.memory_bytes("VmRSS") >> 20))
+        if over.wait(SAMPLE_S):
+            return samples
+
+
+def cut(cluster: Cluster, seconds: float) -> float:
+    """Cuts a region off and heals it. Gives the seconds until every region has all that any had by then."""
+    repos = [ogv.connect(node["url"], timeout=300) for node in cluster.nodes]
+    time.sleep(CUT_AFTER_S)
+    cluster.run("cluster", "cut", cluster.directory, "west")
+    time.sleep(seconds)
+    for repo in repos:
+        repo.read(HOT, 0, 0)
+    tokens, began = [repo.token for repo in repos], time.time()
+    cluster.run("cluster", "heal", cluster.directory)
+    for repo in repos:
+        for token in tokens:
+            repo.observe(token)
+        repo.read(HOT, 0, 0)
+    return time.time() - began
 
 
 async def leave_open(repo: ogv.AsyncRepository, count: int) -> None:
@@ -288,7 +326,10 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, Any]:
     context, parts = multiprocessing.get_context("spawn"), min(options.processes, options.agents)
     with context.Manager() as manager, ProcessPoolExecutor(parts + 3, context) as pool:
         gate, stop = manager.Barrier(parts + 1), manager.Event()
-        workers = [pool.submit(work_in_process, members[at::parts], options, gate) for at in range(parts)]
+        skews = [options.skew * (at / max(1, parts - 1) - 0.5) for at in range(parts)]
+        workers = [
+            pool.submit(work_in_process, members[at::parts], options, gate, skews[at]) for at in range(parts)
+        ]
 
         def phase() -> float:
             """The nodes' processor time, in seconds."""
@@ -300,8 +341,13 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, Any]:
         try:
             ordinary_cpu = phase()
             observers = [pool.submit(observe, cluster.url(at), stop) for at in range(3) if appends]
-            with cluster.profiled(options.profile):
-                hot_cpu = phase()
+            with cluster.profiled(options.profile), ThreadPoolExecutor() as threads:
+                samples = threads.submit(sample, cluster, over := Event())
+                healed = threads.submit(cut, cluster, options.cut) if options.cut else None
+                try:
+                    hot_cpu = phase()
+                finally:
+                    over.set()
             time.sleep(2)
             stop.set()
             phase()
@@ -327,8 +373,11 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, Any]:
         "times_an_ordinary_edit": round(costs[1] / costs[0], 1),
         "displaced_percent": round(100 * counts["displaced"] / max(1, counts["revisited"]), 1),
         "open_conflicts": [open_before, open_after],
-        "server_peak_mib": cluster.peak_memory_bytes() >> 20,
+        "server_peak_mib": cluster.memory_bytes("VmHWM") >> 20,
+        "open_and_mib": samples.result(),
     }
+    if healed:
+        figures["level_after_heal_s"] = round(healed.result(), 1)
     if appends:
         # A line that never came counts with the time that it had waited.
         stays = [max(came.get(it, time.time()) for came in seen) - began for it, began in hot.began.items()]
@@ -349,13 +398,20 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--ordinary-seconds", type=float, default=5, help="of edits to separate files, first")
     parser.add_argument("--round-trips", default="60,100,150")
+    parser.add_argument("--placement", default="global")
+    parser.add_argument(
+        "--cut", type=float, default=0, metavar="SECONDS", help="for which a region is cut off"
+    )
+    parser.add_argument(
+        "--skew", type=float, default=0, help="seconds between the agents' clocks, by libfaketime"
+    )
     parser.add_argument("--processes", type=int, default=4, help="that the agents are spread over")
     parser.add_argument("--profile", type=Path, metavar="FILE", help="for perf's samples of the nodes")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-    with local_cluster(options.ogv, round_trips=options.round_trips) as cluster:
+    with local_cluster(options.ogv, round_trips=options.round_trips, placement=options.placement) as cluster:
         os.environ.pop("OGV_KEY", None)
         os.environ["OGV_HOME"] = cluster.env["OGV_HOME"]
         figures = measure(cluster, options)

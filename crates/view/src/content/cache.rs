@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use ogv_core::Cut;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -87,30 +86,6 @@ impl Weighter<FileIx, Tracked> for ByWeight {
         let current = OVERHEAD + size_of::<Reduced>() + tracked.current.track.weight();
         (current + tracked.earlier.weight()) as u64
     }
-}
-
-/// A file, the newest checkpoint of its content when this was made, and a cut.
-pub type Past = (FileIx, u64, Arc<Cut>);
-
-impl Weighter<Past, (Arc<Reduced>, u64)> for ByWeight {
-    fn weight(&self, _: &Past, (_, weight): &(Arc<Reduced>, u64)) -> u64 {
-        *weight
-    }
-}
-
-/// Busy tracks as they were at cuts that were read lately, with what each adds to the memory. Whoever has listed a
-/// file's conflicts goes on to read them at that cut.
-pub type Pasts = Cache<Past, (Arc<Reduced>, u64), ByWeight, FxBuildHasher>;
-
-pub fn new_pasts(bytes: u64) -> Pasts {
-    let mut options = OptionsBuilder::new();
-    let options = options.shards(1).weight_capacity(bytes).estimated_items_capacity(256).build();
-    Cache::with_options(
-        options.expect("both capacities are set"),
-        ByWeight,
-        FxBuildHasher,
-        DefaultLifecycle::default(),
-    )
 }
 
 pub type ByFile<T> = Cache<FileIx, T, ByWeight, FxBuildHasher>;

@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cache::{ByFile, Cached, Loaded, Pasts, Tracked};
+use cache::{ByFile, Cached, Loaded, Tracked};
 use ogv_core::{ConflictKind, Result, TrackKind};
 use ogv_reduce::{Archive, FileState, Image, ImageState, PathClaim, Track};
 
@@ -24,8 +24,7 @@ use crate::timeline::{Snapshot, Tick, Timeline};
 const QUICK_WAIT: Duration = Duration::from_micros(300);
 /// Tracks get this part of the memory, and images the rest.
 const TRACKS_SHARE: u64 = 4;
-/// Tracks at past cuts get this part more, if they are this heavy.
-const PASTS_SHARE: u64 = 32;
+/// A lighter track is quickly read at any cut.
 const HEAVY_TRACK: usize = 64 << 10;
 /// Each kind of one file's earlier versions may take this part of the tracks' memory.
 const VERSIONS_SHARE: u64 = 4;
@@ -88,7 +87,6 @@ pub struct Contents {
     namespace: Arc<Namespace>,
     images: ByFile<Cached>,
     tracks: ByFile<Tracked>,
-    pasts: Pasts,
     cache_bytes: u64,
 }
 
@@ -104,16 +102,7 @@ impl Contents {
             cache::new_cache(bytes - bytes / TRACKS_SHARE, IMAGE_SHARDS),
             cache::new_cache(bytes / TRACKS_SHARE, 1),
         );
-        Self {
-            files,
-            timeline,
-            chains,
-            namespace,
-            images,
-            tracks,
-            pasts: cache::new_pasts(bytes / PASTS_SHARE),
-            cache_bytes: bytes,
-        }
+        Self { files, timeline, chains, namespace, images, tracks, cache_bytes: bytes }
     }
 
     /// Lets the caches fill only so many eighths of their memory, less what is `lent`.
@@ -227,7 +216,10 @@ impl Contents {
     ) -> Result<Looked<'_, T>> {
         let (chains, id) = (&self.chains, file.track(ix, TrackKind::Content));
         let (names, rival) = self.names_at(ix, file, &snapshot)?;
-        let mut content = later.map(|later| self.rewound(&later, file, &snapshot)).transpose()?.flatten();
+        let mut content = match self.tracks.peek(&ix).and_then(|tracked| tracked.earlier.rewound(&snapshot)) {
+            None => later.map(|later| self.rewound(&later, &snapshot)).transpose()?.flatten(),
+            known => known,
+        };
         if content.is_none() {
             let image = chains.image_at(id, &file.content, &snapshot)?;
             if let Some(answer) = image
@@ -252,26 +244,14 @@ impl Contents {
         Ok((Arc::new(names), self.namespace.rival(ix, snapshot)?))
     }
 
-    fn rewound(
-        &self,
-        later: &Arc<Reduced>,
-        file: &File,
-        snapshot: &Snapshot,
-    ) -> Result<Option<Arc<Reduced>>> {
-        if later.track.weight() < HEAVY_TRACK || file.content.head == 0 {
-            return self.chains.rewind(later, snapshot);
+    fn rewound(&self, later: &Arc<Reduced>, snapshot: &Snapshot) -> Result<Option<Arc<Reduced>>> {
+        let rewound = self.chains.rewind(later, snapshot)?;
+        if let Some(rewound) = rewound.as_ref().filter(|it| it.track.weight() >= HEAVY_TRACK)
+            && let Some(tracked) = self.tracks.peek(&later.progress.id.ix)
+        {
+            tracked.earlier.keep_rewound(snapshot, rewound.clone(), &tracked.current);
         }
-        let key = (later.progress.id.ix, file.content.head, snapshot.cut.clone());
-        let make = || {
-            Ok(match self.chains.rewind(later, snapshot)? {
-                Some(rewound) => (rewound, versions::unshared_weight(later) as u64),
-                None => (
-                    Arc::new(self.chains.reduce_at(later.progress.id, &file.content, snapshot)?),
-                    later.track.weight() as u64,
-                ),
-            })
-        };
-        self.pasts.get_or_insert_with(&key, make).map(|(track, _)| Some(track))
+        Ok(rewound)
     }
 
     fn seen(

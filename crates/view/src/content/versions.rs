@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use ogv_core::Cut;
 use ogv_reduce::Image;
+use parking_lot::Mutex;
 
 use crate::chain::Reduced;
 use crate::timeline::{Snapshot, Tick};
@@ -16,12 +18,14 @@ const MOST_SPACED: usize = 96;
 /// A crowded file also has every version of the last moments, as its conflicts are decided at the cuts of their reads.
 const RECENT_MS: u64 = 4000;
 const MOST_RECENT: usize = 256;
+/// Whoever has listed a file's conflicts goes on to read them at that cut, so some rewound tracks are kept as long.
+const MOST_REWOUND: usize = 48;
 /// What a version does not share with the next is about this part of its weight, and so many bytes.
 const UNSHARED: usize = 32;
 const UNSHARED_BYTES: usize = 32 << 10;
 
 /// What a track takes beside another that it was copied from.
-pub fn unshared_weight(reduced: &Reduced) -> usize {
+fn unshared_weight(reduced: &Reduced) -> usize {
     let whole = size_of::<Reduced>() + reduced.track.weight();
     whole / UNSHARED + whole.min(UNSHARED_BYTES)
 }
@@ -33,11 +37,20 @@ pub struct Recent {
     next: Tick,
 }
 
+struct Rewound {
+    cut: Arc<Cut>,
+    reduced: Arc<Reduced>,
+    /// The file's greatest stamp when this was made. The older it is, the less it shares with the other versions.
+    made: u64,
+}
+
 /// Each list is oldest first.
 #[derive(Clone, Default)]
 pub struct Versions {
     spaced: Vec<Arc<Reduced>>,
     recent: VecDeque<Arc<Recent>>,
+    /// Readers add to this without the file's lock.
+    rewound: Arc<Mutex<VecDeque<Rewound>>>,
     /// The bytes of one of each kind, as of the last.
     weights: [usize; 2],
 }
@@ -48,7 +61,8 @@ fn is_within(version: &Reduced, now: &Reduced, ms: u64) -> bool {
 
 impl Versions {
     pub fn weight(&self) -> usize {
-        self.spaced.len() * self.weights[0] + self.recent.len() * self.weights[1]
+        (self.spaced.len() + self.rewound.lock().len()) * self.weights[0]
+            + self.recent.len() * self.weights[1]
     }
 
     /// Whether enough patches have come since the last of those that are spaced out.
@@ -63,6 +77,7 @@ impl Versions {
         self.weights[0] = unshared_weight(&now);
         self.spaced.retain(|version| is_within(version, &now, SPACED_MS));
         self.recent.retain(|version| is_within(&version.reduced, &now, RECENT_MS));
+        self.rewound.lock().retain(|it| now.track.latest().saturating_sub(it.made) < RECENT_MS);
         let (most, mut places) = (MOST_SPACED.min(room / self.weights[0]), 0..);
         if self.spaced.len() >= most {
             self.spaced.retain(|_| places.next().is_some_and(|at| at % 2 == 1 || at > most / 2));
@@ -72,7 +87,8 @@ impl Versions {
 
     /// `image` is as far as `now`, and the next link has the tick `next`. These take about `room` bytes at most.
     pub fn keep_recent(&mut self, now: Arc<Reduced>, image: &Image, next: Tick, room: usize) {
-        self.weights[1] = unshared_weight(&now) + image.weight();
+        // An image shares its base, which is the larger half.
+        self.weights[1] = unshared_weight(&now) + image.weight() / 2;
         let most = MOST_RECENT.min(room / self.weights[1]);
         self.recent.push_back(Arc::new(Recent { reduced: now.clone(), image: image.clone(), next }));
         while self
@@ -82,6 +98,23 @@ impl Versions {
         {
             self.recent.pop_front();
         }
+    }
+
+    /// A file that has no other versions is quiet, and would keep these for ever.
+    pub fn keep_rewound(&self, snapshot: &Snapshot, reduced: Arc<Reduced>, now: &Reduced) {
+        let (mut rewound, made) = (self.rewound.lock(), now.track.latest());
+        if rewound.len() >= MOST_REWOUND.min(self.spaced.len()) {
+            rewound.pop_front();
+        }
+        rewound.extend((!self.spaced.is_empty()).then(|| Rewound {
+            cut: snapshot.cut.clone(),
+            reduced,
+            made,
+        }));
+    }
+
+    pub fn rewound(&self, snapshot: &Snapshot) -> Option<Arc<Reduced>> {
+        self.rewound.lock().iter().rfind(|it| it.cut == snapshot.cut).map(|it| it.reduced.clone())
     }
 
     /// The one that has just the links of `snapshot`, if that is known.

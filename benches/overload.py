@@ -32,7 +32,7 @@ def attempt(cluster: Cluster, *arguments: str | Path) -> int:
 
 
 def bench(cluster: Cluster, *options: str, seconds: int = SECONDS) -> str:
-    command = [cluster.ogv, "bench", "--json", "--files=20000", f"--seconds={seconds}", *options]
+    command = [str(cluster.ogv), "bench", "--json", "--files=20000", f"--seconds={seconds}", *options]
     result = json.loads(subprocess.run(command, env=cluster.env, capture_output=True, check=False).stdout)
     return ", ".join(f"{name} {result[name]:.0f}" for name in ["landed_per_s", "failed", "missed", "wrong"])
 
@@ -68,8 +68,8 @@ def all_at_once(cluster: Cluster) -> str:
         ["conflicts"],
         ["log", "-n100000"],
         ["grep", "e"],
-        *[["cat", "large"]] * 8,
     ]
+    others.extend(["cat", "large"] for _ in range(8))
     with ThreadPoolExecutor(1) as pool:
         load = pool.submit(
             bench, cluster, "--rate=10000", "--shape=fleet", "--clients=1000", "--beside=reformat"

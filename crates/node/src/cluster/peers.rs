@@ -1,6 +1,6 @@
 //! Calls between nodes. Whoever holds the cluster's certificate is trusted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -50,6 +50,8 @@ pub struct Peers {
     pub sent_bytes: Counter,
     /// To each other region.
     round_trips: RwLock<BTreeMap<String, Duration>>,
+    /// The nodes whose heartbeats on a feed link are overdue.
+    suspects: RwLock<BTreeSet<NodeId>>,
     other_layouts: Mutex<BTreeMap<NodeId, u64>>,
     layouts_differ: Notify,
 }
@@ -64,6 +66,7 @@ impl Peers {
             links: Mutex::default(),
             sent_bytes: Counter::default(),
             round_trips: RwLock::default(),
+            suspects: RwLock::default(),
             other_layouts: Mutex::default(),
             layouts_differ: Notify::new(),
         }
@@ -149,15 +152,22 @@ impl Peers {
         }
     }
 
-    /// Whether it has left a ping unanswered. Its first byte clears it.
-    fn has_stopped(&self, node: NodeId) -> bool {
+    pub fn set_suspects(&self, suspects: BTreeSet<NodeId>) {
+        *self.suspects.write() = suspects;
+    }
+
+    /// Whether it has missed a heartbeat or left a ping unanswered. All calls between nodes go by this one estimate.
+    pub fn has_stopped(&self, node: NodeId) -> bool {
+        if self.suspects.read().contains(&node) {
+            return true;
+        }
         let Some(link) = self.link_to(node) else { return false };
         let unanswered = link.current().map_or(Duration::ZERO, |rpc| rpc.unanswered());
         link.is_silent() || !unanswered.is_zero() && unanswered >= PING_WAIT + self.distance(node)
     }
 
     /// Ends when a call to `node` should go elsewhere too: after `delay`, or sooner if the node has stopped.
-    pub(super) async fn overdue(&self, node: NodeId, delay: Duration) {
+    pub async fn overdue(&self, node: NodeId, delay: Duration) {
         let stopped = async {
             let mut pause = LATE + self.distance(node);
             while !self.has_stopped(node) {

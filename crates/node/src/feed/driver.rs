@@ -222,6 +222,7 @@ impl Driver {
             Output::HurryStore => self.feeds.hurry_store(),
             Output::Seal(link, entrants) => _ = self.handed.send((link, entrants)),
             Output::Written(number, outcome) => _ = self.writes.remove(&number).map(|it| it.send(outcome)),
+            Output::Suspects(nodes) => peers.set_suspects(nodes),
             Output::LayoutDiffers(node, version) => ogv_store::Peers::layout_differs(&**peers, node, version),
         }
     }

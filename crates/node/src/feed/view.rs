@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::api::Health;
 use ogv_core::{Code, Cut, NodeId, Position, Result, ShardSet, error, fail};
-use ogv_net::{HEDGE_DELAY, hedged};
+use ogv_net::{HEDGE_DELAY, hedged_by};
 use ogv_view::Slice;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -163,7 +163,8 @@ impl Feeds {
     }
 
     async fn fetch(&self, request: &FeedRequest, lacking: &Cut, is_much: bool) -> Result<Vec<Parcel>> {
-        let route = self.machine.lock().suppliers(request.group);
+        let mut route = self.machine.lock().suppliers(request.group);
+        route.sort_by_cached_key(|&node| self.peers.has_stopped(node));
         let (lane, delay) = if is_much { (Lane::Bulk, SLOW_HEDGE_DELAY) } else { (Lane::Usual, HEDGE_DELAY) };
         let is_backup = self.machine.lock().routes().groups.get(request.group).is_some_and(|it| it.is_backup);
         let whole = FeedRequest { shards: ShardSet::ALL, ..request.clone() };
@@ -188,7 +189,8 @@ impl Feeds {
             }
             Ok(parcels)
         };
-        match timeout(FETCH_PATIENCE, hedged(route, delay, from)).await {
+        let attempts = hedged_by(route, |node| (from(node), self.peers.overdue(node, delay)));
+        match timeout(FETCH_PATIENCE, attempts).await {
             Ok(outcome) => outcome,
             Err(_) => fail!(Unavailable, "no holder answered"),
         }

@@ -87,15 +87,16 @@ impl Machine {
         self.peers.entry(node).or_insert(new)
     }
 
-    /// Whether this node has found `node` silent or unreachable, and has not heard from it since.
-    pub fn suspects(&self, node: NodeId) -> bool {
-        let mut links = self.links.values().filter(|link| link.node == node).peekable();
-        match links.peek() {
-            Some(_) => links.all(|link| link.is_suspect),
-            None => {
-                self.peers.get(&node).is_some_and(|peer| peer.is_down && self.now < peer.dial_at + REDIAL)
+    /// The nodes that this one has found silent or unreachable, and has not heard from since.
+    pub(super) fn suspects(&self) -> BTreeSet<NodeId> {
+        let is_suspect = |&(&node, peer): &(&NodeId, &Peer)| {
+            let mut links = self.links.values().filter(|link| link.node == node).peekable();
+            match links.peek() {
+                Some(_) => links.all(|link| link.is_suspect),
+                None => peer.is_down && self.now < peer.dial_at + REDIAL,
             }
-        }
+        };
+        self.peers.iter().filter(is_suspect).map(|(&node, _)| node).collect()
     }
 
     pub(super) fn open(&mut self, id: LinkId, node: NodeId) {

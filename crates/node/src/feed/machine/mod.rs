@@ -14,7 +14,7 @@ mod rounds;
 mod sources;
 mod writes;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use group::{Group, Reader};
@@ -81,6 +81,8 @@ pub enum Output {
     /// The end of an [`Input::Write`].
     Written(u64, Result<Position>),
     LayoutDiffers(NodeId, u64),
+    /// The nodes that are silent or unreachable now.
+    Suspects(BTreeSet<NodeId>),
 }
 
 pub struct Machine {
@@ -174,6 +176,7 @@ impl Machine {
             self.choose_sources();
             self.review_writes();
             self.tidy_links();
+            self.outputs.push(Output::Suspects(self.suspects()));
         }
         self.place_writes();
         self.wake_at = self.review_at;

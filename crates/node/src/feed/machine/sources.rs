@@ -44,10 +44,7 @@ impl Machine {
         let own = route.is_held.then_some(&self.me);
         // Where a region goes on writing in a cut, its stand-ins may be all that has them.
         let cached = [&self.me].into_iter().chain(&route.stand_ins).filter(|_| self.routes.is_regional);
-        let all = own.into_iter().chain(&route.near_holders).chain(cached).chain(&route.far_holders);
-        let mut nodes = Vec::from_iter(all.copied());
-        nodes.sort_by_key(|&node| self.suspects(node));
-        nodes
+        own.into_iter().chain(&route.near_holders).chain(cached).chain(&route.far_holders).copied().collect()
     }
 
     /// How many groups this node takes straight from a holder, and not through a hub.

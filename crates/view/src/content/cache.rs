@@ -44,11 +44,18 @@ pub struct Cached {
 pub struct Tracked {
     pub current: Arc<Reduced>,
     pub earlier: Arc<Versions>,
+    /// As of when it was put in the cache, which needs it to stay the same, and asks for it under a lock.
+    weight: u64,
 }
 
 impl Tracked {
     pub fn new(reduced: Reduced) -> Self {
-        Self { current: Arc::new(reduced), earlier: Arc::default() }
+        Self { current: Arc::new(reduced), earlier: Arc::default(), weight: 0 }
+    }
+
+    pub fn weighed(self) -> Self {
+        let weight = OVERHEAD + size_of::<Reduced>() + self.current.track.weight() + self.earlier.weight();
+        Self { weight: weight as u64, ..self }
     }
 
     /// The track, to be moved on. Its earlier versions may take `room` bytes.
@@ -83,8 +90,7 @@ impl Weighter<FileIx, Cached> for ByWeight {
 
 impl Weighter<FileIx, Tracked> for ByWeight {
     fn weight(&self, _: &FileIx, tracked: &Tracked) -> u64 {
-        let current = OVERHEAD + size_of::<Reduced>() + tracked.current.track.weight();
-        (current + tracked.earlier.weight()) as u64
+        tracked.weight
     }
 }
 

@@ -65,7 +65,7 @@ impl Contents {
         let mut replayed = links.len() + (names.progress.patches as usize).saturating_sub(1);
         // One that has only made the image of a new file is as quickly made again.
         if let Some(restored) = reduced.filter(|it| it.progress.head != 0) {
-            self.tracks.insert(ix, Tracked::new(restored));
+            self.keep_track(ix, Tracked::new(restored));
             replayed += STASHED_LINKS;
         }
         Ok((new(names, content), links, replayed))
@@ -103,7 +103,7 @@ impl Contents {
             refused,
             &mut loaded.changes,
         )?;
-        self.tracks.insert(loaded.content.progress.id.ix, tracked);
+        self.keep_track(loaded.content.progress.id.ix, tracked);
         Ok(true)
     }
 
@@ -161,9 +161,13 @@ impl Contents {
         let Some(tracked) = self.take_track(image, &file.content, effort, false)? else { return Ok(None) };
         let current = tracked.current.clone();
         if keep {
-            self.tracks.insert(image.id.ix, tracked);
+            self.keep_track(image.id.ix, tracked);
         }
         Ok(Some(current))
+    }
+
+    fn keep_track(&self, ix: FileIx, tracked: Tracked) {
+        self.tracks.insert(ix, tracked.weighed());
     }
 
     pub(super) fn reweigh(&self, ix: FileIx, cached: &Cached, loaded: &Loaded) {
@@ -219,7 +223,7 @@ impl Contents {
         match prepared.and_then(|prepared| self.files.install(prepared)) {
             Some(progress) => {
                 loaded.iter_mut().for_each(|loaded| loaded.content.progress.restart(&progress));
-                self.tracks.insert(
+                self.keep_track(
                     ix,
                     Tracked::new(Reduced { progress, ..reduced }).succeeding(self.tracks.peek(&ix)),
                 );

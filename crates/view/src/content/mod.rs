@@ -26,9 +26,12 @@ const QUICK_WAIT: Duration = Duration::from_micros(300);
 const TRACKS_SHARE: u64 = 4;
 /// A lighter track is quickly read at any cut.
 const HEAVY_TRACK: usize = 64 << 10;
-/// Each kind of one file's earlier versions may take this part of the tracks' memory.
+/// Each kind of one file's earlier versions may take this part of its shard of the cache.
 const VERSIONS_SHARE: u64 = 4;
-const IMAGE_SHARDS: usize = 8;
+const LEAST_IMAGE_SHARDS: usize = 8;
+/// A cache has a lock for each so many bytes. One file must fit in them, with its track's earlier versions.
+const IMAGE_SHARD_BYTES: u64 = 64 << 20;
+const TRACK_SHARD_BYTES: u64 = 192 << 20;
 
 /// How much work a read may do on the caller's thread.
 #[derive(Clone, Copy, PartialEq)]
@@ -99,8 +102,11 @@ impl Contents {
         bytes: u64,
     ) -> Self {
         let (images, tracks) = (
-            cache::new_cache(bytes - bytes / TRACKS_SHARE, IMAGE_SHARDS),
-            cache::new_cache(bytes / TRACKS_SHARE, 1),
+            cache::new_cache(
+                bytes - bytes / TRACKS_SHARE,
+                shards(bytes - bytes / TRACKS_SHARE, IMAGE_SHARD_BYTES).max(LEAST_IMAGE_SHARDS),
+            ),
+            cache::new_cache(bytes / TRACKS_SHARE, shards(bytes / TRACKS_SHARE, TRACK_SHARD_BYTES)),
         );
         Self { files, timeline, chains, namespace, images, tracks, cache_bytes: bytes }
     }
@@ -118,7 +124,7 @@ impl Contents {
     }
 
     fn room_for_versions(&self) -> usize {
-        (self.tracks.capacity() / VERSIONS_SHARE) as usize
+        (self.tracks.shard_capacity() / VERSIONS_SHARE) as usize
     }
 
     pub fn is_loaded(&self, ix: FileIx) -> bool {
@@ -326,6 +332,10 @@ impl Contents {
         let content = self.track(current, &file, Effort::Full, true)?.expect("only a quick look gives up");
         Ok(News::Stirred(self.seen(current.names.clone(), content, rival, now), changes))
     }
+}
+
+fn shards(bytes: u64, each: u64) -> usize {
+    1 << (bytes / each).clamp(1, 64).ilog2()
 }
 
 fn ask_image<T>(

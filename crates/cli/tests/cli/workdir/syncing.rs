@@ -27,7 +27,8 @@ fn w3_a_clash_keeps_the_local_bytes_and_lands_as_a_conflict() {
         assert_eq!(strings(&ann.json(&["sync"])["left"], "path"), ["edited", "f", "gone"]);
         assert_eq!([ann.read("f"), ann.read("g"), ann.read("gone")], ["low", "new", "u mine"].map(lines));
     }
-    assert!(!ann.land().is_empty());
+    assert_eq!(ann.land().len(), 1);
+    assert_eq!(ann.open_conflicts()[0]["paths"], serde_json::json!(["edited", "f", "gone"]));
     assert_eq!(ann.credited("f"), "high@bob");
     ann.ok(&["sync"]);
     bob.ok(&["sync"]);

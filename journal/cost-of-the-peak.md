@@ -64,6 +64,12 @@ The stash reuses its room, is never synced, and starts empty, so it has no forma
 With a cache for under a third of 10,000 files, reading the stash took 1% of the CPU, and replaying name tracks 5%. So those are stashed too.
 It has not been measured where the page cache is too small.
 
+## Two ways in which a busy node made others busy
+
+A node sends a read to another region if its view will not reach the token soon, or if it has too many files to load. Both were meant for a node that has just started.
+But the first was judged by whether the applying thread had been idle in the last second, and a healthy node at a high rate never is. The second fired whenever eight loads
+were slow. Each read that left had to be loaded in the other region too. Now the first needs a real backlog or one long batch, and the second a view that is under 30 s old.
+
 ## Wrong guesses
 
 - That the design's savings would add up. A read is cheap now, but an image takes a patch no faster than a track did, and a contested file pays for both.

@@ -11,7 +11,7 @@ const MEMORY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Lag {
-    /// Since when there has always been more to apply.
+    /// Since when it has been applying one batch, or a backlog.
     pub busy_since: Mutex<Option<Instant>>,
     /// When the feed last brought part of a backlog.
     pub backlog_at: Mutex<Option<Instant>>,
@@ -20,6 +20,14 @@ pub struct Lag {
 }
 
 impl Lag {
+    /// A view that is never idle, and has little waiting, is keeping up. To send its readers to other regions would only
+    /// make those do the same.
+    pub fn begin_batch(&self) {
+        if !self.has_backlog() {
+            self.busy_since.lock().iter_mut().for_each(|since| *since = Instant::now());
+        }
+    }
+
     pub fn has_backlog(&self) -> bool {
         self.backlog_at.lock().is_some_and(|at| at.elapsed() < MEMORY) || self.has_much_waiting.load(Relaxed)
     }

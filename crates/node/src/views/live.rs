@@ -139,6 +139,7 @@ impl LiveView {
     /// Applies `slices`, which weigh `weight`, and wakes the requests that wait for them.
     pub async fn apply(&self, slices: Vec<Slice>, weight: usize) -> Result<()> {
         let (view, applying, is_gaining) = (self.view.clone(), self.pause().await, self.is_gaining);
+        self.lag.begin_batch();
         if self.is_closed.load(Ordering::Acquire) {
             fail!(Unavailable, "the view is fed for other shards now");
         }

@@ -23,7 +23,7 @@ use crate::process::{Pid, Process, Site, Time};
 pub const PATIENCE: Time = 60_000;
 /// In one run of this many, one or two leaves have the first node's shards. In half as many, every region has leaves
 /// with shards of their own.
-const FOLLOWED: u64 = 4;
+const WITH_LEAVES: u64 = 4;
 /// Nodes, regions and placement. Small ones come more often, as they are cheaper.
 #[rustfmt::skip]
 const SHAPES: [(usize, usize, Placement); 16] = {
@@ -87,12 +87,12 @@ impl World {
             Operation::genesis(admin.public(), "admin", 0, seed).sign(&admin).expect("a genesis is sound");
         let nodes = (0..nodes).map(|node| describe(node, node % regions));
         let mut layout = Layout::plan(ClusterId(rng.r#gen()), genesis.bytes.clone(), placement, nodes);
-        let followers = if seed.is_multiple_of(FOLLOWED) { 2 - seed / FOLLOWED / 2 % 2 } else { 0 };
-        for _ in 0..followers {
+        let leaves = if seed.is_multiple_of(WITH_LEAVES) { 2 - seed / WITH_LEAVES / 2 % 2 } else { 0 };
+        for _ in 0..leaves {
             let (name, region, address) = describe(layout.nodes.len(), 0);
             layout.nodes.push(NodeInfo { name, region, address, shards: layout.nodes[0].shards });
         }
-        if seed % (2 * FOLLOWED) == 1 {
+        if seed % (2 * WITH_LEAVES) == 1 {
             for leaf in 0..2 * regions {
                 let (name, region, address) = describe(layout.nodes.len(), leaf % regions);
                 layout.nodes.push(NodeInfo { name, region, address, shards: Default::default() });
@@ -107,7 +107,7 @@ impl World {
             audit_interval: Duration::from_millis(pick([3000, 600_000, 600_000])),
             absence: Duration::from_secs(600),
             feed: ogv_node::FeedTuning {
-                cache_bytes: [2000, 1 << 20][(seed / FOLLOWED % 2) as usize],
+                cache_bytes: [2000, 1 << 20][(seed / WITH_LEAVES % 2) as usize],
                 busy_beat: Duration::from_millis([25, 60][(seed % 11 % 2) as usize]),
                 idle_beat: Duration::from_millis(100),
                 least_grace: Duration::from_millis([10, 40, 150][(seed % 13 % 3) as usize]),

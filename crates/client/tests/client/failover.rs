@@ -18,7 +18,7 @@ enum Mood {
     Frozen,
     Slow,
     Refusing(Code),
-    /// It has a toll of a second.
+    /// It has an admission delay of a second.
     Overloaded,
     /// It waits for groups beyond a cut, gives up on them at this time, and answers with a token of its own.
     CutOff(Instant),

@@ -7,7 +7,7 @@ fn verdict(path: &str) -> Result<(), Code> {
 }
 
 #[test]
-fn w1_paths_that_leave_the_tree_or_reach_metadata_are_refused() {
+fn paths_that_leave_the_tree_or_reach_metadata_are_refused() {
     let escapes = ["../x", "/x", "a/../../x", "", "a/", "a//b", "./a", "a\0b"];
     let metadata = [".git/config", ".GIT/config", ".ogv/state", "sub/.git", "a\\.git\\config"];
     let disguised =
@@ -18,7 +18,7 @@ fn w1_paths_that_leave_the_tree_or_reach_metadata_are_refused() {
 }
 
 #[test]
-fn w1_paths_that_only_look_alike_are_accepted() {
+fn paths_that_only_look_alike_are_accepted() {
     for path in [".github/ci.yml", ".gitignore", "git", "a.git/b", ".ogvignore", "..a", "a b/ü\n", "a\\b"] {
         assert_eq!(verdict(path), Ok(()), "{path:?}");
     }

@@ -28,7 +28,7 @@ fn assert_verdict(item: Item, expected: bool) {
 }
 
 #[test]
-fn r7_a_damaged_signature_fails_alone_and_spares_its_batch() {
+fn a_damaged_signature_fails_alone_and_spares_its_batch() {
     let (key, id, signature) = good(9);
     assert_verdict((key, id, signature), true);
     assert_verdict((good(10).0, id, signature), false);
@@ -41,7 +41,7 @@ fn r7_a_damaged_signature_fails_alone_and_spares_its_batch() {
 }
 
 #[test]
-fn r7_a_scalar_raised_by_the_group_order_is_refused() {
+fn a_scalar_raised_by_the_group_order_is_refused() {
     let order = bytes("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010");
     let (key, id, mut signature) = good(9);
     let mut carry = 0;
@@ -54,7 +54,7 @@ fn r7_a_scalar_raised_by_the_group_order_is_refused() {
 
 /// Rules other than ZIP 215 accept some of these alone and others, by chance, in a batch.
 #[test]
-fn r7_points_of_small_order_pass_in_every_encoding_and_cannot_be_granted() {
+fn points_of_small_order_pass_in_every_encoding_and_cannot_be_granted() {
     let points = [
         "0100000000000000000000000000000000000000000000000000000000000000",
         "0100000000000000000000000000000000000000000000000000000000000080",
@@ -75,14 +75,14 @@ fn r7_points_of_small_order_pass_in_every_encoding_and_cannot_be_granted() {
 }
 
 #[test]
-fn r7_a_key_that_is_no_point_is_refused() {
+fn a_key_that_is_no_point_is_refused() {
     let mut key = [0; 32];
     key[0] = 2;
     assert_verdict((PublicKey(key), good(9).1, good(9).2), false);
 }
 
 #[test]
-fn r7_two_signatures_of_one_operation_share_its_id() {
+fn two_signatures_of_one_operation_share_its_id() {
     let [one, other] = [key(), SecretKey::from_seed([2; 32])].map(|key| creating("a").sign(&key).unwrap());
     assert_ne!(one.bytes, other.bytes);
     assert_eq!(Signed::decode(one.bytes).unwrap().id, Signed::decode(other.bytes).unwrap().id);

@@ -9,7 +9,7 @@ use rand::prelude::*;
 use crate::story::{Story, check, file, read};
 
 #[test]
-fn b1_a_missing_final_newline_stays_missing() {
+fn a_missing_final_newline_stays_missing() {
     check(&[("f", "k\nv")], |s| {
         let a = s.write("A", &[], "f", "k\nva");
         let b = s.write("B", &[], "f", "k\nvb");
@@ -34,7 +34,7 @@ fn keeping_two_unfinished_lines_does_not_run_them_together() {
 }
 
 #[test]
-fn b2_mixed_line_endings_survive() {
+fn mixed_line_endings_survive() {
     check(&[("f", "a\r\nb\nc\r\nd\ne\r\n")], |s| {
         s.write("A", &[], "f", "x\r\nb\nc\r\nd\ne\r\n");
         s.write("B", &[], "f", "a\r\nb\nc\r\nd\ny\r\n");
@@ -44,7 +44,7 @@ fn b2_mixed_line_endings_survive() {
 }
 
 #[test]
-fn b3_text_like_conflict_markers_is_only_text() {
+fn text_like_conflict_markers_is_only_text() {
     check(&[("f", "intro")], |s| {
         s.write("A", &[], "f", "intro <<<<<<< left ======= right >>>>>>>");
         s.expect("f", "intro <<<<<<<@A left@A =======@A right@A >>>>>>>@A");
@@ -52,7 +52,7 @@ fn b3_text_like_conflict_markers_is_only_text() {
 }
 
 #[test]
-fn b4_an_ambiguous_diff_is_settled_once_by_its_author() {
+fn an_ambiguous_diff_is_settled_once_by_its_author() {
     check(&[("f", "one\n\ntwo\n")], |s| {
         s.write("A", &[], "f", "one\n\nmid\n\ntwo\n");
         s.expect("f", "one  mid@A @A two");
@@ -64,7 +64,7 @@ fn write_bytes(s: &mut Story, author: &str, bytes: &[u8]) -> ogv_core::OpId {
 }
 
 #[test]
-fn b5_each_side_of_a_binary_conflict_is_exact() {
+fn each_side_of_a_binary_conflict_is_exact() {
     let base: Vec<u8> = (0..1024).map(|n| (n * 7) as u8).collect();
     let with = |at: usize, byte: u8| [&base[..at], &[byte], &base[at + 1..]].concat();
     // The same byte, and then bytes that a merge by lines would take to be far apart.
@@ -83,7 +83,7 @@ fn b5_each_side_of_a_binary_conflict_is_exact() {
 }
 
 #[test]
-fn b5_a_file_of_200_mib_comes_back_exact() {
+fn a_file_of_200_mib_comes_back_exact() {
     let mut content = vec![0; 200 << 20];
     blake3::Hasher::new().finalize_xof().fill(&mut content);
     let mut chunks = crate::story::signer("C").chunks(&content[..]);
@@ -101,7 +101,7 @@ fn b5_a_file_of_200_mib_comes_back_exact() {
 }
 
 #[test]
-fn b5_a_held_blob_can_be_kept() {
+fn a_held_blob_can_be_kept() {
     let mut rng = StdRng::seed_from_u64(1);
     let [left, right] = [(); 2].map(|()| Bytes::from_iter((0..70_000).map(|_| rng.r#gen::<u8>())));
     check(&[("bin", "small")], |s| {

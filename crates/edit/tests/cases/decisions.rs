@@ -15,7 +15,7 @@ fn contested(tell: impl Fn(&mut Story, OpId, OpId)) {
 }
 
 #[test]
-fn d1_decisions_that_agree_leave_no_conflict() {
+fn decisions_that_agree_leave_no_conflict() {
     contested(|s, a, b| {
         s.keep("C", &[a, b], a);
         s.keep("D", &[a, b], a);
@@ -24,7 +24,7 @@ fn d1_decisions_that_agree_leave_no_conflict() {
 }
 
 #[test]
-fn d2_opposite_decisions_pick_one_or_are_a_conflict_that_one_more_closes() {
+fn opposite_decisions_pick_one_or_are_a_conflict_that_one_more_closes() {
     contested(|s, a, b| {
         let c = s.keep("C", &[a, b], a);
         let d = s.keep("D", &[a, b], b);
@@ -45,7 +45,7 @@ fn d2_opposite_decisions_pick_one_or_are_a_conflict_that_one_more_closes() {
 }
 
 #[test]
-fn d3_a_decision_does_not_cover_a_contender_that_it_never_saw() {
+fn a_decision_does_not_cover_a_contender_that_it_never_saw() {
     contested(|s, a, b| {
         s.keep("C", &[a, b], a);
         let e = s.write("E", &[], "f", "mode=max");
@@ -57,7 +57,7 @@ fn d3_a_decision_does_not_cover_a_contender_that_it_never_saw() {
 }
 
 #[test]
-fn d4_an_old_parent_rolls_nothing_back() {
+fn an_old_parent_rolls_nothing_back() {
     contested(|s, a, b| {
         let c = s.keep("C", &[a, b], a);
         s.write("F", &[c], "f", "mode=eco");
@@ -68,7 +68,7 @@ fn d4_an_old_parent_rolls_nothing_back() {
 }
 
 #[test]
-fn d5_a_long_fight_ends_with_the_decision_and_rounds_stay_small() {
+fn a_long_fight_ends_with_the_decision_and_rounds_stay_small() {
     check_deepening(&[("f", "mode=off")], |s| {
         let (a, b) = (s.write("A", &[], "f", "mode=low"), s.write("B", &[], "f", "mode=high"));
         s.keep("C", &[a, b], a);
@@ -99,7 +99,7 @@ fn d5_a_long_fight_ends_with_the_decision_and_rounds_stay_small() {
 }
 
 #[test]
-fn d6_three_hundred_contenders_are_one_conflict_and_one_decision() {
+fn three_hundred_contenders_are_one_conflict_and_one_decision() {
     contested(|s, a, b| {
         let mut all = vec![a, b];
         all.extend((0..298).map(|n| s.write(&format!("W{n}"), &[], "f", &format!("mode={n}"))));
@@ -110,7 +110,7 @@ fn d6_three_hundred_contenders_are_one_conflict_and_one_decision() {
 }
 
 #[test]
-fn d7_a_line_absorbed_twice_lands_once() {
+fn a_line_absorbed_twice_lands_once() {
     check(&[("f", "log")], |s| {
         let a = s.write("A", &[], "f", "log a");
         let b = s.write("B", &[], "f", "log b");
@@ -131,7 +131,7 @@ fn d7_a_line_absorbed_twice_lands_once() {
 }
 
 #[test]
-fn d7_rival_absorbers_and_an_appender_leave_each_line_once() {
+fn rival_absorbers_and_an_appender_leave_each_line_once() {
     check(&[("f", "log")], |s| {
         let a = s.write("A", &[], "f", "log a");
         let b = s.write("B", &[], "f", "log b");

@@ -5,7 +5,7 @@ use ogv_edit::Draft;
 use crate::story::{check, read, text};
 
 #[test]
-fn r2_one_key_on_two_machines_conflicts_with_itself() {
+fn one_key_on_two_machines_conflicts_with_itself() {
     check(&[("f", "x=0")], |s| {
         let first = s.write("A", &[], "f", "x=1");
         s.forget("A");
@@ -15,7 +15,7 @@ fn r2_one_key_on_two_machines_conflicts_with_itself() {
 }
 
 #[test]
-fn r3_edits_that_arrive_under_a_checkpoint_count_as_in_a_replay() {
+fn edits_that_arrive_under_a_checkpoint_count_as_in_a_replay() {
     for (heads, open_already) in [1, 2, 3, 5].into_iter().flat_map(|heads| [(heads, false), (heads, true)]) {
         check(&[("f", "c1 c2 c3 c4 c5")], |s| {
             for head in 1..heads {
@@ -33,7 +33,7 @@ fn r3_edits_that_arrive_under_a_checkpoint_count_as_in_a_replay() {
 }
 
 #[test]
-fn r4_operations_stay_small_among_many_heads() {
+fn operations_stay_small_among_many_heads() {
     check(&[("f", "n=0")], |s| {
         for n in 0..9000 {
             s.create(&format!("H{n}"), &[], &format!("h{n}"), "new");
@@ -50,7 +50,7 @@ fn r4_operations_stay_small_among_many_heads() {
 }
 
 #[test]
-fn r5_the_largest_clock_wins_nothing() {
+fn the_largest_clock_wins_nothing() {
     check(&[("f", "v=0")], |s| {
         s.stamp = u64::MAX;
         let a = s.write("A", &[], "f", "v=1");

@@ -5,7 +5,7 @@ use ogv_core::Level;
 use crate::story::{check, check_format_1};
 
 #[test]
-fn s1_the_same_fix_twice_lands_once_and_format_2_says_so() {
+fn the_same_fix_twice_lands_once_and_format_2_says_so() {
     check(&[("f", "port=80")], |s| {
         let a = s.write("A", &[], "f", "port=90");
         let b = s.write("B", &[], "f", "port=90");
@@ -20,7 +20,7 @@ fn s1_the_same_fix_twice_lands_once_and_format_2_says_so() {
 }
 
 #[test]
-fn s2_backing_out_one_copy_does_not_lose_the_other() {
+fn backing_out_one_copy_does_not_lose_the_other() {
     check(&[("f", "cap=1")], |s| {
         let a = s.write("A", &[], "f", "cap=2");
         s.write("A", &[], "f", "cap=1");
@@ -30,7 +30,7 @@ fn s2_backing_out_one_copy_does_not_lose_the_other() {
 }
 
 #[test]
-fn s3_an_edit_to_one_twin_is_not_lost_to_the_other() {
+fn an_edit_to_one_twin_is_not_lost_to_the_other() {
     check(&[("f", "begin end")], |s| {
         let a = s.write("A", &[], "f", "begin init() end");
         let b = s.write("B", &[], "f", "begin init() end");

@@ -5,7 +5,7 @@ use ogv_edit::Decision;
 use crate::story::check;
 
 #[test]
-fn l1_edits_far_apart_both_apply() {
+fn edits_far_apart_both_apply() {
     check(&[("f", "oak elm fir yew ash")], |s| {
         s.write("A", &[], "f", "pine elm fir yew ash");
         s.write("B", &[], "f", "oak elm fir yew teak");
@@ -14,7 +14,7 @@ fn l1_edits_far_apart_both_apply() {
 }
 
 #[test]
-fn l2_an_edit_stays_with_its_line_when_a_copy_is_put_above() {
+fn an_edit_stays_with_its_line_when_a_copy_is_put_above() {
     check(&[("f", "open lock read free close")], |s| {
         s.write("A", &[], "f", "-- open lock read free close");
         s.write("A", &[], "f", "open lock read free close -- open lock read free close");
@@ -24,7 +24,7 @@ fn l2_an_edit_stays_with_its_line_when_a_copy_is_put_above() {
 }
 
 #[test]
-fn l3_an_insertion_in_a_deleted_block_is_a_conflict() {
+fn an_insertion_in_a_deleted_block_is_a_conflict() {
     check(&[("f", "top if one two end tail")], |s| {
         let a = s.write("A", &[], "f", "top tail");
         let b = s.write("B", &[], "f", "top if one log two end tail");
@@ -35,7 +35,7 @@ fn l3_an_insertion_in_a_deleted_block_is_a_conflict() {
 }
 
 #[test]
-fn l4_one_line_moved_twice_is_a_conflict() {
+fn one_line_moved_twice_is_a_conflict() {
     check(&[("f", "red tan sky ink ice fog")], |s| {
         let a = s.write("A", &[], "f", "tan sky ink red ice fog");
         let b = s.write("B", &[], "f", "tan sky ink ice fog red");
@@ -45,7 +45,7 @@ fn l4_one_line_moved_twice_is_a_conflict() {
 }
 
 #[test]
-fn l5_runs_built_upwards_are_never_interleaved() {
+fn runs_built_upwards_are_never_interleaved() {
     check(&[("f", "head foot")], |s| {
         let a1 = s.write("A", &[], "f", "head a2 foot");
         let a2 = s.write("A", &[], "f", "head a1 a2 foot");
@@ -58,7 +58,7 @@ fn l5_runs_built_upwards_are_never_interleaved() {
 }
 
 #[test]
-fn l6_blocks_never_share_their_equal_lines() {
+fn blocks_never_share_their_equal_lines() {
     check(&[("f", "log")], |s| {
         let a = s.write("A", &[], "f", "log == apples end");
         let b = s.write("B", &[], "f", "log == pears end");
@@ -70,7 +70,7 @@ fn l6_blocks_never_share_their_equal_lines() {
 }
 
 #[test]
-fn l7_edits_in_turn_never_conflict() {
+fn edits_in_turn_never_conflict() {
     check(&[("f", "p q r s")], |s| {
         let a = s.write("A", &[], "f", "p q x s");
         let b = s.write("B", &[a], "f", "p x s");

@@ -7,7 +7,7 @@ use ogv_edit::Decision;
 use crate::story::{check, file, read, text};
 
 #[test]
-fn p1_an_edit_follows_a_rename() {
+fn an_edit_follows_a_rename() {
     check(&[("a.txt", "n1 n2 n3 n4 n5")], |s| {
         s.act("A", &[], |draft, seen| {
             draft.rename(&read(seen, "a.txt"), "b.txt".into()).unwrap();
@@ -20,7 +20,7 @@ fn p1_an_edit_follows_a_rename() {
 }
 
 #[test]
-fn p2_two_renames_are_a_conflict() {
+fn two_renames_are_a_conflict() {
     check(&[("a.txt", "u")], |s| {
         let a = s.rename("A", &[], "a.txt", "b.txt");
         let b = s.rename("B", &[], "a.txt", "c.txt");
@@ -32,7 +32,7 @@ fn p2_two_renames_are_a_conflict() {
 }
 
 #[test]
-fn p3_a_file_added_to_a_moved_directory_exists_once() {
+fn a_file_added_to_a_moved_directory_exists_once() {
     check(&[("old/x", "x"), ("old/y", "y")], |s| {
         s.rename("A", &[], "old", "new");
         s.create("B", &[], "old/z", "z");
@@ -42,7 +42,7 @@ fn p3_a_file_added_to_a_moved_directory_exists_once() {
 }
 
 #[test]
-fn p4_directories_moved_into_each_other_lose_no_file() {
+fn directories_moved_into_each_other_lose_no_file() {
     check(&[("p/one", "1"), ("q/two", "2")], |s| {
         s.rename("A", &[], "p", "q/p");
         s.rename("B", &[], "q", "p/q");
@@ -52,7 +52,7 @@ fn p4_directories_moved_into_each_other_lose_no_file() {
 }
 
 #[test]
-fn p5_a_file_against_a_directory_is_a_conflict() {
+fn a_file_against_a_directory_is_a_conflict() {
     for keep_file in [true, false] {
         check(&[], |s| {
             let a = s.create("A", &[], "docs", "a");
@@ -68,7 +68,7 @@ fn p5_a_file_against_a_directory_is_a_conflict() {
 }
 
 #[test]
-fn p6_a_delete_against_an_edit_is_a_conflict() {
+fn a_delete_against_an_edit_is_a_conflict() {
     for keep_delete in [true, false] {
         check(&[("t", "u v w")], |s| {
             let a = s.delete("A", &[], "t");
@@ -85,7 +85,7 @@ fn p6_a_delete_against_an_edit_is_a_conflict() {
 }
 
 #[test]
-fn p7_paths_that_differ_in_case_are_both_kept() {
+fn paths_that_differ_in_case_are_both_kept() {
     check(&[], |s| {
         s.create("A", &[], "Lib/a", "upper");
         s.create("B", &[], "lib/a", "lower");
@@ -95,7 +95,7 @@ fn p7_paths_that_differ_in_case_are_both_kept() {
 }
 
 #[test]
-fn p8_a_decision_keeps_the_executable_bit() {
+fn a_decision_keeps_the_executable_bit() {
     check(&[("run", "go")], |s| {
         s.act("base", &[], |draft, seen| draft.chmod(&read(seen, "run"), Mode::Executable).unwrap());
         s.sync();
@@ -109,7 +109,7 @@ fn p8_a_decision_keeps_the_executable_bit() {
 }
 
 #[test]
-fn p9_a_rename_kept_over_a_delete_has_its_lines() {
+fn a_rename_kept_over_a_delete_has_its_lines() {
     check(&[("a.txt", "u v w")], |s| {
         let a = s.rename("A", &[], "a.txt", "b.txt");
         let b = s.delete("B", &[], "a.txt");
@@ -119,7 +119,7 @@ fn p9_a_rename_kept_over_a_delete_has_its_lines() {
 }
 
 #[test]
-fn p10_an_edit_follows_its_file_and_not_its_path() {
+fn an_edit_follows_its_file_and_not_its_path() {
     check(&[("a", "u v")], |s| {
         s.act("A", &[], |draft, seen| {
             draft.rename(&read(seen, "a"), "b".into()).unwrap();
@@ -132,7 +132,7 @@ fn p10_an_edit_follows_its_file_and_not_its_path() {
 }
 
 #[test]
-fn p11_opposite_decisions_on_a_path_leave_a_file() {
+fn opposite_decisions_on_a_path_leave_a_file() {
     check(&[], |s| {
         let a = s.create("A", &[], "n", "left");
         let b = s.create("B", &[], "n", "right");

@@ -109,7 +109,7 @@ fn no_drop_pushes_a_create_out_of_the_tree() {
 }
 
 #[test]
-fn s1_equal_edits_open_a_conflict_unless_both_are_of_format_1() {
+fn equal_edits_open_a_conflict_unless_both_are_of_format_1() {
     let base = Set::new();
     let [a, b] = [1_001, 1_002].map(|stamp| edits(stamp, [base.write("f", &[0], "port=90")]));
     let [old_a, old_b] =
@@ -124,7 +124,7 @@ fn s1_equal_edits_open_a_conflict_unless_both_are_of_format_1() {
 }
 
 #[test]
-fn u4_an_equal_line_stays_in_a_conflict_when_its_twin_is_built_on_and_taken_back() {
+fn an_equal_line_stays_in_a_conflict_when_its_twin_is_built_on_and_taken_back() {
     let base = Set::new();
     let [a, b] = [1, 2].map(|stamp| edits(stamp, [base.insert("f", 4, "same")]));
     let both = base.and([&a, &b]);
@@ -145,7 +145,7 @@ fn contested() -> (Set, impl Fn(u64) -> Signed, impl Fn(u64) -> Signed) {
 }
 
 #[test]
-fn d1_agreeing_decisions_stay_quiet_even_when_the_line_is_changed_again() {
+fn agreeing_decisions_stay_quiet_even_when_the_line_is_changed_again() {
     let (both, keep, take) = contested();
     for (first, second) in [(keep(3), keep(4)), (take(3), take(4))] {
         let decided = both.and([&first, &second]);
@@ -158,7 +158,7 @@ fn d1_agreeing_decisions_stay_quiet_even_when_the_line_is_changed_again() {
 }
 
 #[test]
-fn d2_the_loser_of_two_opposite_decisions_is_named_in_either_order() {
+fn the_loser_of_two_opposite_decisions_is_named_in_either_order() {
     let (both, keep, take) = contested();
     for (winner, loser, shown) in [(keep(3), take(4), "low"), (take(3), keep(4), "high")] {
         let decided = both.and([&winner, &loser]);
@@ -170,7 +170,7 @@ fn d2_the_loser_of_two_opposite_decisions_is_named_in_either_order() {
 }
 
 #[test]
-fn k1_a_conflict_shows_the_later_rewrite_that_stands_in_place_of_its_sides() {
+fn a_conflict_shows_the_later_rewrite_that_stands_in_place_of_its_sides() {
     let (both, ..) = contested();
     let rewrite = edits(3, [both.write("f", &[0], "rewritten")]);
     let view = both.and([&rewrite]).read("f");

@@ -191,7 +191,7 @@ fn a_bundle_that_is_cut_short_restores_nothing() {
 }
 
 #[test]
-fn r8_a_bundle_of_a_later_policy_is_refused_by_name() {
+fn a_bundle_of_a_later_policy_is_refused_by_name() {
     let cluster = Cluster::single();
     let key = SecretKey::from_seed([1; 32]);
     let mut genesis =

@@ -44,7 +44,7 @@ fn signed_again(signed: &Signed, key: &SecretKey, commitment: &str) -> Bytes {
 }
 
 #[test]
-fn r1_a_child_that_comes_first_is_unseen_across_a_restart() {
+fn a_child_that_comes_first_is_unseen_across_a_restart() {
     let mut cluster = Cluster::single();
     let admin = client(&cluster.ogv);
     let parent = creation(&admin, "f");
@@ -80,7 +80,7 @@ fn r1_a_child_that_comes_first_is_unseen_across_a_restart() {
 }
 
 #[test]
-fn r7_odd_encodings_have_one_verdict_on_every_node_and_after_replication() {
+fn odd_encodings_have_one_verdict_on_every_node_and_after_replication() {
     let mut cluster = Cluster::up(&[]);
     let admin = client(&cluster.ogv);
     let (key, [good, odd, bad]) =

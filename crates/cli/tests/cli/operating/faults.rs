@@ -77,7 +77,7 @@ fn with_global_placement_a_cut_off_region_confirms_nothing_and_serves_no_older_d
 }
 
 #[test]
-fn r6_with_regional_placement_a_cut_off_edit_outlives_its_keys_revocation() {
+fn with_regional_placement_a_cut_off_edit_outlives_its_keys_revocation() {
     let cluster = Cluster::up(&["--nodes", "9", "--placement", "regional"]);
     let (admin, bot) = (client(&cluster.at(0)), confined(&cluster.agent("bot"), 2));
     admin.observe(&wait(bot.land(creating("f", "old\nx=0\n"), "")).unwrap().token).unwrap();

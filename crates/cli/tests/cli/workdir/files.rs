@@ -91,7 +91,7 @@ fn gitignore_hides_only_what_is_not_tracked() {
 }
 
 #[test]
-fn w1_unsafe_paths_are_refused_by_the_node_and_never_sent_by_a_land() {
+fn unsafe_paths_are_refused_by_the_node_and_never_sent_by_a_land() {
     let (cluster, ann, _) = story(&[]);
     with_client(&cluster, async |client| {
         for path in ["../x", "/x", "a/../../x", ".git/config", ".GIT/config", ".ogv/settings.json"] {
@@ -121,7 +121,7 @@ fn w1_unsafe_paths_are_refused_by_the_node_and_never_sent_by_a_land() {
 }
 
 #[test]
-fn w2_nothing_is_written_through_a_link() {
+fn nothing_is_written_through_a_link() {
     let (cluster, ann, bob) = story(&[("tracked/f", "old")]);
     let outside = cluster.ogv.cd("outside");
     let before = snapshot(&outside.put("f", "old").dir);
@@ -146,7 +146,7 @@ fn w2_nothing_is_written_through_a_link() {
 
 /// `OGV_TEST_FOLDING_DIR` may name a directory on a disk that folds case, to try that too.
 #[test]
-fn p7_names_that_differ_in_case_are_all_kept() {
+fn names_that_differ_in_case_are_all_kept() {
     let (cluster, ann, bob) = story(&[]);
     with_client(&cluster, async |client| {
         for path in ["Lib/a", "lib/a", "lib/b", "README", "readme"] {
@@ -171,7 +171,7 @@ fn p7_names_that_differ_in_case_are_all_kept() {
 }
 
 #[test]
-fn b5_binary_rivals_stay_exact_and_200_mib_comes_back() {
+fn binary_rivals_stay_exact_and_200_mib_comes_back() {
     let (cluster, ann, bob) = story(&[]);
     let version = |byte| [&b"\0\xff\n"[..], &noise(2, 1020), &[byte]].concat();
     ann.write("data", version(0));

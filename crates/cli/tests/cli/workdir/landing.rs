@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use super::*;
 
 #[test]
-fn w4_a_rewrite_with_the_same_size_and_time_is_seen() {
+fn a_rewrite_with_the_same_size_and_time_is_seen() {
     let (_cluster, ann, _) = story(&[("f", "n=0")]);
     let time = fs::metadata(ann.at("f")).unwrap().modified().unwrap();
     for number in 1..=5 {

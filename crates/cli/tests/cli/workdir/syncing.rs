@@ -3,7 +3,7 @@ use std::fs;
 use super::*;
 
 #[test]
-fn w3_sync_merges_around_local_edits() {
+fn sync_merges_around_local_edits() {
     let (_cluster, ann, bob) = story(&[("f", "a b c d e")]);
     ann.put("f", "A b c d e");
     make_executable(bob.put("f", "a b c d E").at("f"));
@@ -16,7 +16,7 @@ fn w3_sync_merges_around_local_edits() {
 }
 
 #[test]
-fn w3_a_clash_keeps_the_local_bytes_and_lands_as_a_conflict() {
+fn a_clash_keeps_the_local_bytes_and_lands_as_a_conflict() {
     let (_cluster, ann, bob) = story(&[("f", "off"), ("g", "old"), ("gone", "u"), ("edited", "v")]);
     ann.put("f", "low").put("gone", "u mine");
     fs::remove_file(ann.at("edited")).unwrap();

@@ -179,7 +179,7 @@ fn of_two_who_raise_a_counter_one_is_held() {
 }
 
 #[test]
-fn p3_a_file_added_to_a_moved_directory_does_not_stay_behind() {
+fn a_file_added_to_a_moved_directory_does_not_stay_behind() {
     for (adds_first, tells) in [(true, true), (true, false), (false, true), (false, false)] {
         let (_cluster, ann, bob) = story(&[("old/x", "x"), ("old/y", "y")]);
         match tells {

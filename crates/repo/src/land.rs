@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use ogv_core::api::{Ack, Call, IfStale, Reply, Saved, Saving, Submission};
@@ -16,6 +17,8 @@ use crate::{Client, Landed, Parcel, Plan, Staged, wrong_reply};
 
 /// How often a plan is made again before it is left to be held.
 const TRIES: usize = 4;
+/// A node answers for a claim only once it has tried every file, so a wide one has this much longer than its timeout.
+const PATIENCE_PER_EDIT: Duration = Duration::from_micros(500);
 
 /// The last acknowledged operation of a session, and the files that it changed.
 pub(crate) type Previous = Option<(Ack, BTreeSet<FileId>)>;
@@ -210,7 +213,9 @@ impl Client {
             ..Saving::default()
         };
         let read_back = ReadBack::of(sealed, notes);
-        if sealed.claim().is_some() {
+        if let Some(claim) = sealed.claim().and_then(|signed| signed.op.claim()) {
+            let edits = claim.lists.iter().fold(0, |sum: u32, listing| sum.saturating_add(listing.count));
+            let client = client.with_timeout(client.timeout().saturating_add(PATIENCE_PER_EDIT * edits));
             return Box::pin(client.land_claim(sealed, saving, read_back, manner.plan)).await;
         }
         let reads = read_back.prepare(self);

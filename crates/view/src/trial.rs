@@ -15,6 +15,7 @@ use crate::{Snapshot, View};
 
 /// A trial with more files than this takes long.
 const FEW_FILES: usize = 32;
+const MANY_FILES: usize = 256;
 
 struct Trial<'a> {
     view: &'a View,
@@ -27,11 +28,16 @@ struct Trial<'a> {
 }
 
 impl View {
-    /// The shards whose files a trial of this claim must look at, and whether this view knows it to have ended.
-    pub fn shards_for_trial(&self, claim: OpId, snapshot: &Snapshot) -> Result<(ShardSet, bool)> {
+    /// The shards whose files a trial of this claim must look at, and whether this view knows it to have ended,
+    /// and how many of this view's tracks it has edits on.
+    pub fn shards_for_trial(&self, claim: OpId, snapshot: &Snapshot) -> Result<(ShardSet, bool, usize)> {
         let set = self.sets.get(claim)?.unwrap_or_default();
         let has_ended = !self.sets.steps(&set, snapshot)?.is_empty();
-        Ok((set.shards.map_or_else(|| Shard::all().collect(), ShardSet::from_iter), has_ended))
+        Ok((
+            set.shards.map_or_else(|| Shard::all().collect(), ShardSet::from_iter),
+            has_ended,
+            set.members.len(),
+        ))
     }
 
     /// The rivals and obstacles that the files of `shards` show. `seen` is the cut that the claim's author worked on.
@@ -212,8 +218,17 @@ impl Trial<'_> {
 
     /// Whether it puts a file in a directory that another claim moves.
     fn try_moves_of_others(&mut self, seen: Option<&Snapshot>) -> Result<()> {
-        let view = self.view;
-        for ix in self.named(true).into_iter().filter(|&ix| self.is_asked(ix)).collect::<Vec<_>>() {
+        let (view, named) = (self.view, self.named(true));
+        // Going through every move is then quicker than working out each file's path.
+        let matters = |moved: &Move| {
+            let is_new =
+                seen.is_some_and(|seen| !moved.is_published(seen)) && moved.is_published(self.snapshot);
+            is_new || moved.claim != self.claim && moved.steps(self.snapshot).next().is_none()
+        };
+        if named.len() > MANY_FILES && !view.sets.has_move(matters)? {
+            return Ok(());
+        }
+        for ix in named.into_iter().filter(|&ix| self.is_asked(ix)).collect::<Vec<_>>() {
             for path in self.paths_of(ix, self.claim)? {
                 for (_, moved) in view.moves_above(&path, self.snapshot)? {
                     let is_rival = moved.steps(self.snapshot).next().is_none() && moved.claim != self.claim;

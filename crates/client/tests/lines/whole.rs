@@ -401,3 +401,15 @@ fn a_client_that_dies_at_any_step_leaves_its_change_whole_or_held() {
         assert!((1..).find(|&wakes| dies_after(wakes)) > Some(2));
     }
 }
+
+#[test]
+fn a_wide_change_does_not_add_to_a_directory_that_has_moved() {
+    run(async |world| {
+        world.start_with([("old/f", "1")]).await;
+        let mut adding =
+            world.plan('B', Vec::from_iter((0..300).map(|it| create(&format!("old/{it}"), "b\n")))).await;
+        adding.seen = Some(world.now().await);
+        world.land('A', [Change::MoveDirectory { from: "old".into(), to: "new".into() }]).await;
+        assert!(world.by('B').land(adding, "").await.unwrap().held);
+    })
+}

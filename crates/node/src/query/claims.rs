@@ -17,6 +17,8 @@ use crate::work::sized;
 
 /// How long a trial waits for the claims that are to end first.
 const RIVAL_WAIT: Duration = Duration::from_millis(400);
+/// A wide trial is given this long for each track before another region is asked too, as none can be called off.
+const TRYING_A_TRACK: Duration = Duration::from_micros(500);
 /// At most so many files are checked on the caller's thread.
 const QUICK_FILES: usize = 32;
 /// What checking one edit's path costs, as if it were so many bytes of other work.
@@ -86,16 +88,15 @@ impl Query {
     /// Tries a claim on the views of its files, all exactly at `token`.
     pub async fn trial(&self, claim: OpId, seen: Option<Token>, token: &Token) -> Result<Verdict> {
         let live = self.views.any()?;
-        let (shards, mut has_ended) =
+        let (shards, mut has_ended, tracks) =
             live.watch(live.view.shards_for_trial(claim, &live.snapshot(token, true).await?))?;
         // Only the view of the claim's own shard can say that there is no such claim.
         let is_unsure = shards.iter().count() == Shard::COUNT;
         let (mut rivals, mut obstacles) = (BTreeSet::new(), BTreeSet::new());
         if !has_ended {
             let ask = |shards| Ask::Trial { claim, shards, seen: seen.clone() };
-            for part in
-                self.ask_across::<Verdict>(shards, token, delay_for(shards.iter().count()), ask).await?
-            {
+            let delay = delay_for(shards.iter().count()) + TRYING_A_TRACK * tracks as u32;
+            for part in self.ask_across::<Verdict>(shards, token, delay, ask).await? {
                 has_ended |= !part.steps.is_empty();
                 rivals.extend(part.rivals);
                 obstacles.extend(part.obstacles);

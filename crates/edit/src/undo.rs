@@ -98,6 +98,11 @@ impl Draft {
         undo.trace.edits.iter().rev().for_each(|edit| lines.take_back(edit));
         let restores = lines.shown.values().any(|place| matches!(place, Place::Gone(_)));
         let (mut rewrite, mut left, is_emptied) = lines.finish();
+        let lost = undo.trace.edits.iter().filter(|edit| !edit.settles.is_empty());
+        for by in lost.filter_map(|edit| edit.taken_by).filter(|&by| !undo.is_undone(by)) {
+            let reason = "what its decision chose and dropped stays so, as that was decided again".into();
+            left.push((undo.left(None, reason), Some(view.source(by).clone())));
+        }
         let (entry, delete) = undo.name(&mut left);
         // A file goes with its creator's lines, and so does one that a decision made of them.
         let is_theirs = undo.is_undone(0) || !rewrite.is_empty() && view.carried.iter().any(|it| it.by == 0);

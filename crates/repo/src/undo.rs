@@ -83,31 +83,37 @@ impl Client {
     /// of a group that is out of reach.
     pub async fn plan_undo(&self, undo: &Undo) -> Result<Plan> {
         let Undo { op, author, labels, paths } = undo;
-        let (chosen, what) = match (op, author.is_some() || !labels.is_empty()) {
-            (Some(prefix), false) => self.choose_change(self.find(prefix).await?).await?,
+        match (op, author.is_some() || !labels.is_empty()) {
+            (Some(prefix), false) => self.undoing_change(self.find(prefix).await?, paths).await,
             (None, true) => {
                 let by = author.iter().map(|name| format!(" by {name}"));
                 let with = labels.iter().map(|(key, value)| format!(" with {key}={value}"));
                 let filter = Filter { author: author.clone(), labels: labels.clone(), ..Filter::default() };
                 let what = format!("the operations{}", String::from_iter(by.chain(with)));
-                (self.choose_passing(filter).await?, what)
+                self.undoing(self.choose_passing(filter).await?, paths, &what).await
             }
             _ => fail!(Invalid, "an undo takes either an operation, or an author or labels"),
-        };
-        self.undoing(chosen, paths, &what).await
+        }
     }
 
     /// Lands one change that takes back what is left of some operations.
     pub async fn undo(&self, undone: Undone, message: &str) -> Result<Landed> {
-        let (chosen, what) = match undone {
-            Undone::Operation(op) => self.choose_change(op).await?,
-            Undone::Passing(filter) => (self.choose_passing(filter).await?, "some operations".into()),
+        let plan = match undone {
+            Undone::Operation(op) => self.undoing_change(op, &[]).await?,
+            Undone::Passing(filter) => {
+                self.undoing(self.choose_passing(filter).await?, &[], "some operations").await?
+            }
         };
-        self.land(self.undoing(chosen, &[], &what).await?, message).await
+        self.land(plan, message).await
     }
 
-    async fn choose_change(&self, op: OpId) -> Result<(Chosen, String)> {
-        let (change, mut chosen) = (self.change_of(op).await?, Chosen::default());
+    /// If the change is an undo that held others' changes again, those go too, but only if all else is as it was.
+    async fn undoing_change(&self, op: OpId, paths: &[RepoPath]) -> Result<Plan> {
+        let change = self.change_of(op).await?;
+        let with = async |mut chosen: Chosen| {
+            change.operations.iter().for_each(|signed| chosen.add(signed, change.id));
+            self.undoing(chosen, paths, &change.id.short()).await
+        };
         if let Some(first) = change.operations.first()
             && let Some(mark) = first.op.labels.get(UNDO_LABEL)
         {
@@ -115,10 +121,12 @@ impl Client {
             let mut marked: Vec<Summary> =
                 self.log(Filter { labels, ..Filter::default() }).try_collect().await?;
             marked.retain(|summary| summary.author == first.op.author);
-            chosen = self.choose_logged(marked).await?;
+            let whole = with(self.choose_logged(marked).await?).await?;
+            if whole.draft.account.left.is_empty() {
+                return Ok(whole);
+            }
         }
-        change.operations.iter().for_each(|signed| chosen.add(signed, change.id));
-        Ok((chosen, change.id.short()))
+        with(Chosen::default()).await
     }
 
     async fn choose_passing(&self, filter: Filter) -> Result<Chosen> {

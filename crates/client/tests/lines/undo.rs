@@ -142,3 +142,23 @@ fn a_whole_change_is_taken_back_whole() {
         assert_eq!(world.tree().await, "e/f: 1 | g: 2@A | i: 1@A");
     })
 }
+
+#[test]
+fn undoing_a_merge_that_lost_and_was_kept_says_what_stays() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "old")]).await;
+        world.land('A', [put(&f, "a")]).await;
+        world.land('B', [put(&f, "b")]).await;
+        let merge = ogv_client::Choice::File(lines("merged").into());
+        let merge = world.by('C').plan_decision(&world.only_conflict().await.seen, merge).await.unwrap();
+        for word in ["a2", "a3"] {
+            world.land('A', [put(&world.read("f").await, word)]).await;
+        }
+        let lost = world.race(world.by('C'), merge).await.unwrap();
+        let open = world.open().await;
+        let conflict = open.iter().find(|it| held_text(it).contains("merged")).unwrap();
+        world.by('D').choose(&conflict.seen, keep("C"), "").await.unwrap();
+        let left = world.undo(lost.op).await.left;
+        assert!(left.iter().any(|it| it.reason.contains("decided again by D")), "{left:?}");
+    })
+}

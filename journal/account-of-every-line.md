@@ -43,6 +43,32 @@ much longer. Those gave six more faults, among them a refusal of an ordinary app
 Wrong guess: that a pass on one node meant much for concurrent use. A test with two bots in three regions then read a garbled file. The client had applied a
 difference to the wrong cached copy, which one task at a time can never cause.
 
+## Long runs
+
+CI plays 60 histories. A release build plays about 600 steps a second on one core, and the first long run failed once in about 25,000 steps.
+About half of those were the model's own limits. For instance, it did not know that an undo may take out a line which its target had brought back.
+The others were faults:
+
+| Fault | Repair |
+|---|---|
+| Undoing one author's edit of a deleted file closed the conflict for everyone's | The new delete has not seen the others |
+| Undoing a lost decision, or an undo that had held an edit again, removed the lines that it had only copied | Those stay |
+| An undo said nothing where a line had only ever been held, or where a later decision had kept its target | It lists the place |
+| Undoing an undo in part dropped the change that this had held again | That stays held |
+| An edit that only takes back what it is built on had no sides, passed for an outline, and could not be kept | It has one empty side |
+| Two rival decisions gave a line two places, and two later edits brought it back to both | A decision that copies a line spends 64 lines of gaps on each side |
+
+The last is a patch and not a cure. Two edits contend only if they share a gap, and nothing in the format says "this line". Spending the whole file would be sure, but could never land on a busy one.
+
 ## What is left
 
-FIGURES
+A million steps do not pass. Before the last two repairs, 14 of 211 fresh seeds failed, which is once in about 75,000 steps. Each needs several decisions and undos on the same lines. These kinds are still open:
+
+- An undo that was planned on an old read doubles a line, if a merge by hand had moved it and another edit has since brought it back.
+- A partial undo, or a decision that races an undo, can take out a line that the model expects to stay.
+- An undo by author misses a new file that was dropped, held again by someone else's undo, and then kept.
+- Keeping a drop that was overruled can bring back lines that its conflict did not show.
+- A merge by hand of a held change that deletes a file and creates another at its path credits the decider.
+
+Wrong guess: that the failures would thin out quickly. Each round of repairs uncovered kinds that the commoner ones had hidden. What they share is a line that is in the tree for two reasons,
+of which an undo knows only one.

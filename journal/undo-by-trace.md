@@ -26,4 +26,15 @@ Format 1 cannot say that an edit waits. There the copy keeps its own rival, so i
 
 ## Figures
 
-UNDOFIGURES
+All are of one run, on a machine that other work kept overloaded.
+
+| Undo | Time | Then undoing that |
+|---|---|---|
+| The busiest author of flask: 977 commits | 0.8 s | 0.2 s, and the digests are as before |
+| Of express: 1,891, merges included | 1.2 s | 0.5 s, the same |
+| Of serde: 2,094 | 1.1 s | 0.4 s, the same |
+| Of cargo: 2,275 | 3.2 s | 1.9 s, the same |
+| A move of 60,000 files beside eight writers, which took 7 s to land | 13 s | |
+| A move of 200,000 files beside a watcher, which took 105 s | 72 s | |
+
+The time of a wide undo is that of [its claim](driving-a-claim.md#wide-claims).

@@ -70,6 +70,16 @@ A node sends a read to another region if its view will not reach the token soon,
 But the first was judged by whether the applying thread had been idle in the last second, and a healthy node at a high rate never is. The second fired whenever eight loads
 were slow. Each read that left had to be loaded in the other region too. Now the first needs a real backlog or one long batch, and the second a view that is under 30 s old.
 
+## Where the disk goes
+
+For each acknowledged change, a region's store grows by about 600 bytes, the view's logs by 615, and its table by 130 to 235 before compaction. Of the logs, 90 bytes are checkpoints in a
+young repository, and 220 once files have been edited often. The text is stored twice, once by pack and once by file. Under 1.2 KB would take storing it once, or far fewer checkpoints. Neither was tried.
+
+## HTTP
+
+With two threads, a node spends 147 µs on a landing by the Rust client and 639 on one over HTTP. A tenth of that is checking the signatures of its three requests, and another tenth sending their answers.
+The node also does the client's work: it unpacks the file's image three times, and drafts the operation. Reads that want no lines could be spared the unpacking, which would save about 6%.
+
 ## Wrong guesses
 
 - That the design's savings would add up. A read is cheap now, but an image takes a patch no faster than a track did, and a contested file pays for both.

@@ -20,6 +20,7 @@ One driver serves clients and nodes. A node cannot sign another's edits, so it g
   know how old that is. A later attempt may, for a file that it has just read again. So may a change to over 64 files after three attempts, or it would never land.
 - **A driver that resumes after a crash may only publish.** An earlier run's `Publish` may be on its way, and a `Void` from the same author would take a landed change out.
   If it cannot publish, it stops renewing, and a node voids the claim.
+- **A claim that is stale, and cannot be made again, is voided without a wait for its rivals.** Otherwise [one busy project swamps a cluster](cost-of-the-peak.md).
 - **A decision that cannot land is withdrawn,** and leaves no conflict. Otherwise each of ten people who take one held change would add a held change.
 - **A later attempt lists the edits of the first,** and sends only the stale files. A reformat of 60,000 files does not send them again.
 

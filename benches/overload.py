@@ -34,7 +34,8 @@ def attempt(cluster: Cluster, *arguments: str | Path) -> int:
 def bench(cluster: Cluster, *options: str, seconds: int = SECONDS) -> str:
     command = [str(cluster.ogv), "bench", "--json", "--files=20000", f"--seconds={seconds}", *options]
     result = json.loads(subprocess.run(command, env=cluster.env, capture_output=True, check=False).stdout)
-    return ", ".join(f"{name} {result[name]:.0f}" for name in ["landed_per_s", "failed", "missed", "wrong"])
+    counts = [f"{name} {result[name]:.0f}" for name in ["landed_per_s", "failed", "missed", "wrong"]]
+    return ", ".join(counts + result["error_examples"][:3])
 
 
 def tally(statuses: list[int]) -> str:

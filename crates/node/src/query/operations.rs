@@ -118,7 +118,8 @@ impl Query {
     }
 
     pub async fn fetch_here(&self, wanted: Vec<(OpId, Position)>) -> Result<Vec<Bytes>> {
-        self.each_stored(wanted, |signed, _| signed.bytes.clone(), Bytes::len).await
+        // A slice would keep its whole pack in memory.
+        self.each_stored(wanted, |signed, _| Bytes::copy_from_slice(&signed.bytes), Bytes::len).await
     }
 
     pub(super) async fn each_stored<T>(
@@ -127,15 +128,16 @@ impl Query {
         take: fn(&Signed, Position) -> T,
         size: fn(&T) -> usize,
     ) -> Result<Vec<T>> {
-        let mut answer = Filling::new(size);
+        let (mut answer, mut last) = (Filling::new(size), None::<Arc<Pack>>);
         for (op, position) in wanted {
             let found = match position.number {
                 0 => Some(Signed::clone(&self.genesis)).filter(|genesis| genesis.id == op),
                 number => {
-                    let (places, pack) = (
-                        self.places.clone(),
-                        self.stored(position.stream, number..number + 1).await?.remove(0),
-                    );
+                    let pack = match last.take().filter(|pack| pack.position == position) {
+                        Some(pack) => pack,
+                        None => self.stored(position.stream, number..number + 1).await?.remove(0),
+                    };
+                    let (places, pack) = (self.places.clone(), last.insert(pack).clone());
                     sized(bytes_of(&pack), move || places.find(op, &pack)).await?
                 }
             };

@@ -1,4 +1,4 @@
-//! What a node that stops, and its return, cost agents that are busy in every region.
+//! What a fault and its end cost agents that are busy in every region.
 
 use std::sync::Arc;
 
@@ -25,10 +25,10 @@ async fn keep_landing(client: Client, agent: usize, landings: Landings) -> Resul
     Ok(())
 }
 
-#[test]
-fn a_node_that_freezes_and_wakes_holds_up_no_landing_for_long() {
-    let (mut world, admins) =
-        cluster(6, 3, Placement::Global, |world| (world.step, world.network.distance) = (2, 24));
+/// A cluster with agents that never stop, and their landings.
+fn busy(nodes: usize, placement: Placement) -> (World, Landings) {
+    let (world, admins) =
+        cluster(nodes, 3, placement, |world| (world.step, world.network.distance) = (2, 24));
     let landings = Landings::default();
     for agent in 0..AGENTS {
         let admin = &admins[agent % 3];
@@ -39,16 +39,35 @@ fn a_node_that_freezes_and_wakes_holds_up_no_landing_for_long() {
             keep_landing(client, agent, landings).await
         });
     }
-    let slowest = |world: &mut World, time: Time| {
-        world.run_for(time);
-        let landed = std::mem::take(&mut *landings.lock());
-        assert!((0..AGENTS).all(|agent| landed.iter().any(|it| it.0 == agent)), "an agent has stopped");
-        landed.into_iter().map(|(_, time)| time).max().unwrap()
-    };
-    let usual = slowest(&mut world, 1000);
+    (world, landings)
+}
+
+/// The longest landing that ends in the next `time`. Every agent must have one.
+fn slowest(world: &mut World, landings: &Landings, time: Time) -> Time {
+    world.run_for(time);
+    let landed = std::mem::take(&mut *landings.lock());
+    assert!((0..AGENTS).all(|agent| landed.iter().any(|it| it.0 == agent)), "an agent has stopped");
+    landed.into_iter().map(|(_, time)| time).max().unwrap()
+}
+
+#[test]
+fn a_node_that_freezes_and_wakes_holds_up_no_landing_for_long() {
+    let (mut world, landings) = busy(6, Placement::Global);
+    let usual = slowest(&mut world, &landings, 1000);
     world.process(NodeId(3)).unwrap().is_paused = true;
-    let frozen = slowest(&mut world, 3000);
+    let frozen = slowest(&mut world, &landings, 3000);
     world.mend().unwrap();
-    let woken = slowest(&mut world, 1500);
+    let woken = slowest(&mut world, &landings, 1500);
     assert!(frozen.max(woken) < usual + 250, "{usual} ms, then {frozen} and {woken}");
+}
+
+#[test]
+fn regions_that_write_by_themselves_keep_their_pace_through_a_cut_and_its_heal() {
+    let (mut world, landings) = busy(9, Placement::Regional);
+    let usual = slowest(&mut world, &landings, 1000);
+    world.cut_off("r0");
+    let cut = slowest(&mut world, &landings, 7000);
+    world.mend().unwrap();
+    let healed = slowest(&mut world, &landings, 4000);
+    assert!(cut < 1000 && healed < usual + 250, "{usual} ms, then {cut} and {healed}");
 }

@@ -83,9 +83,11 @@ def statuses(cluster: Cluster) -> Any:
 
 
 def reconnect(cluster: Cluster) -> str:
-    """Every client has its own connections, and loses them all at once."""
+    """The 4,710 clients of one region have their own connections, and lose them all at once."""
     with ThreadPoolExecutor(1) as pool:
-        load = pool.submit(bench, cluster, "--rate=300", "--shape=fleet", "--clients=9420", seconds=40)
+        load = pool.submit(
+            bench, cluster, "--rate=300", "--shape=fleet", "--clients=9420", "--region=east", seconds=40
+        )
         while (
             max(node["metrics"].get("client_connections", 0) for node in statuses(cluster)) < 4000
             and not load.done()

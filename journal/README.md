@@ -71,6 +71,7 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | Page | About |
 |---|---|
 | [Hubs, leaves and ticks](hubs-and-ticks.md) | A feed whose cost does not grow with the cluster |
+| [Reading a busy file as it was a moment ago](reading-the-past.md) | Versions of a track, for reads at recent cuts |
 | [Small regions, backlogs and filling disks](small-regions-and-backlogs.md) | No leaves up to eight nodes, decoding once, stalls and memory |
 | [Followers](followers.md) | The earlier design for large clusters, which hubs replaced |
 | [Sharing packets](sharing-packets.md) | What a packet costs on small machines |

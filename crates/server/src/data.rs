@@ -2,6 +2,7 @@
 
 use std::fs::{File, TryLockError};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use ogv_core::{Layout, NodeId, fail};
@@ -10,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::files;
 
 const OWNER: &str = "owner.toml";
+/// A process that is ending may close thousands of connections before it lets go of the directory.
+const LOCK_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Owner {
@@ -21,11 +24,13 @@ struct Owner {
 pub fn claim(directory: &Path, layout: &Layout, id: NodeId) -> Result<File> {
     files::make_private_directory(directory)?;
     let (lock, shown) = (File::open(directory)?, directory.display());
-    match lock.try_lock() {
-        Err(TryLockError::WouldBlock) => {
-            fail!(Unavailable, "another process is using {shown}; stop it first")
+    let began = Instant::now();
+    while let Err(error) = lock.try_lock() {
+        match error {
+            TryLockError::WouldBlock if began.elapsed() < LOCK_WAIT => std::thread::sleep(LOCK_WAIT / 100),
+            TryLockError::WouldBlock => fail!(Unavailable, "another process is using {shown}; stop it first"),
+            other => return Err(other.into()),
         }
-        other => other?,
     }
     let own = Owner { cluster: format!("{:016x}", layout.cluster.0), node: layout.node(id).name.clone() };
     let advice = "give this node its own directory, or an empty one";

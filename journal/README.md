@@ -56,6 +56,7 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | Page | About |
 |---|---|
 | [Where a view keeps its files](view-storage.md) | Logs of patches, and checkpoints |
+| [What an operation of the peak costs](cost-of-the-peak.md) | Why one busy project swamped a cluster, and the cache on disk |
 | [The view's table: an LSM tree, a B-tree or memory](the-views-table.md) | Three ways to keep the indexes |
 | [Old text: kept in the view, or fetched from the stores](old-text.md) | Whether a region needs each edit twice |
 | [Taking in an edit, and large work beside it](taking-in-an-edit.md) | What applying an edit costs |

@@ -135,6 +135,8 @@ def measure(cluster: Any, directory: Path, files: str) -> None:
     time.sleep(0.1)
     when = datetime.now(UTC).isoformat()
     repo.land(ogv.create("mine/later", ""), message="Later")
+    for node in cluster.nodes:  # The first search at each makes its sieves.
+        cluster.run("grep", WORD, "--url", node["url"])
     rows: dict[str, dict[str, float]] = {}
     makers: list[Callable[..., Jobs]] = [command_line, python, http, mcp, page]
     for way, jobs in zip(

@@ -37,7 +37,7 @@ SEARCHES = [
     ["-l", "import|use"],
     ["-g", "*.md", "-i", "license"],
 ]
-COSTLY = r"(\w*[a-m]\w{0,30}\W*){8}\d{9}"
+COSTLY = r"(?-u)[a-m].{18}[n-z].{18}\d{9}"
 RIPGREP = ["rg", "--no-config", "--hidden", "--no-ignore", "--glob=!.git", "--glob=!.ogv", "--line-number"]
 
 
@@ -95,13 +95,15 @@ def compare(cluster: Cluster, tree: Path, word: str, searches: list[list[str]]) 
 def beside(cluster: Cluster, files: int, pattern: str | None, searchers: int) -> dict[str, object]:
     """One run of the load, while some clients search again and again, with a second's pause."""
     is_over, times = threading.Event(), []
+    refusals: list[bytes] = []
 
     def keep_searching(number: int) -> None:
         command = [str(cluster.ogv), "grep", "-l", "--url", cluster.url(number % 3), pattern or ""]
         while not is_over.wait(1):
             began = time.perf_counter()
             with suppress(subprocess.TimeoutExpired):
-                subprocess.run(command, env=cluster.env, capture_output=True, check=False, timeout=5)
+                ran = subprocess.run(command, env=cluster.env, capture_output=True, check=False, timeout=5)
+                refusals.extend(ran.stderr.splitlines()[:1])
             times.append(1000 * (time.perf_counter() - began))
 
     with ThreadPoolExecutor(max(searchers, 1)) as pool:
@@ -110,6 +112,7 @@ def beside(cluster: Cluster, files: int, pattern: str | None, searchers: int) ->
             run = cluster.json("bench", "--files", str(files), "--rate=2000", "--seconds=12", "--no-digests")
         finally:
             is_over.set()
+    assert not refusals, refusals[0]
     servers = {name: round(run["servers"][name]) for name in ("cpu_us_per_op", "peak_memory_bytes")}
     search = {"search p50": round(percentile(times, 50)), "search max": round(max(times, default=0))}
     return {name: run[name] for name in ("landed_per_s", "p50_ms", "p99_ms")} | servers | search

@@ -81,8 +81,8 @@ impl View {
         let ticks =
             self.files.pick(hunt.shards, |ix, file| has_place(file).then_some((ix, file.content.tick)));
         let (mut left, mut stale) = (Vec::new(), Vec::new());
-        for (ix, tick) in ticks {
-            match self.sieves.passes(ix, tick, &hunt.needs) {
+        for (&(ix, tick), passes) in ticks.iter().zip(self.sieves.pass_each(&ticks, &hunt.needs)) {
+            match passes {
                 Some(false) if tick <= hunt.snapshot.lower => {}
                 None if stale.len() < STALE_SIEVES && self.contents.is_loaded(ix) => stale.push(ix),
                 _ => left.push(ix),

@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ogv_core::ImageVersion;
 use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
 
 use crate::storage::FileIx;
 use crate::timeline::Tick;
@@ -18,7 +17,9 @@ pub const FOLDED_INTO_ASCII: [char; 2] = ['\u{17f}', '\u{212a}'];
 const BITS_PER_TEN_GRAMS: usize = 18;
 /// One that edits have filled further is made anew.
 const FULLEST_PERCENT: u32 = 56;
-const MAPS: usize = 64;
+/// Sieves are spread over so many maps, with so many files in a row in the same one.
+const MAPS: usize = 512;
+const FILES_IN_A_ROW: FileIx = 4096;
 
 /// Each byte in lower case, or 0 if it is no part of a word.
 const LETTERS: [u8; 256] = {
@@ -72,6 +73,24 @@ impl Needs {
         !self.are_met(&[0])
     }
 
+    /// Keeps the sieves that meet them. One gram is looked for in all before the next, and with no branch, so that
+    /// the reads of memory overlap.
+    fn keep_met(&self, sieves: &mut Vec<(usize, &[u64])>) {
+        match self {
+            Needs::Gram(_) => {
+                let mut kept = 0;
+                for at in 0..sieves.len() {
+                    sieves[kept] = sieves[at];
+                    kept += usize::from(self.are_met(sieves[at].1));
+                }
+                sieves.truncate(kept);
+            }
+            Needs::All(all) => all.iter().for_each(|each| each.keep_met(sieves)),
+            Needs::Any(_) => sieves.retain(|(_, bits)| self.are_met(bits)),
+        }
+    }
+
+    #[inline]
     fn are_met(&self, bits: &[u64]) -> bool {
         match self {
             Needs::Gram(gram) => {
@@ -148,8 +167,15 @@ impl Sieve {
     }
 }
 
+/// By file. A sweep reads these in order, where a hash map would have it jump about in memory.
+type Sorted = Vec<(FileIx, Sieve)>;
+
+fn position(sorted: &Sorted, ix: FileIx) -> Result<usize, usize> {
+    sorted.binary_search_by_key(&ix, |(ix, _)| *ix)
+}
+
 pub struct Sieves {
-    maps: [RwLock<FxHashMap<FileIx, Sieve>>; MAPS],
+    maps: Vec<RwLock<Sorted>>,
     bytes: AtomicU64,
     /// They may take so many eighths of this. Past that, a file gets none, and every search reads it.
     most_bytes: u64,
@@ -159,15 +185,15 @@ pub struct Sieves {
 impl Sieves {
     pub fn new(most_bytes: u64) -> Self {
         Self {
-            maps: std::array::from_fn(|_| RwLock::default()),
+            maps: (0..MAPS).map(|_| RwLock::default()).collect(),
             bytes: 0.into(),
             most_bytes,
             eighths: 8.into(),
         }
     }
 
-    fn map(&self, ix: FileIx) -> &RwLock<FxHashMap<FileIx, Sieve>> {
-        &self.maps[(ix as usize >> 10) % MAPS]
+    fn map(&self, ix: FileIx) -> &RwLock<Sorted> {
+        &self.maps[(ix / FILES_IN_A_ROW) as usize % MAPS]
     }
 
     pub fn bytes(&self) -> u64 {
@@ -188,27 +214,51 @@ impl Sieves {
         let room = self.most_bytes / 8 * eighths;
         for map in self.maps.iter().take_while(|_| self.bytes() > room + room / 8) {
             let old = std::mem::take(&mut *map.write());
-            self.bytes.fetch_sub(old.values().map(Sieve::weight).sum(), Relaxed);
+            self.bytes.fetch_sub(old.iter().map(|(_, sieve)| sieve.weight()).sum(), Relaxed);
         }
     }
 
     pub fn get(&self, ix: FileIx) -> Option<Sieve> {
-        self.map(ix).read().get(&ix).cloned()
+        let map = self.map(ix).read();
+        position(&map, ix).ok().map(|at| map[at].1.clone())
     }
 
     /// Whether the file may meet `needs`, if it has a sieve for that tick.
     pub fn passes(&self, ix: FileIx, tick: Tick, needs: &Needs) -> Option<bool> {
         let map = self.map(ix).read();
-        map.get(&ix).filter(|sieve| sieve.tick == tick).map(|sieve| needs.are_met(&sieve.bits))
+        let sieve = &map[position(&map, ix).ok()?].1;
+        (sieve.tick == tick).then(|| needs.are_met(&sieve.bits))
+    }
+
+    /// The same for many files, by ascending number.
+    pub fn pass_each(&self, files: &[(FileIx, Tick)], needs: &Needs) -> impl Iterator<Item = Option<bool>> {
+        files.chunk_by(|a, b| a.0 / FILES_IN_A_ROW == b.0 / FILES_IN_A_ROW).flat_map(|files| {
+            let (map, mut verdicts) = (self.map(files[0].0).read(), vec![None; files.len()]);
+            let (mut rest, mut sieves) = (map.iter().peekable(), Vec::with_capacity(files.len()));
+            for (at, &(ix, tick)) in files.iter().enumerate() {
+                while let Some((other, sieve)) = rest.next_if(|(other, _)| *other <= ix) {
+                    if (*other, sieve.tick) == (ix, tick) {
+                        verdicts[at] = Some(false);
+                        sieves.push((at, &*sieve.bits));
+                    }
+                }
+            }
+            needs.keep_met(&mut sieves);
+            sieves.iter().for_each(|&(at, _)| verdicts[at] = Some(true));
+            verdicts
+        })
     }
 
     pub fn put(&self, ix: FileIx, sieve: Option<Sieve>) {
         self.bytes.fetch_add(sieve.as_ref().map_or(0, Sieve::weight), Relaxed);
-        let old = match sieve {
-            Some(sieve) => self.map(ix).write().insert(ix, sieve),
-            None => self.map(ix).write().remove(&ix),
+        let mut map = self.map(ix).write();
+        let old = match (position(&map, ix), sieve) {
+            (Ok(at), Some(sieve)) => std::mem::replace(&mut map[at].1, sieve),
+            (Ok(at), None) => map.remove(at).1,
+            (Err(at), Some(sieve)) => return map.insert(at, (ix, sieve)),
+            (Err(_), None) => return,
         };
-        self.bytes.fetch_sub(old.as_ref().map_or(0, Sieve::weight), Relaxed);
+        self.bytes.fetch_sub(old.weight(), Relaxed);
     }
 }
 

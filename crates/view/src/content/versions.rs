@@ -7,7 +7,7 @@ use ogv_core::Cut;
 use ogv_reduce::Image;
 use parking_lot::Mutex;
 
-use crate::chain::Reduced;
+use crate::chain::{Progress, Reduced};
 use crate::timeline::{Snapshot, Tick};
 
 /// One is kept after each so many patches, for so many milliseconds by their stamps.
@@ -49,6 +49,10 @@ struct Rewound {
 pub struct Versions {
     spaced: Vec<Arc<Reduced>>,
     recent: VecDeque<Arc<Recent>>,
+    /// Where the last of those that are spaced out was due, and the file's greatest stamp then.
+    last: Option<(Progress, u64)>,
+    /// What those hold that no later one shares, since a checkpoint makes a track anew.
+    outdated: usize,
     /// Readers add to this without the file's lock.
     rewound: Arc<Mutex<VecDeque<Rewound>>>,
     /// The bytes of one of each kind, as of the last.
@@ -63,11 +67,12 @@ impl Versions {
     pub fn weight(&self) -> usize {
         (self.spaced.len() + self.rewound.lock().len()) * self.weights[0]
             + self.recent.len() * self.weights[1]
+            + self.outdated
     }
 
     /// Whether enough patches have come since the last of those that are spaced out.
     pub fn is_due(&self, now: &Reduced) -> bool {
-        let (now, last) = (now.progress, self.spaced.last().map(|last| last.progress));
+        let (now, last) = (now.progress, self.last.map(|(last, _)| last));
         let before = last.filter(|it| it.head == now.head).map_or(0, |it| it.patches);
         now.patches >= before + PATCHES_PER_VERSION && last.is_none_or(|last| last.through < now.through)
     }
@@ -82,7 +87,12 @@ impl Versions {
         if self.spaced.len() >= most {
             self.spaced.retain(|_| places.next().is_some_and(|at| at % 2 == 1 || at > most / 2));
         }
-        self.spaced.push(now);
+        // A file that took long to get here has too few patches to take back for a version to be of use.
+        let (latest, last) = (now.track.latest(), self.last.replace((now.progress, now.track.latest())));
+        self.spaced
+            .extend(last.is_some_and(|(_, then)| latest.saturating_sub(then) < SPACED_MS).then_some(now));
+        let by_head = self.spaced.chunk_by(|one, other| one.progress.head == other.progress.head);
+        self.outdated = by_head.map(|versions| versions[0].track.weight()).sum();
     }
 
     /// `image` is as far as `now`, and the next link has the tick `next`. These take about `room` bytes at most.

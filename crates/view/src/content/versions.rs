@@ -77,7 +77,7 @@ impl Versions {
         now.patches >= before + PATCHES_PER_VERSION && last.is_none_or(|last| last.through < now.through)
     }
 
-    /// Those that are spaced out take about `room` bytes at most.
+    /// Those that are spaced out take about `room` bytes at most, and their checkpoints half as many.
     pub fn keep(&mut self, now: Arc<Reduced>, room: usize) {
         self.weights[0] = unshared_weight(&now);
         self.spaced.retain(|version| is_within(version, &now, SPACED_MS));
@@ -91,8 +91,16 @@ impl Versions {
         let (latest, last) = (now.track.latest(), self.last.replace((now.progress, now.track.latest())));
         self.spaced
             .extend(last.is_some_and(|(_, then)| latest.saturating_sub(then) < SPACED_MS).then_some(now));
-        let by_head = self.spaced.chunk_by(|one, other| one.progress.head == other.progress.head);
-        self.outdated = by_head.map(|versions| versions[0].track.weight()).sum();
+        let by_head = self.spaced.chunk_by(|one, other| one.progress.head == other.progress.head).rev();
+        let (mut kept, mut outdated) = (0, 0);
+        for versions in by_head {
+            if outdated > room / 2 {
+                break;
+            }
+            (kept, outdated) = (kept + versions.len(), outdated + versions[0].track.weight());
+        }
+        self.spaced.drain(..self.spaced.len() - kept);
+        self.outdated = outdated;
     }
 
     /// `image` is as far as `now`, and the next link has the tick `next`. These take about `room` bytes at most.

@@ -97,6 +97,8 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [What an agent has read](what-an-agent-has-read.md) | What an MCP edit is made against |
 | [Several conversations on one MCP server](conversations-on-one-server.md) | Subagents that share one key |
 | [The web page](web-page.md) | Guarding a page that can sign |
+| [Searching without an index to keep](search.md) | Finding a word in every file, at no cost to landing |
+| [A million expired keys](a-million-keys.md) | Keeping grants out of memory |
 
 ## Checking
 

@@ -18,7 +18,9 @@ class Cluster:
     def __init__(self, ogv: Path, root: Path) -> None:
         self.ogv, self.root, self.directory = ogv.resolve(), root, root / "cluster"
         self.nodes: list[Any] = []
-        self.env = {name: value for name, value in os.environ.items() if not name.startswith("OGV_")}
+        self.env = {
+            name: value for name, value in os.environ.items() if not name.startswith(("OGV_", "LD_PRELOAD"))
+        }
         self.env["OGV_HOME"] = str(root / "home")
 
     def run(self, *arguments: str | Path) -> str:

@@ -85,7 +85,7 @@ impl Client {
             let (in_flight, Parcel { sealed, notes }) = (self.in_flight(change.clone()), &*change.parcel);
             let stale = match in_flight.answered(self.send_change(sealed, notes, manner).await)? {
                 Sent::Landed(landed) if notes.entries.is_some() && !notes.is_decision => {
-                    return Ok(self.once_listed(*landed).await);
+                    return Ok(self.once_listed(*landed, notes).await);
                 }
                 Sent::Landed(landed) => return self.decide_the_rest(*landed, kept, message).await,
                 Sent::Stale(files) => files,
@@ -196,7 +196,7 @@ impl Client {
                 .send_change(sealed, notes, Manner { plan: entries.as_ref(), ..Manner::default() })
                 .await?
             {
-                Sent::Landed(landed) => Ok(self.once_listed(*landed).await),
+                Sent::Landed(landed) => Ok(self.once_listed(*landed, notes).await),
                 Sent::Stale(files) => self.unsaved(&files).await,
             }
         })

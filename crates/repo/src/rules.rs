@@ -7,6 +7,7 @@ use ogv_core::{Code, RepoPath, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use crate::plan::Notes;
 use crate::report::{Conflict, Suggested};
 use crate::{Client, Landed, Left, Remedy, Rule};
 
@@ -82,7 +83,7 @@ impl Client {
 
     /// If all that is held of a change is entries in lists, a node is about to keep them. Waits for that, so
     /// that the author is not asked to decide.
-    pub(crate) async fn once_listed(&self, landed: Landed) -> Landed {
+    pub(crate) async fn once_listed(&self, landed: Landed, notes: &Notes) -> Landed {
         let only_adds = |it: &Conflict| it.suggested == Suggested::All && it.kind.track().is_some();
         if !landed.held || landed.met.is_empty() || !landed.met.iter().all(only_adds) {
             return landed;
@@ -90,7 +91,7 @@ impl Client {
         let kept = async {
             let rules = self.rules().await.ok()?;
             landed.met.iter().all(|it| rules.keeps_all(&it.path)).then_some(())?;
-            timeout(KEEPING, self.wait_for(landed.op)).await.ok()?.ok()
+            timeout(KEEPING, self.wait_with(landed.op, notes)).await.ok()?.ok()
         };
         match Box::pin(kept).await {
             Some(kept) => Landed { left: landed.left, ..kept },

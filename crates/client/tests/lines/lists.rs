@@ -42,3 +42,17 @@ fn a_rule_counts_for_a_conflict_that_opens_just_after_it_has_landed() {
         assert_eq!(world.writers("log").await.len(), 3);
     })
 }
+
+#[test]
+fn an_entry_that_a_node_had_to_keep_is_read_back_with_its_lines() {
+    run(async |world| {
+        let [log, _] = world.start_with([("log", "start"), (".ogvrules", "log=all")]).await;
+        world.land('A', [splice(&log, 1..1, "a")]).await;
+        let mut plan = world.plan('B', [splice(&log, 1..1, "b")]).await;
+        plan.reads_lines = true;
+        let parcel = world.by('B').sign_under_rules(plan, "").await.unwrap();
+        let landed = world.by('B').deliver(&parcel).await.unwrap();
+        assert!(!landed.held, "{landed:?}");
+        assert_eq!(ogv_core::split_lines(&landed.files[0].view.lines.text).count(), 3);
+    })
+}

@@ -1,7 +1,7 @@
 # What long runs found in format 2
 
 Short runs of the history check and the simulator passed most of the time. Run for an hour on a crowded machine, they
-failed about one time in two. Each failure was treated as a loss until its record showed otherwise. Seven were faults of the product.
+failed about one time in two. Each failure was treated as a loss until its record showed otherwise. Eight were faults of the product.
 
 ## Faults of the product
 
@@ -14,6 +14,7 @@ failed about one time in two. Each failure was treated as a loss until its recor
 | Keeping a held delete took out lines that had landed 2 s after the conflict was read | Keeping any name was marked as willing to contend, which is meant for paths. | A delete is not. |
 | A posted claim landed, and its client got `invalid` | Two nodes were sent it at once, and both drove it. One published, and so refused the other's `Void`. | That node waits for the claim's end instead. |
 | A posted claim got `invalid` during an upgrade | The level is raised a moment before the nodes are granted their key. | They wait 2 s for the grant, and then fail retryably. |
+| A merge by hand overwrote a second file | A held change had two files that were, or had last been, at one path. Merged files are given by path, and both took the text. | That is refused as ambiguous. |
 
 For the first we also weighed two other remedies. Removing the lines first would lose them if the client died between the two steps.
 Saving the copy in one pack with the `Publish` does nothing for an undo that is held, since its copy is then open for as long as the conflict is.

@@ -146,7 +146,13 @@ impl<'a> Case<'a> {
                 if let Some(path) = files.keys().find(|path| is_first && !known.contains(path)) {
                     fail!(Invalid, "{path:?} is not in this conflict"; "give only the files that it names");
                 }
-                match files.get(&view.last_entry.path) {
+                let path = &view.last_entry.path;
+                let is_shared =
+                    || self.files().any(|(it, _)| it.file != view.file && it.last_entry.path == *path);
+                match files.get(path) {
+                    Some(_) if is_shared() => {
+                        fail!(Ambiguous, "two files of the change are, or were last, at {path:?}"; "keep a side, or keep all")
+                    }
                     Some(merged) => (merged, false),
                     None if self.others.is_empty() => fail!(Invalid, "no merged file was given"),
                     None => return Ok(None),

@@ -351,6 +351,19 @@ fn keeping_a_delete_takes_no_line_that_landed_after_the_choice() {
 }
 
 #[test]
+fn a_merged_file_is_not_written_to_two_files_that_have_had_its_path() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "2")]).await;
+        world.land('A', [to(&f, Wish::Delete), put(&g, "a")]).await;
+        world.land('A', [to(&world.read("g").await, Wish::Move("f".into()))]).await;
+        assert!(world.land('B', [put(&f, "b1"), put(&g, "b2")]).await.held);
+        let merged = Choice::Files([("f".into(), lines("a b2").into())].into());
+        let refusal = world.by('D').choose(&world.only_conflict().await.seen, merged, "").await.unwrap_err();
+        assert_eq!((refusal.code, &*world.tree().await), (Code::Ambiguous, "f: a@A"));
+    })
+}
+
+#[test]
 fn two_equal_edits_are_not_both_told_that_they_landed() {
     run(async |world| {
         let [f] = world.start_with([("f", "count=41")]).await;

@@ -5,11 +5,13 @@ pub struct Budget {
     bytes: usize,
     /// Hunks put in, and runs of gaps brought back.
     steps: usize,
+    /// How many hunks of held edits one contender may be built on.
+    pub under: usize,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        Self { bytes: 48 << 20, steps: 4 << 20 }
+        Self { bytes: 48 << 20, steps: 4 << 20, under: usize::MAX }
     }
 }
 
@@ -17,6 +19,11 @@ impl Budget {
     /// For the lines that stand in place of the sides, which share the answer with them.
     pub fn for_what_stands() -> Self {
         Self { bytes: 12 << 20, ..Self::default() }
+    }
+
+    /// For an author who only asks what has become of its edits. After a long cut each is built on hundreds.
+    pub fn for_a_glance() -> Self {
+        Self { under: 32, ..Self::default() }
     }
 
     /// Whether there is any left.

@@ -68,7 +68,8 @@ impl Reading<'_> {
         if let Holding(_) = wanted {
             self.content.omit_others(&first, &mut conflicts, &mut sided)?;
         }
-        self.content.fill_in_sides(&first, &mut conflicts, sided, sources)?;
+        let budget = if let Own(_) = wanted { Budget::for_a_glance() } else { Budget::default() };
+        self.content.fill_in_sides(&first, &mut conflicts, sided, budget, sources)?;
         Ok(conflicts)
     }
 
@@ -211,6 +212,7 @@ impl Reader<'_> {
         first: &BTreeSet<OpId>,
         conflicts: &mut [Conflict],
         sided: Vec<Sided>,
+        mut budget: Budget,
         sources: &mut Sources,
     ) -> Result<()> {
         let mut keyed = Vec::with_capacity(sided.len());
@@ -219,7 +221,7 @@ impl Reader<'_> {
             keyed.push((Reverse((first.contains(&header.source.edit.op), header.rank())), it));
         }
         keyed.sort_by_key(|(key, _)| *key);
-        let (mut budget, mut stretches) = (Budget::default(), Vec::new());
+        let mut stretches = Vec::new();
         for same_edit in keyed.chunk_by(|a, b| a.1.edit == b.1.edit) {
             let proposal = self.proposal(same_edit[0].1.edit, &mut budget, sources)?;
             let sides = if let Proposal::Hunks(sides) = &proposal { &sides[..] } else { &[] };

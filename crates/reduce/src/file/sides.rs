@@ -62,9 +62,9 @@ impl Reader<'_> {
     fn hunks_under(&mut self, edit: Ref, budget: &mut Budget) -> Result<Option<Vec<HunkRef>>> {
         let mut hunks =
             Vec::from_iter((0..self.record(edit)?.shape.hunks.len() as u32).map(|hunk| (edit, hunk)));
-        let (mut seen, mut next) = (Set::from_iter(hunks.iter().copied()), 0);
+        let (mut seen, mut next, own) = (Set::from_iter(hunks.iter().copied()), 0, hunks.len());
         while let Some(&(each, index)) = hunks.get(next) {
-            if !budget.spend(STEPS_FOR_A_HUNK, 0) {
+            if !budget.spend(STEPS_FOR_A_HUNK, 0) || hunks.len() - own > budget.under {
                 return Ok(None);
             }
             let record = self.record(each)?;

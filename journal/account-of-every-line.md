@@ -62,7 +62,7 @@ The last is a patch and not a cure. Two edits contend only if they share a gap, 
 
 ## What is left
 
-A million steps do not pass. Before the last two repairs, 14 of 211 fresh seeds failed, which is once in about 75,000 steps. Each needs several decisions and undos on the same lines. These kinds are still open:
+A million steps do not pass. Of 211 fresh seeds, 201 passed about a million steps between them and 10 failed, which is once in about 100,000 steps. Those that were read need several decisions and undos on the same lines. These kinds are still open:
 
 - An undo that was planned on an old read doubles a line, if a merge by hand had moved it and another edit has since brought it back.
 - A partial undo, or a decision that races an undo, can take out a line that the model expects to stay.

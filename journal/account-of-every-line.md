@@ -62,13 +62,8 @@ The last is a patch and not a cure. Two edits contend only if they share a gap, 
 
 ## What is left
 
-A million steps do not pass. Of 211 fresh seeds, 201 passed about a million steps between them and 10 failed, which is once in about 100,000 steps. Those that were read need several decisions and undos on the same lines. These kinds are still open:
-
-- An undo that was planned on an old read doubles a line, if a merge by hand had moved it and another edit has since brought it back.
-- A partial undo, or a decision that races an undo, can take out a line that the model expects to stay.
-- An undo by author misses a new file that was dropped, held again by someone else's undo, and then kept.
-- Keeping a drop that was overruled can bring back lines that its conflict did not show.
-- A merge by hand of a held change that deletes a file and creates another at its path credits the decider.
+A million steps do not pass. Of 211 fresh seeds, 201 passed about a million steps between them and 10 failed, which is once in about 100,000 steps. Those that were read need several decisions and undos on the same lines.
+[The manual](../docs/conflicts.md#known-faults) lists the kinds that are still open.
 
 Wrong guess: that the failures would thin out quickly. Each round of repairs uncovered kinds that the commoner ones had hidden. What they share is a line that is in the tree for two reasons,
 of which an undo knows only one.

@@ -16,7 +16,6 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
 from harness import Cluster, local_cluster
 
@@ -34,6 +33,7 @@ def attempt(cluster: Cluster, *arguments: str | Path) -> int:
 def bench(cluster: Cluster, *options: str, seconds: int = SECONDS) -> str:
     command = [str(cluster.ogv), "bench", "--json", "--files=20000", f"--seconds={seconds}", *options]
     result = json.loads(subprocess.run(command, env=cluster.env, capture_output=True, check=False).stdout)
+    assert "error" not in result, result
     counts = [f"{name} {result[name]:.0f}" for name in ["landed_per_s", "failed", "missed", "wrong"]]
     return ", ".join(counts + result["error_examples"][:3])
 
@@ -78,22 +78,15 @@ def all_at_once(cluster: Cluster) -> str:
         return f"{repeat(cluster, others)}, {load.result()}"
 
 
-def statuses(cluster: Cluster) -> Any:
-    return cluster.json("cluster", "status", cluster.directory)["nodes"]
-
-
 def reconnect(cluster: Cluster) -> str:
     """The 4,710 clients of one region have their own connections, and lose them all at once."""
+    options = ["--rate=300", "--shape=fleet", "--clients=9420", "--region=east"]
+    cluster.run("bench", "--files=20000", "--setup-only")
+    cluster.run("bench", "--files=20000", "--setup-only", *options)
+    begins = int(time.time()) + 20
     with ThreadPoolExecutor(1) as pool:
-        load = pool.submit(
-            bench, cluster, "--rate=300", "--shape=fleet", "--clients=9420", "--region=east", seconds=40
-        )
-        while (
-            max(node["metrics"].get("client_connections", 0) for node in statuses(cluster)) < 4000
-            and not load.done()
-        ):
-            time.sleep(1)
-        time.sleep(10)
+        load = pool.submit(bench, cluster, *options, f"--start-at={begins}", seconds=30)
+        time.sleep(begins + 10 - time.time())
         cluster.down()
         start(cluster)
         return load.result()

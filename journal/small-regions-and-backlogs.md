@@ -60,3 +60,30 @@ alarms go further. We cannot say how much of the 930 that was: the same build ga
 
 Heartbeats on feed links, and pings where there is no such link, now make one judgement, which every call and fetch between nodes uses. Two other judges stay, because they answer other questions.
 A connection's three silent ticks decide when to dial again. A store's 1.2 s decide whether a majority is there, and also catch a seat that answers pings while its disk hangs. A false alarm there refuses writes, so it must be slow.
+
+## Memory
+
+`benches/overload.py` gives three nodes a limit of 2 GiB and one thread for requests, and reports the most that any took. Nothing but the node enforces that limit there.
+
+| Scene, in this order on one cluster | First run, MiB | After the first fix below |
+|---|---|---|
+| 1,500 a second | 411 | 421 |
+| 20,000 a second, of which 1,000 to 1,600 landed | 1,355 | 1,179 |
+| 32 readers of a 200 MiB file | 1,608 | 1,446 |
+| Overload, a reformatting, large reads, `verify`, a backup, a log and a search at once | **2,312** | 1,690 |
+| 200 command lines at a time | 1,321 | Not run |
+
+**An operation kept its pack.** Half of the page faults in the mixed scene were packs being unpacked. A fetched operation was a slice of its pack, so one answer could hold 1,024 packs of a megabyte, outside
+the budget. It is copied now. Another run before that fix peaked at 1,578, so the table alone does not prove that this was the cause.
+
+**Those who waited took the room.** When 4,710 clients lost their connections at once, the cluster never settled: each node went on taking about 10,000 requests a second, and refused even `status` at times. After a restart
+every watcher must list its conflicts again. Each such call held 256 KB of the budget while it waited for 20 MB to work in, so a thousand waiters left room for nobody. All gave up after 5 s, and came again. That weight now counts only against the key's share.
+
+That ended the standstill, and not the storm. Two minutes after the restart, each node was still using a whole core on those lists, and turning calls away. We did not see it settle. Before that fix, landings went on beside it, with the slowest taking 4 to 6 s,
+and memory stayed under 450 MiB. What would close it is notices that outlive a restart, or a catch-up that costs what it returns.
+
+**Not explained.** At rest after an overload, a node with 240 MiB in its caches had 850 to 1,080 MiB. Purging at once gave the lower figure, and huge pages were off, so the rest is fragmentation or weights that are too low.
+
+## Restarts
+
+After 0, 300 and 1,200 restarts, each with a write, `log -n5` took 22, 25 and 16 ms, and a token had 57, 44 and 31 characters (`benches/restarts.py`).

@@ -67,8 +67,11 @@ impl Scheduler {
 
     /// Takes a request in hand, or refuses it at once.
     pub fn admit(&self, key: PublicKey, calls: &[Call]) -> Result<Permit> {
-        let bytes = calls.iter().map(bytes_in_hand).sum();
-        let share = self.shares.take(key, bytes, self.budget.room() / 2).ok_or_else(overloaded)?;
+        let bytes: usize = calls.iter().map(bytes_in_hand).sum();
+        // A sweep takes its memory when it runs. If those that wait held it, they would leave no room for any to run.
+        let sweeps = calls.iter().filter(|call| matches!(call.aim().1, Pace::Sweep | Pace::Survey)).count();
+        let weight = bytes + sweeps * SWEEP_BYTES;
+        let share = self.shares.take(key, weight, self.budget.room() / 2).ok_or_else(overloaded)?;
         let lease = self.budget.try_lease(Need::Small, bytes).ok_or_else(overloaded)?;
         Ok(Permit { _share: share, _lease: lease })
     }
@@ -145,12 +148,24 @@ impl Scheduler {
 fn bytes_in_hand(call: &Call) -> usize {
     match (call.submissions(), call.aim().1) {
         (Some(ops), _) => REQUEST_BYTES + ops.iter().map(|it| 2 * it.op.len() + 1024).sum::<usize>(),
-        (None, Pace::Quick | Pace::Round) => REQUEST_BYTES,
-        (None, Pace::Sweep | Pace::Survey) => SWEEP_BYTES,
+        (None, Pace::Quick | Pace::Round | Pace::Sweep | Pace::Survey) => REQUEST_BYTES,
         (None, Pace::Poll) => POLL_BYTES,
     }
 }
 
 fn overloaded() -> Error {
     error!(Overloaded, "this node has too many requests in hand"; "wait a moment and try again")
+}
+
+#[tokio::test(start_paused = true)]
+async fn thousands_of_waiting_sweeps_leave_room_for_one_to_run() {
+    let scheduler = Scheduler::start(512 << 20, 1);
+    assert_eq!(Call::Status.aim().1, Pace::Sweep);
+    let admit = |client: u16| {
+        let mut key = PublicKey([0; 32]);
+        key.0[..2].copy_from_slice(&client.to_le_bytes());
+        scheduler.admit(key, &[Call::Status])
+    };
+    let _waiting = Vec::from_iter((0..5000).map(admit));
+    assert!(scheduler.room_for_answer(Need::Bulk).await.is_ok());
 }

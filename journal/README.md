@@ -109,5 +109,6 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [An account of every line](account-of-every-line.md) | Checking what clients sign against what users meant |
 | [A second implementation, from the manual alone](second-implementation.md) | Whether the specification says what the code does |
 | [Fuzzing, and hostile clients](fuzzing.md) | Input that could end every node |
+| [What long runs found in format 2](what-the-long-runs-found.md) | Faults that only many seeds and long runs showed |
 | [Planted bugs](planted-bugs.md) | Showing that each check can fail |
 | [The load generator](load-generator.md) | A benchmark that cannot hide a stall |

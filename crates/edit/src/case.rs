@@ -136,7 +136,7 @@ impl<'a> Case<'a> {
         view: &FileView,
         decision: &'d Decision,
     ) -> Result<Option<Treatment<'d>>> {
-        let is_first = view.file == self.view.file;
+        let (is_first, path) = (view.file == self.view.file, &view.last_entry.path);
         let (merged, takes_the_rest) = match decision {
             Decision::File(merged) if is_first => (merged, false),
             Decision::Amend(file, merged) if *file == view.file => (merged, true),
@@ -146,13 +146,7 @@ impl<'a> Case<'a> {
                 if let Some(path) = files.keys().find(|path| is_first && !known.contains(path)) {
                     fail!(Invalid, "{path:?} is not in this conflict"; "give only the files that it names");
                 }
-                let path = &view.last_entry.path;
-                let is_shared =
-                    || self.files().any(|(it, _)| it.file != view.file && it.last_entry.path == *path);
                 match files.get(path) {
-                    Some(_) if is_shared() => {
-                        fail!(Ambiguous, "two files of the change are, or were last, at {path:?}"; "keep a side, or keep all")
-                    }
                     Some(merged) => (merged, false),
                     None if self.others.is_empty() => fail!(Invalid, "no merged file was given"),
                     None => return Ok(None),
@@ -160,6 +154,11 @@ impl<'a> Case<'a> {
             }
             _ => return Ok(None),
         };
+        // Sides are shown by path, so a whole merged file may have lines of both.
+        if !takes_the_rest && self.files().any(|(it, _)| it.file != view.file && it.last_entry.path == *path)
+        {
+            fail!(Ambiguous, "two files of the change are, or were last, at {path:?}"; "keep a side, or keep all");
+        }
         Ok(Some(Treatment::Write { merged, takes_the_rest }))
     }
 }

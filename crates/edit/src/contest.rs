@@ -87,6 +87,12 @@ pub(crate) fn contenders(view: &FileView) -> impl Iterator<Item = &Contender> {
     view.conflicts.iter().flat_map(|conflict| conflict.contenders.iter().chain(&conflict.behind))
 }
 
+/// The edit that a held drop chose, if the view has it. To keep the drop is to keep that edit.
+pub fn chosen_by<'a>(view: &'a FileView, drop: &Contender) -> Option<&'a Contender> {
+    let known = |source: &SourceIx| contenders(view).find(|each| each.source == *source);
+    drop.keeps.iter().filter(|_| drop.proposal == Proposal::Drop && !drop.in_tree).find_map(known)
+}
+
 pub(crate) fn in_tree(conflict: &Conflict) -> impl Iterator<Item = &Contender> {
     conflict.contenders.iter().take_while(|each| each.in_tree)
 }

@@ -12,8 +12,8 @@ use rustc_hash::FxHashSet;
 
 use crate::blend::Blend;
 use crate::contest::{
-    Contest, contenders, copied_lines, ends, find_conflict, has_hunks, in_tree, require_sides, sides,
-    with_sides,
+    Contest, chosen_by, contenders, copied_lines, ends, find_conflict, has_hunks, in_tree, require_sides,
+    sides, with_sides,
 };
 use crate::draft::has_lines;
 use crate::hunks::require_whole;
@@ -134,7 +134,7 @@ impl Draft {
         let conflict = find_conflict(case.view, case.id)?;
         match conflict.kind {
             ConflictKind::PathTaken => self.apart(|draft| draft.decide_path(case, conflict, decision)),
-            ConflictKind::DeletedAndEdited => self.decide_deleted(case.view, conflict, decision),
+            ConflictKind::DeletedAndEdited => self.decide_deleted(case, conflict, decision),
             ConflictKind::HeldChange | ConflictKind::PendingChange => {
                 self.apart(|draft| draft.decide_change(case, decision))
             }
@@ -196,8 +196,7 @@ impl Draft {
             return Ok(());
         }
         // To keep a lost drop is to keep what it chose, or else to be without what it dropped.
-        let known = |source: &SourceIx| contenders(view).find(|each| each.source == *source);
-        let chosen = kept.keeps.iter().find_map(known).filter(|_| kept.proposal == Proposal::Drop);
+        let chosen = chosen_by(view, kept);
         match (&chosen.unwrap_or(kept).proposal, kept.track) {
             // It is as that contender wanted, and deleting it again would close a conflict that nobody has shown.
             (Proposal::Name(None), _) if view.entry.is_none() => {
@@ -267,7 +266,8 @@ impl Draft {
             }
             Treatment::Write { merged, takes_the_rest } => {
                 require_whole(view)?;
-                let shown = Vec::from_iter(held.iter().chain(&rivals).copied());
+                let chosen = held.iter().filter_map(|each| chosen_by(view, each));
+                let shown = Vec::from_iter(held.iter().chain(&rivals).copied().chain(chosen));
                 blend.write(merged, &shown, Vec::new())?;
                 if *takes_the_rest {
                     passed = blend.take_the_rest(held)?;

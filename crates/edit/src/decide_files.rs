@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 use crate::blend::Blend;
 use crate::case::{Implied, held_name};
 use crate::contest::{Contest, ends, has_hunks, has_rivals, in_tree, require_sides};
-use crate::decide::{Treatment, find_contender};
+use crate::decide::{Treatment, find_contender, lines_by};
 use crate::draft::has_lines;
 use crate::hunks::{FileDraft, require_whole};
 use crate::line::{Line, ids, is_opaque, join, lines_of};
@@ -19,10 +19,11 @@ use crate::{Case, Decision, Draft, Left};
 impl Draft {
     pub(crate) fn decide_deleted(
         &mut self,
-        view: &FileView,
+        case: &Case,
         conflict: &Conflict,
         decision: &Decision,
     ) -> Result<()> {
+        let view = case.view;
         let restore = match (decision, only_file(view, decision)?) {
             (Decision::Keep(kept), _) => !find_contender(view, &conflict.contenders, *kept)?.in_tree,
             (Decision::Drop, _) => false,
@@ -36,10 +37,17 @@ impl Draft {
         if restore {
             return self.revive(view);
         }
-        let unseen =
-            FxHashSet::from_iter(conflict.contenders.iter().map(|each| view.source(each.source).edit));
+        let edits = conflict.contenders.iter().filter(|each| !each.in_tree);
+        let unseen = FxHashSet::from_iter(edits.clone().map(|each| view.source(each.source).edit));
+        // A delete cannot leave one of them open.
+        if case.covered.is_some_and(|covered| unseen.iter().any(|edit| !covered.contains(edit))) {
+            fail!(Invalid, "the file has been edited again"; "look at the conflict, then decide again");
+        }
+        // A decision or an undo brings lines that others wrote.
+        let brought =
+            FxHashSet::from_iter(edits.flat_map(|each| lines_by(view, each)).filter_map(|it| it.id()));
         let mut lines = lines_of(view, &view.lines);
-        lines.retain(|line| line.id().is_some_and(|(writer, _)| unseen.contains(&writer)));
+        lines.retain(|line| line.id().is_some_and(|id| unseen.contains(&id.0) || brought.contains(&id)));
         self.account.remove(view, &lines);
         self.file(view).name(view, None, &[])
     }

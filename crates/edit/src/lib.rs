@@ -38,7 +38,7 @@ pub use beside::{changes_beside, first_disturbed};
 pub use case::{Case, Implied, held_name, other_files};
 pub use check::Why;
 pub use chunk::{Chunks, is_binary, is_blob, lacks_lines};
-pub use contest::{is_written_merge, only_adds};
+pub use contest::{chosen_by, is_written_merge, only_adds};
 pub use decide::{Decision, Versions, edits_to_merge, lines_needed, versions};
 pub use diff::{Change, diff, diff_lines};
 pub use draft::Draft;

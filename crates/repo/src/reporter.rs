@@ -8,7 +8,7 @@ use ogv_core::{
     ConflictId, ConflictKind, Entry, FileView, Hash, Lines, Mode, OpId, Proposal, Signed, Source,
 };
 use ogv_core::{TrackKind, split_lines};
-use ogv_edit::{Implied, held_name, is_binary, only_adds};
+use ogv_edit::{Implied, chosen_by, held_name, is_binary, only_adds};
 
 use crate::reading::Reading;
 use crate::report::{CONTEXT, Conflict, Contender, Credit, Proposes, Side, Suggested};
@@ -154,6 +154,25 @@ impl Reporter<'_> {
                 Vec::from_iter(made.settles.iter().map(OpId::short)).join(", ")
             ));
         }
+        // Keeping a drop keeps what it chose, which may be no contender here, or may have been settled.
+        let is_listed = |it: &ogv_core::Contender| {
+            view.conflict(self.id)
+                .is_some_and(|own| own.contenders.iter().any(|each| each.source == it.source))
+        };
+        let chosen = chosen_by(view, each).filter(|it| match it.proposal {
+            Proposal::Name(_) => !each.settles.is_empty(),
+            Proposal::Hunks(_) | Proposal::Omitted => !it.in_tree && !is_listed(it),
+            _ => false,
+        });
+        let chosen = chosen.filter(|_| kind.track().is_some());
+        if let (Some(chosen), Some(does)) = (chosen, &mut made.does) {
+            *does += &format!(", and to keep {}", view.source(chosen.source).edit.op.short());
+            match &chosen.proposal {
+                Proposal::Name(Some(entry)) => *does += &format!(", {}", naming(entry)),
+                Proposal::Name(None) => *does += ", which deletes the file",
+                _ => {}
+            }
+        }
         if let Some((_, before)) =
             self.reading.and_then(|it| it.retyped).filter(|(op, _)| *op == source.edit.op)
         {
@@ -165,7 +184,7 @@ impl Reporter<'_> {
         let is_moved_onto_another = || {
             !each.in_tree && !view.gaps.is_empty() && view.file == reading.view.file && tree.file != view.file
         };
-        made.sides = match &each.proposal {
+        made.sides = match &chosen.unwrap_or(each).proposal {
             // The lines of a new file would stand in place of those of the file that has its path.
             Proposal::Hunks(sides) if view.gaps.is_empty() => {
                 let now = if view.file == reading.view.file { tree } else { view };

@@ -1,9 +1,10 @@
 //! A decision changes what was shown and nothing else, and every line keeps its writer.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::TryStreamExt;
-use ogv_client::report::Suggested;
+use ogv_client::report::{Conflict, Suggested};
 use ogv_client::{Choice, Happened, Remedy, Sight, Watching, Wish};
 use ogv_core::*;
 use ogv_edit::Grain;
@@ -360,6 +361,78 @@ fn a_merged_file_is_not_written_to_two_files_that_have_had_its_path() {
         let merged = Choice::Files([("f".into(), lines("a b2").into())].into());
         let refusal = world.by('D').choose(&world.only_conflict().await.seen, merged, "").await.unwrap_err();
         assert_eq!((refusal.code, &*world.tree().await), (Code::Ambiguous, "f: a@A"));
+    })
+}
+
+#[test]
+fn an_overruled_drop_shows_the_lines_that_it_chose() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "top old end")]).await;
+        let earlier = world.plan('B', [splice(&f, 1..2, "b")]).await;
+        world.clock.fetch_add(500, Relaxed);
+        world.land('A', [splice(&f, 1..2, "a")]).await;
+        let deeper = world.plan('C', [splice(&world.read("f").await, 1..2, "c")]).await;
+        world.clock.fetch_sub(400, Relaxed);
+        assert!(!world.race(world.by('B'), earlier).await.unwrap().held);
+        let late = world.by('D').plan_decision(&world.only_conflict().await.seen, keep("B")).await.unwrap();
+        assert!(!world.race(world.by('C'), deeper).await.unwrap().held);
+        world.decide('E', Choice::Drop).await;
+        assert!(world.race(world.by('D'), late).await.unwrap().held);
+
+        assert_eq!(held_text(&world.only_conflict().await), "b\n");
+        world.decide('E', Choice::File(lines("top c b end").into())).await;
+        assert_eq!(world.blame("f").await, "top c@C b@B end");
+    })
+}
+
+#[test]
+fn an_overruled_drop_shows_the_delete_that_it_chose() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        for (who, wish) in [('A', Wish::Delete), ('B', Wish::Move("g".into()))] {
+            let mut plan = world.plan(who, [to(&f, wish)]).await;
+            plan.each_file = true;
+            world.by(who).land(plan, "").await.unwrap();
+        }
+        let late = world.by('D').plan_decision(&world.only_conflict().await.seen, keep("A")).await.unwrap();
+        world.decide('C', keep("B")).await;
+        world.land('C', [splice(&world.read("g").await, 1..1, "2")]).await;
+        assert!(world.race(world.by('D'), late).await.unwrap().held);
+
+        let drop = world.only_conflict().await.contenders.pop().unwrap();
+        assert!(drop.does.unwrap().ends_with("which deletes the file"));
+        assert_eq!(drop.sides[0].base.as_deref(), Some(&b"1\n2\n"[..]));
+    })
+}
+
+#[test]
+fn deleting_again_covers_and_names_the_lines_that_a_decision_has_brought() {
+    run(async |world| {
+        contest(&world).await;
+        let all = world.by('C').plan_decision(&world.only_conflict().await.seen, Choice::All).await.unwrap();
+        let edit = world.plan('C', [splice(&world.read("f").await, 6..6, "c")]).await;
+        world.land('E', [to(&world.read("f").await, Wish::Delete)]).await;
+        world.race(world.by('C'), edit).await.unwrap();
+        let is_deleted = |it: &Conflict| it.kind == ConflictKind::DeletedAndEdited;
+        let seen = world.open().await.into_iter().find(is_deleted).unwrap().seen;
+        world.race(world.by('C'), all).await.unwrap();
+        assert!(!world.by('D').choose(&seen, keep("E"), "").await.unwrap().saved);
+
+        let landed = world.decide('D', keep("E")).await;
+        let losers = BTreeSet::from_iter(landed.removed.iter().map(|it| &it.credit.author[..]));
+        assert_eq!(losers, ["B", "C"].into());
+    })
+}
+
+#[test]
+fn one_merged_file_is_refused_for_a_change_that_replaces_a_file() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        world.land('A', [put(&f, "1 a")]).await;
+        assert!(world.land('B', [to(&f, Wish::Delete), create("f", "b\n")]).await.held);
+        let merged = Choice::File(lines("a b").into());
+        let refusal = world.by('D').choose(&world.only_conflict().await.seen, merged, "").await.unwrap_err();
+        assert_eq!((refusal.code, &*world.tree().await), (Code::Ambiguous, "f: 1 a@A"));
     })
 }
 

@@ -49,8 +49,8 @@ impl Draft {
         let remade = BTreeSet::from_iter(claimed.flat_map(|(.., edit)| edit.settles()));
         let mut named = FileDraft::default();
         for (_, &(dropped, signed, edit)) in found.iter().filter(|(id, _)| !remade.contains(id)) {
-            let change =
-                undone.get(&view.source(dropped.by).edit.op).copied().filter(|_| signed.op.is_claimed());
+            let dropper = undone.get(&view.source(dropped.by).edit.op).copied();
+            let change = dropper.filter(|_| signed.op.is_claimed()).map(|it| change_of(signed).unwrap_or(it));
             if let Some(edit) = again(view, &mut named, dropped, edit) {
                 self.reopened.entry(change).or_default().push(edit);
             }
@@ -58,6 +58,13 @@ impl Draft {
         self.receipts.extend(named.receipts);
         Ok(())
     }
+}
+
+/// The change that a claim belongs to, unless it is in parts, which do not name theirs.
+fn change_of(signed: &Signed) -> Option<OpId> {
+    let claim = signed.op.claim()?;
+    let first = claim.first.map_or(signed.id, |age| age.first);
+    claim.lists.iter().all(|it| it.op == first).then_some(first)
 }
 
 /// `None` for a drop, and for an edit of a file that never was.

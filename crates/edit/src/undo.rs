@@ -26,6 +26,7 @@ struct Undo<'a> {
     /// The held edits that a decision took, and that only carried the lines of others, which stay: lost decisions,
     /// and what an undo opened again.
     copiers: BTreeSet<SourceIx>,
+    operations: &'a BTreeMap<OpId, Signed>,
 }
 
 /// The held edits that a decision took, and that add only the lines of others.
@@ -39,7 +40,34 @@ fn taken_copies(view: &FileView) -> impl Iterator<Item = &Traced> {
 /// The operations that [`Draft::undo`] needs for this file.
 pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = OpId> {
     let sources = reopened(view, undone).map(|it| it.source).chain(taken_copies(view).map(|it| it.source));
-    sources.map(|source| view.source(source).edit.op)
+    let makers = returned(view).into_iter().flat_map(|(_, makers)| makers);
+    sources.chain(makers).map(|source| view.source(source).edit.op)
+}
+
+fn ids_of<'a>(view: &'a FileView, runs: &'a [Span<SourceIx>]) -> impl Iterator<Item = LineId> + 'a {
+    runs.iter().flat_map(|run| (run.start..run.start + run.count).map(|it| (view.source(run.edit).edit, it)))
+}
+
+/// The lines that an edit puts in or takes out, without those that it only keeps or moves.
+fn net<'a>(view: &'a FileView, edit: &'a Traced) -> [FxHashSet<LineId>; 2] {
+    let added = FxHashSet::from_iter(edit.hunks.iter().flat_map(|hunk| ids_of(view, &hunk.added)));
+    let removed = FxHashSet::from_iter(edit.hunks.iter().flat_map(|hunk| ids_of(view, &hunk.removed)));
+    [&added - &removed, &removed - &added]
+}
+
+/// The standing lines that were out of the file at some time, as the trace shows: a traced edit removed them, or a
+/// traced decision brought them back. Each is given by its place, with the makers of the gaps above and below it.
+fn returned(view: &FileView) -> Vec<(usize, [SourceIx; 2])> {
+    let mut were_out = FxHashSet::default();
+    for edit in view.trace.iter().flat_map(|trace| &trace.edits).filter(|edit| edit.taken_by.is_none()) {
+        let [added, removed] = net(view, edit);
+        let own = view.source(edit.source).edit;
+        were_out
+            .extend(added.into_iter().filter(|id| !edit.settles.is_empty() && id.0 != own).chain(removed));
+    }
+    let makers = || view.gaps.iter().flat_map(|run| std::iter::repeat_n(run.edit, run.count as usize));
+    let lines = ids_of(view, &view.lines.origins).zip(makers().zip(makers().skip(1))).enumerate();
+    lines.filter(|(_, (id, _))| were_out.contains(id)).map(|(at, (_, makers))| (at, makers.into())).collect()
 }
 
 /// Whether undoing in a view that has its trace takes the whole file. Taking back a move does not.
@@ -71,7 +99,7 @@ impl Draft {
         let lost = trace.edits.iter().filter(|it| it.taken_by.is_some() && !it.settles.is_empty());
         let copiers =
             lost.chain(taken_copies(view).filter(is_opened_again)).map(|edit| edit.source).collect();
-        let (undo, left) = (Undo { view, trace, undone, copiers }, self.account.left.len());
+        let (undo, left) = (Undo { view, trace, undone, copiers, operations }, self.account.left.len());
         // A file that was never in the tree has only held edits.
         if !view.gaps.is_empty() {
             self.undo_applied(&undo)?;
@@ -96,6 +124,7 @@ impl Draft {
         let view = undo.view;
         let mut lines = Lines::new(undo);
         undo.trace.edits.iter().rev().for_each(|edit| lines.take_back(edit));
+        lines.guard_the_returned();
         let restores = lines.shown.values().any(|place| matches!(place, Place::Gone(_)));
         let (mut rewrite, mut left, is_emptied) = lines.finish();
         let lost = undo.trace.edits.iter().filter(|edit| !edit.settles.is_empty());
@@ -175,6 +204,12 @@ impl<'a> Undo<'a> {
         self.undone.contains_key(&self.view.source(source).edit.op)
     }
 
+    fn is_decision(&self, source: SourceIx) -> bool {
+        let EditId { op, index } = self.view.source(source).edit;
+        let edit = self.operations.get(&op).and_then(|signed| signed.op.edits().get(index as usize));
+        edit.is_some_and(|edit| !edit.settles().is_empty())
+    }
+
     /// A decision that only put undone edits in the tree goes with them.
     fn covers(&self, edit: &Traced) -> bool {
         let own = self.view.source(edit.source).edit;
@@ -250,6 +285,8 @@ struct Lines<'a> {
     rewritten: BTreeSet<(u32, SourceIx)>,
     /// The gaps where a line cannot come back, as what replaced it is gone.
     lacking: BTreeMap<LineId, Option<u32>>,
+    /// The places of the lines that stay although a decision that is taken back had brought them back.
+    spared: Vec<u32>,
 }
 
 impl<'a> Lines<'a> {
@@ -280,14 +317,47 @@ impl<'a> Lines<'a> {
             covered,
             rewritten: BTreeSet::new(),
             lacking: BTreeMap::new(),
+            spared: Vec::new(),
         }
     }
 
     fn ids(&self, runs: &'a [Span<SourceIx>]) -> impl Iterator<Item = LineId> + use<'a> {
-        let view = self.undo.view;
-        runs.iter().flat_map(|run| {
-            (run.start..run.start + run.count).map(|number| (view.source(run.edit).edit, number))
-        })
+        ids_of(self.undo.view, runs)
+    }
+
+    /// A line can be in the file for two reasons: a decision brought it back, and the edit that had removed it was
+    /// undone. That undo has nothing to put in, so it spends the line's gaps, and the line then outlives the decision.
+    fn guard_the_returned(&mut self) {
+        let (undo, view) = (self.undo, self.undo.view);
+        let (mut removed, mut by_undone, mut by_others) =
+            <(FxHashSet<_>, FxHashSet<_>, FxHashSet<_>)>::default();
+        for edit in undo.trace.edits.iter().filter(|edit| self.covered.contains(&edit.source)) {
+            let [added, gone] = net(view, edit);
+            let settled = BTreeSet::from_iter(edit.settles.iter().map(|it| view.source(it.source).edit));
+            let restored = added.into_iter().filter(|id| !settled.is_empty() && !settled.contains(&id.0));
+            if undo.is_undone(edit.source) { &mut by_undone } else { &mut by_others }.extend(restored);
+            removed.extend(gone);
+        }
+        for (at, makers) in returned(view) {
+            let line = self.rewrite.standing[at].id();
+            let Some(id) = line.filter(|id| !undo.undone.contains_key(&id.0.op)) else { continue };
+            if makers.iter().any(|maker| self.covered.contains(maker)) {
+                continue;
+            }
+            let is_decided = makers.iter().any(|&maker| undo.is_decision(maker));
+            let is_marked = makers[0] == makers[1] && !is_decided;
+            match self.shown.get(&id) {
+                Some(Place::Standing(_)) if is_decided && removed.contains(&id) => {
+                    self.rewrite.spend(at as u32..at as u32 + 1)
+                }
+                // Where later edits have hidden whether there was a mark, only an undo of the decision itself removes it.
+                None if by_others.contains(&id) || is_marked && by_undone.contains(&id) => {
+                    self.shown.insert(id, Place::Standing(at));
+                    self.spared.push(at as u32);
+                }
+                _ => {}
+            }
+        }
     }
 
     fn take_back(&mut self, edit: &'a Traced) {
@@ -329,6 +399,10 @@ impl<'a> Lines<'a> {
                     Some(place) if is_due && (own.is_some() || edit.taken_by.is_none()) => {
                         _ = self.shown.insert(id, place)
                     }
+                    // It was there before the undone edits, and is there after them.
+                    _ if self.standing.contains_key(&id) => {
+                        _ = self.shown.insert(id, Place::Standing(self.standing[&id]))
+                    }
                     _ => {
                         is_whole = false;
                         match last {
@@ -336,11 +410,10 @@ impl<'a> Lines<'a> {
                                 .lacking
                                 .extend(edit.taken_by.is_none().then(|| (id, Some(self.gone[at].1.at)))),
                             // It replaced a held line, and so a decision that took both never put that in the tree.
-                            None if is_due => {
+                            None => {
                                 let at = new.iter().find_map(|id| self.standing.get(id));
                                 self.lacking.insert(id, at.map(|&at| at as u32));
                             }
-                            None => {}
                         }
                         self.rewritten
                             .extend(last.filter(|_| new.is_empty()).and_then(|at| self.rewriter(at)));
@@ -402,6 +475,11 @@ impl<'a> Lines<'a> {
             };
             (undo.left(at, reason), None)
         });
-        (self.rewrite, left.chain(lacking).collect(), self.shown.is_empty())
+        let spared = self.spared.iter().map(|&at| {
+            let reason =
+                format!("line {} stays, as the edit that had removed it may have been undone too", at + 1);
+            (undo.left(Some(at), reason), None)
+        });
+        (self.rewrite, left.chain(lacking).chain(spared).collect(), self.shown.is_empty())
     }
 }

@@ -212,6 +212,15 @@ impl Client {
             let needed = views.iter().flat_map(|view| needs_operations(view, &chosen.ops));
             let operations = client.by_id(needed.collect()).await?;
             views.iter().try_for_each(|view| draft.undo(view, &chosen.ops, &operations))?;
+            // An undo holds a dropped new file again as another file, with its lines credited to their writer.
+            let dropped = views.iter().filter(|view| settler(view).is_some());
+            let dropped = BTreeSet::from_iter(dropped.map(|view| view.last_entry.path.clone()));
+            for (file, path) in client.occupants(dropped.clone(), &BTreeSet::new(), 1).await? {
+                if dropped.contains(&path) && !chosen.files.contains_key(&file) {
+                    chosen.files.insert(file, Vec::new());
+                    todo.push(file);
+                }
+            }
             let takers = BTreeSet::from_iter(
                 views.iter().filter_map(|view| taker(view, &chosen)).filter(|&it| decisions.insert(it)),
             );
@@ -310,10 +319,14 @@ impl Client {
 
 /// The operation that may have carried the lines of a file into another, if the chosen ones wrote in it.
 fn taker(view: &FileView, chosen: &Chosen) -> Option<OpId> {
-    let created = view.fates.iter().find_map(|(edit, fate)| match fate {
+    let deleter = (view.entry.is_none() && !view.gaps.is_empty()).then(|| view.source(view.named_by).edit.op);
+    settler(view).or(deleter).filter(|op| !chosen.ops.contains_key(op))
+}
+
+/// The operation that settled the creation of a file, if that is among the chosen ones.
+fn settler(view: &FileView) -> Option<OpId> {
+    view.fates.iter().find_map(|(edit, fate)| match fate {
         Fate::Settled(by) if *edit == view.file.0 => Some(by.op),
         _ => None,
-    });
-    let deleter = (view.entry.is_none() && !view.gaps.is_empty()).then(|| view.source(view.named_by).edit.op);
-    created.or(deleter).filter(|op| !chosen.ops.contains_key(op))
+    })
 }

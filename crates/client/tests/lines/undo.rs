@@ -162,3 +162,73 @@ fn undoing_a_merge_that_lost_and_was_kept_says_what_stays() {
         assert!(left.iter().any(|it| it.reason.contains("decided again by D")), "{left:?}");
     })
 }
+
+#[test]
+fn a_line_that_a_decision_and_an_undo_both_brought_back_outlives_the_decision() {
+    for undoes_the_decision in [false, true] {
+        run_in_both_formats(async |world| {
+            let [f] = world.start_with([("f", "1 old 2")]).await;
+            let remover = world.land('A', [put(&f, "1 2")]).await;
+            let held = world.land('B', [put(&f, "1 b old 2")]).await;
+            let decision = world.decide('C', ogv_client::Choice::File(lines("1 b old 2").into())).await;
+            world.undo(remover.op).await;
+            let left = world.undo(if undoes_the_decision { decision.op } else { held.op }).await.left;
+            assert_eq!(world.blame("f").await, "1 old 2");
+            assert!(left.iter().any(|it| it.reason.contains("line 3 stays")), "{left:?}");
+        })
+    }
+}
+
+#[test]
+fn a_line_that_only_a_decision_brought_back_goes_with_it() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 old 2")]).await;
+        world.land('A', [put(&f, "1 2")]).await;
+        let held = world.land('B', [put(&f, "1 b old 2")]).await;
+        world.decide('C', ogv_client::Choice::File(lines("1 b old 2").into())).await;
+        assert!(world.undo(held.op).await.left.is_empty());
+        assert_eq!(world.blame("f").await, "1 2");
+    })
+}
+
+#[test]
+fn deleting_a_file_again_holds_what_a_merge_has_written_in_it() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "old 1")]).await;
+        world.land('A', [put(&f, "a 1")]).await;
+        world.land('D', [put(&f, "d 1")]).await;
+        let delete = world.land('B', [to(&world.read("f").await, Wish::Delete)]).await;
+        world.now().await;
+        world.by('D').undo(ogv_client::Undone::Operation(delete.op), "").await.unwrap();
+        world.decide('C', ogv_client::Choice::File(lines("merged 1").into())).await;
+        world.undo_author("D").await.unwrap();
+        assert!(held_text(&world.only_conflict().await).contains("merged"));
+    })
+}
+
+#[test]
+fn two_dropped_changes_are_held_again_as_two() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2 3 4")]).await;
+        world.land('A', [put(&f, "a 2 3 a")]).await;
+        world.land('B', [put(&f, "b 2 3 4"), crate::world::create("g", "b\n")]).await;
+        world.land('B', [put(&f, "1 2 3 b"), crate::world::create("h", "b\n")]).await;
+        let dropped = world.undo_author("B").await.unwrap();
+        world.undo(dropped.op).await;
+        assert_eq!(world.open().await.len(), 2);
+    })
+}
+
+#[test]
+fn undoing_an_author_finds_a_new_file_that_was_dropped_held_again_and_kept() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        world.land('A', [put(&f, "a")]).await;
+        world.land('B', [put(&f, "b"), crate::world::create("g", "b\n")]).await;
+        let dropped = world.decide('C', ogv_client::Choice::Drop).await;
+        world.undo(dropped.op).await;
+        world.decide('C', ogv_client::Choice::All).await;
+        world.undo_author("B").await.unwrap();
+        assert!(!world.tree().await.contains("@B"), "{}", world.tree().await);
+    })
+}

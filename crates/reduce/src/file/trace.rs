@@ -49,6 +49,7 @@ impl Reading<'_> {
     pub fn trace(&mut self, ops: &[OpId], sources: &mut Sources) -> Result<Trace> {
         let (mut trace, mut follower) = (Trace::default(), Follower::default());
         let (mut own, mut first_name) = (Set::default(), self.named_by);
+        let asked = BTreeSet::from_iter(ops);
         for kind in TrackKind::BOTH {
             let reader = self.reader(kind);
             for (edit, taken_by) in reader.traced(ops)? {
@@ -56,7 +57,8 @@ impl Reading<'_> {
                 match kind {
                     _ if taken_by.is_some() => {}
                     TrackKind::Content => {
-                        own.insert(edit);
+                        // The decision that took one of them is another's work, and may have lines of its own.
+                        own.extend(asked.contains(&reader.header(edit)?.source.edit.op).then_some(edit));
                         follower.start(reader, edit)?;
                     }
                     TrackKind::Name => first_name = first_name.min(edit),

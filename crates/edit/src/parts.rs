@@ -171,7 +171,8 @@ impl Draft {
     fn marked<'a>(&self, about: &'a About, is_claimed: bool) -> Cow<'a, About> {
         let mut about = Cow::Borrowed(about);
         if !self.reopened.is_empty() && (is_claimed || self.reopened.keys().any(Option::is_some)) {
-            let mark = Hash::of(&codec::encode(&(about.stamp, &self.reopened))).short();
+            let all = (about.stamp, &self.reopened, Vec::from_iter(self.edits()));
+            let mark = Hash::of(&codec::encode(&all)).short();
             about.to_mut().labels.insert(UNDO_LABEL.into(), mark);
         }
         about

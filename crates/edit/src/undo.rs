@@ -124,7 +124,7 @@ impl Draft {
         let view = undo.view;
         let mut lines = Lines::new(undo);
         undo.trace.edits.iter().rev().for_each(|edit| lines.take_back(edit));
-        lines.guard_the_returned();
+        let mut exposed = lines.guard_the_returned();
         let restores = lines.shown.values().any(|place| matches!(place, Place::Gone(_)));
         let (mut rewrite, mut left, is_emptied) = lines.finish();
         let lost = undo.trace.edits.iter().filter(|edit| !edit.settles.is_empty());
@@ -133,6 +133,8 @@ impl Draft {
             left.push((undo.left(None, reason), Some(view.source(by).clone())));
         }
         let (entry, delete) = undo.name(&mut left);
+        exposed.retain(|_| view.entry.is_some());
+        exposed.extend(undo.closed_edits());
         // A file goes with its creator's lines, and so does one that a decision made of them.
         let is_theirs = undo.is_undone(0) || !rewrite.is_empty() && view.carried.iter().any(|it| it.by == 0);
         let goes = is_theirs && is_emptied;
@@ -172,9 +174,14 @@ impl Draft {
                 let editors =
                     edited.flat_map(|it| &it.contenders).filter(|each| !each.in_tree).map(|each| each.source);
                 let (own, others): (Vec<_>, Vec<_>) = editors.partition(|&each| undo.is_undone(each));
-                if view.entry.is_some() || !own.is_empty() || !is_last && !unseen.is_empty() {
+                exposed.retain(|maker| !goes && !unseen.contains(maker));
+                if view.entry.is_some()
+                    || !own.is_empty()
+                    || !is_last && !unseen.is_empty()
+                    || !exposed.is_empty()
+                {
                     // Deleting it again closes the conflict only for the edits that are undone.
-                    let unseen = [unseen, &others].concat();
+                    let unseen = [unseen, &others, &exposed].concat();
                     self.file(view).name(view, None, &[])?;
                     self.file(view).unsee(view, &unseen);
                     self.tolerant.extend((!unseen.is_empty()).then_some(view.file));
@@ -225,6 +232,15 @@ impl<'a> Undo<'a> {
 
     fn left(&self, line: Option<u32>, reason: String) -> Left {
         Left { path: self.view.last_entry.path.clone(), line, reason }
+    }
+
+    /// The edits of a deleted file whose conflict an undone change closed, by deleting the file again.
+    fn closed_edits(&self) -> impl Iterator<Item = SourceIx> {
+        let deletes = self.trace.names.rsplit(|named| !named.deletes).next().unwrap_or_default();
+        let closings = deletes.windows(2).filter(|pair| self.is_undone(pair[1].source));
+        let closed =
+            closings.flat_map(|pair| pair[0].unseen.iter().filter(|it| !pair[1].unseen.contains(it)));
+        closed.copied().filter(|&edit| !self.is_undone(edit))
     }
 
     /// The path and the mode, each as the last change that stays left it; or else the delete that stays.
@@ -327,7 +343,10 @@ impl<'a> Lines<'a> {
 
     /// A line can be in the file for two reasons: a decision brought it back, and the edit that had removed it was
     /// undone. That undo has nothing to put in, so it spends the line's gaps, and the line then outlives the decision.
-    fn guard_the_returned(&mut self) {
+    ///
+    /// Gives the makers of the gaps beside the lines that such a decision put in and that stay. No delete that is
+    /// older than the decision has seen those lines.
+    fn guard_the_returned(&mut self) -> Vec<SourceIx> {
         let (undo, view) = (self.undo, self.undo.view);
         let (mut removed, mut by_undone, mut by_others) =
             <(FxHashSet<_>, FxHashSet<_>, FxHashSet<_>)>::default();
@@ -338,9 +357,13 @@ impl<'a> Lines<'a> {
             if undo.is_undone(edit.source) { &mut by_undone } else { &mut by_others }.extend(restored);
             removed.extend(gone);
         }
+        let mut unseen = Vec::new();
         for (at, makers) in returned(view) {
             let line = self.rewrite.standing[at].id();
             let Some(id) = line.filter(|id| !undo.undone.contains_key(&id.0.op)) else { continue };
+            if self.shown.contains_key(&id) && (by_undone.contains(&id) || by_others.contains(&id)) {
+                unseen.extend(makers);
+            }
             if makers.iter().any(|maker| self.covered.contains(maker)) {
                 continue;
             }
@@ -358,6 +381,7 @@ impl<'a> Lines<'a> {
                 _ => {}
             }
         }
+        unseen
     }
 
     fn take_back(&mut self, edit: &'a Traced) {

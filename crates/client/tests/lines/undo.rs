@@ -232,3 +232,36 @@ fn undoing_an_author_finds_a_new_file_that_was_dropped_held_again_and_kept() {
         assert!(!world.tree().await.contains("@B"), "{}", world.tree().await);
     })
 }
+
+#[test]
+fn an_edit_of_a_deleted_file_is_held_again_after_a_later_decision_too() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2 3 4")]).await;
+        let edits =
+            [world.plan('B', [put(&f, "b 2 3 4")]).await, world.plan('C', [put(&f, "1 2 3 c")]).await];
+        world.land('A', [to(&f, Wish::Delete)]).await;
+        for (who, plan) in ['B', 'C'].into_iter().zip(edits) {
+            world.race(world.by(who), plan).await.unwrap();
+        }
+        let closed = world.undo_author("C").await.unwrap();
+        world.decide('D', ogv_client::Choice::Drop).await;
+        world.undo(closed.op).await;
+        assert_eq!(held_text(&world.only_conflict().await), "c\n");
+    })
+}
+
+#[test]
+fn deleting_a_file_again_holds_the_lines_that_the_delete_had_not_seen() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        world.land('D', [put(&f, "1 d")]).await;
+        world.land('B', [put(&f, "1 b")]).await;
+        let kept = world.decide('C', ogv_client::Choice::All).await;
+        world.now().await;
+        world.by('A').undo(ogv_client::Undone::Operation(kept.op), "").await.unwrap();
+        world.land('D', [to(&world.read("f").await, Wish::Delete)]).await;
+        world.decide('A', ogv_client::Choice::All).await;
+        world.undo_author("A").await.unwrap();
+        assert!(held_text(&world.only_conflict().await).contains('b'));
+    })
+}

@@ -116,7 +116,11 @@ impl Draft {
         let held = contest.all().map(|(each, _)| each).filter(|each| undo.is_undone(each.source));
         let applied = BTreeSet::from_iter(trace.edits.iter().map(|it| view.source(it.source).edit.op));
         let held = held.filter(|each| is_whole || !applied.contains(&view.source(each.source).edit.op));
-        self.drop_all(view, &Vec::from_iter(held), &[]);
+        let held = Vec::from_iter(held);
+        // Such an edit strikes out held lines. As a claim, its drop cannot be overruled by a decision that takes it unaware.
+        self.file(view).is_claimed |=
+            held.iter().any(|it| !it.builds_on.is_empty() || !it.settles.is_empty());
+        self.drop_all(view, &held, &[]);
         Ok(())
     }
 

@@ -68,6 +68,7 @@ impl Client {
     /// Adds a decision to a plan that does not change its files yet.
     pub async fn add_decision(&self, plan: &mut Plan, seen: &Seen, choice: Choice) -> Result<()> {
         let mut reading = self.as_seen(seen).await?;
+        self.refuse_half_a_change(&reading).await?;
         let decision = self.decision(&reading, choice).await?;
         if let Decision::Keep(kept) = decision
             && contenders(&reading)
@@ -217,9 +218,7 @@ impl Client {
         message: &str,
     ) -> Result<Landed> {
         let first = if let Decision::Keep(kept) = decision { vec![kept.op] } else { Vec::new() };
-        let mut plan = Plan::default();
-        plan.decide(Arc::new(self.read_conflict(file, conflict, first).await?.0), decision.clone())?;
-        self.land(plan, message).await
+        self.decide_read(self.read_conflict(file, conflict, first).await?.0, decision, message).await
     }
 
     /// Closes a conflict as it stood in `view`, a whole file from [`Client::conflicts`].
@@ -230,8 +229,13 @@ impl Client {
         decision: &Decision,
         message: &str,
     ) -> Result<Landed> {
+        self.decide_read(self.reading_of(view.clone(), conflict).await?, decision, message).await
+    }
+
+    async fn decide_read(&self, reading: Reading, decision: &Decision, message: &str) -> Result<Landed> {
+        self.refuse_half_a_change(&reading).await?;
         let mut plan = Plan::default();
-        plan.decide(Arc::new(self.reading_of(view.clone(), conflict).await?), decision.clone())?;
+        plan.decide(Arc::new(reading), decision.clone())?;
         self.land(plan, message).await
     }
 

@@ -4,6 +4,7 @@ mod feeds;
 mod layouts;
 mod levels;
 mod losses;
+mod splits;
 mod stalls;
 
 use std::time::Duration;

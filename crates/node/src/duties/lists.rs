@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use ogv_core::api::{Notice, NoticeCursor, Subject, Subscription};
-use ogv_core::{Fate, FileId, Level, OpId, RepoPath, Result, Shard};
+use ogv_core::{Fate, FileId, Level, OpId, Placement, RepoPath, Result, Shard};
 use ogv_repo::Rules;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -68,9 +68,12 @@ impl Duties {
                 Subscription { subject: Subject::Scope(RepoPath::default()), shards, cursor: cursor.clone() };
             let Ok(heard) = timeout(LISTEN, self.query.notices(&subscription)).await else { continue };
             let heard = heard?;
-            for Notice { file, path, .. } in
+            for Notice { file, path, edit, holder, .. } in
                 heard.notices.into_iter().filter(|it| matches!(it.fate, Fate::Open(_)))
             {
+                if holder.is_some() && topology.layout().placement == Placement::Regional {
+                    tokio::spawn(self.clone().hold_whole(file, edit.edit));
+                }
                 let rules = reader.rules().await?;
                 passed_over.review(rules.clone()).for_each(|(file, path)| self.note_conflict(file, path));
                 if rules.keeps_all(&path) {

@@ -3,6 +3,7 @@
 
 mod claims;
 mod lists;
+mod splits;
 mod tuning;
 
 use std::collections::BTreeSet;

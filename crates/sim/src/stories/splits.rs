@@ -1,0 +1,57 @@
+//! Rival changes that are published on both sides of a cut.
+
+use futures::TryStreamExt;
+use ogv_client::report::Conflict;
+use ogv_client::{Choice, Client, Listing};
+use ogv_core::{ConflictKind, Level, Placement};
+use ogv_edit::Draft;
+
+use super::cluster;
+use crate::scenario::found_at;
+
+async fn tree(client: &Client) -> anyhow::Result<String> {
+    client.latest().await?;
+    let mut all = Vec::new();
+    for path in ["f", "g", "h"] {
+        all.extend(client.cat(path).await?);
+    }
+    Ok(String::from_utf8(all)?.replace('\n', " "))
+}
+
+#[test]
+fn of_two_changes_that_meet_at_the_heal_one_is_held_whole() {
+    let (mut world, clients) =
+        cluster(6, 2, Placement::Regional, |world| found_at(world, Level::SUPPORTED, 0).unwrap());
+    ["f", "g", "h"].into_iter().for_each(|path| drop(world.create(0, &clients[0], path)));
+    world.converge().unwrap();
+    world.cut_off("r1");
+    world.run_for(8000);
+    for (side, paths) in [["f", "g"], ["g", "h"]].into_iter().enumerate() {
+        let client = clients[side].clone();
+        let landed = world.wait(side, async move {
+            let mut draft = Draft::new();
+            for path in paths {
+                draft.write(&client.read_path(path).await?, format!("{side}\n"))?;
+            }
+            Ok(client.land(draft, "").await?)
+        });
+        assert!(!landed.held);
+    }
+    world.network.blocked.clear();
+    world.run_for(8000);
+
+    let client = clients[0].clone();
+    let trees = world.wait(0, async move {
+        let before = tree(&client).await?;
+        let open: Vec<Conflict> = client.list_conflicts(Listing::default()).try_collect().await?;
+        assert_eq!(
+            Vec::from_iter(open.iter().map(|it| (it.kind, it.files))),
+            [(ConflictKind::HeldChange, 2)]
+        );
+        let held = client.sides(&open[0].seen).await?;
+        let kept = held.contenders.last().expect("it has the held change").edit.to_string();
+        client.choose(&held.seen, Choice::Keep(kept), "").await?;
+        Ok([before, tree(&client).await?])
+    });
+    assert!(trees == ["0 0 text ", "0 1 1 "] || trees == ["text 1 1 ", "0 0 1 "], "{trees:?}");
+}

@@ -48,6 +48,7 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [Asking what has been acknowledged](asking-for-the-latest.md) | Answers that silently lacked acknowledged work |
 | [Global against regional placement](placement.md) | What it costs to survive the loss of a region |
 | [A region whose copy is down when it is cut off](stand-ins.md) | Writing on in a region that is cut off |
+| [Rival changes that meet at a heal](rivals-at-the-heal.md) | Whole changes that meet after regions were cut off |
 | [Agreeing on the layout](one-layout.md) | The one thing on which nodes vote |
 | [When saved packs are gone](accepting-a-loss.md) | What a cluster does after a fault beyond its promises |
 

@@ -14,7 +14,7 @@ use crate::rewrite::Rewrite;
 use crate::{Grain, diff_lines};
 
 /// How far around a line that comes back a decision spends, if the line may have had other places.
-const OTHER_PLACES: u32 = 64;
+pub(crate) const OTHER_PLACES: u32 = 64;
 
 /// What some stretches of a file should become.
 pub(crate) struct Blend<'a> {

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    ConflictKind, EditId, Entry, FileView, Gone, Manner, Mode, Named, OpId, Result, Signed, Source, SourceIx,
-    Span, Trace, Traced, TracedHunk, TrackKind, fail,
+    ConflictKind, Edit, EditId, Entry, FileView, Gone, Manner, Mode, Named, OpId, Piece, Result, Signed,
+    Source, SourceIx, Span, Trace, Traced, TracedHunk, TrackKind, fail,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::blend::OTHER_PLACES;
 use crate::contest::Contest;
 use crate::hunks::require_whole;
 use crate::line::{Line, LineId, ids, is_opaque, run_of};
@@ -41,7 +42,13 @@ fn taken_copies(view: &FileView) -> impl Iterator<Item = &Traced> {
 pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = OpId> {
     let sources = reopened(view, undone).map(|it| it.source).chain(taken_copies(view).map(|it| it.source));
     let makers = returned(view).into_iter().flat_map(|(_, makers)| makers);
-    sources.chain(makers).map(|source| view.source(source).edit.op)
+    sources.chain(makers).chain(held_among(view, undone)).map(|source| view.source(source).edit.op)
+}
+
+/// The undone edits that are held.
+fn held_among<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = SourceIx> {
+    let held = view.conflicts.iter().flat_map(|it| &it.contenders).filter(|each| !each.in_tree);
+    held.map(|each| each.source).filter(|&source| undone.contains_key(&view.source(source).edit.op))
 }
 
 fn ids_of<'a>(view: &'a FileView, runs: &'a [Span<SourceIx>]) -> impl Iterator<Item = LineId> + 'a {
@@ -215,10 +222,30 @@ impl<'a> Undo<'a> {
         self.undone.contains_key(&self.view.source(source).edit.op)
     }
 
-    fn is_decision(&self, source: SourceIx) -> bool {
+    fn signed(&self, source: SourceIx) -> Option<&'a Edit> {
         let EditId { op, index } = self.view.source(source).edit;
-        let edit = self.operations.get(&op).and_then(|signed| signed.op.edits().get(index as usize));
-        edit.is_some_and(|edit| !edit.settles().is_empty())
+        self.operations.get(&op)?.op.edits().get(index as usize)
+    }
+
+    fn is_decision(&self, source: SourceIx) -> bool {
+        self.signed(source).is_some_and(|edit| !edit.settles().is_empty())
+    }
+
+    /// If this takes back the undo of a decision, the writers of the lines which that undo holds.
+    fn held_again(&self) -> Option<BTreeSet<EditId>> {
+        let mut writers = None;
+        for edit in held_among(self.view, self.undone).filter_map(|source| self.signed(source)) {
+            if let Edit::Content { hunks, keeps, terms, .. } = edit
+                && (terms.manner == Manner::Waits || !keeps.is_empty())
+            {
+                let copied = hunks.iter().flat_map(|hunk| &hunk.lines).filter_map(|piece| match piece {
+                    Piece::Copy(span) => Some(span.edit),
+                    _ => None,
+                });
+                writers.get_or_insert_with(BTreeSet::new).extend(copied);
+            }
+        }
+        writers
     }
 
     /// A decision that only put undone edits in the tree goes with them.
@@ -481,7 +508,13 @@ impl<'a> Lines<'a> {
             self.rewrite.put(at..at + 1, Vec::new());
         }
         let coming = self.gone.iter().enumerate().filter(|(at, (line, _))| is_shown(line, Place::Gone(*at)));
+        let held = undo.held_again();
         for (_, (line, gone)) in coming {
+            // The decision may have given the line a second place, and another undo may be putting it in the first.
+            if held.as_ref().zip(line.id()).is_some_and(|(held, (writer, _))| !held.contains(&writer)) {
+                let end = undo.view.total_lines.min(gone.at + OTHER_PLACES);
+                self.rewrite.spend(gone.at.saturating_sub(OTHER_PLACES)..end);
+            }
             self.rewrite.put(gone.at..gone.at, vec![line.clone()]);
         }
         let left = self.rewritten.iter().map(|&(at, by)| {

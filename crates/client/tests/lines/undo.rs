@@ -265,3 +265,22 @@ fn deleting_a_file_again_holds_the_lines_that_the_delete_had_not_seen() {
         assert!(held_text(&world.only_conflict().await).contains('b'));
     })
 }
+
+#[test]
+fn two_undos_do_not_bring_a_line_back_to_two_places() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "old 1 2 3 moved 4")]).await;
+        world.land('A', [put(&f, "a 1 2 3 moved 4")]).await;
+        world.land('B', [put(&f, "b 1 2 3 moved b2 4")]).await;
+        let merged = ogv_client::Choice::File(lines("moved 1 2 3 4").into());
+        let remover = world.land('D', [splice(&world.read("f").await, 4..5, "")]).await;
+        let merge = world.decide('C', merged).await;
+        assert_eq!(world.blame("f").await, "moved 1 2 3 4");
+        let undone = world.undo(merge.op).await;
+        let again = ogv_client::Undo { op: Some(remover.op.to_string()), ..Default::default() };
+        let stale = world.by('D').plan_undo(&again).await.unwrap();
+        world.undo(undone.op).await;
+        world.by('D').land(stale, "").await.unwrap();
+        assert_eq!(world.text("f").await.matches("moved").count(), 1);
+    })
+}

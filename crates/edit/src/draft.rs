@@ -30,6 +30,8 @@ pub struct Draft {
     pub(crate) reopened: BTreeMap<Option<OpId>, Vec<Edit>>,
     /// Files that may end up in a conflict over their path or their deletion, because the draft means them to.
     pub tolerant: BTreeSet<FileId>,
+    /// The least stamp that it should be signed with.
+    pub not_before: u64,
     pub claiming: Claiming,
     pub account: Account,
 }
@@ -231,6 +233,14 @@ impl Draft {
         self.tolerant.extend(other.tolerant);
         self.account.join(other.account);
         Ok(())
+    }
+
+    /// Lets a file in the tree keep its path, although the draft's claim gives another file one that clashes.
+    /// Of two firm files, the one that was named first has the path.
+    pub fn yield_to(&mut self, occupant: &FileView) {
+        self.file(occupant).keep_name(occupant);
+        self.file(occupant).is_occupant = true;
+        self.not_before = self.not_before.max(occupant.source(occupant.named_by).stamp.saturating_add(1));
     }
 
     /// Notes the receipt of a parent that came from no view, such as a chunk that the caller sent.

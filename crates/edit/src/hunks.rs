@@ -28,6 +28,8 @@ pub(crate) struct FileDraft {
     pub is_claimed: bool,
     /// For a claim that changes the lines of a file that is not firm: the edit that keeps its name.
     pub keeps_name: Option<Edit>,
+    /// A claim keeps its name even if it does nothing else to it.
+    pub is_occupant: bool,
     /// Its insertions need not apply for its claim to be published.
     pub is_loose: bool,
     /// If all that it does is to insert lines: where, so that it can be done again.
@@ -112,11 +114,17 @@ impl FileDraft {
             (self.begin(view, TrackKind::Content), self.settle(view, settles, TrackKind::Content));
         let (file, terms) = (view.file.0, Terms { credits, ..terms });
         self.edits.push(Edit::Content { file, hunks, settles, keeps: Vec::new(), terms });
+        self.keep_name(view);
+        Ok(makers)
+    }
+
+    /// Has a claim make the file firm.
+    pub fn keep_name(&mut self, view: &FileView) {
         if !view.firm && view.in_tree {
             let (terms, keeps) = (self.begin(view, TrackKind::Name), vec![self.refer(view, view.named_by)]);
-            self.keeps_name = Some(Edit::Name { file, change: None, settles: Vec::new(), keeps, terms });
+            let (file, settles) = (view.file.0, Vec::new());
+            self.keeps_name = Some(Edit::Name { file, change: None, settles, keeps, terms });
         }
-        Ok(makers)
     }
 
     /// Makes each edit with hunks need `kept` too. One that needs two rivals can never apply, so it stays open.

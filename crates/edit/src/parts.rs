@@ -220,7 +220,8 @@ impl Draft {
         let chunks = self.cut_chunks(signer)?;
         stages.extend((!chunks.is_empty()).then_some(chunks));
         let mut files = Vec::new();
-        for mut file in self.changed.into_values().filter(|file| !file.edits.is_empty()) {
+        let is_kept = |file: &FileDraft| is_claimed && file.is_occupant && file.keeps_name.is_some();
+        for mut file in self.changed.into_values().filter(|file| !file.edits.is_empty() || is_kept(file)) {
             if is_claimed {
                 file.fit_for_claim();
             }

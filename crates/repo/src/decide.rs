@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ogv_core::api::Target;
 use ogv_core::{
-    Code, Conflict, ConflictId, EditId, FileId, FileView, Proposal, RepoPath, Result, Source, fail,
+    Code, Conflict, ConflictId, Edit, EditId, FileId, FileView, Proposal, RepoPath, Result, Source, Wanted,
+    fail,
 };
 use ogv_edit::{Case, Decision, Draft, Grain, Versions, Why, edits_to_merge, versions};
 
-use crate::reading::{Reading, open};
+use crate::reading::{HOLDERS, Reading, open};
 use crate::{Client, Landed, Plan, Seen, Sight, Tool, Wish, rewritten};
 
 /// How to close a conflict.
@@ -84,6 +86,23 @@ impl Client {
         plan.decide(reading.clone(), decision)?;
         if seen.sight == Sight::Outline {
             self.refuse_unseen_lines(&reading, &plan.draft.account.removed[before..]).await?;
+        }
+        self.spare_occupants(plan).await
+    }
+
+    /// A decision or an undo may bring a file back to a path that another has taken. It is then the one that waits.
+    pub(crate) async fn spare_occupants(&self, plan: &mut Plan) -> Result<()> {
+        if plan.draft.tolerant.is_empty() || plan.decides.is_empty() && !plan.is_undo {
+            return Ok(());
+        }
+        let paths = plan.draft.edits().filter_map(|edit| Some(edit.entry()?.path.clone())).collect();
+        let named = plan.draft.edits().filter(|edit| matches!(edit, Edit::Name { change: Some(_), .. }));
+        let (named, live) = (named.map(|edit| edit.file(Default::default())).collect(), self.live());
+        let outline = || Wanted { lines: Some(0..0), ..Wanted::default() };
+        let occupants = live.occupants(paths, &named, HOLDERS).await?.into_iter();
+        let reads = occupants.map(|(file, _)| (Target::File(file), outline())).collect();
+        for occupant in live.read_all(reads).await?.iter().filter(|view| view.in_tree) {
+            plan.draft.yield_to(occupant);
         }
         Ok(())
     }

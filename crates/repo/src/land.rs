@@ -79,6 +79,7 @@ impl Client {
                 may_refuse && !is_checked && plan.draft.tolerant.is_empty() && !(is_wide && is_claimed);
             let kept =
                 (refuses || is_claimed && may_refuse || !plan.decides.is_empty()).then(|| plan.clone());
+            self.spare_occupants(&mut plan).await?;
             let change = Unconfirmed { parcel: Arc::new(self.sign(plan, message)?), request };
             let if_stale = if refuses { IfStale::Refuse } else { IfStale::Hold };
             let manner = Manner { if_stale, is_checked, plan: kept.as_ref() };
@@ -128,6 +129,7 @@ impl Client {
             ..
         } = plan.into();
         let mut about = self.about(if message.is_empty() { &summary } else { message });
+        about.stamp = about.stamp.max(draft.not_before);
         // In format 1, if both change one file, the draft's view may be the older and must not borrow its depth.
         if let Some((ack, files)) = &*self.session.previous.lock() {
             let lends_depth = about.level == Level::FORMAT_1 && files.iter().any(|&file| draft.changes(file));

@@ -16,7 +16,7 @@ use crate::outcome::files_of;
 /// Of a wider change, a file that is only moved is read without its lines.
 pub(crate) const WHOLE_FILES: usize = 64;
 /// The files under a path that a held change may take the place of.
-const HOLDERS: u32 = 1000;
+pub(crate) const HOLDERS: u32 = 1000;
 
 /// One conflict, at one cut.
 pub(crate) struct Reading {

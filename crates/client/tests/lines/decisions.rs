@@ -437,6 +437,51 @@ fn one_merged_file_is_refused_for_a_change_that_replaces_a_file() {
 }
 
 #[test]
+fn a_decision_that_races_an_undo_does_not_strike_out_what_that_has_spared() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "top old end")]).await;
+        let rival = world.plan('C', [splice(&f, 1..2, "c")]).await;
+        world.clock.fetch_add(500, Relaxed);
+        world.land('A', [splice(&f, 1..2, "a1 a2")]).await;
+        let strike = world.land('B', [splice(&world.read("f").await, 1..2, "")]).await.op;
+        world.clock.fetch_sub(400, Relaxed);
+        assert!(!world.race(world.by('C'), rival).await.unwrap().held);
+        let late = world.by('D').plan_decision(&world.only_conflict().await.seen, Choice::All).await.unwrap();
+        world.clock.fetch_add(1000, Relaxed);
+        world.undo(strike).await;
+        world.clock.fetch_sub(500, Relaxed);
+        assert!(world.race(world.by('D'), late).await.unwrap().held);
+        assert!(world.open().await.iter().any(|it| held_text(it).contains("a1")));
+    })
+}
+
+#[test]
+fn a_file_that_a_decision_brings_back_waits_for_a_path_that_is_taken() {
+    // The newer file may be by a clock that is ahead, be a directory, or come after the choice.
+    for (path, is_ahead, is_late) in
+        [("f", false, false), ("f", true, false), ("f/x", false, false), ("f", false, true)]
+    {
+        run(async |world| {
+            let [f] = world.start_with([("f", "1")]).await;
+            world.land('C', [to(&f, Wish::Delete)]).await;
+            assert!(world.land('A', [put(&f, "a")]).await.held);
+            let choose =
+                async || world.by('D').plan_decision(&world.only_conflict().await.seen, keep("A")).await;
+            let early = choose().await.unwrap();
+            world.clock.fetch_add(500, Relaxed);
+            assert!(!world.land('B', [create(path, "b\n")]).await.held);
+            world.clock.fetch_sub(if is_ahead { 400 } else { 0 }, Relaxed);
+            let plan = if is_late { early } else { choose().await.unwrap() };
+            let landed = world.by('D').land(plan, "").await.unwrap();
+            assert_eq!((landed.saved, landed.held), (true, true));
+            assert_eq!(world.tree().await, format!("{path}: b@B"));
+            let conflict = world.only_conflict().await;
+            assert_eq!((conflict.kind, &*held_text(&conflict)), (ConflictKind::PathTaken, "a\n"));
+        })
+    }
+}
+
+#[test]
 fn two_equal_edits_are_not_both_told_that_they_landed() {
     run(async |world| {
         let [f] = world.start_with([("f", "count=41")]).await;

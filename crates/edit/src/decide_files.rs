@@ -212,7 +212,13 @@ impl Draft {
         );
         // Another file of the change may have that path by now. Both are kept, and go on to contend for it.
         let own = holders.extract_if(.., |holder| case.files().any(|(file, _)| file.file == holder.file));
-        self.tolerant.extend(own.map(|holder| holder.file));
+        for holder in own {
+            // The merge started from that file's lines, and would be written to this one.
+            if merged.is_some() {
+                fail!(Ambiguous, "two different files of the change claim {:?}", holder.last_entry.path; "keep a side, or keep all");
+            }
+            self.tolerant.insert(holder.file);
+        }
         let is_by_hand = matches!(decision, Decision::File(_) | Decision::Files(_) | Decision::Amend(..));
         if is_by_hand && merged.is_none() && case.is_contested(view) {
             fail!(Ambiguous, "the change is also contested in {:?}", view.last_entry.path; "give each contested file, or keep a side");

@@ -482,6 +482,20 @@ fn a_file_that_a_decision_brings_back_waits_for_a_path_that_is_taken() {
 }
 
 #[test]
+fn a_merge_of_one_file_of_a_change_is_not_written_to_another_that_wants_its_path() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2")]).await;
+        let plan = world.plan('B', [splice(&f, 0..1, "b"), create("h/x", "new\n")]).await;
+        world.land('A', [to(&f, Wish::Move("h".into()))]).await;
+        assert!(world.by('B').land(plan, "").await.unwrap().held);
+        let conflict = world.only_conflict().await;
+        let merged = Choice::File(conflict.text.clone().unwrap());
+        let refusal = world.by('D').choose(&conflict.seen, merged, "").await.unwrap_err();
+        assert_eq!((refusal.code, &*world.tree().await), (Code::Ambiguous, "h: 1 2"));
+    })
+}
+
+#[test]
 fn two_equal_edits_are_not_both_told_that_they_landed() {
     run(async |world| {
         let [f] = world.start_with([("f", "count=41")]).await;

@@ -25,8 +25,6 @@ const RENEWAL: Duration = Duration::from_millis(700);
 const FRESH_CHECK: Duration = Duration::from_millis(500);
 /// A verdict that was asked for longer ago than this may lack edits that have landed since, which it would push out.
 const FRESH_VERDICT: Duration = Duration::from_secs(1);
-/// After so many attempts, a wide change may push out what has landed since the last. It would never land otherwise.
-const PATIENT_ATTEMPTS: usize = 3;
 const ATTEMPTS: usize = 24;
 /// Claims that were signed and never sent are forgotten, past this many.
 const UNSENT: usize = 4096;
@@ -265,9 +263,9 @@ impl Driver<'_> {
     async fn run(&mut self, mut verdict: Verdict, then: Option<Call>) -> Result<End> {
         let deadline = Instant::now().checked_add(self.client.timeout());
         for number in 1.. {
-            verdict = self.wait_for_rivals(verdict, number, deadline).await?;
+            verdict = self.wait_for_rivals(verdict, deadline).await?;
             if self.is_overtaken()
-                && !self.is_lost(&verdict.obstacles, number)
+                && !self.is_lost(&verdict.obstacles)
                 && verdict.steps.iter().all(|(step, _)| *step == Step::Renew)
             {
                 let claim = self.claim.lock().op;
@@ -279,7 +277,7 @@ impl Driver<'_> {
                 verdict.rivals.iter().filter(|(age, _)| *age < self.age).map(|(_, claim)| *claim),
             );
             let mut obstacles = std::mem::take(&mut verdict.obstacles);
-            obstacles.retain(|(file, hindrance)| !self.allows(*file, hindrance, number));
+            obstacles.retain(|(file, hindrance)| !self.allows(*file, hindrance));
             // Of those that are left, each file's last is its gravest.
             let obstacles = Vec::from_iter(BTreeMap::from_iter(obstacles));
             if is_published || is_voided && self.rights != Rights::All {
@@ -297,7 +295,7 @@ impl Driver<'_> {
             }
             let may_go_on = number < ATTEMPTS
                 && deadline.is_none_or(|deadline| Instant::now() < deadline)
-                && !self.is_lost(&obstacles, number);
+                && !self.is_lost(&obstacles);
             let Some(attempts) = self.attempts.as_mut().filter(|_| may_go_on && !self.withdraws) else {
                 let end = self
                     .end(if self.withdraws { Step::Withdraw } else { Step::Void }, obstacles, then)
@@ -329,14 +327,13 @@ impl Driver<'_> {
         self.sent.elapsed() > FRESH_VERDICT && self.rights != Rights::None && !is_wide
     }
 
-    fn allows(&self, file: FileId, hindrance: &Hindrance, attempt: usize) -> bool {
+    fn allows(&self, file: FileId, hindrance: &Hindrance) -> bool {
         match hindrance {
             // Either of two files at one path may be the one that loses it.
             Hindrance::PathTaken => !self.tolerant.is_empty(),
             Hindrance::Unseen | Hindrance::Moved(_) => self.tolerant.contains(&file),
             Hindrance::Displaces => self.attempts.as_ref().is_some_and(|attempts| {
                 attempts.read_at(file).is_some_and(|read| read.elapsed() < FRESH_CHECK)
-                    || attempt > PATIENT_ATTEMPTS && attempts.is_wide()
             }),
             _ => false,
         }
@@ -344,27 +341,22 @@ impl Driver<'_> {
 
     /// Whether the change cannot land, however its rivals end. To stay pending, or to try again, would only make
     /// others wait or give way, and on a busy file those would do the same to yet more.
-    fn is_lost(&self, obstacles: &[(FileId, Hindrance)], attempt: usize) -> bool {
+    fn is_lost(&self, obstacles: &[(FileId, Hindrance)]) -> bool {
         let can_remake =
             |file| !self.withdraws && self.attempts.as_ref().is_some_and(|it| it.can_remake(file));
         let is_final = |(file, hindrance): &(FileId, Hindrance)| {
-            is_stale(hindrance) && !self.allows(*file, hindrance, attempt) && !can_remake(*file)
+            is_stale(hindrance) && !self.allows(*file, hindrance) && !can_remake(*file)
         };
         self.rights == Rights::All && obstacles.iter().any(is_final)
     }
 
     /// Until each rival that was pending at the look has ended, or an older one is pending, or the change is lost.
-    async fn wait_for_rivals(
-        &self,
-        mut verdict: Verdict,
-        attempt: usize,
-        deadline: Option<Instant>,
-    ) -> Result<Verdict> {
+    async fn wait_for_rivals(&self, mut verdict: Verdict, deadline: Option<Instant>) -> Result<Verdict> {
         let mut awaited = Vec::from_iter(verdict.rivals.iter().map(|(_, claim)| *claim));
         loop {
             awaited.retain(|claim| verdict.rivals.iter().any(|(_, rival)| rival == claim));
             let has_older = verdict.rivals.iter().any(|(age, _)| *age < self.age);
-            if awaited.is_empty() || has_older || self.is_lost(&verdict.obstacles, attempt) {
+            if awaited.is_empty() || has_older || self.is_lost(&verdict.obstacles) {
                 return Ok(verdict);
             }
             within(deadline)?;

@@ -135,7 +135,7 @@ fn history_is_read_at_an_operation_or_a_time_and_between_two() {
 fn a_key_keeps_to_its_limits_and_a_sponsor_answers_for_all_their_agents() {
     let cluster = Cluster::single();
     let (admin, url) = (&cluster.ogv, &cluster.nodes[0].url);
-    ["tree/docs/a", "tree/src/b"].into_iter().for_each(|file| admin.write(file, "0\n"));
+    ["tree/docs/a", "tree/src/b", "tree/other/c"].into_iter().for_each(|file| admin.write(file, "0\n"));
     admin.ok(&["import", "tree"]);
     let grant = |by: &Ogv, name: &str, options: &[&str]| {
         by.ok(&[&["key", "new", name, "--name", name], options].concat());
@@ -145,7 +145,11 @@ fn a_key_keeps_to_its_limits_and_a_sponsor_answers_for_all_their_agents() {
     let lead = grant(&ada, "lead", &["--agent", "--can-grant", "--write", "docs", "src"]);
     let scribe = grant(&lead, "scribe", &["--agent", "--write", "docs", "--expires", "8h"]);
     let reader = grant(&lead, "reader", &["--agent", "--read-only"]);
-    assert_eq!(lead.error(&["key", "new", "wide", "--name", "wide", "--agent"])["code"], "forbidden");
+    let heir = grant(&lead, "heir", &["--agent"]);
+    assert_eq!(
+        lead.error(&["key", "new", "wide", "--name", "wide", "--agent", "--write", "other"])["code"],
+        "forbidden"
+    );
     assert!(!admin.dir.join("wide").exists());
     assert_eq!(grant(&ada, "brief", &["--agent", "--expires", "0s"]).error(&["ls"])["retryable"], false);
 
@@ -154,6 +158,7 @@ fn a_key_keeps_to_its_limits_and_a_sponsor_answers_for_all_their_agents() {
         (&scribe, "src/b", false),
         (&reader, "src/b", false),
         (&lead, "src/b", true),
+        (&heir, "other/c", false),
     ];
     for (number, (agent, path, may)) in attempts.into_iter().enumerate() {
         let name = format!("copy{number}");
@@ -161,7 +166,7 @@ fn a_key_keeps_to_its_limits_and_a_sponsor_answers_for_all_their_agents() {
         agent.cd(&name).write(path, "1\n");
         assert_eq!(agent.cd(&name).run(&["land", "-m", "Try"]).code, Some(i32::from(!may)), "{number}");
     }
-    assert_eq!(admin.json(&["key", "list", "--sponsor", "ada"])["keys"].as_array().unwrap().len(), 4);
+    assert_eq!(admin.json(&["key", "list", "--sponsor", "ada"])["keys"].as_array().unwrap().len(), 5);
     let log = admin.json(&["log", "--sponsor", "ada"])["operations"].take();
     assert_eq!(log.as_array().unwrap().iter().filter(|op| op["message"] == "Try").count(), 2);
     admin.ok(&["undo", "--sponsor", "ada"]);

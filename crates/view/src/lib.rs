@@ -220,13 +220,12 @@ impl View {
     /// The conflict of each claim that is pending now and may pass `filter`, with each of its files.
     fn claims_pending(&self, filter: &ConflictFilter) -> Result<Vec<(ConflictId, storage::FileIx)>> {
         let mut found = Vec::new();
-        let old = self.sets.pending().into_iter().filter(|claim| claim.age.stamp < filter.pending_before);
-        for PendingClaim { id, author, age, .. } in old {
+        for (conflict, PendingClaim { id, author, age, .. }) in self.sets.pending_passing(filter) {
             let set = self.sets.get(id)?.unwrap_or_default();
             // Only a first attempt that lists no other operation, and so has shards, is all by one author.
             let is_mixed = set.shards.is_none() || age.first != id;
             if is_mixed || filter.author.is_none_or(|sought| sought == author) {
-                found.extend(set.members.iter().map(|member| (ogv_reduce::change_id(age), member.ix)));
+                found.extend(set.members.iter().map(|member| (conflict, member.ix)));
             }
         }
         Ok(found)

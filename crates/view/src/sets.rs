@@ -3,12 +3,13 @@
 //! Staged parts, parts and claims are all sets. A view has a row for each one that has edits on its tracks, or whose
 //! operation is of its shards. That row leads from a `Publish`, a step or a listing to the tracks that must hear of it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use ogv_core::api::{ConflictFilter, SetFacts};
 use ogv_core::{
-    Age, Basis, Claimant, DirectoryMove, Driver, OpId, Position, RepoPath, Result, Shard, Step, TrackKind,
+    Age, Basis, Claimant, ConflictId, DirectoryMove, Driver, OpId, Position, RepoPath, Result, Shard, Step,
+    TrackKind,
 };
 use ogv_reduce::change_id;
 use parking_lot::Mutex;
@@ -117,12 +118,17 @@ impl Move {
     }
 }
 
+/// All that a filter asks of a claim.
+type Outline = (Age, ConflictId);
+
 #[derive(Default)]
 struct Claims {
     /// Those that have a row here.
     pending: BTreeMap<OpId, PendingClaim>,
-    /// Oldest first, with every one since the tick `forgotten`. Each has its age if it was in `pending`.
-    ended: VecDeque<(Tick, OpId, Option<Age>)>,
+    /// The same by their conflicts. Every held change is looked for by its id, and must not cost a look at them all.
+    by_conflict: BTreeSet<(ConflictId, OpId)>,
+    /// Oldest first, with every one since the tick `forgotten`. Each has its age and conflict if it was in `pending`.
+    ended: VecDeque<(Tick, OpId, Option<Outline>)>,
     /// When each of those first ended.
     endings: FxHashMap<OpId, Tick>,
     forgotten: Tick,
@@ -133,9 +139,26 @@ fn start_of(author: OpId) -> u16 {
 }
 
 impl Claims {
+    fn begin(&mut self, claim: PendingClaim) {
+        self.by_conflict.insert((change_id(claim.age), claim.id));
+        self.pending.entry(claim.id).or_insert(claim);
+    }
+
+    /// The pending claims that pass `filter` by their age and their conflict.
+    fn passing(&self, filter: &ConflictFilter) -> impl Iterator<Item = (ConflictId, &PendingClaim)> {
+        let first = filter.ids.as_ref().map(|ids| *ids.start()).unwrap_or_default();
+        let from_first = self.by_conflict.range((first, OpId::default())..);
+        let in_range = from_first.take_while(|(id, _)| filter.ids.as_ref().is_none_or(|ids| id <= ids.end()));
+        let claims = in_range.map(|(id, claim)| (*id, &self.pending[claim]));
+        claims.filter(|(_, claim)| claim.age.stamp < filter.pending_before)
+    }
+
     /// `tick` is given if this is news.
     fn end(&mut self, claim: OpId, tick: Option<Tick>) {
-        let age = self.pending.remove(&claim).map(|claim| claim.age);
+        let age = self.pending.remove(&claim).map(|claim| (claim.age, change_id(claim.age)));
+        if let Some((_, conflict)) = age {
+            self.by_conflict.remove(&(conflict, claim));
+        }
         if let Some(tick) = tick {
             self.ended.push_back((tick, claim, age));
             self.endings.entry(claim).or_insert(tick);
@@ -157,8 +180,9 @@ pub struct Sets {
 impl Sets {
     /// `pending` and `tick` are those of the last commit.
     pub fn new(storage: Arc<Storage>, pending: Vec<PendingClaim>, tick: Tick) -> Self {
-        let pending = pending.into_iter().map(|claim| (claim.id, claim)).collect();
-        Self { storage, claims: Mutex::new(Claims { pending, forgotten: tick, ..Claims::default() }) }
+        let mut claims = Claims { forgotten: tick, ..Claims::default() };
+        pending.into_iter().for_each(|claim| claims.begin(claim));
+        Self { storage, claims: Mutex::new(claims) }
     }
 
     pub fn get(&self, op: OpId) -> Result<Option<Set>> {
@@ -250,7 +274,7 @@ impl Sets {
         if let Some(row) = row.filter(|row| row.steps.is_empty()) {
             let pending =
                 PendingClaim { id, author, driver, age, renewed: pack.tick, tracks: row.members.len() };
-            self.claims.lock().pending.entry(id).or_insert(pending);
+            self.claims.lock().begin(pending);
         }
         Ok(())
     }
@@ -330,6 +354,11 @@ impl Sets {
         self.claims.lock().pending.values().cloned().collect()
     }
 
+    /// Those that pass `filter` by their age and their conflict, each with that conflict.
+    pub fn pending_passing(&self, filter: &ConflictFilter) -> Vec<(ConflictId, PendingClaim)> {
+        self.claims.lock().passing(filter).map(|(id, claim)| (id, claim.clone())).collect()
+    }
+
     /// Whether a claim is among the last that have ended, by `tick`.
     pub fn has_just_ended(&self, claim: OpId, tick: Tick) -> bool {
         self.claims.lock().endings.get(&claim).is_some_and(|&at| at <= tick)
@@ -342,16 +371,15 @@ impl Sets {
         if snapshot.lower < claims.forgotten {
             return Ok(None);
         }
-        let pending = claims.pending.values().map(|claim| (claim.id, Some(claim.age)));
-        let ended = claims.ended.iter().rev().take_while(|(tick, ..)| *tick > snapshot.lower);
-        let all = Vec::from_iter(pending.chain(ended.map(|&(_, id, age)| (id, age))));
-        drop(claims);
-        let passes = |age: Age| {
-            age.stamp < filter.pending_before
-                && filter.ids.as_ref().is_none_or(|ids| ids.contains(&change_id(age)))
+        let passes = |(age, conflict): Outline| {
+            age.stamp < filter.pending_before && filter.ids.as_ref().is_none_or(|ids| ids.contains(&conflict))
         };
+        let ended = claims.ended.iter().rev().take_while(|(tick, ..)| *tick > snapshot.lower);
+        let ended = ended.filter(|(.., known)| known.is_none_or(passes)).map(|&(_, id, _)| id);
+        let all = Vec::from_iter(claims.passing(filter).map(|(_, claim)| claim.id).chain(ended));
+        drop(claims);
         let mut files = Vec::new();
-        for (id, _) in all.into_iter().filter(|(_, age)| age.is_none_or(passes)) {
+        for id in all {
             let set = self.get(id)?.filter(|set| {
                 set.author.zip(filter.author).is_none_or(|(own, sought)| own == start_of(sought))
             });

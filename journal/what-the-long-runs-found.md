@@ -34,7 +34,7 @@ verdict itself was short. The second look stayed, as the pause that it covers is
 
 ## An exception that we kept
 
-A decision or an undo may put a file at a path that has been taken since, and an undo may delete a restored file again. Both open a conflict,
-and both can take part of a whole change out of the tree. Refusing them would leave some conflicts with no way to keep one side, so the manual lists them
+A decision or an undo may put a file at a path that has been taken since. That opens a conflict,
+and can take part of a whole change out of the tree. Refusing it would leave some conflicts with no way to keep one side, so the manual lists it
 with the other exceptions. The checks excuse only the file in question, and only while that conflict names its lines.
 A better rule would let the file that has the path keep it. That needs the decision to make that file firm, and is not built.

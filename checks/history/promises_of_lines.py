@@ -12,7 +12,6 @@ from .record import Json
 
 Found = Iterator[Violation]
 LATE_S = 2
-SPLITTERS = {"path_taken": {"decide", "undo"}, "deleted_and_edited": {"undo"}}
 SAVED = (True, None)
 """An act that was never confirmed may be saved."""
 
@@ -216,11 +215,12 @@ def has_exceptions(history: History) -> bool:
 
 
 def is_split_by_a_decision(history: History, act: Json, scene: Json) -> bool:
-    """Either may put a file at a path that is taken, and an undo may delete one again. All that is missing is in that conflict."""
+    """A decision or an undo may put a file at a path that is taken. Then all that is missing is in that conflict."""
     books, missing = account(history), written(act) - in_tree(scene)
-    for conflict in scene["conflicts"]:
-        kinds = {books.acts.get(each["mark"], act)["kind"] for each in conflict["contenders"]}
-        if kinds & SPLITTERS.get(conflict["kind"], set()):
+    for conflict in filter(lambda conflict: conflict["kind"] == "path_taken", scene["conflicts"]):
+        if any(
+            books.acts.get(each["mark"], act)["kind"] in ("decide", "undo") for each in conflict["contenders"]
+        ):
             missing -= {line for each in conflict["contenders"] for line in each["lines"]}
     return all(books.may_be_gone(line, scene) for line in missing)
 

@@ -13,6 +13,7 @@ use rustc_hash::FxHashSet;
 use crate::insertion::Insertion;
 use crate::line::LineId;
 use crate::replacement::{Replacement, window};
+use crate::undo::unseen_by_delete;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct FileDraft {
@@ -183,8 +184,11 @@ impl FileDraft {
                 seen.extend(view.gaps.iter().map(|run| self.refer(view, run.edit)));
             }
         }
-        let (terms, mut settles) =
+        let (mut terms, mut settles) =
             (self.begin(view, TrackKind::Name), self.settle(view, settles, TrackKind::Name));
+        if view.entry.is_none() && entry.is_some() {
+            terms.after.extend(unseen_by_delete(view).map(|edit| self.refer(view, edit)));
+        }
         self.edits.retain(|edit| match edit {
             Edit::Name { change: Some(_), settles: earlier, .. } => {
                 settles.extend(earlier);

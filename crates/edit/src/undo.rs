@@ -14,7 +14,7 @@ use crate::hunks::require_whole;
 use crate::line::{Line, LineId, ids, is_opaque, run_of};
 use crate::reopen::reopened;
 use crate::rewrite::Rewrite;
-use crate::{Draft, Left};
+use crate::{Draft, Left, UNDO_LABEL};
 
 /// The operations to take back, each with the change that it is a part of.
 pub type Undone = BTreeMap<OpId, OpId>;
@@ -42,7 +42,25 @@ fn taken_copies(view: &FileView) -> impl Iterator<Item = &Traced> {
 pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = OpId> {
     let sources = reopened(view, undone).map(|it| it.source).chain(taken_copies(view).map(|it| it.source));
     let makers = returned(view).into_iter().flat_map(|(_, makers)| makers);
-    sources.chain(makers).chain(held_among(view, undone)).map(|source| view.source(source).edit.op)
+    let sources = sources.chain(makers).chain(held_among(view, undone)).chain(last_return(view));
+    sources.map(|source| view.source(source).edit.op)
+}
+
+/// The traced edit that last restored the file.
+fn last_return(view: &FileView) -> Option<SourceIx> {
+    let mut pairs = view.trace.as_ref()?.names.windows(2);
+    pairs.rfind(|pair| pair[0].deletes && !pair[1].deletes).map(|pair| pair[1].source)
+}
+
+/// The edits of a deleted file that its delete had not seen. A change that restores the file names them, so that
+/// its undo can tell them from those made since.
+pub(crate) fn unseen_by_delete(view: &FileView) -> impl Iterator<Item = SourceIx> + use<> {
+    // Each becomes a parent. With more, that undo leaves the file, and says so.
+    const NAMED: usize = 32;
+    let edited = view.conflicts.iter().filter(|it| it.kind == ConflictKind::DeletedAndEdited);
+    let editors = edited.flat_map(|it| &it.contenders).filter(|each| !each.in_tree).map(|each| each.source);
+    let traced = view.trace.iter().filter_map(|trace| trace.names.last()).flat_map(|named| &named.unseen);
+    BTreeSet::from_iter(editors.chain(traced.copied())).into_iter().take(NAMED)
 }
 
 /// The undone edits that are held.
@@ -122,8 +140,17 @@ impl Draft {
         let is_whole = self.account.left.len() == left;
         let held = contest.all().map(|(each, _)| each).filter(|each| undo.is_undone(each.source));
         let applied = BTreeSet::from_iter(trace.edits.iter().map(|it| view.source(it.source).edit.op));
-        let held = held.filter(|each| is_whole || !applied.contains(&view.source(each.source).edit.op));
-        let held = Vec::from_iter(held);
+        let is_of_an_undo = |op| {
+            applied.contains(op) || operations.get(op).is_some_and(|it| it.op.labels.contains_key(UNDO_LABEL))
+        };
+        let held =
+            Vec::from_iter(held.filter(|each| is_whole || !is_of_an_undo(&view.source(each.source).edit.op)));
+        // It may have been in the tree when the file was deleted, and then the deleter never saw the lines it removed.
+        let stays_deleted = view.entry.is_none() && !view.gaps.is_empty() && !undo.is_undone(view.named_by);
+        if is_whole && stays_deleted && held.iter().any(|each| undo.removes_lines(each.source)) {
+            let deleter = view.source(view.named_by).clone();
+            self.account.left.push((undo.left(None, "the file has been deleted".into()), Some(deleter)));
+        }
         // Such an edit strikes out held lines. As a claim, its drop cannot be overruled by a decision that takes it unaware.
         self.file(view).is_claimed |=
             held.iter().any(|it| !it.builds_on.is_empty() || !it.settles.is_empty());
@@ -155,6 +182,14 @@ impl Draft {
         left.extend(stays.iter().map(|_| {
             (undo.left(None, "the file stays, as it has lines back that a delete would lose".into()), None)
         }));
+        let writer = delete.filter(|_| stays.is_none() && !goes).and_then(|delete| undo.later_writer(delete));
+        left.extend(writer.map(|by| {
+            (
+                undo.left(None, "the file stays, as it has since been changed".into()),
+                Some(view.source(by).clone()),
+            )
+        }));
+        let stays = stays.or(writer.and(view.entry.clone()));
         match entry.or(stays).filter(|_| !goes) {
             Some(mut entry) => {
                 let removed = Vec::from_iter(rewrite.removed()?.into_iter().cloned());
@@ -231,6 +266,11 @@ impl<'a> Undo<'a> {
         self.signed(source).is_some_and(|edit| !edit.settles().is_empty())
     }
 
+    fn removes_lines(&self, source: SourceIx) -> bool {
+        let Some(Edit::Content { hunks, .. }) = self.signed(source) else { return false };
+        hunks.iter().any(|hunk| hunk.spends.iter().map(|span| span.count).sum::<u32>() > 1)
+    }
+
     /// If this takes back the undo of a decision, the writers of the lines which that undo holds.
     fn held_again(&self) -> Option<BTreeSet<EditId>> {
         let mut writers = None;
@@ -263,6 +303,21 @@ impl<'a> Undo<'a> {
 
     fn left(&self, line: Option<u32>, reason: String) -> Left {
         Left { path: self.view.last_entry.path.clone(), line, reason }
+    }
+
+    /// An edit that stays, and that was made in the file after an undone change had restored it.
+    fn later_writer(&self, delete: &Named) -> Option<SourceIx> {
+        let restorer = last_return(self.view).filter(|_| self.view.entry.is_some())?;
+        let Source { edit: EditId { op, .. }, stamp, .. } = self.view.source(restorer);
+        let (parents, names_them) =
+            (&self.operations.get(op)?.op.parents, !self.signed(restorer)?.terms().after.is_empty());
+        let is_new = |it: &Source| !parents.contains(&it.edit.op) && it.edit.op != *op;
+        let mut makers = delete.unseen.iter().copied().filter(|&it| is_new(self.view.source(it)));
+        // Format 1 has only the clocks to go by. So has a line that lies between the gaps of undone edits.
+        let is_later = |&it: &SourceIx| !self.is_undone(it) && self.view.source(it).stamp > *stamp;
+        let mut writers = self.view.lines.origins.iter().map(|run| run.edit);
+        let maker = makers.clone().find(|it| names_them && !self.is_undone(*it) || is_later(it));
+        maker.or_else(|| makers.next().and(writers.find(|it| is_later(it) && is_new(self.view.source(*it)))))
     }
 
     /// The edits of a deleted file whose conflict an undone change closed, by deleting the file again.

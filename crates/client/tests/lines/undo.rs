@@ -192,7 +192,7 @@ fn a_line_that_only_a_decision_brought_back_goes_with_it() {
 }
 
 #[test]
-fn deleting_a_file_again_holds_what_a_merge_has_written_in_it() {
+fn a_restored_file_stays_for_what_a_merge_has_written_in_it() {
     run(async |world| {
         let [f] = world.start_with([("f", "old 1")]).await;
         world.land('A', [put(&f, "a 1")]).await;
@@ -201,8 +201,8 @@ fn deleting_a_file_again_holds_what_a_merge_has_written_in_it() {
         world.now().await;
         world.by('D').undo(ogv_client::Undone::Operation(delete.op), "").await.unwrap();
         world.decide('C', ogv_client::Choice::File(lines("merged 1").into())).await;
-        world.undo_author("D").await.unwrap();
-        assert!(held_text(&world.only_conflict().await).contains("merged"));
+        assert!(world.undo_author("D").await.unwrap_err().message.contains("the file stays"));
+        assert!(world.blame("f").await.contains("merged@C"));
     })
 }
 
@@ -282,5 +282,44 @@ fn two_undos_do_not_bring_a_line_back_to_two_places() {
         world.undo(undone.op).await;
         world.by('D').land(stale, "").await.unwrap();
         assert_eq!(world.text("f").await.matches("moved").count(), 1);
+    })
+}
+
+#[test]
+fn a_restored_file_stays_once_others_have_written_in_it() {
+    run_in_both_formats(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
+        world.undo(world.land('A', [to(&f, Wish::Delete)]).await.op).await;
+        world.land('B', [put(&world.read("f").await, "1 b"), put(&g, "1 b")]).await;
+        let refused = world.undo_author("E").await.unwrap_err().to_string();
+        assert!(refused.contains("f: the file stays, as it has since been changed by B"), "{refused}");
+        assert_eq!(world.tree().await, "f: 1 b@B | g: 1 b@B");
+    })
+}
+
+#[test]
+fn undoing_a_held_removal_says_that_its_file_has_been_deleted() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1 2")]).await;
+        world.land('A', [put(&f, "a 2")]).await;
+        let held = world.land('B', [put(&f, "2")]).await;
+        world.land('C', [to(&world.read("f").await, Wish::Delete)]).await;
+        let left = world.undo(held.op).await.left;
+        assert!(left.iter().any(|it| it.reason.contains("has been deleted by C")), "{left:?}");
+    })
+}
+
+#[test]
+fn undoing_an_undo_by_its_author_leaves_held_what_cannot_go_back_in() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
+        world.land('A', [put(&f, "a")]).await;
+        world.land('B', [put(&f, "b")]).await;
+        world.land('C', [put(&g, "c")]).await;
+        world.decide('C', keep("B")).await;
+        world.undo_author("C").await.unwrap();
+        world.land('D', [to(&world.read("f").await, Wish::Delete)]).await;
+        assert!(!world.undo_author("E").await.unwrap().left.is_empty());
+        assert_eq!(held_text(&world.only_conflict().await), "b\n");
     })
 }

@@ -8,7 +8,7 @@ use ogv_core::api::Target;
 use ogv_core::{Body, Edit, EditId, Fate, FileId, OpId, Signed, Step, Wanted};
 use ogv_reduce::Repository;
 
-use super::{Truth, is_decision_or_undo, undo_deletes};
+use super::{Truth, is_decision_or_undo};
 use crate::history::{Counts, History};
 use crate::process::Time;
 
@@ -65,10 +65,6 @@ fn exception(truth: &Truth, repository: &Repository, signed: &Signed, file: File
         Body::Step { step: Step::Void | Step::Withdraw, .. } => Some("displaced by a late Void"),
         Body::Step { step: Step::Publish, claim } => {
             let claim = truth.signed(claim)?;
-            let first = claim.op.claim()?.first.and_then(|age| truth.signed(age.first)).unwrap_or(claim);
-            if undo_deletes(claim, file, first.op.edits().iter().chain(claim.op.edits())) {
-                return Some("deleted again by an undo");
-            }
             let edits = || {
                 claim.op.edits().iter().zip(0..).map(|(edit, index)| (EditId { op: claim.id, index }, edit))
             };

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use ogv_core::api::{Content, Target};
 use ogv_core::{
     Body, Cut, Digests, Edit, EditId, Fate, Features, FileId, FileView, Format, Level, Manner, OpId, Pack,
-    Placement, Position, Receipt, Rename, RepoPath, Signed, Source, Token, Wanted, split_lines,
+    Placement, Position, Receipt, RepoPath, Signed, Source, Token, Wanted, split_lines,
 };
 use ogv_reduce::Repository;
 use ogv_reduce::plain::{Replay, comparable};
@@ -273,12 +273,6 @@ impl<'a> Truth<'a> {
 /// Users give their own changes no message, and the layer gives one to each decision and undo.
 fn is_decision_or_undo(claim: &Signed) -> bool {
     !claim.op.message.is_empty()
-}
-
-/// An undo of what restored a file deletes it again. Lines that others have written since wait in that conflict.
-fn undo_deletes<'a>(claim: &Signed, file: FileId, mut edits: impl Iterator<Item = &'a Edit>) -> bool {
-    let deletes = |edit: &Edit| matches!(edit, Edit::Name { file: own, change: Some(Rename { entry: None, .. }), .. } if *own == file.0);
-    claim.op.message.starts_with("Undo") && edits.any(deletes)
 }
 
 fn same<T: PartialEq + std::fmt::Debug>(told: &T, replayed: &T) -> Result<()> {

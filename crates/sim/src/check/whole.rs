@@ -10,7 +10,7 @@ use ogv_core::{
     WantedConflicts,
 };
 
-use super::{Truth, is_decision_or_undo, undo_deletes};
+use super::{Truth, is_decision_or_undo};
 use crate::history::{Counts, History};
 
 /// One attempt, and what has followed it in a cut.
@@ -168,7 +168,6 @@ impl<'a> Scene<'a> {
             () if is_about_name && self.pathless.contains_key(&file) && self.contends_on_purpose(file) => {
                 Some("put in a path conflict by a decision or undo")
             }
-            () if is_about_name && self.is_deleted_by_an_undo(file) => Some("deleted again by an undo"),
             () => may_split.then_some("split until regions met"),
         }
     }
@@ -181,13 +180,6 @@ impl<'a> Scene<'a> {
         let is_party = |other| other == file || self.pathless[&file].contains(&other);
         deliberate.any(|(_, attempt)| {
             attempt.edits.iter().any(|(id, edit)| edit.entry().is_some() && is_party(edit.file(*id)))
-        })
-    }
-
-    fn is_deleted_by_an_undo(&self, file: FileId) -> bool {
-        let mut firm = self.attempts.iter().filter(|(_, attempt)| attempt.is_firm());
-        firm.any(|(id, attempt)| {
-            undo_deletes(self.ops[id], file, attempt.edits.iter().map(|(_, edit)| *edit))
         })
     }
 

@@ -24,6 +24,25 @@ That takes operations of its own, and a label ties them to the undo, so that und
 
 Format 1 cannot say that an edit waits. There the copy keeps its own rival, so it can never apply, which comes to the same.
 
+## A line that is there for two reasons
+
+One author removes a line, a decision brings it back, and then the removal is undone. That undo had nothing to put in, so it left no mark,
+and undoing the decision later took the line out. This was the commonest way to lose a line in [long runs](account-of-every-line.md).
+
+| Option | Why not, or why |
+|---|---|
+| Never take out a line that a decision brought back | Undoing an ordinary choice between two overlapping edits would leave parts of both. |
+| Search the log for undos of the remover | An undo by author names no target, and the trace does not know the remover of a line that was moved. |
+| Have the first undo spend the line's two gaps | Chosen. It needs no new field. While the decision still owns a gap beside the line, nobody has asked for the line again. |
+
+Where later edits have replaced both gaps, the undo of a contender leaves the line and says so. The undo of the decision itself removes it, unless one edit made both gaps.
+
+## A file that is restored
+
+Undoing a restore deleted the file again, even with part of another's whole change in it. It must still do so for the edits that were in conflict with the delete,
+or that conflict could not open again. Clocks cannot tell the two kinds apart, so the restoring edit names the earlier kind in `after`. Any other keeps the file in the tree.
+Format 1 has no such field, and there the clocks decide.
+
 ## Figures
 
 All are of one run, on a machine that other work kept overloaded.

@@ -36,5 +36,5 @@ verdict itself was short. The second look stayed, as the pause that it covers is
 
 A decision or an undo may put a file at a path that has been taken since. That opens a conflict,
 and can take part of a whole change out of the tree. Refusing it would leave some conflicts with no way to keep one side, so the manual lists it
-with the other exceptions. The checks excuse only the file in question, and only while that conflict names its lines.
-A better rule would let the file that has the path keep it. That needs the decision to make that file firm, and is not built.
+with the other exceptions. At first the restored file could evict the one that had the path, since a claim made it firm and a plain new file is not.
+The checks' excuse had hidden that fault. Now the claim keeps the name of the occupant too, and is stamped after it. A file that is created between that look-up and the claim can still lose its path.

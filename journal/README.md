@@ -10,7 +10,9 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [Ordering concurrent changes: what four other systems do](ordering-concurrent-changes.md) | Why the tree is worked out from a set, and what four other systems do |
 | [The trade-offs that were built both ways](trade-offs.md) | The questions that were built both ways, with the commits of each side |
 | [The baseline](baseline.md) | The first whole version, which later ones are measured against |
-| [The full run](full-run.md) | What the runs at full size found |
+| [The full run](full-run.md) | What the runs of version 0.1 at full size found |
+| [The figures of version 0.1](figures-of-0.1.md) | Every measurement of that release |
+| [Version 0.2 on separate machines](whole-changes-at-scale.md) | Why it carries a quarter of the load that 0.1 did, and what to try |
 
 ## The rule and its formats
 
@@ -21,6 +23,7 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [A second format for operations](operation-format-2.md) | What the first format could not say, and how two formats live together |
 | [Claims and holds in the rule](claims-in-the-rule.md) | How a change is whole although reduction goes file by file |
 | [A conflict costs its own size](sides-from-the-nearest-lines.md) | Showing one conflict without reading the file's history |
+| [The costs of reduction](costs-of-reduction.md) | Images, tracks and both formats, in microseconds |
 | [Files as images](images.md) | The compact form in which files are kept and sent |
 | [Bundles and the full replay](bundles-and-replay.md) | What a backup holds, and how it is checked in little memory |
 

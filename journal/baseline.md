@@ -1,6 +1,6 @@
 # The baseline
 
-The first whole version is commit `62a4f63`. [Performance](../docs/performance.md#beside-the-first-version) has today's comparison with it.
+The first whole version is commit `62a4f63`. [The figures of 0.1](figures-of-0.1.md#beside-the-first-version) have a comparison with it.
 
 An earlier one, with `9f58a32` on seeds 84 to 86, went badly: an operation cost 1,276 µs against 1,205, and **overloaded it landed 10% less** (14,951 a second against 16,528). The host kept that
 machine's cores waiting for 19 to 27 s in each of the newer's turns, and for under 1 s in the baseline's, which may have been part of it. Today's lands 7% more there, with waits under 1 s on both sides.

@@ -3,7 +3,7 @@
 ## The aim
 
 30,000 operations a second on 96 cores until the graph holds 80 million, with a crash and a lost disk. That takes 42 minutes, and each
-attempt failed in a way that no shorter one had shown. [Performance](../docs/performance.md) has the figures of the two that held.
+attempt failed in a way that no shorter one had shown. [Another page](figures-of-0.1.md) has the figures of the two that held.
 
 ## Choosing the machines
 

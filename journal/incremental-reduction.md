@@ -2,7 +2,7 @@
 
 **Problem.** The rule is a greedy pass over all of a file's edits. A hot file gets millions, at 1,000 a second, and edits arrive late.
 Each must cost what it changes, and the answer must equal the definition's exactly. Times here are from a machine that was heavily
-loaded with other work; the current ones are in `docs/performance.md`.
+loaded with other work; later ones are in [the costs of reduction](costs-of-reduction.md).
 
 ## Witnesses
 

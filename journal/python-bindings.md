@@ -15,7 +15,7 @@ second. A write that times out or is cancelled may still land, and the caller mu
   signals every 100 ms. An event loop starts it and watches one socket, which holds a byte while any job has finished. No
   Rust thread enters the interpreter, and each call is written once.
 
-The rate passed at the first try, untuned; the figures are in `docs/performance.md`. An edit costs about six times less CPU
+The rate passed at the first try, untuned; the figures are [with those of 0.1](figures-of-0.1.md#python-and-mcp). An edit costs about six times less CPU
 with 256 tasks than with one. Our guess is shared wake-ups and socket writes, and we did not profile it.
 
 ## Unconfirmed writes

@@ -127,7 +127,9 @@ impl Query {
             }
             Call::Cut => Reply::Cut((*snapshot.cut).clone()),
             Call::Authors { grants: ids } => {
-                Reply::Authors(BTreeSet::from_iter(ids).into_iter().filter_map(author).collect())
+                let authors = BTreeSet::from_iter(ids).into_iter().filter_map(author).collect();
+                let checked = live.view.catalog().check();
+                live.watch(checked).map(|()| Reply::Authors(authors))?
             }
             Call::Grants { after } => {
                 let keys = move |view: &View| view.catalog().keys(&Whose::All, after, KEYS_PER_PAGE);

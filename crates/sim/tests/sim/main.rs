@@ -47,3 +47,9 @@ fn a_seed_replays_its_run_exactly() {
 fn a_layout_is_not_confirmed_by_a_node_with_no_seat() {
     assert_eq!(ogv_sim::run(1_064_680, Cast::Untidy).broken, None);
 }
+
+/// A view's table is damaged where it has a grant, and a client then asks who that author is.
+#[test]
+fn a_damaged_view_does_not_deny_a_grant() {
+    assert_eq!(ogv_sim::run(9_190_384, Cast::Untidy).broken, None);
+}

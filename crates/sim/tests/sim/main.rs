@@ -51,5 +51,5 @@ fn a_layout_is_not_confirmed_by_a_node_with_no_seat() {
 /// A view's table is damaged where it has a grant, and a client then asks who that author is.
 #[test]
 fn a_damaged_view_does_not_deny_a_grant() {
-    assert_eq!(ogv_sim::run(9_190_384, Cast::Untidy).broken, None);
+    assert_eq!(ogv_sim::run(9_190_384, Cast::Users).broken, None);
 }

@@ -15,7 +15,7 @@ All are `peak` with 1.5 million files, on 24 machines of four cores, unless they
 | 15,000 | `2a47a32` | Held for 150 s, on 41 cores. Open conflicts rose by 7 a second, and we did not find out which ones nobody decided. |
 | 20,000 | Pending claims found by id | 19,000 at first, and 13,000 after a minute. 245 operations failed. |
 | 15,000, with faults | The same | It took a crash with a p99 of 1.3 s. A freeze of 8 s then began a fall to 2,000, which lasted to the end. |
-| 8,000, with faults | The same | Held |
+| 8,000, with faults | The same | The same fall, from a p99 of 0.37 s with half the cores idle. The crash had cost 0.7 s. The nodes were idle again about a minute after the load. |
 | `fleet` at 10,000, on 18 machines | `2a47a32` | 6,700 at first, and 3,600 after 40 s |
 | `fleet` at 4,000, with 500,000 files | `2a47a32` | Held for 10 minutes, on 23 cores. The p99 was level for seven, and then rose. |
 
@@ -37,7 +37,12 @@ That slows the answers further. The admission delay holds back only new reads. D
 
 One such loop was found and closed. A look for a conflict by its id read the set of every pending claim, on every node, and delay makes more of both. Those sets were near
 the top of the first profile, and are now found by id. Another loop remains. A collapsed node spends its time in calls that fan out to the other nodes, and in reading old patches from the disk.
-The likely source is watchers that have lost their place. Each then lists its conflicts exactly, at the cut where its watch began, since its token moves only if one node serves all shards.
+It is not only a lack of capacity, since a freeze set it off at half the load that holds. That run refused 2.9 million calls, and nodes voided 3,400 claims. We did not find the cause. These are the suspects:
+
+- A conflict is read at the cut at which its author saw it. The older that cut, the dearer the read, and a delay makes every cut older.
+- A watcher that has lost its place lists its conflicts exactly, at the cut where its watch began, since its token moves only if one node serves all shards.
+- A watch that fails over to another region is split among all its nodes, and never joined again.
+- Nodes void claims that have been silent for 2 s, and each becomes a held change that its author must read and decide.
 
 ## What was tried on one machine
 
@@ -60,7 +65,7 @@ These are from three local nodes at 5,000 to 7,000 a second, beside other work, 
 
 ## What to try next
 
-1. Profile a node of a large cluster with call stacks, and count its calls by kind, both while it holds and once it has fallen.
+1. Freeze one node of 24 for 8 s at 8,000 a second. Profile with call stacks, and count the calls by kind, both before and after.
 2. Give a watcher a place for each node, so that catching up costs what it missed. Put lists and decisions under the admission delay.
 3. Let one call hear of a client's conflicts on all nodes, and send a held edit's sides with its read-back.
 4. Run a change on separate machines before building on it.

@@ -59,8 +59,10 @@ def summary(result: Any) -> str:
         f"{result['landed_per_s']:.0f}/s p50 {result['p50_ms']:.1f} p99 {result['p99_ms']:.1f}"
         f" cores {servers['cores']:.1f}+{result['generator_cores']:.1f} {servers['cpu_us_per_op']:.0f}us"
         f" {servers['peak_memory_bytes'] / 2**20:.0f}MiB {servers['disk_bytes_per_op']:.0f}B"
-        f" {servers['calls_per_op']:.1f} calls {servers['sent_bytes_per_op']:.0f}B sent"
     )
+    # Version 0.1 does not count these.
+    if "calls_per_op" in servers:
+        text += f" {servers['calls_per_op']:.1f} calls {servers['sent_bytes_per_op']:.0f}B sent"
     if result["load"]["shape"] != "simple":
         text += f" hot/other {result['hot_p99_ms']:.0f}/{result['ordinary_p99_ms']:.0f}"
         text += f" open {result['most_open_conflicts']} drain {result['drain_ms']}"

@@ -1,0 +1,94 @@
+"""Makes each script a test. It exits with 0 if all is right, 1 on its bug, and 2 if it could not set the scene."""
+
+import os
+import subprocess
+import sys
+import tempfile
+
+import pytest
+
+from checks.bugs.scripts import FOLDER, Script, is_script
+
+SECONDS = 600
+BUILDS = {"OGV": "target/release/ogv", "OGV_OLD": "target/repro/ogv-0.1", "PYTHON": sys.executable}
+IS_ROOT = os.getuid() == 0
+
+# Namespaces give each script ports and mounts of its own, and end whatever it leaves running.
+# The shell stays as their first process, which reaps orphans.
+APART = [
+    *("unshare", *([] if IS_ROOT else ["--map-root-user"]), "--net", "--pid", "--mount-proc", "--kill-child"),
+    *("env", "--default-signal", "bash", "-c", 'ip link set lo up || exit 2; "$@"; exit', "script"),
+]
+
+
+class Bug(Exception):
+    """The script has shown its bug."""
+
+
+class NoScene(Exception):
+    """The script says nothing about its bug, so this is never an expected failure."""
+
+
+def build(config, name):
+    return os.path.abspath(config.rootpath / os.environ.get(name, BUILDS[name]))
+
+
+class ScriptTest(pytest.Item):
+    def __init__(self, **options):
+        super().__init__(**options)
+        self.script = Script.read(self.path)
+        self.add_marker(pytest.mark.timeout(SECONDS + 60))
+        if issue := self.script.issue:
+            self.add_marker(pytest.mark.xfail(reason=issue.text, raises=Bug, strict=not issue.needs_a_race))
+        if self.script.runs_alone:
+            self.add_marker(pytest.mark.alone)
+        if self.script.needs_root and not IS_ROOT:
+            self.add_marker(pytest.mark.skip("left to CI: it needs root"))
+        if self.script.needs_version_0_1 and not os.path.exists(build(self.config, "OGV_OLD")):
+            self.add_marker(pytest.mark.skip("it needs version 0.1, which is built from Git's history"))
+
+    def runtest(self):
+        builds = {name: build(self.config, name) for name in BUILDS}
+        program = ["bash"] if self.path.suffix == ".sh" else [builds["PYTHON"], "-B", "-u"]
+        others = {name: value for name, value in os.environ.items() if not name.startswith("OGV_")}
+        with tempfile.TemporaryDirectory(prefix="ogv-") as scratch, tempfile.TemporaryFile() as output:
+            os.chmod(scratch, 0o755)  # Some scripts act as a second user.
+            try:
+                status = subprocess.run(
+                    [*APART, *program, self.path],
+                    cwd=scratch,
+                    env=others | builds | {"PYTHONPATH": str(FOLDER / "helpers"), "TMPDIR": scratch},
+                    stdin=subprocess.DEVNULL,
+                    stdout=output,
+                    stderr=output,
+                    timeout=SECONDS,
+                    check=False,
+                ).returncode
+            except subprocess.TimeoutExpired:
+                status = f"none after {SECONDS} s"
+            output.seek(0)
+            said = output.read().decode(errors="replace")[-10_000:]
+        print(said)
+        # Python and the shell also exit with 1 on a mistake in the script.
+        if status == 1 and "Traceback" not in said and "unbound variable" not in said:
+            raise Bug("the script has shown its bug")
+        if status != 0:
+            raise NoScene(f"the script could not set its scene: exit status {status}")
+
+    def repr_failure(self, excinfo, style=None):
+        return str(excinfo.value) if excinfo.errisinstance((Bug, NoScene)) else super().repr_failure(excinfo)
+
+    def reportinfo(self):
+        return self.path, 0, f"{self.path.parent.name}/{self.path.name}"
+
+
+class ScriptFile(pytest.File):
+    def collect(self):
+        yield ScriptTest.from_parent(self, name="script")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collect_file(file_path, parent):
+    """A script is run, and never imported, also if the command line names it."""
+    usual = yield
+    return [ScriptFile.from_parent(parent, path=file_path)] if is_script(file_path) else usual

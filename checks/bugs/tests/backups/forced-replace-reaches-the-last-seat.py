@@ -1,0 +1,46 @@
+# Known issue: `cluster replace --force` cannot finish with one restarted seat left. Restore a backup. [crash or hang]
+# Input: two machines of three are gone with their addresses. The third has every operation, and has been restarted. The admin follows "Several disks of one group": `cluster replace --force` for each.
+# Happens: the command must first connect as a client, and the last seat serves none until it hears from another seat. It exits 75 for ever, and blames a dead address. `bundle export` cannot save the data either.
+# Right: the forced change is made, and the cluster comes back with its files, as it does if the third node has kept running.
+import socket
+
+from oplab import *
+
+
+def address():
+    with socket.socket() as free:
+        free.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{free.getsockname()[1]}"
+
+
+def start(name):
+    return spawn(
+        OGV,
+        "node",
+        f"{ROOT}/cluster/nodes/{name}",
+        "--data",
+        f"{ROOT}/disk-{name}",
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.DEVNULL,
+    )
+
+
+put(f"{ROOT}/hosts", "".join(f"{region}-1 {region} {address()}\n" for region in ("east", "west", "north")))
+urls = {node["name"]: node["url"] for node in cli("cluster", "plan", "hosts", "--name", "admin")["nodes"]}
+at = ("--url", urls["east-1"], "--timeout", "20")
+nodes = {name: start(name) for name in urls}
+put(f"{ROOT}/seed/a", "saved\n")
+cli("import", "seed", *at)
+time.sleep(12)
+for name in ("west-1", "north-1"):
+    nodes[name].kill(), nodes[name].wait(), shutil.rmtree(f"{ROOT}/disk-{name}")
+if not CONTROL:
+    nodes["east-1"].kill(), nodes["east-1"].wait(), start("east-1")
+time.sleep(6)
+for name in ("west-1", "north-1"):
+    status, answer = run("cluster", "replace", "cluster", name, address(), "--force", "--timeout", "30")
+    if status:
+        verdict(False, f"replace --force exits {status}: {answer['error']['message']}")
+start("west-1"), start("north-1")
+text = cli("cat", "a", *at)["text"]
+verdict(text == "saved\n", f"the file has {text!r}")

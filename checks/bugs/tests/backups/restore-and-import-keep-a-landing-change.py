@@ -1,0 +1,34 @@
+# Known issue: A restore voids a change that was landing at the backup, even if an import brings the rest. Restore the later backup instead. [wrong answer]
+"""Input: a backup is taken while a change to two files is between its claim and its Publish, as on any busy cluster. The change
+lands, and Bob builds another on it. The backup is restored, and a few seconds later brought up to date with `bundle import`.
+Happens: the copy's nodes have voided the pending claim by then. The import succeeds, but the change that had landed is out of the
+copy's tree for good, and Bob's is split.
+Right: after importing a backup, a copy to which nobody has written has the backup's tree."""
+
+import threading
+
+from clusterlab import *
+
+c = Cluster("--round-trips", "200,200,200")
+c.fill({name: "old\n" for name in "abc"})
+ada, bob = c.client("ada"), c.client("bob")
+edits = [ada.read(path).write("ada\n") for path in "ab"]
+landing = threading.Thread(target=lambda: ada.land(*edits, message="ada"))
+landing.start()
+time.sleep(0.33)
+token = cli("digest", "--url", c.url(), "--after", bob.token)["token"]
+landing.join()
+cli("bundle", "export", f"{ROOT}/1.bundle", "--url", c.url(), "--at", token)
+bob.latest()
+bob.land(*(bob.read(path).write("bob\n") for path in "ac"), message="bob")
+cli("bundle", "export", f"{ROOT}/2.bundle", "--url", c.url())
+copy = Cluster("--nodes", "1", "--regions", "1", "--restore", f"{ROOT}/1.bundle", name="copy")
+time.sleep(4)
+if tree(copy.client("ada"))["a"] != "old\n":
+    unset("the claim was not pending in the first backup")
+cli("bundle", "import", f"{ROOT}/2.bundle", "--url", copy.url())
+there = copy.client("ada")
+verdict(
+    tree(there) == tree(bob),
+    f"the backup has {tree(bob)}, and the copy {tree(there)}, with conflicts {listed(there)}",
+)

@@ -1,0 +1,32 @@
+# Known issue: After an interrupted `undo --author`, the next one says "Landed" and undoes nothing new. Run it once more. [wrong answer]
+"""`ogv undo --author bot` says "Landed" and undoes nothing, because an earlier undo of that author lost its answer.
+
+Input: `ogv undo --author bot` is saved, but is interrupted before its answer comes. The bot goes on, and damages another file. The user runs the command again.
+What happens: the old undo is sent again in its place. The status is 0 and `left` is empty, but the bot's new line is still in the tree.
+What is right: all that the bot had landed before the command began is taken back, or the result says what is left.
+"""
+
+import glob
+import time
+
+import ogv
+from wires import ROOT, Relay, agent, end, start, until, up, verdict
+
+admin = up()
+admin.land(ogv.create("a", "good\n"), ogv.create("b", "good\n"), message="start")
+bot, relay = agent(admin, "bot"), Relay()
+bot.land(bot.read("a").append("bad\n"), message="first")
+relay.before_request = lambda _: glob.glob(f"{ROOT}/home/unconfirmed/*/*") and relay.answers.clear()
+first = start("undo", "--author", "bot", "--url", relay.url)
+until(lambda: admin.latest() and admin.read("a").text == "good\n")
+first.kill()
+first.wait()
+time.sleep(0.1)
+bot.land(bot.read("b").append("bad\n"), message="second")
+status, answer, said = end(start("undo", "--author", "bot"))
+admin.latest()
+text = admin.read("b").text
+verdict(
+    text == "good\n" or status != 0 or bool(answer["left"]),
+    f"status {status}, saved={answer.get('saved')}, left={answer.get('left')}, stderr {said!r}; b is {text!r}",
+)

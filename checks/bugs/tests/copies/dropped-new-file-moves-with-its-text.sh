@@ -1,0 +1,26 @@
+# Known issue: Moving a new file whose held change was dropped gives an empty file. Copy its text before you sync. [lost work]
+# Input: Bob's change, with a new file, is held, and Ada drops it. Bob still wants the file: he moves it to a better name, lands, syncs and keeps it.
+# What happens: the land holds only a name, with no lines. The sync removes the file from his disk, and `decide --keep` says "Landed" and gives an empty file.
+# Right: his three lines are in the tree or on his disk.
+set -u
+OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"
+ogv() { command "$OGV" "$@"; }
+trap 'cd /; ogv cluster down "$T/c" >/dev/null 2>&1; rm -rf "$T"' EXIT
+need() { "$@" >"$T/out" 2>&1 || { cat "$T/out"; echo "could not set the scene: $*"; exit 2; }; }
+said() { grep -q "$1" "$T/out" || { cat "$T/out"; echo "could not set the scene: expected '$1'"; exit 2; }; }
+up() { need "${1:-ogv}" cluster up "$T/c" --nodes 1 --regions 1 --json; export OGV_URL=$(grep -o 'https://[^"]*' "$T/out" | sed -n 1p); }
+people() { for w in "$@"; do need ogv key new "$T/$w.key" --name "$w"; need ogv clone "$OGV_URL" "$T/$w" --key "$T/$w.key"; done; }
+lines() { seq -f "$1%g" 1 "${2:-9}"; }
+tree() { (cd "$T"; ogv cat "$1" 2>/dev/null | paste -sd' '); }
+first_conflict() { ogv conflicts "$@" 2>/dev/null | awk '/^Conflict/ { print $2; exit }'; }
+expect() { echo "right: $2"; echo "got:   $1"; [ "$1" = "$2" ]; exit; }
+
+up; mkdir base; lines a > base/a.txt; need ogv import base; people ada bob
+cd "$T/ada"; sed -i s/a2/ADA/ a.txt; need ogv land -m Ada
+cd "$T/bob"; sed -i s/a2/BOB/ a.txt; lines new 3 > new.txt; need ogv land -m Bob; said '^Held'
+cd "$T/ada"; need ogv decide "$(first_conflict)" --drop
+cd "$T/bob"; mv new.txt better.txt
+if ogv land -m Again; then need ogv sync; else need ogv sync --merge; fi
+id=$(first_conflict); [ -z "$id" ] || ogv decide "$id" --keep bob
+need ogv sync
+expect "$(cat better.txt* | paste -sd' ')" "new1 new2 new3"

@@ -1,0 +1,25 @@
+# Known issue: Editing a held new file and landing again withdraws its creation. Decide its conflict first. [lost work]
+# Input: Ada and Bob each create notes.md, and Bob's is held. He adds a line and lands, twice. Then he keeps his side.
+# What happens: the second land withdraws the file's creation. The third land, and `sync --merge`, fail with `corrupt`, "a file of this
+# copy has no known version". `decide` with --keep, --all or --file says "Not decided" however often it is run: only --drop works.
+# Right: each land is held, and keeping Bob's side gives his five lines.
+set -u
+OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"
+ogv() { command "$OGV" "$@"; }
+trap 'cd /; ogv cluster down "$T/c" >/dev/null 2>&1; rm -rf "$T"' EXIT
+need() { "$@" >"$T/out" 2>&1 || { cat "$T/out"; echo "could not set the scene: $*"; exit 2; }; }
+said() { grep -q "$1" "$T/out" || { cat "$T/out"; echo "could not set the scene: expected '$1'"; exit 2; }; }
+up() { need "${1:-ogv}" cluster up "$T/c" --nodes 1 --regions 1 --json; export OGV_URL=$(grep -o 'https://[^"]*' "$T/out" | sed -n 1p); }
+people() { for w in "$@"; do need ogv key new "$T/$w.key" --name "$w"; need ogv clone "$OGV_URL" "$T/$w" --key "$T/$w.key"; done; }
+lines() { seq -f "$1%g" 1 "${2:-9}"; }
+tree() { (cd "$T"; ogv cat "$1" 2>/dev/null | paste -sd' '); }
+first_conflict() { ogv conflicts "$@" 2>/dev/null | awk '/^Conflict/ { print $2; exit }'; }
+expect() { echo "right: $2"; echo "got:   $1"; [ "$1" = "$2" ]; exit; }
+
+up; mkdir base; lines a > base/a.txt; need ogv import base; people ada bob
+cd "$T/ada"; lines ada 3 > notes.md; need ogv land -m Ada
+cd "$T/bob"; lines bob 3 > notes.md; need ogv land -m Bob; said '^Held'
+echo bob4 >> notes.md; need ogv land -m More
+echo bob5 >> notes.md; ogv land -m 'Yet more' 2>&1 | grep -v ^hint
+ogv decide "$(first_conflict --mine)" --keep bob
+expect "$(tree notes.md)" "bob1 bob2 bob3 bob4 bob5"

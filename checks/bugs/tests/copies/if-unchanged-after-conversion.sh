@@ -1,0 +1,28 @@
+# Known issue: `--if-unchanged` can land an untested tree in a copy that version 0.1 left behind. Sync after the upgrade. [wrong answer]
+# Needs version 0.1.
+# Input: a sync of version 0.1 left a.txt as it was, because of a clash. Bob takes his edit back, the cluster is upgraded, and with
+# version 0.2 he lands an edit of b.txt with `--if-unchanged`. It needs $OGV_OLD.
+# What happens: "Landed", though his copy never had Ada's change to a.txt.
+# Right: exit status 1, as in a copy that version 0.2 synced.
+set -u
+OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"
+ogv() { command "$OGV" "$@"; }
+trap 'cd /; ogv cluster down "$T/c" >/dev/null 2>&1; rm -rf "$T"' EXIT
+need() { "$@" >"$T/out" 2>&1 || { cat "$T/out"; echo "could not set the scene: $*"; exit 2; }; }
+said() { grep -q "$1" "$T/out" || { cat "$T/out"; echo "could not set the scene: expected '$1'"; exit 2; }; }
+up() { need "${1:-ogv}" cluster up "$T/c" --nodes 1 --regions 1 --json; export OGV_URL=$(grep -o 'https://[^"]*' "$T/out" | sed -n 1p); }
+people() { for w in "$@"; do need ogv key new "$T/$w.key" --name "$w"; need ogv clone "$OGV_URL" "$T/$w" --key "$T/$w.key"; done; }
+lines() { seq -f "$1%g" 1 "${2:-9}"; }
+tree() { (cd "$T"; ogv cat "$1" 2>/dev/null | paste -sd' '); }
+first_conflict() { ogv conflicts "$@" 2>/dev/null | awk '/^Conflict/ { print $2; exit }'; }
+expect() { echo "right: $2"; echo "got:   $1"; [ "$1" = "$2" ]; exit; }
+
+old() { "$OGV_OLD" "$@"; }
+up old; mkdir base; lines a > base/a.txt; lines b > base/b.txt; need old import base
+for w in ada bob; do need old key new $w.key --name $w; need old clone "$OGV_URL" $w --key $w.key; done
+cd "$T/ada"; sed -i s/a2/ADA/ a.txt; need old land -m Ada
+cd "$T/bob"; sed -i s/a2/BOB/ a.txt; need old sync; said 'left as it is'; sed -i s/BOB/a2/ a.txt
+cd "$T"; need old cluster down c; need ogv cluster up c; need ogv cluster upgrade c
+cd "$T/bob"; sed -i s/b2/BOB/ b.txt
+ogv land -m Bob --if-unchanged; status=$?
+echo "tree: $(tree a.txt); disk: $(paste -sd' ' a.txt)"; expect "exit status $status" "exit status 1"

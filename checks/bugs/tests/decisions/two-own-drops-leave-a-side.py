@@ -1,0 +1,51 @@
+# Known issue: After `regional` cuts, two authors who each drop their own held edit leave neither. Keep the rival instead. [wrong answer]
+# Input: `regional` placement, and cuts that heal one region at a time. Ada sees her edit held and Bob's in the tree, and drops hers. Cy builds on Ada's elsewhere, so Bob sees his held and Ada's in the tree, and drops his.
+# Happens: after the heal the file has neither edit. Each drop named only its author's own line, no conflict has Bob's, and Bob is not told that the side which he left in the tree has gone.
+# Right: `--drop` "leaves the tree as it is" (conflicts.md), so one edit is in the tree or both are in a conflict. CONTROL=1: Ada does not drop.
+from scene import *
+
+urls = up("--nodes", "9", "--placement", "regional")
+ada, bob, cy = agent("ada", urls["east"]), agent("bob", urls["west"]), agent("cy", urls["north"])
+start = ada.land(ogv.create("f", "1\n2\n3\n"), message="Start")
+for client in (bob, cy):
+    client.observe(start.token), client.read("f")
+
+
+def only_cut(*regions):
+    """The nodes are paused meanwhile, so that they go from one set of cuts straight to the next."""
+    send(signal.SIGSTOP)
+    try:
+        cli("cluster", "heal", CLUSTER)
+        [cli("cluster", "cut", CLUSTER, region) for region in regions]
+    finally:
+        send(signal.SIGCONT)
+    time.sleep(9)
+
+
+def sees_own_held(client, name):
+    [conflict] = client.conflicts()
+    assert [it.author for it in conflict.contenders if not it.in_tree] == [name], conflict
+    return conflict
+
+
+only_cut("west")
+assert not bob.land(bob.read("f").replace("2", "BOB"), message="Bob").held
+landed = ada.land(ada.read("f").replace("2", "ADA"), message="Ada")
+cy.observe(landed.token)
+seen = cy.read("f")
+only_cut("north")
+conflict = sees_own_held(ada, "ada")
+only_cut("north", "east")
+assert CONTROL or ada.decide(conflict, drop=True).saved
+assert not cy.land(seen.replace("ADA\n", "ADA\nCY\n"), message="Cy").held
+only_cut("east")
+assert bob.decide(sees_own_held(bob, "bob"), drop=True).saved
+before = bob.token
+only_cut()
+bob.latest()
+text, conflicts = bob.read("f").text, bob.conflicts()
+shown = "".join(side.text or "" for it in conflicts for each in it.contenders for side in each.sides)
+told = [
+    notice.happened for update in bob.watch(mine=True, after=before, timeout=1) for notice in update.notices
+]
+verdict("ADA" in text or "BOB" in text + shown, {"file": text, "in conflicts": shown, "Bob is told": told})

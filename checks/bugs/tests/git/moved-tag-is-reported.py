@@ -1,0 +1,30 @@
+# Known issue: A tag that Git has moved keeps its old tree, unreported. Give moved tags new names. [wrong answer]
+"""A Git tag is imported, moved to a newer commit in Git, and imported again.
+Got: status 0 and no word of it, and the name still reads the old tree. Right: a tag that lacks Git's tree is listed under `not_tagged`."""
+
+from office import *
+
+up()
+put("g/f", "1\n")
+
+
+def git(*args):
+    identity = ["-c", "user.name=w", "-c", "user.email=w@example.invalid"]
+    return subprocess.run(
+        ["git", "-C", f"{ROOT}/g", *identity, *args], check=True, capture_output=True, text=True
+    ).stdout.strip()
+
+
+git("init")
+git("add", ".")
+git("commit", "-m", "one")
+git("tag", "nightly")
+cli("git", "import", f"{ROOT}/g", "--tags")
+put("g/f", "1\n2\n")
+git("commit", "-am", "two")
+git("tag", "-f", "nightly")
+result = cli("git", "import", f"{ROOT}/g", "--tags")
+verdict(
+    "nightly" in json.dumps(result["not_tagged"]),
+    {"not_tagged": result["not_tagged"], "f at nightly": cli("cat", "f", "--at", "nightly")["text"]},
+)

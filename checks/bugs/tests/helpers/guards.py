@@ -1,0 +1,408 @@
+"""Throw-away repositories, and operations built by hand from docs/formats.md. Needs `blake3` and `cryptography`; set OGV to the binary."""
+
+import atexit
+import base64
+import glob
+import hashlib
+import http.client
+import json
+import os
+import shutil
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+from urllib.parse import urlencode, urlsplit
+
+from blake3 import blake3
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+OGV = os.environ.get("OGV", "ogv")
+ROOT = tempfile.mkdtemp(prefix="case")
+os.environ["OGV_HOME"] = f"{ROOT}/home"
+for name in ("OGV_URL", "OGV_KEY"):
+    os.environ.pop(name, None)
+atexit.register(lambda: subprocess.run(["rm", "-rf", ROOT]))
+sys.excepthook = lambda *error: (sys.__excepthook__(*error), atexit._run_exitfuncs(), os._exit(2))
+
+
+def run(*args, who=None, cwd=None, limit=60, prefix=()):
+    """Runs ogv, and gives (status, output, errors). The status is None if it ran past the limit."""
+    command = [*prefix, OGV, *args, *(["--key", f"{ROOT}/{who}.key"] if who else [])]
+    try:
+        done = subprocess.run(command, capture_output=True, cwd=cwd, timeout=limit, stdin=subprocess.DEVNULL)
+    except subprocess.TimeoutExpired:
+        return None, "", f"no end after {limit} s"
+    return done.returncode, done.stdout.decode(errors="replace"), done.stderr.decode(errors="replace")
+
+
+def cli(*args, **more):
+    status, output, errors = run("--json", *args, **more)
+    assert status == 0, (args, status, output[:500], errors[:500])
+    return json.loads(output or "null")
+
+
+def put(path, text):
+    os.makedirs(os.path.dirname(f"{ROOT}/{path}"), exist_ok=True)
+    with open(f"{ROOT}/{path}", "wb") as file:
+        file.write(raw(text))
+
+
+def verdict(right, got):
+    print(("ok: " if right else "FAULT: ") + str(got)[:1500])
+    raise SystemExit(0 if right else 1)
+
+
+class Cluster:
+    """`ogv cluster up`, with at most 6 GiB of data for each node."""
+
+    def __init__(self, nodes=1, name="c", options=()):
+        self.dir, self.first = (
+            f"{ROOT}/{name}",
+            ["--name", "admin", "--nodes", str(nodes), "--regions", str(nodes), *options],
+        )
+        atexit.register(self.down)
+        self.nodes = cli("cluster", "up", self.dir, *self.first, prefix=self.CAP)["nodes"]
+        self.url = os.environ["OGV_URL"] = self.nodes[0]["url"]
+        self.ca = glob.glob(f"{self.dir}/**/ca.pem", recursive=True)[0]
+        self.admin = Key(self, glob.glob(f"{ROOT}/home/**/key*.json", recursive=True)[0])
+        self.repository = self.admin.grant
+
+    CAP = ("prlimit", f"--data={6 << 30}", "--core=0")
+
+    def up(self):
+        return run("cluster", "up", self.dir, prefix=self.CAP)
+
+    def down(self):
+        run("cluster", "down", self.dir)
+
+    def key(self, name, *options, by=None):
+        cli("key", "new", f"{ROOT}/{name}.key", "--name", name, *options, who=by)
+        return Key(self, f"{ROOT}/{name}.key")
+
+    def living(self):
+        """How many nodes answer."""
+        return sum(
+            Key(self, self.admin.file, node["url"], False).call("openapi.json", limit=5)[0] == 200
+            for node in self.nodes
+        )
+
+    def last_words(self):
+        text = "".join(
+            open(log, errors="replace").read() for log in glob.glob(f"{self.dir}/**/*.log", recursive=True)
+        )
+        lines = text.splitlines()
+        found = [
+            " ".join(lines[n : n + 2])[:300]
+            for n, line in enumerate(lines)
+            if any(word in line for word in ("panic", "overflowed", "allocation of"))
+        ]
+        return found[-1] if found else ""
+
+
+def raw(text):
+    return text.encode() if isinstance(text, str) else text
+
+
+def varint(n):
+    return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + varint(n >> 7)
+
+
+def sized(data):
+    return varint(len(raw(data))) + raw(data)
+
+
+def lines_of(text):
+    parts = text.split(b"\n")
+    return [part + b"\n" for part in parts[:-1]] + [part for part in parts[-1:] if part]
+
+
+class Writer:
+    """Writes an operation twice at once: as it is sent, and as it enters its id. An edit's id is (operation, index)."""
+
+    def __init__(self, format, parents):
+        self.format, self.parents, self.named = format, {op: n for n, op in enumerate(parents)}, set()
+        self.sent, self.hashed, self.salts, self.seed = bytearray(), bytearray(), 0, b"\x07" * 16
+
+    def bytes(self, data):
+        self.sent += data
+        self.hashed += data
+
+    def number(self, n):
+        self.bytes(varint(n))
+
+    def string(self, text):
+        self.bytes(sized(text))
+
+    def each(self, items, write):
+        self.number(len(items))
+        [write(item) for item in items]
+
+    def maybe(self, item, write):
+        self.each([] if item is None else [item], write)
+
+    def parent(self, op):
+        self.named.add(op)
+        self.string(op)
+
+    def ref(self, edit):
+        self.named.add(edit[0])
+        self.number(self.parents.get(edit[0], 0))
+        self.number(edit[1])
+
+    def span(self, span):
+        self.ref(span[0])
+        self.number(span[1])
+        self.number(span[2])
+
+    def cut(self, cut):
+        self.each(cut, lambda at: self.bytes(at[0].to_bytes(8, "little") + varint(at[1])))
+
+    def entry(self, entry):
+        self.string(entry[0])
+        self.number(entry[1])
+
+    def salted(self, line):
+        self.salts += 1
+        return blake3(
+            line, key=blake3(b"ogv2 sl:" + self.seed).digest(32, seek=32 * self.salts - 32)
+        ).digest()
+
+    def text(self, text, whole=False, is_content=True):
+        text = raw(text)
+        self.sent += sized(text)
+        if self.format == 1:
+            self.hashed += (
+                varint(len(lines_of(text))) + sized(blake3(text).digest()) if is_content else sized(text)
+            )
+            return
+        lines = [text] if whole else lines_of(text)
+        listed = b"".join(len(line).to_bytes(4, "little") + self.salted(line) for line in lines)
+        self.hashed += (
+            varint(len(lines))
+            + bytes([not whole and text.endswith(b"\n")])
+            + sized(blake3(listed).digest() if lines else bytes(32))
+        )
+
+    def piece(self, piece):
+        """Text, ("copy", edit, start, count) or ("blob", size, hash, chunks)."""
+        if not isinstance(piece, tuple):
+            self.number(0)
+            self.text(piece)
+        elif piece[0] == "copy":
+            self.number(1)
+            self.span(piece[1:])
+        else:
+            self.number(2)
+            self.number(piece[1])
+            self.sent += sized(piece[2])
+            self.hashed += sized(piece[2] if self.format == 1 else self.salted(piece[2]))
+            self.each(piece[3], self.parent)
+
+    def terms(self, manner=0, after=(), credits=()):
+        if self.format == 2:
+            self.number(manner)
+            self.each(after, self.ref)
+            self.each(
+                credits,
+                lambda it: (
+                    self.number(it[0]),
+                    self.span(it[1]),
+                    self.string(it[2]),
+                    self.maybe(it[3], self.string),
+                    self.number(it[4]),
+                ),
+            )
+
+
+FILE, EXECUTABLE, LINK = range(3)
+PLAIN, WAITS, LOOSE = range(3)
+PUBLISH, VOID, WITHDRAW, RENEW = range(4)
+
+
+def create(path, piece=None, mode=FILE, **terms):
+    return lambda w: (w.number(0), w.entry((path, mode)), w.maybe(piece, w.piece), w.terms(**terms))
+
+
+def content(file, hunks=(), settles=(), keeps=(), **terms):
+    """A hunk is (spans of gaps, pieces), and a span is (edit, start, count)."""
+    hunk = lambda w: lambda it: (w.each(it[0], w.span), w.each(it[1], w.piece))
+    return lambda w: (
+        w.number(1),
+        w.ref(file),
+        w.each(hunks, hunk(w)),
+        w.each(settles, w.ref),
+        w.each(keeps, w.ref),
+        w.terms(**terms),
+    )
+
+
+def name(file, spends=None, entry=None, seen=(), settles=(), keeps=(), **terms):
+    change = lambda w: (
+        lambda it: (w.ref(it), w.maybe(entry, w.entry), w.each(seen, w.ref), w.format == 2 and w.number(0))
+    )
+    return lambda w: (
+        w.number(2),
+        w.ref(file),
+        w.maybe(spends, change(w)),
+        w.each(settles, w.ref),
+        w.each(keeps, w.ref),
+        w.terms(**terms),
+    )
+
+
+def edits(*all, kind=5):
+    return lambda w: (w.number(kind), w.each(all, lambda edit: edit(w)))
+
+
+def staged(*all):
+    return edits(*all, kind=6)
+
+
+def part(*all):
+    return edits(*all, kind=10)
+
+
+def publish(*parts):
+    return lambda w: (w.number(7), w.each(sorted(parts), w.parent))
+
+
+def chunk(data):
+    return lambda w: (w.number(4), w.text(data, whole=True))
+
+
+def step(of, which):
+    return lambda w: (w.number(12), w.parent(of), w.number(which))
+
+
+def revoke(key):
+    return lambda w: (w.number(2), w.string(key))
+
+
+def tag(title, cut, frontier):
+    return lambda w: (w.number(3), w.string(title), w.cut(cut), w.string(frontier))
+
+
+def grant(key, title, kind=1):
+    return lambda w: (w.number(1), w.string(key), w.string(title), w.bytes(bytes([kind, 0, 0])))
+
+
+def claim(*all, first=None, by_node=False, lists=(), moves=(), read=None):
+    def write(w):
+        w.number(11)
+        w.maybe(first, lambda it: (w.number(it[0]), w.parent(it[1])))
+        w.number(int(by_node))
+        w.each(all, lambda edit: edit(w))
+        w.each(lists, lambda it: (w.parent(it[0]), w.number(it[1]), w.number(it[2])))
+        w.each(moves, lambda it: (w.string(it[0]), w.string(it[1])))
+        w.maybe(read, lambda it: (w.cut(it[0]), w.each(it[1], w.string)))
+
+    return write
+
+
+def edit_id(text):
+    op, index = text.split(".")
+    return bytes.fromhex(op), int(index)
+
+
+class Key:
+    """One key's session with one node, over HTTP."""
+
+    def __init__(self, cluster, file, url=None, greet=True):
+        self.cluster, self.file, held = cluster, file, json.load(open(file))
+        self.public, self.secret = (
+            held["public"],
+            Ed25519PrivateKey.from_private_bytes(bytes.fromhex(held["secret"])),
+        )
+        self.pin, self.address = urlsplit(url or cluster.url).netloc.split("@")
+        self.trust = ssl.create_default_context(cafile=cluster.ca)
+        self.trust.check_hostname = False
+        if greet:
+            self.grant = bytes.fromhex(self.get("welcome")["you"]["grant"])
+
+    def call(self, what, body=None, limit=40, **query):
+        """Gives (status, answer). The status is 0 if nothing answered."""
+        method, data = (
+            ("GET", b"")
+            if body is None
+            else ("POST", body if isinstance(body, bytes) else json.dumps(body).encode())
+        )
+        target, digest, now = (
+            f"/v1/{what}" + (f"?{urlencode(query, True)}" if query else ""),
+            hashlib.sha256(data).hexdigest(),
+            time.time_ns() // 10**6,
+        )
+        signed = self.secret.sign(
+            b"ogv1 rq:" + hashlib.sha256(f"{self.pin}\n{method}\n{target}\n{digest}\n{now}".encode()).digest()
+        )
+        connection = http.client.HTTPSConnection(self.address, context=self.trust, timeout=limit)
+        try:
+            connection.request(
+                method, target, data, {"Authorization": f"Ogv {self.public}.{now}.{digest}.{signed.hex()}"}
+            )
+            response = connection.getresponse()
+            answer = response.read()
+            return response.status, json.loads(answer) if "json" in response.getheader(
+                "content-type", ""
+            ) else answer
+        except (OSError, http.client.HTTPException) as cause:
+            return 0, repr(cause)
+        finally:
+            connection.close()
+
+    def get(self, what, **query):
+        if what != "welcome" and "at" not in query:
+            query["after"] = self.call("latest")[1]["token"]
+        status, answer = self.call(what, **query)
+        assert status == 200, (what, status, answer)
+        return answer
+
+    def sign(self, body, format=2, stamp=None, message="", labels=(), parents=(), rests_on=(), vouched=None):
+        body(probe := Writer(format, []))
+        w = Writer(format, parents := sorted((probe.named | set(parents)) - {self.grant}))
+        w.number(format)
+        w.string(self.cluster.repository)
+        w.string(self.grant)
+        w.maybe(vouched, w.string)
+        w.each(parents, w.string)
+        format == 2 and w.cut(rests_on)
+        w.number(time.time_ns() // 10**6 if stamp is None else stamp)
+        w.text(message, is_content=False)
+        w.each(labels, lambda it: (w.text(it[0], True, False), w.text(it[1], True, False)))
+        body(w)
+        op = blake3(bytes(w.hashed)).digest()
+        sent = base64.b64encode(bytes(w.sent) + (w.seed if w.salts else b"")).decode()
+        return {"id": op.hex(), "bytes": sent, "signature": self.secret.sign(b"ogv1 op:" + op).hex()}
+
+    def post(self, *operations, **more):
+        return self.call(
+            "operations", {"operations": operations, **more}, after=self.call("latest")[1]["token"]
+        )
+
+    def offer(self, body, **more):
+        """Gives the operation's id if it was saved, and otherwise None. The answer is in `last`."""
+        self.last = self.post(operation := self.sign(body, **more))
+        return bytes.fromhex(operation["id"]) if self.last[0] == 200 else None
+
+    def save(self, body, **more):
+        op = self.offer(body, **more)
+        assert op, self.last
+        return op
+
+    def land(self, **draft):
+        """Lands a change that the node drafts. Gives (status, answer)."""
+        status, made = self.call(
+            "drafts", {"message": "change", **draft}, after=self.call("latest")[1]["token"]
+        )
+        if status != 200:
+            return status, made
+        for operation in made["operations"]:
+            operation["signature"] = self.secret.sign(b"ogv1 op:" + bytes.fromhex(operation["id"])).hex()
+        return self.post(*made["operations"], outcome=True)
+
+    def tree(self):
+        return {
+            str(it["path"]): self.get("raw", file=it["file"])
+            for it in self.get("list", path="", recursive="true")["items"]
+        }

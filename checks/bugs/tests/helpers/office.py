@@ -1,0 +1,145 @@
+"""A throw-away repository for one script. Set OGV to the binary."""
+
+import atexit
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import time
+import warnings
+
+import ogv
+
+OGV = os.environ.get("OGV", "ogv")
+ROOT = tempfile.mkdtemp(prefix="lab")
+os.environ["OGV_HOME"] = f"{ROOT}/home"
+os.environ.pop("OGV_URL", None)
+warnings.simplefilter("ignore", ogv.IncompleteWarning)
+
+
+def cli(*args, who=None, cwd=None, check=True):
+    done = subprocess.run(
+        [OGV, "--json", *args, *(["--key", f"{ROOT}/{who}.key"] if who else [])],
+        capture_output=True,
+        text=True,
+        cwd=cwd,
+    )
+    assert done.returncode == 0 or not check, done
+    return json.loads(done.stdout or "null")
+
+
+def up(*options):
+    nodes = cli(
+        "cluster", "up", f"{ROOT}/c", "--name", "admin", *(options or ("--nodes", "1", "--regions", "1"))
+    )["nodes"]
+    atexit.register(lambda: (cli("cluster", "down", f"{ROOT}/c"), shutil.rmtree(ROOT)))
+    os.environ["OGV_URL"] = nodes[0]["url"]
+    return nodes
+
+
+class Who:
+    """A client that always sees everyone's acknowledged work."""
+
+    def __init__(self, name, url=None):
+        cli("key", "new", f"{ROOT}/{name}.key", "--name", name, "--agent")
+        self.name, self.repo = name, ogv.connect(url or os.environ["OGV_URL"], key=f"{ROOT}/{name}.key")
+
+    def __getattr__(self, call):
+        time.sleep(0.003)
+        self.repo.latest()
+        return getattr(self.repo, call)
+
+    def do(self, *edits):
+        time.sleep(0.003)
+        return self.repo.land(*edits, message="edit")
+
+
+def show(who, under, title=""):
+    files = {
+        e.path: [f"{x.text.strip()}({x.author})" for x in who.blame(e.path)]
+        for e in who.ls()
+        if e.path.startswith(under)
+    }
+    conflicts = [
+        (c.kind, [(x.author, x.in_tree, x.proposes, [s.text for s in x.sides]) for x in c.contenders])
+        for c in who.conflicts()
+        if c.path.startswith(under)
+    ]
+    print(f"{title}: files {files}; open conflicts {conflicts}")
+    return files, conflicts
+
+
+def verdict(right, got):
+    print(("ok: " if right else "VIOLATION: ") + repr(got)[:300])
+    raise SystemExit(not right)
+
+
+def put(path, text):
+    path = os.path.join(ROOT, path)
+    os.makedirs(os.path.dirname(path), exist_ok=True)
+    with open(path, "w") as file:
+        file.write(text)
+
+
+def start(files, *people):
+    """A repository with those files, and a key and a working copy for each person."""
+    up()
+    for path, text in files.items():
+        put(f"base/{path}", text)
+    cli("import", f"{ROOT}/base")
+    for name in people:
+        cli("key", "new", f"{ROOT}/{name}.key", "--name", name)
+        cli("clone", os.environ["OGV_URL"], f"{ROOT}/{name}", who=name)
+
+
+def at(name, *args, check=True):
+    return cli(*args, cwd=f"{ROOT}/{name}", check=check)
+
+
+def change(name, path, old, new):
+    with open(f"{ROOT}/{name}/{path}") as file:
+        put(f"{name}/{path}", file.read().replace(old, new))
+
+
+def tree():
+    return {file["path"]: cli("cat", file["path"])["text"] for file in cli("ls")["files"]}
+
+
+def conflicts():
+    return cli("conflicts")["conflicts"]
+
+
+def numbers(count):
+    return "".join(f"<{n}>\n" for n in range(count))
+
+
+class Mcp:
+    def __init__(self, *options):
+        self.process = subprocess.Popen(
+            [OGV, "mcp", *options], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        )
+        self.calls = 0
+        self.ask(
+            "initialize",
+            protocolVersion="2025-06-18",
+            capabilities={},
+            clientInfo={"name": "case", "version": "1"},
+        )
+        print(
+            json.dumps({"jsonrpc": "2.0", "method": "notifications/initialized"}),
+            file=self.process.stdin,
+            flush=True,
+        )
+
+    def ask(self, method, **params):
+        self.calls += 1
+        print(
+            json.dumps({"jsonrpc": "2.0", "id": self.calls, "method": method, "params": params}),
+            file=self.process.stdin,
+            flush=True,
+        )
+        return json.loads(self.process.stdout.readline())
+
+    def __call__(self, tool, **arguments):
+        return str(self.ask("tools/call", name=tool, arguments=arguments))

@@ -1,0 +1,81 @@
+# Known issue: Watches that have ended stay for 120 s, and many lock their keys out. Keep one watch open instead of polling. [crash or hang, race]
+# Runs alone: it measures a load.
+"""Input: one node with 1,024 MiB. One process has 100 agents, each with its own key. Each looks for news of its edits
+with `watch(mine=True, timeout=0.1)` in a loop, for 25 s. When all the watches have ended, one of them lands an edit.
+What happens: each watch that has timed out stays in the node for two minutes, and counts against its connection and its
+key's share. So every 8,192 watches all calls of the process stall for 0.8 s, and then the idle node refuses every
+call of those keys as `overloaded`, for well over a minute. With more memory (MIB in the environment) it only stalls.
+Right: a watch that has ended holds nothing, and the edit lands. Needs the `ogv` package.
+"""
+
+import asyncio
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+
+import ogv
+
+OGV, root = os.environ["OGV"], tempfile.mkdtemp(prefix="polls")
+MIB, AGENTS, SECONDS = os.environ.get("MIB", "1024"), 100, 25
+os.environ["OGV_HOME"] = f"{root}/home"
+for name in ("OGV_URL", "OGV_KEY"):
+    os.environ.pop(name, None)
+
+
+def cli(*args):
+    done = subprocess.run([OGV, "--json", *args], capture_output=True, text=True)
+    if done.returncode != 0:
+        print("could not set the scene:", done.stdout, done.stderr)
+        sys.exit(2)
+    return json.loads(done.stdout or "null")
+
+
+async def main(url):
+    repo = await ogv.connect_async(url)
+    await repo.land(ogv.create("a", "1\n"), message="Start")
+    for number in range(AGENTS):
+        await repo.new_key(f"{root}/{number}.key", name=f"agent{number}")
+    agents = [await repo.with_key(f"{root}/{number}.key") for number in range(AGENTS)]
+    end, slowest, errors = time.time() + SECONDS, 0, set()
+
+    async def look(agent):
+        while time.time() < end:
+            try:
+                async for _ in agent.watch(mine=True, timeout=0.1):
+                    pass
+            except ogv.Error as error:
+                errors.add(f"watch: {error.code}")
+
+    looking = asyncio.gather(*map(look, agents))
+    while not looking.done():
+        began = time.time()
+        await repo.read("a")
+        slowest = max(slowest, time.time() - began)
+        await asyncio.sleep(0.05)
+    try:
+        await asyncio.wait_for(agents[0].land(ogv.create("b", "1\n"), message="Next"), 15)
+    except (ogv.Error, TimeoutError) as error:
+        errors.add(f"land, after the last watch: {str(error) or 'no result in 15 s'}")
+    return slowest, errors
+
+
+try:
+    url = cli("cluster", "up", f"{root}/c", "--nodes", "1", "--regions", "1")["nodes"][0]["url"]
+    cli("cluster", "down", f"{root}/c")
+    config = next(
+        os.path.join(at, "node.toml") for at, _, names in os.walk(f"{root}/c") if "node.toml" in names
+    )
+    text = open(config).read()
+    open(config, "w").write(f"memory_mib = {MIB}\n{text}")
+    cli("cluster", "up", f"{root}/c")
+    slowest, errors = asyncio.run(main(url))
+finally:
+    subprocess.run([OGV, "cluster", "down", f"{root}/c"], capture_output=True)
+    shutil.rmtree(root)
+is_right = not errors and slowest < 0.7
+print(f"{'ok' if is_right else 'VIOLATION'}: the slowest read took {slowest:.2f} s; errors: {sorted(errors)}")
+sys.exit(not is_right)

@@ -1,0 +1,26 @@
+# Known issue: `watch` misses a new conflict if its file had another operation in that update. List conflicts too. [wrong answer]
+"""`watch` leaves out a new conflict if its file has also had some other operation in the same update.
+
+Input: during a cut, Ann and then Bob each create new.txt. Bob takes a token, and edits his file. The cut heals, and Bob's file loses its path.
+What happens: the update after that token has no conflict, though one has opened. Without Bob's edit it has it.
+(A change that is held at its second attempt, on files that others have changed too, is left out for the same reason.)
+Right: `conflicts` has "each conflict that has opened or gained a contender, of any kind".
+"""
+
+from history import *
+
+nodes = up("--nodes", "2", "--regions", "2", "--placement", "regional")
+ann, bob = agent("ann", nodes["east-1"]), agent("bob", nodes["west-1"])
+bob.observe(ann.land(ogv.create("base.txt", "base\n"), message="base").token)
+bob.read("base.txt")
+cli("cluster", "cut", CLUSTER, "west")
+time.sleep(4)
+first = ann.land(ogv.create("new.txt", "ann\n"), message="ann")
+since = bob.land(ogv.create("new.txt", "bob\n"), message="bob").token
+assert not bob.land(bob.read("new.txt").append("more\n"), message="edit").held
+cli("cluster", "heal", CLUSTER)
+bob.observe(first.token)
+opened = [(it.kind, it.path) for it in bob.conflicts()]
+assert opened and not bob.at(since).conflicts()
+told = [(it["kind"], it["path"]) for update in watched("bob", since) for it in update["conflicts"]]
+verdict(told == opened, f"opened {opened}, and watch lists {told}")

@@ -1,0 +1,35 @@
+# Known issue: In a `regional` cut, both sides can land with `if_unchanged`. Use `global` placement if you rely on it. [wrong answer]
+"""With `regional` placement, a region is cut off. Each side then lands a change with `if_unchanged`, from the same cut.
+
+What happens: both are reported as landed, and after the heal both are in the tree, with no conflict. Nobody tested that tree.
+What is right: at most one is in the tree. The other is refused (retryably, if the cluster cannot tell), or ends in a conflict.
+"""
+
+import time
+
+import ogv
+from record import CLUSTER, agent, cli, up, verdict
+
+urls = up("--nodes", "9", "--placement", "regional")
+ada, bob = agent("ada", urls["east"], timeout=20), agent("bob", urls["west"], timeout=20)
+ada.land(ogv.create("lib", "def old(): ...\n"), ogv.create("app", "\n"), message="start")
+tested = bob.latest()
+lib, app = ada.at(tested).read("lib"), bob.at(tested).read("app")
+time.sleep(1)
+cli("cluster", "cut", CLUSTER, "west")
+time.sleep(6)  # Each side has given the other up.
+for repo, edit in [(ada, lib.write("def new(): ...\n")), (bob, app.write("old()\n"))]:
+    try:
+        result = repo.land(edit, message="tested", if_unchanged=tested)
+        print(f"saved: {result.saved}, held: {result.held}")
+    except ogv.Error as error:
+        print("refused:", error)
+cli("cluster", "heal", CLUSTER)
+time.sleep(8)
+end = ada.at(ada.latest())
+assert ada.complete
+files = {file.path: file.text for file in end.checkout()}
+verdict(
+    files != {"app": "old()\n", "lib": "def new(): ...\n"},
+    f"the tree is {files}, with {len(end.conflicts())} conflicts",
+)

@@ -1,0 +1,54 @@
+# Known issue: In a region with a backlog, stale edits push out work that had landed. Watch with `--mine`. [wrong answer, race]
+# Input: three sound nodes, and links to the west of 2 MB/s. Ada lands 40 MB of text, and then edits some files. Six seconds later Bob posts to the west edits of the same lines, which he signed before hers.
+# Happens: word from the group queues behind the backlog, so the stale check leaves the group out and compares with the west's old view, for as long as the backlog lasts. Bob's edits are saved with no Hold, and push Ada's out of the tree.
+# Right: Bob's stale edits are held, or refused retryably, and Ada's stay.
+import base64
+from concurrent.futures import ThreadPoolExecutor
+
+from storelab import *
+
+cluster, paths = Cluster(proxied=True), [f"f{n}" for n in range(8)]
+cluster.wires.rate = {
+    pair: float(os.environ.get("LINK_MB", 2)) * 1e6
+    for node in ("east-1", "north-1")
+    for pair in ((node, "west-1"), ("west-1", node))
+}
+ada, bob = cluster.client("ada"), Http(cluster, "bob", "west-1")
+start = ada.land(*(ogv.create(path, "old\n") for path in paths), message="start").token
+time.sleep(2)
+posts = [bob.draft(change=[{"path": path, "at": start, "text": "bob\n"}]) for path in paths]
+for n in range(0 if CONTROL else int(os.environ.get("TEXT_MB", 40))):
+    ada.land(ogv.create(f"data/{n}.txt", base64.encodebytes(os.urandom(750_000))), message="data")
+for path in paths:
+    not ada.land(ada.read(path).write("ada\n"), message="edit").held or unset("Ada's edit is held")
+time.sleep(6)
+say(
+    "west-1 is",
+    cluster.health("west-1"),
+    "and knows that it is",
+    int(cluster.metrics("west-1")["lag_packs"]),
+    "packs behind",
+)
+with ThreadPoolExecutor(len(posts)) as pool:
+    answers = list(pool.map(lambda post: bob("operations", {"operations": post, "outcome": True}), posts))
+say(
+    "Bob is told:",
+    [
+        it["error"]["code"]
+        if "error" in it
+        else "saved"
+        if "outcome" not in it
+        else "held"
+        if it["outcome"]["held"]
+        else "landed"
+        for it in answers
+    ],
+)
+cluster.wires.rate = {}
+time.sleep(3)
+ada.latest()
+displaced = [path for path in paths if ada.read(path).text != "ada\n"]
+verdict(
+    not displaced,
+    f"{len(displaced)} of Ada's {len(paths)} edits were pushed out by edits sent 6 s after they landed: {displaced}",
+)

@@ -44,7 +44,10 @@ def test_other_threads_run_while_one_waits(ada, bob, path):
     assert found[0].changed[0].after.path == path
 
 
-def test_ctrl_c_interrupts_a_wait(ada, here):
+def test_ctrl_c_interrupts_a_wait(ada, here, request):
+    # A shell has its background jobs ignore SIGINT, and Python then installs no handler.
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    request.addfinalizer(lambda: signal.signal(signal.SIGINT, before))
     timer = threading.Timer(0.05, os.kill, [os.getpid(), signal.SIGINT])
     with pytest.raises(KeyboardInterrupt):
         timer.start()

@@ -3,10 +3,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, TryFutureExt};
 use ogv_core::api::{Aim, Answers, Approach, Call, Chain, News, Pace, Reply, Request, Response};
 use ogv_core::{Code, Error, NodeId, Placement, Result, Token, fail};
 use ogv_net::hedged_by;
+use parking_lot::Mutex;
 use rand::Rng;
 use tokio::time::{Instant, sleep};
 
@@ -14,7 +15,7 @@ use crate::overdue::Watch;
 use crate::peer::{Attempt, Peer, bytes_saved, patience_for_poll};
 use crate::retry::{Retry, overloaded};
 use crate::routes::{Route, Routes, Turn};
-use crate::tuning::{FRESH_DELAY, LAYOUT_AGE, LONG_DELAY, MEMORY, SMALL_WRITE, WORTH_A_DETOUR};
+use crate::tuning::{FRESH_DELAY, LAYOUT_AGE, MEMORY, SMALL_WRITE, WATCH, WORTH_A_DETOUR};
 use crate::{Client, wrong_reply};
 
 /// What decides where a chain goes, and how long it is waited for.
@@ -24,6 +25,14 @@ struct Plan {
     pace: Pace,
     /// `None` unless it saves something.
     bytes_saved: Option<usize>,
+}
+
+/// What has become of one node in a round.
+#[derive(Clone, Copy)]
+enum Trial {
+    Unasked,
+    Asked,
+    Failed,
 }
 
 impl Client {
@@ -120,14 +129,22 @@ impl Client {
         }
         let (nodes, hedges) = (&nodes, &self.cluster.0.hedges);
         let is_home = |node| routes.is_in(node, self.turn.region);
+        let trials = &Mutex::new(vec![Trial::Unasked; nodes.len()]);
+        let link_to = |node| &routes.peer(node).line(self.key().public(), chain).link;
+        let may_answer = move |(&node, trial): (&NodeId, &Trial)| match trial {
+            _ if !is_home(node) => false,
+            Trial::Unasked => link_to(node).current().is_some(),
+            Trial::Asked => !link_to(node).is_silent(),
+            Trial::Failed => false,
+        };
         hedges.earn();
         let attempt = |rank: usize| {
             let (node, sent) = (nodes[rank], Instant::now());
             let peer = routes.peer(node);
-            let link = &peer.line(self.key().public(), chain).link;
+            trials.lock()[rank] = Trial::Asked;
             let watch = Watch {
                 peer,
-                link,
+                link: link_to(node),
                 hedges,
                 pace: plan.pace,
                 bytes_saved: plan.bytes_saved,
@@ -145,19 +162,18 @@ impl Client {
                 if plan.pace == Pace::Quick {
                     routes.note_round_trip(node, sent.elapsed());
                 }
-                // Both sides of a cut give up on each other at once, and the one whose token is taken keeps the client.
-                if rank > 0
-                    && answers.replies.iter().any(|reply| matches!(reply, Ok(Reply::Incomplete)))
-                    && !is_home(node)
-                {
-                    sleep(LONG_DELAY).await;
+                // Both sides of a cut give up on each other, and the one whose token is taken keeps the client.
+                let is_incomplete =
+                    answers.replies.iter().any(|reply| matches!(reply, Ok(Reply::Incomplete)));
+                while is_incomplete && !is_home(node) && nodes.iter().zip(&*trials.lock()).any(may_answer) {
+                    sleep(WATCH).await;
                 }
                 if routes.layout.layout.placement == Placement::Regional {
                     Box::pin(self.keep_to_one_side(routes, node, chain)).await?;
                 }
                 Ok(answers)
             };
-            (call, watch.overdue())
+            (call.inspect_err(move |_: &Error| trials.lock()[rank] = Trial::Failed), watch.overdue())
         };
         let transferred = || nodes.iter().filter_map(|&node| routes.peer(node).transferred()).max();
         retry.bound(hedged_by(0..nodes.len(), attempt), transferred).await

@@ -157,6 +157,19 @@ async fn a_client_that_reaches_both_sides_of_a_cut_stays_on_its_own() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_other_side_of_a_cut_is_believed_only_when_no_node_at_home_can_answer() {
+    let (script, client) = Script::start().await;
+    let after = |millis| Mood::CutOff(Instant::now() + Duration::from_millis(millis));
+    *script.moods.lock() = [0, 19_000, 0, 0, 19_000, 0].map(after);
+    assert_eq!(client.call(Call::Latest).await.unwrap().token.cluster, ClusterId(1));
+
+    for home in [1, 4] {
+        script.moods.lock()[home] = Mood::Refusing(Code::Behind);
+    }
+    assert_ne!(client.call(Call::Latest).await.unwrap().token.cluster.0 % 3, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_frozen_node_costs_one_stall() {
     let (script, client) = Script::start().await;
     script.moods.lock()[4] = Mood::Frozen;

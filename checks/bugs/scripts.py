@@ -24,7 +24,7 @@ AREAS = {
 }
 
 # Worst first.
-HARMS = ["lost work", "wrong answer", "crash or hang", "security", "broken promise"]
+HARMS = ["lost work", "wrong answer", "security", "crash or hang", "broken promise"]
 
 MARK = re.compile(rf"# Known issue: (?P<text>.+) \[(?P<harm>{'|'.join(HARMS)})(?P<race>, race)?\]")
 

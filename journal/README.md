@@ -1,6 +1,6 @@
 # The journal
 
-Each page records one design decision: the problem, the options that were tried, and why one was chosen. Pages are written when the work is done and are not
+A page records one design decision, with the options that were tried and why one was chosen, or else one [bug](#bugs). Pages are written when the work is done and are not
 kept up to date, so their figures belong to the commits that they name, and a later page may replace an earlier design. [The manual](../README.md#documentation) describes the present.
 
 ## Start here
@@ -116,3 +116,15 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [What long runs found in format 2](what-the-long-runs-found.md) | Faults that only many seeds and long runs showed |
 | [Planted bugs](planted-bugs.md) | Showing that each check can fail |
 | [The load generator](load-generator.md) | A benchmark that cannot hide a stall |
+
+## Bugs
+
+Each of these pages says who found a bug, how it showed, its cause, its fix and its test. The testers that they name are models that did not write the code.
+
+<!-- Made by `python3 -m checks.indexes`. -->
+
+### The feed and the layout
+
+- [A client stays on its own side of a cut](a-client-stays-on-its-side-of-a-cut.md)
+
+<!-- End of what it made. -->

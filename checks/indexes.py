@@ -1,0 +1,57 @@
+"""Rewrites the two lists that are made from other files: `python3 -m checks.indexes`.
+
+The README's known issues come from the marks in the scripts of `checks/bugs`, and the journal's list of bugs
+from the `Area:` line of its pages.
+"""
+
+import re
+from collections.abc import Iterable
+from pathlib import Path
+
+from checks.bugs.scripts import AREAS, HARMS, all_scripts
+
+TOP = Path(__file__).resolve().parent.parent
+BEGIN, END = "<!-- Made by `python3 -m checks.indexes`. -->\n", "<!-- End of what it made. -->\n"
+
+
+def under_headings(lines: dict[str, list[str]], areas: Iterable[str]) -> str:
+    return "".join(f"\n### {area}\n\n" + "".join(lines[area]) for area in areas if area in lines) + "\n"
+
+
+def known_issues() -> str:
+    """Scripts that have the same mark share a line."""
+    tests: dict[tuple[str, str, str], list[str]] = {}
+    for script in all_scripts():
+        if script.issue:
+            issue = AREAS[script.path.parent.name], script.issue.harm, script.issue.text
+            tests.setdefault(issue, []).append(f"[test]({script.path.relative_to(TOP)})")
+    lines: dict[str, list[str]] = {}
+    for area, harm, text in sorted(tests, key=lambda issue: HARMS.index(issue[1])):
+        links = ", ".join(tests[area, harm, text])
+        lines.setdefault(area, []).append(f"- **{harm.capitalize()}.** {text} ({links})\n")
+    return under_headings(lines, AREAS.values())
+
+
+def journal_of_bugs() -> str:
+    areas = [*AREAS.values(), "Checks"]
+    lines: dict[str, list[str]] = {}
+    for page in sorted((TOP / "journal").glob("*.md")):
+        if head := re.match(r"# (?P<title>.+)\n+Area: (?P<area>.+)", page.read_text()):
+            if head["area"] not in areas:
+                raise ValueError(f"{page}: the area must be one of {areas}")
+            lines.setdefault(head["area"], []).append(f"- [{head['title']}]({page.name})\n")
+    return under_headings(lines, areas)
+
+
+LISTS = {"README.md": known_issues, "journal/README.md": journal_of_bugs}
+
+
+def up_to_date(name: str) -> str:
+    """That file's text, with its list as it should be."""
+    before, rest = (TOP / name).read_text().split(BEGIN)
+    return before + BEGIN + LISTS[name]() + rest[rest.index(END) :]
+
+
+if __name__ == "__main__":
+    for name in LISTS:
+        (TOP / name).write_text(up_to_date(name))

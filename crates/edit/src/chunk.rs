@@ -54,6 +54,12 @@ impl Signer {
             ended: None,
         }
     }
+
+    /// It has no stamp, message or parent, so that the same bytes from one author always have one id.
+    pub(crate) fn chunk(&self, data: Bytes) -> Result<Outgoing> {
+        let op = Operation::new(self.repository, self.author, 0, Body::Chunk(data), &[]);
+        Ok(Outgoing { signed: op.sign(&self.key)?, receipts: Vec::new() })
+    }
 }
 
 impl<R: Read> Chunks<R> {
@@ -69,12 +75,10 @@ impl<R: Read> Chunks<R> {
             if self.hasher.update(&data).count() > limits::FILE_BYTES {
                 fail!(TooLarge, "a file may have {} bytes; split it or leave it out", limits::FILE_BYTES);
             }
-            // No stamp, message or parent, so that the same bytes from one author always have one id.
-            let Signer { repository, author, key } = &self.signer;
-            let signed = Operation::new(*repository, *author, 0, Body::Chunk(data), &[]).sign(key)?;
-            self.order.push(signed.id);
-            if self.yielded.insert(signed.id) {
-                return Ok(Some(Outgoing { signed, receipts: Vec::new() }));
+            let chunk = self.signer.chunk(data)?;
+            self.order.push(chunk.signed.id);
+            if self.yielded.insert(chunk.signed.id) {
+                return Ok(Some(chunk));
             }
         }
         Ok(None)

@@ -15,7 +15,7 @@ use crate::line::{Line, ending, is_same_text, lines_of};
 use crate::replacement::Replacement;
 use crate::rewrite::{Rewrite, replacement};
 use crate::swaps::{moved_records, spending};
-use crate::{Account, Change, Claiming, diff_lines, is_binary, lacks_lines};
+use crate::{Account, Change, Claiming, Targets, diff_lines, is_binary, lacks_lines};
 
 /// What will become one visible change. Calls about one file's content must share one view of it.
 /// A call that changes nothing adds nothing.
@@ -28,6 +28,8 @@ pub struct Draft {
     pub(crate) receipts: BTreeMap<OpId, Receipt>,
     /// Settled edits that an undo signs again, to wait in a conflict. Those of a held change are under its decision.
     pub(crate) reopened: BTreeMap<Option<OpId>, Vec<Edit>>,
+    /// Of an undo, what it takes back.
+    pub targets: Targets,
     /// Files that may end up in a conflict over their path or their deletion, because the draft means them to.
     pub tolerant: BTreeSet<FileId>,
     /// The least stamp that it should be signed with.

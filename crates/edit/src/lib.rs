@@ -30,6 +30,7 @@ mod routine;
 mod seal;
 mod split;
 mod swaps;
+mod targets;
 mod undo;
 
 pub use account::{Account, Left, Loss};
@@ -48,4 +49,5 @@ pub use moves::{Sketch, likeliest_sources, pair_moves};
 pub use parts::{Claiming, UNDO_LABEL};
 pub use routine::{Routine, is_routine_attempt};
 pub use seal::{About, Outgoing, Sealed, Signer};
+pub use targets::{TARGETS_LABEL, TargetPage, Targets, UNDO_KIND};
 pub use undo::{Undone, needs_lines, needs_operations};

@@ -4,8 +4,8 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    Age, Basis, Body, Claim, DirectoryMove, Driver, Edit, EditId, FileId, Hash, Hunk, Level, Listing, Manner,
-    OpId, Piece, Receipt, Result, Step, TrackKind, codec, fail, limits,
+    Age, Basis, Body, Claim, DirectoryMove, Driver, Edit, EditId, FileId, Hunk, Level, Listing, Manner, OpId,
+    Piece, Receipt, Result, Step, TrackKind, fail, limits,
 };
 
 use crate::hunks::FileDraft;
@@ -105,8 +105,12 @@ impl Draft {
             fail!(Invalid, "there is nothing to land"; "change a file first");
         }
         let is_claimed = self.is_claimed(about.level);
-        let about = &*self.marked(about, is_claimed);
-        let mut stages = self.reopen(signer, about, is_claimed)?;
+        let (mut about, mut stages) = (Cow::Borrowed(about), Vec::new());
+        if !self.targets.is_empty() {
+            stages.push(self.list_targets(signer, about.to_mut())?);
+        }
+        let about = &*self.marked(&about, is_claimed);
+        stages.extend(self.reopen(signer, about, is_claimed)?);
         let Claiming { by_node, first, mut listed, moves, read, .. } = std::mem::take(&mut self.claiming);
         let (mut parts, receipts) = self.parts(signer, about.level, is_claimed, &mut stages)?;
         let own = parts.pop_if(|last| !last.continues && (is_claimed || listed.is_empty()));
@@ -171,8 +175,7 @@ impl Draft {
     fn marked<'a>(&self, about: &'a About, is_claimed: bool) -> Cow<'a, About> {
         let mut about = Cow::Borrowed(about);
         if !self.reopened.is_empty() && (is_claimed || self.reopened.keys().any(Option::is_some)) {
-            let all = (about.stamp, &self.reopened, Vec::from_iter(self.edits()));
-            let mark = Hash::of(&codec::encode(&all)).short();
+            let mark = self.mark(&about).short();
             about.to_mut().labels.insert(UNDO_LABEL.into(), mark);
         }
         about
@@ -192,7 +195,7 @@ impl Draft {
                 continue;
             }
             let held = Draft { created: edits, receipts: self.receipts.clone(), ..Draft::new() };
-            let sealed = held.seal(signer, &About { after: Vec::new(), ..about.clone() })?;
+            let sealed = held.seal(signer, about)?;
             let void = signer.sign(Body::Step { claim: sealed.op, step: Step::Void }, about)?;
             stages.extend(sealed.stages.into_iter().chain([vec![void]]));
         }

@@ -1,0 +1,75 @@
+//! What an undo says that it took back, so that later undos need not guess why a line is there.
+//!
+//! The list can be of any length and must fit both formats, so it is saved in chunks, which a label names.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::api::Ack;
+use ogv_core::{Body, FileId, Hash, OpId, Result, Signed, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::{About, Draft, Outgoing, Signer};
+
+/// The label of every undo, by which the log finds them.
+pub const UNDO_KIND: (&str, &str) = ("ogv.kind", "undo");
+/// The label whose value is the id of an undo's first [`TargetPage`].
+pub const TARGETS_LABEL: &str = "ogv.targets";
+
+const PAGE_TARGETS: usize = 50_000;
+const FORMAT: u8 = 1;
+
+/// The operations that are taken back in each file.
+pub type Targets = BTreeMap<FileId, BTreeSet<OpId>>;
+
+/// One chunk of an undo's list.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TargetPage {
+    /// Tells apart two undos of the same operations.
+    mark: Hash,
+    pub next: Option<OpId>,
+    pub targets: Vec<Target>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Target {
+    pub file: FileId,
+    pub op: OpId,
+    /// Whether the undo has an edit of that file which is meant to apply.
+    pub is_edited: bool,
+}
+
+impl TargetPage {
+    /// `None` for any other operation, since anyone can set a label.
+    pub fn of(signed: &Signed) -> Option<Self> {
+        let Body::Chunk(data) = &signed.op.body else { return None };
+        codec::decode(data.strip_prefix(&[FORMAT])?).ok()
+    }
+}
+
+impl Draft {
+    /// Signs the list of its targets, if it has any, and has `about` name that.
+    pub(crate) fn list_targets(&self, signer: &Signer, about: &mut About) -> Result<Vec<Outgoing>> {
+        let rows = self.targets.iter().flat_map(|(&file, ops)| {
+            let is_edited = self.changed.get(&file).is_some_and(|it| !it.edits.is_empty());
+            ops.iter().map(move |&op| Target { file, op, is_edited })
+        });
+        let (rows, mut pages) = (Vec::from_iter(rows), Vec::<Outgoing>::new());
+        let mark = self.mark(about);
+        for targets in rows.chunks(PAGE_TARGETS) {
+            let page =
+                TargetPage { mark, next: pages.last().map(|it| it.signed.id), targets: targets.into() };
+            pages.push(signer.chunk(codec::append(&page, vec![FORMAT]).into())?);
+        }
+        if let Some(first) = pages.last() {
+            about.labels.insert(UNDO_KIND.0.into(), UNDO_KIND.1.into());
+            about.labels.insert(TARGETS_LABEL.into(), first.signed.id.to_string());
+            about.after.extend(pages.iter().map(|it| Ack { op: it.signed.id, receipt: Default::default() }));
+        }
+        Ok(pages)
+    }
+
+    /// What the operations of one undo have in common with no other.
+    pub(crate) fn mark(&self, about: &About) -> Hash {
+        Hash::of(&codec::encode(&(about.stamp, &self.reopened, Vec::from_iter(self.edits()))))
+    }
+}

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use ogv_core::{OpId, Result, Token};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use crate::watch::PACE;
 use crate::{Client, Landed, Update, Watching};
 
 /// How long the last look tries to reach a node.
@@ -32,6 +33,7 @@ impl Client {
                     return Ok(Some(Update { since: since.clone(), ..update }));
                 }
                 from = update.token;
+                sleep(PACE).await;
             }
         };
         if let Ok(update) = timeout(wait, first).await {

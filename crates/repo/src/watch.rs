@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use ogv_core::Fate;
-use ogv_core::api::{
-    Changed, FileChanges, Filter, Notices, OPERATIONS_PER_CHANGE, OpKind, Subject, Summary, Target,
-};
+use ogv_core::api::{Changed, FileChanges, Filter, OPERATIONS_PER_CHANGE, OpKind, Subject, Summary, Target};
 use ogv_core::{
     Code, ConflictId, ConflictKind, FileId, FileView, OpId, RepoPath, Result, Shard, Token, Wanted,
     WantedConflicts,
@@ -19,7 +17,7 @@ use crate::report::{Conflict, Credit};
 use crate::{Client, Stream, wrong_reply};
 
 /// The least time between two looks, so that a busy repository gives larger updates rather than more.
-const PACE: Duration = Duration::from_millis(50);
+pub(crate) const PACE: Duration = Duration::from_millis(50);
 
 /// What to watch.
 #[derive(Clone, Debug, Default)]
@@ -63,7 +61,7 @@ pub struct Notice {
 }
 
 /// What can happen to an edit after it is saved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Happened {
     /// It is out of the tree, in a conflict.
@@ -139,23 +137,11 @@ impl Client {
         let Some(author) = watching.author else {
             return self.at(self.wait_past(since.clone()).await?).update_since(since, &watching).await;
         };
-        let (client, heard) =
-            (self.live(), self.notices(Subject::Author(author), since.clone()).try_next().await?);
-        let heard = heard.ok_or_else(wrong_reply)?;
-        if heard.is_complete && heard.shards == Shard::all().collect() {
-            return client.told(since, author, &watching.scope, heard).await;
-        }
-        client.observe(&heard.cursor.since)?;
-        let pushed = client
-            .told(since.clone(), author, &watching.scope, Notices { is_complete: true, ..heard })
-            .await?;
-        let mut update = client.update_since(since, &watching).await?;
-        // What was held and decided between the two cuts shows in neither.
-        let is_new = |it: &Notice| {
-            !update.notices.iter().any(|known| (known.op, known.happened) == (it.op, it.happened))
-        };
-        update.notices.splice(..0, Vec::from_iter(pushed.notices.into_iter().filter(is_new)));
-        Ok(update)
+        let heard = self.notices(Subject::Author(author), since.clone()).try_next().await?;
+        let client = self.live();
+        client.observe(&since)?;
+        client.take_in(&heard.ok_or_else(wrong_reply)?)?;
+        client.update_since(since, &watching).await
     }
 
     /// What has happened after `since`, up to this client's cut. It does not wait.
@@ -163,7 +149,10 @@ impl Client {
         let exact = self.snapshot().await?;
         let mut update = Update { since, token: exact.token(), ..Update::default() };
         match watching.author {
-            Some(author) => exact.compare_own(&mut update, author, &watching.scope).await?,
+            Some(author) => {
+                let notices = exact.happened(author, update.since.clone(), Shard::all().collect()).await?;
+                update = exact.told(update, author, &watching.scope, notices).await?;
+            }
             None => exact.compare_files(&mut update, &watching.scope).await?,
         }
         self.observe(&update.token)?;

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{
-    Answer, Call, ConflictFilter, FileAnswer, FileChanges, LogCursor, LogFilter, LogPage, NoticeCursor,
-    Notices, OpenConflict, Page, Query, Reading, Reply, Request, SetFacts, Subject, Subscription, Summary,
-    Target, Verdict,
+    Answer, Call, ConflictFilter, FileAnswer, FileChanges, FileNotices, LogCursor, LogFilter, LogPage,
+    Notice, NoticeCursor, Notices, OpenConflict, Page, Query, Reading, Reply, Request, SetFacts, Subject,
+    Subscription, Summary, Target, Verdict,
 };
 use ogv_core::{Code, ConflictId, FileView, OpId, RepoPath, Result, Shard, ShardSet, Token, Wanted};
 
@@ -170,6 +170,12 @@ impl Client {
     /// What happens to the subject's edits in conflicts after `since`, as each node has news. It waits out outages,
     /// and may then repeat some.
     pub fn notices(&self, subject: Subject, since: Token) -> Stream<Notices> {
+        let heard = self.polls(subject, since).map_ok(|(_, heard)| heard);
+        heard.try_filter(|heard| std::future::ready(!heard.notices.is_empty() || !heard.is_complete)).boxed()
+    }
+
+    /// The same with the answers that have no news, each after the cursor that it goes on from.
+    pub fn polls(&self, subject: Subject, since: Token) -> Stream<(NoticeCursor, Notices)> {
         let (client, cursor) = (self.live().with_timeout(Duration::MAX), NoticeCursor { since, place: None });
         let ask = move |subscription: Subscription| {
             let (client, call) = (client.clone(), Call::Query(Query::Notices(subscription.clone())));
@@ -196,12 +202,27 @@ impl Client {
                         shards: heard.shards,
                         cursor: heard.cursor.clone(),
                     };
+                    let from = asked.cursor.clone();
                     let others =
                         (left != ShardSet::default()).then_some(Subscription { shards: left, ..asked });
-                    Ok(Some((heard, (others.into_iter().chain([again]).collect(), polls))))
+                    Ok(Some(((from, heard), (others.into_iter().chain([again]).collect(), polls))))
                 }
             });
-        heard.try_filter(|heard| std::future::ready(!heard.notices.is_empty() || !heard.is_complete)).boxed()
+        heard.boxed()
+    }
+
+    /// What has happened to the author's edits in `shards`, between `since` and this client's cut.
+    pub async fn happened(&self, author: OpId, since: Token, shards: ShardSet) -> Result<Vec<Notice>> {
+        let call = move |last: Option<&FileNotices>, _| {
+            Call::Query(Query::Happened {
+                author,
+                since: since.clone(),
+                shards,
+                after: last.map(|it| it.file),
+            })
+        };
+        let files = items(self.pages(call, |reply| Ok(answer!(reply, Happened))));
+        files.map_ok(|file| file.notices).try_concat().await
     }
 
     /// See [`Query::Trial`]. It also gives the cut, which a `Publish` must rest on.

@@ -10,6 +10,12 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::tuning::{GRANT_TRAVEL, TRANSFER_GAP};
 
+/// The longest pause between two rounds, on average.
+const PAUSE: Duration = Duration::from_millis(400);
+/// After `Overloaded` it may grow to this, in a call whose timeout has room for so many.
+const OVERLOAD_PAUSE: Duration = Duration::from_secs(10);
+const PAUSES_PER_TIMEOUT: u32 = 100;
+
 pub(crate) struct Retry {
     pub(crate) began: Instant,
     timeout: Duration,
@@ -90,7 +96,12 @@ impl Retry {
 
     /// Waits before the next round, or gives `error` back if there is to be none.
     pub(crate) async fn pause(&mut self, error: Error, chance: f64) -> Result<()> {
-        let pause = Duration::from_millis((20 << self.rounds.min(5)).min(400)).mul_f64(0.5 + chance);
+        // Those who never give up would keep an overloaded node so, if they did not ask less and less often.
+        let longest = match error.code {
+            Code::Overloaded => (self.timeout / PAUSES_PER_TIMEOUT).clamp(PAUSE, OVERLOAD_PAUSE),
+            _ => PAUSE,
+        };
+        let pause = Duration::from_millis(20 << self.rounds.min(10)).min(longest).mul_f64(0.5 + chance);
         let patience = match error.code {
             Code::UnknownKey => self.timeout.min(GRANT_TRAVEL),
             code if code.retryable() => self.timeout,

@@ -11,6 +11,7 @@ use crate::auth::Event;
 use crate::chain::{Chain, Incoming, with_edits};
 use crate::conflicts::Stir;
 use crate::files::{File, Place};
+use crate::history::Work;
 use crate::sets::{Effect, Kind, Member};
 use crate::shards::Pass;
 use crate::slice::{ClaimOutline, Item, Piece, Slice, TrackPatch};
@@ -175,6 +176,7 @@ impl<'a> Batch<'a> {
         let (ix, op) = (files.find_or_add(file), head.op);
         if self.pass.has_track(file, TrackKind::Content) {
             history.add_patch(ix, head.stamp, place, self.pack);
+            history.add_work(if file.0.op == op { Work::Created } else { Work::Edited }, head.author, ix);
         }
         if !self.pass.has_track(file, track) {
             return Ok(());

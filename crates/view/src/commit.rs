@@ -68,14 +68,15 @@ impl View {
             namespace.clone(),
             cache_bytes,
         ));
+        let history = Arc::new(History {
+            storage: storage.clone(),
+            files: files.clone(),
+            chains: chains.clone(),
+            namespace: namespace.clone(),
+        });
         Ok(View {
             catalog: RwLock::new(Catalog::load(&genesis, &rows)?),
-            history: History {
-                storage: storage.clone(),
-                files: files.clone(),
-                chains: chains.clone(),
-                namespace: namespace.clone(),
-            },
+            history: history.clone(),
             sets: Sets::new(storage.clone(), saved.pending, timeline.tick()),
             conflicts: Conflicts {
                 timeline: timeline.clone(),
@@ -83,6 +84,8 @@ impl View {
                 files: files.clone(),
                 namespace: namespace.clone(),
                 contents: contents.clone(),
+                chains: chains.clone(),
+                history,
                 looking: RwLock::default(),
                 index: Mutex::new(Index::load(rows.clone(), saved.unmaterialised)?),
             },

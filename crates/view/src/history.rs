@@ -1,6 +1,6 @@
-//! Operations by time, author, label and file, newest first.
+//! Operations by time, author, label and file, newest first, and the files that each author has worked on.
 //!
-//! Each row is a term, and then an operation's stamp and the height of its pack, both inverted, and then its stream
+//! Each row of an operation is a term, and then an operation's stamp and the height of its pack, both inverted, and then its stream
 //! and its place in the pack. So the rows of a term are in the order of a log, and a page of them is one scan.
 
 use std::cmp::Reverse;
@@ -21,6 +21,8 @@ use crate::timeline::{Applied, Snapshot};
 
 /// Passing over this many rows costs about as much as starting a scan anew.
 const ROWS_PER_SEEK: usize = 256;
+/// And so many as much as looking one up.
+const ROWS_PER_LOOKUP: usize = 8;
 /// One search tries at most so many operations against its further conditions.
 const MOST_TRIED: usize = 4096;
 
@@ -45,6 +47,18 @@ fn author(number: u32) -> Term {
 
 fn file(ix: FileIx) -> Term {
     term(b'f', &ix.to_be_bytes())
+}
+
+/// With a file's number after it, a row that says that the author has created or edited that file.
+fn worked_on(work: Work, author: u32) -> Term {
+    term(work as u8, &author.to_be_bytes())
+}
+
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Work {
+    Created = b'c',
+    Edited = b'e',
 }
 
 /// Appends a number so that a greater one sorts first: its length, and then its bytes.
@@ -112,6 +126,32 @@ impl History {
 
     pub fn add_patch(&self, ix: FileIx, stamp: u64, place: u32, pack: Applied) {
         self.add(file(ix), stamp, place, pack);
+    }
+
+    pub fn add_work(&self, work: Work, author: OpId, ix: FileIx) {
+        let mut key = worked_on(work, self.storage.authors.number(author));
+        key.extend(ix.to_be_bytes());
+        // A search passes over it, and takes its value for a number.
+        self.storage.rows.put_raw(key, &0u64);
+    }
+
+    /// Those of `files` that the author has ever worked on so. It costs what there are of those or of the author's,
+    /// whichever is less.
+    pub fn among(&self, files: &BTreeSet<FileIx>, work: Work, author: OpId) -> Result<Vec<FileIx>> {
+        let Some(author) = self.storage.authors.find(author)? else { return Ok(Vec::new()) };
+        let (term, mut found, mut left) =
+            (worked_on(work, author), Vec::new(), ROWS_PER_LOOKUP * files.len());
+        let stopped = self.storage.rows.scan(&term, &term, |key, _: u64| {
+            let ix = FileIx::from_be_bytes(*key.last_chunk().expect("it ends with a file"));
+            let Some(less) = left.checked_sub(1) else { return Ok(ControlFlow::Break(ix)) };
+            left = less;
+            found.extend(files.get(&ix));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        for &ix in stopped.into_iter().flat_map(|first| files.range(first..)) {
+            found.extend(self.storage.rows.has(&[&term[..], &ix.to_be_bytes()].concat())?.then_some(ix));
+        }
+        Ok(found)
     }
 
     /// Finds about `limit` copies of operations that are before `before`. It looks at an operation's scope only if the

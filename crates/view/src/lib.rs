@@ -56,7 +56,7 @@ pub use content::Effort;
 pub use digest::{PartSums, Unhashed};
 pub use history::Found;
 use ogv_core::api::{
-    ConflictFilter, Conflicted, Listed, LogCursor, LogFilter, OpenConflict, Page, Subject, Target,
+    ConflictFilter, Conflicted, Listed, LogCursor, LogFilter, Notice, OpenConflict, Page, Subject, Target,
 };
 use ogv_core::{
     ClusterId, ConflictId, Cut, FileId, OpId, Position, ReceiptKey, RepoPath, Result, Shard, ShardSet,
@@ -71,7 +71,7 @@ pub use slice::{Piece, Slice, pieces};
 pub use timeline::Snapshot;
 
 /// A view in another format is rebuilt from the stores.
-pub const FORMAT: (u32, u32) = (10, ogv_reduce::CHECKPOINT_FORMAT);
+pub const FORMAT: (u32, u32) = (11, ogv_reduce::CHECKPOINT_FORMAT);
 
 #[derive(Clone)]
 pub struct Config {
@@ -94,7 +94,7 @@ pub struct View {
     chains: Arc<chain::Chains>,
     files: Arc<files::Files>,
     operations: Arc<operations::Operations>,
-    history: history::History,
+    history: Arc<history::History>,
     sets: sets::Sets,
     namespace: Arc<namespace::Namespace>,
     contents: Arc<content::Contents>,
@@ -215,6 +215,23 @@ impl View {
             _ => conflicts::Pending::Claims(self.claims_pending(filter)?),
         };
         self.conflicts.list(listing, &pending, snapshot)
+    }
+
+    /// The files of `shards` in which something may have happened to the author's edits between two cuts, ascending.
+    pub fn files_with_news(
+        &self,
+        author: OpId,
+        shards: ShardSet,
+        after: Option<FileId>,
+        cuts: [&Snapshot; 2],
+    ) -> Result<Vec<FileId>> {
+        let files = self.files.by_id(self.conflicts.files_with_news(author, cuts)?, after).into_iter();
+        Ok(files.map(|(file, _)| file).filter(|&file| shards.contains(Shard::of_file(file))).collect())
+    }
+
+    /// What has happened to the author's edits of one file, from the first cut to the second.
+    pub fn happened(&self, author: OpId, file: FileId, cuts: [&Snapshot; 2]) -> Result<Vec<Notice>> {
+        self.conflicts.happened(author, self.find_served(&Target::File(file), cuts[1])?, cuts)
     }
 
     /// The conflict of each claim that is pending now and may pass `filter`, with each of its files.

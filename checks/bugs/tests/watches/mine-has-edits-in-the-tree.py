@@ -1,9 +1,8 @@
-# Known issue: `--mine` omits some conflicts in which your edit is in the tree. List all conflicts. [wrong answer]
 """`conflicts --mine`, `status` and `watch --mine` leave out conflicts that name an edit of yours which is in the tree.
 
 Input: (1) Ann and Bob each change one line, and Cy's stale edit of both lines is held. (2) Dee changes a line, and Cy's stale change to that line
 and to another file is held whole.
-What happens: `conflicts` names Ann, Bob and Dee as contenders, but only one of Ann and Bob, and not Dee, finds the conflict with --mine.
+Wrong: `conflicts` names Ann, Bob and Dee as contenders, but only one of Ann and Bob, and not Dee, finds the conflict with --mine.
 Right: --mine lists "those that name an edit of yours".
 """
 

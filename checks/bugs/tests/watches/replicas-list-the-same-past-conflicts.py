@@ -1,9 +1,8 @@
-# Known issue: With a small cache, two replicas can list different conflicts at one past token. Give nodes more cache. [wrong answer]
 """Two replicas list different conflicts at one token, depending on what one of them had in its cache.
 
 Input: a small cache (OGV_CACHE_MIB=1), and files that do not stay in it. While west is cut off, each file gets a conflict, a token is
 taken, and the conflicts are decided. Readers in west keep reading the files while the cut heals.
-What happens: `conflicts --at TOKEN` lists them all in east, and only some in west. Reading those files at that token
+Wrong: `conflicts --at TOKEN` lists them all in east, and only some in west. Reading those files at that token
 in west does show them. A read has stashed the file as it is after the decision, so the index never learns that it was contested.
 Right: both regions list the same conflicts.
 """

@@ -1,6 +1,5 @@
-# Known issue: After many versions of a large generated file, its author's every `sync` stalls the node and fails. Sync with another key. [crash or hang]
 # Input: a bot lands 20 versions of a generated file of 200,000 lines (1.4 MB), in which every other line changes. Someone changes another file, and the bot syncs.
-# Happens: each sync has the node trace all those edits on a thread that answers requests. Others' reads of a tiny file stall for seconds, and the sync exits with 75, every time.
+# Wrong: each sync has the node trace all those edits on a thread that answers requests. Others' reads of a tiny file stall for seconds, and the sync exits with 75, every time.
 # Right: the sync takes a moment, and nobody else waits. CONTROL=1 has another key make the same sync.
 import threading
 

@@ -1,6 +1,5 @@
-# Known issue: After 4,096 notices at once, `watch --mine` repeats one update for ever. Start it again without a token. [crash or hang]
 # Input: `ogv watch --mine` is running. Its key's change to 5,000 files is held. Then one more edit of that key is held.
-# Happens: the watch prints the same update with the same token, over and over at full speed, and never tells of the later edit. Python's does too.
+# Wrong: the watch prints the same update with the same token, over and over at full speed, and never tells of the later edit. Python's does too.
 # Right: it goes on from the 4,096 notices that fit one answer, and tells of the later edit. With 1,000 files it does.
 from stress import *
 

@@ -1,7 +1,6 @@
-# Known issue: `watch --mine` from a token taken during a land gives a false `decided`, or misses a `held`. List your conflicts too. [wrong answer]
 """Input: an author lands two changes to two files each. The first meets nobody, and the second is held. Tokens are taken
 while each is landing. Later the author asks what has happened to its edits after each of those tokens.
-What happens: of the first it is told `decided`, in a conflict that never was open. Of the second it is not told `held`.
+Wrong: of the first it is told `decided`, in a conflict that never was open. Of the second it is not told `held`.
 Right: no notice of the first, and `held` for the second, after any token at which it was still landing.
 Needs the `ogv` package.
 """

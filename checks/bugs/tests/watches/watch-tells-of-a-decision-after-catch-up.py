@@ -1,8 +1,7 @@
-# Known issue: `watch --mine` misses a decision if its node got it together with the conflict. [wrong answer]
 """`watch --mine` never says "decided" or "removed" on a node that got the conflict and its decision while catching up.
 
 Input: west-1 is down. Bob's edit is held against Ann's, and Cy decides for Bob's. west-1 comes back.
-What happens: going on from the token of Bob's landing, east-1 gives Bob "decided" and Ann "removed". west-1 gives neither, and says
+Wrong: going on from the token of Bob's landing, east-1 gives Bob "decided" and Ann "removed". west-1 gives neither, and says
 that its notices are complete, so the watcher's token moves past them for good. A rebuilt view does the same.
 Right: both nodes give both notices ("To go on later with no gap, give the last token as --after").
 """

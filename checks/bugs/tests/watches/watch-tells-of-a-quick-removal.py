@@ -1,9 +1,8 @@
-# Known issue: `watch --mine` misses a removal of your lines if the conflict is decided at once. [wrong answer, race]
 """Input: three regions. A runs `ogv watch --mine` in west, and has a line in each of five files. In east, B's edit of that
 line is held, and 0.1 s later B decides for its own side, which takes A's line out of the tree. Meanwhile
 1. west's node is frozen, for about a second; or
 2. A's watch is paused, and the cluster restarts before it goes on.
-What happens: A's watch goes on, and never says `removed` for those files.
+Wrong: A's watch goes on, and never says `removed` for those files.
 Right: it says so for each (docs/conflicts.md: "If a decision removes your lines, ... `ogv watch --mine` tell you").
 Needs the `ogv` package.
 """

@@ -1,7 +1,6 @@
-# Known issue: `watch --mine` misses an edit that is displaced and dropped between two looks. [wrong answer, race]
 """Bob is told that his edit has landed. A racing edit displaces it, and a decision drops it, before his watch looks again.
 
-What happens: `watch --mine --after TOKEN`, which is to go on with no gap, reports nothing: with a timeout of 0, or after the nodes restart.
+Wrong: `watch --mine --after TOKEN`, which is to go on with no gap, reports nothing: with a timeout of 0, or after the nodes restart.
 His line is gone, and he is never told. The same happens to a running watch whose node is down or cut off for a while.
 What is right: the watch gives a notice for his edit.
 """

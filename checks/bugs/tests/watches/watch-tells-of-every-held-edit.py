@@ -1,7 +1,6 @@
-# Known issue: `watch --mine` from an earlier token tells of only 16 edits in one conflict. List your conflicts too. [wrong answer]
 """On nine sound nodes, Bob has 30 edits held in one conflict. He runs `watch(mine=True)` from a token before the first.
 
-What happens: only 16 of them get a notice.
+Wrong: only 16 of them get a notice.
 What is right: each held edit has a notice, however the watch is called.
 """
 

@@ -1,6 +1,5 @@
-# Known issue: After 256 more edits, an author is not told that a decision removed their lines. Check `ogv log`. [wrong answer]
 # Input: an author lands one line, and later a change to 300 other files. Then someone keeps a held rival, which takes the author's line out of the tree.
-# Happens: `status` and `sync` say nothing of it. Only the author's last 256 edits of files are looked at, and no document says so.
+# Wrong: `status` and `sync` say nothing of it. Only the author's last 256 edits of files are looked at, and no document says so.
 # Right: conflicts.md: "If a decision removes your lines, ogv status, ogv sync and ogv watch --mine tell you". CONTROL=1 changes 200 files.
 from single import *
 

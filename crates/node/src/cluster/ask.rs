@@ -45,4 +45,10 @@ pub enum Ask {
     /// Of a store: the operations at these places in their packs.
     Summarise(Vec<(Position, u32)>),
     Grep(SearchPart),
+    Happened {
+        author: OpId,
+        since: Token,
+        shards: ShardSet,
+        after: Option<FileId>,
+    },
 }

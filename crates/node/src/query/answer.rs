@@ -81,6 +81,10 @@ impl Query {
                 self.check_token(&since)?;
                 Answer::Changes(self.changes(since, scope, after, limit, &token).await?)
             }
+            Happened { author, since, shards, after } => {
+                self.check_token(&since)?;
+                Answer::Happened(self.happened(author, since, shards, after, &token).await?)
+            }
             Search { searching, from, limit } => {
                 Answer::Search(self.search(&live, searching, (from, limit), &snapshot).await?)
             }

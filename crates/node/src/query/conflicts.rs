@@ -3,20 +3,24 @@
 use std::collections::BTreeMap;
 
 use ogv_core::api::{
-    ConflictFilter, LISTED_FILES, NOTICE_WAIT, NoticeCursor, Notices, OpenConflict, Page, Subscription,
+    ConflictFilter, FileNotices, LISTED_FILES, NOTICE_WAIT, NoticeCursor, Notices, OpenConflict, Page,
+    Subscription,
 };
-use ogv_core::{ConflictId, Result, Shard, ShardSet, Token, fail};
-use ogv_view::{From, Heard, Listing, Snapshot};
+use ogv_core::{ConflictId, FileId, OpId, Result, Shard, ShardSet, Token, fail};
+use ogv_view::{From, Heard, Listing, Snapshot, View};
 use tokio::time::Instant;
 
 use crate::cluster::Ask;
 use crate::cluster::SLOW_HEDGE_DELAY;
 use crate::query::Query;
+use crate::query::bounds::merge;
 use crate::scheduler::Work;
 
 const CONFLICTS_PER_PAGE: u32 = 1000;
 /// Each view is asked for its share of a page and this many more, as conflicts' ids are spread evenly.
 const SPARE_CONFLICTS: u32 = 16;
+/// A view looks at no more of an author's files in one turn.
+const FILES_PER_CATCH_UP: u32 = 1000;
 
 impl Query {
     pub async fn open_conflicts(
@@ -74,6 +78,45 @@ impl Query {
         live.slowly(move |view| view.conflicts(&listing, &snapshot)).await
     }
 
+    pub async fn happened(
+        &self,
+        author: OpId,
+        since: Token,
+        shards: ShardSet,
+        after: Option<FileId>,
+        token: &Token,
+    ) -> Result<Page<FileNotices>> {
+        let ask = |shards| Ask::Happened { author, since: since.clone(), shards, after };
+        let pages = self.ask_across(shards, token, SLOW_HEDGE_DELAY, ask).await?;
+        Ok(merge(pages, u32::MAX, |item: &FileNotices| item.file))
+    }
+
+    pub(super) async fn happened_here(
+        &self,
+        author: OpId,
+        since: Token,
+        shards: ShardSet,
+        after: Option<FileId>,
+        token: &Token,
+    ) -> Result<Page<FileNotices>> {
+        let live = self.views.covering(shards)?;
+        let cuts = [live.snapshot(&since, true).await?, live.snapshot(token, true).await?];
+        let between = cuts.clone();
+        let files = live.slowly(move |view| view.files_with_news(author, shards, after, between.each_ref()));
+        let Page { items: files, more } = Page::of(files.await?, FILES_PER_CATCH_UP as usize);
+        if files.is_empty() {
+            return Ok(Page { items: Vec::new(), more });
+        }
+        let look = move |view: &View| {
+            let look =
+                |file| Ok(FileNotices { file, notices: view.happened(author, file, cuts.each_ref())? });
+            let page = Page::of(files.into_iter().map(look).collect::<Result<_>>()?, usize::MAX);
+            Ok(Page { more: more || page.more, ..page })
+        };
+        let _turn = live.turn(Work::CatchUp).await?;
+        live.gently(look).await
+    }
+
     /// Answers once there is a notice, or at once if this node serves only some of the shards.
     pub async fn notices(
         &self,
@@ -84,6 +127,10 @@ impl Query {
         let shards = ShardSet::from_iter(asked.iter().filter(|&shard| live.shards.contains(shard)));
         let mut next = cursor.place.filter(|(view, _)| *view == live.listeners.id).map(|(_, next)| next);
         let since = if next.is_none() { Some(live.snapshot(&cursor.since, true).await?) } else { None };
+        if let Some(since) = &since {
+            // Only then is it known whether notices are missing, and no later one is of what came before.
+            live.materialise_by(since).await?;
+        }
         let (mut listener, deadline, id) =
             (live.listen(subject), Instant::now() + NOTICE_WAIT, live.listeners.id);
         loop {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use ogv_core::api::{Call, Pace, Reply, Request, Response, Saving, Target, Welcome};
+use ogv_core::api::{Call, Pace, Query, Reply, Request, Response, Saving, Target, Welcome};
 use ogv_core::{Code, NodeId, OpId, PublicKey, Result, Shard, SignedLayout, Token, error, fail};
 use ogv_net::Need;
 use tokio::time::timeout;
@@ -104,7 +104,8 @@ impl Service {
             }
             Call::Read { target, wanted } => self.query.read(live, request, target, wanted).await,
             Call::Query(query) => {
-                let is_large = query.aim().1 == Pace::Sweep;
+                // Thousands of watchers may wait for their turns at once, and must not hold what decisions need.
+                let is_large = query.aim().1 == Pace::Sweep && !matches!(query, Query::Happened { .. });
                 let _room =
                     if is_large { Some(self.scheduler.room_for_answer(Need::Bulk).await?) } else { None };
                 self.query.answer(live, request, query).await

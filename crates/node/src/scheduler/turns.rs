@@ -18,6 +18,8 @@ pub enum Work {
     Checkout,
     /// A list of conflicts, which at an old cut may take a core for seconds.
     List,
+    /// Working out what has happened to an author's edits since some cut. It takes a quarter of the cores at most.
+    CatchUp,
     /// Searching some files. All searches together take half of the cores at most.
     Search,
     Digest,
@@ -31,7 +33,7 @@ pub enum Work {
 }
 
 pub struct Turns {
-    classes: [Semaphore; 8],
+    classes: [Semaphore; 9],
     files: [Semaphore; FILE_LANES],
 }
 
@@ -40,7 +42,8 @@ pub type Turn<'a> = SemaphorePermit<'a>;
 impl Turns {
     pub fn new(cores: usize) -> Self {
         let half = cores.div_ceil(2);
-        let at_once = [SLOW_JOBS, LOADS, half, cores.clamp(2, 3), half, 1, 1, STAGING_BYTES];
+        let at_once =
+            [SLOW_JOBS, LOADS, half, cores.clamp(2, 3), half.div_ceil(2), half, 1, 1, STAGING_BYTES];
         Self {
             classes: at_once.map(Semaphore::new),
             files: std::array::from_fn(|_| Semaphore::new(cores.div_ceil(2).min(4))),
@@ -49,12 +52,13 @@ impl Turns {
 
     /// Work that clients can pile up is refused after a while.
     pub async fn take(&self, work: Work) -> Result<Turn<'_>> {
-        let [slow, load, checkout, list, search, digest, audit, stage] = &self.classes;
+        let [slow, load, checkout, list, catch_up, search, digest, audit, stage] = &self.classes;
         let (class, count, patience) = match work {
             Work::Slow => (slow, 1, Duration::MAX),
             Work::Load => (load, 1, Duration::MAX),
             Work::Checkout => (checkout, 1, Duration::MAX),
             Work::List => (list, 1, ROOM_WAIT),
+            Work::CatchUp => (catch_up, 1, ROOM_WAIT),
             Work::Search => (search, 1, ROOM_WAIT),
             Work::Digest => (digest, 1, Duration::MAX),
             Work::Audit => (audit, 1, Duration::MAX),

@@ -72,6 +72,16 @@ impl Track {
         waiting.map(|&edit| Ok(self.records.header(edit, archive)?.source.clone()))
     }
 
+    /// The applied edits that are in the way of one that waits.
+    pub fn rivals_of(&self, edit: EditId, archive: &dyn Archive) -> Result<Vec<Source>> {
+        let (mut reader, mut rivals) = (Reader::new(self, archive), Vec::new());
+        if let Some(edit) = self.records.find(edit, archive)? {
+            let record = reader.record(edit)?;
+            reader.spenders(record.shape.others_slots(), &mut rivals)?;
+        }
+        rivals.into_iter().map(|rival| Ok(reader.header(rival)?.source.clone())).collect()
+    }
+
     /// Whether the track has this edit, and only a claim may settle it.
     pub fn is_claimed(&self, edit: EditId, archive: &dyn Archive) -> Result<bool> {
         let record =

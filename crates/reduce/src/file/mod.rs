@@ -10,6 +10,7 @@ mod imaged;
 mod leaves;
 mod listing;
 pub(crate) mod reader;
+mod settling;
 mod sides;
 mod trace;
 
@@ -26,6 +27,7 @@ use conflicts::Found;
 pub use imaged::ImageState;
 pub use listing::Clash;
 use reader::{Reader, Sources};
+pub use settling::Settlement;
 
 #[derive(Clone, Copy)]
 pub struct FileState<'a> {

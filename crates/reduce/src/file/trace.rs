@@ -135,7 +135,10 @@ impl Reader<'_> {
         for by in self.sorted(record.kept_by.iter().copied())? {
             for &subject in &self.record(by)?.shape.settles {
                 let other = self.record(subject)?;
-                if edit != CREATE && self.is_twin(&record, &other)? {
+                if edit != CREATE
+                    && other.shape.settles.is_empty()
+                    && self.make_the_same_change(&record, &other)?
+                {
                     twins.push(self.dropped(subject, by, sources)?);
                 }
             }
@@ -145,9 +148,9 @@ impl Reader<'_> {
         Ok(Traced { source, track: self.kind(), taken_by, hunks, keeps, settles, twins })
     }
 
-    fn is_twin(&mut self, a: &Record, b: &Record) -> Result<bool> {
+    pub fn make_the_same_change(&mut self, a: &Record, b: &Record) -> Result<bool> {
         let entries = [a, b].map(|record| record.shape.name.as_deref().map(|name| name.live_entry()));
-        if a.shape.spends != b.shape.spends || entries[0] != entries[1] || !b.shape.settles.is_empty() {
+        if a.shape.spends != b.shape.spends || entries[0] != entries[1] {
             return Ok(false);
         }
         let mut texts = [Vec::new(), Vec::new()];
@@ -170,7 +173,7 @@ impl Reader<'_> {
     }
 
     /// The lines between the gaps that a hunk spends.
-    fn removed_by(&mut self, record: &Record, hunk: &Hunk) -> Result<Vec<Line>> {
+    pub fn removed_by(&mut self, record: &Record, hunk: &Hunk) -> Result<Vec<Line>> {
         let mut lines = Vec::new();
         for span in record.shape.spends_of(hunk) {
             let maker = self.record(span.edit)?;
@@ -182,7 +185,7 @@ impl Reader<'_> {
         Ok(lines.into_iter().flatten().collect())
     }
 
-    fn identify(&mut self, Line { origin: (edit, number), .. }: Line) -> Result<LineId> {
+    pub fn identify(&mut self, Line { origin: (edit, number), .. }: Line) -> Result<LineId> {
         let header = self.header(edit)?;
         Ok(match header.writers(number..number + 1).next() {
             Some((Some(credit), _)) => (credit.lines.edit, credit.lines.start + (number - credit.first)),

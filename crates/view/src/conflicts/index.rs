@@ -26,6 +26,15 @@ pub struct Party {
     pub holder: Option<(EditId, OpId)>,
 }
 
+/// An edit that has begun or ceased to wait, with the conflicts that it was and is in.
+pub type Move = (Seat, Party, [Option<ConflictId>; 2]);
+
+/// How the edit of a seat has moved, if it has.
+pub fn moved(seat: Seat, old: Option<Party>, new: Option<Party>) -> Option<Move> {
+    let ids = [&old, &new].map(|party| party.as_ref().map(|party| party.id));
+    new.or(old).filter(|_| ids[0] != ids[1]).map(|party| (seat, party, ids))
+}
+
 /// What a look at a file has found.
 pub struct Update {
     pub path: RepoPath,
@@ -118,14 +127,9 @@ impl Index {
         self.restored.remove(&ix)
     }
 
-    /// Takes in a file as it is at `tick`. Gives each edit that has moved, with the conflicts that it was and is in.
-    pub fn update(
-        &mut self,
-        ix: FileIx,
-        tick: Tick,
-        update: Update,
-    ) -> Vec<(Party, [Option<ConflictId>; 2])> {
-        let (mut file, mut moved) = (self.open.remove(&ix).unwrap_or_default(), Vec::new());
+    /// Takes in a file as it is at `tick`. Gives each edit that has moved.
+    pub fn update(&mut self, ix: FileIx, tick: Tick, update: Update) -> Vec<Move> {
+        let (mut file, mut moves) = (self.open.remove(&ix).unwrap_or_default(), Vec::new());
         let outdated = file.parties.keys().take_while(|(track, _)| update.is_whole || track.is_none());
         let parties = BTreeMap::from_iter(outdated.map(|&seat| (seat, None)).chain(update.parties));
         for (seat, new) in parties {
@@ -146,8 +150,7 @@ impl Index {
                     count(&mut self.by_author, (author, party.id, ix), is_added);
                 }
             }
-            let ids = [&old, &new].map(|party| party.as_ref().map(|party| party.id));
-            moved.extend(new.or(old).filter(|_| ids[0] != ids[1]).map(|party| (party, ids)));
+            moves.extend(moved(seat, old, new));
         }
         self.by_path.remove(&(file.path, ix));
         if !file.parties.is_empty() {
@@ -155,7 +158,7 @@ impl Index {
             self.open.insert(ix, OpenFile { path: update.path, ..file });
         }
         self.note_contested(ix, tick);
-        moved
+        moves
     }
 
     /// Notes that the file's conflicts may differ between cuts up to `tick`.

@@ -6,13 +6,14 @@ use std::rc::Rc;
 
 use ogv_core::api::{ConflictFilter, Conflicted, LISTED_CONTENDERS, LISTED_FILES, OpenConflict, Page};
 use ogv_core::{
-    ConflictId, ConflictKind, FileId, OpId, RepoPath, Result, Shard, ShardSet, TrackKind, Wanted,
+    ConflictId, ConflictKind, FileId, OpId, RepoPath, Result, Shard, ShardSet, Source, TrackKind, Wanted,
     WantedConflicts, codec, limits,
 };
 use serde::{Deserialize, Serialize};
 
 use super::Conflicts;
 use crate::content::Seen;
+use crate::history::Work;
 use crate::storage::FileIx;
 use crate::timeline::Snapshot;
 
@@ -59,11 +60,12 @@ fn passes(seen: &Seen, id: ConflictId, filter: &ConflictFilter) -> Result<bool> 
         {
             return Ok(false);
         }
-        let mut edits = outline.holder.map(Ok).into_iter().chain(track.waiting_in(id, archive));
-        let is_by = |edit: &Result<ogv_core::Source>| {
-            edit.as_ref().map_or(true, |it| Some(it.author) == filter.author)
-        };
-        is_theirs = is_theirs || edits.find(is_by).transpose()?.is_some();
+        let is_by = |edit: &Source| Some(edit.author) == filter.author;
+        is_theirs = is_theirs || outline.holder.as_ref().is_some_and(is_by);
+        let mut waiting = track.waiting_in(id, archive);
+        while !is_theirs && let Some(edit) = waiting.next().transpose()? {
+            is_theirs = is_by(&edit) || track.rivals_of(edit.edit, archive)?.iter().any(is_by);
+        }
     }
     Ok(is_theirs)
 }
@@ -119,15 +121,23 @@ impl Conflicts {
     ) -> Result<Page<OpenConflict>> {
         let first = after.max(filter.ids.as_ref().map(|ids| *ids.start())).unwrap_or_default();
         let most = limit + 2;
+        // The index has only one of the edits that are in a conflict's way, so the author's files are looked at.
+        let mut edited = Vec::new();
+        if let Some(author) = filter.author {
+            let open = self.index.lock().open_files();
+            edited = self.history.among(&BTreeSet::from_iter(open), Work::Edited, author)?;
+        }
         let (table, index) = (self.files.read(), self.index.lock());
         let is_asked = |ix: FileIx| shards.contains(Shard::of_file(table.get(ix).id));
-        let unsure =
-            if is_exact { index.unsure_at(snapshot) } else { index.queue.behind(snapshot.upper).collect() };
+        // A claim that has been voided since the cut is pending no more, and not yet in the index.
+        let unsure = if is_exact { index.unsure_at(snapshot) } else { index.queue.files().collect() };
         let (pending, claims) = match pending {
             Pending::Files(files) => (&files[..], &[][..]),
             Pending::Claims(claims) => (&[][..], &claims[..]),
         };
-        let unsure = BTreeSet::from_iter(unsure.iter().chain(pending).copied().filter(|&ix| is_asked(ix)));
+        let mut unsure = BTreeSet::from_iter(
+            unsure.iter().chain(pending).chain(&edited).copied().filter(|&ix| is_asked(ix)),
+        );
         let mut found: BTreeMap<ConflictId, FilesOf> = BTreeMap::new();
         for (id, ix) in index.find(filter, first, most, |ix| is_asked(ix) && !unsure.contains(&ix)) {
             found.entry(id).or_default().insert(table.get(ix).id, (ix, None));
@@ -137,6 +147,9 @@ impl Conflicts {
             claims.iter().filter(|&&(id, ix)| is_in_range(id) && is_asked(ix) && !unsure.contains(&ix));
         let claims = Vec::from_iter(claims.map(|&(id, ix)| (id, table.get(ix).id, ix)));
         drop((index, table));
+        if let Some(author) = filter.author {
+            unsure = BTreeSet::from_iter(self.concerning(author, &unsure)?);
+        }
         let is_within = |ix| {
             Result::<_>::Ok(
                 filter.scope.0.is_empty()

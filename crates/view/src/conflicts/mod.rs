@@ -1,27 +1,27 @@
 //! Open conflicts across the view's files. Each changed file is reduced soon after, which keeps an index of them
 //! and tells their authors. The work for a file follows what has changed in it, and not how many conflicts it has.
 
+mod happened;
 mod index;
 mod list;
 mod notices;
 mod queue;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use index::Index;
 use index::{Party, Update};
 pub use list::{Listing, Pending, Sought};
 pub use notices::{From, Heard, Notices};
-use ogv_core::api::Notice;
-use ogv_core::{ConflictId, ConflictKind, Fate, OpId, Result, Source, TrackKind, Wanted};
-use ogv_reduce::ConflictChange;
+use ogv_core::{ConflictId, ConflictKind, OpId, Result, Source, TrackKind};
 use parking_lot::{Mutex, RwLock};
 pub use queue::Stir;
 
-use crate::chain::Changes;
+use crate::chain::{Chains, Changes};
 use crate::content::{Contents, News, Seen};
 use crate::files::Files;
+use crate::history::History;
 use crate::namespace::Namespace;
 use crate::storage::FileIx;
 use crate::timeline::{Tick, Timeline};
@@ -29,6 +29,8 @@ use crate::timeline::{Tick, Timeline};
 pub struct Conflicts {
     pub timeline: Arc<Timeline>,
     pub files: Arc<Files>,
+    pub chains: Arc<Chains>,
+    pub history: Arc<History>,
     pub namespace: Arc<Namespace>,
     pub contents: Arc<Contents>,
     pub index: Mutex<Index>,
@@ -81,11 +83,11 @@ impl Conflicts {
     pub fn materialise(&self, most: usize) -> Result<Vec<OpId>> {
         let (now, mut authors) = (self.timeline.now(), Vec::new());
         for _ in 0..most {
-            let Some((ix, stir)) = self.index.lock().queue.take() else { break };
+            let Some((ix, stir, since)) = self.index.lock().queue.take() else { break };
             let _looking = self.looking.read();
             match self.files.serves(self.files.get(ix).id) {
-                true => self.materialise_file(ix, stir, &mut authors)?,
-                false => self.index.lock().queue.finish(ix),
+                true => self.materialise_file(ix, stir, since, &mut authors)?,
+                false => self.index.lock().queue.finish(ix, 0),
             }
         }
         if self.index.lock().queue.behind(now.lower).next().is_none() {
@@ -101,11 +103,17 @@ impl Conflicts {
         files.iter().for_each(|&ix| self.index.lock().remove(ix));
     }
 
-    fn materialise_file(&self, ix: FileIx, stir: Stir, authors: &mut Vec<OpId>) -> Result<()> {
+    fn materialise_file(&self, ix: FileIx, stir: Stir, since: Tick, authors: &mut Vec<OpId>) -> Result<()> {
         let mut index = self.index.lock();
         let (is_open, is_restored) = (index.is_open(ix), index.take_restored(ix));
+        // Of a restored file, nothing is told from the operations: its subscribers hear that they have missed some.
+        let since = if is_restored { Tick::MAX } else { since };
         drop(index);
-        let news = match self.calm_by_names(ix, stir, is_open)? {
+        let is_decided = stir.is_renamed && self.has_name_decision(ix, since)?;
+        if is_decided {
+            self.contents.note_contested(ix);
+        }
+        let news = match self.calm_by_names(ix, stir, is_open || is_decided)? {
             Some(tick) => News::Quiet(tick),
             None => self.contents.take_news(ix, is_open, stir.is_renamed)?,
         };
@@ -116,19 +124,35 @@ impl Conflicts {
         if is_restored {
             self.notices.lock().miss(tick);
         }
-        let mut is_gone = false;
+        let (mut is_gone, mut told) = (false, 0);
         match news {
-            News::Stirred(seen, changes) => is_gone = self.tell(ix, &seen, changes, authors)?,
+            News::Stirred(seen, changes) => {
+                (is_gone, told) = (self.tell(ix, &seen, changes, since, authors)?, tick)
+            }
             News::Quiet(_) if stir.is_renamed => self.index.lock().note_contested(ix, tick),
             News::Quiet(_) => {}
         }
-        self.index.lock().queue.finish(ix);
+        self.index.lock().queue.finish(ix, told);
         self.contents.checkpoint(ix)?;
         // Few ever read a deleted file again, though it has just been as busy as any.
         if is_gone {
             self.contents.forget(ix);
         }
         Ok(())
+    }
+
+    /// Whether an edit after `since` settles another on the name track, which leaves no conflict to show for it.
+    fn has_name_decision(&self, ix: FileIx, since: Tick) -> Result<bool> {
+        let file = self.files.get(ix);
+        let id = file.track(ix, TrackKind::Name);
+        let mut decoder = self.chains.decoder(id);
+        for link in self.chains.links_after(id, file.names, if file.has_renames { since } else { Tick::MAX })
+        {
+            if decoder.patch(&link?)?.edits.iter().any(|(_, edit)| !edit.settles().is_empty()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The tick as of which a file is known to have no conflict, if that can be told without loading its content.
@@ -144,49 +168,27 @@ impl Conflicts {
         Ok(is_calm.then_some(now.lower))
     }
 
-    /// Brings the index up to date with a file, and makes the notices. Says whether it is deleted and has no conflict.
-    fn tell(&self, ix: FileIx, seen: &Seen, changes: Changes, authors: &mut Vec<OpId>) -> Result<bool> {
-        // An edit may have been read as held, and settled before the index heard of it.
-        let ended = changes.iter().flatten().filter(|(_, it)| it.before.is_some() && it.after.is_none());
-        let mut fleeting = BTreeMap::from_iter(ended.map(|(_, it)| (it.edit.edit, it.clone())));
-        let (update, tick, state) = (update_for(seen, changes)?, seen.snapshot.lower, seen.state());
-        let path = update.path.clone();
-        let moved = self.index.lock().update(ix, tick, update);
-        moved.iter().for_each(|(party, _)| _ = fleeting.remove(&party.edit.edit));
-        let closed =
-            moved.iter().filter(|(_, [_, after])| after.is_none()).map(|(party, _)| party.edit.edit.op);
-        let wanted = Wanted {
-            lines: Some(0..0),
-            fates: closed.chain(fleeting.keys().map(|edit| edit.op)).collect(),
-            ..Wanted::default()
-        };
-        let fates = if wanted.fates.is_empty() {
-            BTreeMap::new()
-        } else {
-            state.view(&wanted)?.fates.into_iter().collect()
-        };
-        let mut decisions = BTreeMap::new();
-        for (&edit, fate) in &fates {
-            if let Fate::Settled(by) = *fate {
-                decisions.extend(state.decision(by)?.map(|decision| (edit, Box::new(decision))));
-            }
-        }
-        let (file, mut notices, mut told) = (self.files.get(ix).id, self.notices.lock(), BTreeSet::new());
-        for (Party { edit, holder, .. }, [before, after]) in
-            moved.into_iter().filter(|(it, ids)| told.insert((it.edit.edit, *ids)))
-        {
-            let fate =
-                after.map(Fate::Open).or_else(|| fates.get(&edit.edit).copied()).unwrap_or(Fate::Withdrawn);
-            authors.extend(holder.map(|(_, author)| author).into_iter().chain([edit.author]));
-            let decision = decisions.get(&edit.edit).filter(|_| after.is_none()).cloned();
-            notices.push(Notice { file, path: path.clone(), edit, before, fate, holder, decision }, tick);
-        }
-        for (id, ConflictChange { edit, before, .. }) in fleeting {
-            if let Some(&fate @ Fate::Settled(_)) = fates.get(&id) {
-                authors.push(edit.author);
-                let (path, decision) = (path.clone(), decisions.get(&id).cloned());
-                notices.push(Notice { file, path, edit, before, fate, holder: None, decision }, tick);
-            }
+    /// Brings the index up to date with a file, and makes the notices of what has happened after `since`. Says whether
+    /// it is deleted and has no conflict.
+    fn tell(
+        &self,
+        ix: FileIx,
+        seen: &Seen,
+        changes: Changes,
+        since: Tick,
+        authors: &mut Vec<OpId>,
+    ) -> Result<bool> {
+        let waited = changes.iter().flatten().filter_map(|(_, it)| Some((it.edit.edit, it.before?)));
+        let (waited, tick, state) = (BTreeMap::from_iter(waited), seen.snapshot.lower, seen.state());
+        let update = update_for(seen, changes)?;
+        let moves = self.index.lock().update(ix, tick, update);
+        let settlements =
+            state.settlements(self.operations_after(ix, since, |link| link.pack.tick <= tick)?)?;
+        let made = happened::notices(self.files.get(ix).id, seen, moves, settlements, &waited)?;
+        let mut notices = self.notices.lock();
+        for notice in made {
+            authors.extend(notice.holder.map(|(_, author)| author).into_iter().chain([notice.edit.author]));
+            notices.push(notice, tick);
         }
         drop(notices);
         Ok(!state.names.has_path() && state.open_conflicts()? == 0)

@@ -44,17 +44,18 @@ impl Queue {
         waiting.stir.is_renamed |= stir.is_renamed;
     }
 
-    /// The file that has waited longest. Follow with [`Queue::finish`].
-    pub fn take(&mut self) -> Option<(FileIx, Stir)> {
+    /// The file that has waited longest, and the tick as of which the index has it. Follow with [`Queue::finish`].
+    pub fn take(&mut self) -> Option<(FileIx, Stir, Tick)> {
         let ix = self.order.pop_front()?;
         let waiting = self.waiting.get_mut(&ix)?;
         let before = std::mem::replace(waiting, Waiting { taken: waiting.queued, ..Waiting::default() });
-        Some((ix, before.stir))
+        Some((ix, before.stir, before.queued?))
     }
 
-    pub fn finish(&mut self, ix: FileIx) {
+    /// `told` is a tick up to which the look has left nothing to tell.
+    pub fn finish(&mut self, ix: FileIx, told: Tick) {
         if let Some(Waiting { queued: Some(since), stir, .. }) = self.waiting.remove(&ix) {
-            self.push(ix, stir, since);
+            self.push(ix, stir, since.max(told));
         }
     }
 

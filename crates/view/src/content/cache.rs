@@ -22,8 +22,6 @@ pub struct Loaded {
     pub content: Imaged,
     /// Since the index of conflicts last took them.
     pub changes: Changes,
-    /// Whether the content has needed its track since then.
-    pub was_contested: bool,
 }
 
 impl Loaded {

@@ -52,8 +52,7 @@ impl Contents {
     /// Also gives the links that its content lacks, and how many links the stash would have saved.
     fn read_in(&self, ix: FileIx, file: &File) -> Result<(Loaded, Vec<Link>, usize)> {
         let (names, content) = (file.track(ix, TrackKind::Name), file.track(ix, TrackKind::Content));
-        let new =
-            |names, content| Loaded { names: Arc::new(names), content, changes: None, was_contested: false };
+        let new = |names, content| Loaded { names: Arc::new(names), content, changes: None };
         if let Some((names, content)) = self.chains.unstash((names, &file.names), (content, &file.content)) {
             let loaded = new(names, content);
             let links = self.links_after(&loaded, file)?;
@@ -87,7 +86,7 @@ impl Contents {
         else {
             return Ok(false);
         };
-        loaded.was_contested = true;
+        self.contested.lock().insert(loaded.content.progress.id.ix);
         if loaded.content.image.open_conflicts() >= CROWDED && tracked.current.track.weight() >= HEAVY_TRACK {
             let (now, next) = (tracked.current.clone(), refused.0[0].pack.tick);
             Arc::make_mut(&mut tracked.earlier).keep_recent(

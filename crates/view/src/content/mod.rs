@@ -13,6 +13,8 @@ use std::time::Duration;
 use cache::{ByFile, Cached, Loaded, Tracked};
 use ogv_core::{ConflictKind, Result, TrackKind};
 use ogv_reduce::{Archive, FileState, Image, ImageState, PathClaim, Track};
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 
 use crate::chain::{Chains, Changes, LogArchive, Reduced};
 use crate::files::{File, Files};
@@ -90,6 +92,9 @@ pub struct Contents {
     namespace: Arc<Namespace>,
     images: ByFile<Cached>,
     tracks: ByFile<Tracked>,
+    /// The files whose content has needed its track since the index of conflicts last asked. A file may leave the
+    /// cache before then, and come back from a stash or a checkpoint that does not show it.
+    contested: Mutex<FxHashSet<FileIx>>,
     cache_bytes: u64,
 }
 
@@ -108,7 +113,16 @@ impl Contents {
             ),
             cache::new_cache(bytes / TRACKS_SHARE, shards(bytes / TRACKS_SHARE, TRACK_SHARD_BYTES)),
         );
-        Self { files, timeline, chains, namespace, images, tracks, cache_bytes: bytes }
+        Self {
+            files,
+            timeline,
+            chains,
+            namespace,
+            images,
+            tracks,
+            contested: Mutex::default(),
+            cache_bytes: bytes,
+        }
     }
 
     /// Lets the caches fill only so many eighths of their memory, less what is `lent`.
@@ -309,6 +323,11 @@ impl Contents {
         })
     }
 
+    /// Makes the next [news](Contents::take_news) of a file come with its tracks.
+    pub fn note_contested(&self, ix: FileIx) {
+        self.contested.lock().insert(ix);
+    }
+
     /// `is_open` says that the index has conflicts of the file, and `is_renamed` that its path or rivals may have changed.
     pub fn take_news(&self, ix: FileIx, is_open: bool, is_renamed: bool) -> Result<News<'_>> {
         let cached = self.cached(ix, Effort::Full);
@@ -317,10 +336,10 @@ impl Contents {
         let current =
             self.catch_up(&mut loaded, ix, &file, Effort::Full)?.expect("only a quick look gives up");
         self.reweigh(ix, &cached, current);
-        let Loaded { names, content, changes, was_contested } = current;
+        let Loaded { names, content, changes } = current;
         let (changes, rival) = (changes.replace(Vec::new()), self.namespace.rival(ix, &now)?);
         let is_quiet = match is_open {
-            _ if std::mem::take(was_contested) => false,
+            _ if self.contested.lock().remove(&ix) => false,
             true => !is_renamed && names.track.has_path() && changes.as_ref().is_some_and(Vec::is_empty),
             false => ask_image(&self.chains, names, &content.image, rival.as_ref(), |state| {
                 is_calm(&state, false)

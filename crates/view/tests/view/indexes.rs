@@ -94,12 +94,15 @@ async fn a_list_of_conflicts_is_the_models_by_any_filter_at_any_cut() {
             pending_before: *[0, u64::MAX, 30_000].choose(random).unwrap(),
             skips_closed: false,
         };
+        // Those whom a claim would meet are not sought out while it is pending.
         let passing = |with_any_rival: bool| {
             let passes = |(conflict, view): &&(Conflict, FileView)| {
                 let mut authors = conflict
                     .contenders
                     .iter()
-                    .filter(|it| with_any_rival || !it.in_tree)
+                    .filter(|it| {
+                        with_any_rival || !it.in_tree || conflict.kind != ConflictKind::PendingChange
+                    })
                     .map(|it| view.source(it.source).author);
                 let is_young =
                     conflict.change.as_ref().is_some_and(|it| it.age.stamp >= filter.pending_before);
@@ -275,6 +278,38 @@ fn an_author_who_follows_the_notices_knows_which_of_their_edits_are_open() {
             );
         }
     }
+}
+
+/// The edits of an author that wait in the model, in conflicts other than pending claims.
+fn waiting(model: &Repository, author: OpId) -> BTreeSet<(EditId, ConflictId)> {
+    let open = open_in(model).into_iter().filter(|(it, _)| it.kind != ConflictKind::PendingChange);
+    let edits = open.flat_map(|(conflict, view)| {
+        let held = conflict.contenders.into_iter().filter(|it| !it.in_tree);
+        held.map(move |it| (view.source(it.source).clone(), conflict.id))
+    });
+    edits.filter(|(it, _)| it.author == author).map(|(it, id)| (it.edit, id)).collect()
+}
+
+#[tokio::test]
+async fn what_has_happened_since_a_cut_leads_from_the_models_conflicts_then_to_those_now() {
+    at_cuts(4, |views, world, (token, cut), random| {
+        let (author, mut notices) = (*AUTHORS.choose(random).unwrap(), Vec::new());
+        for view in views {
+            let cuts = [view.at(token).unwrap(), view.now().unwrap()];
+            for file in view.files_with_news(author, view.shards(), None, cuts.each_ref()).unwrap() {
+                notices.extend(view.happened(author, file, cuts.each_ref()).unwrap());
+            }
+        }
+        let [then, now] = [cut, &views[0].cut()].map(|cut| waiting(&world.repository(cut), author));
+        let own = || notices.iter().filter(|it| it.edit.author == author);
+        let opened =
+            own().filter_map(|it| if let Fate::Open(id) = it.fate { Some((it.edit.edit, id)) } else { None });
+        let closed = own().filter_map(|it| Some((it.edit.edit, it.before?)));
+        let (opened, closed) = (BTreeSet::from_iter(opened), BTreeSet::from_iter(closed));
+        assert!((&now - &then).is_subset(&opened) && (&then - &now).is_subset(&closed), "{notices:?}");
+        assert!(opened.iter().all(|(edit, _)| now.iter().any(|it| it.0 == *edit)), "{notices:?}");
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -70,11 +70,27 @@ pub struct Notices {
     /// The shards that this answers for. If those are not all that were asked about, it came at once.
     pub shards: ShardSet,
     pub cursor: NoticeCursor,
-    /// If not, the node has forgotten some notices, and a list of the open conflicts must make up for them.
+    /// If not, the node has forgotten some notices, and [`Query::Happened`](super::Query::Happened) must make up
+    /// for them.
     pub is_complete: bool,
 }
 
+/// A file that was looked at, with its notices, of which there may be none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileNotices {
+    pub file: FileId,
+    pub notices: Vec<Notice>,
+}
+
 /// An edit has begun or ceased to wait in a conflict, or has moved to another. Claims that are pending give none.
+///
+/// | `before` | `fate` | `holder` | Says |
+/// |---|---|---|---|
+/// | None | Open | | It has begun to wait |
+/// | The same conflict | Open | Some | That edit is in its way too |
+/// | Some | Any other | | It waits there no more |
+/// | None | Settled | None | It was held and settled since the last look |
+/// | None | Settled | Some | The decision took lines of that edit out of the tree |
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
     pub file: FileId,

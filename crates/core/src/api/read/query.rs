@@ -42,6 +42,9 @@ pub enum Query {
     Search { searching: Searching, from: SearchCursor, limit: u32 },
     /// Grants as they stand now, by ascending id.
     Keys { whose: Whose, after: Option<OpId> },
+    /// What has happened to an author's edits in some shards, between `since` and this cut, by ascending file. Unlike
+    /// [`Query::Notices`], it does not wait, leaves nothing out and repeats nothing.
+    Happened { author: OpId, since: Token, shards: ShardSet, after: Option<FileId> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,6 +60,7 @@ pub enum Answer {
     Moved(Vec<Option<RepoPath>>),
     Search(SearchPage),
     Keys(Page<KeyFacts>),
+    Happened(Page<FileNotices>),
 }
 
 impl Query {
@@ -74,7 +78,7 @@ impl Query {
             Query::Set(op) => (Aim::Shard(Shard::of_op(*op)), Pace::Quick),
             Query::FileLog { target, .. } => (target.aim(), Pace::Sweep),
             Query::Conflicts { .. } | Query::Log { .. } | Query::Changes { .. } => (Aim::Any, Pace::Sweep),
-            Query::Search { .. } | Query::Keys { .. } => (Aim::Any, Pace::Sweep),
+            Query::Search { .. } | Query::Keys { .. } | Query::Happened { .. } => (Aim::Any, Pace::Sweep),
             Query::Moved { .. } => (Aim::Any, Pace::Quick),
         }
     }

@@ -1,0 +1,138 @@
+//! Makes notices: from how the edits that wait differ between two looks at a file, and from the decisions in between,
+//! which also show what began and ended unseen.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::api::Notice;
+use ogv_core::{ConflictId, EditId, Fate, FileId, OpId, Result, Role, Step, TrackKind, Wanted};
+use ogv_reduce::Settlement;
+
+use super::index::{Move, Party, Seat, moved};
+use super::{Conflicts, update_for};
+use crate::chain::Link;
+use crate::content::Seen;
+use crate::history::Work;
+use crate::storage::FileIx;
+use crate::timeline::{Snapshot, Tick};
+
+/// `seen` is the later look. `waited` may have the conflicts in which edits were between the two.
+pub(super) fn notices(
+    file: FileId,
+    seen: &Seen,
+    moves: Vec<Move>,
+    settlements: Vec<Settlement>,
+    waited: &BTreeMap<EditId, ConflictId>,
+) -> Result<Vec<Notice>> {
+    let (state, mut notices, mut told) = (seen.state(), Vec::new(), BTreeSet::new());
+    let path = state.names.last_path().unwrap_or_default();
+    let closed = moves.iter().filter(|(.., [_, after])| after.is_none()).map(|((_, edit), ..)| edit.op);
+    let wanted = Wanted { lines: Some(0..0), fates: closed.collect(), ..Wanted::default() };
+    let fates = if wanted.fates.is_empty() { Vec::new() } else { state.view(&wanted)?.fates };
+    let (fates, moved) = (BTreeMap::from_iter(fates), BTreeSet::from_iter(moves.iter().map(|it| it.0.1)));
+    let mut tell = |edit, before, fate, holder| {
+        let decision = if let Fate::Settled(by) = fate { state.decision(by)?.map(Box::new) } else { None };
+        notices.push(Notice { file, path: path.clone(), edit, before, fate, holder, decision });
+        Result::<_>::Ok(())
+    };
+    for ((track, id), Party { edit, holder, .. }, [before, after]) in moves {
+        let fate = after.map(Fate::Open).or_else(|| fates.get(&id).copied()).unwrap_or(Fate::Withdrawn);
+        if told.insert((id, [before, after])) {
+            tell(edit.clone(), before, fate, holder)?;
+        }
+        let Some((track, archive)) = track.filter(|_| after.is_some()).map(|kind| seen.track(kind)) else {
+            continue;
+        };
+        let mut authors = BTreeSet::from_iter(holder.map(|(_, author)| author));
+        for rival in track.rivals_of(id, archive)?.into_iter().filter(|it| authors.insert(it.author)) {
+            tell(edit.clone(), after, fate, Some((rival.edit, rival.author)))?;
+        }
+    }
+    for Settlement { by, settled, removed } in settlements {
+        let fate = Fate::Settled(by.edit);
+        for edit in settled.iter().filter(|it| !moved.contains(&it.edit)) {
+            let conflict = waited.get(&edit.edit).copied();
+            conflict.map(|id| tell(edit.clone(), None, Fate::Open(id), None)).transpose()?;
+            tell(edit.clone(), conflict, fate, None)?;
+        }
+        for writer in removed.into_iter().filter(|writer| writer.author != by.author) {
+            tell(settled[0].clone(), None, fate, Some((writer.edit, writer.author)))?;
+        }
+    }
+    Ok(notices)
+}
+
+fn parties(seen: &Seen) -> Result<BTreeMap<Seat, Party>> {
+    Ok(update_for(seen, None)?.parties.into_iter().filter_map(|(seat, party)| Some((seat, party?))).collect())
+}
+
+impl Conflicts {
+    /// The author's files whose conflicts may have changed between two cuts, with repeats.
+    pub fn files_with_news(&self, author: OpId, [since, now]: [&Snapshot; 2]) -> Result<Vec<FileIx>> {
+        let both =
+            Snapshot { lower: since.lower.min(now.lower), upper: since.upper.max(now.upper), ..now.clone() };
+        let unsure = self.index.lock().unsure_at(&both);
+        self.concerning(author, &BTreeSet::from_iter(unsure))
+    }
+
+    /// Those of `files` whose conflicts may name the author, with repeats. The winner of a path is named in another's.
+    pub(super) fn concerning(&self, author: OpId, files: &BTreeSet<FileIx>) -> Result<Vec<FileIx>> {
+        let [created, edited] =
+            [Work::Created, Work::Edited].map(|work| self.history.among(files, work, author));
+        let clashing = files.iter().copied().filter(|&ix| self.namespace.paths.may_clash(ix));
+        Ok([created?, edited?, clashing.collect()].concat())
+    }
+
+    /// The notices that name the author, of what has happened in a file from one cut to another.
+    pub fn happened(&self, author: OpId, ix: FileIx, [since, now]: [&Snapshot; 2]) -> Result<Vec<Notice>> {
+        let (seen, then) = (self.contents.visit(ix, now)?, self.contents.visit_conflicted(ix, since, false)?);
+        let (mut before, after) =
+            (then.as_ref().map(parties).transpose()?.unwrap_or_default(), parties(&seen)?);
+        let is_between =
+            |link: &Link| now.cut.contains(link.pack.position) && !since.cut.contains(link.pack.position);
+        let mut operations = self.operations_after(ix, since.lower, is_between)?;
+        // A decision that was held may have been applied since.
+        operations.extend(before.keys().map(|(_, edit)| edit.op));
+        let mut settlements = seen.state().settlements(operations)?;
+        settlements.retain(|it| it.settled.iter().chain(&it.removed).any(|edit| edit.author == author));
+        if !settlements.is_empty() {
+            // A retry stores a decision again.
+            let then = then.map_or_else(|| self.contents.visit(ix, since), Ok)?;
+            let known = then.state().settlements(settlements.iter().map(|it| it.by.edit.op))?;
+            let known = BTreeSet::from_iter(known.iter().map(|it| it.by.edit.op));
+            settlements.retain(|it| !known.contains(&it.by.edit.op));
+        }
+        let mut moves = Vec::from_iter(
+            after.into_iter().filter_map(|(seat, party)| moved(seat, before.remove(&seat), Some(party))),
+        );
+        let own = before.into_iter().filter(|(_, party)| party.edit.author == author);
+        moves.extend(own.filter_map(|(seat, party)| moved(seat, Some(party), None)));
+        let mut notices = notices(self.files.get(ix).id, &seen, moves, settlements, &BTreeMap::new())?;
+        notices
+            .retain(|it| it.edit.author == author || it.holder.is_some_and(|(_, holder)| holder == author));
+        Ok(notices)
+    }
+
+    /// The operations whose edits the wanted links after `tick` add to a file or publish in it.
+    pub(super) fn operations_after(
+        &self,
+        ix: FileIx,
+        tick: Tick,
+        is_wanted: impl Fn(&Link) -> bool,
+    ) -> Result<BTreeSet<OpId>> {
+        let (file, mut operations) = (self.files.get(ix), BTreeSet::new());
+        for kind in TrackKind::BOTH {
+            let id = file.track(ix, kind);
+            let mut decoder = self.chains.decoder(id);
+            let links = self.chains.links_after(id, *file.chain(kind), tick);
+            for link in links.filter(|link| link.as_ref().map_or(true, &is_wanted)) {
+                let patch = decoder.head(&link?)?.0;
+                match patch.role {
+                    Role::Edits => _ = operations.insert(patch.op),
+                    Role::Step(Step::Publish, edits) => operations.extend(edits.iter().map(|(_, it)| it.op)),
+                    _ => {}
+                }
+            }
+        }
+        Ok(operations)
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use ogv_core::split_lines;
 
 use crate::report::{Conflict, Contender, Side};
@@ -48,7 +49,10 @@ impl Conflict {
         for (place, &(in_tree, side)) in all.iter().enumerate() {
             let is_alone =
                 reached < Some(side.start) && all.get(place + 1).is_none_or(|(_, next)| !meet(side, next));
-            if let Some(text) = side.text.as_ref().filter(|_| is_alone && !in_tree && side.now == side.base) {
+            // Those who have written in a file oppose its delete, although they have no sides.
+            let leaves_a_file = |text: &&Bytes| !text.is_empty() || side.now != self.text;
+            let is_unopposed = is_alone && !in_tree && side.now == side.base;
+            if let Some(text) = side.text.as_ref().filter(|text| is_unopposed && leaves_a_file(text)) {
                 merged.extend(lines.get(done..side.start as usize)?.iter().copied().chain([&text[..]]));
                 done = side.end as usize;
             }

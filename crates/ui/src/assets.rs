@@ -16,7 +16,8 @@ const FILES: [&[(&str, &str, &str)]; 4] = [
     files!("text/css; charset=utf-8": "base.css", "views.css"),
     files!("text/javascript; charset=utf-8":
         "activity.js", "api.js", "app.js", "cluster.js", "conflicts.js", "diff.js", "dom.js", "file.js",
-        "goto.js", "graph.js", "history.js", "operation.js", "pulse.js", "search.js", "tags.js", "tree.js", "window.js", "words.js"),
+        "goto.js", "graph.js", "history.js", "merge.js", "operation.js", "pulse.js", "search.js", "tags.js", "tree.js",
+        "window.js", "words.js"),
 ];
 
 pub fn router() -> Router {

@@ -4,9 +4,9 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use ogv_client::report::Credit;
-use ogv_client::{Authors, Logged};
-use ogv_core::api::Author;
-use ogv_core::{Code, Error, FileId, Kind, Lines, RepoPath, Result, Source};
+use ogv_client::{Authors, Client, Logged};
+use ogv_core::api::{Author, OpKind};
+use ogv_core::{Code, Error, FileId, Kind, Lines, RepoPath, Result, Source, Step};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -56,12 +56,22 @@ pub fn file_id(text: &str) -> Result<FileId> {
     text.parse().map(FileId)
 }
 
+/// A byte that is not UTF-8 is spelled out, so that different texts never look alike.
+pub fn text(bytes: &[u8]) -> String {
+    let mut text = String::new();
+    for chunk in bytes.utf8_chunks() {
+        text += chunk.valid();
+        text.extend(chunk.invalid().iter().map(|byte| format!("‹0x{byte:02X}›")));
+    }
+    text
+}
+
 /// Without its `\n`. What is left out of a long one is said in its place.
 pub fn line(bytes: &[u8]) -> String {
     let bytes = bytes.strip_suffix(b"\n").unwrap_or(bytes);
     let (shown, rest) = bytes.split_at(bytes.len().min(LINE_BYTES));
-    match (String::from_utf8_lossy(shown), rest.len()) {
-        (text, 0) => text.into(),
+    match (text(shown), rest.len()) {
+        (text, 0) => text,
         (text, more) => format!("{text}… ({more} more bytes)"),
     }
 }
@@ -109,11 +119,18 @@ impl Who {
 }
 
 /// An operation as a row of a list.
-pub fn row(Logged { credit, kind, message, parents, files, .. }: &Logged) -> Value {
-    json!({
+pub async fn row(
+    client: &Client,
+    Logged { credit, kind, message, parents, files, .. }: &Logged,
+) -> Result<Value> {
+    let may_be_a_claim = matches!(kind, OpKind::Decision | OpKind::Edits);
+    let set = if may_be_a_claim { client.set(credit.op).await? } else { None };
+    let has = |step| set.iter().flat_map(|set| &set.steps).any(|(each, _)| *each == step);
+    Ok(json!({
+        "withdrawn": has(Step::Withdraw) && !has(Step::Publish),
         "id": credit.op, "kind": kind, "stamp": credit.stamp, "who": Who::from(credit),
         "subject": line(message.lines().next().unwrap_or_default().as_bytes()),
         "parents": parents[..parents.len().min(PARENTS_IN_ROW)], "parent_count": parents.len(),
         "first": files.first().map(|(file, path)| (Path::of(path), file.to_string())), "files": files.len(),
-    })
+    }))
 }

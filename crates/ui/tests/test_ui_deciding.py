@@ -158,3 +158,53 @@ def test_a_merge_starts_with_what_the_held_edit_does_elsewhere(page, cluster, co
     )
     page.get_by_role("button", name="Merge by hand").click()
     expect(page.get_by_label("The merged file")).to_have_value("DEFAULT = 99\ntop\n\n\nwidth = 72\n")
+
+
+def test_a_rewritten_side_does_not_offer_its_old_lines(page, cluster, copy, rivals, scope):
+    rivals[0].land({"f": b"top\nmode=low\nend\n"})
+    rivals[1].land({"f": b"top\nmode=high\nend\n"})
+    copy("rewriter").land({"f": b"top\nmode=eco\nend\n"})
+    open_conflict(page, scope)
+    expect(page.locator(".contender button")).to_have_text(["Keep the rewrite", "Keep this"])
+    page.get_by_role("button", name="Keep the rewrite").click()
+    expect(page.locator(".outline")).to_have_text("No open conflicts")
+    assert cluster.run("cat", f"{scope}/f") == b"top\nmode=eco\nend\n"
+
+
+def test_a_decision_that_is_held_claims_no_effect(page, rivals, scope):
+    """It takes a race to hold a decision, so the answer is altered on its way."""
+    rivals[0].land({"f": b"top\nmode=low\nend\n"})
+    rivals[1].land({"f": b"top\nmode=high\nend\n"})
+    page.route("**/api/decide", lambda route: route.fulfill(json=route.fetch().json() | {"held": True}))
+    open_conflict(page, scope)
+    keep(page, "high")
+    expect(page.get_by_role("status")).to_contain_text("is held in a conflict itself")
+    expect(page.get_by_role("status")).not_to_contain_text("Decided")
+    expect(page.locator(".loss")).to_have_count(0)
+
+
+def test_keeping_a_side_in_the_tree_says_that_only_held_edits_go(page, copy, scope):
+    copy("writer", agent=False).land({"f": b"a\nb\nc\n"})
+    first, second, stale = copy("low"), copy("high"), copy("late")
+    first.land({"f": b"A\nb\nc\n"})
+    second.land({"f": b"a\nb\nC\n"})
+    stale.land({"f": b"all\n"})
+    open_conflict(page, scope)
+    effects = ["and drop what is held", "and drop what is held", "in place of its rivals"]
+    expect(page.locator(".contender .foot .dim")).to_have_text(effects)
+
+
+def test_sides_that_differ_outside_utf_8_look_different(page, rivals, scope):
+    rivals[0].land({"f": b"top\ncaf\xe9\nend\n"})
+    rivals[1].land({"f": b"top\ncaf\xe8\nend\n"})
+    open_conflict(page, scope)
+    expect(page.locator(".contender .added code")).to_have_text(["caf‹0xE9›", "caf‹0xE8›"])
+
+
+def test_a_wrong_address_is_not_called_decided(page, rivals):
+    rivals[0].land({"f": b"top\nmode=low\nend\n"})
+    [conflict] = rivals[1].land({"f": b"top\nmode=high\nend\n"})["conflicts"]
+    page.goto(f"#/conflicts/{conflict}?at=no-such-tag")
+    expect(page.locator(".pane")).to_contain_text("no-such-tag")
+    page.goto(f"#/conflicts/{'0' * 20}")
+    expect(page.locator(".pane")).to_contain_text("no open conflict's id starts with")

@@ -227,3 +227,67 @@ def test_an_import_of_old_commits_leaves_new_edits_on_top(page, cluster, copy, s
     copy("later").land({"f": b"newer\n"}, "After it")
     expect(page.locator(".feed .subject").first).to_have_text("After it")
     expect(page.locator(".feed .subject", has_text="Just now")).to_have_count(1)
+
+
+def test_asking_again_gives_what_is_new(page, copy, scope):
+    writer = copy("writer", agent=False)
+    writer.land({"a": b"needle\n"}, "First")
+    page.goto("#/search")
+    page.get_by_label("Text to find").fill("needle")
+    page.get_by_label("Path").fill(f"./{scope}/")
+    page.get_by_role("button", name="Search").click()
+    expect(page.locator(".hit")).to_have_count(1)
+    writer.land({"b": b"needle\n"}, "Second")
+    page.get_by_role("button", name="Search").click()
+    expect(page.locator(".hit")).to_have_count(2)
+
+    page.goto("#/history")
+    page.get_by_role("textbox", name="Path").fill(f"./{scope}")
+    page.get_by_role("button", name="Filter").click()
+    expect(page.locator(".op")).to_have_count(3)
+    writer.land({"c": b"\n"}, "Third")
+    page.get_by_role("button", name="Filter").click()
+    expect(page.locator(".op .subject").first).to_have_text("Third")
+
+
+def test_a_line_of_a_large_change_has_that_changes_message(page, cluster, tmp_path):
+    (tmp_path / "much").mkdir()
+    for name in "abcdef":
+        (tmp_path / "much" / name).write_text(name * 700_000 + "\n")
+    cluster.run("import", tmp_path, "-m", "Add much")
+    page.goto("#/files/much/a")
+    page.locator(".line .who").click()
+    expect(page.locator("#drawer .message")).to_have_text("Add much")
+
+
+def test_in_an_outage_nothing_old_is_shown_as_current(page, cluster, copy, scope):
+    copy("writer", agent=False).land({"a": b"in a\n", "b": b"in b\n"})
+    page.goto(f"#/files/{scope}/a")
+    expect(page.locator(".line code")).to_have_text("in a")
+    with cluster.frozen():
+        page.goto(f"#/files/{scope}/b")
+        expect(page).to_have_title(f"{scope}/b · ogv")
+        assert not page.locator(".line").count()
+    page.goto("#/activity")
+    expect(page.locator(".live")).to_be_visible()
+    with cluster.frozen():
+        expect(page.locator("#health")).to_have_text("out of reach")
+        assert not page.locator(".live").count()
+    expect(page.locator(".live")).to_be_visible()
+
+
+def test_a_tab_that_is_opened_in_an_outage_connects_after_it(browser, serving, cluster):
+    with serving(cluster.key("decider", agent=False), "--timeout", "3") as link, browser.new_page() as tab:
+        with cluster.frozen():
+            tab.goto(link)
+            expect(tab.locator("main")).to_contain_text("Not connected")
+        expect(tab.locator("#me")).to_have_text("decider")
+
+
+def test_nodes_are_not_blamed_when_the_pages_own_process_stops(browser, serving, cluster):
+    with browser.new_page() as tab:
+        with serving(cluster.key("decider", agent=False)) as link:
+            tab.goto(link)
+            tab.locator("#health").get_by_text("healthy").click()
+        expect(tab.locator("#health")).to_have_text("not connected")
+        expect(tab.locator(".nodes .tag")).to_have_text(["unknown"] * 3)

@@ -46,16 +46,18 @@ export function activity(main, { signal }) {
     h(".side", panel("Hot files", since, files), panel("Busiest authors", null, authors))));
 
   follow("status", signal, (status) => {
-    fill(rate, number(pulse.rates.at(-1)));
+    // A call for the newest operations takes far longer to fail.
+    if (status.error) fill(state, "not live");
+    fill(rate, number(status.error ? null : pulse.rates.at(-1)));
     fill(spark, pulse.rates.length > 1 && sparkline(pulse.rates));
     fill(operations, number(status.operations));
-    fill(nodes, `${status.ready} of ${status.nodes.length}`);
+    fill(nodes, status.isKnown ? `${status.ready} of ${status.nodes.length}` : "–");
   });
   follow("conflicts", signal, ({ open, next }) => fill(conflicts, number(open), next && "+"));
 
   let [cut, rows, buckets] = [null, [], []];
   poll(1000, signal, async () => {
-    const update = await call("activity", { since: cut }, signal);
+    const update = await call("activity", { since: cut }, signal).catch((error) => (fill(state, "not live"), Promise.reject(error)));
     const began = cut ? Date.now() : update.rows.at(-1)?.stamp;
     cut = update.cut;
     const known = new Set(rows.map((row) => row.id));

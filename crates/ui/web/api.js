@@ -23,22 +23,27 @@ export const call = (name, body = {}, signal) => post(`/api/${name}`, body, sign
 /** Reads the present, whatever the address names. */
 export const callNow = (name, body = {}, signal) => post(`/api/${name}`, body, signal);
 
-/** Trades the link's ticket for a session. A used link is good in the browser that used it. */
-export async function enter() {
+const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
+
+/** Trades the link's ticket for a session, and waits for the cluster. A used link is good in the browser that used it. */
+export async function enter(onFailure) {
   const ticket = location.hash.match(/^#ticket=(\w+)/)?.[1];
   if (ticket) {
     history.replaceState(null, "", localStorage.wanted ?? "#/activity");
     delete localStorage.wanted;
     await post("/enter", { ticket }).then(({ session }) => (localStorage.session = session), () => {});
   }
-  return callNow("welcome").catch((error) => {
-    // The link that lets this browser in leads on to the place that was asked for.
-    if (error.code === "forbidden") localStorage.wanted = location.hash;
-    throw error;
-  });
+  for (;;) {
+    try {
+      return await callNow("welcome");
+    } catch (error) {
+      onFailure(error);
+      // The link that lets this browser in leads on to the place that was asked for.
+      if (error.code === "forbidden") return void (localStorage.wanted = location.hash);
+      await pause(1000);
+    }
+  }
 }
-
-const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 
 const troubles = new Map();
 

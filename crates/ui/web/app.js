@@ -60,8 +60,8 @@ function startTheme() {
 function start({ who, region }) {
   fill($("#me"), author(who)).title = `Decisions are signed as ${who.name}. Reading from ${region}.`;
   follow("conflicts", undefined, ({ open, next }) => fill($("#open"), open > 0 && [number(open), next && "+"]));
-  follow("status", undefined, ({ error, nodes, ready, alarms }) => {
-    const trouble = error ? "out of reach" : alarms ? count(alarms, "alarm") : ready < nodes.length && `${nodes.length - ready} of ${nodes.length} not ready`;
+  follow("status", undefined, ({ error, isKnown, nodes, ready, alarms }) => {
+    const trouble = !isKnown ? "not connected" : error ? "out of reach" : alarms ? count(alarms, "alarm") : ready < nodes.length && `${nodes.length - ready} of ${nodes.length} not ready`;
     fill($("#health"), h(`span.tag.${trouble ? "bad" : "good"}`, trouble || "healthy"));
   });
   startPulse();
@@ -76,4 +76,5 @@ if (location.search) window.history.replaceState(null, "", `/${here(Object.fromE
 let started = false;
 // A new link, pasted into this tab, changes only the fragment.
 window.onhashchange = () => (location.hash.startsWith("#ticket=") ? location.reload() : started && route());
-enter().then((welcome) => ((started = true), start(welcome)), (error) => fill($("main"), empty("Not connected", error.message)));
+addEventListener("revisit", () => ((open.address = null), route()));
+enter((error) => fill($("main"), empty("Not connected", error.message))).then((welcome) => welcome && ((started = true), start(welcome)));

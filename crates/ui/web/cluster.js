@@ -13,7 +13,7 @@ const table = (headings, rows) => h("table", h("thead", h("tr", headings.map((te
 
 function nodeRows(node) {
   const { acknowledged, reads, cpu } = node.rates;
-  const figures = [node.group ?? "–", node.shards, node.health === "unreachable" ? "–" : number(node.lag), number(acknowledged), number(reads), cpu?.toFixed(2) ?? "–", size(node.memory), size(node.disk)];
+  const figures = [node.group ?? "–", node.shards, ["unreachable", "unknown"].includes(node.health) ? "–" : number(node.lag), number(acknowledged), number(reads), cpu?.toFixed(2) ?? "–", size(node.memory), size(node.disk)];
   const tone = { ready: "good", unreachable: "bad" }[node.health] ?? "warn";
   return [
     h("tr", h("td", h("strong", node.name)), h("td", node.region), h("td.id.dim", node.address), h("td", h(`span.tag.${tone}`, node.health)), figures.map((figure) => h("td", figure))),

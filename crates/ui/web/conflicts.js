@@ -3,10 +3,9 @@
 import { call, callNow } from "./api.js";
 import { diff } from "./diff.js";
 import { empty, fill, h, more, problem } from "./dom.js";
+import { earlierMerges, merger, recorded, reminders, sending } from "./merge.js";
 import { follow, refreshConflicts } from "./pulse.js";
 import { age, author, count, labels, opLink, pathLink, role, to } from "./words.js";
-
-const LINE = 20;
 
 function outline(page, path, current) {
   const conflict = ({ id, contenders, who }) =>
@@ -18,18 +17,6 @@ function outline(page, path, current) {
   return [page.files.map(file), page.next && more("Show more", next)];
 }
 
-/** A text area turns every line ending into a newline, so a file with mixed endings is not offered. */
-function merger({ text, line }, decide) {
-  const isCrlf = /\r\n/.test(text) && !/(?<!\r)\n/.test(text);
-  if (text === null || /\r/.test(isCrlf ? text.replaceAll("\r\n", "") : text)) return null;
-  const area = Object.assign(h("textarea", { "aria-label": "The merged file", spellcheck: "false", wrap: "off" }), { value: text });
-  const save = () => decide({ text: isCrlf ? area.value.replaceAll("\n", "\r\n") : area.value }, "your merge");
-  const card = h(".card.merge", { hidden: "" }, h(".head", h("strong", "The merged file"), h("span.dim", "It starts as the tree has it, with the held changes that nobody opposes")),
-    area, h(".foot", h("button.primary", { onclick: save }, "Record this merge"), h("span.dim", "Lines that a contender wrote keep their author.")));
-  const open = () => ((card.hidden = false), area.setSelectionRange(0, 0), area.focus(), (area.scrollTop = LINE * (line - 4)));
-  return { card, open };
-}
-
 const rewrite = ({ by, diff: lines }) =>
   h(".card.rewrite",
     h(".head", by.map(({ who, op }) => [author(who), opLink(op)]), h(".grow"), h("span.tag.good", "in the tree")),
@@ -37,14 +24,22 @@ const rewrite = ({ by, diff: lines }) =>
 
 function contenders(seen, decide, signal) {
   const standing = ({ in_tree, rewritten }) => (!in_tree ? h("span.tag.warn", "held") : rewritten ? h("span.tag", "since rewritten") : h("span.tag.good", "in the tree"));
+  // Keeping a side that is in the tree changes no line, and so does not bring back what was rewritten.
+  const choice = ({ in_tree, rewritten, who }) =>
+    rewritten ? ["Keep the rewrite", "keep the rewrite", "and drop what is held. These lines do not come back."]
+    : ["Keep this", `keep the edit of ${who.name}`, in_tree ? "and drop what is held" : "in place of its rivals"];
+  function foot(each) {
+    const [label, words, effect] = choice(each);
+    return h(".foot", h(seen.suggested === "all" ? "button" : "button.primary", { disabled: !each.can_keep, onclick: () => decide({ edit: each.edit }, words) }, label),
+      h("span.dim", seen.total > 1 && effect));
+  }
   const card = (each) =>
     h(".card.contender",
       h(".head", author(each.who), h("span.dim", role(each.who)), h(".grow"), standing(each)),
       h(".about", h("p.message", each.message || h("span.dim", "No message")), h("p.facts", opLink(each.op), age(each.stamp), labels(each.labels))),
       each.words && h("p.pad.words", each.words),
       diff(each.diff),
-      h(".foot", h(seen.suggested === "all" ? "button" : "button.primary", { disabled: !each.can_keep, onclick: () => decide({ edit: each.edit }, `keep the edit of ${each.who.name}`) }, "Keep this"),
-        h("span.dim", seen.total > 1 && `and drop ${seen.total > 2 ? `the ${seen.total - 1} others` : "the other"}`)));
+      foot(each));
   const cards = (page, skip) => {
     const next = skip + page.contenders.length;
     const load = async () => cards(await call("conflict", { id: seen.id, seen: seen.seen, skip: next }, signal), next);
@@ -71,32 +66,37 @@ async function sides(pane, id, signal, decided) {
     choices.disabled = true;
     try {
       const { op, saved, held, read_back, removed, dropped } = await callNow(name, request);
+      if (saved) recorded(id);
       const left = await callNow("conflict", { id }).catch(() => null);
-      const rest = held ? " It met another edit, and is held in a conflict itself."
-        : left ? [" Edits that you had not seen are still open. ", again()]
-        : !read_back && " It is saved, but could not be read back yet.";
-      const verdict = saved ? ["Decided in ", opLink(op), ".", rest] : ["Nothing was decided, as those lines have changed since they were shown. ", again()];
-      fill(result, h(`.notice.${rest ? "warn" : "good"}`, { role: "status" }, verdict));
+      const rest = left ? [" Edits that you had not seen are still open. ", again()] : !read_back && " It is saved, but could not be read back yet.";
+      const verdict = !saved ? ["Nothing was decided, as those lines have changed since they were shown. ", again()]
+        : held ? ["Your decision ", opLink(op), " met another edit, and is held in a conflict itself."]
+        : ["Decided in ", opLink(op), ".", rest];
+      const hasEffect = saved && !held;
+      fill(result, h(`.notice.${hasEffect && !rest ? "good" : "warn"}`, { role: "status" }, verdict));
       // The cards say what was in the tree before.
-      fill(body, losses("Removed", "line", removed), losses("Dropped", "held line", dropped));
+      fill(body, hasEffect && [losses("Removed", "line", removed), losses("Dropped", "held line", dropped)], earlierMerges(id));
       decided();
     } catch (error) {
       await showPending(error);
+      if (error.code === "not_found") fill(body, earlierMerges(id));
     }
   }
 
   const isPending = await showPending();
   const seen = await call("conflict", { id }, signal).catch((error) => (isPending ? null : Promise.reject(error)));
-  if (!seen) return fill(pane, result);
+  if (!seen) return fill(pane, result, fill(body, earlierMerges(id)));
+  id = seen.id;
   const message = h("input.why", { placeholder: "Why (optional)", "aria-label": "Why" });
-  const decide = (keep, words) => send("decide", { seen: seen.seen, keep, words, message: message.value });
+  const decide = (keep, words) => (sending(seen, keep.text !== undefined), send("decide", { seen: seen.seen, keep, words, message: message.value }));
   const title = seen.cannot_keep_all ?? "Every contender's lines, each block whole";
   const all = h(seen.suggested === "all" ? "button.primary" : "button", { disabled: !!seen.cannot_keep_all, title, onclick: () => decide("all", "keep all") }, "Keep all");
   const drop = h("button", { title: "Leaves the tree as it is", onclick: () => decide("tree", "drop what is held") }, "Drop what is held");
   const whole = seen.files > 1 && h("p.dim.whole", `The change is held whole. Keeping it brings in all its ${seen.files} files.`);
-  const merge = merger(seen, decide);
-  const byHand = merge ? h("button", { onclick: merge.open }, "Merge by hand") : h("span.dim", "To merge by hand: ", h("code", `ogv decide ${id.slice(0, 12)} --tool CMD`));
-  fill(body, fill(choices, h(".actions", message, all, drop, byHand), whole, merge?.card, seen.rewrites.map(rewrite), contenders(seen, decide, signal)));
+  const merge = !seen.cannot_merge && merger(seen, decide);
+  const byHand = merge || seen.cannot_merge ? h("button", { disabled: !merge, title: seen.cannot_merge, onclick: () => merge.open() }, "Merge by hand")
+    : h("span.dim", "To merge by hand: ", h("code", `ogv decide ${id.slice(0, 12)} --tool CMD`));
+  fill(body, earlierMerges(id, merge && seen), fill(choices, h(".actions", message, all, drop, byHand), whole, merge?.card, seen.rewrites.map(rewrite), contenders(seen, decide, signal)));
   const others = seen.paths.length > 1 && h("span.dim", `and ${count(seen.paths.length - 1, "more file")}:`);
   fill(pane, h(".bar", h("h1", pathLink(seen.path)), others, h("span.dim", `${count(seen.total, "edit")} ${seen.over}`), h(".grow"), h("span.id.dim", id.slice(0, 12))), result, body);
 }
@@ -104,13 +104,14 @@ async function sides(pane, id, signal, decided) {
 export function conflicts(main, { path: chosen, params, signal }) {
   const [id, path] = [chosen.split("/").at(-1), params.get("path") ?? ""];
   const [list, pane, isShared] = [h("nav.outline"), h(".pane"), !path && !params.has("at")];
-  const fail = (error) => fill(pane, error.code === "not_found" && id ? empty("Already decided", "This conflict is no longer open.") : problem(error));
-  fill(main, h(".split", list, pane));
+  const fail = (error) => fill(pane, error.code === "not_found" ? empty("Not found", error.message) : problem(error), id && h(".body", earlierMerges(id)));
+  const waiting = reminders(signal);
+  fill(main, h(".split", fill(list, waiting), pane));
 
   let isPaged = false;
   list.addEventListener("click", ({ target }) => (isPaged ||= target.matches(".more")));
   const draw = (page) => {
-    if (!isPaged && !list.querySelector("a:not(.current):is(:hover, :focus-visible)")) fill(list, page.files.length ? outline(page, path, id) : h("p.dim.pad", "No open conflicts"));
+    if (!isPaged && !list.querySelector("a:not(.current):is(:hover, :focus-visible)")) fill(list, waiting, page.files.length ? outline(page, path, id) : h("p.dim.pad", "No open conflicts"));
     if (!id) fill(pane, page.files.length ? empty("Choose a conflict") : empty("Nothing to decide", "Every edit is in the tree, or was settled."));
   };
   const refresh = () => (isShared ? refreshConflicts() : call("conflicts", { path }, signal).then(draw)).catch(fail);

@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 import { $, empty, fill, h, problem } from "./dom.js";
-import { count, encoded, pathLink, readable, to, withOp } from "./words.js";
+import { count, encoded, pathLink, readable, to, typedPath, visit, withOp } from "./words.js";
 
 /** Fails if nothing has just this path or id. */
 async function destination(path) {
@@ -38,10 +38,10 @@ export function startGoTo() {
   };
   $("#go").onsubmit = async (event) => {
     event.preventDefault();
-    const path = encoded(input.value.trim().replace(/^\/|\/$/g, ""));
+    const path = typedPath(input.value.trim());
     input.value = "";
     input.blur();
-    location.hash = await destination(path).catch(() => to("find", { text: readable(path) }));
+    visit(await destination(path).catch(() => to("find", { text: readable(path) })));
   };
   document.addEventListener("keydown", (event) => {
     if (event.key === "/" && !event.target.matches("input, textarea")) event.preventDefault(), input.focus();

@@ -63,11 +63,11 @@ function drawing({ own, lines, stub }, width, who) {
 }
 
 export function operationRow(rows, { places, width }, index) {
-  const { id, kind, who, subject, first, files, stamp } = rows[index];
+  const { id, kind, withdrawn, who, subject, first, files, stamp } = rows[index];
   return h(".op",
     drawing(places[index], width, who),
     h("a.subject", { href: withOp(id) },
-      (kind === "decision" || kind === "publish") && h(`span.tag.${kind}`, kind),
+      withdrawn ? h("span.tag.warn", { title: "It came too late, and changed nothing" }, "withdrawn") : (kind === "decision" || kind === "publish") && h(`span.tag.${kind}`, kind),
       subject || h("span.dim", KINDS[kind] ?? "No message")),
     h("span.paths", first && pathLink(...first), files > 1 && h("span.dim", { title: count(files, "file") }, `+${files - 1}`)),
     author(who),

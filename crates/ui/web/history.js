@@ -4,7 +4,7 @@ import { call } from "./api.js";
 import { fill, h, problem } from "./dom.js";
 import { ROW, layOut, operationRow } from "./graph.js";
 import { Window } from "./window.js";
-import { count, encoded, readable, to } from "./words.js";
+import { count, readable, to, typedPath, visit } from "./words.js";
 
 // Laying out the graph costs more than the square of its rows, so older ones are drawn a stretch at a time.
 const STRETCH = 2000;
@@ -58,7 +58,7 @@ export function history(main, { path, params, signal }) {
   function onsubmit(event) {
     event.preventDefault();
     const chosen = Object.fromEntries(inputs.map(({ name, value }) => [name, value]));
-    location.hash = to(`history/${encoded(pathInput.value.replace(/^\/|\/$/g, ""))}`, chosen);
+    visit(to(`history/${typedPath(pathInput.value)}`, chosen));
   }
   fill(main, h(".pane.history", h("form.bar", { onsubmit }, h("h1", "History"), pathInput, inputs.map((input) => (input.title ? h("label.dim", `${input.title} `, input) : input)), names, h("button", "Filter"), h(".grow"), state), list.element));
   load();

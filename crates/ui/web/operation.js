@@ -35,6 +35,7 @@ export async function operation(drawer, id, file, signal) {
         field("Author", author(op.who), h("span.dim", role(op.who))),
         field("Time", time(op.stamp)),
         Object.keys(op.labels).length > 0 && field("Labels", labels(op.labels)),
+        op.part_of && field("Part of", opLink(op.part_of)),
         op.parent_count > 0 && field("Parents", op.parents.map(opLink), op.parent_count > op.parents.length && `of ${op.parent_count}`),
         field("Id", h("span.id.dim", op.id))),
       edits(op, 0));

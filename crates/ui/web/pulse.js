@@ -12,13 +12,18 @@ export function follow(part, signal, draw) {
   if (pulse[part]) draw(pulse[part]);
 }
 
+/** Otherwise `ogv ui` has stopped, or no longer lets this browser in, which says nothing about the nodes. */
+const isOfTheCluster = ({ code }) => !!code && code !== "forbidden";
+
 async function refreshStatus() {
   const last = pulse.status;
   const status = await callNow("status").catch((error) => {
     // Nothing that was last heard is known to hold any more.
-    const silent = ({ name, region, address, group, shards }) => ({ name, region, address, group, shards, health: "unreachable", alarms: [] });
+    const health = isOfTheCluster(error) ? "unreachable" : "unknown";
+    const silent = ({ name, region, address, group, shards }) => ({ name, region, address, group, shards, health, alarms: [] });
     return { ...last, error, nodes: last?.nodes.map(silent) ?? [] };
   });
+  status.isKnown = !status.error || isOfTheCluster(status.error);
   status.at = performance.now();
   status.nodes.forEach((node, index) => {
     const rate = (counter) => {
@@ -30,7 +35,7 @@ async function refreshStatus() {
   status.ready = status.nodes.filter((node) => node.health === "ready").length;
   status.alarms = status.nodes.flatMap((node) => node.alarms).length;
   const total = status.nodes.reduce((sum, node) => sum + node.rates.acknowledged, 0);
-  if (last) pulse.rates = [...pulse.rates, total].slice(-POINTS);
+  if (last && !status.error) pulse.rates = [...pulse.rates, total].slice(-POINTS);
   pulse.status = status;
   pulse.dispatchEvent(new Event("status"));
   if (status.error) throw status.error;

@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 import { empty, fill, h, more, problem } from "./dom.js";
-import { author, count, encoded, pathLink, readable, to } from "./words.js";
+import { author, count, pathLink, readable, to, typedPath, visit } from "./words.js";
 
 const SWITCHES = { case: "Match case", word: "Whole words", regex: "Regular expression" };
 
@@ -19,7 +19,7 @@ export async function search(main, { path, params, signal }) {
   function onsubmit(event) {
     event.preventDefault();
     const { path, ...chosen } = Object.fromEntries(new FormData(event.target));
-    location.hash = to(`search/${encoded(path.replace(/^\/|\/$/g, ""))}`, chosen);
+    visit(to(`search/${typedPath(path)}`, chosen));
   }
   fill(main, h(".pane", h("form.bar", { onsubmit }, h("h1", "Search"), fields, switches, h("button", "Search"), h(".grow"), state), body));
   if (!text) return fields[0].focus(), fill(body, empty("Search every file", "Each line that matches comes with its author."));

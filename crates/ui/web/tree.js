@@ -71,6 +71,8 @@ export async function files(main, route) {
   });
 
   const bar = h(".bar", crumbs(path), h(".grow"), h("a.button", { href: to(`history/${path}`) }, "History"));
+  if (kept.path !== path) fill(content, bar, empty("Looking…"));
+  kept.path = path;
   try {
     const page = await call("list", { path }, signal);
     if (page.entries[0]?.path === path || params.has("file")) return await showFile(content, bar, route);

@@ -11,6 +11,9 @@ export function readable(path) {
 export const encoded = (text) =>
   encodeURIComponent(text).replaceAll("%2F", "/").replace(/[!'()*~]/g, (c) => `%${c.charCodeAt(0).toString(16).toUpperCase()}`);
 
+/** A path as someone has typed it, such as `./src/`. */
+export const typedPath = (text) => encoded(text.split("/").filter((part) => part && part !== ".").join("/"));
+
 export const baseName = (path) => readable(path.slice(path.lastIndexOf("/") + 1));
 
 /** With `file`, the link leads to that file wherever it has been moved. */
@@ -62,6 +65,13 @@ function address(route, params) {
 
 /** The address of another view, at the same tag. */
 export const to = (route, params) => address(`#/${route}`, { at: param("at"), ...params });
+
+/** Shows an address afresh, also if it is the current one. */
+export function visit(address) {
+  const before = location.href;
+  location.hash = address;
+  if (location.href === before) dispatchEvent(new Event("revisit"));
+}
 
 /** The address of the current view, with some parameters changed. */
 export function here(params) {

@@ -56,7 +56,7 @@ pub async fn activity(session: Shared, Json(Since { since }): Json<Since>) -> An
     let files =
         Vec::from_iter(files.into_iter().map(|(file, tally)| (file.to_string(), tally, &paths[&file])));
     let sampled = sample.iter().any(|(_, weight)| *weight > 1.0);
-    let rows = Vec::from_iter(sample.iter().take(ROWS).map(|(op, _)| wire::row(op)));
+    let rows = try_join_all(sample.iter().take(ROWS).map(|(op, _)| wire::row(&session.client, op))).await?;
     Ok(Json(json!({
         "cut": Token { packs: cut, ..token }.to_string(), "sampled": sampled,
         "exact": !sampled && files.len().max(busy.len()) < RANKED,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::Json;
 use ogv_client::report::{Conflict, Contender, Proposes, Side};
 use ogv_client::{Choice, Listing, Seen};
-use ogv_core::split_lines;
+use ogv_core::{Hash, codec, split_lines};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -78,13 +78,25 @@ pub async fn conflict(Aimed(client): Aimed, Json(One { id, seen, skip }): Json<O
     let text = conflict
         .with_unopposed()
         .filter(|text| conflict.paths.len() == 1 && text.len() <= MERGE_BYTES && !text.contains(&0));
+    let refusal = async |choice| match client.plan_decision(&conflict.seen, choice).await {
+        Err(error) if error.retryable() => Err(error),
+        planned => Ok(planned.err().map(|error| error.to_string())),
+    };
+    let cannot_merge = match &text {
+        Some(text) => refusal(Choice::File(text.clone().into())).await?,
+        None => None,
+    };
+    // All that a merge is typed on. One that was typed on anything else could undo what its author has not seen.
+    let standing = Vec::from_iter(conflict.contenders.iter().map(|each| (each.edit, each.in_tree)));
+    let version = Hash::of(&codec::encode(&(&conflict.text, standing)));
     Ok(Json(json!({
+        "version": version, "cannot_merge": cannot_merge,
         "id": conflict.id, "seen": conflict.seen, "path": Path::of(&conflict.path), "kind": conflict.kind.name(), "over": conflict.kind.dispute(),
         "paths": Vec::from_iter(conflict.paths.iter().map(Path::of)), "files": conflict.files, "suggested": conflict.suggested,
         "total": conflict.contenders.len(), "contenders": contenders, "rewrites": rewrites(&conflict),
         "text": text.and_then(|text| String::from_utf8(text).ok()),
         "line": conflict.contenders.last().and_then(|each| Some(conflict.contested_first(each).first()?.start)),
-        "cannot_keep_all": client.plan_decision(&conflict.seen, Choice::All).await.err().map(|error| error.to_string()),
+        "cannot_keep_all": refusal(Choice::All).await?,
     })))
 }
 

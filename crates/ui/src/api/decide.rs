@@ -68,9 +68,9 @@ pub async fn decide(
         // Whoever has closed it meanwhile would only get a rival decision.
         client.latest().await?;
         if let Err(error) = client.find_conflict(&id.to_string()).await {
- let closed = error!(NotFound, "this conflict is no longer open"; "the file's history shows how it was decided");
- return Err(if error.retryable() { error } else { closed });
-}
+            let closed = error!(NotFound, "this conflict is no longer open"; "the file's history shows how it was decided");
+            return Err(if error.retryable() { error } else { closed });
+        }
         client.choose(&seen, choice, message.trim()).await
     })
     .await

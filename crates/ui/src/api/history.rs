@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use futures::TryStreamExt;
+use futures::future::try_join_all;
 use ogv_client::{Logged, Search, Stream};
 use ogv_core::fail;
 use parking_lot::Mutex;
@@ -38,6 +39,9 @@ pub struct Query {
 pub async fn history(session: Shared, Aimed(client): Aimed, Json(query): Json<Query>) -> Answer {
     let Query { path, author, labels, from, until, cursor } = query;
     let (scope, stamps) = (path.unwrap_or_default().decode(), Search::between(from, until));
+    if cursor.is_none() && !client.is_exact() {
+        client.latest().await?;
+    }
     let mut log = match cursor {
         None => client.search_log(Search { scope, author, labels, stamps, ..Search::default() }),
         Some(cursor) => {
@@ -54,10 +58,11 @@ pub async fn history(session: Shared, Aimed(client): Aimed, Json(query): Json<Qu
         && let Ok(next) = timeout_at(deadline, log.try_next()).await
     {
         match next? {
-            Some(op) => found.push(wire::row(&op)),
+            Some(op) => found.push(op),
             None => cursor = None,
         }
     }
+    let rows = try_join_all(found.iter().map(|op| wire::row(&client, op))).await?;
     if let Some(cursor) = cursor {
         let mut logs = session.logs.lock();
         logs.push_back((cursor, log));
@@ -65,5 +70,5 @@ pub async fn history(session: Shared, Aimed(client): Aimed, Json(query): Json<Qu
             logs.pop_front();
         }
     }
-    Ok(Json(json!({"rows": found, "cursor": cursor})))
+    Ok(Json(json!({"rows": rows, "cursor": cursor})))
 }

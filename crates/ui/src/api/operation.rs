@@ -25,7 +25,12 @@ pub struct Query {
 pub async fn operation(session: Shared, Json(Query { id, file, skip }): Json<Query>) -> Answer {
     let (first, edits) = (file.as_deref().map(wire::file_id).transpose()?, skip..skip.saturating_add(EDITS));
     let told = session.client.tell(&id, Telling { with_lines: true, first, edits }).await?;
-    let Told { credit, message, labels, parents, purpose, total, edits, .. } = told;
+    let Told { credit, mut message, mut labels, parents, purpose, part_of, total, edits, .. } = told;
+    // A large change has these once, and not in each of its parts.
+    if let Some(whole) = part_of {
+        let whole = session.client.operation(whole).await?.op;
+        (message, labels) = (whole.message, whole.labels);
+    }
     let edit = |ToldEdit { file, path, what, fate, hunks }: &ToldEdit| {
         let (mut diff, mut done) = (Diff::default(), None);
         for hunk in hunks {
@@ -52,7 +57,7 @@ pub async fn operation(session: Shared, Json(Query { id, file, skip }): Json<Que
     };
     Ok(Json(json!({
         "id": credit.op, "who": Who::from(&credit), "stamp": credit.stamp, "message": wire::line(message.as_bytes()),
-        "labels": labels, "purpose": purpose, "parents": parents[..parents.len().min(PARENTS)], "parent_count": parents.len(),
+        "labels": labels, "part_of": part_of, "purpose": purpose, "parents": parents[..parents.len().min(PARENTS)], "parent_count": parents.len(),
         "total": total, "edits": Vec::from_iter(edits.iter().map(edit)),
     })))
 }

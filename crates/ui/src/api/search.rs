@@ -9,7 +9,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::Aimed;
-use crate::wire::{Answer, Path, Who};
+use crate::wire::{self, Answer, Path, Who};
 
 const MATCHES: usize = 200;
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -57,8 +57,7 @@ pub async fn search(Aimed(mut client): Aimed, Json(sought): Json<Sought>) -> Ans
 fn parts(Hit { text, at, .. }: &Hit) -> [String; 3] {
     let (text, start, end) = (text.trim_ascii_end(), at.start as usize, at.end as usize);
     let [start, end] = [start, end].map(|at| at.min(text.len()));
-    let [before, matched, after] =
-        [&text[..start], &text[start..end], &text[end..]].map(String::from_utf8_lossy);
+    let [before, matched, after] = [&text[..start], &text[start..end], &text[end..]].map(wire::text);
     let head = |text: &str, most| match text.split_at(text.floor_char_boundary(most)) {
         (head, "") => head.to_owned(),
         (head, _) => format!("{head}…"),

@@ -252,10 +252,10 @@ def test_asking_again_gives_what_is_new(page, copy, scope):
 
 def test_a_line_of_a_large_change_has_that_changes_message(page, cluster, tmp_path):
     (tmp_path / "much").mkdir()
-    for name in "abcdef":
-        (tmp_path / "much" / name).write_text(name * 700_000 + "\n")
+    for number in range(8):  # Too much for one batch.
+        (tmp_path / "much" / str(number)).write_text("x" * 700_000 + "\n")
     cluster.run("import", tmp_path, "-m", "Add much")
-    page.goto("#/files/much/a")
+    page.goto("#/files/much/0")
     page.locator(".line .who").click()
     expect(page.locator("#drawer .message")).to_have_text("Add much")
 

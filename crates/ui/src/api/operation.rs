@@ -26,7 +26,7 @@ pub async fn operation(session: Shared, Json(Query { id, file, skip }): Json<Que
     let (first, edits) = (file.as_deref().map(wire::file_id).transpose()?, skip..skip.saturating_add(EDITS));
     let told = session.client.tell(&id, Telling { with_lines: true, first, edits }).await?;
     let Told { credit, mut message, mut labels, parents, purpose, part_of, total, edits, .. } = told;
-    // A large change has these once, and not in each of its parts.
+    // The parts of a large import have neither.
     if let Some(whole) = part_of {
         let whole = session.client.operation(whole).await?.op;
         (message, labels) = (whole.message, whole.labels);

@@ -27,6 +27,8 @@ pub struct Args {
     #[command(flatten)]
     read: ReadArgs,
     /// Compare with each region, not only the nearest
+    // It finds a region that has diverged. It is off because every region must then answer, and hash its files,
+    // which was not measured by itself. Use it after a fault or an upgrade. See `journal/bundles-and-replay.md`.
     #[arg(long)]
     every_region: bool,
     /// Replay one share of the files and signatures, and print its sums

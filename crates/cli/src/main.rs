@@ -79,7 +79,10 @@ fn main() -> ExitCode {
     };
     let runtime = startup::runtime(command.network_threads()).map_err(Into::into);
     let outcome = runtime.and_then(|runtime| runtime.block_on(command.run(&context)));
-    context.remember_token();
+    // A command may have failed for a token that was mistyped, which no later one must wait for.
+    if outcome.is_ok() {
+        context.remember_token();
+    }
     if context.connected().is_some_and(|client| !client.is_complete()) {
         output::warn(ogv_client::INCOMPLETE);
     }

@@ -167,8 +167,9 @@ impl<'a> Pairs<'a> {
     fn equal(&mut self, last_parts: usize) {
         let (mut alike, empty) = (FxHashMap::<_, [Vec<usize>; 2]>::default(), Hash::of(b""));
         let files = self.free_removed().map(|it| (0, it)).chain(self.free_added().map(|it| (1, it)));
-        // Empty files are all alike, so only their names can link them.
-        for (side, (at, file)) in files.filter(|(_, (_, file))| last_parts > 0 || file.hash != empty) {
+        // Empty files are all alike, and often have one name. Only their directory can link them: by its own name,
+        // or by where its other files went.
+        for (side, (at, file)) in files.filter(|(_, (_, file))| last_parts > 1 || file.hash != empty) {
             let ending = Vec::from_iter(parts(&file.path).take(last_parts));
             alike.entry((file.hash, ending)).or_default()[side].push(at);
         }
@@ -281,5 +282,6 @@ mod tests {
         assert_eq!(moves(&["api/c a b c", "web/c a b c"], &["front/c a b x"]), [""; 0]);
         assert_eq!(moves(&["c a b c"], &["one/c a b c", "two/c a b c"]), [""; 0]);
         assert_eq!(moves(&["empty"], &["other"]), [""; 0]);
+        assert_eq!(moves(&["old/mod", "old/f a b c"], &["new/mod", "new/g x y z"]), [""; 0]);
     }
 }

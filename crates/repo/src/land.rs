@@ -169,8 +169,11 @@ impl Client {
     /// Saves a part of a change outside the tree. It counts once a plan that lists it in `staged` lands.
     /// If that will not be claimed, set `claiming.each_file` here too.
     pub async fn stage(&self, draft: Draft) -> Result<Vec<Staged>> {
-        let sealed = draft.seal_parts(self.signer(), &self.about(""))?;
-        self.send(&sealed).await?;
+        self.stage_sealed(&draft.seal_parts(self.signer(), &self.about(""))?).await
+    }
+
+    pub(crate) async fn stage_sealed(&self, sealed: &Sealed) -> Result<Vec<Staged>> {
+        self.send(sealed).await?;
         let parts = sealed.operations().filter(|signed| !signed.op.edits().is_empty());
         Ok(parts
             .map(|part| Staged {

@@ -4,13 +4,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::api::{Content, Target};
+use ogv_core::api::{Ack, Content, Target};
 use ogv_core::{
     ConflictId, ConflictKind, EditId, Entry, FileId, FileView, Result, Wanted, WantedConflicts, fail,
 };
+use ogv_edit::{About, Draft};
 
 use crate::unsynced::content_of;
-use crate::{Client, Succession, Trail};
+use crate::{Client, Landed, Parcel, Plan, Trail};
+
+const WITHDRAWAL: &str = "Withdraw an attempt that a later one replaces";
+/// How often a withdrawal is made again, if somebody decides some of its edits first.
+const TRIES: usize = 4;
 
 pub type HeldEdits = BTreeMap<FileId, BTreeSet<EditId>>;
 
@@ -24,7 +29,7 @@ pub enum Recall {
 
 impl Client {
     /// The held ones among the edits that a copy has landed. One that equals its rival has nothing to merge.
-    pub async fn held_edits(&self, trails: &[Trail<'_>], which: Recall) -> Result<HeldEdits> {
+    pub async fn held_edits(&self, trails: &[Trail<'_>], which: &Recall) -> Result<HeldEdits> {
         let views = self.outlines(trails.iter().map(|trail| trail.file)).await?;
         let mut held = BTreeMap::<FileId, (BTreeSet<EditId>, BTreeSet<ConflictId>)>::new();
         for (trail, view) in trails.iter().zip(&views) {
@@ -39,7 +44,7 @@ impl Client {
         }
         let (mut chosen, mut met) = (HeldEdits::new(), BTreeSet::new());
         loop {
-            let is_wanted = |file: &FileId, changes: &BTreeSet<_>| match &which {
+            let is_wanted = |file: &FileId, changes: &BTreeSet<_>| match which {
                 Recall::All => true,
                 Recall::Changes => !changes.is_empty(),
                 Recall::Of(files) => files.contains(file) || !changes.is_disjoint(&met),
@@ -81,16 +86,69 @@ impl Client {
         Ok(open.filter(|(_, edits)| !edits.is_empty()).collect())
     }
 
-    /// Has a land withdraw the recalled edits that it says again.
-    pub async fn withdraw_recalled(&self, land: &mut Succession, recalled: &HeldEdits) -> Result<()> {
-        for view in self.outlines(recalled.keys().copied()).await? {
-            let edits = &recalled[&view.file];
-            if open_among(&view, edits) != *edits {
-                return Self::decided_meanwhile();
-            }
-            land.withdrawal.give_up_all(&view, edits.iter().copied());
+    /// Has a land drop the held edits that it replaces in the very call that saves it, so that no cut has both. That
+    /// is possible unless either needs a claim.
+    pub(crate) async fn add_withdrawal(&self, land: &mut Parcel, replaced: &HeldEdits) -> Result<()> {
+        if replaced.is_empty() || land.sealed.claim().is_some() {
+            return Ok(());
+        }
+        let mut draft = self.withdrawal(replaced).await?.0;
+        draft.claiming.each_file = true;
+        if !draft.is_empty() && !draft.is_claimed(self.level()) {
+            let after = vec![Ack { op: land.op(), receipt: Default::default() }];
+            let sealed = draft.seal_unstaged(self.signer(), &About { after, ..self.about(WITHDRAWAL) })?;
+            land.sealed
+                .stages
+                .last_mut()
+                .expect("it has an operation")
+                .extend(sealed.stages.into_iter().flatten());
         }
         Ok(())
+    }
+
+    /// With whether all of `edits` are still held.
+    async fn withdrawal(&self, edits: &HeldEdits) -> Result<(Draft, bool)> {
+        let (mut draft, mut are_all_held) = (Draft::new(), true);
+        for view in self.outlines(edits.keys().copied()).await? {
+            let edits = &edits[&view.file];
+            are_all_held &= open_among(&view, edits) == *edits;
+            draft.give_up_all(&view, edits.iter().copied());
+        }
+        Ok((draft, are_all_held))
+    }
+
+    /// Drops those of `replaced` that are still held, and returns whether all were. It may be done again.
+    ///
+    /// Call it once the land that replaces them is saved, so that no cut lacks both. It brings `landed` up to date.
+    pub async fn withdraw(&self, replaced: &HeldEdits, landed: Option<&mut Landed>) -> Result<bool> {
+        if replaced.is_empty() {
+            return Ok(true);
+        }
+        if let Some(landed) = &landed {
+            let ack = Ack { op: landed.op, receipt: Default::default() };
+            self.session.previous.lock().get_or_insert((ack, BTreeSet::new()));
+        }
+        let mut were_all_held = true;
+        for tries in 1.. {
+            let (draft, are_all_held) = self.withdrawal(replaced).await?;
+            were_all_held &= are_all_held;
+            // If somebody has decided first, it must leave no conflict of its own.
+            let plan = Plan { is_routine: true, ..draft.into() };
+            if plan.is_empty() || self.land(plan, WITHDRAWAL).await?.saved {
+                break;
+            }
+            if tries == TRIES {
+                fail!(Unavailable, "others are deciding the held change that this replaces");
+            }
+            self.latest().await?;
+        }
+        if let Some(landed) = landed.filter(|landed| !landed.conflicts.is_empty()) {
+            let now = self.outcome(landed.op).await?;
+            landed.conflicts.retain(|id| now.conflicts.contains(id));
+            landed.met = now.met.into_iter().filter(|it| landed.conflicts.contains(&it.id)).collect();
+            landed.token = now.token;
+        }
+        Ok(were_all_held)
     }
 
     /// The refusal of a land whose earlier attempt can no longer be withdrawn. It may be in the tree.

@@ -11,15 +11,13 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use ogv_core::api::{Ack, Content, Target};
 use ogv_core::{
-    EditId, Entry, Fate, FileId, FileView, Hash, OpId, Result, Signed, Token, TrackKind, Wanted,
-    WantedConflicts, error, fail,
+    ConflictKind, Edit, EditId, Entry, Fate, FileId, FileView, Hash, Level, OpId, RepoPath, Result, Signed,
+    Token, TrackKind, Wanted, WantedConflicts, error, fail,
 };
-use ogv_edit::{Draft, apply_signed, diff_lines, is_binary, predict};
+use ogv_edit::{Draft, Sealed, apply_signed, diff_lines, is_binary, predict};
 use rustc_hash::FxHashMap;
 
-use crate::{Client, Parcel, Plan};
-
-const WITHDRAWAL: &str = "Withdraw an attempt that a later one replaces";
+use crate::{Client, HeldEdits, Parcel, Plan};
 
 /// How a copy came by its version of a file.
 #[derive(Clone, Copy)]
@@ -56,6 +54,8 @@ pub struct Footing {
     pub replaced: BTreeSet<EditId>,
     /// The tree had come to agree with the copy, so they are made against the cut at which they were drafted.
     pub caught_up: bool,
+    /// They are not in the land, as they need a claim, which would hold all its files or none.
+    pub is_left_out: bool,
 }
 
 /// One land of a copy.
@@ -64,12 +64,14 @@ pub struct Succession {
     pub plan: Plan,
     /// The copy's last land, which no cut may lack if it has this one.
     pub previous: Option<Ack>,
-    /// Drops the held edits that the plan replaces. It goes first, so that no conflict names both attempts.
-    pub withdrawal: Draft,
+    /// Whether a file that needs a claim is left out, for a land of its own.
+    pub leaves_claims_out: bool,
+    /// The new files in the parts that are signed so far.
+    pub created: BTreeMap<RepoPath, FileId>,
     /// Its files that have edits ahead.
     pub ahead: BTreeSet<FileId>,
-    /// Files whose change builds on a held change to several. Whoever kept this land would get only their share
-    /// of that, so the copy must [recall](Client::held_edits) it, and draft again.
+    /// Files whose change builds on a held change to several, or whose creation is held. Whoever kept this land
+    /// would get only a share of that, so the copy must [recall](Client::held_edits) it, and draft again.
     pub on_held_change: BTreeSet<FileId>,
 }
 
@@ -107,11 +109,18 @@ impl Client {
         land.ahead.extend(ahead.iter().map(|own| own.file));
         let (mut lineages, mut nows) = (lineages.into_iter(), nows.into_iter());
         let add = |change: Local| {
-            let Some(own) = change.was else { return land.create(change).map(|()| Footing::default()) };
-            let now = if own.trail.ahead.is_empty() { None } else { nows.next() };
-            let existing = Existing::new(own, lineages.next().expect("each file was read"), now, &change)?;
-            land.on_held_change.extend(existing.is_on_held_change.then_some(own.trail.file));
-            land.change(existing, change)
+            let mut draft = Draft::new();
+            let footing = match change.was {
+                None => change.create(&mut draft).map(|()| Footing::default())?,
+                Some(own) => {
+                    let now = if own.trail.ahead.is_empty() { None } else { nows.next() };
+                    let existing =
+                        Existing::new(own, lineages.next().expect("each file was read"), now, &change)?;
+                    land.on_held_change.extend(existing.is_on_held_change.then_some(own.trail.file));
+                    change.apply(existing, &mut draft)?
+                }
+            };
+            land.add(draft, self.level()).map(|is_in| Footing { is_left_out: !is_in, ..footing })
         };
         changes.into_iter().map(add).collect()
     }
@@ -129,24 +138,30 @@ impl Client {
             rest.claiming.clone_from(&land.plan.draft.claiming);
             let mut draft = std::mem::replace(&mut land.plan.draft, rest);
             draft.claiming.each_file &= draft.claiming.read.is_none();
-            land.plan.staged.extend(self.stage(draft).await?);
+            let sealed = draft.seal_parts(self.signer(), &self.about(""))?;
+            land.note_created(&sealed);
+            land.plan.staged.extend(self.stage_sealed(&sealed).await?);
         }
         Ok(())
     }
 
-    /// Signs a land: what withdraws earlier attempts, and then the change. Deliver those that are there, in order,
-    /// and the second only if the first is saved.
-    pub async fn sign_succession(&self, land: Succession, message: &str) -> Result<[Option<Parcel>; 2]> {
-        let Succession { mut plan, previous, withdrawal, ahead, .. } = land;
-        // If somebody has decided first, it must leave no conflict of its own.
-        let withdrawal = Plan { is_routine: true, ..withdrawal.into() };
-        let withdrawal = (!withdrawal.is_empty()).then(|| self.sign(withdrawal, WITHDRAWAL)).transpose()?;
+    /// Signs a land, unless it changes nothing. [Withdraw](Client::withdraw) what is left of `replaced` once it is saved.
+    pub async fn sign_succession(
+        &self,
+        land: &mut Succession,
+        replaced: &HeldEdits,
+        message: &str,
+    ) -> Result<Option<Parcel>> {
+        let mut plan = std::mem::take(&mut land.plan);
         if plan.is_empty() {
-            return Ok([withdrawal, None]);
+            return Ok(None);
         }
         self.get_ready(&mut plan).await?;
-        *self.session.previous.lock() = previous.map(|ack| (ack, ahead));
-        Ok([withdrawal, Some(self.sign(plan, message)?)])
+        *self.session.previous.lock() = land.previous.map(|ack| (ack, std::mem::take(&mut land.ahead)));
+        let mut parcel = self.sign(plan, message)?;
+        self.add_withdrawal(&mut parcel, replaced).await?;
+        land.note_created(&parcel.sealed);
+        Ok(Some(parcel))
     }
 
     /// What signing a plan needs to know of the tree: whether a directory has moved, and which files are lists.
@@ -217,7 +232,7 @@ struct Existing {
     lineage: Lineage,
     /// The file in the tree, if the copy has edits ahead.
     now: Option<FileView>,
-    /// Whether the change spends from a held change to several files.
+    /// Whether the change spends from a held change to several files, or from a held creation.
     is_on_held_change: bool,
     footing: Footing,
 }
@@ -230,6 +245,22 @@ impl Existing {
                 [Some((own.entry, own.hash)), change.now.as_ref().map(|(entry, hash)| (entry, *hash))];
             footing.caught_up = versions.iter().any(|&version| is_version(now, version));
             let (view, held) = (lineage.view(&mut BTreeSet::new())?, held_in(now));
+            if view.last_entry.path != own.entry.path {
+                fail!(
+                    Corrupt, "nothing has landed, as this copy takes {:?} for {:?}", own.entry.path, view.last_entry.path;
+                    "put your changes to both aside, and run `ogv sync`"
+                );
+            }
+            let creation = own.trail.file.0;
+            if held.contains_key(&creation) {
+                return Ok(Self { lineage, now: None, is_on_held_change: true, footing });
+            }
+            if now.fates.iter().any(|(edit, fate)| *edit == creation && *fate != Fate::Applied) {
+                fail!(
+                    Invalid, "nothing has landed, as somebody has decided your held new file {:?}", own.entry.path;
+                    "run `ogv sync --merge`, and land again"
+                );
+            }
             if !footing.caught_up && !change.replaced_writers(&view).is_disjoint(&taken_in(now)) {
                 fail!(
                     Invalid, "nothing has landed, as this changes lines of yours in {:?} that a decision has given a new place", own.entry.path;
@@ -264,14 +295,29 @@ pub(crate) fn content_of(view: FileView) -> Content {
 }
 
 impl Parcel {
-    /// Each of its edits with its file, those of parts that were saved ahead first.
+    /// Each of its edits with its file, those of parts that were saved ahead first. A withdrawal is left out.
     pub fn edits(&self) -> impl Iterator<Item = (EditId, FileId)> {
         let staged = self
             .notes
             .staged
             .iter()
             .flat_map(|part| (0..).map(|index| EditId { op: part.op, index }).zip(part.files.clone()));
-        staged.chain(self.sealed.edits().map(|(id, edit)| (id, edit.file(id))))
+        staged.chain(
+            self.sealed
+                .edits()
+                .filter(|(_, edit)| edit.settles().is_empty())
+                .map(|(id, edit)| (id, edit.file(id))),
+        )
+    }
+
+    /// The cut that its author worked on.
+    pub fn seen_mut(&mut self) -> Option<&mut Token> {
+        self.notes.seen.as_mut()
+    }
+
+    /// Whether it is a claim that lists parts which were not saved for one. No node ever takes that.
+    pub fn is_unsavable(&self) -> bool {
+        self.sealed.claim().is_some() && self.notes.staged.iter().any(|part| !part.is_claimed)
     }
 }
 
@@ -283,39 +329,56 @@ impl Succession {
         land
     }
 
-    fn create(&mut self, Local { now, content, .. }: Local) -> Result<()> {
-        match now.zip(content).expect("a new file has a path and bytes") {
-            ((entry, _), Content::Text(bytes)) => self.plan.draft.create(entry, bytes),
-            ((entry, _), Content::Blob(blob)) => self.plan.draft.create_blob(entry, blob),
+    /// Returns whether it took the draft, which is of one file.
+    fn add(&mut self, mut draft: Draft, level: Level) -> Result<bool> {
+        draft.claiming.each_file = true;
+        if self.leaves_claims_out && draft.is_claimed(level) {
+            return Ok(false);
         }
+        self.plan.draft.join(draft).map(|()| true)
     }
 
-    fn change(
-        &mut self,
-        Existing { lineage, mut now, mut footing, .. }: Existing,
-        change: Local,
-    ) -> Result<Footing> {
-        let view =
-            now.take_if(|_| footing.caught_up).map_or_else(|| lineage.view(&mut footing.replaced), Ok)?;
-        let draft = &mut self.plan.draft;
-        match change.content {
-            Some(Content::Text(bytes)) => draft.write(&view, bytes)?,
-            Some(Content::Blob(blob)) => draft.write_blob(&view, blob)?,
-            None => {}
+    /// Large text is cut into parts, so the order in which files are signed says nothing.
+    fn note_created(&mut self, sealed: &Sealed) {
+        for (id, edit) in sealed.edits() {
+            if let Edit::Create { entry, .. } = edit {
+                self.created.insert(entry.path.clone(), FileId(id));
+            }
         }
-        match change.now {
-            Some((entry, _)) => draft.restore(&view, entry)?,
-            None => draft.delete(&view)?,
-        }
-        if let Some(contested) = &now {
-            self.withdrawal.give_up_all(contested, footing.replaced.iter().copied());
-            draft.wait_with_held(contested);
-        }
-        Ok(footing)
     }
 }
 
 impl Local<'_> {
+    fn create(self, draft: &mut Draft) -> Result<()> {
+        match self.now.zip(self.content).expect("a new file has a path and bytes") {
+            ((entry, _), Content::Text(bytes)) => draft.create(entry, bytes),
+            ((entry, _), Content::Blob(blob)) => draft.create_blob(entry, blob),
+        }
+    }
+
+    fn apply(
+        self,
+        Existing { lineage, mut now, mut footing, is_on_held_change }: Existing,
+        draft: &mut Draft,
+    ) -> Result<Footing> {
+        if is_on_held_change {
+            return Ok(footing);
+        }
+        let view =
+            now.take_if(|_| footing.caught_up).map_or_else(|| lineage.view(&mut footing.replaced), Ok)?;
+        match self.content {
+            Some(Content::Text(bytes)) => draft.write(&view, bytes)?,
+            Some(Content::Blob(blob)) => draft.write_blob(&view, blob)?,
+            None => {}
+        }
+        match self.now {
+            Some((entry, _)) => draft.restore(&view, entry)?,
+            None => draft.delete(&view)?,
+        }
+        now.inspect(|contested| draft.wait_with_held(contested));
+        Ok(footing)
+    }
+
     /// The lines of `view` that this change replaces.
     fn replaced_lines(&self, view: &FileView) -> Vec<Range<usize>> {
         let has_lines =
@@ -354,7 +417,9 @@ impl Local<'_> {
 }
 
 fn held_in(view: &FileView) -> BTreeMap<EditId, TrackKind> {
-    let contenders = view.conflicts.iter().flat_map(|conflict| &conflict.contenders);
+    // The edits that wait in these are applied: it is their file that is out of the tree.
+    let is_applied = |kind| matches!(kind, ConflictKind::PathTaken | ConflictKind::DeletedAndEdited);
+    let contenders = view.conflicts.iter().filter(|it| !is_applied(it.kind)).flat_map(|it| &it.contenders);
     contenders.filter(|it| !it.in_tree).map(|it| (view.source(it.source).edit, it.track)).collect()
 }
 

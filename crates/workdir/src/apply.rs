@@ -12,6 +12,7 @@ use std::os::fd::OwnedFd;
 
 use ogv_client::Notice;
 use ogv_core::{FileId, Hash, Mode, RepoPath, Result};
+use ogv_edit::Versions;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +91,12 @@ impl Step {
             .as_ref()
             .map(|new| &new.0)
             .filter(|path| self.old.as_ref().is_none_or(|old| old.path != **path))
+    }
+
+    /// Makes it the step that puts a merge of `versions` in place. It must check for the very bytes that went into that.
+    pub fn put_merge(&mut self, versions: &Versions, merged: &[u8]) {
+        self.old.iter_mut().for_each(|old| old.hash = Hash::of(&versions.ours));
+        self.staged = Some(Hash::of(merged));
     }
 
     /// The old file, if it has to leave its path.
@@ -220,6 +227,7 @@ impl WorkingCopy {
             self.withhold_ignored(RepoPath::clone)?;
         }
         state.withheld = self.state.withheld.clone();
+        state.steps_discard &= !state.steps.is_empty();
         // After a crash, a staged file that is missing counts as put in place. And one may replace the only other
         // copy of a local edit.
         let staged = state.steps.iter().map(|step| join(&STAGING.into(), &staged_name(step.file)));
@@ -251,7 +259,7 @@ impl WorkingCopy {
             }
         });
         let (mut state, mut synced) = (self.state.clone(), Synced::default());
-        let mut returned = Vec::new();
+        let (mut returned, mut moves) = (Vec::new(), Vec::new());
         (state.steps, state.steps_discard) = Default::default();
         for (step, progress) in steps.iter().zip(progress) {
             let path = step.paths().next().cloned().unwrap_or_default();
@@ -264,13 +272,14 @@ impl WorkingCopy {
                         apart.moved_from = None;
                     }
                     updates.extend(step.new.clone().map(|(path, new)| (path, Some(new))));
-                    state.marked.remove(&step.file);
+                    state.marked.retain(|(file, _)| *file != step.file);
                     synced.updated += 1;
                     continue;
                 }
                 Ok(Progress::Done) => {
                     updates.extend(step.new.clone().map(|(path, new)| (path, Some(new))));
                     state.apart.remove(&step.file);
+                    moves.extend(step.leaving().map(|old| &old.path).zip(step.arriving()));
                     if step.moved_from.is_some() {
                         state
                             .set_apart(step.file, Some(path.clone()))
@@ -285,6 +294,7 @@ impl WorkingCopy {
                 Ok(Progress::Cleared | Progress::Blocked) => IN_THE_WAY.into(),
                 Err(error) => error.to_string(),
             };
+            state.missed.paths.extend(step.paths().filter(|_| !self.state.steps_discard).cloned());
             let (parked, mut kept) = (parked_name(step.file), None);
             if let Some(old) = step.old.as_ref().filter(|_| stage.holds(&parked) != Ok(false)) {
                 let leaves_a_hole = step.leaving().is_none() && self.tree.look(&old.path)?.is_none();
@@ -304,6 +314,7 @@ impl WorkingCopy {
             synced.left.push(Skipped { path, reason });
         }
         synced.torn.retain(|_| synced.updated > 0);
+        state.recalled.follow(moves);
         if !self.state.steps.is_empty() {
             self.tree.flush(updates.keys().chain(&returned), false)?;
             self.commit(&updates, state)?;

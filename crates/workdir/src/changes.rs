@@ -51,7 +51,7 @@ pub struct Survey {
     /// Whether [`WorkingCopy::find_moves`] could tell more, given a client.
     pub may_hide_moves: bool,
     skipped: Vec<Skipped>,
-    /// New files that count only as the far end of a move.
+    /// New files that count only as the far end of a move that keeps their bytes.
     secrets: BTreeSet<RepoPath>,
     /// What was asked for. Empty for everything.
     scopes: Vec<RepoPath>,
@@ -63,6 +63,8 @@ pub struct Changes {
     /// By path.
     pub files: Vec<Change>,
     pub skipped: Vec<Skipped>,
+    /// The widths of the conflict markers in files that are missing, and so may be under any other name.
+    pub(crate) lost_markers: BTreeSet<usize>,
 }
 
 impl Change {
@@ -77,6 +79,11 @@ impl Change {
 
     pub(crate) fn has_left(&self, path: &RepoPath) -> bool {
         self.now.as_ref().is_none_or(|now| now.entry.path != *path)
+    }
+
+    /// Whether it is taken for a move only because a new file is like a missing one.
+    pub(crate) fn is_guess(&self) -> bool {
+        self.was.as_ref().zip(self.now.as_ref()).is_some_and(|(was, now)| was.place != now.entry.path)
     }
 
     pub fn changes_bytes(&self) -> bool {
@@ -104,11 +111,12 @@ impl WorkingCopy {
     pub fn survey(&mut self, scopes: &[RepoPath], even_ignored: bool) -> Result<Survey> {
         let wanted = Wanted { scopes, named: scopes, even_ignored, withholds: true };
         let mut found = self.scan(&wanted)?;
-        let moved =
-            self.state.apart.values().filter_map(|apart| apart.place.clone().zip(apart.moved_from.clone()));
-        let moved: BTreeMap<RepoPath, RepoPath> = moved.collect();
+        let moved = BTreeMap::from_iter(self.state.moves().into_iter().map(|(_, from, place)| (place, from)));
         if !(scopes.is_empty() || found.missing.is_empty() && found.new.is_empty() && moved.is_empty()) {
             found = self.scan(&Wanted { scopes: &[], ..wanted })?;
+        }
+        if self.take_back_moves(&found.missing)? {
+            return self.survey(scopes, even_ignored);
         }
         let missing_names = FxHashSet::from_iter(found.missing.iter().map(|(path, _)| split(path).1));
         let secrets = BTreeSet::from_iter(found.secrets.iter().map(|(path, _)| path.clone()));
@@ -152,6 +160,19 @@ impl WorkingCopy {
         let Survey { mut files, mut skipped, secrets, scopes, even_ignored, .. } = survey;
         self.withhold(self.moved_from_hiding(&files)?, Why::WasIgnored)?;
         let wanted = Wanted { named: &scopes, even_ignored, withholds: true, ..Wanted::default() };
+        // To be like a tracked file, as a template that has been filled in is, must not get a file into history.
+        let is_private = |change: &Change| {
+            secrets.contains(change.path()) && change.changes_bytes()
+                || wanted.withholding(&self.state.withheld, change.path()).is_some()
+        };
+        let unpaired = files.iter_mut().filter(|change| change.is_guess() && is_private(change));
+        let deleted = Vec::from_iter(unpaired.map(|change| Change { was: change.was.take(), now: None }));
+        if !deleted.is_empty() {
+            files.extend(deleted);
+            files.sort_by(|a, b| a.path().cmp(b.path()));
+        }
+        let missing = files.iter().filter(|change| change.now.is_none()).flat_map(|change| &change.was);
+        let lost_markers = missing.flat_map(|was| self.state.marker_widths(was.tracked.file)).collect();
         let mut left_out = BTreeMap::from_iter(secrets.into_iter().map(|path| (path, SECRET)));
         files.retain(|change| match (&change.was, &change.now) {
             (None, _) => match wanted.withholding(&self.state.withheld, change.path()) {
@@ -172,10 +193,13 @@ impl WorkingCopy {
         skipped.extend(left_out.into_iter().map(|(path, reason)| Skipped { path, reason: reason.into() }));
         skipped.retain(|it| scopes.is_empty() || scopes.iter().any(|scope| it.path.is_within(scope)));
         skipped.sort_by(|a, b| a.path.cmp(&b.path));
-        Ok(Changes { files, skipped })
+        Ok(Changes { files, skipped, lost_markers })
     }
 
     pub(crate) fn scan(&mut self, wanted: &Wanted) -> Result<Found> {
+        if wanted.withholds {
+            self.follow_withheld()?;
+        }
         let began = DiskTime::now(&self.lock)?;
         let run = |copy: &Self| {
             let ignores = Ignores::root(&copy.tree, &copy.state.outer_ignores, copy.git_rules);
@@ -234,8 +258,7 @@ impl WorkingCopy {
         let moved =
             BTreeSet::from_iter(self.state.apart.values().filter_map(|apart| apart.moved_from.as_ref()));
         for path in paths {
-            let on_disk = self.tree.look(path)?.is_some() || self.tree.directory(path, false)?.is_some();
-            if !on_disk
+            if !self.tree.has(path)?
                 && self.index.within(path)?.is_empty()
                 && !moved.iter().any(|from| from.is_within(path))
             {

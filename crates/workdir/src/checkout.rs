@@ -19,7 +19,7 @@ use rustix::io::Errno;
 
 use crate::apply::IN_THE_WAY;
 use crate::bases::Bases;
-use crate::changes::hash_of;
+use crate::changes::{Survey, hash_of};
 use crate::flush::{self, WriteBehind, joined};
 use crate::index::{Index, Tracked, Updates};
 use crate::resume::{Earlier, Goal, JOURNAL, Journal};
@@ -160,6 +160,7 @@ async fn fill(
             }
             Err(reason) => {
                 state.set_apart(file, None);
+                state.missed.paths.insert(path.clone());
                 skipped.push(Skipped { path, reason });
             }
         }
@@ -172,6 +173,7 @@ async fn fill(
     home.remember(&Default::default(), &state.token)?;
     home.mark_for_tools(files.keys());
     let mut copy = WorkingCopy::of(home.clone(), index, lock, no_rules)?;
+    copy.show_cut();
     let blocked = copy.move_in()?;
     let files = files.len() - blocked.len();
     skipped.extend(blocked.into_iter().map(|path| Skipped { path, reason: IN_THE_WAY.into() }));
@@ -179,6 +181,19 @@ async fn fill(
 }
 
 impl WorkingCopy {
+    /// Fetches the `.gitignore` files above the new files that lie outside a partial clone's part. Returns whether
+    /// any was unknown.
+    pub(crate) async fn fetch_rules(&mut self, client: &Client, survey: &Survey) -> Result<bool> {
+        let new = survey.files.iter().flat_map(|change| &change.now).map(|now| &now.entry.path);
+        let outside = Vec::from_iter(new.filter(|path| !self.state.covers(path)).cloned());
+        let mut rules = outer_ignores(&client.at(self.state.token.clone()), &outside).await?;
+        rules.extend(self.state.outer_ignores.clone());
+        if rules == self.state.outer_ignores {
+            return Ok(false);
+        }
+        self.commit(&Updates::new(), State { outer_ignores: rules, ..self.state.clone() }).map(|()| true)
+    }
+
     /// Ends a clone. Returns the files whose paths the user has taken meanwhile, which it stops tracking.
     pub(crate) fn move_in(&mut self) -> Result<Vec<RepoPath>> {
         let (incoming, mut moved) = (self.tree.beneath(&INCOMING.into())?, Vec::new());
@@ -199,6 +214,7 @@ impl WorkingCopy {
         if !blocked.is_empty() {
             let mut state = self.state.clone();
             blocked.values().for_each(|tracked| _ = state.set_apart(tracked.file, None));
+            state.missed.paths.extend(blocked.keys().cloned());
             self.commit(&blocked.keys().map(|path| (path.clone(), None)).collect(), state)?;
         }
         fs::remove_dir_all(self.home.root.join(INCOMING)).map_err(failed("remove", INCOMING))?;

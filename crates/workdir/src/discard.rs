@@ -1,23 +1,31 @@
 //! Throws local changes away, by putting back what was last seen or landed.
 
-use ogv_client::Client;
+use std::collections::BTreeSet;
+
+use ogv_client::{Client, Landed};
 use ogv_core::{RepoPath, Result};
 
 use crate::apply::Synced;
-use crate::changes::{Was, online};
+use crate::changes::{Change, Was, online};
 use crate::index::Updates;
-use crate::merging::Merging;
 use crate::stage::{Candidate, Verdict};
 use crate::state::State;
-use crate::{Skipped, WorkingCopy};
+use crate::{Skipped, SyncTo, WorkingCopy};
 
 impl WorkingCopy {
     /// Discards the changes to the tracked files within `scopes`. No file outside them is altered or removed. With no
     /// client it fails retryably, and changes nothing, if it needs one.
-    pub async fn discard(&mut self, client: Option<&Client>, scopes: &[RepoPath]) -> Result<Synced> {
-        if self.unconfirmed()?.is_some() {
-            self.resend(online(client, &scopes[0])?).await?;
-        }
+    ///
+    /// A land that is not confirmed may be in the tree already, so it is sent again first, and returned.
+    pub async fn discard(
+        &mut self,
+        client: Option<&Client>,
+        scopes: &[RepoPath],
+    ) -> Result<(Option<Landed>, Synced)> {
+        let resent = match self.unconfirmed()? {
+            Some(_) => self.resend(online(client, &scopes[0])?).await?,
+            None => None,
+        };
         let is_named = |path: &RepoPath| scopes.iter().any(|scope| path.is_within(scope));
         let mut changes = self.survey(scopes, false)?.files;
         changes.retain(|change| change.entries().any(|entry| is_named(&entry.path)));
@@ -25,20 +33,22 @@ impl WorkingCopy {
         let candidate = |was: &&Was| Candidate {
             file: was.tracked.file,
             entry: Some(was.entry.clone()),
-            // Where only the start of a move is named, what stands at its end stays, as a new file.
-            here: (was.place == was.entry.path || is_named(&was.place))
-                .then(|| (was.tracked, was.place.clone())),
+            // Where only the start of a move is named, or the move is a guess, what stands at its end stays, as a new file.
+            here: (was.place == was.entry.path
+                || is_named(&was.place) && !self.state.guessed.contains(&was.tracked.file))
+            .then(|| (was.tracked, was.place.clone())),
             discard: true,
             ..Candidate::default()
         };
         let batch = olds.iter().map(candidate).zip(self.bases(client, &olds).await?).collect();
         self.clear_staging()?;
-        let mut verdicts = self.stage(client, &self.staging()?, batch, &Merging::Never).await?;
+        let mut verdicts = self.stage(client, &self.staging()?, batch, &SyncTo::default()).await?;
         let obstacles = self.obstacles(&mut verdicts)?;
         while obstacles.leave_blocked(&mut verdicts) {}
 
         let (mut state, mut left) = (State { steps_discard: true, ..self.state.clone() }, Vec::new());
-        state.recalled.discard(is_named);
+        let ends = BTreeSet::from_iter(changes.iter().flat_map(Change::entries).map(|entry| &entry.path));
+        state.recalled.discard(|path| is_named(path) || ends.contains(path));
         for (candidate, verdict) in verdicts {
             match verdict {
                 Verdict::Step(step) => state.steps.push(*step),
@@ -50,6 +60,6 @@ impl WorkingCopy {
         }
         let mut synced = self.carry_out(&Updates::new(), state)?;
         synced.left.extend(left);
-        Ok(synced)
+        Ok((resent, synced))
     }
 }

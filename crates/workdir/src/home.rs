@@ -14,7 +14,9 @@ use crate::tree::{failed, split};
 /// The version of everything in `.ogv`.
 const FORMAT: u64 = 2;
 const SETTINGS: &str = "settings.json";
-pub(crate) const TOKEN: &str = "token";
+/// The cut of the last clone, sync or land, for the user's scripts.
+const TOKEN: &str = "token";
+pub(crate) const SEEN: &str = "seen";
 
 /// Where a working copy is.
 #[derive(Clone)]
@@ -126,8 +128,24 @@ impl Home {
     /// The frontier token: all that commands run here have been shown or had acknowledged.
     /// The index keeps what `land` and `sync` depend on, so this is not synced to the disk.
     pub fn token(&self) -> Token {
-        let text = fs::read_to_string(self.file(TOKEN)).unwrap_or_default();
-        text.trim().parse().unwrap_or_default()
+        self.read_token(SEEN).or_else(|| self.read_token(TOKEN)).unwrap_or_default()
+    }
+
+    fn read_token(&self, name: &str) -> Option<Token> {
+        fs::read_to_string(self.file(name)).ok()?.trim().parse().ok()
+    }
+
+    /// Its caller holds a lock that every writer of this file takes.
+    fn write_token(&self, name: &str, token: &Token) -> Result<()> {
+        let (file, new) = (self.file(name), self.file(format!("{name}.new")));
+        fs::write(&new, format!("{token}\n"))
+            .and_then(|()| fs::rename(new, &file))
+            .map_err(failed("write", file.display()))
+    }
+
+    /// Keeps `.ogv/token` at `cut`.
+    pub(crate) fn show_cut(&self, cut: &Token) -> Result<()> {
+        if self.read_token(TOKEN).as_ref() == Some(cut) { Ok(()) } else { self.write_token(TOKEN, cut) }
     }
 
     /// Takes in the token of a client that started from `began`, beside whatever others have added.
@@ -136,13 +154,9 @@ impl Home {
             return Ok(());
         }
         let _turn = self.lock("token.lock", Duration::MAX)?;
-        let write = || {
-            let mut token = self.token();
-            token.advance(began, now);
-            fs::write(self.file("token.new"), format!("{token}\n"))?;
-            fs::rename(self.file("token.new"), self.file(TOKEN))
-        };
-        write().map_err(failed("write", ".ogv/token"))
+        let mut token = self.token();
+        token.advance(began, now);
+        self.write_token(SEEN, &token)
     }
 
     /// The path in the tree that `path` names, for someone in `directory`. No link in the tree is followed.

@@ -1,7 +1,9 @@
 //! Turns local changes into one signed change, each against the version of its file that was last seen.
 
+use std::collections::VecDeque;
+
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::{Client, Landed, Local, Recall, Succession};
+use ogv_client::{Client, Footing, Landed, Local, Recall, Succession};
 use ogv_core::api::Content;
 use ogv_core::{Entry, Level, RepoPath, Result, Token, fail};
 
@@ -40,6 +42,8 @@ pub struct Landing {
     /// An earlier land, which had not been confirmed.
     pub resent: Option<Landed>,
     pub landed: Option<Landed>,
+    /// With `each_file`, the lands of files that each needed one of their own, such as very large text.
+    pub apart: Vec<Landed>,
     /// The files that `landed` is the first to have.
     pub added: Vec<RepoPath>,
     pub skipped: Vec<Skipped>,
@@ -61,13 +65,13 @@ impl WorkingCopy {
             }
             _ => self.resend(client).await?,
         };
-        let which = match self.land_changes(client, how, true, progress).await? {
+        let which = match self.land_changes(client, how, None, progress).await? {
             Ok(landing) => return Ok(Landing { resent, ..landing }),
             Err(which) => which,
         };
         let state = self.state.clone();
-        let records = self.recall(&client.at(client.latest().await?), which).await?;
-        let landing = self.land_changes(client, how, false, progress).await;
+        let records = self.recall(&client.at(client.latest().await?), &which).await?;
+        let landing = self.land_changes(client, how, Some(&which), progress).await;
         if how.dry_run {
             self.commit(&records, state)?;
         }
@@ -77,21 +81,23 @@ impl WorkingCopy {
         }
     }
 
-    /// Lands nothing if held edits must be recalled first, and says which.
+    /// Lands nothing if held edits must be recalled first, and says which. `recalled` is what it said the last time.
     async fn land_changes(
         &mut self,
         client: &Client,
         how: &Land<'_>,
-        is_first_try: bool,
+        recalled: Option<&Recall>,
         progress: Progress<'_>,
     ) -> Result<Result<Landing, Recall>> {
-        let Changes { files, skipped } = self.changes_to_land(client, how).await?;
-        if how.each_file && files.is_empty() && is_first_try {
+        let Changes { files, skipped, .. } = self.changes_to_land(client, how).await?;
+        if how.each_file && files.is_empty() && recalled.is_none() {
             return Ok(Err(Recall::Changes));
         }
-        let replaces_recalled = self.replaces_recalled(&files)?;
+        // A change that takes held work back, as the delete of a held new file does, is no change once that is recalled.
+        let replaces_recalled = self.replaces_recalled(&files, matches!(recalled, Some(Recall::Of(_))))?;
         let mut landing = Landing { skipped, ..Landing::default() };
-        let mut land = Succession { previous: self.state.previous, ..Succession::new(how.each_file) };
+        let mut land = self.succession(how);
+        land.leaves_claims_out = how.each_file && files.len() > 1 && !how.dry_run;
         if let Some(paths) = how.if_unchanged.filter(|_| !files.is_empty()) {
             if client.level() < Level::READ_CLAIMS {
                 fail!(UnsupportedVersion, "this repository cannot land on a condition yet"; "ask an admin to raise its feature level");
@@ -110,29 +116,42 @@ impl WorkingCopy {
             client.latest().await?;
         }
         let (current, moves) = (client.token(), self.moved_directories(&files, how.scopes)?);
-        let outcomes = self.draft(client, how, &mut land, &current, &files, progress).await?;
+        let (outcomes, mut left_out) = self.draft(client, how, &mut land, &current, &files, progress).await?;
         if !land.on_held_change.is_empty() {
             return Ok(Err(Recall::Of(land.on_held_change)));
         }
-        if replaces_recalled {
-            client.withdraw_recalled(&mut land, &self.state.recalled.edits).await?;
+        let edits = &self.state.recalled.edits;
+        if replaces_recalled && client.still_held(edits).await? != *edits {
+            return Client::decided_meanwhile();
         }
         let moves_directory = !moves.is_empty();
         land.plan.draft.claiming.moves = moves;
-        land.plan.seen = Some(self.state.moved_at.as_ref().unwrap_or(&self.state.token).clone());
         if how.dry_run {
             return self.foresee(client, how, land, landing).await.map(Ok);
         }
 
-        let parcels = client.sign_succession(land, how.message).await?;
-        let pending =
-            Pending { moves_directory, replaces_recalled, ..Pending::signed(&parcels, outcomes, current) };
-        match self.send(client, pending, parcels).await? {
+        let is_last = replaces_recalled && left_out.is_empty();
+        let parcel =
+            client.sign_succession(&mut land, &self.replaced_by(&outcomes, is_last), how.message).await?;
+        let pending = Pending {
+            moves_directory,
+            replaces_recalled: is_last,
+            ..Pending::signed(parcel.as_ref(), &land.created, outcomes, current)
+        };
+        match self.send(client, pending, parcel).await? {
             Some(unsaved) if !unsaved.saved => {
                 let missed = unsaved.files.into_iter().map(|file| file.path).collect();
                 return Ok(Ok(Landing { missed, is_refused: true, ..landing }));
             }
             landed => landing.landed = landed,
+        }
+        while let Some(change) = left_out.pop_front() {
+            let landed =
+                self.land_alone(client, how, change, replaces_recalled && left_out.is_empty()).await?;
+            match landing.landed {
+                Some(_) => landing.apart.extend(landed),
+                None => landing.landed = landed,
+            }
         }
         if !how.scopes.is_empty() {
             // The land is saved, and an entry too many only holds a file back.
@@ -145,6 +164,31 @@ impl WorkingCopy {
         Ok(Ok(Landing { added, missed: missed.cloned().collect(), ..landing }))
     }
 
+    fn succession(&self, how: &Land<'_>) -> Succession {
+        let mut land = Succession { previous: self.state.previous, ..Succession::new(how.each_file) };
+        land.plan.seen = Some(self.state.moved_at.as_ref().unwrap_or(&self.state.token).clone());
+        land
+    }
+
+    async fn land_alone(
+        &mut self,
+        client: &Client,
+        how: &Land<'_>,
+        change: &Change,
+        replaces_recalled: bool,
+    ) -> Result<Option<Landed>> {
+        let (mut land, current) = (self.succession(how), client.token());
+        let alone = std::slice::from_ref(change);
+        let (outcomes, _) = self.draft(client, how, &mut land, &current, alone, &|_, _| {}).await?;
+        if !land.on_held_change.is_empty() {
+            return Client::decided_meanwhile();
+        }
+        let replaced = self.replaced_by(&outcomes, replaces_recalled);
+        let parcel = client.sign_succession(&mut land, &replaced, how.message).await?;
+        let pending = Pending::signed(parcel.as_ref(), &land.created, outcomes, current);
+        self.send(client, Pending { replaces_recalled, ..pending }, parcel).await
+    }
+
     async fn changes_to_land(&mut self, client: &Client, how: &Land<'_>) -> Result<Changes> {
         if self.state.is_pinned {
             fail!(
@@ -153,6 +197,9 @@ impl WorkingCopy {
             );
         }
         let mut survey = self.survey(how.scopes, how.even_ignored)?;
+        if self.fetch_rules(client, &survey).await? {
+            survey = self.survey(how.scopes, how.even_ignored)?;
+        }
         self.find_moves(client, &mut survey).await?;
         let changes = self.choose(survey)?;
         if let Some(Skipped { path, reason }) =
@@ -160,22 +207,24 @@ impl WorkingCopy {
         {
             fail!(Invalid, "nothing has landed, as {path:?} cannot: {reason}");
         }
-        if let Some(path) = self.unmerged(&changes.files)?.first() {
+        if let Some(path) = self.unmerged(&changes)?.first() {
             fail!(Invalid, "nothing has landed, as {path:?} still has conflict markers"; "merge it, and land again");
         }
         Ok(changes)
     }
 
     /// Adds the changes to `land`, a batch at a time. Much text is saved ahead in parts, and is never all in memory.
-    async fn draft(
+    /// Also gives the changes that `land` has left out.
+    async fn draft<'c>(
         &self,
         client: &Client,
         how: &Land<'_>,
         land: &mut Succession,
         current: &Token,
-        changes: &[Change],
+        changes: &'c [Change],
         progress: Progress<'_>,
-    ) -> Result<Vec<Outcome>> {
+    ) -> Result<(Vec<Outcome>, VecDeque<&'c Change>)> {
+        let mut left_out = VecDeque::new();
         let (began, mut outcomes, mut rest) = (DiskTime::now(&self.lock)?, Vec::new(), changes);
         while !rest.is_empty() {
             let mut bytes = 0;
@@ -192,19 +241,21 @@ impl WorkingCopy {
             let read: Vec<_> = reads.buffered(UPLOADS).try_collect().await?;
             let (locals, records): (Vec<Local>, Vec<Outcome>) = read.into_iter().unzip();
             let footings = client.add_local(land, current, locals).await?;
-            let with_footing = |(record, footing): (Outcome, ogv_client::Footing)| Outcome {
-                replaced: footing.replaced,
-                caught_up: footing.caught_up,
-                ..record
-            };
-            outcomes.extend(records.into_iter().zip(footings).map(with_footing));
+            for ((change, record), footing) in batch.iter().zip(records).zip(footings) {
+                match footing {
+                    Footing { is_left_out: true, .. } => left_out.push_back(change),
+                    Footing { replaced, caught_up, .. } => {
+                        outcomes.push(Outcome { replaced, caught_up, ..record })
+                    }
+                }
+            }
             if bytes >= BATCH_BYTES && !rest.is_empty() && !how.dry_run && land.on_held_change.is_empty() {
                 client.stage_succession(land).await.map_err(unsent)?;
             }
             progress(outcomes.len(), changes.len());
         }
         self.bases.finish();
-        Ok(outcomes)
+        Ok((outcomes, left_out))
     }
 
     /// With no client, nothing is saved.

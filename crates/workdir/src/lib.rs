@@ -9,6 +9,7 @@ mod changes;
 mod checkout;
 mod discard;
 mod flush;
+mod guesses;
 mod home;
 mod ignores;
 mod import;
@@ -19,6 +20,7 @@ mod merging;
 mod missed;
 mod moves;
 mod obstacles;
+mod overlap;
 mod pending;
 mod recall;
 mod rename;
@@ -33,6 +35,7 @@ mod stamp;
 mod state;
 mod sync;
 mod together;
+mod tool;
 mod tree;
 mod upload;
 mod v1;
@@ -42,7 +45,7 @@ use std::fs::{self, File};
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
-use ogv_core::{RepoPath, Result, Token, fail};
+use ogv_core::{FileId, RepoPath, Result, Token, fail};
 
 pub use crate::apply::Synced;
 use crate::bases::Bases;
@@ -53,9 +56,10 @@ pub use crate::ignores::{GitRules, InGit};
 pub use crate::import::{Imported, import};
 use crate::index::{Index, Updates};
 pub use crate::land::{Land, Landing};
-pub use crate::merging::{MergeTool, Merging};
+pub use crate::merging::Merging;
 use crate::state::State;
 pub use crate::sync::{SyncTo, removals_since};
+pub use crate::tool::MergeTool;
 use crate::tree::{Tree, failed};
 
 /// A file that a command did not handle, and why.
@@ -105,6 +109,7 @@ impl WorkingCopy {
         if !copy.state.steps.is_empty() {
             copy.take_steps()?;
         }
+        copy.show_cut();
         Ok(copy)
     }
 
@@ -123,17 +128,29 @@ impl WorkingCopy {
         &self.state.token
     }
 
+    /// The last cut at which the copy had a file as the tree did, unless the copy made it.
+    pub fn version_of(&self, file: FileId) -> Option<&Token> {
+        self.state.seen(file)
+    }
+
     /// Whether the user chose that cut, so that nothing lands from here.
     pub fn is_pinned(&self) -> bool {
         self.state.is_pinned
     }
 
     fn commit(&mut self, updates: &Updates, mut state: State) -> Result<()> {
-        state.drop_unused_tokens();
+        state.drop_unused();
         self.index.commit(updates, &state)?;
         self.state = state;
+        self.show_cut();
         self.home.mark_for_tools(updates.iter().filter_map(|(path, tracked)| tracked.and(Some(path))));
         Ok(())
+    }
+
+    /// The index has the cut for good, so a disk that cannot be written need not stop the command.
+    fn show_cut(&self) {
+        let State { token, frontier, is_pinned, .. } = &self.state;
+        self.home.show_cut(if *is_pinned { token } else { frontier }).ok();
     }
 
     /// Call it once the index has the files whose contents were kept.

@@ -2,21 +2,24 @@
 //!
 //! Text gets conflict markers, which no land takes. Anything else gives way, and is kept beside the tree's version.
 
-use bytes::Bytes;
-use ogv_core::{Mode, RepoPath, Result};
-use ogv_edit::{Versions, has_markers};
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::{FileId, Mode, RepoPath, Result, fail};
+use ogv_edit::has_markers;
 use rustix::fs::{self, AtFlags};
 
-use crate::changes::Change;
+use crate::changes::Changes;
 use crate::index::Updates;
 use crate::obstacles::Obstacles;
 use crate::stage::{Candidate, Trouble, Verdict, copy};
-use crate::tree::{self, failed, split};
+use crate::tree::{self, failed, join, split};
 use crate::withheld::Why;
-use crate::{Skipped, WorkingCopy};
+use crate::{MergeTool, STAGING, Skipped, WorkingCopy};
 
-/// Gives the merged file, or `None` if it gives up.
-pub type MergeTool = Box<dyn Fn(&RepoPath, &Versions) -> Result<Option<Bytes>> + Sync>;
+/// The longest name that most disks hold, in bytes.
+const NAME_BYTES: usize = 255;
+/// Where a version that is set aside is written, until it is whole.
+const STAGED_ASIDE: &[u8] = b"aside";
 
 #[derive(Default)]
 pub enum Merging {
@@ -28,23 +31,58 @@ pub enum Merging {
     Tool(MergeTool),
 }
 
+/// The paths at which the tree has these files, apart from those that the copy has there or has moved from there.
+pub fn arrivals(candidates: &BTreeMap<FileId, Candidate>) -> BTreeSet<RepoPath> {
+    let is_new = |it: &Candidate, path: &RepoPath| {
+        it.here.as_ref().is_none_or(|here| here.1 != *path) && it.moved_from.as_ref() != Some(path)
+    };
+    candidates
+        .values()
+        .filter_map(|it| Some(it.entry.clone()?.path).filter(|path| is_new(it, path)))
+        .collect()
+}
+
+/// Whether a file at `path` is in the way of any of `paths`.
+pub fn clashes(paths: &BTreeSet<RepoPath>, path: &RepoPath) -> bool {
+    let beneath = paths.range(join(path, b"")..).next().is_some_and(|next| next.is_within(path));
+    beneath || path.directories().chain([path.clone()]).any(|above| paths.contains(&above))
+}
+
 impl WorkingCopy {
-    /// Records each plain `mv` as if it were ours, so that what arrives for the file is merged into it.
-    pub(crate) fn adopt_moves(&mut self) -> Result<()> {
-        let survey = self.survey(&[], false)?;
-        let (mut state, mut left, mut arrived) = (self.state.clone(), Updates::new(), Updates::new());
-        for Change { was, now } in self.choose(survey)?.files {
-            if let Some((was, now)) = was.zip(now).filter(|(was, now)| was.place != now.entry.path) {
-                let path = now.entry.path;
-                state.set_apart(was.tracked.file, Some(path.clone())).moved_from =
-                    Some(was.entry.path).filter(|first| *first != path);
-                left.insert(was.place, None);
-                arrived.insert(path, Some(was.tracked));
+    /// Moves each file back that the user has moved to where the tree has another, or aside if its old path is taken.
+    pub(crate) fn undo_blocking_moves(
+        &mut self,
+        candidates: &BTreeMap<FileId, Candidate>,
+    ) -> Result<Vec<Skipped>> {
+        let (arrivals, mut notes) = (arrivals(candidates), Vec::new());
+        for (file, from, place) in self.state.moves() {
+            let stays =
+                candidates.get(&file).and_then(|it| it.entry.as_ref()).is_some_and(|it| it.path == from);
+            if !stays || !clashes(&arrivals, &place) {
+                continue;
             }
+            let is_free = self.index.within(&from)?.is_empty() && !self.tree.has(&from)?;
+            let to = match is_free && self.tree.directory(&split(&from).0, true)?.is_some() {
+                true => from.clone(),
+                false => self.name_aside(
+                    place.directories().find(|it| arrivals.contains(it)).as_ref().unwrap_or(&place),
+                )?,
+            };
+            let tracked = self.index.get([place.clone()])?.remove(&place);
+            if self.tree.look(&place)?.is_some() {
+                self.move_file(&place, &to)?;
+                self.tree.prune(&place)?;
+                self.tree.flush([&place, &to].into_iter(), false)?;
+            }
+            let mut state = self.state.clone();
+            state.set_apart(file, Some(to.clone())).moved_from = Some(from).filter(|from| *from != to);
+            self.commit(&Updates::from([(place.clone(), None), (to.clone(), tracked)]), state)?;
+            notes.push(Skipped {
+                path: place,
+                reason: format!("the tree has this path too; the file that you moved here is now {to:?}"),
+            });
         }
-        state.withheld = self.state.withheld.clone();
-        left.append(&mut arrived);
-        if left.is_empty() { Ok(()) } else { self.commit(&left, state) }
+        Ok(notes)
     }
 
     /// Moves untracked files that stand where the tree has something else.
@@ -53,26 +91,44 @@ impl WorkingCopy {
         obstacles: &Obstacles,
         verdicts: &[(Candidate, Verdict)],
     ) -> Result<Vec<Skipped>> {
-        let mut tops = std::collections::BTreeSet::new();
+        let mut tops = BTreeMap::<RepoPath, BTreeSet<RepoPath>>::new();
         for (at, path) in obstacles.standing(verdicts) {
             let wanted =
                 verdicts[at].1.step().and_then(|step| step.arriving()).expect("only arrivals are stopped");
-            tops.insert(if path.is_within(wanted) { wanted.clone() } else { path });
+            tops.entry(if path.is_within(wanted) { wanted } else { &path }.clone()).or_default().insert(path);
+        }
+        if !tops.is_empty() {
+            // One of them may be a `.gitignore`.
+            self.withhold_ignored(RepoPath::clone)?;
         }
         let mut moved = Vec::new();
-        for path in tops {
-            let Some(parent) = self.tree.directory(&split(&path).0, false)? else { continue };
-            if self.index.within(&path)?.is_empty() {
-                let aside = self.place_aside(&path)?;
-                let (from, to) = (split(&path).1, split(&aside).1);
-                tree::rename_to_free(&parent, from, &parent, to).map_err(failed("move", &path))?;
-                moved.push(Skipped {
-                    path,
-                    reason: format!("the tree has this path too; yours is now {aside:?}"),
-                });
+        for (path, standing) in tops {
+            let tracked = self.index.within(&path)?;
+            if standing.iter().any(|it| tracked.contains_key(it)) {
+                continue;
             }
+            let aside = self.place_aside(None, &path)?;
+            // Tracked files in a directory leave by their own steps.
+            for each in if tracked.is_empty() { BTreeSet::from([path.clone()]) } else { standing } {
+                self.move_file(&each, &RepoPath::new([&aside.0, &each.0[path.0.len()..]].concat()))?;
+            }
+            moved.push(Skipped {
+                path,
+                reason: format!("the tree has this path too; yours is now {aside:?}"),
+            });
         }
         Ok(moved)
+    }
+
+    fn move_file(&self, from: &RepoPath, to: &RepoPath) -> Result<()> {
+        let parents =
+            self.tree.directory(&split(from).0, false)?.zip(self.tree.directory(&split(to).0, true)?);
+        let moved = parents
+            .map_or(Ok(false), |(old, new)| tree::rename_to_free(&old, split(from).1, &new, split(to).1));
+        if !moved.map_err(failed("move", from))? {
+            fail!(Unavailable, "{from:?} or {to:?} changed during the sync"; "sync again");
+        }
+        Ok(())
     }
 
     /// Does what the steps that meet a clash need beforehand, and says what the user will find.
@@ -87,12 +143,15 @@ impl WorkingCopy {
                     "you and others both moved it, and it has the path that they gave it".into()
                 }
                 (Trouble::GivesWay, None) => {
+                    self.state.recalled.give_way(Some(step.file), &path, None);
                     "you deleted it, and it is back because others changed it".into()
                 }
                 (Trouble::GivesWay, Some(old)) => {
                     let what =
                         if step.new.is_some() { "it cannot be merged" } else { "it is gone from the tree" };
-                    format!("{what}; your version is in {:?}", self.copy_aside(&old.path, old.mode)?)
+                    let aside = self.place_aside(Some((step.file, &path)), &old.path)?;
+                    self.copy_to(&old.path, old.mode, &aside)?;
+                    format!("{what}; your version is in {aside:?}")
                 }
             };
             notes.push(Skipped { path, reason });
@@ -100,38 +159,53 @@ impl WorkingCopy {
         Ok(notes)
     }
 
-    /// A free name beside `path`, which no land takes.
-    fn place_aside(&mut self, path: &RepoPath) -> Result<RepoPath> {
+    /// A free name beside `path`.
+    fn name_aside(&self, path: &RepoPath) -> Result<RepoPath> {
+        let (directory, name) = split(path);
         for suffix in [".yours".into()].into_iter().chain((2..).map(|number| format!(".yours-{number}"))) {
-            let aside = RepoPath::new([&path.0, suffix.as_bytes()].concat());
-            if self.tree.look(&aside)?.is_none() && self.tree.directory(&aside, false)?.is_none() {
-                return self.withhold([aside.clone()], Why::SetAside).map(|()| aside);
+            let room = NAME_BYTES - suffix.len();
+            let length =
+                str::from_utf8(name).map_or(name.len().min(room), |name| name.floor_char_boundary(room));
+            let aside = join(&directory, &[&name[..length], suffix.as_bytes()].concat());
+            if !self.tree.has(&aside)? && self.index.within(&aside)?.is_empty() {
+                return Ok(aside);
             }
         }
         unreachable!("the names never end")
     }
 
-    fn copy_aside(&mut self, path: &RepoPath, mode: Mode) -> Result<RepoPath> {
-        let aside = self.place_aside(path)?;
-        if let Some(((_, reader), parent)) =
-            self.tree.reader(path)?.zip(self.tree.directory(&split(path).0, false)?)
-        {
-            copy(reader, &parent, split(&aside).1, mode).map_err(failed("write", &aside))?;
-            if let Some(kept) = self.tree.permissions(path, mode)? {
-                fs::chmodat(&parent, split(&aside).1, kept, AtFlags::empty()).ok();
-            }
+    /// The same, which no land takes. A tracked file comes with its id, and the path that it has after the sync.
+    fn place_aside(&mut self, tracked: Option<(FileId, &RepoPath)>, path: &RepoPath) -> Result<RepoPath> {
+        let (aside, mut state) = (self.name_aside(path)?, self.state.clone());
+        state.withheld.add([aside.clone()], Why::SetAside);
+        state.recalled.give_way(tracked.map(|it| it.0), tracked.map_or(path, |it| it.1), Some(aside.clone()));
+        self.commit(&Updates::new(), state).map(|()| aside)
+    }
+
+    /// The copy has its name only once it is whole.
+    fn copy_to(&self, path: &RepoPath, mode: Mode, aside: &RepoPath) -> Result<()> {
+        let Some((_, reader)) = self.tree.reader(path)? else { return Ok(()) };
+        let staging = self.staging()?;
+        copy(reader, &staging, STAGED_ASIDE, mode).map_err(failed("write", aside))?;
+        if let Some(kept) = self.tree.permissions(path, mode)? {
+            fs::chmodat(&staging, STAGED_ASIDE, kept, AtFlags::empty()).ok();
         }
-        self.tree.flush([&aside].into_iter(), true).map(|()| aside)
+        self.tree.flush([&join(&STAGING.into(), STAGED_ASIDE)].into_iter(), true)?;
+        if !self.tree.add(&staging, STAGED_ASIDE, aside)? {
+            fail!(Unavailable, "{aside:?} was made during the sync"; "sync again");
+        }
+        self.tree.flush([aside].into_iter(), false)
     }
 
     /// The files among `changes` that still have the markers that a sync wrote.
-    pub fn unmerged<'c>(&self, changes: &'c [Change]) -> Result<Vec<&'c RepoPath>> {
+    pub fn unmerged<'c>(&self, changes: &'c Changes) -> Result<Vec<&'c RepoPath>> {
         let mut paths = Vec::new();
-        for change in changes {
-            if let Some(&width) = change.was.as_ref().and_then(|was| self.state.marked.get(&was.tracked.file))
-            {
-                let bytes = self.tree.read(change.path())?.unwrap_or_default();
-                paths.extend(has_markers(&bytes, width).then(|| change.path()));
+        for change in changes.files.iter().filter(|change| change.changes_bytes()) {
+            let own = change.was.iter().flat_map(|was| self.state.marker_widths(was.tracked.file));
+            let widths = Vec::from_iter(own.chain(changes.lost_markers.iter().copied()));
+            if let Some(now) = change.now.as_ref().filter(|_| !widths.is_empty()) {
+                let bytes = self.text(now)?.unwrap_or_default();
+                paths.extend(widths.iter().any(|&width| has_markers(&bytes, width)).then(|| change.path()));
             }
         }
         Ok(paths)

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_client::Client;
 use ogv_core::api::Content;
-use ogv_core::{DirectoryMove, Mode, RepoPath, Result, limits};
+use ogv_core::{DirectoryMove, FileId, Mode, RepoPath, Result, limits};
 use ogv_edit::{Sketch, pair_moves};
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
-use crate::WorkingCopy;
-use crate::changes::{Change, Survey};
-use crate::tree::split;
+use crate::changes::{Change, Now, Survey};
+use crate::tree::{Tree, split};
+use crate::{WorkingCopy, upload};
 
 /// Past this many missing or new files, only those that kept their name are compared for likeness.
 const MOST_COMPARED: usize = 1000;
@@ -24,11 +24,16 @@ fn unpaired(files: &[Change]) -> Option<[Vec<usize>; 2]> {
 }
 
 /// Those of [`unpaired`] that are worth reading.
-fn comparable(files: &[Change]) -> Option<[Vec<usize>; 2]> {
+fn comparable(tree: &Tree, files: &[Change]) -> Option<[Vec<usize>; 2]> {
     let mut sides = unpaired(files)?;
     let is_text = |at: &usize| {
-        let small = files[*at].now.as_ref().is_none_or(|now| now.size <= limits::TEXT_FILE_BYTES as u64);
-        small && files[*at].entries().all(|entry| entry.mode != Mode::Symlink)
+        let has_lines = |now: &Now| {
+            let local = || tree.look(&now.entry.path).ok()?;
+            now.size <= limits::TEXT_FILE_BYTES as u64
+                || local().is_some_and(|local| upload::has_lines(tree, &now.entry.path, local) == Ok(true))
+        };
+        files[*at].now.as_ref().is_none_or(has_lines)
+            && files[*at].entries().all(|entry| entry.mode != Mode::Symlink)
     };
     let name = |at: &usize| split(files[*at].path()).1;
     let names = sides.each_ref().map(|side| FxHashSet::from_iter(side.iter().map(name)));
@@ -70,6 +75,7 @@ impl WorkingCopy {
         for (to, origins) in directories(&moves) {
             origins.into_iter().for_each(|from| targets.entry(from).or_default().push(to.clone()));
         }
+        let chosen = BTreeSet::from_iter(changes.iter().flat_map(|it| &it.was).map(|was| was.tracked.file));
         let mut moved = BTreeMap::<RepoPath, RepoPath>::new();
         for (from, targets) in targets {
             let is_implied = |above: RepoPath| {
@@ -86,11 +92,23 @@ impl WorkingCopy {
                 && self.state.covers(&from)
                 && !from.directories().any(is_implied)
                 && self.tree.directory(&from, false)?.is_none()
+                && self.files_from(&from)?.is_subset(&chosen)
             {
                 moved.insert(from, to.clone());
             }
         }
         Ok(moved.into_iter().map(|(from, to)| DirectoryMove { from, to }).collect())
+    }
+
+    /// The files that the tree has in `directory`, as far as this copy knows.
+    fn files_from(&self, directory: &RepoPath) -> Result<BTreeSet<FileId>> {
+        let moved = self
+            .state
+            .apart
+            .iter()
+            .filter(|(_, it)| it.moved_from.as_ref().is_some_and(|from| from.is_within(directory)));
+        let unmoved = self.index.within(directory)?.into_values().map(|tracked| tracked.file);
+        Ok(unmoved.chain(moved.map(|(file, _)| *file)).collect())
     }
 
     /// Returns false if it lacked the earlier version of a missing file.
@@ -109,7 +127,7 @@ impl WorkingCopy {
         let sketches = sides.each_ref().map(|side| Vec::from_iter(side.iter().map(|&at| sketch(&files[at]))));
         self.pair(files, &sides, &sketches);
 
-        let Some(sides) = comparable(files) else { return Ok(true) };
+        let Some(sides) = comparable(&self.tree, files) else { return Ok(true) };
         let hashes =
             Vec::from_iter(sides[0].iter().flat_map(|&at| &files[at].was).map(|was| was.tracked.hash));
         let kept = self.bases.find(hashes.iter().copied());
@@ -120,7 +138,7 @@ impl WorkingCopy {
     /// Pairs missing files with new ones that are much alike, for which it fetches the missing ones.
     pub async fn find_moves(&self, client: &Client, survey: &mut Survey) -> Result<()> {
         let files = &mut survey.files;
-        if let Some(sides) = survey.may_hide_moves.then(|| comparable(files)).flatten() {
+        if let Some(sides) = survey.may_hide_moves.then(|| comparable(&self.tree, files)).flatten() {
             let missing = Vec::from_iter(sides[0].iter().flat_map(|&at| &files[at].was));
             let bases = self.bases(Some(client), &missing).await?;
             self.pair_alike(files, &sides, bases)?;

@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use ogv_client::{Client, Landed, Parcel, is_version};
+use ogv_client::{Client, HeldEdits, Landed, Parcel, is_version};
 use ogv_core::api::{Ack, Target};
-use ogv_core::{EditId, Entry, FileId, Hash, OpId, RepoPath, Result, Token, Wanted, error};
+use ogv_core::{EditId, Entry, Error, FileId, Hash, OpId, RepoPath, Result, Token, Wanted, error};
 use serde::{Deserialize, Serialize};
 
 use crate::index::{Tracked, Updates};
@@ -21,14 +20,13 @@ const FILE: &str = "landing";
 /// The files that are read back at a time.
 const READ_BACK: usize = 1024;
 
-/// What withdraws earlier attempts, and the change itself.
-type Parcels = [Option<Parcel>; 2];
-
 #[derive(Serialize, Deserialize)]
 pub struct Pending {
     /// `None` if it only withdraws.
     pub op: Option<OpId>,
-    pub parcels: [Option<Bytes>; 2],
+    /// Only earlier releases signed their withdrawal ahead.
+    pub _withdrawal: Option<Bytes>,
+    pub parcel: Option<Bytes>,
     pub outcomes: Vec<Outcome>,
     /// The cut at which it was drafted.
     pub drafted_at: Token,
@@ -67,25 +65,47 @@ impl Outcome {
 }
 
 impl Pending {
-    pub fn new(parcels: &Parcels, outcomes: Vec<Outcome>, drafted_at: Token) -> Self {
-        let (op, parcels) = (parcels[1].as_ref().map(Parcel::op), parcels.each_ref());
-        let parcels = parcels.map(|parcel| parcel.as_ref().map(|it| it.to_bytes().into()));
-        Self { op, parcels, outcomes, drafted_at, moves_directory: false, replaces_recalled: false }
+    pub fn new(parcel: Option<&Parcel>, outcomes: Vec<Outcome>, drafted_at: Token) -> Self {
+        let (op, parcel) = (parcel.map(Parcel::op), parcel.map(|it| it.to_bytes().into()));
+        Self {
+            op,
+            _withdrawal: None,
+            parcel,
+            outcomes,
+            drafted_at,
+            moves_directory: false,
+            replaces_recalled: false,
+        }
     }
 
-    /// Gives each outcome its edits, and a new file its id. New files are signed in the order of the outcomes.
-    pub fn signed(parcels: &Parcels, mut outcomes: Vec<Outcome>, drafted_at: Token) -> Self {
-        let (mut created, mut edits) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for (id, file) in parcels[1].iter().flat_map(Parcel::edits) {
-            created.extend((file.0 == id).then_some(file));
-            edits.entry(file).or_default().push(id);
+    /// Gives each outcome its edits, and a new file its id, which `created` has by path.
+    pub fn signed(
+        parcel: Option<&Parcel>,
+        created: &BTreeMap<RepoPath, FileId>,
+        mut outcomes: Vec<Outcome>,
+        drafted_at: Token,
+    ) -> Self {
+        let mut edits = BTreeMap::<_, Vec<_>>::new();
+        parcel
+            .into_iter()
+            .flat_map(Parcel::edits)
+            .for_each(|(id, file)| edits.entry(file).or_default().push(id));
+        for outcome in &mut outcomes {
+            if let (None, Some((path, tracked))) = (&outcome.was, &mut outcome.now) {
+                tracked.file = created[path];
+            }
+            outcome.edits = edits.remove(&outcome.file()).unwrap_or_default();
         }
-        let new = outcomes.iter_mut().filter(|it| it.was.is_none()).flat_map(|it| &mut it.now);
-        new.zip(created).for_each(|((_, tracked), file)| tracked.file = file);
-        outcomes
-            .iter_mut()
-            .for_each(|outcome| outcome.edits = edits.remove(&outcome.file()).unwrap_or_default());
-        Self::new(parcels, outcomes, drafted_at)
+        Self::new(parcel, outcomes, drafted_at)
+    }
+
+    /// For a failure after the land was saved. It is kept, and sending it again changes nothing in the tree.
+    fn unfinished(&self, cause: Error) -> Error {
+        let Some(op) = self.op else { return cause };
+        error!(
+            NotConfirmed, "land {} has landed or is held, but is not finished here: {}", op.short(), cause.message;
+            "the next `ogv land` or `ogv sync` finishes it"
+        )
     }
 
     pub fn keep(&self, home: &Home) -> Result<()> {
@@ -105,61 +125,80 @@ impl WorkingCopy {
         Ok(self.pending()?.and_then(|pending| pending.op))
     }
 
+    /// The held edits that a land takes the place of.
+    pub(crate) fn replaced_by(&self, outcomes: &[Outcome], replaces_recalled: bool) -> HeldEdits {
+        let mut replaced =
+            if replaces_recalled { self.state.recalled.edits.clone() } else { HeldEdits::new() };
+        for outcome in outcomes.iter().filter(|it| !it.replaced.is_empty()) {
+            replaced.entry(outcome.file()).or_default().extend(&outcome.replaced);
+        }
+        replaced
+    }
+
     /// What every command that changes the index's cuts does first.
     pub(crate) async fn resend(&mut self, client: &Client) -> Result<Option<Landed>> {
         client.observe(&self.state.frontier)?;
         let Some(pending) = self.pending()? else { return Ok(None) };
         client.observe(&pending.drafted_at)?;
-        let [first, second] =
-            pending.parcels.each_ref().map(|it| it.as_deref().map(Parcel::from_bytes).transpose());
-        Ok(self.deliver(client, &pending, [first?, second?]).await?.filter(|landed| landed.saved))
+        let parcel = pending.parcel.as_deref().map(Parcel::from_bytes).transpose()?;
+        if parcel.as_ref().is_some_and(Parcel::is_unsavable) {
+            return self.forget(&pending).map(|()| None);
+        }
+        Ok(self.deliver(client, &pending, parcel).await?.filter(|landed| landed.saved))
     }
 
     pub(crate) async fn send(
         &mut self,
         client: &Client,
         pending: Pending,
-        parcels: Parcels,
+        parcel: Option<Parcel>,
     ) -> Result<Option<Landed>> {
         if pending.op.is_some() {
             pending.keep(&self.home)?;
         }
-        self.deliver(client, &pending, parcels).await
+        self.deliver(client, &pending, parcel).await
     }
 
+    /// Held edits are withdrawn only once what replaces them is saved.
     async fn deliver(
         &mut self,
         client: &Client,
         pending: &Pending,
-        parcels: Parcels,
+        parcel: Option<Parcel>,
     ) -> Result<Option<Landed>> {
-        let mut results = [None, None];
-        for ((parcel, result), is_withdrawal) in parcels.iter().zip(&mut results).zip([true, false]) {
-            *result = match (
-                OptionFuture::from(parcel.as_ref().map(|it| client.deliver(it))).await.transpose(),
-                pending.op,
-            ) {
-                (Ok(Some(withdrawal)), _) if !withdrawal.saved && is_withdrawal => {
-                    return self.forget(pending).and(Client::decided_meanwhile());
-                }
-                (Ok(landed), _) => landed,
-                (Err(cause), Some(op)) if cause.retryable() => {
+        let mut landed = None;
+        if let Some(parcel) = &parcel {
+            match client.deliver(parcel).await {
+                Ok(saved) if saved.saved => landed = Some(saved),
+                Err(cause) if cause.retryable() => {
                     return Err(error!(
-                        NotConfirmed, "land {} is not confirmed, and is kept: {}", op.short(), cause.message;
+                        NotConfirmed, "land {} is not confirmed, and is kept: {}", parcel.op().short(), cause.message;
                         "the next `ogv land` or `ogv sync` sends it again"
                     ));
                 }
                 // Sending it again cannot help. The changes are still in the files.
-                (Err(cause), _) => return self.forget(pending).and(Err(cause)),
-            };
+                refused => return self.forget(pending).and(refused.map(Some)),
+            }
         }
-        let [_, landed] = results;
-        if landed.as_ref().is_none_or(|landed| landed.saved) && !pending.outcomes.is_empty() {
-            self.record(client, pending).await?;
-        } else if pending.replaces_recalled {
-            self.commit(&Updates::new(), State { recalled: Default::default(), ..self.state.clone() })?;
+        let replaced = self.replaced_by(&pending.outcomes, pending.replaces_recalled);
+        let refusal = match (client.withdraw(&replaced, landed.as_mut()).await, pending.op) {
+            (Ok(false), None) => return Client::decided_meanwhile(),
+            (Ok(_), _) => None,
+            (Err(cause), Some(op)) if !cause.retryable() => Some(Error {
+                message: format!(
+                    "land {} has landed or is held, but its earlier attempt is still held too: {}",
+                    op.short(),
+                    cause.message
+                ),
+                ..cause
+            }),
+            (Err(cause), _) => return Err(pending.unfinished(cause)),
+        };
+        if !pending.outcomes.is_empty() || pending.replaces_recalled {
+            self.record(client, pending).await.map_err(|cause| pending.unfinished(cause))?;
         }
-        self.forget(pending).map(|()| landed)
+        self.forget(pending).map_err(|cause| pending.unfinished(cause))?;
+        refusal.map_or(Ok(landed), Err)
     }
 
     fn forget(&self, pending: &Pending) -> Result<()> {
@@ -183,6 +222,7 @@ impl WorkingCopy {
         if pending.replaces_recalled {
             state.recalled = Default::default();
         }
+        state.marked.retain(|(file, _)| !own.contains(file));
         let (here, drafted_at) = (state.name(&exact.token()), state.name(&pending.drafted_at));
         let mut updates =
             Updates::from_iter(outcomes.iter().filter_map(|each| Some((each.was.clone()?.0, None))));
@@ -190,7 +230,6 @@ impl WorkingCopy {
             let place = outcome.now.as_ref().map(|now| now.0.clone());
             place.iter().for_each(|path| state.cover(path));
             updates.extend(outcome.now.clone().map(|(path, tracked)| (path, Some(tracked))));
-            state.marked.remove(&outcome.file());
             match outcome.path() {
                 Some(path) if in_tree => drop(state.missed.paths.remove(path)),
                 path => state.missed.paths.extend(path.cloned()),

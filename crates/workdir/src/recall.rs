@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_client::{Client, HeldEdits, Recall};
-use ogv_core::{Entry, RepoPath, Result, fail};
+use ogv_core::{Code, Entry, Error, FileId, RepoPath, Result, fail};
 use serde::{Deserialize, Serialize};
 
 use crate::changes::{Change, hash_of};
@@ -22,17 +22,20 @@ pub struct Recalled {
     pub edits: HeldEdits,
     /// Where their files were and are, apart from those whose changes have been discarded.
     pub paths: BTreeSet<RepoPath>,
+    /// Those at which a sync has put the tree's version in place of the change, with where it set the user's aside.
+    #[serde(skip)]
+    pub yielded: BTreeMap<RepoPath, Option<RepoPath>>,
 }
 
 impl WorkingCopy {
     /// The edits that were landed from here since the last sync, and are held.
-    pub(crate) async fn held(&self, exact: &Client, which: Recall) -> Result<HeldEdits> {
+    pub(crate) async fn held(&self, exact: &Client, which: &Recall) -> Result<HeldEdits> {
         let ahead = self.state.apart.iter().filter(|(_, apart)| !apart.ahead.is_empty());
         exact.held_edits(&Vec::from_iter(ahead.map(|(file, _)| self.state.trail(*file))), which).await
     }
 
     /// Gives the records that it replaced.
-    pub(crate) async fn recall(&mut self, exact: &Client, which: Recall) -> Result<Updates> {
+    pub(crate) async fn recall(&mut self, exact: &Client, which: &Recall) -> Result<Updates> {
         let mut held = self.held(exact, which).await?;
         if held.is_empty() {
             return Ok(Updates::new());
@@ -79,13 +82,14 @@ impl WorkingCopy {
     }
 
     /// Whether these changes say the recalled edits again. They may not leave out some of their files.
-    pub(crate) fn replaces_recalled(&mut self, changes: &[Change]) -> Result<bool> {
+    /// `is_meant` if they were recalled for this very land.
+    pub(crate) fn replaces_recalled(&mut self, changes: &[Change], is_meant: bool) -> Result<bool> {
         let paths = self.state.recalled.paths.clone();
         let is_recalled = |change: &&Change| change.entries().any(|entry| paths.contains(&entry.path));
         let taken = BTreeSet::from_iter(
             changes.iter().filter(is_recalled).flat_map(Change::entries).map(|it| &it.path),
         );
-        if taken.is_empty() {
+        if taken.is_empty() && !is_meant {
             return Ok(false);
         }
         let others = Vec::from_iter(paths.iter().filter(|path| !taken.contains(path)).cloned());
@@ -99,21 +103,38 @@ impl WorkingCopy {
                 "name those too, with --ignored if they need it, or discard them"
             );
         }
+        for (path, aside) in &self.state.recalled.yielded {
+            let hint = match aside {
+                _ if changes.iter().flat_map(Change::entries).any(|entry| entry.path.is_within(path)) => {
+                    continue;
+                }
+                Some(aside) if self.tree.has(aside)? => {
+                    format!("take what you need from {aside:?}, and remove that")
+                }
+                Some(_) => continue,
+                None => "delete it again, or give that up with `ogv sync --discard`".into(),
+            };
+            let message = format!(
+                "nothing has landed, as this is only part of a held change of yours, and lacks {path:?}"
+            );
+            return Err(Error::new(Code::Invalid, message).with_hint(hint));
+        }
         Ok(true)
     }
 
-    /// Forgets the recalled edits that have been decided, once a sync has brought what became of them.
-    pub(crate) async fn forget_decided(&mut self, exact: &Client, left: &[Skipped]) -> Result<()> {
-        let Recalled { edits, paths } = &self.state.recalled;
-        let open = exact.still_held(edits).await?;
+    /// Forgets the recalled edits that have been decided, once a sync has brought what became of them. `open` are
+    /// the others.
+    pub(crate) fn forget_decided(&mut self, open: HeldEdits, left: &[Skipped]) -> Result<()> {
+        let Recalled { edits, paths, .. } = &self.state.recalled;
         if open == *edits || left.iter().any(|it| paths.contains(&it.path)) {
             return Ok(());
         }
-        let paths = if open.is_empty() { BTreeSet::new() } else { paths.clone() };
-        self.commit(
-            &Updates::new(),
-            State { recalled: Recalled { edits: open, paths }, ..self.state.clone() },
-        )
+        let recalled = if open.is_empty() {
+            Recalled::default()
+        } else {
+            Recalled { edits: open, ..self.state.recalled.clone() }
+        };
+        self.commit(&Updates::new(), State { recalled, ..self.state.clone() })
     }
 }
 
@@ -121,8 +142,25 @@ impl Recalled {
     /// Once all their changes are discarded, the edits are left to be decided.
     pub fn discard(&mut self, is_discarded: impl Fn(&RepoPath) -> bool) {
         self.paths.retain(|path| !is_discarded(path));
+        self.yielded.retain(|path, _| !is_discarded(path));
         if self.paths.is_empty() {
-            self.edits.clear();
+            *self = Self::default();
+        }
+    }
+
+    /// Takes in the moves of a sync, each from and to.
+    pub fn follow(&mut self, mut moves: Vec<(&RepoPath, &RepoPath)>) {
+        moves.retain(|(from, _)| self.paths.remove(*from));
+        self.paths.extend(moves.into_iter().map(|(_, to)| to.clone()));
+    }
+
+    /// Notes that the tree's version takes the place of the user's at `path`, if that is part of the recalled edits.
+    pub fn give_way(&mut self, file: Option<FileId>, path: &RepoPath, aside: Option<RepoPath>) {
+        if file.is_some_and(|file| self.edits.contains_key(&file))
+            || self.paths.iter().any(|it| it.is_within(path))
+        {
+            self.paths.insert(path.clone());
+            self.yielded.insert(path.clone(), aside);
         }
     }
 }

@@ -63,6 +63,7 @@ impl WorkingCopy {
         }
         self.tree.flush([from, &to].into_iter(), false)?;
         state.withheld = self.state.withheld.clone();
+        state.withheld.remove_within(from);
         self.commit(&updates, state)?;
         self.trim_withheld()?;
         Ok(to)

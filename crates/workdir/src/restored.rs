@@ -1,7 +1,7 @@
 //! Follows a repository into a cluster that was restored from its backup. That has the same packs, so a token
 //! means the same operations there.
 
-use ogv_client::Client;
+use ogv_client::{Client, Parcel};
 use ogv_core::{Result, fail};
 
 use crate::WorkingCopy;
@@ -13,8 +13,10 @@ impl WorkingCopy {
         client.everything().await?;
         let ((cut, now), mut state) = (client.cut().await?, self.state.clone());
         let mut pending = self.pending()?;
+        let mut parcel =
+            pending.as_ref().and_then(|it| it.parcel.as_deref()).map(Parcel::from_bytes).transpose()?;
         let drafted_at = pending.as_mut().map(|pending| &mut pending.drafted_at);
-        for token in state.tokens_mut().chain(drafted_at) {
+        for token in state.tokens_mut().chain(drafted_at).chain(parcel.as_mut().and_then(Parcel::seen_mut)) {
             if !cut.covers(&token.packs) {
                 fail!(
                     Invalid,
@@ -27,11 +29,12 @@ impl WorkingCopy {
         }
         // A receipt is sealed with the old cluster's secret.
         state.previous.iter_mut().for_each(|ack| ack.receipt = Default::default());
-        if let Some(pending) = &pending {
+        if let Some(pending) = &mut pending {
+            pending.parcel = parcel.map(|parcel| parcel.to_bytes().into());
             pending.keep(&self.home)?;
         }
         self.commit(&Updates::new(), state)?;
-        self.home.write(crate::home::TOKEN, format!("{}\n", self.state.frontier).as_bytes())?;
+        self.home.write(crate::home::SEEN, format!("{}\n", self.state.frontier).as_bytes())?;
         self.home.settings.url = url.into();
         self.home.save()
     }

@@ -79,6 +79,7 @@ pub struct Scan<'a> {
 const IGNORED: &str = "an ignore rule hides it; give --ignored to take it too";
 const SECRET: &str =
     "it looks like a secret, which history would keep for good; give --ignored to take it too";
+const BACKUP: &str = "it is named like a backup of an ignored file; ignore it too, or name it in `ogv land`";
 
 /// A big directory is shared between threads in pieces of at least this many files.
 const PIECE: usize = 256;
@@ -132,6 +133,7 @@ impl<'a> Scan<'a> {
 
     fn miss(&self, here: &Ignores, record: Directory) -> Result<()> {
         let path = &here.directory;
+        self.note_vanished(here, &record, &[])?;
         let files = record.files.iter().filter(|(name, _)| self.wants(path, name));
         self.found.lock().missing.extend(files.map(|(name, tracked)| (join(path, name), *tracked)));
         let mut directories = record.directories.iter().filter(|(name, _)| self.wants(path, name));
@@ -250,6 +252,12 @@ impl<'a> Scan<'a> {
             }
             if let Some((_, why)) = self.wanted.withholding(self.withheld, &path) {
                 return skip(path, why.reason());
+            }
+            if let Some(original) = secrets::backed_up(&path)
+                && !self.wanted.named.iter().any(|named| named.is_within(&path))
+                && here.ignores(&original, is_directory)?
+            {
+                return skip(path, BACKUP);
             }
         }
         if let Err(refusal) = path.check() {

@@ -15,20 +15,30 @@ const MOST_BYTES: u64 = 16 << 10;
 const NAMES: [&str; 7] =
     [".env", ".netrc", "_netrc", ".pgpass", ".git-credentials", ".vault-token", ".s3cfg"];
 const PATHS: [&str; 4] = [".aws/credentials", ".kube/config", ".cargo/credentials.toml", ".gem/credentials"];
-/// Such a file is often shared, until it has one of these.
+/// Such a file is often shared, until a line has one of these, whatever its case, spaces and quotes.
 const SETTINGS: [(&str, &[&str]); 3] = [
-    (".npmrc", &["_authToken=", "_password=", "_auth="]),
+    (".npmrc", &["_authtoken=", "_password=", "_auth="]),
     (".pypirc", &["password"]),
-    ("config.json", &["\"auths\""]),
+    ("config.json", &["auths:"]),
 ];
 /// `.env.example` and its like are there to be shared.
 const EXAMPLES: [&str; 7] = ["example", "sample", "template", "tmpl", "dist", "defaults", "schema"];
+/// What people and editors add to the name of a file that they put aside.
+const BACKUPS: [&str; 10] =
+    ["~", ".bak", ".backup", ".old", ".orig", ".off", ".disabled", ".save", ".saved", ".yours"];
+
+/// The path of the file that `path` is a backup of, to go by its name.
+pub fn backed_up(path: &RepoPath) -> Option<RepoPath> {
+    let name = split(path).1;
+    let ending = BACKUPS.iter().find(|it| name.len() > it.len() && name.ends_with(it.as_bytes()))?;
+    Some(RepoPath(path.0.slice(..path.0.len() - ending.len())))
+}
 
 /// `open` is called only if the name does not tell.
 pub fn is_plain<R: Read>(path: &RepoPath, size: u64, open: impl FnOnce() -> Option<R>) -> bool {
+    let path = &backed_up(path).unwrap_or_else(|| path.clone());
     let name = String::from_utf8_lossy(split(path).1).to_ascii_lowercase();
-    let is_environment =
-        (name.starts_with(".env.") || name == ".env~") && !EXAMPLES.iter().any(|it| name.contains(it));
+    let is_environment = name.starts_with(".env.") && !EXAMPLES.iter().any(|it| name.contains(it));
     if is_environment || NAMES.contains(&&*name) || PATHS.iter().any(|end| path.0.ends_with(end.as_bytes())) {
         return true;
     }
@@ -41,7 +51,14 @@ pub fn is_plain<R: Read>(path: &RepoPath, size: u64, open: impl FnOnce() -> Opti
     let text = encoding_rs::UTF_8.decode(&bytes).0;
     let marks = SETTINGS.iter().filter(|setting| setting.0 == name).flat_map(|setting| setting.1);
     // A value such as `${NPM_TOKEN}` is filled in elsewhere.
-    let is_set = |mark: &&str| text.lines().any(|line| line.contains(mark) && !line.contains("${"));
+    let is_set = |mark: &&str| {
+        let mut lines =
+            text.split(['\n', '\r']).map(|line| line.replace([' ', '\t', '"', '\''], "").to_lowercase());
+        lines.any(|line| {
+            line.split_once(mark)
+                .is_some_and(|(_, value)| !value.trim_start_matches(['=', ':']).starts_with("${"))
+        })
+    };
     marks.into_iter().any(is_set) || is_private_key(&text)
 }
 
@@ -98,6 +115,9 @@ mod tests {
             ("both.pem", &format!("{certificate}{key}")),
             ("account.json", r#"{"private_key": "-----BEGIN PRIVATE KEY-----\nMIIE"}"#),
             (".npmrc", "//registry.example/:_authToken=abc\n"),
+            (".npmrc", "//registry.example/:_authToken = abc\n"),
+            (".npmrc", "\"//${HOST}/:_authToken\"\t=\"abc\"\n"),
+            (".netrc.bak", ""),
         ] {
             assert!(is_secret(path, text), "{path}");
         }

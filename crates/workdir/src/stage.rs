@@ -12,19 +12,21 @@ use ogv_edit::{Grain, Versions, merge, merge_with_markers};
 use rayon::prelude::*;
 use rustix::fs::{self, AtFlags};
 
-use crate::WorkingCopy;
 use crate::apply::{Old, Step, staged_name};
 use crate::changes::{Was, hash_of, online};
 use crate::checkout::{excuse, write_blob};
 use crate::index::Tracked;
 use crate::merging::Merging;
-use crate::tree;
 use crate::upload::is_large;
+use crate::{SyncTo, WorkingCopy, overlap, tree};
 
 const CLASH: &str = "your changes clash with newer ones; `ogv sync --merge` merges them here, and a land records the conflict";
 const GONE_THERE: &str = "you changed it, and it is gone from the tree; land it to record the conflict";
 const GONE_HERE: &str =
     "you deleted or moved it, and others changed it; land that, or sync with --discard or --merge";
+const ALREADY_THERE: &str = "you have changed it to what that cut has, and going back would lose your change";
+const PARTLY_THERE: &str =
+    "that cut has some of your changes to it, and going back would lose them; land or discard them";
 
 /// A file that may differ between the index and the new cut.
 #[derive(Default)]
@@ -37,7 +39,11 @@ pub struct Candidate {
     pub here: Option<(Tracked, RepoPath)>,
     pub moved_from: Option<RepoPath>,
     pub discard: bool,
+    /// Whether a decision may have put held edits in the tree that the local changes say again.
+    pub was_decided: bool,
     pub trouble: Option<Trouble>,
+    /// For a merge tool, the versions that clash.
+    pub clash: Option<Versions>,
 }
 
 /// How a clash was overcome.
@@ -59,7 +65,7 @@ pub enum Verdict {
     },
     Step(Box<Step>),
     Leave(String),
-    /// This disk can never hold it, so no other file waits for it.
+    /// No other file waits for it: this disk can never hold it, or has it as the new cut does.
     Unfit(String),
 }
 
@@ -97,12 +103,15 @@ struct Judged {
 }
 
 impl WorkingCopy {
-    pub(crate) fn judge_removal(&self, candidate: &mut Candidate, merging: &Merging) -> Result<Verdict> {
+    pub(crate) fn judge_removal(&self, candidate: &mut Candidate, to: &SyncTo) -> Result<Verdict> {
         let Some(old) = self.old(candidate)? else {
+            if to.cut.is_some() && candidate.here.is_some() {
+                return Ok(Verdict::Unfit(ALREADY_THERE.into()));
+            }
             return Ok(Verdict::Record { tracked: None, moved_from: None });
         };
         if old.edited || candidate.moved_from.is_some() {
-            match (&candidate.elsewhere, merging) {
+            match (&candidate.elsewhere, &to.merging) {
                 (Some(path), _) => {
                     let reason = format!(
                         "you changed it, and it has moved out of this clone, to {path:?}; land it first"
@@ -132,19 +141,23 @@ impl WorkingCopy {
         exact: Option<&Client>,
         staging: &OwnedFd,
         batch: Vec<(Candidate, Content)>,
-        merging: &Merging,
+        to: &SyncTo,
     ) -> Result<Vec<(Candidate, Verdict)>> {
         let judge = |(mut candidate, content): (Candidate, Content)| {
             let hash = hash_of(&content);
             if candidate.here.as_ref().is_none_or(|here| here.0.hash != hash) {
                 self.bases.keep(&hash, content.clone());
             }
-            let (verdict, source) = self.judge(&mut candidate, hash, merging)?;
+            let (verdict, source) =
+                match to.cut.as_ref().map_or(Ok(None), |_| self.judge_detour(&candidate, hash))? {
+                    Some(verdict) => (verdict, None),
+                    None => self.judge(&mut candidate, hash, &to.merging)?,
+                };
             Ok(Judged { candidate, content, verdict, source })
         };
         let mut judged: Vec<Judged> = batch.into_par_iter().map(judge).collect::<Result<_>>()?;
         let to_merge = judged.iter_mut().filter(|each| matches!(each.source, Some((Source::Both, _))));
-        self.merge_all(exact, to_merge.collect(), merging).await?;
+        self.merge_all(exact, to_merge.collect(), to).await?;
         stream::iter(&mut judged)
             .map(Ok)
             .try_for_each_concurrent(4, |each| async move {
@@ -159,6 +172,24 @@ impl WorkingCopy {
             .await?;
         judged.par_iter_mut().try_for_each(|each| self.write_staged(staging, each))?;
         Ok(judged.into_iter().map(|each| (each.candidate, each.verdict)).collect())
+    }
+
+    /// A change that the new cut has too counts as merged. But a cut that the user chose is left again, and the way
+    /// back would take that change with it. So such a file stays on record as it was.
+    fn judge_detour(&self, candidate: &Candidate, hash: Hash) -> Result<Option<Verdict>> {
+        let Entry { path, mode } = candidate.entry.as_ref().expect("only files in the tree are fetched");
+        let Some((tracked, place)) = &candidate.here else {
+            let is_there = self.index.get([path.clone()])?.is_empty()
+                && self.tree.hash(path)?.is_some_and(|it| it.1 == hash);
+            return Ok(is_there.then(|| Verdict::Unfit(ALREADY_THERE.into())));
+        };
+        let Some(old) = self.old(candidate)? else { return Ok(None) };
+        let changed = [candidate.moved_from.is_some(), old.mode != tracked.mode, old.hash != tracked.hash];
+        let same = [place == path, old.mode == *mode, old.hash == hash];
+        Ok(changed.into_iter().zip(same).any(|(changed, same)| changed && same).then(|| match same {
+            [true, true, true] => Verdict::Unfit(ALREADY_THERE.into()),
+            _ => Verdict::Leave(PARTLY_THERE.into()),
+        }))
     }
 
     fn judge(
@@ -219,12 +250,7 @@ impl WorkingCopy {
     }
 
     /// Puts the merged bytes in place of each one's content, if there are any.
-    async fn merge_all(
-        &self,
-        client: Option<&Client>,
-        files: Vec<&mut Judged>,
-        merging: &Merging,
-    ) -> Result<()> {
+    async fn merge_all(&self, client: Option<&Client>, files: Vec<&mut Judged>, to: &SyncTo) -> Result<()> {
         let was = |(tracked, place): (Tracked, RepoPath)| Was {
             entry: Entry { path: place.clone(), mode: tracked.mode },
             place,
@@ -232,26 +258,17 @@ impl WorkingCopy {
         };
         let olds = Vec::from_iter(files.iter().filter_map(|each| each.candidate.here.clone().map(was)));
         let bases = self.bases(client, &Vec::from_iter(&olds)).await?;
-        let clashes = files.into_par_iter().zip(&olds).zip(bases).map(|((each, was), base)| {
+        files.into_par_iter().zip(&olds).zip(bases).try_for_each(|((each, was), base)| {
             let small = self.tree.look(&was.place)?.is_some_and(|local| !is_large(local.stamp.size));
             let ours = if small { self.tree.read(&was.place)? } else { None };
-            let versions = match (base, ours, &each.content) {
+            match (base, ours, &each.content) {
                 (Content::Text(base), Some(ours), Content::Text(theirs)) => {
-                    Versions { base, ours: ours.into(), theirs: theirs.clone() }
+                    each.merge(Versions { base, ours: ours.into(), theirs: theirs.clone() }, to)
                 }
-                _ => return Ok(Some((each, None))),
-            };
-            Ok(match merge(&versions.base, &versions.ours, &versions.theirs, Grain::Apart) {
-                Some(merged) => {
-                    each.merged(&versions, merged.into());
-                    None
-                }
-                None => Some((each, Some(versions))),
-            })
-        });
-        // One at a time, as a tool may ask the user.
-        let clashes: Vec<_> = clashes.filter_map(Result::transpose).collect::<Result<_>>()?;
-        clashes.into_iter().try_for_each(|(each, versions)| each.overcome(versions, merging))
+                _ => each.overcome(None, &to.merging),
+            }
+            Ok(())
+        })
     }
 
     fn write_staged(&self, staging: &OwnedFd, each: &mut Judged) -> Result<()> {
@@ -291,32 +308,40 @@ fn source(was: &Tracked, ours: &Old, theirs: &Tracked) -> Option<Source> {
 }
 
 impl Judged {
+    fn merge(&mut self, versions: Versions, to: &SyncTo) {
+        let merged = merge(&versions.base, &versions.ours, &versions.theirs, Grain::Apart);
+        if to.cut.is_some() && overlap::absorbs_ours(&versions, merged.as_deref()) {
+            (self.verdict, self.source) = (Verdict::Leave(PARTLY_THERE.into()), None);
+        } else if self.candidate.was_decided && overlap::may_double(&versions, merged.as_deref()) {
+            self.overcome(Some(overlap::as_one_clash(versions)), &to.merging);
+        } else if let Some(merged) = merged {
+            self.merged(&versions, merged.into());
+        } else {
+            self.overcome(Some(versions), &to.merging);
+        }
+    }
+
     fn merged(&mut self, versions: &Versions, merged: Bytes) {
         if let Verdict::Step(step) = &mut self.verdict {
-            // The step must check for the very bytes that went into the merge.
-            step.old.iter_mut().for_each(|old| old.hash = Hash::of(&versions.ours));
-            (step.staged, self.content) = (Some(Hash::of(&merged)), Content::Text(merged));
+            step.put_merge(versions, &merged);
+            self.content = Content::Text(merged);
         }
     }
 
     /// For a file whose versions clash, or are too large to merge.
-    fn overcome(&mut self, versions: Option<Versions>, merging: &Merging) -> Result<()> {
-        if let (Some(versions), Merging::Tool(tool)) = (&versions, merging)
-            && let Some(merged) = tool(&self.candidate.path(), versions)?
-        {
-            self.merged(versions, merged);
-        } else if matches!(merging, Merging::Never) {
+    fn overcome(&mut self, versions: Option<Versions>, merging: &Merging) {
+        if matches!(merging, Merging::Never) {
             (self.verdict, self.source) = (Verdict::Leave(CLASH.into()), None);
         } else if let Some(((marked, width), versions)) =
-            versions.and_then(|it| Some((merge_with_markers(&it)?, it)))
+            versions.as_ref().and_then(|it| Some((merge_with_markers(it)?, it)))
         {
-            self.merged(&versions, marked.into());
+            self.merged(versions, marked.into());
             self.candidate.trouble = Some(Trouble::Marked(width));
         } else {
             self.source = self.source.take().map(|(_, mode)| (Source::Theirs, mode));
             self.candidate.trouble = Some(Trouble::GivesWay);
         }
-        Ok(())
+        self.candidate.clash = versions.filter(|_| matches!(merging, Merging::Tool(_)));
     }
 
     fn excuse(&mut self, written: io::Result<()>) -> Result<()> {

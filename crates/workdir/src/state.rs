@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use ogv_client::Trail;
 use ogv_core::api::Ack;
-use ogv_core::{EditId, FileId, Hash, RepoPath, Token, codec};
+use ogv_core::{EditId, FileId, Hash, RepoPath, Result, Token, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::apply::Step;
@@ -36,12 +36,15 @@ pub struct State {
     /// Whether `token` is a cut that the user chose. Nothing lands from there.
     pub is_pinned: bool,
     pub withheld: Withheld,
-    /// Files that a sync wrote conflict markers into, each with the markers' width.
-    pub marked: BTreeMap<FileId, usize>,
+    /// Files that a sync wrote conflict markers into, each with the widths of those markers.
+    pub marked: BTreeSet<(FileId, usize)>,
     pub missed: Missed,
     /// The cut just after the last land that moved a directory, if there has been one since the last sync.
     pub moved_at: Option<Token>,
     pub recalled: Recalled,
+    /// Files whose `moved_from` no `ogv mv` gave: a sync took them for moved, as they are like a missing file.
+    #[serde(skip)]
+    pub guessed: BTreeSet<FileId>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -68,6 +71,24 @@ impl State {
         state
     }
 
+    /// The fields that Serde skips follow the others, and only while they are in use.
+    pub fn encode(&self) -> Vec<u8> {
+        let (bytes, Self { guessed, recalled: Recalled { yielded, .. }, .. }) = (codec::encode(self), self);
+        if guessed.is_empty() && yielded.is_empty() {
+            bytes
+        } else {
+            codec::append(&(guessed, yielded), bytes)
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let (mut state, rest) = codec::take::<Self>(bytes)?;
+        if !rest.is_empty() {
+            (state.guessed, state.recalled.yielded) = codec::decode(rest)?;
+        }
+        Ok(state)
+    }
+
     pub fn covers(&self, path: &RepoPath) -> bool {
         self.scopes.iter().any(|scope| path.is_within(scope))
     }
@@ -89,6 +110,18 @@ impl State {
 
     pub fn ahead(&self, file: FileId) -> &[EditId] {
         self.apart.get(&file).map_or(&[], |apart| &apart.ahead)
+    }
+
+    /// The files with a move that has not landed, each with where it was and is.
+    pub fn moves(&self) -> Vec<(FileId, RepoPath, RepoPath)> {
+        self.apart
+            .iter()
+            .filter_map(|(file, it)| Some((*file, it.moved_from.clone()?, it.place.clone()?)))
+            .collect()
+    }
+
+    pub fn marker_widths(&self, file: FileId) -> impl Iterator<Item = usize> {
+        self.marked.range((file, 0)..=(file, usize::MAX)).map(|(_, width)| *width)
     }
 
     pub fn trail(&self, file: FileId) -> Trail<'_> {
@@ -116,7 +149,8 @@ impl State {
         [&mut self.token, &mut self.frontier].into_iter().chain(others)
     }
 
-    pub fn drop_unused_tokens(&mut self) {
+    pub fn drop_unused(&mut self) {
+        self.guessed.retain(|file| self.apart.get(file).is_some_and(|apart| apart.moved_from.is_some()));
         let used: BTreeSet<Hash> = self.apart.values().filter_map(|apart| apart.seen).collect();
         self.tokens.retain(|name, _| used.contains(name));
     }

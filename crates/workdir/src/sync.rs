@@ -3,11 +3,11 @@
 //! A file whose local edits clash with what has arrived stays as it is, at the cut where it was last seen, and so do
 //! the files that were changed together with it. Landing it then records an ordinary conflict.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::{Client, Happened, Landed, Notice, Recall, Watching, is_version};
-use ogv_core::api::Target;
+use ogv_core::api::{Listed, Target};
 use ogv_core::{Entry, FileId, RepoPath, Result, Token, Wanted};
 use rayon::prelude::*;
 
@@ -18,6 +18,7 @@ use crate::merging::Merging;
 use crate::stage::{Candidate, Trouble, Verdict};
 use crate::state::{Apart, State};
 use crate::together::Together;
+use crate::tool::with_kept;
 use crate::{IN_FLIGHT, Progress, Skipped, Synced, WorkingCopy};
 
 const RETRIES: usize = 3;
@@ -51,68 +52,96 @@ impl WorkingCopy {
         }
         let exact = client.at(to.cut.clone().unwrap_or_else(|| client.token()));
         if to.cut.is_none() && !matches!(to.merging, Merging::Never) {
-            self.recall(&exact, Recall::All).await?;
+            self.recall(&exact, &Recall::All).await?;
         }
-        let held = self.held(&exact, Recall::All).await.unwrap_or_default();
+        // A cut that the user chose may lack what was landed from here.
+        let newest = client.at(client.token());
+        let (held, open) = futures::try_join!(
+            self.held(&newest, &Recall::All),
+            newest.still_held(&self.state.recalled.edits)
+        )?;
+        let decided = self.state.recalled.edits.iter().filter(|(file, edits)| open.get(file) != Some(edits));
+        let decided = BTreeSet::from_iter(decided.map(|(file, _)| *file));
         let places = held.keys().filter_map(|file| Some((*file, self.state.apart.get(file)?.place.clone()?)));
         let places = Vec::from_iter(places);
-        let mut synced = self.sync_once(&exact, to, progress).await?;
+        let mut synced = self.sync_once(&exact, to, &decided, progress).await?;
         synced.held =
             places.into_iter().filter(|it| self.state.ahead(it.0).is_empty()).map(|it| it.1).collect();
         synced.held.sort();
-        if to.cut.is_none() {
-            self.forget_decided(&exact, &synced.left).await?;
-        }
         // A file that was saved just as it was to be replaced must not stay behind the rest of its change.
         for _ in 0..RETRIES {
             if synced.torn.is_empty() {
                 break;
             }
-            let again = self.sync_once(&exact, to, progress).await?;
+            let again = self.sync_once(&exact, to, &decided, progress).await?;
             synced.torn.retain(|file| self.state.seen(*file) != Some(&self.state.token));
             synced.torn.extend(again.torn);
             synced.merged.extend(again.merged);
             synced.to_merge.extend(again.to_merge);
             (synced.updated, synced.left) = (synced.updated + again.updated, again.left);
         }
+        if to.cut.is_none() {
+            self.forget_decided(open, &synced.left)?;
+        }
         Ok((resent, synced))
     }
 
-    async fn sync_once(&mut self, exact: &Client, to: &SyncTo, progress: Progress<'_>) -> Result<Synced> {
+    /// `decided` are the files with recalled edits that are no longer held.
+    async fn sync_once(
+        &mut self,
+        exact: &Client,
+        to: &SyncTo,
+        decided: &BTreeSet<FileId>,
+        progress: Progress<'_>,
+    ) -> Result<Synced> {
         let leaves_clashes = matches!(to.merging, Merging::Never);
-        if !leaves_clashes {
-            self.adopt_moves()?;
-        }
         self.adopt_kept(exact).await?;
         let asks = self.has_landed() && to.cut.is_none() && exact.token() != self.state.token;
         let removed = async {
             if asks { removals_since(exact, self.state.token.clone()).await } else { Ok(Vec::new()) }
         };
-        let (candidates, outer_ignores, removed) =
-            futures::try_join!(self.candidates(exact), outer_ignores(exact, &self.state.scopes), removed)?;
+        let outside = self.state.outer_ignores.keys().filter(|path| !self.state.covers(path));
+        let ruled = Vec::from_iter(self.state.scopes.iter().chain(outside).cloned());
+        let (mut candidates, outer_ignores, removed) =
+            futures::try_join!(self.candidates(exact), outer_ignores(exact, &ruled), removed)?;
         if candidates.is_empty()
             && exact.token() == self.state.token
             && self.state.is_pinned == to.cut.is_some()
         {
             return Ok(Synced::default());
         }
-        let mut verdicts = self.judge_all(exact, candidates, &to.merging, progress).await?;
-        let (mut obstacles, mut to_merge) = (self.obstacles(&mut verdicts)?, Vec::new());
+        if self.adopt_moves(exact, &candidates, &to.merging).await? {
+            candidates = self.candidates(exact).await?;
+        }
+        let mut to_merge = if leaves_clashes { Vec::new() } else { self.undo_blocking_moves(&candidates)? };
+        if !to_merge.is_empty() {
+            candidates = self.candidates(exact).await?;
+        }
+        candidates.values_mut().for_each(|it| it.was_decided = decided.contains(&it.file));
+        let mut verdicts = self.judge_all(exact, candidates, to, progress).await?;
+        let mut obstacles = self.obstacles(&mut verdicts)?;
         if !leaves_clashes {
-            to_merge = self.clear_the_way(&obstacles, &verdicts)?;
+            to_merge.extend(self.clear_the_way(&obstacles, &verdicts)?);
             obstacles = self.obstacles(&mut verdicts)?;
         }
         let mut together = Together::default();
         while obstacles.leave_blocked(&mut verdicts)
             | together.leave_companions(self, exact, &mut verdicts).await?
         {}
-        to_merge.extend(self.prepare_clashes(&verdicts)?);
-
-        let mut state = State { outer_ignores, is_pinned: to.cut.is_some(), ..self.state.clone() };
-        let (updates, left) = plan(&mut state, verdicts, exact.token());
-        state.missed.paths = left.iter().map(|it| it.path.clone()).collect();
-        state.frontier = if state.is_pinned { exact.live().token() } else { exact.token() };
-        let mut synced = self.carry_out(&updates, state)?;
+        let (mut kept, mut left) = (Vec::new(), Vec::new());
+        let bring = || {
+            if let Merging::Tool(tool) = &to.merging {
+                self.run_tool(tool, &mut verdicts, &mut kept)?;
+            }
+            to_merge.extend(self.prepare_clashes(&verdicts)?);
+            let is_pinned = to.cut.is_some();
+            let mut state = State { outer_ignores, is_pinned, steps_discard: false, ..self.state.clone() };
+            let updates = plan(&mut state, verdicts, exact.token(), &mut left);
+            state.frontier = if is_pinned { exact.live().token() } else { exact.token() };
+            self.carry_out(&updates, state)
+        };
+        let mut synced = bring().map_err(|cause| with_kept(&kept, cause))?;
+        to_merge.extend(self.tidy_merges(&kept));
         self.tidy_bases();
         synced.left.extend(left);
         synced.left.sort_by(|a, b| a.path.cmp(&b.path));
@@ -124,21 +153,26 @@ impl WorkingCopy {
 
     /// A decision that keeps a held new file makes another with its bytes. From then on, that is the copy's file.
     async fn adopt_kept(&mut self, exact: &Client) -> Result<()> {
-        let created = self.state.apart.values().filter(|it| it.seen.is_none() && it.moved_from.is_none());
+        let created = self.state.apart.values().filter(|it| it.seen.is_none());
         let tracked = self.index.get(created.filter_map(|it| it.place.clone()))?;
-        let reads = tracked.keys().map(|path| (Target::Path(path.clone()), Wanted::default()));
         let (mut state, mut updates) = (self.state.clone(), Updates::new());
-        for ((path, own), view) in tracked.iter().zip(exact.read_each(reads.collect()).await?) {
-            let entry = Entry { path: path.clone(), mode: own.mode };
+        let landed_at = |place: &RepoPath, own: &Tracked| {
+            self.state.apart.get(&own.file).and_then(|it| it.moved_from.clone()).unwrap_or(place.clone())
+        };
+        let reads =
+            tracked.iter().map(|(place, own)| (Target::Path(landed_at(place, own)), Wanted::default()));
+        for ((place, own), view) in tracked.iter().zip(exact.read_each(reads.collect()).await?) {
+            let entry = Entry { path: landed_at(place, own), mode: own.mode };
             if let Some(view) =
                 view.ok().filter(|it| it.file != own.file && is_version(it, Some((&entry, own.hash))))
                 && view.sources.iter().any(|source| source.edit == own.file.0)
                 && !state.apart.contains_key(&view.file)
+                && let Some(apart) = state.apart.remove(&own.file)
             {
                 let seen = Some(state.name(&exact.token()));
-                state.apart.remove(&own.file);
-                state.apart.insert(view.file, Apart { place: Some(path.clone()), seen, ..Apart::default() });
-                updates.insert(path.clone(), Some(Tracked { file: view.file, ..*own }));
+                state.apart.insert(view.file, Apart { seen, ahead: Vec::new(), ..apart });
+                state.guessed.extend(self.state.guessed.contains(&own.file).then_some(view.file));
+                updates.insert(place.clone(), Some(Tracked { file: view.file, ..*own }));
             }
         }
         if updates.is_empty() { Ok(()) } else { self.commit(&updates, state) }
@@ -148,7 +182,7 @@ impl WorkingCopy {
         &self,
         exact: &Client,
         mut candidates: BTreeMap<FileId, Candidate>,
-        merging: &Merging,
+        to: &SyncTo,
         progress: Progress<'_>,
     ) -> Result<Vec<(Candidate, Verdict)>> {
         self.clear_staging()?;
@@ -159,14 +193,27 @@ impl WorkingCopy {
         while let Some(batch) = arriving.try_next().await? {
             let batch =
                 batch.into_iter().filter_map(|each| Some((candidates.remove(&each.file)?, each.content)));
-            verdicts.extend(self.stage(Some(exact), &staging, batch.collect(), merging).await?);
+            verdicts.extend(self.stage(Some(exact), &staging, batch.collect(), to).await?);
             progress(verdicts.len(), total);
         }
         self.bases.finish();
         let gone = Vec::from_iter(candidates.into_values()).into_par_iter();
-        let gone = gone.map(|mut each| self.judge_removal(&mut each, merging).map(|verdict| (each, verdict)));
+        let gone = gone.map(|mut each| self.judge_removal(&mut each, to).map(|verdict| (each, verdict)));
         verdicts.extend(gone.collect::<Result<Vec<_>>>()?);
         Ok(verdicts)
+    }
+
+    /// The parts of a partial clone of which it has seen nothing. It follows the path of a new file from the land on,
+    /// and if that was held, the tree may have had another file there all along.
+    fn unseen_scopes(&self) -> Result<Vec<RepoPath>> {
+        let mut unseen = Vec::new();
+        for scope in self.state.scopes.iter().filter(|scope| !scope.0.is_empty()) {
+            let mut files = Vec::from_iter(self.index.get([scope.clone()])?.into_values().map(|it| it.file));
+            self.index.for_each(scope, |_, _, tracked| files.push(tracked.file))?;
+            unseen
+                .extend(files.iter().all(|file| self.state.apart.contains_key(file)).then(|| scope.clone()));
+        }
+        Ok(unseen)
     }
 
     /// The files that may differ between the index and the cut.
@@ -181,6 +228,15 @@ impl WorkingCopy {
             entries.insert(each.file, each.after);
         }
         drop(changed);
+        for scope in self.unseen_scopes()? {
+            let mut listed = exact.list(scope, true);
+            while let Some(Listed { path, file }) = listed.try_next().await? {
+                if let Some((file, mode)) = file {
+                    places.entry(file).or_default();
+                    entries.insert(file, Some(Entry { path, mode }));
+                }
+            }
+        }
         places.extend(self.state.apart.iter().map(|(file, apart)| (*file, apart.place.clone())));
         let unknown = places.keys().filter(|file| !entries.contains_key(file));
         let reads =
@@ -212,8 +268,13 @@ impl WorkingCopy {
 }
 
 /// Moves `state` to the new cut. Until its step is taken, a file is on record as left alone.
-fn plan(state: &mut State, verdicts: Vec<(Candidate, Verdict)>, cut: Token) -> (Updates, Vec<Skipped>) {
-    let (mut updates, mut left) = (Updates::new(), Vec::new());
+fn plan(
+    state: &mut State,
+    verdicts: Vec<(Candidate, Verdict)>,
+    cut: Token,
+    left: &mut Vec<Skipped>,
+) -> Updates {
+    let mut updates = Updates::new();
     for (candidate, _) in &verdicts {
         state.set_apart(candidate.file, candidate.here.clone().map(|here| here.1));
     }
@@ -235,16 +296,18 @@ fn plan(state: &mut State, verdicts: Vec<(Candidate, Verdict)>, cut: Token) -> (
                     updates.extend(place.map(|place| (place, None)));
                 }
                 if let Some(Trouble::Marked(width)) = candidate.trouble {
-                    state.marked.entry(file).or_insert(width);
+                    state.marked.insert((file, width));
                 }
                 state.steps.push(*step);
             }
             Verdict::Leave(reason) | Verdict::Unfit(reason) => {
+                let ends = [place, candidate.moved_from.clone(), candidate.entry.clone().map(|it| it.path)];
+                state.missed.paths.extend(ends.into_iter().flatten());
                 let wanted =
                     candidate.entry.as_ref().filter(|_| reason == IN_THE_WAY).map(|it| it.path.clone());
                 left.push(Skipped { path: wanted.unwrap_or_else(|| candidate.path()), reason });
             }
         }
     }
-    (updates, left)
+    updates
 }

@@ -54,7 +54,8 @@ impl Together {
         };
         for (path, summary) in missed {
             if self.changes.insert(summary.id) {
-                let (operations, files) = exact.extent_of(summary.id).await?;
+                // A sync that goes back in time misses changes that its cut lacks.
+                let (operations, files) = exact.live().extent_of(summary.id).await?;
                 self.changes.extend(operations);
                 for verdict in files.iter().filter_map(|file| steps.remove(file)) {
                     *verdict = Verdict::Leave(format!("it was changed together with {path:?}, which stays"));

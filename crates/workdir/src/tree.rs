@@ -55,7 +55,7 @@ impl Tree {
         let root = fs::open(path, DIRECTORY, fs::Mode::empty()).map_err(failed("open", path.display()))?;
         let folds = fs::statat(&root, ".OGV", AtFlags::SYMLINK_NOFOLLOW).is_ok();
         let probe = stat(&root, b".ogv/lock").ok().flatten().as_ref().and_then(Local::of);
-        let loses_modes = probe.is_some_and(|lock| lock.mode == Mode::Executable);
+        let loses_modes = probe.is_some_and(|lock| lock.mode == Mode::Executable) && !keeps_modes(&root);
         Ok(Self { root, path: path.into(), loses_modes, spellings: folds.then(Mutex::default) })
     }
 
@@ -125,6 +125,11 @@ impl Tree {
 
     pub fn look(&self, path: &RepoPath) -> Result<Option<Local>> {
         Ok(self.find(path)?.map(|(_, local)| local))
+    }
+
+    /// Whether a file, a link or a directory is at `path`.
+    pub fn has(&self, path: &RepoPath) -> Result<bool> {
+        Ok(self.look(path)?.is_some() || self.directory(path, false)?.is_some())
     }
 
     /// The file's bytes or the link's target, and its stamp from before they are read.
@@ -218,6 +223,15 @@ impl Tree {
             }
         }
     }
+}
+
+/// Whether a new plain file in `.ogv` is not executable. The lock alone may be so because of a `chmod -R`.
+fn keeps_modes(root: &OwnedFd) -> bool {
+    let name = format!(".ogv/probe-{}", std::process::id());
+    let probe = fs::openat(root, &name, OFlags::CREATE | OFlags::CLOEXEC, fs::Mode::from_raw_mode(0o600));
+    let found = probe.and_then(fs::fstat).ok();
+    fs::unlinkat(root, &name, AtFlags::empty()).ok();
+    found.as_ref().and_then(Local::of).is_some_and(|probe| probe.mode == Mode::File)
 }
 
 /// What a disk such as NFS says to a rename with flags.

@@ -46,6 +46,10 @@ impl Withheld {
         paths.into_iter().for_each(|path| _ = self.0.entry(path).or_insert(why));
     }
 
+    pub fn remove_within(&mut self, scope: &RepoPath) {
+        self.0.retain(|path, _| !path.is_within(scope));
+    }
+
     /// The entry that `path` is or lies in.
     pub fn covering(&self, path: &RepoPath) -> Option<(RepoPath, Why)> {
         if self.0.is_empty() {
@@ -64,6 +68,7 @@ impl WorkingCopy {
 
     /// Call it before the rules or the paths change. `place` says where each untracked path will be.
     pub(crate) fn withhold_ignored(&mut self, place: impl Fn(&RepoPath) -> RepoPath) -> Result<()> {
+        self.follow_withheld()?;
         let ignored = self.scan(&Wanted::default())?.ignored;
         let mut withheld = self.state.withheld.clone();
         withheld.0.extend(self.state.withheld.0.iter().map(|(path, why)| (place(path), *why)));
@@ -84,13 +89,40 @@ impl WorkingCopy {
         untracked.filter(was_hidden).map(|(path, _)| path.clone()).collect()
     }
 
+    /// Once the directory of an entry is gone, withholds whatever is untracked and has that entry's name. Nothing
+    /// else need show where a plain `mv` has taken it.
+    pub(crate) fn follow_withheld(&mut self) -> Result<()> {
+        let mut lost = BTreeMap::new();
+        for (path, why) in self.state.withheld.0.clone() {
+            let (directory, name) = split(&path);
+            if self.tree.directory(&directory, false)?.is_none() {
+                lost.insert(name.to_vec(), why);
+            }
+        }
+        if lost.is_empty() {
+            return Ok(());
+        }
+        let Found { new, secrets, new_directories, .. } = self.scan(&Wanted::default())?;
+        let files = new.into_iter().chain(secrets).map(|(path, _)| path);
+        let mut withheld = self.state.withheld.clone();
+        for path in files.chain(new_directories.into_iter().map(|(path, _)| path)) {
+            if let Some(&why) = lost.get(split(&path).1) {
+                withheld.add([path], why);
+            }
+        }
+        self.keep_withheld(withheld)
+    }
+
     /// The new files that would still be hidden if no directory had moved, and no `.gitignore` had moved or gone.
     pub(crate) fn moved_from_hiding(&self, changes: &[Change]) -> Result<Vec<RepoPath>> {
         let departed =
             changes.iter().filter(|it| it.was.as_ref().is_some_and(|was| it.has_left(&was.entry.path)));
         let departed =
             BTreeMap::from_iter(departed.filter_map(|it| Some((&it.was.as_ref()?.entry.path, it))));
-        let new = Vec::from_iter(changes.iter().filter(|it| it.was.is_none()).map(Change::path));
+        let may_be_new = |it: &&Change| {
+            it.was.as_ref().is_none_or(|was| it.is_guess() && split(&was.place).1 != split(it.path()).1)
+        };
+        let new = Vec::from_iter(changes.iter().filter(may_be_new).map(Change::path));
         if new.is_empty() || departed.is_empty() {
             return Ok(Vec::new());
         }
@@ -149,6 +181,7 @@ impl WorkingCopy {
 
     /// Forgets the entries that hold nothing back, as their files are ignored, tracked or gone.
     pub(crate) fn trim_withheld(&mut self) -> Result<()> {
+        self.follow_withheld()?;
         let withheld = self.state.withheld.clone();
         if withheld.0.is_empty() {
             return Ok(());

@@ -1,6 +1,5 @@
-# Known issue: `sync --restored` drops an unconfirmed land, which is later doubled. Check `ogv conflicts --mine`. [wrong answer]
 # Input: a cluster dies while a working copy lands a change to two files, which is "not confirmed, and is kept". A backup is restored, and the copy runs `sync --restored URL`.
-# Happens: it saves the claim there, fails for good with "the token is from another cluster", and forgets the land. The nodes hold that change, with no rival. Landed again and kept, its lines are in the files twice.
+# Without the fix: it saves the claim there, fails for good with "the token is from another cluster", and forgets the land. The nodes hold that change, with no rival. Landed again and kept, its lines are in the files twice.
 # Right: the kept land is sent to the restored cluster and applies once, as it does if it changes one file.
 from oplab import *
 

@@ -1,6 +1,5 @@
-# Known issue: A copy cannot sync a file after `ogv mv` was taken back with a plain `mv`. Take it back with `ogv mv`. [broken promise]
 # Input: Bob runs `ogv mv a.txt b.txt`, and takes that back with a plain `mv`. Ada changes a.txt and c.txt.
-# Happens: `status` says "No changes" and `land` says "Nothing to land", yet each sync leaves both files, as he "deleted or moved" b.txt, and tells him to land that.
+# Without the fix: `status` says "No changes" and `land` says "Nothing to land", yet each sync leaves both files, as he "deleted or moved" b.txt, and tells him to land that.
 # Right: a copy with no changes gets the tree.
 . "$(dirname "$0")/../helpers/team.sh"
 

@@ -1,6 +1,5 @@
-# Known issue: Deleting a new file whose held change was just decided does not land. Sync after a decision. [lost work]
 # Input: Bob's change, with a new file, is held. Ada decides it with --all. Before he syncs, Bob deletes his new file, lands and syncs.
-# What happens: "Nothing to land", and the sync brings the file back.
+# Without the fix: "Nothing to land", and the sync brings the file back.
 # Right: the delete lands, or the land is refused and asks for `sync --merge`.
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

@@ -1,6 +1,5 @@
-# Known issue: An edit of a new file whose held change was just decided cannot be kept. Sync after a decision. [lost work]
 # Input: Bob's change, with a new file, is held. Ada decides it with --all. Before he syncs, Bob adds a line to his new file, lands and syncs.
-# What happens: the edit is held, with "another file has that path", and the sync takes the line off his disk. `decide` with --keep or
+# Without the fix: the edit is held, with "another file has that path", and the sync takes the line off his disk. `decide` with --keep or
 # --all says "Not decided" however often it is run, so the line can only be dropped.
 # Right: the line lands, or can be kept, or the land is refused and asks for `sync --merge`.
 set -u

@@ -1,6 +1,5 @@
-# Known issue: After a land with a new text file of over 6 MiB, a later delete can take the wrong file. Land such a file by itself. [lost work]
 # Input: a working copy lands four new files, of which the first is text of 6.5 MB. Then `rm b.txt`, `ogv land` and `ogv sync`.
-# Happens: the land says "Landed" and deletes c.txt, and sync removes it from the disk. b.txt stays. The copy has the two files' ids swapped.
+# Without the fix: the land says "Landed" and deletes c.txt, and sync removes it from the disk. b.txt stays. The copy has the two files' ids swapped.
 # Right: b.txt is deleted, and c.txt stays. With a first file of 6.0 MB, which is not cut in two, that is what happens.
 from stress import *
 

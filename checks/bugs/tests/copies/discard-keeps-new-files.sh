@@ -1,6 +1,5 @@
-# Known issue: After `sync --merge`, `sync --discard DIR` deletes a new file that was taken for a move. Name files, not directories. [lost work]
 # Input: Bob deletes src/old.py, and writes a new src/new.py, which shares only the licence header. He runs `sync --merge`, which brings nothing. To get old.py back, he runs `sync --discard src`.
-# Happens: new.py, which was never landed or moved, is deleted for good. Without that `sync --merge`, the same discard keeps it.
+# Without the fix: new.py, which was never landed or moved, is deleted for good. Without that `sync --merge`, the same discard keeps it.
 # Right: a discard throws away only changes to tracked files.
 . "$(dirname "$0")/../helpers/team.sh"
 

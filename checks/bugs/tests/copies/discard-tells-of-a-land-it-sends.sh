@@ -1,6 +1,5 @@
-# Known issue: `sync --discard` sends an interrupted land, and says "Already up to date". Check `ogv log`, and undo it. [wrong answer]
 # Input: Bob's `land` is stopped after it has signed and before it has sent. He runs `ogv sync --discard a.txt` to be rid of the edit. It needs strace.
-# What happens: that command sends the land, and says nothing of it: it prints "Already up to date", and in JSON `"resent": null`.
+# Without the fix: that command sends the land, and says nothing of it: it prints "Already up to date", and in JSON `"resent": null`.
 # The edit is now in everyone's tree, and still in his file.
 # Right: the command reports the land that it has sent, as a plain `sync` does, or does not send it.
 set -u

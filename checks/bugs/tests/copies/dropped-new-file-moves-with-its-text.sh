@@ -1,6 +1,5 @@
-# Known issue: Moving a new file whose held change was dropped gives an empty file. Copy its text before you sync. [lost work]
 # Input: Bob's change, with a new file, is held, and Ada drops it. Bob still wants the file: he moves it to a better name, lands, syncs and keeps it.
-# What happens: the land holds only a name, with no lines. The sync removes the file from his disk, and `decide --keep` says "Landed" and gives an empty file.
+# Without the fix: the land holds only a name, with no lines. The sync removes the file from his disk, and `decide --keep` says "Landed" and gives an empty file.
 # Right: his three lines are in the tree or on his disk.
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

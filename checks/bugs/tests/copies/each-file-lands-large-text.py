@@ -1,6 +1,5 @@
-# Known issue: `land --each-file` of over 16 MiB of text can stop a copy for good. Land less at a time. [crash or hang]
 # Input: `ogv land --each-file` of twenty new files of 900 KB, and after them one text file of 6.5 MB.
-# Happens: it ends with "not confirmed: ... has 19 parents that are not here". So does every later `land`, `sync` and `sync --discard`, for good.
+# Without the fix: it ends with "not confirmed: ... has 19 parents that are not here". So does every later `land`, `sync` and `sync --discard`, for good.
 # Right: the files land, or the land is refused and forgotten. With a last file of 6.0 MB they land.
 from stress import *
 

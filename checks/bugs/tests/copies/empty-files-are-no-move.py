@@ -1,6 +1,5 @@
-# Known issue: An empty file is taken for the move of an unrelated empty file, and edits follow it. Land the delete by itself. [wrong answer]
 """Ann removes one directory and makes an unrelated one. Each has an empty `mod.rs`, and nothing else is alike. Bob writes in the old `mod.rs`.
-Got: Bob's line lands in the new directory, with no conflict. Right: a conflict between the delete and the edit, as in Git. Empty files are no evidence of a move."""
+Without the fix: Bob's line lands in the new directory, with no conflict. Right: a conflict between the delete and the edit, as in Git. Empty files are no evidence of a move."""
 
 from office import *
 

@@ -1,7 +1,6 @@
-# Known issue: Landing half of a held change withdraws all of it. Merge every `.yours` file before you land. [broken promise]
 # Input: Bob's change to a.txt and to the binary logo.bin is held, as Ada has changed the binary. He runs `sync --merge`, which sets his
 # binary aside as logo.bin.yours, and lands without having merged or discarded it.
-# What happens: a.txt lands alone, and the whole held change is withdrawn. His binary is then in no conflict, only in the `.yours` file.
+# Without the fix: a.txt lands alone, and the whole held change is withdrawn. His binary is then in no conflict, only in the `.yours` file.
 # Right: "a land that replaces a held change must have all of its files, apart from those that you have discarded", so it is refused.
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

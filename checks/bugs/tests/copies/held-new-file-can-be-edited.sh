@@ -1,6 +1,5 @@
-# Known issue: Editing a held new file and landing again withdraws its creation. Decide its conflict first. [lost work]
 # Input: Ada and Bob each create notes.md, and Bob's is held. He adds a line and lands, twice. Then he keeps his side.
-# What happens: the second land withdraws the file's creation. The third land, and `sync --merge`, fail with `corrupt`, "a file of this
+# Without the fix: the second land withdraws the file's creation. The third land, and `sync --merge`, fail with `corrupt`, "a file of this
 # copy has no known version". `decide` with --keep, --all or --file says "Not decided" however often it is run: only --drop works.
 # Right: each land is held, and keeping Bob's side gives his five lines.
 set -u

@@ -1,6 +1,5 @@
-# Known issue: Moving a held new file and landing again loses its text. Decide its conflict first. [lost work]
 # Input: Ada and Bob each create notes.md, and Bob's is held. He moves his to bob-notes.md, lands and syncs. If that is held too, he keeps it.
-# What happens: the second land withdraws the file's creation and sends only the move. The conflict has none of his lines, the sync
+# Without the fix: the second land withdraws the file's creation and sends only the move. The conflict has none of his lines, the sync
 # removes his file from the disk, and `decide --keep` says "Landed" and gives an empty bob-notes.md.
 # Right: bob-notes.md has his three lines.
 set -u

@@ -1,7 +1,6 @@
-# Known issue: After `sync --discard` of an unchanged file, a land can say "Landed" and drop a deletion. Discard only changed files. [lost work]
 # Input: `ogv sync --discard a.txt`, where a.txt has no change, brings Ada's new line DEBUG into b.txt. Bob removes that line, changes
 # another, lands and syncs.
-# What happens: the land says "Landed", but is made against b.txt as it was before the sync. DEBUG stays in the tree, and the next
+# Without the fix: the land says "Landed", but is made against b.txt as it was before the sync. DEBUG stays in the tree, and the next
 # sync puts it back on Bob's disk. His deletion is in no operation and no conflict.
 # Right: the tree has what Bob landed.
 set -u

@@ -1,6 +1,5 @@
-# Known issue: After `sync --discard` of an unchanged file, conflict markers can land. Discard only changed files. [lost work]
 # Input: `ogv sync --discard .` in a clean, current copy. Later, `ogv sync --merge` writes markers into a file, and Bob lands at once.
-# What happens: the land is accepted, and the markers are saved for good.
+# Without the fix: the land is accepted, and the markers are saved for good.
 # Right: `land` refuses that file until they are gone.
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

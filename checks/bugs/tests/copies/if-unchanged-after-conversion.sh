@@ -1,8 +1,7 @@
-# Known issue: `--if-unchanged` can land an untested tree in a copy that version 0.1 left behind. Sync after the upgrade. [wrong answer]
 # Needs version 0.1.
 # Input: a sync of version 0.1 left a.txt as it was, because of a clash. Bob takes his edit back, the cluster is upgraded, and with
 # version 0.2 he lands an edit of b.txt with `--if-unchanged`. It needs $OGV_OLD.
-# What happens: "Landed", though his copy never had Ada's change to a.txt.
+# Without the fix: "Landed", though his copy never had Ada's change to a.txt.
 # Right: exit status 1, as in a copy that version 0.2 synced.
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

@@ -1,7 +1,6 @@
-# Known issue: `--if-unchanged` can land an untested tree after a sync was killed. Finish the sync before you test. [wrong answer]
 # Input: a sync that brings Ada's change to a.txt is killed just before it replaces that file. Bob edits a.txt elsewhere, tests, and runs
 # `land --if-unchanged`. (A sync that cannot write one file, and says "left as it is", has the same effect.) It needs strace.
-# What happens: "Landed", though his copy never had Ada's line. The tree is not what he tested.
+# Without the fix: "Landed", though his copy never had Ada's line. The tree is not what he tested.
 # Right: exit status 1, or a tree that equals his files.
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

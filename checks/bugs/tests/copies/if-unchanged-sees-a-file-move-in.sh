@@ -1,6 +1,5 @@
-# Known issue: `--if-unchanged=DIR` misses a file that moved into DIR and that your sync left behind. Resolve that file first. [wrong answer]
 # Input: Ada moves src/a.txt to lib/ and edits it. Bob's sync leaves that file, as he has edited the same line. He tests lib, and lands it with `--if-unchanged=lib`.
-# Happens: "Landed", though lib in the tree has a file that his copy never had there.
+# Without the fix: "Landed", though lib in the tree has a file that his copy never had there.
 # Right: the land is refused, and lists lib/a.txt.
 . "$(dirname "$0")/../helpers/team.sh"
 

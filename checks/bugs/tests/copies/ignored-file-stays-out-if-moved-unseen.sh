@@ -1,6 +1,5 @@
-# Known issue: An ignored file lands if it was moved before any `ogv` command saw it. Check `ogv status` before you land. [security]
 # Input: `.gitignore` has `/config/local.yml`. Ada writes a password there, moves the file aside with a plain `mv`, edits another file and runs `ogv land`.
-# Happens: the password lands, for good. With any ogv command between the write and the `mv`, the same file is withheld.
+# Without the fix: the password lands, for good. With any ogv command between the write and the `mv`, the same file is withheld.
 # Right: "Ignored files and secrets are not landed unless named", whatever ran in between. CONTROL=1 runs `ogv status` before the `mv`.
 . "$(dirname "$0")/../helpers/team.sh"
 up; people ada; cd "$T/ada"; mkdir config

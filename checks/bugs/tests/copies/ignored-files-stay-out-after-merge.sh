@@ -1,6 +1,5 @@
-# Known issue: Ignored files land after `sync --merge` has set your own `.gitignore` aside. Merge that file before you land. [security]
 # Input: Bob has a new .gitignore, which hides his settings.local. Ada lands a .gitignore too, so he runs `sync --merge`, which sets his aside. He lands an edit.
-# Happens: settings.local lands, and history keeps it for good.
+# Without the fix: settings.local lands, and history keeps it for good.
 # Right: a file that a sync has parted from its rule is withheld.
 . "$(dirname "$0")/../helpers/team.sh"
 

@@ -1,7 +1,6 @@
-# Known issue: If a land on top of your held change is killed, the held lines are in no conflict. Land again from the same copy. [lost work]
 """A working copy's change to two files is held. Its author edits on and lands again, and that `ogv land` is killed.
 
-What happens: the land first settles the held change, in an operation of its own, and only then sends the change that
+Without the fix: the land first settles the held change, in an operation of its own, and only then sends the change that
 replaces it. Killed between the two, it leaves work that was acknowledged neither in the tree nor in any conflict.
 What is right: at every cut, the held line is in the tree or in an open conflict.
 """

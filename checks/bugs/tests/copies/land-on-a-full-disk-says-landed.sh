@@ -1,6 +1,5 @@
-# Known issue: On a full local disk, a land can fail although it has landed. Check `ogv log`. [wrong answer]
 # Input: the local disk has room for a land's signed bytes, but none for the index that is written after the land is saved. It needs strace.
-# Happens: the land exits with 1 and a final error that names only the disk. The change is in everyone's tree.
+# Without the fix: the land exits with 1 and a final error that names only the disk. The change is in everyone's tree.
 # Right: it says that the change has landed, or exits with 75.
 . "$(dirname "$0")/../helpers/team.sh"
 

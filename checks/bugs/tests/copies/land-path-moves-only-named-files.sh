@@ -1,6 +1,5 @@
-# Known issue: After a plain `mv`, `land PATH` can move files that you did not name. Use `ogv mv`. [wrong answer]
 # Input: Bob splits src: a.txt goes to lib, b.txt goes to tools, and c.txt is deleted. He lands only the first part, with `ogv land lib`.
-# Happens: b.txt and c.txt are moved to lib as well, "as they were added meanwhile". The tree has paths that nobody made, and the rest of his work is then held against his own land.
+# Without the fix: b.txt and c.txt are moved to lib as well, "as they were added meanwhile". The tree has paths that nobody made, and the rest of his work is then held against his own land.
 # Right: only a.txt moves, and the second land gives the tree that he has.
 . "$(dirname "$0")/../helpers/team.sh"
 

@@ -1,6 +1,5 @@
-# Known issue: Conflict markers can land after a plain `mv` of their file. Use `ogv mv`. [broken promise]
 # Input: `sync --merge` writes markers into a short file. Bob moves it with a plain `mv`, and lands.
-# Happens: "Landed", and the tree has conflict markers. They made the file less than half like its old self, so it counts as new.
+# Without the fix: "Landed", and the tree has conflict markers. They made the file less than half like its old self, so it counts as new.
 # Right: `land` refuses that file until they are gone.
 . "$(dirname "$0")/../helpers/team.sh"
 

@@ -1,6 +1,5 @@
-# Known issue: `sync --merge` never brings a link whose path holds your ignored files. Remove them. [broken promise]
 # Input: Ada moves the directory pkg to lib, and leaves a link at pkg. Bob has no changes, only an ignored pkg/cache.pyc. He runs `sync --merge`.
-# Happens: it brings nothing of that change, however often it is run, exits with 0, and does not name the file that is in the way.
+# Without the fix: it brings nothing of that change, however often it is run, exits with 0, and does not name the file that is in the way.
 # Right: `sync --merge` "brings everything", and keeps what is his beside the tree's.
 . "$(dirname "$0")/../helpers/team.sh"
 

@@ -1,6 +1,5 @@
-# Known issue: `sync --merge` never brings a file whose path your own move takes. Move yours elsewhere. [broken promise]
 # Input: Bob moves a.txt to notes.md and edits it. Ada lands a new notes.md together with a change to b.txt. Bob runs `sync --merge`.
-# What happens: it brings neither file, however often it is run, and exits with 0.
+# Without the fix: it brings neither file, however often it is run, and exits with 0.
 # Right: `sync --merge` "brings everything", and keeps Bob's file beside the tree's.
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

@@ -1,7 +1,6 @@
-# Known issue: `sync --merge` doubles lines if someone decides your conflict with `--all` meanwhile. Read the file before you land. [wrong answer]
 # Input: Bob's edit is held. He runs `sync --merge` and keeps both sides, his first. Meanwhile Ada decides the conflict with --all, which puts
 # his second. His land is refused, so he runs `sync --merge` and lands, as it tells him to.
-# What happens: that sync reports a clean merge, and his line is then in the file twice.
+# Without the fix: that sync reports a clean merge, and his line is then in the file twice.
 # Right: it is there once, or the sync marks a clash.
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

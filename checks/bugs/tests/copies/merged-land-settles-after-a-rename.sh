@@ -1,6 +1,5 @@
-# Known issue: After `sync --merge` of a renamed file, your held edit stays open, and keeping it doubles a line. Drop it. [wrong answer]
 # Input: Ada changes a line and renames the file. Bob's edit of that line is held. He runs `sync --merge`, keeps both lines, and lands.
-# What happens: the land does not take the place of the held one. Its conflict stays open, and `decide --all` there doubles his line.
+# Without the fix: the land does not take the place of the held one. Its conflict stays open, and `decide --all` there doubles his line.
 # Right: the land closes the conflict, and BOB is in the file once.
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

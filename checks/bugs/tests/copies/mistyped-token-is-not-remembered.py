@@ -1,6 +1,5 @@
-# Known issue: One mistyped `--after` token stops a working copy for good. Clone again. [broken promise]
 # Input: in a working copy, one `ogv cat a.txt --after TOKEN` whose token has a wrong last letter. It fails, as it should.
-# Happens: the token that no node ever confirmed is written to .ogv/token. Every later sync, land and log waits out its timeout, and says "try again".
+# Without the fix: the token that no node ever confirmed is written to .ogv/token. Every later sync, land and log waits out its timeout, and says "try again".
 # Right: the next command works. CONTROL=1 gives the token as it was.
 from single import *
 

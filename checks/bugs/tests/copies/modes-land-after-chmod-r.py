@@ -1,6 +1,5 @@
-# Known issue: After `chmod -R 755 .`, a copy ignores changes of mode. Run `chmod -x .ogv/lock`. [wrong answer]
 # Input: `chmod -R 755 .` (or `chmod -R +x`, `a+rwx`) in a working copy. Later a new script is made executable, and another is made plain, and both are landed.
-# Happens: .ogv/lock is executable, which is taken for a disk with no modes, for good. "Landed", but the script lands as a plain file, and no chmod is ever seen.
+# Without the fix: .ogv/lock is executable, which is taken for a disk with no modes, for good. "Landed", but the script lands as a plain file, and no chmod is ever seen.
 # Right: the modes land as the disk has them. CONTROL=1 leaves .ogv out of the chmod.
 from single import *
 

@@ -1,6 +1,5 @@
-# Known issue: A plain `mv` with an edit of a large text file loses its authors. Use `ogv mv`. [wrong answer]
 # Input: Bob moves a text file of 6 MB with a plain `mv`, and changes one of its 200,000 lines. Ada has not synced, and edits another line.
-# Happens: it lands as a delete and a new file. Bob becomes the author of every line, and Ada's edit is held: "someone else deleted it".
+# Without the fix: it lands as a delete and a new file. Bob becomes the author of every line, and Ada's edit is held: "someone else deleted it".
 # Right: a plain `mv` is seen "if at least half of the file is unchanged", and text of up to 64 MiB keeps its authors.
 . "$(dirname "$0")/../helpers/team.sh"
 

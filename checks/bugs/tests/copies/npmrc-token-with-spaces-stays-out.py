@@ -1,6 +1,5 @@
-# Known issue: An `.npmrc` lands if its token has spaces around the `=`. Put it in `.gitignore`. [security]
 # Input: a new .npmrc has `//registry.example/:_authToken = abc123`. npm reads INI, which allows the spaces.
-# Happens: `land` takes it, and history keeps it for good.
+# Without the fix: `land` takes it, and history keeps it for good.
 # Right: working-copies.md: "an .npmrc with a token" is skipped unless named. CONTROL=1 leaves the spaces out.
 from single import *
 

@@ -1,6 +1,5 @@
-# Known issue: A partial clone never gets an existing file that you wrote outside its paths. Clone again with that path. [broken promise]
 # Input: a clone has --only src. Bob writes docs/notes.md, which the tree had before he cloned, and his land is held. As the hint says, he runs `sync --merge`.
-# Happens: "Already up to date". The tree's file never arrives, so there is nothing to merge with, and each further land is held again.
+# Without the fix: "Already up to date". The tree's file never arrives, so there is nothing to merge with, and each further land is held again.
 # Right: the clone follows that path now, so the sync brings the tree's file, and keeps his beside it.
 . "$(dirname "$0")/../helpers/team.sh"
 

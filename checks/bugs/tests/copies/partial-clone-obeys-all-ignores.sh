@@ -1,6 +1,5 @@
-# Known issue: A partial clone lands ignored files outside the paths that it follows. Name the paths to land. [security]
 # Input: the tree has out/.gitignore, which hides all of out/. A clone has --only src. Its build writes out/build.log, and an edit of src is landed.
-# Happens: out/build.log lands too, and history keeps it for good.
+# Without the fix: out/build.log lands too, and history keeps it for good.
 # Right: it is left out, as in a full clone, and as in Git's sparse checkout.
 . "$(dirname "$0")/../helpers/team.sh"
 

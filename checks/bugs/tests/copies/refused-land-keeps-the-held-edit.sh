@@ -1,7 +1,6 @@
-# Known issue: A refused land on top of your held edit has already withdrawn that edit. Check your deletions after the next land. [lost work]
 # Input: Bob's key may write only src. His edit, which deletes the line a1 and rewrites a5, is held. He rewords his line and lands again,
 # but a stray file outside src makes the nodes refuse that. He removes the stray file, runs `sync --merge`, and keeps his side.
-# What happens: the refused land has already withdrawn the held edit, so its conflict is closed, although "a refusal saves nothing". The
+# Without the fix: the refused land has already withdrawn the held edit, so its conflict is closed, although "a refusal saves nothing". The
 # copy still counts that edit as landed, so his deletion of a1 is silently gone: the sync brings a1 back.
 # Right: a1 stays deleted.
 set -u

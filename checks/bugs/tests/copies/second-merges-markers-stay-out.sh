@@ -1,7 +1,6 @@
-# Known issue: The markers of a second `sync --merge` in one file can land. Resolve the first before you merge again. [broken promise]
 # Input: `sync --merge` marks one clash in a file. Before Bob merges it, a second `sync --merge` marks another, with wider markers. He
 # resolves the first, overlooks the second, and lands.
-# What happens: "Landed", and the tree has conflict markers.
+# Without the fix: "Landed", and the tree has conflict markers.
 # Right: `land` refuses that file until they are gone.
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

@@ -1,6 +1,5 @@
-# Known issue: A secret lands if you delete the template that it was copied from. Put the secret in `.gitignore`. [security]
 # Input: the tree has a template, example/.env. Bob has copied it to .env and filled in a password, and lands skip that as a secret. Later he deletes the example directory, and lands.
-# Happens: his .env is taken for the template's new place, and lands with the password. The land prints only "Landed".
+# Without the fix: his .env is taken for the template's new place, and lands with the password. The land prints only "Landed".
 # Right: a secret is not landed unless it is named.
 . "$(dirname "$0")/../helpers/team.sh"
 

@@ -1,6 +1,5 @@
-# Known issue: After a plain `mv` of a directory, a sync brings back a file that someone deleted. Use `ogv mv`. [wrong answer]
 # Input: Bob moves src to lib with a plain `mv`, and `status` shows the renames. Ada deletes src/old.txt. Bob syncs and lands.
-# Happens: the sync says "Already up to date", and turns his rename into a new file. The land brings Ada's deleted file back as lib/old.txt, with no conflict, and with Bob as the author of every line.
+# Without the fix: the sync says "Already up to date", and turns his rename into a new file. The land brings Ada's deleted file back as lib/old.txt, with no conflict, and with Bob as the author of every line.
 # Right: the sync leaves the file and says so, as it does after `ogv mv`, or the land is held.
 . "$(dirname "$0")/../helpers/team.sh"
 

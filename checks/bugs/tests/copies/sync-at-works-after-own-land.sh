@@ -1,6 +1,5 @@
-# Known issue: `sync --at` fails if you have edited a file that you landed after that cut. Land the edit first. [broken promise]
 # Input: Bob lands a new file, edits it further, and runs `ogv sync --at` a tag from before that land. The land had changed another file too.
-# What happens: "error: there is no operation …", with the id of his own land.
+# Without the fix: "error: there is no operation …", with the id of his own land.
 # Right: the sync leaves the edited file and says so, as for any file that is gone at that cut.
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

@@ -1,6 +1,5 @@
-# Known issue: If a read times out, a sync hides that it took held work out of your files. Check `ogv conflicts --mine`. [wrong answer, race]
 # Input: Bob's land is held. He runs `ogv sync` over a slow link, and the node is frozen for one timeout just as sync asks what is held. (Copies of his directory start one after another, so that one of them meets the freeze there.)
-# Happens: that sync exits 0 and replaces his version of the file, with `"held": []` and without the hint that his work is now only in its conflict.
+# Without the fix: that sync exits 0 and replaces his version of the file, with `"held": []` and without the hint that his work is now only in its conflict.
 # Right: a sync that succeeds names the file under `held`; or it fails with 75. CONTROL=1 freezes nothing.
 . "$(dirname "$0")/../helpers/team.sh"
 need command -v strace
@@ -17,7 +16,8 @@ done
 wait
 replaced=0 silent=0
 for n in $COPIES; do
-    grep -q BOB "$T/copy$n/f" && continue
+    # One that has failed must have left the file, and must say so when it is run again.
+    if grep -q BOB "$T/copy$n/f"; then (cd "$T/copy$n"; ogv sync --json >"$T/said$n" 2>&1); fi
     replaced=$((replaced + 1))
     grep -q '"held":\["f"\]' "$T/said$n" || { silent=$((silent + 1)); cat "$T/said$n"; }
 done

@@ -1,6 +1,5 @@
-# Known issue: `.ogv/token` can be newer than the files, so CI can tag an untested tree. Read it right after the clone. [wrong answer]
 # Input: the recipe "CI with no Git": clone, test, and `ogv tag green --at "$(cat .ogv/token)"`. The build runs `ogv log -1` for its version, and Ada lands a broken line meanwhile.
-# Happens: the tag, which never moves, names a tree with Ada's line, which the build never had.
+# Without the fix: the tag, which never moves, names a tree with Ada's line, which the build never had.
 # Right: the tag names the tree that was tested.
 . "$(dirname "$0")/../helpers/team.sh"
 

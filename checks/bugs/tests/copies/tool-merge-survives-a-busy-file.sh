@@ -1,6 +1,5 @@
-# Known issue: `sync --tool` drops your merge if another file of that change is open for writing. Close such files first. [lost work]
 # Input: Ada changes a.txt and data.txt together. Bob's a.txt clashes, and a program of his has data.txt open for writing. In `sync --tool` he merges a.txt by hand, and saves it.
-# Happens: only then does the sync see that data.txt must stay, and a.txt with it. It deletes his merge, and exits with 0.
+# Without the fix: only then does the sync see that data.txt must stay, and a.txt with it. It deletes his merge, and exits with 0.
 # Right: the tool is not run for a file that must stay, or its result is kept.
 . "$(dirname "$0")/../helpers/team.sh"
 

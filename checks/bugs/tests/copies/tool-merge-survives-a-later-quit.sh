@@ -1,6 +1,5 @@
-# Known issue: Quitting the tool of `sync --tool` without saving deletes the merges that you had finished. Use `sync --merge`. [lost work]
 # Input: two files clash. In `sync --tool`, Bob merges the first by hand and saves it. At the second he quits the tool without saving, so it exits with 0 and writes nothing.
-# Happens: the sync fails, and his merge of the first file is deleted. It is in no file, and not in .ogv.
+# Without the fix: the sync fails, and his merge of the first file is deleted. It is in no file, and not in .ogv.
 # Right: the merge that he saved is kept, and the second file gets markers, as when a tool gives up.
 . "$(dirname "$0")/../helpers/team.sh"
 

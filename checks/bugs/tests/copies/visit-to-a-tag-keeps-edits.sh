@@ -1,6 +1,5 @@
-# Known issue: `sync --at TAG` and back loses unlanded edits that equal the tag's state. Land first, or use another clone. [lost work]
 # Input: Bob has unlanded work: he has put one line back to what it was at the tag v1, rewritten another, and deleted a file that is newer than v1. He runs `sync --at v1`, and then `sync`.
-# Happens: both say "Merged your changes", and only the rewritten line is left. The other edit and the delete are gone, with no word.
+# Without the fix: both say "Merged your changes", and only the rewritten line is left. The other edit and the delete are gone, with no word.
 # Right: his files are as before he left, or the first sync leaves those files and says so.
 . "$(dirname "$0")/../helpers/team.sh"
 

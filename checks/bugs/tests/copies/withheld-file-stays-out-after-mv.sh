@@ -1,6 +1,5 @@
-# Known issue: A withheld file, perhaps a secret, lands after a plain `mv` of its directory. Use `ogv mv`. [security]
 # Input: /app/settings.local is ignored. `ogv mv app shop` parts it from its rule, so it is withheld, and lands skip it. Then a plain `mv shop store`.
-# What happens: the next land puts store/settings.local into history for good. The same happens to a `.yours` file.
+# Without the fix: the next land puts store/settings.local into history for good. The same happens to a `.yours` file.
 # Right: it stays withheld "until you ignore it again, remove it, or name it in a land".
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

@@ -1,6 +1,5 @@
-# Known issue: A killed `sync --merge` leaves a truncated `.yours` file. Delete that, and merge again. [broken promise]
 # Input: `sync --merge` is killed, or finds the disk full, while it copies Bob's binary to NAME.yours. Here a limit on file sizes stops it.
-# What happens: a truncated logo.bin.yours stays, and `status` calls it "your version". The next sync puts the real one in logo.bin.yours-2.
+# Without the fix: a truncated logo.bin.yours stays, and `status` calls it "your version". The next sync puts the real one in logo.bin.yours-2.
 # Right: "every file is whole".
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

@@ -65,7 +65,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         dry_run: args.dry_run,
         if_unchanged: read.as_deref(),
     };
-    let Landing { resent, landed, added, skipped, missed, is_refused } =
+    let Landing { resent, landed, apart, added, skipped, missed, is_refused } =
         copy.land(&client, &how, &follow(&progress("Landing"))).await?;
     warn_skipped("skipped", &skipped);
     if is_refused && missed.is_empty() {
@@ -79,7 +79,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if !added.is_empty() && !cx.json {
         hint(format!("new in the repository: {}", named(&added)));
     }
-    let Some(landed) = joined(resent, landed) else {
+    let Some(landed) = joined(resent, landed.map(|landed| apart.into_iter().fold(landed, with_apart))) else {
         let nothing =
             json!({"op": null, "token": client.token().to_string(), "conflicts": [], "held": false});
         return cx.print(&nothing, |out| Ok(writeln!(out, "Nothing to land")?));
@@ -109,7 +109,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 
 /// An earlier land that has only now been confirmed is reported with this one.
 fn joined(earlier: Option<Landed>, landed: Option<Landed>) -> Option<Landed> {
-    let (earlier, mut landed) = match (earlier, landed) {
+    let (earlier, landed) = match (earlier, landed) {
         (Some(earlier), Some(landed)) => (earlier, landed),
         (earlier, landed) => return earlier.or(landed),
     };
@@ -118,12 +118,24 @@ fn joined(earlier: Option<Landed>, landed: Option<Landed>) -> Option<Landed> {
         earlier.op.short(),
         if earlier.held { ", and is held" } else { "" }
     ));
-    landed.conflicts.extend(earlier.conflicts);
+    Some(with_files_of(landed, earlier))
+}
+
+fn with_apart(landed: Landed, apart: Landed) -> Landed {
+    let paths = Vec::from_iter(apart.files.iter().map(|file| file.path.clone()));
+    hint(format!("{} needed a land of its own, {}", named(&paths), apart.op.short()));
+    let mut token = apart.token.clone();
+    token.packs.join(&landed.token.packs);
+    with_files_of(Landed { held: landed.held || apart.held, token, ..landed }, apart)
+}
+
+fn with_files_of(mut landed: Landed, other: Landed) -> Landed {
+    landed.conflicts.extend(other.conflicts);
     landed.conflicts.sort();
     landed.conflicts.dedup();
-    landed.files.extend(earlier.files);
-    landed.met.extend(earlier.met);
-    Some(landed)
+    landed.files.extend(other.files);
+    landed.met.extend(other.met);
+    landed
 }
 
 fn named(paths: &[RepoPath]) -> String {

@@ -66,7 +66,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         asked = pairing.await.and(asked);
     }
     let changes = copy.choose(survey)?;
-    let unmerged = copy.unmerged(&changes.files)?;
+    let unmerged = copy.unmerged(&changes)?;
     drop(copy);
 
     let nothing = Fates::default();

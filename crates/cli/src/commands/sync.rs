@@ -50,7 +50,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let discard = cx.paths(&args.discard)?;
     let mut copy = cx.working_copy().await?;
     copy.check_known(&discard)?;
-    let mut discarded = Synced::default();
+    let (mut sent_first, mut discarded) = (None, Synced::default());
     let client = match &args.restored {
         Some(url) => {
             let client = cx.connect_to(url).await?;
@@ -62,7 +62,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         None => reach(cx).await?,
     };
     if !discard.is_empty() {
-        discarded = copy.discard(client.as_ref().ok(), &discard).await?;
+        (sent_first, discarded) = copy.discard(client.as_ref().ok(), &discard).await?;
+    }
+    if let Some(landed) = &sent_first {
+        let op = landed.op.short();
+        warn(&format!(
+            "land {op} had been signed, so it is saved and not discarded; `ogv undo {op}` takes it back"
+        ));
     }
     let client = match client {
         Ok(client) => client,
@@ -78,7 +84,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     synced.updated += discarded.updated;
     discarded.left.retain(|left| synced.left.iter().all(|other| other.path != left.path));
     synced.left.extend(discarded.left);
-    report(cx, &copy, synced, resent, false)
+    report(cx, &copy, synced, sent_first.or(resent), false)
 }
 
 /// The inner error says why the cluster is out of reach.

@@ -105,12 +105,12 @@ impl Index {
     ) -> Result<Self> {
         let mut batch = Batch::first();
         let top = rewrite(None, &changes_of(files), &mut batch)?;
-        let roots = Roots { top, state: batch.add(&codec::encode(state)) };
+        let roots = Roots { top, state: batch.add(&state.encode()) };
         Records::create(file, batch, roots, ready).map(Self)
     }
 
     pub fn state(&self) -> Result<State> {
-        codec::decode(&self.0.read(self.0.roots().state)?)
+        State::decode(&self.0.read(self.0.roots().state)?)
     }
 
     /// The record of the working copy's own directory.
@@ -183,7 +183,7 @@ impl Index {
 
     /// Applies both changes or neither, durably.
     pub fn commit(&mut self, updates: &Updates, state: &State) -> Result<()> {
-        self.write(&changes_of(updates), Some(codec::encode(state)))
+        self.write(&changes_of(updates), Some(state.encode()))
     }
 
     fn write(&mut self, changes: &Visits<Change>, state: Option<Vec<u8>>) -> Result<()> {

@@ -10,7 +10,7 @@ use std::fs::{self, File};
 use std::io::Read;
 
 use ogv_core::api::Submission;
-use ogv_core::{Hash, OpId, RepoPath, Result};
+use ogv_core::{Hash, OpId, RepoPath, Result, Token};
 use ogv_edit::Sealed;
 
 use crate::Home;
@@ -41,10 +41,14 @@ pub fn migrate(home: &Home) -> Result<()> {
     let withheld: BTreeSet<RepoPath> =
         home.read(WITHHELD)?.as_deref().map(unseal).transpose()?.unwrap_or_default();
     state.withheld.add(withheld, Why::WasIgnored);
+    // Format 1 did not say which files a sync had left, so all that is newer than the oldest one may have been missed.
+    let oldest =
+        state.tokens.values().fold(state.token.packs.clone(), |oldest, seen| oldest.meet(&seen.packs));
+    state.missed.up_to = Some(Token { packs: oldest, ..state.token.clone() });
     if let Some(pending) = home.read(PENDING)? {
         let (op, stages, outcomes, drafted_at): (OpId, Vec<Vec<Submission>>, _, _) = unseal(&pending)?;
         let parcel = Sealed::of_submissions(op, &stages)?.into();
-        Pending::new(&[None, Some(parcel)], outcomes, drafted_at).keep(home)?;
+        Pending::new(Some(&parcel), outcomes, drafted_at).keep(home)?;
     }
     // From here on the earlier release says to upgrade, rather than that the index is damaged.
     home.save()?;

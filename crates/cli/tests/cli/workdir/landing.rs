@@ -126,7 +126,7 @@ fn a_second_attempt_that_keeps_no_held_line_replaces_the_first() {
 }
 
 #[test]
-fn no_cut_holds_both_attempts_at_an_edit() {
+fn every_cut_holds_exactly_one_attempt_at_an_edit() {
     let (cluster, ann, bob) = story(&[("f", "log")]);
     ann.put("f", "log x").land();
     bob.put("f", "log y").land();
@@ -140,7 +140,7 @@ fn no_cut_holds_both_attempts_at_an_edit() {
             let at = bob.json(&["conflicts", "--at", &token.to_string()]);
             contenders.push(at["conflicts"][0]["contenders"].as_array().map_or(0, Vec::len));
         }
-        assert_eq!(contenders, [2, 0, 2]);
+        assert_eq!(contenders, [2, 2]);
     });
 }
 

@@ -6,6 +6,7 @@ mod files;
 mod guarding;
 mod guidance;
 mod ignoring;
+mod keeping;
 mod landing;
 mod merging;
 mod reading;

@@ -1,0 +1,80 @@
+//! Brings the index in line with a plain `mv`, where a command needs that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_client::Client;
+use ogv_core::{FileId, RepoPath, Result};
+
+use crate::WorkingCopy;
+use crate::changes::Change;
+use crate::index::{Tracked, Updates};
+use crate::merging::{Merging, arrivals, clashes};
+use crate::stage::Candidate;
+
+impl WorkingCopy {
+    /// Records the plain moves that a sync must know of, and returns whether there were any.
+    ///
+    /// To merge, those are the moves of files that it brings, and onto paths that it fills. Otherwise it leaves a
+    /// missing file in any case, unless that is gone from the tree too.
+    pub(crate) async fn adopt_moves(
+        &mut self,
+        exact: &Client,
+        candidates: &BTreeMap<FileId, Candidate>,
+        merging: &Merging,
+    ) -> Result<bool> {
+        let (merges, mut missing) = (!matches!(merging, Merging::Never), BTreeSet::new());
+        for Candidate { file, entry, here, moved_from, .. } in candidates.values() {
+            if let Some((_, place)) =
+                here.as_ref().filter(|_| merges || entry.is_none() || moved_from.is_some())
+                && self.tree.look(place)?.is_none()
+            {
+                missing.insert(*file);
+            }
+        }
+        if candidates.is_empty() || missing.is_empty() && !merges {
+            return Ok(false);
+        }
+        let before = self.state.moves();
+        let mut survey = self.survey(&[], false)?;
+        self.find_moves(exact, &mut survey).await?;
+        let (changes, arrivals) = (self.choose(survey)?.files, arrivals(candidates));
+        let (mut state, mut left, mut arrived) = (self.state.clone(), Updates::new(), Updates::new());
+        for Change { was, now } in changes.into_iter().filter(Change::is_guess) {
+            let Some((was, path)) = was.zip(now.map(|now| now.entry.path)) else { continue };
+            let (file, is_removed) = (was.tracked.file, |it: &Candidate| it.entry.is_none());
+            let is_brought =
+                missing.contains(&file) && (merges || candidates.get(&file).is_some_and(is_removed));
+            if is_brought || merges && clashes(&arrivals, &path) {
+                state.set_apart(file, Some(path.clone())).moved_from =
+                    Some(was.entry.path).filter(|first| *first != path);
+                state.guessed.insert(file);
+                left.insert(was.place, None);
+                arrived.insert(path, Some(was.tracked));
+            }
+        }
+        left.append(&mut arrived);
+        if !left.is_empty() {
+            self.commit(&left, state)?;
+        }
+        Ok(self.state.moves() != before)
+    }
+
+    /// Forgets the moves of those `missing` files that are back where they came from. Returns whether there were any.
+    pub(crate) fn take_back_moves(&mut self, missing: &[(RepoPath, Tracked)]) -> Result<bool> {
+        let origin = |tracked: &Tracked| self.state.apart.get(&tracked.file)?.moved_from.clone();
+        let moved = Vec::from_iter(missing.iter().filter_map(|(place, it)| Some((place, *it, origin(it)?))));
+        // A land that is not confirmed names the places that files had.
+        if moved.is_empty() || self.unconfirmed()?.is_some() {
+            return Ok(false);
+        }
+        let taken = self.index.get(moved.iter().map(|(.., origin)| origin.clone()))?;
+        let (mut state, mut updates) = (self.state.clone(), Updates::new());
+        for (place, tracked, origin) in moved {
+            if !taken.contains_key(&origin) && self.tree.look(&origin)?.is_some() {
+                state.set_apart(tracked.file, Some(origin.clone())).moved_from = None;
+                updates.extend([(place.clone(), None), (origin, Some(tracked))]);
+            }
+        }
+        if updates.is_empty() { Ok(false) } else { self.commit(&updates, state).map(|()| true) }
+    }
+}

@@ -35,9 +35,14 @@ pub struct Args {
     #[arg(long, requires = "paths")]
     ignored: bool,
     /// Let each file land or be held alone
+    // One contested file then holds up no other, and landing takes one call where a claim takes two. The gain in time
+    // was not measured by itself. It is off because half of a change can break the tree. Use it for edits that do
+    // not depend on each other, such as a reformat. See `journal/driving-a-claim.md`.
     #[arg(long, conflicts_with = "if_unchanged")]
     each_file: bool,
     /// Land only if nobody else has changed anything there, or in this copy, since its last sync
+    // What lands is then what was tested. It gains no speed, and is off because any other change there makes it fail,
+    // so in a busy tree it may never land. Use it after tests, with narrow paths. See `journal/driving-a-claim.md`.
     #[arg(long, value_name = "PATH,...", num_args = 0.., require_equals = true, value_delimiter = ',')]
     if_unchanged: Option<Vec<PathBuf>>,
     /// Say what would happen, and save nothing

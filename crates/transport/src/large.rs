@@ -3,28 +3,24 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ogv_core::api::{Call, Target};
+use ogv_core::api::{Call, FileAnswer, Query, Reading, Target};
 use ogv_core::{Carried, Code, EditId, FileView, Result, SourceIx, Span, Token, Wanted};
+use ogv_reduce::Picture;
 
-use crate::{Client, reply};
+use crate::{Client, answer, wrong_reply};
 
 const FIRST_PIECES: u32 = 4;
 
 impl Client {
     pub(crate) async fn read_in_ranges(&self, target: Target, wanted: Wanted) -> Result<(FileView, Token)> {
         let (exact, lines) = (self.snapshot().await?, wanted.lines.clone().unwrap_or(0..u32::MAX));
-        let read = async |target, lines: Range<u32>, wanted| {
-            let response =
-                exact.call(Call::Read { target, wanted: Wanted { lines: Some(lines), ..wanted } }).await?;
-            Ok::<_, ogv_core::Error>((*reply!(response.reply, Read), response.token))
-        };
-        let (head, token) = read(target, lines.start..lines.start, wanted).await?;
+        let head = exact.read_range(target, lines.start..lines.start, wanted).await?;
         let (file, mut next, end) = (head.file, head.first_line, lines.end.min(head.total_lines));
         let (mut whole, mut step) = (Whole::new(head), end.saturating_sub(next).div_ceil(FIRST_PIECES));
         while next < end {
             let past = end.min(next.saturating_add(step));
-            match read(Target::File(file), next..past, Wanted::default()).await {
-                Ok((piece, _)) => {
+            match exact.read_range(Target::File(file), next..past, Wanted::default()).await {
+                Ok(piece) => {
                     whole.append(piece);
                     next = past;
                 }
@@ -33,7 +29,18 @@ impl Client {
             }
         }
         whole.view.lines.text = whole.text.into();
-        Ok((whole.view, token))
+        Ok((whole.view, exact.token()))
+    }
+
+    async fn read_range(&self, target: Target, lines: Range<u32>, wanted: Wanted) -> Result<FileView> {
+        let reading =
+            Reading { target, wanted: Wanted { lines: Some(lines.clone()), ..wanted }, known: None };
+        let response =
+            self.call(Call::Query(Query::Files { readings: vec![reading], at_one_cut: false })).await?;
+        match answer!(response.reply, Files).pop().ok_or_else(wrong_reply)?? {
+            FileAnswer::View(view) => Ok(*view),
+            FileAnswer::Image { head, update } => Picture::updated(None, &update)?.fill(*head, Some(lines)),
+        }
     }
 }
 

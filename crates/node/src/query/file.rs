@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::{Answer, FILES_PER_READ, FileAnswer, Reading, Reply, Request, Response, Target};
-use ogv_core::{Code, Result, Shard, ShardSet, Token, Wanted, codec, fail};
+use ogv_core::{Code, Result, Shard, ShardSet, Token, Wanted, codec, fail, limits};
 use ogv_net::HEDGE_DELAY;
 use ogv_view::{Effort, Snapshot, View};
 use tokio::time::timeout;
@@ -20,6 +20,9 @@ const LOAD_WAIT: Duration = Duration::from_millis(25);
 const WARM_UP: Duration = Duration::from_secs(30);
 /// At most so many files are read on the caller's thread.
 const QUICK_FILES: usize = 32;
+
+/// The most that is said of one file. It shares a frame with the answers before it.
+const FILE_BYTES: usize = limits::FRAME_BYTES - ANSWER_BYTES - (1 << 20);
 
 /// What is said of some files, and a token that covers the cuts which they were read at.
 type Files = (Token, Vec<Result<FileAnswer>>);
@@ -41,18 +44,21 @@ fn read_on(
     effort: Effort,
     answers: &mut Vec<Result<FileAnswer>>,
 ) -> Result<(Option<Snapshot>, bool)> {
-    let (mut last, mut bytes) = (None, 0);
+    let (mut last, mut bytes) = (None, answers.iter().map(codec::size).sum::<usize>());
     for reading in &readings[answers.len()..] {
-        bytes += answers.last().map_or(0, codec::size);
         if bytes >= ANSWER_BYTES {
             break;
         }
         let Some(read) = about_file(view.answer(reading, snapshot, effort))?.transpose() else {
             return Ok((last, false));
         };
-        answers.push(read.map(|(snapshot, answer)| {
-            last = Some(snapshot);
-            answer
+        answers.push(read.and_then(|(snapshot, answer)| {
+            let size = codec::size(&answer);
+            if size > FILE_BYTES {
+                fail!(TooLarge, "the file's answer has {size} bytes, too many for one message"; "read it in ranges");
+            }
+            (last, bytes) = (Some(snapshot), bytes + size);
+            Ok(answer)
         }));
     }
     Ok((last, true))

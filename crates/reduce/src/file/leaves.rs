@@ -1,11 +1,17 @@
 //! What one file adds to the digests.
 
 use alloc::vec::Vec;
+use core::ops::ControlFlow;
 
 use blake3::Hasher;
-use ogv_core::{EditId, Entry, Hash, Leaves, Mode, OpId, Result, WantedConflicts};
+use ogv_core::{Age, ConflictId, EditId, Entry, Hash, Leaves, Mode, OpId, Result, WantedConflicts};
 
 use super::Reading;
+use crate::track::record::CREATE;
+use crate::track::{change_id, waiting_file_id};
+
+/// A conflict as it is hashed: its id, the edits in the tree, and those that wait.
+type Hashed = (ConflictId, [Vec<EditId>; 2]);
 
 fn put_edit(hasher: &mut Hasher, id: EditId) {
     hasher.update(&id.op.0).update(&id.index.to_le_bytes());
@@ -80,17 +86,51 @@ impl Reading<'_> {
     }
 
     pub fn conflicts_leaf(&mut self) -> Result<Option<Hash>> {
+        if self.open_conflicts() == 0 {
+            return Ok(None);
+        }
         let mut hasher = Hasher::new();
         put_edit(hasher.update(b"ogv1 cf:"), self.file.0);
-        self.each_conflict(&WantedConflicts::Outline, |reading, conflict| {
-            hasher.update(&conflict.id.0);
-            for mut ids in reading.ids(&conflict)? {
+        let mut put = |(id, members): Hashed| {
+            hasher.update(&id.0);
+            for mut ids in members {
                 ids.dedup();
                 hasher.update(&(ids.len() as u32).to_le_bytes());
                 ids.into_iter().for_each(|id| put_edit(&mut hasher, id));
             }
-            Ok(core::ops::ControlFlow::Continue(()))
+        };
+        let (reported, mut waiting) = self.waiting_file()?.unzip();
+        self.each_conflict(&WantedConflicts::Outline, |reading, conflict| {
+            let mut members = reading.ids(&conflict)?;
+            match waiting.take_if(|(id, _)| *id <= conflict.id) {
+                // A claim that was signed by hand can have the age of the file's operation.
+                Some((id, more)) if id == conflict.id => {
+                    members.iter_mut().zip(more).for_each(|(ids, more)| {
+                        ids.extend(more);
+                        ids.sort_unstable();
+                    })
+                }
+                earlier => earlier.into_iter().for_each(&mut put),
+            }
+            if Some(conflict.id) != reported {
+                put((conflict.id, members));
+            }
+            Ok(ControlFlow::Continue(()))
         })?;
-        Ok((self.open_conflicts() > 0).then(|| finish(&hasher)))
+        waiting.into_iter().for_each(put);
+        Ok(Some(finish(&hasher)))
+    }
+
+    /// If the file's `Create` waits under another id than the digests have: that id, and what they have.
+    fn waiting_file(&mut self) -> Result<Option<(ConflictId, Hashed)>> {
+        let age = Age { stamp: self.names.header(CREATE)?.source.stamp, first: self.file.0.op };
+        let (reported, hashed, mut found) = (waiting_file_id(age, self.file), change_id(age), None);
+        if reported != hashed {
+            self.each_conflict(&WantedConflicts::Only(reported), |reading, conflict| {
+                found = Some((reported, (hashed, reading.ids(&conflict)?)));
+                Ok(ControlFlow::Break(()))
+            })?;
+        }
+        Ok(found)
     }
 }

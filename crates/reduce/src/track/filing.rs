@@ -16,6 +16,7 @@ pub enum Tag {
     Name = 1,
     DeletedAndEdited = 2,
     PathTaken = 3,
+    WaitingFile = 5,
 }
 
 pub fn conflict_id(file: FileId, tag: Tag, edit: EditId, slot: u32) -> ConflictId {
@@ -33,6 +34,15 @@ pub fn change_id(age: Age) -> ConflictId {
     let mut hasher = blake3::Hasher::new();
     hasher.update(b"ogv1 id:").update(&[4]).update(&age.stamp.to_le_bytes()).update(&age.first.0);
     ConflictId(hasher.finalize().into())
+}
+
+/// The id by which the conflict of a new file that waits is reported. Each file of its operation waits alone, and
+/// so must be decided alone. The digests know them all by [`change_id`].
+pub fn waiting_file_id(age: Age, file: FileId) -> ConflictId {
+    match file.0.index {
+        0 => change_id(age),
+        _ => conflict_id(file, Tag::WaitingFile, file.0, 0),
+    }
 }
 
 impl Work<'_> {
@@ -93,7 +103,13 @@ impl Work<'_> {
     fn filing(&mut self, edit: Ref, record: &Record) -> Result<(Option<Ref>, Option<Filing>)> {
         Ok(match self.filed(edit, record)? {
             Filed::With(need) => (Some(need), self.track.ledger.entry(need).and_then(|entry| entry.filing)),
-            Filed::InChange(age) => (None, Some(Filing { id: change_id(age), place: Place::Change(age) })),
+            Filed::InChange(age) => {
+                let id = match record.header.class.is_in_claim() {
+                    true => change_id(age),
+                    false => waiting_file_id(age, self.track.records.file),
+                };
+                (None, Some(Filing { id, place: Place::Change(age) }))
+            }
             Filed::Under(slot) => {
                 let (maker, records) = (self.load(slot.edit)?, &self.track.records);
                 let tag = if records.kind == TrackKind::Content { Tag::Content } else { Tag::Name };

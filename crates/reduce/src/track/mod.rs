@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use changes::{ConflictChange, ConflictOutline};
 pub use filing::change_id;
-pub(crate) use filing::{Tag, conflict_id};
+pub(crate) use filing::{Tag, conflict_id, waiting_file_id};
 use ledger::Ledger;
 use pool::Pool;
 use record::{CREATE, RIGHT, Record, Ref, right_of};
@@ -36,7 +36,7 @@ use work::Work;
 use crate::{Archive, PathClaim, Set};
 
 /// The version of heads and spilled records. They are caches: discard those of any other version.
-pub const CHECKPOINT_FORMAT: u32 = 8;
+pub const CHECKPOINT_FORMAT: u32 = 9;
 
 /// A track as bytes. Store `spilled` in its archive before using the track again.
 #[derive(Clone, Debug)]

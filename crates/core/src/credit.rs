@@ -72,15 +72,13 @@ fn stretch(lines: &[(u32, Line)], start: u32, count: u32) -> Option<&[(u32, Line
     from.get(..count as usize).filter(|all| all.last().is_some_and(|(last, _)| last - start == count - 1))
 }
 
-/// A line that has lost its ending may be given another, by an author who cannot know which it had.
+/// A line that has lost its ending, or half of it, may be given another, by an author who cannot know which it had.
 fn is_same(a: &Line, b: &Line) -> bool {
     fn bare(line: &[u8]) -> &[u8] {
-        line.strip_suffix(b"\r\n").or(line.strip_suffix(b"\n")).unwrap_or(line)
+        &line[..line.iter().rposition(|byte| !b"\r\n".contains(byte)).map_or(0, |last| last + 1)]
     }
-    let finishes =
-        |short: &[u8], long: &[u8]| long.strip_suffix(b"\n") == Some(short) && !short.ends_with(b"\n");
     match (a, b) {
-        (Line::Text(a), Line::Text(b)) => bare(a) == bare(b) || finishes(a, b) || finishes(b, a),
+        (Line::Text(a), Line::Text(b)) => bare(a) == bare(b),
         (Line::Blob(size, hash), Line::Blob(other_size, other_hash)) => {
             (size, hash) == (other_size, other_hash)
         }

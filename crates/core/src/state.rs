@@ -83,6 +83,12 @@ pub enum WantedConflicts {
     },
     /// As `Own`, in outline, and with the file's [`trace`](FileView::trace) of these operations.
     Undoing(Vec<OpId>),
+    /// As `Deciding`, but the lines of its sides have no text, and nothing is said of what stands. It fits where a
+    /// contender's text does not.
+    Spans {
+        id: ConflictId,
+        first: Vec<OpId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -274,7 +280,7 @@ pub enum Proposal {
     Drop,
     /// It can never apply. A drop settles it.
     Malformed,
-    /// Its hunks did not fit in this answer. Those of the edits named in `Naming` go first, then the deepest.
+    /// Its hunks did not fit in this answer. Those of the edits that the read names go first, then those in the tree.
     Omitted,
 }
 

@@ -46,7 +46,7 @@ impl Account {
             let lines = Vec::from_iter(lines_by(view, edit));
             let missing = lines.iter().filter(|line| line.id().is_none_or(|id| !present.contains(&id)));
             self.dropped.extend(by_writer(view, missing.filter_map(|line| Some(line.origin?.0))));
-            if lines.is_empty() && present.is_empty() {
+            if lines.is_empty() && present.is_empty() || edit.proposal == Proposal::Omitted {
                 let (path, source) = (view.last_entry.path.clone(), view.source(edit.source).clone());
                 self.dropped.push(Loss { path, source, lines: 0 });
             }

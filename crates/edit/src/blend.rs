@@ -1,6 +1,7 @@
 //! The text that a decision leaves: one side, every block, or a merge. Lines keep their writers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ogv_core::{Contender, EditId, Error, FileView, Proposal, Result, Side, error, split_lines};
@@ -8,10 +9,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::contest::{copied_lines, ends, require_sides, sides};
 use crate::hunks::require_whole;
-use crate::line::{Line, LineId, ending, ids, is_opaque, is_same_text, lines_of, own_lines};
-use crate::merge::{merge_by, merge_lines};
+use crate::line::{Line, LineId, ids, is_opaque, is_same_text, lines_of, own_lines};
+use crate::merge::{merge_identified, overlay};
+use crate::pool::Pool;
 use crate::rewrite::Rewrite;
-use crate::{Grain, diff_lines};
+use crate::swaps::{claimed_lines, disturbs_a_move};
+use crate::version::{Version, versions_of};
+use crate::{Change, Grain, diff_lines};
 
 /// How far around a line that comes back a decision spends, if the line may have had other places.
 pub(crate) const OTHER_PLACES: u32 = 64;
@@ -26,26 +30,6 @@ pub(crate) struct Blend<'a> {
     pub present: FxHashSet<LineId>,
     /// The lines that those only copy. Rival decisions may each have given one a place of its own.
     copied: FxHashSet<LineId>,
-}
-
-/// A side, ready to be compared.
-struct Version<'a> {
-    at: Range<u32>,
-    base: Vec<Line<'a>>,
-    lines: Vec<Line<'a>>,
-    /// False for a lost decision. What that removed, it chose against, and nobody else has.
-    removes: bool,
-}
-
-impl<'a> Version<'a> {
-    fn of(view: &'a FileView, side: &'a Side) -> Self {
-        Self {
-            at: side.at.clone(),
-            base: lines_of(view, &side.base),
-            lines: lines_of(view, &side.lines),
-            removes: true,
-        }
-    }
 }
 
 impl<'a> Blend<'a> {
@@ -70,24 +54,7 @@ impl<'a> Blend<'a> {
         carried: &[&Contender],
         rivals: &[&'a Contender],
     ) -> Result<()> {
-        // Its sides also show the edits under it, of which a decision may have dropped or placed some.
-        let mut hunks =
-            Vec::from_iter(carried.iter().flat_map(|edit| sides(edit)).filter(|it| !it.own.is_empty()));
-        hunks.sort_by_key(|side| side.at.start);
-        let is_unknown = carried.iter().any(|edit| edit.proposal == Proposal::Omitted);
-        let is_open = |side: &&Side| {
-            let within = hunks[hunks.partition_point(|it| it.at.start < side.at.start)..].iter();
-            is_unknown
-                || !side.own.is_empty()
-                || within.take_while(|it| it.at.start <= side.at.end).any(|it| it.at.end <= side.at.end)
-        };
-        let mut versions = Vec::new();
-        for contender in taken {
-            versions.extend(
-                require_sides(contender)?.iter().filter(is_open).map(|it| Version::of(self.view, it)),
-            );
-        }
-        self.replace(versions, rivals)
+        self.replace(open_versions(self.view, taken, carried)?, rivals)
     }
 
     /// Puts back what stood before these applied edits.
@@ -110,25 +77,11 @@ impl<'a> Blend<'a> {
         let overlaps = |a: &Version, b: &Version| b.at.start < a.at.end || a.at == b.at;
         for group in versions.chunk_by(overlaps) {
             let (first, end) = (&group[0], group.iter().map(|version| version.at.end).max().unwrap_or(0));
-            let (at, now) = (first.at.start..end, self.rewrite.now(&first.at)?);
-            let mut within = theirs[theirs.partition_point(|it| it.at.start < at.start)..].iter();
-            let mut lines = first.lines.clone();
-            if let Some(rival) = within.next().filter(|rival| rival.at.end <= first.at.end)
-                && !is_opaque(&self.view.lines)
-                && !is_opaque(&rival.lines)
-                && lines.iter().all(|line| line.blob.is_none() && !crate::is_binary(&line.text))
-            {
-                let mut contested = substitute(now, &first.at, &rival.at, &lines_of(self.view, &rival.lines));
-                // The two may share lines, and those that have gone since are to come back.
-                let (known, own) = (
-                    FxHashSet::from_iter(ids(&first.base).chain(ids(now))),
-                    FxHashSet::from_iter(ids(&lines)),
-                );
-                contested.retain(|line| line.id().is_none_or(|id| known.contains(&id) || !own.contains(&id)));
-                let merged =
-                    merge_by([&contested, now, &lines], |line| line, false, |_, _, own| Some(own.to_vec()));
-                lines = merged.expect("every clash is settled");
-            }
+            let at = first.at.start..end;
+            let within = theirs[theirs.partition_point(|it| it.at.start < at.start)..].iter().copied();
+            let within =
+                within.take_while(|it| it.at.start <= first.at.end).filter(|it| it.at.end <= first.at.end);
+            let mut lines = self.in_place_of(first, &Vec::from_iter(within))?;
             lines.extend_from_slice(self.rewrite.now(&(first.at.end..end))?);
             // A decision or an undo may have put one of its lines somewhere else by now.
             lines.retain(|line| line.id().is_none_or(|id| self.present.insert(id)));
@@ -139,8 +92,64 @@ impl<'a> Blend<'a> {
         Ok(())
     }
 
+    /// The lines of `version`, with what others than its `rivals` have done beside the contest.
+    fn in_place_of(&self, version: &Version<'a>, rivals: &[&'a Side]) -> Result<Vec<Line<'a>>> {
+        let (Version { at, base, lines, .. }, now) = (version, self.rewrite.now(&version.at)?);
+        if rivals.is_empty()
+            || is_opaque(&self.view.lines)
+            || rivals.iter().any(|rival| is_opaque(&rival.lines))
+            || lines.iter().any(|line| line.blob.is_some() || crate::is_binary(&line.text))
+        {
+            return Ok(lines.clone());
+        }
+        let [old, standing, own] = [base, now, lines].map(|lines| FxHashSet::from_iter(ids(lines)));
+        let (mut live, mut going, mut returning) = (Vec::new(), &old - &own, FxHashSet::default());
+        for rival in rivals.iter().map(|side| Version::of(self.view, side)) {
+            // What stands there after an undo is the base again, and no later work on the rival's lines.
+            if !rival.is_taken_back(ids(self.rewrite.now(&rival.at)?)) {
+                let [added, removed] = rival.difference();
+                going.extend(&added - &own);
+                returning.extend(removed);
+                live.push(rival);
+            }
+        }
+        // Of rivals that have had one stretch in turn, it is compared with the one whose lines stand.
+        live.sort_by_cached_key(|rival| {
+            Reverse(ids(&rival.lines).filter(|id| standing.contains(id)).count())
+        });
+        let mut apart = BTreeMap::<u32, &Version>::new();
+        for rival in &live {
+            if apart.range(..=rival.at.end).next_back().is_none_or(|(_, it)| it.at.end < rival.at.start) {
+                apart.insert(rival.at.start, rival);
+            }
+        }
+        let (mut contested, mut done) = (Vec::new(), at.start);
+        for rival in apart.values() {
+            contested.extend(self.rewrite.now(&(done..rival.at.start))?.iter().chain(&rival.lines).cloned());
+            done = rival.at.end;
+        }
+        contested.extend_from_slice(if live.is_empty() {
+            base
+        } else {
+            self.rewrite.now(&(done..at.end))?
+        });
+        // The two may share lines, and those that have gone since are to come back.
+        let comes_back = |id| {
+            own.contains(&id) && !standing.contains(&id) && (!old.contains(&id) || returning.contains(&id))
+        };
+        contested.retain(|line| !line.id().is_some_and(comes_back));
+        let mut merged = overlay(&contested, now, lines);
+        merged.retain(|line| line.id().is_none_or(|id| !going.contains(&id)));
+        Ok(merged)
+    }
+
     /// Adds the changes of all of `edits`, which have hunks: merged at a grain, or else with every block kept whole.
-    pub fn combine(&mut self, edits: &[&'a Contender], grain: Option<Grain>) -> Result<()> {
+    pub fn combine(
+        &mut self,
+        edits: &[&'a Contender],
+        rivals: &[&'a Contender],
+        grain: Option<Grain>,
+    ) -> Result<()> {
         let (view, ends) = (self.view, ends(edits));
         let mut theirs = FxHashSet::default();
         if edits.iter().any(|edit| copied_lines(view, edit).next().is_some()) {
@@ -154,25 +163,20 @@ impl<'a> Blend<'a> {
                     .filter_map(|it| it.id()),
             );
         }
-        let mut versions = Vec::new();
-        for end in ends {
-            for side in require_sides(end)? {
-                if is_opaque(&view.lines) || is_opaque(&side.lines) {
-                    return Err(clash("the file is binary or large"));
-                }
-                versions.push(Version {
-                    removes: end.settles.is_empty() || end.claimed,
-                    ..Version::of(view, side)
-                });
-            }
+        if ends.iter().flat_map(|end| sides(end)).any(|side| is_opaque(&view.lines) || is_opaque(&side.lines))
+        {
+            return Err(clash("the file is binary or large"));
         }
+        let versions = versions_of(view, &ends, |_| true)?;
+        let claimed =
+            [rivals, edits].map(|edits| claimed_lines(view, if grain.is_some() { edits } else { &[] }));
         for (at, cluster) in clusters(versions) {
             let now = self.rewrite.now(&at)?;
             // Any other line is from an edit that it was built on, and that a decision has dropped.
             let is_open = |id: LineId| self.settled.contains(&id.0) || theirs.contains(&id);
             let lines = match grain {
                 Some(grain) => {
-                    let merged = merge_cluster(now, &at, &cluster, is_open, grain);
+                    let merged = merge_cluster(now, &at, &cluster, is_open, &claimed, grain);
                     let mut merged = merged.ok_or_else(|| clash("their changes overlap"))?;
                     ids(now).for_each(|id| _ = self.present.remove(&id));
                     merged.retain(|line| line.id().is_none_or(|id| self.present.insert(id)));
@@ -192,58 +196,85 @@ impl<'a> Blend<'a> {
     }
 
     /// Makes the file into `merged`. Each line that a side of `shown` has, or `elsewhere` does, keeps its writer.
+    /// It also takes what the edits in `rest` do where neither the tree nor `merged` has a change, and gives the first
+    /// line of each stretch of theirs that it has passed over.
     pub fn write(
         &mut self,
         merged: &'a [u8],
         shown: &[&'a Contender],
         elsewhere: Vec<Line<'a>>,
-    ) -> Result<()> {
+        rest: &[&'a Contender],
+    ) -> Result<Vec<u32>> {
         let view = self.view;
         let (changes, new) = (diff_lines(&view.lines.text, merged), Vec::from_iter(split_lines(merged)));
-        let replaced = changes.iter().flat_map(|change| &self.rewrite.standing[change.before.clone()]);
-        let replaced = Vec::from_iter(replaced.cloned());
-        ids(&replaced).for_each(|id| _ = self.present.remove(&id));
+        // These are placed first, or a line that was typed could be taken for an equal one of theirs.
+        let passed = self.take_the_rest(rest, &changes, &new)?;
+        let mut pool = Pool::new(&changes);
+        for change in &changes {
+            let at = change.before.start as u32..change.before.end as u32;
+            self.rewrite.now(&at)?.iter().for_each(|line| pool.add(line.clone(), &at, false));
+        }
         let all = shown.iter().flat_map(|each| sides(each));
         let offered = (all.clone().map(|side| (side, own_lines(view, side))))
             .chain(all.flat_map(|side| [&side.lines, &side.base].map(|lines| (side, lines_of(view, lines)))))
-            .flat_map(|(side, lines)| lines.into_iter().map(|line| (line, Some(side.at.clone()))));
-        let mut pool = Pool::default();
-        for (line, from) in replaced.into_iter().chain(elsewhere).map(|line| (line, None)).chain(offered) {
-            if line.id().is_some_and(|id| self.present.insert(id)) {
-                pool.add(line, from);
+            .flat_map(|(side, lines)| lines.into_iter().map(|line| (line, Some(&side.at))));
+        for (line, from) in elsewhere.into_iter().map(|line| (line, None)).chain(offered) {
+            // A side that was read without its text offers nothing.
+            if !line.text.is_empty() && line.id().is_some_and(|id| self.present.insert(id)) {
+                pool.add(line, from.unwrap_or(&(0..view.total_lines)), from.is_some());
             }
         }
-        for change in changes {
-            let mut lines: Vec<Line> = Vec::new();
-            for &text in &new[change.after] {
-                let (line, from) = pool.take(text, lines.last()).unwrap_or((Line::new(text), None));
-                if let Some((id, at)) = line.id().zip(from) {
-                    self.guard(id, &at);
-                }
-                lines.push(line);
-            }
+        for (change, lines) in changes.iter().zip(pool.lines_for(&new)) {
+            lines
+                .iter()
+                .filter_map(|(line, from)| line.id().zip(from.as_ref()))
+                .for_each(|(id, at)| self.guard(id, at));
+            let lines = lines.into_iter().map(|(line, _)| line).collect();
             self.rewrite.put(change.before.start as u32..change.before.end as u32, lines);
         }
-        self.present = ids(&self.rewrite.standing).chain(self.rewrite.placed()).collect();
-        Ok(())
+        Ok(passed)
     }
 
-    /// Takes the sides of `edits` that nothing has changed, in the tree or in this decision. Gives the first
-    /// line of each contested one that the decision has passed over.
-    pub fn take_the_rest(&mut self, edits: &[&'a Contender]) -> Result<Vec<u32>> {
+    /// `typed` turns the file into the lines `new`.
+    fn take_the_rest(
+        &mut self,
+        edits: &[&'a Contender],
+        typed: &[Change],
+        new: &[&[u8]],
+    ) -> Result<Vec<u32>> {
         let mut passed = Vec::new();
-        for side in ends(edits).into_iter().flat_map(sides).filter(|side| !side.own.is_empty()) {
-            let Version { at, base, mut lines, .. } = Version::of(self.view, side);
-            let now = self.rewrite.now(&at)?;
-            if self.rewrite.touches(&at) {
+        let sided = Vec::from_iter(ends(edits).into_iter().filter(|each| !sides(each).is_empty()));
+        for version in open_versions(self.view, &sided, edits)? {
+            let (Version { at, base, lines, .. }, [added, removed]) = (&version, version.difference());
+            let (start, end, now) = (at.start as usize, at.end as usize, self.rewrite.now(at)?);
+            let near = typed[typed.partition_point(|it| it.before.end < start)..].iter();
+            let near = Vec::from_iter(near.take_while(|it| it.before.start <= end));
+            if now != base {
+                passed.extend(near.is_empty().then_some(at.start));
                 continue;
-            } else if now == base {
-                ids(now).for_each(|id| _ = self.present.remove(&id));
-                lines.retain(|line| line.id().is_none_or(|id| self.present.insert(id)));
-                self.set(&at, &lines)?;
-            } else {
-                passed.push(at.start);
             }
+            let texts = FxHashSet::from_iter(near.iter().flat_map(|it| &new[it.after.clone()]).copied());
+            let adds =
+                Vec::from_iter(lines.iter().filter(|line| line.id().is_some_and(|id| added.contains(&id))));
+            let is_typed = |line: &&Line| texts.contains(&line.text[..]);
+            // A typed `}` or blank line does not show that the decider has merged this stretch by hand.
+            let is_merged =
+                adds.iter().any(|line| is_typed(line) && line.text.iter().any(u8::is_ascii_alphanumeric));
+            let overlaps = |it: &&Change| it.before.start < end && start < it.before.end;
+            if is_merged || near.iter().any(overlaps) || self.rewrite.touches(at) {
+                let is_replaced = |line: usize| near.iter().any(|it| it.before.contains(&line));
+                let stays = |(at, line): (usize, &Line)| {
+                    !is_replaced(at) && line.id().is_some_and(|id| removed.contains(&id))
+                };
+                passed.extend(
+                    (!adds.iter().all(is_typed) || (start..).zip(now).any(stays)).then_some(at.start),
+                );
+                continue;
+            }
+            ids(now).for_each(|id| _ = self.present.remove(&id));
+            let lines = lines.iter().filter(|line| line.id().is_none_or(|id| self.present.insert(id)));
+            let lines = Vec::from_iter(lines.cloned());
+            self.set(at, &lines)?;
         }
         Ok(passed)
     }
@@ -267,33 +298,23 @@ impl<'a> Blend<'a> {
     }
 }
 
-/// Lines that a merged file may have taken, by their text without its ending, each with the stretch that it is from.
-#[derive(Default)]
-struct Pool<'a> {
-    by_text: FxHashMap<Vec<u8>, VecDeque<LineId>>,
-    unused: FxHashMap<LineId, (Line<'a>, Option<Range<u32>>)>,
-}
-
-impl<'a> Pool<'a> {
-    fn key(text: &[u8]) -> &[u8] {
-        &text[..text.len() - ending(text).map_or(0, <[u8]>::len)]
-    }
-
-    fn add(&mut self, line: Line<'a>, from: Option<Range<u32>>) {
-        let Some(id) = line.id() else { return };
-        self.by_text.entry(Self::key(&line.text).into()).or_default().push_back(id);
-        self.unused.insert(id, (line, from));
-    }
-
-    /// Of equal lines, it prefers the one that came after `previous`.
-    fn take(&mut self, text: &'a [u8], previous: Option<&Line>) -> Option<(Line<'a>, Option<Range<u32>>)> {
-        let equal = self.by_text.get_mut(Self::key(text))?;
-        while equal.pop_front_if(|id| !self.unused.contains_key(id)).is_some() {}
-        let next = previous.and_then(Line::id).map(|(writer, number)| (writer, number + 1));
-        let fits = |id: &LineId| self.unused.get(id).is_some_and(|(line, _)| is_same_text(&line.text, text));
-        let id = next.into_iter().chain(equal.front().copied()).find(fits)?;
-        self.unused.remove(&id).map(|(line, from)| (line.with_text(text), from))
-    }
+/// The versions of `ends`, where they or the open edits under them, in `carried`, have a hunk. Their sides also show
+/// edits that a decision has dropped or placed.
+fn open_versions<'a>(
+    view: &'a FileView,
+    ends: &[&'a Contender],
+    carried: &[&Contender],
+) -> Result<Vec<Version<'a>>> {
+    let mut hunks =
+        Vec::from_iter(carried.iter().flat_map(|edit| sides(edit)).filter(|it| !it.own.is_empty()));
+    hunks.sort_by_key(|side| side.at.start);
+    let is_unknown = carried.iter().any(|edit| edit.proposal == Proposal::Omitted);
+    versions_of(view, ends, |side| {
+        let within = hunks[hunks.partition_point(|it| it.at.start < side.at.start)..].iter();
+        is_unknown
+            || !side.own.is_empty()
+            || within.take_while(|it| it.at.start <= side.at.end).any(|it| it.at.end <= side.at.end)
+    })
 }
 
 fn clash(cause: &str) -> Error {
@@ -333,6 +354,7 @@ fn merge_cluster<'a>(
     at: &Range<u32>,
     cluster: &[Version<'a>],
     is_open: impl Fn(LineId) -> bool,
+    [ours_claim, theirs_claim]: &[FxHashSet<LineId>; 2],
     grain: Grain,
 ) -> Option<Vec<Line<'a>>> {
     let mut merged = now.to_vec();
@@ -340,10 +362,14 @@ fn merge_cluster<'a>(
         let [base, theirs] =
             [&version.base, &version.lines].map(|lines| substitute(now, at, &version.at, lines));
         let known: FxHashSet<LineId> = ids(&base).chain(ids(now)).collect();
-        if !ids(&theirs).all(|id| known.contains(&id) || is_open(id)) {
+        if version.is_torn
+            || !ids(&theirs).all(|id| known.contains(&id) || is_open(id))
+            || disturbs_a_move(&base, &merged, ours_claim, &theirs)
+            || disturbs_a_move(&base, &theirs, theirs_claim, &merged)
+        {
             return None;
         }
-        merged = merge_lines(&base, &merged, &theirs, grain)?;
+        merged = merge_identified(&base, &merged, &theirs, grain)?;
     }
     Some(merged)
 }

@@ -11,12 +11,14 @@ use ogv_core::{
 };
 
 use crate::hunks::FileDraft;
-use crate::line::{LineId, is_opaque, is_same_text, lines_of, own_lines};
+use crate::line::{LineId, is_opaque, is_same_text, line_ids, lines_of, own_lines};
 
 pub(crate) struct Contest<'a> {
     pub view: &'a FileView,
     /// Without those that the draft has settled already.
     open: BTreeMap<(SourceIx, TrackKind), (&'a Contender, &'a Conflict)>,
+    /// The held change in whose conflict each of them waits, if it does.
+    changes: BTreeMap<SourceIx, ConflictId>,
 }
 
 impl<'a> Contest<'a> {
@@ -36,7 +38,9 @@ impl<'a> Contest<'a> {
             let held = held.filter(|each| !draft.is_settled(view, each.source, each.track));
             open.extend(held.map(|each| ((each.source, each.track), (each, conflict))));
         }
-        Self { view, open }
+        let changes = view.conflicts.iter().filter(|it| is_change(it));
+        let changes = changes.flat_map(|it| it.contenders.iter().map(|each| (each.source, it.id))).collect();
+        Self { view, open, changes }
     }
 
     /// Every open edit, and its conflict.
@@ -49,13 +53,18 @@ impl<'a> Contest<'a> {
     }
 
     /// `edits`, with the open edits whose text they carry: those that they are built on, and their subjects.
-    /// Earliest first. A held change is settled whole or not at all, so only another one carries it.
+    /// Earliest first. A held change is settled whole or not at all, so only another one carries it, or
+    /// an edit in its own conflict.
     pub fn carried(&self, edits: &[&'a Contender]) -> Vec<&'a Contender> {
         let (mut found, mut todo) = (BTreeMap::new(), edits.to_vec());
         while let Some(each) = todo.pop() {
             if found.insert((each.source, each.track), each).is_none() {
                 let subjects = each.settles.iter().map(|(subject, _)| (subject, each.claimed));
-                let under = each.builds_on.iter().map(|under| (under, false)).chain(subjects);
+                let is_part = |under| {
+                    let [own, its] = [each.source, under].map(|it| self.changes.get(&it));
+                    own.is_some() && own == its
+                };
+                let under = each.builds_on.iter().map(|under| (under, is_part(*under))).chain(subjects);
                 todo.extend(under.filter_map(|(source, may_be_claimed)| {
                     self.open
                         .get(&(*source, each.track))
@@ -99,16 +108,16 @@ pub(crate) fn in_tree(conflict: &Conflict) -> impl Iterator<Item = &Contender> {
 
 /// Whether an applied edit is in the way of its held ones, or of what those are built on.
 pub(crate) fn has_rivals(view: &FileView, conflict: &Conflict) -> bool {
-    let count = |lines: &Lines| lines.origins.iter().map(|run| run.count).sum::<u32>();
+    let read = [(view.first_line, &view.lines)].into_iter();
+    let read = read.chain(conflict.standing.iter().map(|it| (it.first_line, &it.lines)));
     let is_disturbed = |side: &Side| {
-        let base = lines_of(view, &side.base);
-        let now = conflict
-            .standing
-            .iter()
-            .find(|it| (it.first_line..=it.first_line + count(&it.lines)).contains(&side.at.start));
-        now.is_some_and(|now| {
-            let now = lines_of(view, &now.lines).into_iter().skip((side.at.start - now.first_line) as usize);
-            !now.take(side.at.len()).eq(base)
+        let has_it = |(first, lines): &(u32, &Lines)| {
+            *first <= side.at.start
+                && side.at.end <= first + lines.origins.iter().map(|run| run.count).sum::<u32>()
+        };
+        read.clone().find(has_it).is_some_and(|(first, lines)| {
+            let now = line_ids(view, lines).skip((side.at.start - first) as usize);
+            !now.take(side.at.len()).eq(line_ids(view, &side.base))
         })
     };
     in_tree(conflict).next().is_some()

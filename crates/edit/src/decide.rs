@@ -5,20 +5,21 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::{
-    Conflict, ConflictId, ConflictKind, Contender, EditId, Entry, FileId, FileView, Lines, Mode, Proposal,
-    RepoPath, Result, Side, SourceIx, TrackKind, fail, split_lines,
+    Conflict, ConflictId, ConflictKind, Contender, EditId, Entry, FileId, FileView, Mode, Proposal, RepoPath,
+    Result, Side, SourceIx, TrackKind, fail, split_lines,
 };
 use rustc_hash::FxHashSet;
 
 use crate::blend::Blend;
 use crate::contest::{
-    Contest, chosen_by, contenders, copied_lines, ends, find_conflict, has_hunks, in_tree, require_sides,
-    sides, with_sides,
+    Contest, chosen_by, contenders, copied_lines, ends, find_conflict, has_hunks, in_tree, sides, with_sides,
 };
 use crate::draft::has_lines;
 use crate::hunks::require_whole;
-use crate::line::{Line, LineId, ids, lines_of, own_lines};
+use crate::line::{Line, LineId, ids, join, lines_of, own_lines};
 use crate::replacement::Replacement;
+use crate::rewrite::Rewrite;
+use crate::version::{Version, families, versions_of};
 use crate::{Case, Draft, Grain, Left, is_written_merge};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,35 +48,35 @@ pub struct Versions {
     pub theirs: Bytes,
 }
 
-/// The file before the contest, as it is, and with this held contender's change.
-pub fn versions(view: &FileView, contender: EditId) -> Result<Versions> {
+/// The file before the contest, as it is, and with the change of one group of [`edits_to_merge`].
+pub fn versions(view: &FileView, group: &[EditId]) -> Result<Versions> {
     require_whole(view)?;
-    let known = contenders(view).filter(|each| each.track == TrackKind::Content);
-    let sides = require_sides(find_contender(view, known, contender)?)?;
-    if view.lines.blob.is_some()
-        || sides.iter().any(|side| side.base.blob.is_some() || side.lines.blob.is_some())
-    {
+    let known = || contenders(view).filter(|each| each.track == TrackKind::Content);
+    let ends = group.iter().map(|&edit| find_contender(view, known(), edit)).collect::<Result<Vec<_>>>()?;
+    let is_blob = |side: &Side| side.base.blob.is_some() || side.lines.blob.is_some();
+    if view.lines.blob.is_some() || ends.iter().flat_map(|end| sides(end)).any(is_blob) {
         fail!(Invalid, "the file is too large to merge"; "keep one contender");
     }
+    let stretches = versions_of(view, &ends, |_| true)?;
+    if stretches.iter().any(|version| version.is_torn) {
+        fail!(Ambiguous, "two edits that are built on one held edit change the same lines of it"; "keep one, keep all, or give the merged file");
+    }
     let now = Vec::from_iter(split_lines(&view.lines.text));
-    let with = |version: fn(&Side) -> &Lines| {
-        let (mut parts, mut done) = (Vec::new(), 0);
-        for side in sides {
-            parts.extend(now[done..side.at.start as usize].iter().copied().chain([&version(side).text[..]]));
-            done = side.at.end as usize;
+    let [base, theirs] = [false, true].map(|is_changed| {
+        let (mut text, mut done) = (Vec::new(), 0);
+        for Version { at, base, lines, .. } in &stretches {
+            text.extend(now[done..at.start as usize].concat());
+            text.extend(join(if is_changed { lines } else { base }));
+            done = at.end as usize;
         }
-        Bytes::from([parts.concat(), now[done..].concat()].concat())
-    };
-    Ok(Versions {
-        base: with(|side| &side.base),
-        ours: view.lines.text.clone(),
-        theirs: with(|side| &side.lines),
-    })
+        Bytes::from([text, now[done..].concat()].concat())
+    });
+    Ok(Versions { base, ours: view.lines.text.clone(), theirs })
 }
 
-/// The held edits for a merge tool to bring in, one after another, before [`Decision::File`]. Between them
-/// they carry the text of all that the decision will settle, and none twice.
-pub fn edits_to_merge(view: &FileView, conflict: ConflictId) -> Result<Vec<EditId>> {
+/// The held edits for a merge tool to bring in, one group after another, before [`Decision::File`]. Between them
+/// they carry the text of all that the decision will settle, and none twice: those that share a held edit are one group.
+pub fn edits_to_merge(view: &FileView, conflict: ConflictId) -> Result<Vec<Vec<EditId>>> {
     let held =
         find_conflict(view, conflict)?.contenders.iter().filter(|each| !each.in_tree && has_hunks(each));
     let mut edits = Vec::from_iter(held);
@@ -83,7 +84,27 @@ pub fn edits_to_merge(view: &FileView, conflict: ConflictId) -> Result<Vec<EditI
         BTreeSet::from_iter(edits.iter().flat_map(|each| &each.settles).map(|(subject, _)| *subject));
     edits.retain(|each| !subjects.contains(&each.source));
     edits.sort_by_key(|each| view.source(each.source).stamp);
-    Ok(ends(&edits).iter().map(|each| view.source(each.source).edit).collect())
+    let ids = |family: Vec<&Contender>| family.iter().map(|each| view.source(each.source).edit).collect();
+    Ok(families(view, &ends(&edits)).into_iter().map(ids).collect())
+}
+
+/// What keeping a held edit takes, of the `held` ones: itself, and what its author had built before on the same held
+/// edits, unless they contend. That is the file as its author had it. None of them is built on another.
+pub fn kept_with<'a>(view: &'a FileView, held: &[&'a Contender], kept: &'a Contender) -> Vec<&'a Contender> {
+    let own = view.source(kept.source);
+    let is_earlier = |each: &&Contender| {
+        let source = view.source(each.source);
+        (source.author, &source.vouched) == (own.author, &own.vouched)
+            && source.stamp <= own.stamp
+            && each.source != kept.source
+            && !each.builds_on.is_empty()
+            && !sides(each).is_empty()
+    };
+    let earlier = ends(&Vec::from_iter([kept].into_iter().chain(held.iter().copied().filter(is_earlier))));
+    let has_it = |family: &Vec<&Contender>| family.iter().any(|each| each.source == kept.source);
+    let family = families(view, &earlier).into_iter().find(has_it).unwrap_or_default();
+    let agrees = || versions_of(view, &family, |_| true).is_ok_and(|all| all.iter().all(|it| !it.is_torn));
+    if family.len() > 1 && agrees() { family } else { vec![kept] }
 }
 
 /// The lines that a view must hold for its original edits to be combined.
@@ -156,19 +177,17 @@ impl Draft {
         let treatment = match (decision, case.merged(view, decision)?) {
             (Decision::Keep(edit), _) => match find_contender(view, &conflict.contenders, *edit) {
                 Ok(kept) if !kept.in_tree => return self.keep_held(&contest, conflict, &held, kept),
-                Ok(kept) => {
-                    self.drop_all(view, &held, &[kept.source]);
-                    return Ok(());
-                }
+                Ok(kept) => return self.keep_the_tree(view, &held, &[kept.source]),
                 Err(_) if case.implied(view).iter().any(|it| it.source().edit == *edit) => {
-                    self.drop_all(view, &held, &[]);
-                    return Ok(());
+                    return self.keep_the_tree(view, &held, &[]);
                 }
                 Err(error) => return Err(error),
             },
+            // Or two who saw opposite winners could each drop the other's, and leave neither.
             (Decision::Drop, _) => {
-                self.drop_all(view, &held, &[]);
-                return Ok(());
+                let shown = in_tree(conflict)
+                    .find(|each| has_hunks(each) || matches!(each.proposal, Proposal::Name(_)));
+                return self.keep_the_tree(view, &held, shown.map(|each| each.source).as_slice());
             }
             _ if track == TrackKind::Name => {
                 fail!(Ambiguous, "the contenders give the file different names or modes"; "keep one of them")
@@ -218,7 +237,11 @@ impl Draft {
             _ => {
                 let taken = chosen.unwrap_or(kept);
                 let is_reverted = taken.proposal == Proposal::Drop || taken.in_tree;
-                let treatment = if is_reverted { Treatment::Revert } else { Treatment::Take(vec![taken]) };
+                let treatment = if is_reverted {
+                    Treatment::Revert
+                } else {
+                    Treatment::Take(kept_with(view, held, taken))
+                };
                 self.treat(contest, conflict, held, treatment)?;
                 // The subjects of a drop were decided against, by whoever signed it.
                 self.drop_all(view, &contest.carried(&[kept]), &[]);
@@ -256,10 +279,10 @@ impl Draft {
                 if self.mode(view) == Mode::Symlink {
                     fail!(Ambiguous, "the contenders cannot be merged, as the file is now a link"; "keep one");
                 }
-                blend.combine(&with_text(view, &settled, *revives), *grain)?
+                blend.combine(&with_text(view, &settled, *revives), &rivals, *grain)?
             }
             Treatment::Write { merged, .. } if !has_lines(view, merged) => {
-                let whole = self.rewrite(view, Bytes::clone(merged))?;
+                let whole = self.rewrite(view, Bytes::clone(merged), None)?;
                 self.account.remove(view, if whole.is_empty() { &[] } else { &blend.rewrite.standing });
                 self.account.drop(view, &settled, &FxHashSet::default());
                 return self.settle_by(view, whole, &settled, &rivals);
@@ -268,10 +291,7 @@ impl Draft {
                 require_whole(view)?;
                 let chosen = held.iter().filter_map(|each| chosen_by(view, each));
                 let shown = Vec::from_iter(held.iter().chain(&rivals).copied().chain(chosen));
-                blend.write(merged, &shown, Vec::new())?;
-                if *takes_the_rest {
-                    passed = blend.take_the_rest(held)?;
-                }
+                passed = blend.write(merged, &shown, Vec::new(), if *takes_the_rest { held } else { &[] })?;
             }
         }
         let mut rewrite = blend.rewrite;
@@ -300,10 +320,16 @@ impl Draft {
         self.account.remove(view, &removed);
         if matches!(treatment, Treatment::Write { .. } | Treatment::Revert) {
             self.account.drop(view, &settled, &present);
+        } else if matches!(treatment, Treatment::Take(_)) {
+            // A lost merge that is taken settles what it had left out, too.
+            let merges = carried.iter().filter(|each| !each.claimed).flat_map(|each| &each.settles);
+            let subjects = BTreeSet::from_iter(merges.map(|(subject, _)| *subject));
+            settled.retain(|each| subjects.contains(&each.source));
+            self.account.drop(view, &settled, &present);
         }
         for line in passed {
             let reason =
-                format!("a held edit also contends at line {}, where the tree's lines were kept", line + 1);
+                format!("a held edit also contends at line {}, where its change was not taken", line + 1);
             self.account
                 .left
                 .push((Left { path: view.last_entry.path.clone(), line: Some(line), reason }, None));
@@ -342,6 +368,31 @@ impl Draft {
         }
         self.file(view).is_claimed |= taken.iter().any(|each| each.claimed);
         self.file(view).name(view, entry, &Vec::from_iter(taken.iter().map(|each| each.source)))
+    }
+
+    /// Drops held edits, and leaves the file as it was shown. An undo holds an edit again before it takes that edit's
+    /// lines out, so a decision between the two must contend for them.
+    pub(crate) fn keep_the_tree(
+        &mut self,
+        view: &FileView,
+        held: &[&Contender],
+        keeps: &[SourceIx],
+    ) -> Result<()> {
+        let mut again =
+            Vec::from_iter(held.iter().copied().filter(|each| view.in_tree && each.settles.is_empty()));
+        again.retain(|each| copied_lines(view, each).next().is_some());
+        if !again.is_empty() {
+            let mut rewrite = Rewrite::new(view);
+            let standing = FxHashSet::from_iter(ids(&rewrite.standing));
+            again.retain(|each| copied_lines(view, each).any(|id| standing.contains(&id)));
+            if rewrite.count_on(&again.iter().flat_map(|each| copied_lines(view, each)).collect()) {
+                let replacements = rewrite.replacements(self.file(view))?;
+                self.settle_by(view, replacements, &again, &[])?;
+                self.account.drop(view, &again, &standing);
+            }
+        }
+        self.drop_all(view, held, keeps);
+        Ok(())
     }
 
     /// Drops those of `edits` that the draft has not settled. A drop needs what it `keeps`, and so is held

@@ -144,7 +144,7 @@ impl Draft {
         }
         require_whole(view)?;
         let mut blend = Blend::new(view, &[]);
-        blend.write(merged, shown, others.clone())?;
+        blend.write(merged, shown, others.clone(), &[])?;
         blend.rewrite.count_on(&ids(&others).collect());
         let (rewrite, placed) = (&blend.rewrite, blend.rewrite.placed());
         others.retain(|line| line.id().is_none_or(|id| !placed.contains(&id)));
@@ -182,7 +182,7 @@ impl Draft {
                 let settled = contest.carried(&held);
                 self.settle_quietly(view, &settled);
             } else {
-                self.drop_all(view, &held, &[]);
+                self.keep_the_tree(view, &held, &[])?;
             }
         }
         Ok(())

@@ -41,3 +41,64 @@ fn changes(diff: &Diff) -> Vec<Change> {
     let widen = |range: Range<u32>| range.start as usize..range.end as usize;
     diff.hunks().map(|hunk| Change { before: widen(hunk.before), after: widen(hunk.after) }).collect()
 }
+
+/// `old` with other text in some ranges of its bytes, which are in order and apart, and the lines that this changes.
+/// Each change stays within the lines of its ranges, however like them the lines around are.
+pub fn substituted(old: &[u8], parts: &[(Range<usize>, &[u8])]) -> (Vec<u8>, Vec<Change>) {
+    let line_end = |at: usize| memchr::memchr(b'\n', &old[at..]).map_or(old.len(), |end| at + end + 1);
+    let (mut new, mut all, mut rest) = (Vec::with_capacity(old.len()), Vec::<Change>::new(), parts);
+    // How much of `old` is done, and how many lines that was and has become.
+    let (mut done, mut old_line, mut new_line) = (0, 0, 0);
+    while let [(first, _), ..] = rest {
+        let start = memchr::memrchr(b'\n', &old[..first.start]).map_or(0, |at| at + 1);
+        let same = split_lines(&old[done..start]).count();
+        new.extend_from_slice(&old[done..start]);
+        let (begins, mut end) = (new.len(), line_end(first.start));
+        done = start;
+        // It takes in each part that shares a line with the last, and a line that has been run into this one.
+        loop {
+            while let [(at, text), others @ ..] = rest
+                && at.start < end
+            {
+                new.extend(old[done..at.start].iter().chain(*text));
+                (done, end, rest) = (at.end, end.max(line_end(at.end - 1)), others);
+            }
+            new.extend_from_slice(&old[done..end]);
+            done = end;
+            if end == old.len() || new[begins..].last().is_none_or(|&last| last == b'\n') {
+                break;
+            }
+            end = line_end(end);
+        }
+        let (before, after) = (&old[start..end], &new[begins..]);
+        (old_line, new_line) = (old_line + same, new_line + same);
+        for Change { before, after } in diff_quoted(before, after) {
+            let [before, after] =
+                [(old_line, before), (new_line, after)].map(|(by, it)| by + it.start..by + it.end);
+            match all.last_mut() {
+                Some(last) if last.before.end == before.start => {
+                    (last.before.end, last.after.end) = (before.end, after.end)
+                }
+                _ => all.push(Change { before, after }),
+            }
+        }
+        (old_line, new_line) =
+            (old_line + split_lines(before).count(), new_line + split_lines(after).count());
+    }
+    new.extend_from_slice(&old[done..]);
+    (new, all)
+}
+
+/// Whoever quotes lines, and gives them back whole with more at one end, has added those. Likewise for a removal.
+fn diff_quoted(before: &[u8], after: &[u8]) -> Vec<Change> {
+    let [old, new] = [before, after].map(|text| Vec::from_iter(split_lines(text)));
+    let (short, long) = if old.len() < new.len() { (&old, &new) } else { (&new, &old) };
+    match short.len() {
+        _ if old == new => Vec::new(),
+        kept if long.starts_with(short) => vec![Change { before: kept..old.len(), after: kept..new.len() }],
+        kept if long.ends_with(short) => {
+            vec![Change { before: 0..old.len() - kept, after: 0..new.len() - kept }]
+        }
+        _ => diff_lines(before, after),
+    }
+}

@@ -11,11 +11,11 @@ use ogv_core::{
 
 use crate::contest::in_tree;
 use crate::hunks::{FileDraft, require_lines, require_whole};
-use crate::line::{Line, ending, is_same_text, lines_of};
+use crate::line::{Line, ending, finished, is_same_text, lines_of};
 use crate::replacement::Replacement;
 use crate::rewrite::{Rewrite, replacement};
 use crate::swaps::{moved_records, spending};
-use crate::{Account, Change, Claiming, Targets, diff_lines, is_binary, lacks_lines};
+use crate::{Account, Change, Claiming, Targets, diff_lines, is_binary, lacks_lines, substituted};
 
 /// What will become one visible change. Calls about one file's content must share one view of it.
 /// A call that changes nothing adds nothing.
@@ -75,8 +75,31 @@ impl Draft {
 
     /// Gives a file new bytes. Lines that stay keep their authors. Needs a view of the whole file.
     pub fn write(&mut self, view: &FileView, bytes: impl Into<Bytes>) -> Result<()> {
-        let bytes = bytes.into();
-        let replacements = self.rewrite(view, bytes.clone())?;
+        self.write_as(view, bytes.into(), None)
+    }
+
+    /// Puts other text in some ranges of the bytes that were read, which are in order and apart, and makes some
+    /// [splices](Draft::splice_all) with them. No line outside those ranges is taken to have changed.
+    pub fn substitute(
+        &mut self,
+        view: &FileView,
+        parts: &[(Range<usize>, &[u8])],
+        splices: Vec<(Range<u32>, Bytes)>,
+    ) -> Result<()> {
+        let (old, first) = (&view.lines.text, view.first_line);
+        let (new, changes) = substituted(old, parts);
+        if splices.is_empty() && require_whole(view).is_ok() {
+            return self.write_as(view, new.into(), Some(changes));
+        }
+        let (moved, lines) = (moved_records(old, &new, &changes), Vec::from_iter(split_lines(&new)));
+        let changes = changes.into_iter().map(|Change { before, after }| {
+            (first + before.start as u32..first + before.end as u32, lines[after].concat().into())
+        });
+        self.splice_with(view, changes.chain(splices).collect(), &moved)
+    }
+
+    fn write_as(&mut self, view: &FileView, bytes: Bytes, changes: Option<Vec<Change>>) -> Result<()> {
+        let replacements = self.rewrite(view, bytes.clone(), changes)?;
         self.replace(view, replacements, &[])?;
         if bytes.len() > limits::TEXT_FILE_BYTES && self.changes(view.file) {
             let gaps = view.gaps.iter().map(|run| Span {
@@ -110,10 +133,19 @@ impl Draft {
         view: &FileView,
         splices: impl IntoIterator<Item = (Range<u32>, Bytes)>,
     ) -> Result<()> {
+        self.splice_with(view, splices.into_iter().collect(), &[])
+    }
+
+    /// It also spends the gaps of the lines that have `moved`.
+    fn splice_with(
+        &mut self,
+        view: &FileView,
+        mut splices: Vec<(Range<u32>, Bytes)>,
+        moved: &[Range<usize>],
+    ) -> Result<()> {
         if view.lines.blob.is_some() {
             fail!(Invalid, "a large or binary file has no lines to replace; write it whole");
         }
-        let mut splices: Vec<_> = splices.into_iter().collect();
         splices.retain(|(at, text)| at.start != at.end || !text.is_empty());
         splices.sort_by_key(|(at, _)| (at.start, at.end));
         let (count, end) = (splices.len(), view.total_lines);
@@ -128,7 +160,7 @@ impl Draft {
                 if !old.ends_with(b"\n") {
                     let start = memchr::memrchr(b'\n', old).map_or(0, |at| at + 1);
                     let ending = ending(&old[..start]).or(split_lines(&text).next().and_then(ending));
-                    let finished = [&old[start..], ending.unwrap_or(b"\n")].concat();
+                    let finished = finished(&old[start..], ending.unwrap_or(b"\n"));
                     replacements.push(Replacement::new(end - 1..end, vec![Piece::Text(finished.into())]));
                 }
             }
@@ -136,6 +168,7 @@ impl Draft {
         }
         let file = self.file(view);
         let replacements = replacements.into_iter().map(|it| with_ending_credited(view, file, it)).collect();
+        let replacements = spending(view, file, replacements, moved);
         self.replace(view, replacements, &[])
     }
 
@@ -286,8 +319,13 @@ impl Draft {
         Ok(())
     }
 
-    /// What turns the view's content into `bytes`.
-    pub(crate) fn rewrite(&mut self, view: &FileView, bytes: Bytes) -> Result<Vec<Replacement>> {
+    /// What turns the view's content into `bytes`, by these changes if they are known.
+    pub(crate) fn rewrite(
+        &mut self,
+        view: &FileView,
+        bytes: Bytes,
+        changes: Option<Vec<Change>>,
+    ) -> Result<Vec<Replacement>> {
         require_whole(view)?;
         let old = &view.lines;
         if old.blob.as_ref().map_or_else(|| old.text == bytes, |blob| blob.hash == Hash::of(&bytes)) {
@@ -297,7 +335,7 @@ impl Draft {
             let pieces = Vec::from_iter(self.whole(bytes)?);
             return Ok(vec![Replacement::new(0..view.total_lines, pieces)]);
         }
-        let changes = diff_lines(&old.text, &bytes);
+        let changes = changes.unwrap_or_else(|| diff_lines(&old.text, &bytes));
         let moved = moved_records(&old.text, &bytes, &changes);
         let (mut lines, mut line, mut offset) = (split_lines(&bytes), 0, 0);
         let mut offset_of = |wanted: usize| {

@@ -75,6 +75,11 @@ pub(crate) fn ending(line: &[u8]) -> Option<&'static [u8]> {
     [&b"\r\n"[..], b"\n"].into_iter().find(|ending| line.ends_with(ending))
 }
 
+/// A last line with an ending. One that has lost only half of its own gets the other half.
+pub(crate) fn finished(line: &[u8], ending: &[u8]) -> Vec<u8> {
+    [line, if line.ends_with(b"\r") { b"\n" } else { ending }].concat()
+}
+
 /// The lines of a run of origins, without their text.
 pub(crate) fn run_of(view: &FileView, run: Span<SourceIx>) -> impl Iterator<Item = Line<'_>> {
     let (writer, copy) = (view.source(run.edit), view.copyable(run));
@@ -91,6 +96,11 @@ pub(crate) fn lines_of<'a>(view: &'a FileView, lines: &'a Lines) -> Vec<Line<'a>
     let all = lines.origins.iter().flat_map(|&run| run_of(view, run));
     all.map(|line| Line { text: texts.next().unwrap_or_default().into(), blob: lines.blob.as_ref(), ..line })
         .collect()
+}
+
+pub(crate) fn line_ids<'a>(view: &'a FileView, lines: &'a Lines) -> impl Iterator<Item = LineId> + 'a {
+    let runs = lines.origins.iter().map(|run| (view.source(run.edit).edit, run.start..run.start + run.count));
+    runs.flat_map(|(writer, numbers)| numbers.map(move |number| (writer, number)))
 }
 
 pub(crate) fn ids<'a>(lines: &'a [Line]) -> impl Iterator<Item = LineId> + 'a {

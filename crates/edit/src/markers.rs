@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use ogv_core::split_lines;
 
-use crate::merge::merge_by;
+use crate::merge::{Equal, merge_by};
 use crate::{Versions, is_binary};
 
 /// As Git writes them, and editors know them.
@@ -25,9 +25,10 @@ pub fn merge_with_markers(Versions { base, ours, theirs }: &Versions) -> Option<
     let [base, ours, theirs] = texts.map(|text| Vec::from_iter(split_lines(text).map(Cow::Borrowed)));
     let lines = merge_by(
         [&base, &ours, &theirs],
-        |line| &line[..],
-        true,
-        |base, ours, theirs| {
+        |line| line,
+        |line| line,
+        (true, Equal::Once),
+        |[base, ours, theirs]| {
             let marked =
                 [&[marker("<", " yours")], ours, &[marker("|", " base")], base, &[marker("=", "")], theirs];
             Some([&marked.concat()[..], &[marker(">", " theirs")]].concat())

@@ -4,10 +4,11 @@ use std::hash::Hash;
 use std::ops::Range;
 
 use ogv_core::split_lines;
+use rustc_hash::FxHashSet;
 
 use crate::diff::{Change, diff};
 use crate::is_binary;
-use crate::line::{Line, join};
+use crate::line::{Line, ids, join};
 
 /// How close two changes may be, and still merge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,32 +34,76 @@ pub fn merge(base: &[u8], ours: &[u8], theirs: &[u8], grain: Grain) -> Option<Ve
     }
     let [base, ours, theirs] =
         [base, ours, theirs].map(|text| Vec::from_iter(split_lines(text).map(Line::new)));
-    merge_lines(&base, &ours, &theirs, grain).map(|lines| join(&lines))
+    let merged = merge_texts([&base, &ours, &theirs], grain, Equal::Once)?;
+    is_a_file(&merged).then(|| join(&merged))
 }
 
-pub(crate) fn merge_lines<'a>(
+/// What becomes of a change that both sides made.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Equal {
+    Once,
+    /// Two authors who each raise a counter by one must hear of it.
+    Clash,
+}
+
+/// Not if one side ended the file without a newline, where the other went on.
+fn is_a_file(lines: &[Line]) -> bool {
+    !lines.iter().rev().skip(1).any(Line::is_unfinished)
+}
+
+/// Merges lines that know their writers, so that each change goes to the very lines that it was made to.
+pub(crate) fn merge_identified<'a>(
     base: &[Line<'a>],
     ours: &[Line<'a>],
     theirs: &[Line<'a>],
     grain: Grain,
 ) -> Option<Vec<Line<'a>>> {
-    let clash = |base: &[Line<'a>], ours: &[Line<'a>], theirs: &[Line<'a>]| {
-        let merged =
-            (grain == Grain::Words).then(|| merge_words(&join(base), &join(ours), &join(theirs)))??;
-        let line = |text: &[u8]| match ours.iter().chain(theirs).find(|line| line.text == text) {
-            Some(written) => written.clone(),
-            None => Line::new(text.to_vec()),
-        };
-        Some(split_lines(&merged).map(line).collect())
+    // A side may have written lines again as they were. Their text tells which they are, if no two are equal.
+    let clash = |sides: [&[Line<'a>]; 3]| {
+        let mut texts = FxHashSet::default();
+        match sides[0].iter().all(|line| texts.insert(&line.text)) {
+            true => merge_texts(sides, grain, Equal::Clash),
+            false => merge_words(sides, grain, Equal::Clash),
+        }
     };
-    let merged = merge_by([base, ours, theirs], |line| &line.text[..], grain == Grain::Apart, clash)?;
-    // One side ended the file without a newline, where the other went on.
-    (!merged.iter().rev().skip(1).any(Line::is_unfinished)).then_some(merged)
+    let manner = (grain == Grain::Apart, Equal::Once);
+    merge_by([base, ours, theirs], |line| line, |line| &line.text, manner, clash).filter(|it| is_a_file(it))
 }
 
-fn merge_words(base: &[u8], ours: &[u8], theirs: &[u8]) -> Option<Vec<u8>> {
-    let [base, ours, theirs] = [base, ours, theirs].map(words);
-    merge_by([&base, &ours, &theirs], |word| *word, true, |_, _, _| None).map(|words| words.concat())
+/// As a merge of `base`, but `theirs` wins every clash.
+pub(crate) fn overlay<'a>(base: &[Line<'a>], ours: &[Line<'a>], theirs: &[Line<'a>]) -> Vec<Line<'a>> {
+    let clash = |[.., theirs]: [&[Line<'a>]; 3]| Some(theirs.to_vec());
+    merge_by([base, ours, theirs], |line| line, |line| line, (false, Equal::Once), clash)
+        .expect("every clash is settled")
+}
+
+fn merge_texts<'a>(sides: [&[Line<'a>]; 3], grain: Grain, equal: Equal) -> Option<Vec<Line<'a>>> {
+    let manner = (grain == Grain::Apart, equal);
+    merge_by(sides, |line| &line.text, |line| &line.text, manner, |sides| merge_words(sides, grain, equal))
+}
+
+/// A line that comes out as one side has it keeps its writer.
+fn merge_words<'a>(sides: [&[Line<'a>]; 3], grain: Grain, equal: Equal) -> Option<Vec<Line<'a>>> {
+    let texts = (grain == Grain::Words).then(|| sides.map(join))?;
+    let [base, ours, theirs] = texts.each_ref().map(|text| words(text));
+    let text = merge_by([&base, &ours, &theirs], |word| word, |word| word, (true, equal), |_| None)?.concat();
+    let mut merged = Vec::from_iter(split_lines(&text).map(|line| Line::new(line.to_vec())));
+    for side in &sides[1..] {
+        let placed = FxHashSet::from_iter(ids(&merged));
+        let free =
+            Vec::from_iter(side.iter().filter(|line| line.id().is_none_or(|id| !placed.contains(&id))));
+        let mut unknown = Vec::from_iter(merged.iter_mut().filter(|line| line.origin.is_none()));
+        let changes = diff(free.iter().map(|line| &line.text), unknown.iter().map(|line| &line.text));
+        let (mut from, mut to) = (0, 0);
+        for change in changes.into_iter().chain([Change { before: free.len()..0, after: unknown.len()..0 }]) {
+            unknown[to..change.after.start]
+                .iter_mut()
+                .zip(&free[from..])
+                .for_each(|(new, old)| new.clone_from(old));
+            (from, to) = (change.before.end, change.after.end);
+        }
+    }
+    Some(merged)
 }
 
 /// Words, and each byte between them. A number, a version or an address is one word, as two changes to different
@@ -84,11 +129,13 @@ fn words(text: &[u8]) -> Vec<&[u8]> {
 
 /// Merges sequences whose items are the same when their keys are. Where the sides changed one stretch in
 /// different ways, `clash` is given its three versions. With `apart`, changes that touch are one stretch.
-pub(crate) fn merge_by<'s, T: Clone, K: Eq + Hash + ?Sized + 's>(
+/// So are changes that touch and have written items which are `alike`.
+pub(crate) fn merge_by<'s, T: Clone, K: Eq + Hash + 's, A: Eq + Hash + 's>(
     [base, ours, theirs]: [&'s [T]; 3],
     key: impl Fn(&'s T) -> &'s K,
-    apart: bool,
-    mut clash: impl FnMut(&[T], &[T], &[T]) -> Option<Vec<T>>,
+    alike: impl Fn(&'s T) -> &'s A,
+    (apart, equal): (bool, Equal),
+    mut clash: impl FnMut([&[T]; 3]) -> Option<Vec<T>>,
 ) -> Option<Vec<T>> {
     let sides = [ours, theirs];
     let keys = |items: &'s [T]| items.iter().map(&key);
@@ -100,8 +147,8 @@ pub(crate) fn merge_by<'s, T: Clone, K: Eq + Hash + ?Sized + 's>(
     // An insertion beside another change may be part of what that change wrote too.
     let may_repeat = |(side, a): &(usize, Change), (other, b): &(usize, Change)| {
         let (first, second) = (&sides[*side][a.after.clone()], &sides[*other][b.after.clone()]);
-        let written: rustc_hash::FxHashSet<&K> = keys(first).collect();
-        (a.before.is_empty() && b.before.is_empty()) || keys(second).any(|key| written.contains(key))
+        let written = FxHashSet::from_iter(first.iter().map(&alike));
+        (a.before.is_empty() && b.before.is_empty()) || second.iter().any(|it| written.contains(alike(it)))
     };
     let (mut merged, mut copied, mut rest) = (Vec::with_capacity(ours.len()), 0, &changes[..]);
     // Where the last stretch ended in the base, and in each side.
@@ -126,7 +173,8 @@ pub(crate) fn merge_by<'s, T: Clone, K: Eq + Hash + ?Sized + 's>(
         });
         (base_end, side_ends) = (end, [in_ours.end, in_theirs.end]);
         let (mine, yours) = (&ours[in_ours.clone()], &theirs[in_theirs]);
-        if stretch.iter().all(|(side, _)| *side == 0) || keys(mine).eq(keys(yours)) {
+        let counts_once = || (equal == Equal::Once || mine.is_empty()) && keys(mine).eq(keys(yours));
+        if stretch.iter().all(|(side, _)| *side == 0) || counts_once() {
             continue;
         }
         merged.extend_from_slice(&ours[copied..in_ours.start]);
@@ -134,7 +182,7 @@ pub(crate) fn merge_by<'s, T: Clone, K: Eq + Hash + ?Sized + 's>(
         if stretch.iter().all(|(side, _)| *side == 1) {
             merged.extend_from_slice(yours);
         } else {
-            merged.extend(clash(&base[start..end], mine, yours)?);
+            merged.extend(clash([&base[start..end], mine, yours])?);
         }
     }
     merged.extend_from_slice(&ours[copied..]);

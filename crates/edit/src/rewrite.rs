@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 
 use crate::diff::diff;
 use crate::hunks::{FileDraft, require_lines};
-use crate::line::{Line, LineId, ending, ids, join, lines_of};
+use crate::line::{Line, LineId, ending, finished, ids, join, lines_of};
 use crate::replacement::Replacement;
 
 pub(crate) struct Rewrite<'a> {
@@ -150,7 +150,7 @@ impl<'a> Rewrite<'a> {
             let near = above.iter().rev().chain(below).chain(&*lines);
             let ending = near.into_iter().find_map(|line| ending(&line.text)).unwrap_or(b"\n");
             for line in lines[..followed].iter_mut().filter(|line| line.is_unfinished()) {
-                *line = line.with_text([&line.text, ending].concat());
+                *line = line.with_text(finished(&line.text, ending));
             }
         }
     }

@@ -5,44 +5,89 @@
 
 use std::ops::Range;
 
-use ogv_core::{FileView, split_lines};
-use rustc_hash::FxHashMap;
+use ogv_core::{Contender, FileView, split_lines};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Change;
+use crate::contest::sides;
+use crate::diff::diff;
 use crate::hunks::FileDraft;
-use crate::line::lines_of;
+use crate::line::{Line, LineId, ids, lines_of, own_lines};
 use crate::replacement::Replacement;
 use crate::rewrite::replacement;
 
 /// The runs of old lines that the diff leaves in place, although they stand beside a line that is there once and
 /// has moved, just as they did before. In order, and apart from the changes and each other.
 pub(crate) fn moved_records(old: &[u8], new: &[u8], changes: &[Change]) -> Vec<Range<usize>> {
+    let [old, new] = [old, new].map(|text| Vec::from_iter(split_lines(text).filter(|_| changes.len() > 1)));
+    moved_among(&old, &new, changes)
+}
+
+fn moved_among(old: &[&[u8]], new: &[&[u8]], changes: &[Change]) -> Vec<Range<usize>> {
     if changes.len() < 2 {
         return Vec::new();
     }
-    let [old, new] = [old, new].map(|text| Vec::from_iter(split_lines(text)));
     let added = FxHashMap::from_iter(changes.iter().flat_map(|it| it.after.clone()).map(|at| (new[at], at)));
     let removed = changes.iter().flat_map(|change| change.before.clone());
-    let moved = Vec::from_iter(removed.filter_map(|from| Some((from, *added.get(old[from])?))));
+    let mut moved = Vec::from_iter(removed.filter_map(|from| Some((from, *added.get(old[from])?))));
     if moved.is_empty() {
         return Vec::new();
     }
     let mut counts = FxHashMap::<&[u8], u32>::default();
     old.iter().for_each(|line| *counts.entry(line).or_default() += 1);
-    let mut follows = vec![false; old.len()];
-    for (from, to) in moved.into_iter().filter(|(from, _)| counts[old[*from]] == 1) {
+    moved.retain(|(from, _)| counts[old[*from]] == 1);
+    let [mut follows, mut names, mut is_changed] = [(); 3].map(|()| vec![false; old.len()]);
+    changes.iter().for_each(|change| is_changed[change.before.clone()].fill(true));
+    let mut is_swap = vec![false; changes.len()];
+    for &(from, to) in &moved {
+        (names[from], is_swap[changes.partition_point(|change| change.after.end <= to)]) = (true, true);
+    }
+    for (from, to) in moved {
         let is_alike = |&(a, b): &(usize, usize)| old[a] == new[b] && counts[old[a]] > 1;
         let below = (from + 1..old.len()).zip(to + 1..new.len()).take_while(is_alike);
         let above = (0..from).rev().zip((0..to).rev()).take_while(is_alike);
         below.chain(above).for_each(|(at, _)| follows[at] = true);
+        // Where another that has moved takes its place, its record may have been edited too, and so end anywhere.
+        if is_swap[changes.partition_point(|change| change.before.end <= from)] {
+            let belongs = |&at: &usize| !names[at] && (is_changed[at] || counts[old[at]] > 1);
+            let (below, above) =
+                ((from + 1..old.len()).take_while(belongs), (0..from).rev().take_while(belongs));
+            below.chain(above).for_each(|at| follows[at] = true);
+        }
     }
-    changes.iter().for_each(|change| follows[change.before.clone()].fill(false));
-    let inserted_at = |at: usize| changes.binary_search_by_key(&at, |change| change.before.start).is_ok();
-    let lines = Vec::from_iter((0..old.len()).filter(|&at| follows[at]));
-    lines.chunk_by(|a, b| a + 1 == *b && !inserted_at(*b)).map(|run| run[0]..run[0] + run.len()).collect()
+    let lines = Vec::from_iter((0..old.len()).filter(|&at| follows[at] && !is_changed[at]));
+    lines.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[0] + run.len()).collect()
 }
 
-/// Adds a hunk that copies each of those runs onto itself.
+/// The lines that some edits have copied onto themselves, to contend with any change to them.
+pub(crate) fn claimed_lines(view: &FileView, edits: &[&Contender]) -> FxHashSet<LineId> {
+    let mut claimed = FxHashSet::default();
+    for side in edits.iter().filter(|each| each.settles.is_empty()).flat_map(|each| sides(each)) {
+        let base = FxHashSet::from_iter(lines_of(view, &side.base));
+        claimed.extend(own_lines(view, side).iter().filter(|line| base.contains(line)).filter_map(Line::id));
+    }
+    claimed
+}
+
+/// Whether `other` changes a record of `base` that `mover` may have moved: by what it has `claimed`, or by its text.
+pub(crate) fn disturbs_a_move(
+    base: &[Line],
+    mover: &[Line],
+    claimed: &FxHashSet<LineId>,
+    other: &[Line],
+) -> bool {
+    let [old, new] = [base, mover].map(|lines| Vec::from_iter(lines.iter().map(|line| &line.text[..])));
+    let moved = moved_among(&old, &new, &diff(base.iter(), mover.iter()));
+    let moved = FxHashSet::from_iter(moved.into_iter().flat_map(|run| ids(&base[run])));
+    diff(base.iter(), other.iter()).into_iter().any(|Change { before, .. }| {
+        let reach = usize::from(before.is_empty());
+        let touched = &base[before.start.saturating_sub(reach)..(before.end + reach).min(base.len())];
+        ids(touched).any(|id| moved.contains(&id) || claimed.contains(&id))
+    })
+}
+
+/// Adds a hunk that copies each of those runs of the view's lines onto itself, but for the lines that
+/// `replacements` change.
 pub(crate) fn spending(
     view: &FileView,
     draft: &mut FileDraft,
@@ -50,11 +95,17 @@ pub(crate) fn spending(
     runs: &[Range<usize>],
 ) -> Vec<Replacement> {
     if !runs.is_empty() {
-        let lines = lines_of(view, &view.lines);
-        let copy = |run: &Range<usize>| {
-            replacement(view, draft, run.start as u32..run.end as u32, &lines[run.clone()])
+        let (lines, first) = (lines_of(view, &view.lines), view.first_line);
+        let next_from = |line: u32| replacements.get(replacements.partition_point(|it| it.at.end <= line));
+        let is_free = |line: &u32| next_from(*line).is_none_or(|next| next.at.start > *line);
+        let free = Vec::from_iter(runs.iter().cloned().flatten().map(|at| first + at as u32).filter(is_free));
+        let is_whole = |a: &u32, b: &u32| a + 1 == *b && next_from(*a).is_none_or(|next| next.at.start > *b);
+        let copy = |run: &[u32]| {
+            let at = run[0]..run[0] + run.len() as u32;
+            replacement(view, draft, at, &lines[(run[0] - first) as usize..][..run.len()])
         };
-        replacements.extend(runs.iter().map(copy));
+        let copies = Vec::from_iter(free.chunk_by(is_whole).map(copy));
+        replacements.extend(copies);
         replacements.sort_by_key(|each| (each.at.start, each.at.end));
     }
     replacements

@@ -7,10 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{Call, Listed, Target};
-use ogv_core::{
-    DirectoryMove, Entry, FileId, FileView, Mode, RepoPath, Result, Wanted, count_lines, fail, split_lines,
-};
-use ogv_edit::{Draft, Left, diff_lines, is_binary};
+use ogv_core::{DirectoryMove, Entry, FileId, FileView, Mode, RepoPath, Result, Wanted, count_lines, fail};
+use ogv_edit::{Draft, Left, is_binary, substituted};
 
 use crate::{Client, Plan, reply};
 
@@ -269,69 +267,79 @@ fn change_content(draft: &mut Draft, view: &FileView, wishes: &[Wish]) -> Result
         Wish::Splice(lines, text) => Some((lines.clone(), text.clone())),
         _ => None,
     }));
-    let (first, old) = (view.first_line, &view.lines.text);
-    match rewritten(view, old, wishes)? {
-        None if splices.is_empty() => Ok(()),
-        None => draft.splice_all(view, splices),
-        Some(new) if wishes.iter().any(|wish| matches!(wish, Wish::Write(_))) => draft.write(view, new),
-        Some(new) if splices.is_empty() && count_lines(old) == view.total_lines => draft.write(view, new),
-        Some(new) => {
-            let lines = Vec::from_iter(split_lines(&new));
-            let differences = diff_lines(old, &new).into_iter().map(|ogv_edit::Change { before, after }| {
-                (first + before.start as u32..first + before.end as u32, lines[after].concat().into())
-            });
-            draft.splice_all(view, differences.chain(splices))
-        }
+    match (written(view, wishes)?, substitutions(view, &view.lines.text, wishes)?) {
+        (Some(new), _) => draft.write(view, new.clone()),
+        (None, parts) if !parts.is_empty() => draft.substitute(view, &parts, splices),
+        _ if splices.is_empty() => Ok(()),
+        _ => draft.splice_all(view, splices),
     }
 }
 
 /// What the `Replace` and `Write` wishes make of `text`, which was read from `view`'s file, if there are any.
 pub fn rewritten(view: &FileView, text: &[u8], wishes: &[Wish]) -> Result<Option<Bytes>> {
+    if let Some(new) = written(view, wishes)? {
+        return Ok(Some(new.clone()));
+    }
+    let parts = substitutions(view, text, wishes)?;
+    Ok((!parts.is_empty()).then(|| substituted(text, &parts).0.into()))
+}
+
+/// The bytes of a `Write`, which must be the only wish about the file's text.
+fn written<'a>(view: &FileView, wishes: &'a [Wish]) -> Result<Option<&'a Bytes>> {
+    let is_text = |it: &&Wish| {
+        matches!(it, Wish::Write(_) | Wish::Replace { .. } | Wish::Rename { .. } | Wish::Splice(..))
+    };
+    let new = wishes.iter().find_map(|wish| if let Wish::Write(new) = wish { Some(new) } else { None });
+    if new.is_some() && wishes.iter().filter(is_text).count() > 1 {
+        fail!(
+            Invalid,
+            "{:?} is both written whole and changed again; do one or the other",
+            view.last_entry.path
+        );
+    }
+    Ok(new)
+}
+
+/// The ranges of `text` that the `Replace` and `Rename` wishes name, in order, each with what takes its place.
+fn substitutions<'a>(
+    view: &FileView,
+    text: &[u8],
+    wishes: &'a [Wish],
+) -> Result<Vec<(Range<usize>, &'a [u8])>> {
     let (path, mut parts) = (&view.last_entry.path, Vec::new());
     for wish in wishes {
         match wish {
             Wish::Replace { old, new, every } => {
-                parts
-                    .extend(places(view, text, old, *every)?.into_iter().map(|at| (at..at + old.len(), new)));
+                parts.extend(
+                    places(view, text, old, *every)?.into_iter().map(|at| (at..at + old.len(), &new[..])),
+                );
             }
             Wish::Rename { old, new } => {
-                let is_letter = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_' || !byte.is_ascii();
-                let is_word = |at: &Range<usize>| {
-                    !text[..at.start].last().is_some_and(is_letter)
-                        && !text.get(at.end).is_some_and(is_letter)
-                };
                 let (all, before) = (places(view, text, old, true)?.into_iter(), parts.len());
-                parts.extend(all.map(|at| at..at + old.len()).filter(is_word).map(|at| (at, new)));
+                parts.extend(
+                    all.map(|at| at..at + old.len()).filter(|at| is_word(text, at)).map(|at| (at, &new[..])),
+                );
                 if parts.len() == before {
                     fail!(NotFound, "the text to replace is in {path:?} only within longer words");
                 }
-            }
-            Wish::Write(new) => {
-                let is_text = |it: &&Wish| {
-                    matches!(
-                        it,
-                        Wish::Write(_) | Wish::Replace { .. } | Wish::Rename { .. } | Wish::Splice(..)
-                    )
-                };
-                if wishes.iter().filter(is_text).count() > 1 {
-                    fail!(Invalid, "{path:?} is both written whole and changed again; do one or the other");
-                }
-                return Ok(Some(new.clone()));
             }
             _ => {}
         }
     }
     parts.sort_by_key(|(at, _)| at.start);
-    let (mut result, mut done) = (Vec::new(), 0);
-    for (at, new) in &parts {
-        if at.start < done {
-            fail!(Invalid, "two replacements in {path:?} overlap; make them one");
-        }
-        result.extend_from_slice(&text[done..at.start]);
-        result.extend_from_slice(new);
-        done = at.end;
+    if parts.windows(2).any(|pair| pair[1].0.start < pair[0].0.end) {
+        fail!(Invalid, "two replacements in {path:?} overlap; make them one");
     }
-    Ok((!parts.is_empty()).then(|| [&result, &text[done..]].concat().into()))
+    Ok(parts)
+}
+
+/// Whether no letter, digit or `_` stands on either side. A byte that is not UTF-8 may be a letter.
+fn is_word(text: &[u8], at: &Range<usize>) -> bool {
+    let before = text[at.start.saturating_sub(4)..at.start].utf8_chunks().last();
+    let after = text[at.end..text.len().min(at.end + 4)].utf8_chunks().next();
+    let before = before.map(|it| it.valid().chars().last().filter(|_| it.invalid().is_empty()));
+    let neighbours = [before, after.map(|it| it.valid().chars().next())];
+    neighbours.into_iter().flatten().all(|it| it.is_some_and(|it| !regex_syntax::is_word_character(it)))
 }
 
 fn places(view: &FileView, text: &[u8], old: &[u8], every: bool) -> Result<Vec<usize>> {

@@ -176,8 +176,8 @@ impl Client {
                 );
                 grants.push(source.author);
             }
-            let standing = conflict.standing.iter().flat_map(|excerpt| &excerpt.lines.origins);
-            grants.extend(standing.map(|run| view.source(run.edit).author));
+            // Anyone who has written in the file may have done so in a contested stretch.
+            grants.extend(view.sources.iter().filter(|_| has_sides).map(|source| source.author));
         }
         let (authors, mut operations) = futures::try_join!(self.authors(grants), self.by_id(ops))?;
         operations.extend(

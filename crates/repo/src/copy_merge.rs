@@ -1,23 +1,89 @@
-//! A merge that was made in a working copy.
+//! A merged file, which says nothing of the version that it was made from.
 
-use ogv_core::{RepoPath, Result, fail};
-use ogv_edit::changes_beside;
+use std::collections::{BTreeMap, BTreeSet};
 
+use ogv_core::api::Target;
+use ogv_core::{Cut, EditId, FileId, FileView, RepoPath, Result, Token, Wanted, fail};
+use ogv_edit::{Decision, changes_beside, first_disturbed};
+
+use crate::reading::{Reading, open};
 use crate::{Client, Seen};
 
 impl Client {
-    /// A working copy's file may be of any age. So if `path` is the conflict's, `merged` may differ from the
-    /// tree only within the conflict.
-    pub async fn refuse_copy_of_any_age(&self, seen: &Seen, path: &RepoPath, merged: &[u8]) -> Result<()> {
-        let view = &self.as_seen(seen).await?.view;
-        match changes_beside(view, seen.conflict, merged)?.first().filter(|_| view.last_entry.path == *path) {
-            Some(beside) => fail!(
-                Invalid,
-                "the file also differs from the tree at line {}, outside the conflict, and may undo work there",
-                beside.start + 1;
-                "merge again from the file as it is, or give the token of the version that you started from"
-            ),
-            None => Ok(()),
+    /// For merges that were made in a working copy's own files, at `paths`. `version` gives the last cut at which the
+    /// copy had a file as the tree did.
+    pub async fn merged_in_copy(
+        &self,
+        seen: &Seen,
+        paths: &BTreeSet<RepoPath>,
+        version: impl Fn(FileId) -> Option<Token>,
+    ) -> Result<Seen> {
+        let reading = self.as_seen(seen).await?;
+        let own = reading.case().files().filter(|(view, _)| paths.contains(&view.last_entry.path));
+        let starts = own.map(|(view, _)| (view.file, version(view.file).unwrap_or_default().packs)).collect();
+        Ok(Seen { starts, reading: Some(reading), ..seen.clone() })
+    }
+
+    /// A whole file could undo work that its author never saw. Away from the conflict, it may change only what has
+    /// stood still since the version that it started from, which is in `starts` if it is known.
+    pub(crate) async fn refuse_stale_merge(
+        &self,
+        reading: &Reading,
+        decision: &Decision,
+        starts: &BTreeMap<FileId, Cut>,
+    ) -> Result<()> {
+        for (view, _) in reading.case().files() {
+            let (path, merged) = match decision {
+                Decision::File(merged) if view.file == reading.view.file => {
+                    (&view.last_entry.path, Some(merged))
+                }
+                Decision::Files(files) => (&view.last_entry.path, files.get(&view.last_entry.path)),
+                _ => continue,
+            };
+            let beside = merged.map_or(Ok(Vec::new()), |merged| changes_beside(view, reading.id, merged))?;
+            if beside.is_empty() {
+                continue;
+            }
+            let mut packs = match starts.get(&view.file) {
+                Some(start) => start.clone(),
+                None => self.oldest_start(reading, view).await?,
+            };
+            packs.add(view.source(0).receipt.position);
+            let start = Token { cluster: self.token().cluster, packs };
+            let then = self.at(start).read(Target::File(view.file), Wanted::default()).await?;
+            if let Some(line) = first_disturbed(view, &beside, &then) {
+                fail!(
+                    Invalid,
+                    "{path:?} also differs from the tree at line {}, outside the conflict, and may undo work there",
+                    line + 1;
+                    "merge again from the file as it is, and give the token of the version that you started from"
+                );
+            }
         }
+        Ok(())
+    }
+
+    /// A merge may have started from the file as any held contender's author had it. This is what they had all seen.
+    async fn oldest_start(&self, reading: &Reading, view: &FileView) -> Result<Cut> {
+        let conflict = open(view, reading.id)?;
+        let held = conflict.contenders.iter().chain(&conflict.behind);
+        let first = held.filter(|each| !each.in_tree && each.builds_on.is_empty());
+        let first = Vec::from_iter(first.map(|each| view.source(each.source).edit));
+        let operations = self.by_id(first.iter().map(|edit| edit.op).collect()).await?;
+        // An edit of format 1 does not say how far its author had read, but for the gaps that it spends.
+        let had_read = |id: &EditId| {
+            let edit =
+                operations[&id.op].op.edits().get(id.index as usize).filter(|it| !it.hunks().is_empty())?;
+            let makers = edit.hunks().iter().flat_map(|hunk| &hunk.spends).map(|span| span.edit);
+            let after = &edit.terms().after;
+            Some(if after.is_empty() { BTreeSet::from_iter(makers) } else { after.iter().copied().collect() })
+        };
+        let read = BTreeSet::from_iter(first.iter().filter_map(had_read));
+        let ops = Vec::from_iter(BTreeSet::from_iter(read.iter().flatten().map(|edit| edit.op)));
+        let places =
+            self.operations(&ops).await?.into_iter().map(|(signed, receipt)| (signed.id, receipt.position));
+        let places = BTreeMap::from_iter(places);
+        let cuts = read.iter().map(|edits| Cut::from_iter(edits.iter().map(|edit| places[&edit.op])));
+        Ok(cuts.reduce(|all, next| all.meet(&next)).unwrap_or_default())
     }
 }

@@ -9,9 +9,10 @@ use ogv_core::{
     Code, Conflict, ConflictId, Edit, EditId, FileId, FileView, Proposal, RepoPath, Result, Source, Wanted,
     fail,
 };
-use ogv_edit::{Case, Decision, Draft, Grain, Versions, Why, edits_to_merge, versions};
+use ogv_edit::{Case, Decision, Draft, Grain, Versions, Why, edits_to_merge, kept_with, versions};
 
 use crate::reading::{HOLDERS, Reading, open};
+use crate::unseen::parties;
 use crate::{Client, Landed, Plan, Seen, Sight, Tool, Wish, rewritten};
 
 /// How to close a conflict.
@@ -71,16 +72,16 @@ impl Client {
     pub async fn add_decision(&self, plan: &mut Plan, seen: &Seen, choice: Choice) -> Result<()> {
         let mut reading = self.as_seen(seen).await?;
         self.refuse_half_a_change(&reading).await?;
-        let decision = self.decision(&reading, choice).await?;
-        if let Decision::Keep(kept) = decision
-            && contenders(&reading)
-                .any(|(source, each)| source.edit == kept && each.proposal == Proposal::Omitted)
-        {
-            let then = self.at(seen.token.clone());
-            reading = Arc::new(then.read_conflict(reading.view.file, reading.id, vec![kept.op]).await?.0);
+        let then = self.at(seen.token.clone());
+        if let Choice::Tool(_) = choice {
+            reading = then.unabridged(&reading, &Decision::All).await?.map_or(reading, Arc::new);
         }
-        if let (Decision::File(merged), true) = (&decision, seen.sight < Sight::File) {
-            self.refuse_stale_merge(&reading, merged).await?;
+        let (is_read, decision) = (matches!(choice, Choice::Tool(_)), self.decision(&reading, choice).await?);
+        if !is_read {
+            reading = then.unabridged(&reading, &decision).await?.map_or(reading, Arc::new);
+        }
+        if seen.sight < Sight::File {
+            self.refuse_stale_merge(&reading, &decision, &seen.starts).await?;
         }
         let before = plan.draft.account.removed.len();
         plan.decide(reading.clone(), decision)?;
@@ -157,10 +158,9 @@ impl Client {
         {
             return Ok(false);
         }
-        let first = if let Decision::Keep(kept) = decision { vec![kept.op] } else { Vec::new() };
-        let now = match self.live().read_conflict(then.view.file, then.id, first).await {
+        let now = match self.live().read_to_decide(then.view.file, then.id, decision).await {
             Err(error) if error.code == Code::NotFound => return Ok(false),
-            read => read?.0,
+            read => read?,
         };
         let place = |reading| {
             let kept = contenders(reading).find(|(source, _)| *decision == Decision::Keep(source.edit));
@@ -169,7 +169,7 @@ impl Client {
         let covered = BTreeSet::from_iter(
             contenders(then).filter(|(_, it)| !it.in_tree).map(|(source, _)| source.edit),
         );
-        let mut draft = Draft::new();
+        let (mut draft, known) = (Draft::new(), parties(then));
         if place(then) != place(&now)
             || draft.close(&Case { covered: Some(&covered), ..now.case() }, decision).is_err()
         {
@@ -181,8 +181,14 @@ impl Client {
         let is_seen = |it: &ogv_edit::Loss| {
             was.get(&(&it.path, it.source.edit.op)).is_some_and(|&lines| it.lines <= lines)
         };
+        // A rival that has come since may have only deleted, and then no removed line shows it.
+        let is_new = |(source, each): (&Source, &ogv_core::Contender)| {
+            each.in_tree && !known.contains_key(&source.edit)
+        };
         // Keeping all removes only what the contenders themselves did.
         if draft.is_empty()
+            || renames_unseen(&draft, then, &now)
+            || place(&now) == Some(false) && contenders(&now).any(is_new)
             || !matches!(decision, Decision::All | Decision::Merge(_))
                 && !draft.account.removed.iter().all(is_seen)
         {
@@ -236,8 +242,13 @@ impl Client {
         decision: &Decision,
         message: &str,
     ) -> Result<Landed> {
+        self.decide_read(self.read_to_decide(file, conflict, decision).await?, decision, message).await
+    }
+
+    async fn read_to_decide(&self, file: FileId, id: ConflictId, decision: &Decision) -> Result<Reading> {
         let first = if let Decision::Keep(kept) = decision { vec![kept.op] } else { Vec::new() };
-        self.decide_read(self.read_conflict(file, conflict, first).await?.0, decision, message).await
+        let (reading, token) = self.read_conflict(file, id, first).await?;
+        Ok(self.at(token).unabridged(&reading, decision).await?.unwrap_or(reading))
     }
 
     /// Closes a conflict as it stood in `view`, a whole file from [`Client::conflicts`].
@@ -301,9 +312,19 @@ impl Client {
         let under =
             named.iter().flat_map(|(_, each)| *each).flat_map(|each| &each.builds_on).filter(|_| !is_change);
         let under = BTreeSet::from_iter(under);
-        let ends = named.iter().filter(|(_, each)| each.is_none_or(|each| !under.contains(&each.source)));
+        let mut ends = Vec::from_iter(
+            named.iter().filter(|(_, each)| each.is_none_or(|each| !under.contains(&each.source))),
+        );
+        // So does the last of a chain that forks.
+        let held = Vec::from_iter(named.iter().flat_map(|(_, each)| *each).filter(|each| !each.in_tree));
+        if let Some(last @ (_, Some(each))) = ends.iter().copied().max_by_key(|(source, _)| source.stamp)
+            && !is_change
+            && kept_with(&reading.view, &held, each).len() == ends.len()
+        {
+            ends = vec![last];
+        }
         // One operation may be here as a change and as the drops that go with it.
-        let mut meant = Vec::from_iter(ends.map(|(source, each)| {
+        let mut meant = Vec::from_iter(ends.into_iter().map(|(source, each)| {
             let side = if is_change { Err(each.is_none_or(|each| each.in_tree)) } else { Ok(source.edit.op) };
             (each.is_some_and(|each| each.proposal == Proposal::Drop), source.edit, side)
         }));
@@ -348,6 +369,20 @@ pub(crate) fn contenders(reading: &Reading) -> impl Iterator<Item = (&Source, &o
         .flat_map(|(view, conflict)| conflict.contenders.iter().map(|each| (view.source(each.source), each)))
 }
 
+/// Whether a draft gives a name to a file, or takes one, that has not the name that it was shown with.
+fn renames_unseen(draft: &Draft, then: &Reading, now: &Reading) -> bool {
+    let entries = |it: &Reading| {
+        BTreeMap::from_iter(
+            [&it.view].into_iter().chain(&it.others).map(|view| (view.file, view.entry.clone())),
+        )
+    };
+    let (shown, entries) = (entries(then), entries(now));
+    let named = draft.edits().filter(|edit| matches!(edit, Edit::Name { change: Some(_), .. }));
+    // Keeping all joins a file to the one that has its path, and leaves that one's name alone.
+    entries.keys().any(|file| !shown.contains_key(file) && draft.changes(*file))
+        || named.map(|edit| edit.file(Default::default())).any(|file| shown.get(&file) != entries.get(&file))
+}
+
 fn is_partial(reading: &Reading, decision: &Decision) -> bool {
     matches!(decision, Decision::All | Decision::Merge(_))
         && contenders(reading).any(|(_, each)| !each.in_tree && each.proposal == Proposal::Omitted)
@@ -388,5 +423,5 @@ pub(crate) fn sides_to_merge(view: &FileView, conflict: &Conflict) -> Result<Vec
     if held.is_empty() {
         fail!(Invalid, "this conflict has no lines for a tool to merge"; "keep a side, or give the file");
     }
-    held.into_iter().map(|edit| versions(view, edit)).collect()
+    held.into_iter().map(|group| versions(view, &group)).collect()
 }

@@ -1,5 +1,7 @@
 //! Reads all that a report of one conflict, and a decision on it, are made from.
 
+mod unabridged;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::BoxFuture;
@@ -68,15 +70,28 @@ impl Client {
         id: ConflictId,
         first: Vec<OpId>,
     ) -> BoxFuture<'_, Result<(Reading, Token)>> {
+        self.read_conflict_as(file, id, WantedConflicts::Deciding { id, first })
+    }
+
+    pub(crate) fn read_conflict_as(
+        &self,
+        file: FileId,
+        id: ConflictId,
+        conflicts: WantedConflicts,
+    ) -> BoxFuture<'_, Result<(Reading, Token)>> {
         Box::pin(async move {
-            let wanted = Wanted { conflicts: WantedConflicts::Deciding { id, first }, ..Wanted::default() };
+            let wanted = Wanted { conflicts: conflicts.clone(), ..Wanted::default() };
             let (view, token) = self.read_with_token(Target::File(file), wanted).await?;
-            Ok((self.at(token.clone()).reading_of(view, id).await?, token))
+            Ok((self.at(token.clone()).read_around(view, id, conflicts).await?, token))
         })
     }
 
     /// From a view of a whole file that has the conflict.
     pub(crate) async fn reading_of(&self, view: FileView, id: ConflictId) -> Result<Reading> {
+        self.read_around(view, id, WantedConflicts::Deciding { id, first: Vec::new() }).await
+    }
+
+    async fn read_around(&self, view: FileView, id: ConflictId, wanted: WantedConflicts) -> Result<Reading> {
         let attempts = open(&view, id)?
             .change
             .as_ref()
@@ -84,7 +99,7 @@ impl Client {
         let mut reading =
             Reading { id, view, others: Vec::new(), operations: BTreeMap::new(), retyped: None };
         match attempts {
-            Some(attempts) => self.read_change(&mut reading, attempts).await?,
+            Some(attempts) => self.read_change(&mut reading, attempts, wanted).await?,
             None => {
                 reading.others = self.other_files(&reading.view, id).await?;
                 reading.retyped = self.retyping(&reading.view, id).await?;
@@ -99,7 +114,12 @@ impl Client {
         self.read_all(others.map(|file| (Target::File(file), Wanted::default())).collect()).await
     }
 
-    async fn read_change(&self, reading: &mut Reading, attempts: BTreeSet<OpId>) -> Result<()> {
+    async fn read_change(
+        &self,
+        reading: &mut Reading,
+        attempts: BTreeSet<OpId>,
+        wanted: WantedConflicts,
+    ) -> Result<()> {
         let id = reading.id;
         reading.operations = self.with_parts(self.by_id(attempts).await?.into_values()).await?;
         let mut needs_lines = BTreeMap::new();
@@ -112,16 +132,17 @@ impl Client {
         needs_lines.remove(&reading.view.file);
         let is_wide = needs_lines.len() > WHOLE_FILES;
         let read = |(file, needs_lines): (FileId, bool)| {
-            let conflicts = WantedConflicts::Deciding { id, first: Vec::new() };
+            let conflicts = wanted.clone();
             (
                 Target::File(file),
                 Wanted { lines: (is_wide && !needs_lines).then_some(0..0), conflicts, ..Wanted::default() },
             )
         };
-        let mut views = self.read_all(needs_lines.into_iter().map(read).collect()).await?;
+        let mut views = self.read_all(needs_lines.into_iter().map(&read).collect()).await?;
         views.retain(|view| view.conflict(id).is_some());
         views.push(reading.view.clone());
-        self.follow_moves(&mut views, id).await?;
+        let moved = self.moved_paths(&views, id).await?;
+        follow(&mut views, &moved);
         let named = Vec::from_iter(views.iter().filter_map(|view| Some((view.file, held_name(view, id)?.1))));
         let paths = named.iter().filter_map(|(_, entry)| Some(entry.as_ref()?.path.clone()));
         let holders =
@@ -132,6 +153,20 @@ impl Client {
             self.read_all(holders.into_iter().map(|it| (Target::File(it), Wanted::default())).collect())
                 .await?,
         );
+        // A file that is only moved needs its lines after all, if it may be joined to the one that has its path.
+        let taken = BTreeSet::from_iter(views[count..].iter().map(|holder| holder.last_entry.path.clone()));
+        for view in
+            views[..count].iter_mut().filter(|view| view.lines.origins.is_empty() && view.total_lines > 0)
+        {
+            if held_name(view, id)
+                .and_then(|(_, entry)| entry.as_ref())
+                .is_some_and(|it| taken.contains(&it.path))
+            {
+                let (target, whole) = read((view.file, true));
+                *view = self.read(target, whole).await?;
+                follow(std::slice::from_mut(view), &moved);
+            }
+        }
         views[..count].sort_by(|a, b| a.last_entry.path.cmp(&b.last_entry.path));
         let case =
             Case { id, view: &views[0], others: &views, operations: &reading.operations, covered: None };
@@ -141,7 +176,7 @@ impl Client {
     }
 
     /// A held file whose directory has moved away is offered the path that it would have had by now.
-    async fn follow_moves(&self, views: &mut [FileView], id: ConflictId) -> Result<()> {
+    async fn moved_paths(&self, views: &[FileView], id: ConflictId) -> Result<BTreeMap<RepoPath, RepoPath>> {
         let path_of = |view: &FileView| Some(held_name(view, id)?.1.as_ref()?.path.clone());
         let paths = Vec::from_iter(views.iter().filter_map(path_of));
         let mut moved: BTreeMap<RepoPath, RepoPath> = BTreeMap::new();
@@ -152,13 +187,7 @@ impl Client {
                 moved.insert(path.clone(), to);
             }
         }
-        let conflicts = views.iter_mut().flat_map(|view| &mut view.conflicts).filter(|_| !moved.is_empty());
-        for held in conflicts.flat_map(|conflict| &mut conflict.contenders).filter(|each| !each.in_tree) {
-            if let Proposal::Name(Some(entry)) = &mut held.proposal {
-                entry.path = moved.get(&entry.path).unwrap_or(&entry.path).clone();
-            }
-        }
-        Ok(())
+        Ok(moved)
     }
 
     /// A change of type is two edits, on two tracks, and only the one to the lines is a contender.
@@ -180,5 +209,14 @@ impl Client {
         let last = names.windows(2).rfind(|pair| (pair[0].entry.mode == Mode::Symlink) != is_link);
         let found = last.map(|pair| (traced.source(pair[1].source).edit.op, pair[0].entry.mode));
         Ok(found.filter(|(op, _)| contending.contains(op)))
+    }
+}
+
+fn follow(views: &mut [FileView], moved: &BTreeMap<RepoPath, RepoPath>) {
+    let conflicts = views.iter_mut().flat_map(|view| &mut view.conflicts).filter(|_| !moved.is_empty());
+    for held in conflicts.flat_map(|conflict| &mut conflict.contenders).filter(|each| !each.in_tree) {
+        if let Proposal::Name(Some(entry)) = &mut held.proposal {
+            entry.path = moved.get(&entry.path).unwrap_or(&entry.path).clone();
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Puts what was read of a conflict into its report.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -7,8 +8,8 @@ use bytes::Bytes;
 use ogv_core::{
     ConflictId, ConflictKind, Entry, FileView, Hash, Lines, Mode, OpId, Proposal, Signed, Source,
 };
-use ogv_core::{TrackKind, split_lines};
-use ogv_edit::{Implied, chosen_by, held_name, is_binary, only_adds};
+use ogv_core::{SourceIx, Span, TrackKind, split_lines};
+use ogv_edit::{Implied, chosen_by, held_name, is_binary, is_taken_back, only_adds};
 
 use crate::reading::Reading;
 use crate::report::{CONTEXT, Conflict, Contender, Credit, Proposes, Side, Suggested};
@@ -16,6 +17,10 @@ use crate::{Authors, Seen};
 
 /// The names that a held change's words list.
 const NAMED: usize = 8;
+/// Thousands of contenders may share one stretch, in which thousands have written since. The first side there says
+/// all of that, and the others of a file repeat so much between them.
+const REPEATED_BYTES: usize = 16 << 20;
+const REPEATED_CREDITS: usize = 20_000;
 
 pub(crate) struct Reporter<'a> {
     pub id: ConflictId,
@@ -38,6 +43,18 @@ struct Page<'a> {
     offsets: Vec<usize>,
     /// The line after each run of origins.
     run_ends: Vec<u32>,
+    /// Likewise for the runs of gaps.
+    gap_ends: Vec<u32>,
+    told: RefCell<Told<'a>>,
+}
+
+/// What the sides so far have said of the stretches that they are in.
+#[derive(Default)]
+struct Told<'a> {
+    writers: BTreeMap<(u32, u32), BTreeMap<OpId, &'a Source>>,
+    /// How much has been said again.
+    bytes: usize,
+    credits: usize,
 }
 
 impl Reporter<'_> {
@@ -45,7 +62,7 @@ impl Reporter<'_> {
         let (first, case) = (self.files[0], self.reading.map(Reading::case));
         let (mut in_tree, mut held, mut paths) = (Vec::new(), Vec::new(), Vec::new());
         let (mut kind, mut waiting, mut is_all_added) = (ConflictKind::HeldChange, 0, true);
-        let mut cause = None;
+        let (mut cause, mut parts) = (None, Vec::new());
         for (&view, conflict) in self.files.iter().filter_map(|view| Some((view, view.conflict(self.id)?))) {
             let implied = case.map(|case| case.implied(view)).unwrap_or_default();
             let page = self
@@ -54,15 +71,25 @@ impl Reporter<'_> {
                 .map(|_| Page::of(view));
             let contending =
                 BTreeSet::from_iter(conflict.contenders.iter().map(|each| view.source(each.source).edit.op));
+            let is_part = |each: &ogv_core::Contender| self.is_of_the_change(view, each);
             let remade =
                 conflict.contenders.iter().filter(|each| each.claimed).flat_map(|each| &each.settles);
             let remade = BTreeSet::from_iter(remade.map(|(subject, _)| *subject));
+            let under =
+                conflict.contenders.iter().filter(|each| is_part(each)).flat_map(|each| &each.builds_on);
+            let under = BTreeSet::from_iter(under);
             let rival = conflict.contenders.first().filter(|first| first.in_tree);
             for each in
                 conflict.contenders.iter().filter(|each| each.in_tree || !remade.contains(&each.source))
             {
-                let contender = self.contender(view, page.as_ref(), conflict.kind, each, &contending);
-                if each.in_tree { &mut in_tree } else { &mut held }.push(contender);
+                let list = match (each.in_tree, is_part(each)) {
+                    (true, _) => &mut in_tree,
+                    // The sides of the last part of a large edit have all of its lines.
+                    (_, true) if each.track == TrackKind::Content && under.contains(&each.source) => continue,
+                    (_, true) => &mut parts,
+                    (_, false) => &mut held,
+                };
+                list.push(self.contender(view, page.as_ref(), conflict.kind, each, &contending));
             }
             in_tree.extend(implied.iter().map(|&it| self.implied(it)));
             if rival.is_some() || case.is_some_and(|case| case.is_contested(view)) {
@@ -84,7 +111,8 @@ impl Reporter<'_> {
         }
         let change = first.conflict(self.id).and_then(|conflict| conflict.change.as_ref());
         if let Some(change) = change {
-            (held, waiting) = (Vec::from_iter(as_one(held, change.age.first)), 1);
+            held = as_one(parts, change.age.first).into_iter().chain(by_operation(held)).collect();
+            waiting = 1;
             in_tree = by_operation(in_tree);
         }
         // What is held in one file is called by what it met there.
@@ -107,6 +135,21 @@ impl Reporter<'_> {
             suggested: if is_all_added { Suggested::All } else { Suggested::Keep },
             seen,
         }
+    }
+
+    /// Whether a held edit is one of the conflict's held change, and not somebody's that is built on that.
+    fn is_of_the_change(&self, view: &FileView, edit: &ogv_core::Contender) -> bool {
+        let Some(change) = view.conflict(self.id).and_then(|it| it.change.as_ref()) else { return false };
+        let source = view.source(edit.source);
+        let is_listed = self.reading.is_some_and(|it| it.operations.contains_key(&source.edit.op));
+        // Parts are signed with their claim. An outline does not have the operations that say which they are.
+        let is_a_part = edit.claimed && source.stamp == change.age.stamp;
+        let is_named = source.edit.op == change.age.first || change.attempts.contains(&source.edit.op);
+        // Nothing else waits there unless it needs a held edit.
+        is_listed
+            || is_named
+            || is_a_part
+            || edit.builds_on.is_empty() && (edit.claimed || edit.keeps.is_empty())
     }
 
     fn plain(&self, source: &Source, in_tree: bool, proposal: &Proposal) -> Contender {
@@ -192,7 +235,9 @@ impl Reporter<'_> {
                     sides.first().map(|side| whole(path_of(view, self.id), now, &empty, &side.lines)),
                 )
             }
-            Proposal::Hunks(sides) => sides.iter().map(|side| self.side(page, side, contending)).collect(),
+            Proposal::Hunks(sides) => {
+                sides.iter().map(|side| self.side(page, side, each.in_tree, contending)).collect()
+            }
             Proposal::Name(None) if !each.in_tree || kind == ConflictKind::DeletedAndEdited => {
                 vec![whole(view.last_entry.path.clone(), view, &view.lines, &empty)]
             }
@@ -218,28 +263,50 @@ impl Reporter<'_> {
         Contender { sides, ..self.plain(implied.source(), true, &proposal) }
     }
 
-    fn side(&self, page: &Page, side: &ogv_core::Side, contending: &BTreeSet<OpId>) -> Side {
+    fn side(&self, page: &Page, side: &ogv_core::Side, in_tree: bool, contending: &BTreeSet<OpId>) -> Side {
         let (view, at) = (page.view, &side.at);
         let known = side.base.origins.iter().chain(&side.lines.origins);
         let known = BTreeSet::from_iter(known.map(|run| view.source(run.edit).edit.op));
-        let first = page.run_ends.partition_point(|&end| end <= at.start);
-        let runs = view.lines.origins[first..].iter().zip(&page.run_ends[first..]);
-        let standing = runs.take_while(|(run, end)| !at.is_empty() && **end - run.count < at.end);
-        let writers = standing.map(|(run, _)| view.source(run.edit)).map(|source| (source.edit.op, source));
-        let others =
-            BTreeMap::from_iter(writers.filter(|(op, _)| !known.contains(op) && !contending.contains(op)));
+        let (mut told, place) = (page.told.borrow_mut(), (at.start, at.end));
+        let is_repeat = told.writers.contains_key(&place);
+        let now = page.text(at.clone());
+        told.bytes += if is_repeat { now.len() } else { 0 };
+        let (has_room, most) = (
+            !is_repeat || told.bytes <= REPEATED_BYTES,
+            match is_repeat {
+                true => REPEATED_CREDITS.saturating_sub(told.credits).max(1),
+                false => usize::MAX,
+            },
+        );
+        let writers = told
+            .writers
+            .entry(place)
+            .or_insert_with(|| page.sources(&view.lines.origins, &page.run_ends, at));
+        // A removal leaves no line, but a gap. All those in the stretch of an applied edit have come since.
+        let removers = if in_tree {
+            page.sources(&view.gaps, &page.gap_ends, &(at.start..at.end + 1))
+        } else {
+            BTreeMap::new()
+        };
+        let is_other = |(op, _): &(&OpId, &&Source)| !known.contains(op) && !contending.contains(op);
+        let others = BTreeMap::from_iter(writers.iter().chain(&removers).filter(is_other).take(most));
+        let rewritten_by =
+            Vec::from_iter(others.into_values().map(|source| Credit::of(source, self.authors)));
+        told.credits += if is_repeat { rewritten_by.len() } else { 0 };
         let around = |lines| if is_binary(&view.lines.text) { Bytes::new() } else { page.text(lines) };
+        // Keeping an applied edit leaves the tree as it is, so it offers no lines that have been taken back.
+        let lines = if in_tree && is_taken_back(view, side) { &side.base } else { &side.lines };
         Side {
             path: view.last_entry.path.clone(),
             start: at.start,
             end: at.end,
             base: text_of(&side.base),
-            text: text_of(&side.lines),
-            now: view.lines.blob.is_none().then(|| page.text(at.clone())),
-            rewritten_by: others.into_values().map(|source| Credit::of(source, self.authors)).collect(),
+            text: text_of(lines),
+            now: (view.lines.blob.is_none() && has_room).then_some(now),
+            rewritten_by,
             above: around(at.start.saturating_sub(CONTEXT)..at.start),
             below: around(at.end..at.end + CONTEXT),
-            opaque: [&side.base, &side.lines].map(opaque),
+            opaque: [&side.base, lines].map(opaque),
         }
     }
 }
@@ -255,7 +322,17 @@ impl<'a> Page<'a> {
             })
         }
         let offsets = [0].into_iter().chain(ends(split_lines(&view.lines.text).map(<[u8]>::len))).collect();
-        Self { view, offsets, run_ends: ends(view.lines.origins.iter().map(|run| run.count)).collect() }
+        let [run_ends, gap_ends] =
+            [&view.lines.origins, &view.gaps].map(|runs| ends(runs.iter().map(|run| run.count)).collect());
+        Self { view, offsets, run_ends, gap_ends, told: RefCell::default() }
+    }
+
+    /// The edits of some of its lines or gaps, by operation.
+    fn sources(&self, runs: &[Span<SourceIx>], ends: &[u32], at: &Range<u32>) -> BTreeMap<OpId, &'a Source> {
+        let first = ends.partition_point(|&end| end <= at.start);
+        let runs = runs[first..].iter().zip(&ends[first..]);
+        let within = runs.take_while(|(run, end)| !at.is_empty() && **end - run.count < at.end);
+        within.map(|(run, _)| self.view.source(run.edit)).map(|source| (source.edit.op, source)).collect()
     }
 
     fn text(&self, lines: Range<u32>) -> Bytes {

@@ -1,11 +1,11 @@
 //! What a decider was shown, which is all that a decision covers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ogv_core::{ConflictId, FileId, Token, codec};
+use ogv_core::{ConflictId, Cut, FileId, Token, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::reading::Reading;
@@ -25,6 +25,9 @@ pub struct Seen {
     /// Spares reading it again, in the process that read it.
     #[serde(skip)]
     pub(crate) reading: Option<Arc<Reading>>,
+    /// The version that a merge of each file started from, where that is known.
+    #[serde(skip)]
+    pub(crate) starts: BTreeMap<FileId, Cut>,
 }
 
 /// How much of a conflict its decider had.
@@ -32,7 +35,7 @@ pub struct Seen {
 pub enum Sight {
     /// Its id and who contends. A decision then removes nobody else's lines.
     Outline,
-    /// Its sides too. A merged file may then undo nothing that has landed since it opened.
+    /// Its sides too. A merged file may then undo nothing that a held contender's author had not seen.
     Sides,
     /// The whole file too, so a merge is taken to start from that.
     File,
@@ -41,7 +44,7 @@ pub enum Sight {
 impl Seen {
     /// For a caller that gives the token at which it read the conflict and its file.
     pub fn at(conflict: ConflictId, token: Token) -> Self {
-        Self { conflict, token, sight: Sight::File, file: None, reading: None }
+        Self { conflict, token, sight: Sight::File, file: None, reading: None, starts: BTreeMap::new() }
     }
 
     pub(crate) fn outline(conflict: ConflictId, token: Token, file: FileId) -> Self {

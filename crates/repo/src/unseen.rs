@@ -3,11 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ogv_core::api::Target;
-use ogv_core::{
-    Code, ConflictId, ConflictKind, EditId, FileId, Proposal, Result, Source, Token, Wanted, fail,
-};
-use ogv_edit::{Implied, Loss, changes_beside, first_disturbed};
+use ogv_core::{Code, ConflictId, ConflictKind, EditId, FileId, Proposal, Result, Source, fail, split_lines};
+use ogv_edit::{Implied, Loss};
 
 use crate::decide::contenders;
 use crate::reading::{Reading, open};
@@ -60,10 +57,24 @@ impl Client {
             return Ok(last);
         }
         let stretches = |report: crate::report::Conflict| {
-            Vec::from_iter(report.contenders.into_iter().flat_map(|each| each.sides).map(|side| side.now))
+            let sides = report.contenders.into_iter().flat_map(|each| each.sides);
+            BTreeMap::from_iter(sides.filter_map(|side| Some(((side.path, side.start, side.end), side.now?))))
         };
-        let is_same = stretches(self.sides(&last).await?) == stretches(self.sides(&now).await?);
-        Ok(now.with_sight(if is_same { last.sight } else { Sight::Outline }))
+        let (shown, standing) = (stretches(self.sides(&last).await?), stretches(self.sides(&now).await?));
+        let mut gone = BTreeMap::<&[u8], isize>::new();
+        for (stretches, by) in [(&shown, 1), (&standing, -1)] {
+            let lines = stretches.values().flat_map(|text| split_lines(text));
+            lines.for_each(|line| *gone.entry(line).or_default() += by);
+        }
+        // The file could bring such a line back, and no account of removed lines would show that.
+        if gone.values().any(|&count| count > 0) {
+            fail!(
+                Invalid,
+                "nothing was decided: lines of conflict {} have gone since you saw it", now.conflict.short();
+                "look at it, then decide again"
+            );
+        }
+        Ok(now.with_sight(if shown.values().eq(standing.values()) { last.sight } else { Sight::Outline }))
     }
 
     async fn listed<'a>(&self, unseen: impl IntoIterator<Item = &'a Source>) -> Result<String> {
@@ -103,31 +114,10 @@ impl Client {
             "look at it, then decide again"
         )
     }
-
-    /// A whole file says nothing of the version that it was made from, so it could undo work that its author
-    /// never saw. Away from the conflict, it may change only what has stood still since that opened.
-    pub(crate) async fn refuse_stale_merge(&self, reading: &Reading, merged: &[u8]) -> Result<()> {
-        let (view, beside) = (&reading.view, changes_beside(&reading.view, reading.id, merged)?);
-        if beside.is_empty() {
-            return Ok(());
-        }
-        let mut opened = Token { cluster: self.token().cluster, ..Token::default() };
-        contenders(reading).for_each(|(source, _)| opened.packs.add(source.receipt.position));
-        let then = self.at(opened).read(Target::File(view.file), Wanted::default()).await?;
-        if let Some(line) = first_disturbed(view, &beside, &then) {
-            fail!(
-                Invalid,
-                "the file also differs from the tree at line {}, outside the conflict, and may undo work there",
-                line + 1;
-                "merge again from the file as it is, or give the token of the version that you started from"
-            );
-        }
-        Ok(())
-    }
 }
 
 /// The contenders, and whatever else stands in their way.
-fn parties(reading: &Reading) -> BTreeMap<EditId, &Source> {
+pub(crate) fn parties(reading: &Reading) -> BTreeMap<EditId, &Source> {
     let case = reading.case();
     let implied = case.files().flat_map(|(view, _)| case.implied(view)).map(Implied::source);
     contenders(reading).map(|(source, _)| source).chain(implied).map(|source| (source.edit, source)).collect()

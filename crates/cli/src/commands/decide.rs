@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs;
 use std::io::Read;
@@ -117,18 +118,19 @@ async fn plan(
     cx: &Context,
 ) -> ogv_core::Result<Plan> {
     let sources = match (&choice, &args.how.file, &args.how.files) {
-        (Choice::File(merged), Some(file), _) => vec![(file.clone(), merged)],
-        (Choice::Files(all), _, Some(directory)) => Vec::from_iter(
-            all.iter().map(|(path, merged)| (directory.join(OsStr::from_bytes(path.as_bytes())), merged)),
-        ),
+        (Choice::File(_), Some(file), _) => vec![file.clone()],
+        (Choice::Files(all), _, Some(directory)) => {
+            all.keys().map(|path| directory.join(OsStr::from_bytes(path.as_bytes()))).collect()
+        }
         _ => Vec::new(),
     };
-    for (file, merged) in sources.into_iter().filter(|_| seen.sight < Sight::File) {
-        if let Some(path) = cx.home().ok().flatten().and(cx.path(&file).ok()) {
-            client.refuse_copy_of_any_age(seen, &path, merged).await?;
-        }
+    let in_copy = sources.iter().filter_map(|file| cx.home().ok().flatten().and(cx.path(file).ok()));
+    let (in_copy, mut seen) = (BTreeSet::from_iter(in_copy), seen.clone());
+    if seen.sight < Sight::File && !in_copy.is_empty() {
+        let copy = cx.working_copy().await.map_err(|cause| error!(Io, "{cause:#}"))?;
+        seen = client.merged_in_copy(&seen, &in_copy, |file| copy.version_of(file).cloned()).await?;
     }
-    client.plan_decision(seen, choice).await
+    client.plan_decision(&seen, choice).await
 }
 
 fn in_our_words(error: Error) -> Error {

@@ -224,7 +224,7 @@ fn a_merge_tool_is_given_a_held_chain_once_and_whole() {
         s.write("B", &[], "f", "b q r s u");
         s.write("B", &[], "f", "b c q r s u");
         let view = read(&s.all, "f");
-        let [end] = edits_to_merge(&view, view.conflicts[0].id).unwrap()[..] else { panic!("one edit") };
+        let [end] = &edits_to_merge(&view, view.conflicts[0].id).unwrap()[..] else { panic!("one edit") };
         let three = versions(&view, end).unwrap();
         assert_eq!(
             [three.base, three.ours, three.theirs],

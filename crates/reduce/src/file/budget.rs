@@ -1,5 +1,8 @@
 //! The bound on the work and the size of one answer's sides.
 
+/// About what an edit that a view refers to takes in the answer, with its entry as a contender.
+pub const SOURCE_BYTES: usize = 200;
+
 /// What one read may still spend on sides.
 pub struct Budget {
     bytes: usize,
@@ -7,11 +10,13 @@ pub struct Budget {
     steps: usize,
     /// How many hunks of held edits one contender may be built on.
     pub under: usize,
+    /// Whether sides have the text of their lines, or only say who wrote them.
+    pub has_text: bool,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        Self { bytes: 48 << 20, steps: 4 << 20, under: usize::MAX }
+        Self { bytes: 40 << 20, steps: 4 << 20, under: usize::MAX, has_text: true }
     }
 }
 
@@ -24,6 +29,10 @@ impl Budget {
     /// For an author who only asks what has become of its edits. After a long cut each is built on hundreds.
     pub fn for_a_glance() -> Self {
         Self { under: 32, ..Self::default() }
+    }
+
+    pub fn for_spans() -> Self {
+        Self { has_text: false, ..Self::default() }
     }
 
     /// Whether there is any left.

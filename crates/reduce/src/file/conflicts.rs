@@ -107,7 +107,7 @@ impl<'a> Reading<'a> {
         let (mut selected, whole) = (BTreeMap::new(), |id| (id, Part::All));
         let ops = match *wanted {
             None => return Ok(selected),
-            Only(id) | Deciding { id, .. } => return Ok([whole(id)].into()),
+            Only(id) | Deciding { id, .. } | Spans { id, .. } => return Ok([whole(id)].into()),
             Page { id, after, limit } => return Ok([(id, Part::Page(after, limit as usize))].into()),
             Outline | All => {
                 let ids = [&self.content, &self.names].map(|reader| reader.track.ledger.conflicts.keys());

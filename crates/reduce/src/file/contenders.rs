@@ -11,7 +11,7 @@ use ogv_core::{
 };
 
 use super::Reading;
-use super::budget::Budget;
+use super::budget::{Budget, SOURCE_BYTES};
 use super::conflicts::{Found, Member};
 use super::reader::{Reader, Sources};
 use crate::track::Lookup;
@@ -43,7 +43,11 @@ impl Reading<'_> {
         use WantedConflicts::*;
         let (mut conflicts, mut sided, mut count) = (Vec::new(), Vec::new(), 0);
         self.each_conflict(wanted, |reading, found| {
-            let behind = if let Deciding { .. } = wanted { reading.behind(&found)? } else { Vec::new() };
+            let behind = if let Deciding { .. } | Spans { .. } = wanted {
+                reading.behind(&found)?
+            } else {
+                Vec::new()
+            };
             let conflict = reading.outline(&found, &behind, sources)?;
             // The winner of a path is no edit of this file, and has no hunks.
             let first = conflict.contenders.len() - found.in_tree.len() - found.waiting.len();
@@ -61,14 +65,21 @@ impl Reading<'_> {
         let first: BTreeSet<OpId> = match wanted {
             None | Outline | HoldingOutline(_) | Undoing(_) => return Ok(conflicts),
             All | Only(_) | Page { .. } => BTreeSet::new(),
-            Naming(ops) | Holding(ops) | Own(ops) | Deciding { first: ops, .. } => {
-                ops.iter().copied().collect()
-            }
+            Naming(ops)
+            | Holding(ops)
+            | Own(ops)
+            | Deciding { first: ops, .. }
+            | Spans { first: ops, .. } => ops.iter().copied().collect(),
         };
         if let Holding(_) = wanted {
             self.content.omit_others(&first, &mut conflicts, &mut sided)?;
         }
-        let budget = if let Own(_) = wanted { Budget::for_a_glance() } else { Budget::default() };
+        let mut budget = match wanted {
+            Own(_) => Budget::for_a_glance(),
+            Spans { .. } => Budget::for_spans(),
+            _ => Budget::default(),
+        };
+        budget.spend(0, count * SOURCE_BYTES);
         self.content.fill_in_sides(&first, &mut conflicts, sided, budget, sources)?;
         Ok(conflicts)
     }
@@ -206,7 +217,8 @@ impl Reader<'_> {
         Ok(())
     }
 
-    /// Serves the edits of `first` first, and then the strongest.
+    /// Serves the edits of `first` first, then those in the tree, which a decision must tell from what stands beside
+    /// them, and then the strongest. One that another is built on comes last, as that one's sides have its lines.
     fn fill_in_sides(
         &mut self,
         first: &BTreeSet<OpId>,
@@ -216,9 +228,13 @@ impl Reader<'_> {
         sources: &mut Sources,
     ) -> Result<()> {
         let mut keyed = Vec::with_capacity(sided.len());
+        let all = conflicts.iter().flat_map(|conflict| conflict.contenders.iter().chain(&conflict.behind));
+        let under = BTreeSet::from_iter(all.flat_map(|each| &each.builds_on).copied());
         for it in sided {
-            let header = self.header(it.edit)?;
-            keyed.push((Reverse((first.contains(&header.source.edit.op), header.rank())), it));
+            let (header, contender) = (self.header(it.edit)?, it.of(conflicts));
+            let (is_named, is_end) =
+                (first.contains(&header.source.edit.op), !under.contains(&contender.source));
+            keyed.push((Reverse((is_named, contender.in_tree, is_end, header.rank())), it));
         }
         keyed.sort_by_key(|(key, _)| *key);
         let mut stretches = Vec::new();
@@ -234,6 +250,7 @@ impl Reader<'_> {
                 it.of(conflicts).proposal = if fits { proposal.clone() } else { Proposal::Omitted };
             }
         }
+        stretches.retain(|_| budget.has_text);
         stretches.sort_unstable();
         let mut budget = Budget::for_what_stands();
         for same_conflict in stretches.chunk_by(|a, b| a.0 == b.0) {
@@ -262,7 +279,7 @@ impl Reader<'_> {
             let window =
                 if budget.spend(1, 0) { self.window(range.start, range.len() as u32) } else { Vec::new() };
             let lines = window.iter().rev().skip(1).map(|run| self.track.pool.bytes(run.at, run.count).len());
-            if !budget.spend(window.len(), lines.sum()) {
+            if !budget.spend(window.len(), lines.sum::<usize>() + window.len() * SOURCE_BYTES) {
                 return Ok(Vec::new());
             }
             excerpts.push(self.excerpt(range.start, &window, sources)?);

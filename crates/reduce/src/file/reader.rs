@@ -54,6 +54,11 @@ impl Sources {
         edits
     }
 
+    /// Whether it lists this edit of the content.
+    pub fn has(&self, edit: Ref) -> bool {
+        self.index.contains_key(&(TrackKind::Content, edit))
+    }
+
     pub fn of(&mut self, reader: &mut Reader, edit: Ref) -> Result<SourceIx> {
         Ok(self.look_up(reader, edit)?.0)
     }
@@ -168,6 +173,16 @@ impl<'a> Reader<'a> {
             sources.extend_origins(self, &mut lines.origins, span)?;
         }
         Ok(Lines { text: text.into(), ..lines })
+    }
+
+    /// As [`Reader::lines`], with no text.
+    pub fn origins(&mut self, spans: &[Span<Ref>], sources: &mut Sources) -> Result<Lines> {
+        let mut lines = Lines::default();
+        if let [only @ Span { count: 1, .. }] = spans {
+            lines.blob = self.lines(&[*only], &mut Sources::default())?.blob;
+        }
+        spans.iter().try_for_each(|&span| sources.extend_origins(self, &mut lines.origins, span))?;
+        Ok(lines)
     }
 
     /// The runs of some of the file's lines, and then one of the gap after them. None if the `Create` is not applied.

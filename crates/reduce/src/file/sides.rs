@@ -9,7 +9,7 @@ use core::ops::Range;
 use ogv_core::{Proposal, Result, Side, Span};
 
 use super::base::{NO_FILE, base_of};
-use super::budget::Budget;
+use super::budget::{Budget, SOURCE_BYTES};
 use super::reader::{Reader, Sources};
 use crate::Set;
 use crate::track::Lookup;
@@ -47,18 +47,23 @@ impl Reader<'_> {
                 None => return Ok(Proposal::Omitted),
             }
         };
+        let mut new = Set::default();
         for &span in stretches.iter().flat_map(|stretch| stretch.base.iter().chain(&stretch.lines)) {
-            if !budget.spend(0, self.text(span)?.len() + size_of::<Span<Ref>>()) {
+            let text = if budget.has_text { self.text(span)?.len() } else { 0 };
+            let source = if !sources.has(span.edit) && new.insert(span.edit) { SOURCE_BYTES } else { 0 };
+            if !budget.spend(0, text + source + size_of::<Span<Ref>>()) {
                 return Ok(Proposal::Omitted);
             }
         }
+        let spell = if budget.has_text { Self::lines } else { Self::origins };
         let sides = stretches.into_iter().map(|Stretch { at, base, lines, own }| {
-            Ok(Side { at, base: self.lines(&base, sources)?, lines: self.lines(&lines, sources)?, own })
+            Ok(Side { at, base: spell(self, &base, sources)?, lines: spell(self, &lines, sources)?, own })
         });
         sides.collect::<Result<_>>().map(Proposal::Hunks)
     }
 
     /// Its own hunks and those of the held edits that it is built on, in an order in which they can be put in.
+    /// An applied edit that was cut into parts has those of the parts that go on with it.
     fn hunks_under(&mut self, edit: Ref, budget: &mut Budget) -> Result<Option<Vec<HunkRef>>> {
         let mut hunks =
             Vec::from_iter((0..self.record(edit)?.shape.hunks.len() as u32).map(|hunk| (edit, hunk)));
@@ -79,19 +84,35 @@ impl Reader<'_> {
             if record.settled_by.is_none() {
                 reach((each, (index + 1) % record.shape.hunks.len() as u32));
             }
+            if index as usize + 1 == record.shape.hunks.len() {
+                self.next_part(each)?.into_iter().for_each(|part| reach((part, 0)));
+            }
             next += 1;
         }
         hunks.sort_unstable();
         Ok(Some(hunks))
     }
 
+    /// The edit of the same claim that spends an applied edit's last gap.
+    fn next_part(&mut self, edit: Ref) -> Result<Option<Ref>> {
+        let record = self.record(edit)?;
+        let last = Span { edit, start: record.shape.gap_count() - 1, count: 1 };
+        let Some((_, next)) = record.spenders(last).next().filter(|_| record.is_claimed()) else {
+            return Ok(None);
+        };
+        let claims = Set::from_iter(record.attempts().map(|(claim, ..)| claim));
+        Ok(self.record(next)?.attempts().any(|(claim, ..)| claims.contains(&claim)).then_some(next))
+    }
+
     /// The file at the base, and with these hunks. `None` if they contradict what they are built on.
     fn carry_out(&mut self, hunks: Vec<HunkRef>, budget: &mut Budget) -> Result<Option<[Runs; 2]>> {
-        let mut roots = Vec::new();
+        let (mut roots, edits) = (Vec::new(), Set::from_iter(hunks.iter().map(|&(edit, _)| edit)));
         for &(each, index) in &hunks {
             let shape = &self.record(each)?.shape;
             for &span in shape.spends_of(&shape.hunks[index as usize]) {
-                roots.extend(self.record(span.edit)?.applied().then_some(span));
+                roots.extend(
+                    (self.record(span.edit)?.applied() && !edits.contains(&span.edit)).then_some(span),
+                );
             }
         }
         let Some(base) = base_of(self, &roots, budget)? else { return Ok(None) };

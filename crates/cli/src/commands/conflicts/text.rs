@@ -95,10 +95,17 @@ impl Page<'_> {
             let (place, by) = (self.out.palette.paint(style::GOOD, "in tree"), by.join(", "));
             writeln!(
                 self.out,
-                "\n  {place} {by}\n          rewrote this since; keeping a held edit would replace it"
+                "\n  {place} {by}\n          rewrote this since; keeping a held edit would replace it, but for lines added beside"
             )?;
             self.place(side)?;
             self.block('+', style::GOOD, &side.now, None)?;
+            if side.start == side.end {
+                writeln!(
+                    self.out,
+                    "          {}",
+                    self.out.palette.paint(style::DIM, "(no lines are left)")
+                )?;
+            }
         }
         Ok(())
     }

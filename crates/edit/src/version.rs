@@ -1,0 +1,174 @@
+//! What held edits would make of the stretches that they touch.
+//!
+//! Edits that are built on one held edit are a *family*. The sides of each repeat what they share, and lack what the
+//! others did to it. So they are joined, by the identity of their lines, before they are compared with anything else.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use ogv_core::{Contender, EditId, FileView, Result, Side, SourceIx};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::contest::{contenders, copied_lines, require_sides};
+use crate::line::{Line, LineId, ids, line_ids, lines_of};
+
+/// A side, or the sides that a family has in one place, ready to be compared.
+pub(crate) struct Version<'a> {
+    pub at: Range<u32>,
+    pub base: Vec<Line<'a>>,
+    pub lines: Vec<Line<'a>>,
+    /// False for a lost decision. What that removed, it chose against, and nobody else has.
+    pub removes: bool,
+    /// Two of a family wrote in one place, and `lines` has the blocks of both.
+    pub is_torn: bool,
+}
+
+impl<'a> Version<'a> {
+    pub fn of(view: &'a FileView, side: &'a Side) -> Self {
+        let [base, lines] = [&side.base, &side.lines].map(|lines| lines_of(view, lines));
+        Self { at: side.at.clone(), base, lines, removes: true, is_torn: false }
+    }
+
+    /// The lines that it has and the base lacks, and those that it has taken out of the base.
+    pub fn difference(&self) -> [FxHashSet<LineId>; 2] {
+        let [base, lines] = [&self.base, &self.lines].map(|lines| FxHashSet::from_iter(ids(lines)));
+        [&lines - &base, &base - &lines]
+    }
+
+    /// Whether nothing is left of its change among the lines that stand there `now`.
+    pub fn is_taken_back(&self, now: impl Iterator<Item = LineId>) -> bool {
+        let ([added, removed], now) = (self.difference(), FxHashSet::from_iter(now));
+        added.is_disjoint(&now) && removed.is_subset(&now)
+    }
+}
+
+/// Whether nothing is left in a whole file of what an applied edit did in one stretch.
+pub fn is_taken_back(view: &FileView, side: &Side) -> bool {
+    let now = line_ids(view, &view.lines).skip(side.at.start as usize).take(side.at.len());
+    let version = Version::of(view, side);
+    version.base != version.lines && version.is_taken_back(now)
+}
+
+/// An edit, and all the held ones that it is built on.
+struct Branch<'a> {
+    end: &'a Contender,
+    under: BTreeSet<SourceIx>,
+}
+
+type BySource<'a> = BTreeMap<SourceIx, &'a Contender>;
+
+fn removes(edit: &Contender) -> bool {
+    edit.settles.is_empty() || edit.claimed
+}
+
+fn branches<'a>(known: &BySource, ends: &[&'a Contender]) -> Vec<Vec<Branch<'a>>> {
+    let (mut families, mut family_of) = (Vec::<Vec<Branch>>::new(), BTreeMap::new());
+    for &end in ends {
+        let (mut under, mut todo) =
+            (BTreeSet::new(), Vec::from_iter(end.builds_on.iter().filter(|_| removes(end))));
+        while let Some(&source) = todo.pop() {
+            if under.insert(source) {
+                todo.extend(known.get(&source).into_iter().flat_map(|each| &each.builds_on));
+            }
+        }
+        let mut related = BTreeSet::from_iter(under.iter().filter_map(|it| family_of.get(it).copied()));
+        let own = related.pop_first().unwrap_or(families.len());
+        families.resize_with(families.len().max(own + 1), Vec::new);
+        let joining =
+            Vec::from_iter(related.into_iter().flat_map(|other| std::mem::take(&mut families[other])));
+        for branch in joining.into_iter().chain([Branch { end, under }]) {
+            family_of.extend(branch.under.iter().map(|&source| (source, own)));
+            families[own].push(branch);
+        }
+    }
+    families.retain(|family| !family.is_empty());
+    families
+}
+
+fn by_source(view: &FileView) -> BySource<'_> {
+    contenders(view)
+        .filter(|each| each.track == ogv_core::TrackKind::Content)
+        .map(|each| (each.source, each))
+        .collect()
+}
+
+/// Groups edits of which none is built on another, in the order in which each family first comes.
+pub(crate) fn families<'a>(view: &FileView, ends: &[&'a Contender]) -> Vec<Vec<&'a Contender>> {
+    let families = branches(&by_source(view), ends).into_iter();
+    families.map(|family| family.into_iter().map(|branch| branch.end).collect()).collect()
+}
+
+/// The `wanted` sides of edits of which none is built on another. Those of one family are in order, and apart.
+pub(crate) fn versions_of<'a>(
+    view: &'a FileView,
+    ends: &[&'a Contender],
+    wanted: impl Fn(&Side) -> bool,
+) -> Result<Vec<Version<'a>>> {
+    let (known, mut all) = (if ends.len() > 1 { by_source(view) } else { BySource::new() }, Vec::new());
+    for family in branches(&known, ends) {
+        let mut versions = Vec::new();
+        for Branch { end, .. } in &family {
+            let sides = require_sides(end)?.iter().filter(|side| wanted(side));
+            versions.extend(sides.map(|side| Version { removes: removes(end), ..Version::of(view, side) }));
+        }
+        all.extend(if family.len() > 1 { joined(view, &known, &family, versions)? } else { versions });
+    }
+    Ok(all)
+}
+
+fn joined<'a>(
+    view: &'a FileView,
+    known: &BySource<'a>,
+    family: &[Branch<'a>],
+    mut versions: Vec<Version<'a>>,
+) -> Result<Vec<Version<'a>>> {
+    let (written, mut gone) =
+        (FxHashSet::from_iter(versions.iter().flat_map(|it| ids(&it.lines))), FxHashSet::default());
+    for Branch { end, under } in family {
+        let sides = Vec::from_iter(require_sides(end)?.iter().map(|side| Version::of(view, side)));
+        let writers = FxHashSet::<EditId>::from_iter(under.iter().map(|&source| view.source(source).edit));
+        let copied =
+            under.iter().filter_map(|source| known.get(source)).flat_map(|it| copied_lines(view, it));
+        let had = written.iter().copied().filter(|id| writers.contains(&id.0));
+        let had = had.chain(copied).chain(sides.iter().flat_map(|side| ids(&side.base)));
+        let has = FxHashSet::from_iter(sides.iter().flat_map(|side| ids(&side.lines)));
+        gone.extend(had.filter(|id| !has.contains(id)));
+    }
+    let stays = |line: &Line| line.id().is_none_or(|id| !gone.contains(&id));
+    versions.sort_by_key(|version| (version.at.start, version.at.end));
+    let mut joined: Vec<Version> = Vec::new();
+    for next in versions {
+        match joined.last_mut() {
+            Some(last) if next.at.start <= last.at.end => {
+                last.at.end = last.at.end.max(next.at.end);
+                last.base = weave(&last.base, &next.base, |_, _| {});
+                let both_wrote =
+                    |a: &[Line], b: &[Line]| last.is_torn |= a.iter().any(stays) && b.iter().any(stays);
+                last.lines = weave(&last.lines, &next.lines, both_wrote);
+            }
+            _ => joined.push(next),
+        }
+    }
+    joined.iter_mut().for_each(|version| version.lines.retain(stays));
+    Ok(joined)
+}
+
+/// Every line of both, once. `between` is shown what each has between two lines that they share.
+fn weave<'a>(a: &[Line<'a>], b: &[Line<'a>], mut between: impl FnMut(&[Line], &[Line])) -> Vec<Line<'a>> {
+    let places: FxHashMap<LineId, usize> = (0..).zip(a).filter_map(|(at, it)| Some((it.id()?, at))).collect();
+    let (mut woven, mut block, mut done) = (Vec::new(), Vec::new(), 0);
+    for line in b.iter().map(Some).chain([None]) {
+        match line.map_or(Some(a.len()), |line| places.get(&line.id()?).copied()) {
+            None => block.extend(line.cloned()),
+            Some(shared) if shared >= done => {
+                between(&a[done..shared], &block);
+                woven.extend(
+                    a[done..shared].iter().cloned().chain(block.drain(..)).chain(a.get(shared).cloned()),
+                );
+                done = shared + 1;
+            }
+            Some(_) => {}
+        }
+    }
+    woven
+}

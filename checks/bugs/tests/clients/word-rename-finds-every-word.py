@@ -1,7 +1,6 @@
-# Known issue: Renaming a word misses it after a byte-order mark or beside curly quotes. Search again afterwards. [wrong answer]
 # Input: over MCP, `search` with `word` finds `count` just after a byte-order mark, between curly quotes and before an ellipsis. The model
 # renames it with `all` and `word`.
-# What happens: "Landed", with no remark, but those places keep the old name. So the Python file no longer runs.
+# Wrong: "Landed", with no remark, but those places keep the old name. So the Python file no longer runs.
 # Right: every place that the search found is renamed, and no part of a longer word.
 import atexit
 import json

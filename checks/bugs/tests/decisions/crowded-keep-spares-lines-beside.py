@@ -1,6 +1,5 @@
-# Known issue: In a conflict with hundreds of large contenders, `keep` removes lines that others added beside it. Check the file. [wrong answer]
 # Input: one rewrite of a block of 100 KB lands, and 300 rival rewrites are held. A third agent adds a line after the block. A held one is kept.
-# Happens: the third agent's line is taken out too. The rival's side did not fit in the read, so all that stands there is taken for the rival's.
+# Wrong: the third agent's line is taken out too. The rival's side did not fit in the read, so all that stands there is taken for the rival's.
 # Right: "Lines that others have added beside them stay" (conflicts.md). With 20 held rewrites it stays.
 from stress import *
 

@@ -1,6 +1,5 @@
-# Known issue: An edit can go to a like record that a concurrent `replace` added. Add records with `splice`. [wrong answer]
 # Input: Ann adds a record after the first with `replace`. From an older read, Bob turns `enabled` off in the second record.
-# Happens: both are "landed" and there is no conflict, but Ann's new record is off and the second is still on. Her replace was made by a diff, which slid.
+# Wrong: both are "landed" and there is no conflict, but Ann's new record is off and the second is still on. Her replace was made by a diff, which slid.
 # Right: the second record is off, as when Ann gives the same lines to `splice` (CONTROL=1), or else Bob's edit is held.
 from replicas import *
 

@@ -1,6 +1,5 @@
-# Known issue: If like records are swapped on a partial read, a concurrent edit goes to the wrong one. Read the whole file. [wrong answer]
 # Input: Bob reads a file from line 2 on, and swaps two like records with one `replace`. Ada, who read it before, sets alpha's retries to 9.
-# Happens: both land with no conflict, and it is beta that has retries = 9.
+# Wrong: both land with no conflict, and it is beta that has retries = 9.
 # Right: Ada's edit is held, as it is when Bob reads the whole file (conflicts.md, "How content is sent"), or it stays with alpha.
 from desk import *
 

@@ -1,6 +1,5 @@
-# Known issue: If like records are swapped and changed at once, a concurrent edit goes to the wrong one. Swap and change apart. [wrong answer]
 # Input: Bob writes a whole file: he swaps two like records, and changes one field of one. Ada, who read it before, makes alice an admin.
-# Happens: both land with no conflict, and carol is the admin. The guard for swapped records stops at the first line that differs.
+# Wrong: both land with no conflict, and carol is the admin. The guard for swapped records stops at the first line that differs.
 # Right: Ada's edit is held, as it is when Bob only swaps (CONTROL=1), or it stays with alice (conflicts.md, "How content is sent").
 from desk import *
 

@@ -1,6 +1,5 @@
-# Known issue: Of two new files that are held with `--each-file`, only one is listed. Ask for `ogv conflicts PATH`. [lost work]
 # Input: Ada lands new files x.txt and y.txt. Bob lands his own x.txt and y.txt with --each-file, and syncs.
-# Happens: the sync takes his y.txt off the disk, and `ogv conflicts`, `conflicts --mine` and `status` name only x.txt.
+# Wrong: the sync takes his y.txt off the disk, and `ogv conflicts`, `conflicts --mine` and `status` name only x.txt.
 # Right: every held file is named in an open conflict.
 . "$(dirname "$0")/../helpers/team.sh"
 

@@ -1,6 +1,5 @@
-# Known issue: `decide --files` reverts edits that landed after you looked. Look again just before you decide. [lost work]
 # Input: a held change has two contested files. Bob looks with `ogv conflicts`, and merges what `ogv cat` gives into a directory. Ada lands edits 30 lines away. Bob runs `decide --files DIR`.
-# Happens: "Landed". Her new lines are in no file and no conflict, and the line that she deleted is back. `--file` refuses in the same case.
+# Wrong: "Landed". Her new lines are in no file and no conflict, and the line that she deleted is back. `--file` refuses in the same case.
 # Right: conflicts.md: "It refuses a merged file that would undo newer work elsewhere in the file". CONTROL=1 has Ada land before Bob looks.
 from single import *
 

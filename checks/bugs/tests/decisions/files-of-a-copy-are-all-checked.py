@@ -1,6 +1,5 @@
-# Known issue: `decide --files` in a working copy reverts work that the copy has not synced. Sync first. [lost work]
 # Input: Bob's change to two files is held. Ada's rival had also fixed a line far away in b.txt. He merges in his working copy, unsynced, and runs `decide --files .`.
-# Happens: "Landed", and her fix, which he was never shown, is reverted. Every file is compared with the change's first contested file only.
+# Wrong: "Landed", and her fix, which he was never shown, is reverted. Every file is compared with the change's first contested file only.
 # Right: refused, as it is when the fix is in a.txt. CONTROL=1 puts it there.
 from single import *
 

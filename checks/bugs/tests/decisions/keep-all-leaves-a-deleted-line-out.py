@@ -1,6 +1,5 @@
-# Known issue: Keeping all of several held lands of one copy brings back a line that their author deleted. Merge by hand. [wrong answer]
 # Input: Bob's working copy lands three entries, which are held. It lands the deletion of the first, and then a fourth entry. `ogv resolve NEWS=all` runs. One node, no fault.
-# Happens: the deleted entry is in the tree, at a place where it never was. The deletion is settled, and no conflict is open.
+# Wrong: the deleted entry is in the tree, at a place where it never was. The deletion is settled, and no conflict is open.
 # Right: the entry stays out, as it does without the fourth entry (CONTROL=1). No state of Bob's copy had both "wrong" and "bob 4".
 from scene import *
 

@@ -1,6 +1,5 @@
-# Known issue: `decide --all` refuses a held move of over 64 files. Drop it, and move again. [broken promise]
 # Input: a move of a directory of 70 files is held, because one of its new paths was taken. Then `decide --all`.
-# Happens: the final error `invalid`, which tells the user to read the whole file. The client read the moved files without their lines.
+# Wrong: the final error `invalid`, which tells the user to read the whole file. The client read the moved files without their lines.
 # Right: it takes the change and joins the two files, as the table of choices says. It does with 60 files.
 from stress import *
 

@@ -1,6 +1,5 @@
-# Known issue: A side is shown as in the tree after its lines were deleted, and keeping it gives none of them. Compare with the file. [wrong answer]
 """Ann's line lands and Bob's is held. Cy then deletes Ann's line. Di lists the conflict and keeps Ann.
-Got: Ann's line is shown as in the tree, nobody is named for its removal, and the file ends with neither line.
+Wrong: Ann's line is shown as in the tree, nobody is named for its removal, and the file ends with neither line.
 Right: the conflict says that Cy has removed that line, or keeping Ann gives her line."""
 
 from office import *

@@ -1,6 +1,5 @@
-# Known issue: Keeping a held change undoes a later delete, move or mode that was not shown. Look again just before you decide. [wrong answer]
 """Bob's change to two files is held over the first. Di lists the conflict. Cy then deletes the second file, or moves it. Di keeps Bob's change.
-Got: the decision lands, Cy's work is undone, and nothing says so. Right: nothing is saved and Di looks again, as when Cy edits that file."""
+Wrong: the decision lands, Cy's work is undone, and nothing says so. Right: nothing is saved and Di looks again, as when Cy edits that file."""
 
 from office import *
 

@@ -1,8 +1,7 @@
-# Known issue: Keeping a held decision can drop an edit that it did not show. Check the file. [wrong answer]
 # Needs version 0.1.
 """C's merge by hand drops B's held edit, and a second decision is built on that merge. Stale edits by A push both out of the tree (easiest
 at level 0), so B's edit is open again, in a conflict of its own. D keeps the second decision, in the other conflict.
-Happens: B's conflict is closed too, its lines are nowhere, and the result names nothing as dropped. Right: they stay held, or the result names B."""
+Wrong: B's conflict is closed too, its lines are nowhere, and the result names nothing as dropped. Right: they stay held, or the result names B."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: `resolve` with `lines` counts two equal changes once, such as two raises of a counter. Do not use it for counters. [wrong answer]
 """A and B each raise a counter from 41 to 42, and each adds a line of their own elsewhere. `ogv resolve f=lines` runs.
-Happens: the counter is 42, the conflict is closed, and nobody is told. Right: it stays open, as it does if the counter is all that they change."""
+Wrong: the counter is 42, the conflict is closed, and nobody is told. Right: it stays open, as it does if the counter is all that they change."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: `resolve` with `lines` mistakes one of two equal lines for the other. Read its result. [wrong answer]
 # Input: two files that each have two equal lines. In one, Ada deletes the first and Bob the second. In the other, Ada deletes the first and Bob puts a line before the second. `ogv resolve '*=lines'` merges.
-# Happens: one of the deleted lines stays; and Bob's line ends up after the line that he put it before. Both conflicts are closed.
+# Wrong: one of the deleted lines stays; and Bob's line ends up after the line that he put it before. Both conflicts are closed.
 # Right: each edit is applied to the lines that it names, or the conflict stays open. CONTROL=1 makes the two lines differ.
 from desk import *
 

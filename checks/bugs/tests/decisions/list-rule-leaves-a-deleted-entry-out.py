@@ -1,6 +1,5 @@
-# Known issue: After a `regional` cut, `.ogvrules` can bring back an entry that its author deleted. Read the list after the heal. [wrong answer]
 # Input: `.ogvrules` has `NEWS=all`. In a `regional` cut, east adds an entry. In west Bob adds three, deletes the first, and then adds a fourth. All land. Heal.
-# Happens: a node settles them all by itself, and the deleted entry is in the file again, at another place. No conflict is open, and nobody had contested the deletion.
+# Wrong: a node settles them all by itself, and the deleted entry is in the file again, at another place. No conflict is open, and nobody had contested the deletion.
 # Right: the entry stays out, as it does without the fourth entry (CONTROL=1), or the deletion waits in a conflict.
 from scene import *
 

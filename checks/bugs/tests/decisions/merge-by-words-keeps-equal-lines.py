@@ -1,6 +1,5 @@
-# Known issue: A merge by words drops repeated lines such as `}`. Read its result. [lost work]
 # Input: Bob changes one word of a line. Ada changes another word of it, and adds two blocks below, each ending in `}`. A merge by words decides it.
-# Happens: the second `}` and the second `return 0;` are gone. The conflict is closed, and `dropped` and `left` are empty. `resolve =words` does the same.
+# Wrong: the second `}` and the second `return 0;` are gone. The conflict is closed, and `dropped` and `left` are empty. `resolve =words` does the same.
 # Right: the file has every line that Ada added, or the merge is refused. CONTROL=1 makes her lines all differ.
 from desk import *
 

@@ -1,6 +1,5 @@
-# Known issue: `decide --file` reverts an edit that landed next to your merge after you looked. Look again just before you decide. [lost work]
 # Input: Bob looks at a conflict on line 1, and his merge rewrites lines 1 and 2. Meanwhile Ada lands a change to line 3. He runs `decide --file`.
-# Happens: "Landed", and her line 3 is reverted. The three lines are one hunk of the diff, which touches the conflict, so it is not checked.
+# Wrong: "Landed", and her line 3 is reverted. The three lines are one hunk of the diff, which touches the conflict, so it is not checked.
 # Right: conflicts.md: "It refuses a merged file that would undo newer work elsewhere in the file". CONTROL=1 leaves line 2 alone.
 from single import *
 

@@ -1,6 +1,5 @@
-# Known issue: A merge tool doubles a held block that a copy has landed on twice. Merge by hand. [wrong answer]
 # Input: Bob's working copy lands a block that is held, and then two more changes, at different places in that block. One `ogv resolve` bot runs `git merge-file --union`.
-# Happens: the tool is run once for each of the two later edits, each time with the block as new in $THEIRS and missing from $BASE. Its lines land twice. So with `decide --tool`.
+# Wrong: the tool is run once for each of the two later edits, each time with the block as new in $THEIRS and missing from $BASE. Its lines land twice. So with `decide --tool`.
 # Right: each line once, as with one later change (CONTROL=1). conflicts.md: "A line is in a file once", and bots' "text is never doubled".
 from scene import *
 

@@ -1,6 +1,5 @@
-# Known issue: A merge that starts from your own unsynced file reverts others' work in it. Start from `ogv cat`. [lost work]
 # Input: Ada changes line 1, and then, far below, fixes a line and deletes one. Bob, unsynced, changes line 1, and is held. He looks with `ogv conflicts`, merges line 1 in a copy of his file, and gives that to `decide --file`.
-# Happens: "Landed". Ada's fix is reverted, and her deleted line is back. Neither was shown to him. His own file, with the same bytes, is refused.
+# Wrong: "Landed". Ada's fix is reverted, and her deleted line is back. Neither was shown to him. His own file, with the same bytes, is refused.
 # Right: refused too (conflicts.md: a decision "changes only what was shown to its author"). CONTROL=1 merges in a copy of the tree's file.
 from single import *
 

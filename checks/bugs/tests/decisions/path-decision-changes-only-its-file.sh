@@ -1,6 +1,5 @@
-# Known issue: Two new files that are held with `--each-file` share a conflict id, and a merge of one overwrites the other. Land them apart. [lost work]
 # Input: Ada lands new files x.txt and y.txt. Bob lands his own x.txt and y.txt with --each-file. He looks at `ogv conflicts y.txt`, and decides the id that it prints with a merged y.txt.
-# Happens: both contests have one id. The decision writes the merged y.txt into x.txt, and removes both authors' x.txt, which was not shown. y.txt stays as it was.
+# Wrong: both contests have one id. The decision writes the merged y.txt into x.txt, and removes both authors' x.txt, which was not shown. y.txt stays as it was.
 # Right: y.txt gets the merged text, and x.txt is untouched.
 . "$(dirname "$0")/../helpers/team.sh"
 

@@ -1,6 +1,5 @@
-# Known issue: `replace` with a `splice` in one change can put lines in the wrong order. Use only `splice`. [wrong answer]
 # Input: one change from one File. `replace` adds the steps "build" and "test" at the top, and `splice` makes the old "build" line "build --release".
-# Happens: it lands, but the release build comes first and the plain one last. The replace is diffed, and that diff slides past the splice.
+# Wrong: it lands, but the release build comes first and the plain one last. The replace is diffed, and that diff slides past the splice.
 # Right: each edit is about the text as it was read (python.md), so the file is what the two give by hand, or the change is refused.
 from desk import *
 

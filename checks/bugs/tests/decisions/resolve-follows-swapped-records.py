@@ -1,6 +1,5 @@
-# Known issue: After a swap of like records, `resolve` with `lines` puts an edit in the wrong one. Merge by hand. [wrong answer]
 # Input: Bob swaps the first and the last of three like records. Ada, who read before, makes alice an admin, and is held. `ogv resolve '*=lines'` runs.
-# Happens: the bot merges by text alone, and closes the conflict with carol as the admin. `=words` and `decide(merge=True)` do the same.
+# Wrong: the bot merges by text alone, and closes the conflict with carol as the admin. `=words` and `decide(merge=True)` do the same.
 # Right: the conflict stays open, or alice is the admin. conflicts.md: a concurrent edit to swapped records "does not end up in the wrong one".
 from desk import *
 

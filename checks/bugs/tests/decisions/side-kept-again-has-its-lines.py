@@ -1,6 +1,5 @@
-# Known issue: Keeping a side again, after its decision was undone, can lose one of its lines. Undo the undo instead. [wrong answer]
 """A replaces `y` and `z`. The held edit of B keeps `y`, and deletes what follows. C keeps B's side, the decision is undone, and D keeps that side again.
-Happens: the file is 1 b a 2, where the side shows 1 b y. The conflict is closed, and nothing is said.
+Wrong: the file is 1 b a 2, where the side shows 1 b y. The conflict is closed, and nothing is said.
 It depends on the order of ids, so there are 20 tries.
 Right: the same file as the first time."""
 

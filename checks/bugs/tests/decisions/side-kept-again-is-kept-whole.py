@@ -1,6 +1,5 @@
-# Known issue: Keeping a side again, after its decision was undone, keeps only part of it. Undo the undo instead. [wrong answer]
 """B's held edit replaces `old` and, further down, deletes `x` and replaces `y`. C keeps it, the decision is undone, and D keeps it again.
-Happens: the second decision leaves `x` in the file, closes the conflict, and says nothing. Right: the same file as the first time."""
+Wrong: the second decision leaves `x` in the file, closes the conflict, and says nothing. Right: the same file as the first time."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: A `splice` beside a `replace` can change the wrong one of two like records. Use only `splice`. [wrong answer]
 # Input: one change of one file. A `replace` adds a record after the first, and a `splice` turns `enabled` off in the second. They do not overlap or touch.
-# Happens: "landed", but the new record is off and the second is still on. The replace is made by a diff, which slides past the spliced line.
+# Wrong: "landed", but the new record is off and the second is still on. The replace is made by a diff, which slides past the spliced line.
 # Right: python.md says that each edit is about the text as it was read. The second record is off, as when both edits are splices (CONTROL=1).
 from replicas import *
 

@@ -1,6 +1,5 @@
-# Known issue: After three held lands of one copy, no contender has that copy's file. Use `sync --merge`. [wrong answer]
 # Input: Bob's land of line 5 is held. He changes line 6 and lands, then line 4 and lands. All three wait in one conflict. Someone keeps Bob's side.
-# Happens: `--keep bob` is refused ("could be 2 contenders"). `--keep` of his last land gives a file that he never had: it lacks his second land, which is dropped.
+# Wrong: `--keep bob` is refused ("could be 2 contenders"). `--keep` of his last land gives a file that he never had: it lacks his second land, which is dropped.
 # Right: each land "waits with" the held lines that it builds on (working-copies.md), so keeping the last gives Bob's file. CONTROL=1 changes line 7 in place of line 4.
 . "$(dirname "$0")/../helpers/team.sh"
 up; people ada bob

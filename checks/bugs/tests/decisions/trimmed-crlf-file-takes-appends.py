@@ -1,6 +1,5 @@
-# Known issue: A CRLF file that ends in `\r` refuses every append. End it with `\r\n`. [broken promise]
 # Input: a file with CRLF endings. Ann lands `text.rstrip("\n")`, which leaves its last line ending in "\r". Bob then appends a line.
-# Happens: the node refuses Bob's append for good: forbidden, "lines are credited to the edit …, which did not write them".
+# Wrong: the node refuses Bob's append for good: forbidden, "lines are credited to the edit …, which did not write them".
 # Right: the append lands, as it does with LF endings (CONTROL=1). Bob made no credit: the client did, and the node refuses its own client's.
 from replicas import *
 

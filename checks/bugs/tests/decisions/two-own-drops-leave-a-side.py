@@ -1,6 +1,5 @@
-# Known issue: After `regional` cuts, two authors who each drop their own held edit leave neither. Keep the rival instead. [wrong answer]
 # Input: `regional` placement, and cuts that heal one region at a time. Ada sees her edit held and Bob's in the tree, and drops hers. Cy builds on Ada's elsewhere, so Bob sees his held and Ada's in the tree, and drops his.
-# Happens: after the heal the file has neither edit. Each drop named only its author's own line, no conflict has Bob's, and Bob is not told that the side which he left in the tree has gone.
+# Wrong: after the heal the file has neither edit. Each drop named only its author's own line, no conflict has Bob's, and Bob is not told that the side which he left in the tree has gone.
 # Right: `--drop` "leaves the tree as it is" (conflicts.md), so one edit is in the tree or both are in a conflict. CONTROL=1: Ada does not drop.
 from scene import *
 

@@ -1,6 +1,5 @@
-# Known issue: A merge with `old` and `new` loses a held deletion next to it, unlisted. Give the whole file. [lost work]
 # Input: Ada's held edit changes a contested line, and also deletes `debug = true` two lines below. The decider's old and new change the contested line and the one after it.
-# Happens: the conflict closes, and `debug = true` stays. `left` is empty, and `dropped` is the same as when the deletion is kept.
+# Wrong: the conflict closes, and `debug = true` stays. `left` is empty, and `dropped` is the same as when the deletion is kept.
 # Right: the decision "keeps what the held edits do elsewhere" (python.md), or lists what it had to leave. CONTROL=1 has one more line before `debug`.
 from desk import *
 

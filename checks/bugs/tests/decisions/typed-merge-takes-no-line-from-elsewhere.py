@@ -1,6 +1,5 @@
-# Known issue: A `}` in a merge with `old` and `new` can take one out of a held function elsewhere. Give the whole file. [lost work]
 # Input: Ada's held edit changes a contested line, and also adds a function far below. The decider replaces the contested line by a merge that has a `}` of its own.
-# Happens: the far function comes without its `}`, which was taken for the typed one. The conflict is closed, and the result is the same as with no loss. Python, MCP and HTTP alike.
+# Wrong: the far function comes without its `}`, which was taken for the typed one. The conflict is closed, and the result is the same as with no loss. Python, MCP and HTTP alike.
 # Right: a decision with old and new "keeps what the held edits do elsewhere" (python.md, mcp.md, http.md). CONTROL=1 types no line that the function has.
 from desk import *
 

@@ -1,6 +1,5 @@
-# Known issue: After `resolve` with `lines`, undoing one author removes a line that both added. Check the file. [wrong answer]
 """A and B each add the same import and a different use of it. `ogv resolve f=lines` merges them. A is undone.
-Happens: the import goes although B added it too. It is in no conflict, and nothing is said. Right: B's stays, in the tree or in a conflict."""
+Wrong: the import goes although B added it too. It is in no conflict, and nothing is said. Right: B's stays, in the tree or in a conflict."""
 
 from story import *
 

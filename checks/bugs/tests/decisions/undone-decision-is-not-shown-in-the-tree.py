@@ -1,9 +1,8 @@
-# Known issue: An undone decision is shown as in the tree, and keeping it drops the lines shown. Compare with the file. [wrong answer]
 """A conflict shows an undone decision as the side that is in the tree, and keeping that side drops the lines shown.
 
 Input: one node, no race. Ann's change to `f` and `g` is held. Cy keeps it. Dee undoes Cy's decision, so Ann's change is
 held again. The conflict now lists Cy's decision as in the tree, with Ann's line of `g`. Eve keeps Cy's side.
-What happens: the line was not in the tree, and is now in no conflict either. Eve chose the side that had it.
+Wrong: the line was not in the tree, and is now in no conflict either. Eve chose the side that had it.
 What is right: no side is shown as in the tree with lines that are not there, or else keeping it gives those lines.
 The history check excuses this in `removable_with_undos`.
 """

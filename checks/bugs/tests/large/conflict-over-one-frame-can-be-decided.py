@@ -1,6 +1,5 @@
-# Known issue: Every decision on a conflict with over 11 MB of text may be refused. Split the file. [broken promise]
 # Input: a text file of 25 MB. Bob rewrites its first 12 MB, and edits a small file too. Ann has changed one line, so his change is held.
-# Happens: `ogv decide` with --keep, --all and even --drop fails with "the answer has 72855689 bytes, too many for one message; ask for less".
+# Wrong: `ogv decide` with --keep, --all and even --drop fails with "the answer has 72855689 bytes, too many for one message; ask for less".
 # Right: each choice gives what the table in conflicts.md says; a drop needs no lines at all. CONTROL=1 rewrites 9 MB.
 import base64
 

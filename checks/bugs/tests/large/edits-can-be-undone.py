@@ -1,6 +1,5 @@
-# Known issue: Nothing in text of over 48 MiB can be undone. Land the old text from `ogv cat --at`. [wrong answer]
 # Input: a text file of 52 MiB. Bob changes one line of it and undoes that. Then he deletes the file and undoes that.
-# Happens: each undo is refused with invalid, "the file was read without its trace". So the deleted file cannot be brought back.
+# Wrong: each undo is refused with invalid, "the file was read without its trace". So the deleted file cannot be brought back.
 # Right: both undos land and the file is as it was, as with a file of 40 MiB (CONTROL=1). Text of up to 64 MiB is kept as lines.
 from replicas import *
 

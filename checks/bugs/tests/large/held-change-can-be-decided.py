@@ -1,6 +1,5 @@
-# Known issue: A change that is held in text of over 48 MiB cannot be decided. Split the file. [wrong answer]
 # Input: Bob changes one line of a text file of 52 MiB, and a small file too. Ann has changed that line, so his change is held.
-# Happens: keep, keep-all and drop are each refused with unsupported_version, "upgrade the client", and undo is refused too. It stays open for ever.
+# Wrong: keep, keep-all and drop are each refused with unsupported_version, "upgrade the client", and undo is refused too. It stays open for ever.
 # Right: keeping Bob lands both of his edits, as it does with a file of 40 MiB (CONTROL=1).
 from replicas import *
 

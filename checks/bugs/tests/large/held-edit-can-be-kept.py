@@ -1,6 +1,5 @@
-# Known issue: A held edit of tens of MiB cannot be kept. Land its text again. [broken promise]
 # Input: an edit that writes 52 MB of text (the limit is 64 MiB) is held behind a small rival. Someone keeps it.
-# Happens: `decide --keep` is refused for good: "a contender's lines did not fit in one read; keep one contender". From 19 MB on, that happens for some ids.
+# Wrong: `decide --keep` is refused for good: "a contender's lines did not fit in one read; keep one contender". From 19 MB on, that happens for some ids.
 # Right: it is kept, as one of 10 MB is.
 from stress import *
 

@@ -1,6 +1,5 @@
-# Known issue: Keeping a side leaves the tail of a rival of over 6 MiB in the file. Check the file's end. [wrong answer]
 # Input: two agents regenerate one file from the same read. The first writes 7 MB and lands; the second is held. The held one is kept.
-# Happens: "Landed", no conflict and nothing under `left`, but the file is the kept text followed by the last 9,694 lines of its rival.
+# Wrong: "Landed", no conflict and nothing under `left`, but the file is the kept text followed by the last 9,694 lines of its rival.
 # Right: keeping a held edit replaces all of its rival's lines (conflicts.md). It does if the rival has 5 MB, and so is one operation.
 from stress import *
 

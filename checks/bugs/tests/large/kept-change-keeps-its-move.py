@@ -1,6 +1,5 @@
-# Known issue: Keeping a held change drops its move or delete of text of over 48 MiB. Move or delete the file again. [lost work]
 # Input: one change of Bob's moves a text file of 52 MiB and edits a small file to match. Ann has edited the small file, so it is held. `decide` keeps Bob.
-# Happens: both files are reported as applied, but only the small one changes. The move is in neither the tree nor a conflict. A delete goes the same way.
+# Wrong: both files are reported as applied, but only the small one changes. The move is in neither the tree nor a conflict. A delete goes the same way.
 # Right: the change is taken whole, as with a file of 40 MiB (CONTROL=1).
 from replicas import *
 

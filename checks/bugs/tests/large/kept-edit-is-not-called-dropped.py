@@ -1,6 +1,5 @@
-# Known issue: Keeping an edit of over 6 MiB reports lines as dropped that were kept. Go by the file. [wrong answer]
 # Input: an edit that writes 7 MB of text is held behind a small rival, and is kept.
-# Happens: the file has all of its lines, but the result says "dropped 60306 held lines by worker".
+# Wrong: the file has all of its lines, but the result says "dropped 60306 held lines by worker".
 # Right: `dropped` names only held lines that were given up, so here none. That is so for an edit of 5 MB.
 from stress import *
 

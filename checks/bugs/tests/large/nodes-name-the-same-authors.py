@@ -1,6 +1,5 @@
-# Known issue: In text of over 48 MiB, two nodes can name different authors for one line. Split the file. [wrong answer]
 # Input: three nodes. Ann makes a text file of 52 MiB whose last line has no newline, and Bob appends a line. Its authors are read at one token.
-# Happens: /v1/file on the node that has the file says that Ann wrote her last line, and on the others that Bob did. `ogv blame` says Bob, and a range Ann.
+# Wrong: /v1/file on the node that has the file says that Ann wrote her last line, and on the others that Bob did. `ogv blame` says Bob, and a range Ann.
 # Right: all say Ann, as they do with a file of 40 MiB (CONTROL=1). A line keeps its author when it is given a newline.
 from replicas import *
 

@@ -1,6 +1,5 @@
-# Known issue: Reading a conflict beside 12 MiB of later text aborts the node or client. Decide conflicts early. [crash or hang]
 # Input: two appends to a log conflict, and stay open. A third agent then appends 13 MB, in steps of 1 MB. Someone looks at the conflict.
-# Happens: `ogv conflicts` panics ("no entry found for key"), as does Python. `GET /v1/conflict` panics in the node, which aborts, and so does each node that is asked next.
+# Wrong: `ogv conflicts` panics ("no entry found for key"), as does Python. `GET /v1/conflict` panics in the node, which aborts, and so does each node that is asked next.
 # Right: the conflict is shown. With 11 MB it is.
 from stress import *
 

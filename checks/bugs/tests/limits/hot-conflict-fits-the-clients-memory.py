@@ -1,6 +1,5 @@
-# Known issue: Reading a conflict with thousands of contenders and later edits takes gigabytes. Put such lists in `.ogvrules`. [crash or hang]
 # Input: agents append to one small file. 3,000 stale appends are held in one conflict, and 8,000 more appends land after them.
-# Happens: `ogv conflicts` (as Python's `conflict`) aborts for lack of memory, with 3 GiB for a file of 60 KB: each contender lists every later append.
+# Wrong: `ogv conflicts` (as Python's `conflict`) aborts for lack of memory, with 3 GiB for a file of 60 KB: each contender lists every later append.
 # Right: the conflict is shown, in memory that does not grow with contenders times later edits.
 from concurrent.futures import ThreadPoolExecutor
 

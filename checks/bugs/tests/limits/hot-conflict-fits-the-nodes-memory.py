@@ -1,6 +1,5 @@
-# Known issue: Reading a conflict with thousands of contenders and later edits over HTTP aborts the node. Put such lists in `.ogvrules`. [crash or hang]
 # Input: 3,000 stale appends are held in one conflict of a small file, and 8,000 appends land after them. One `GET /v1/conflict`.
-# Happens: the node, which has a limit of 4 GiB on its data, aborts for lack of memory. The file has 60 KB.
+# Wrong: the node, which has a limit of 4 GiB on its data, aborts for lack of memory. The file has 60 KB.
 # Right: the node keeps to its budget, and answers or refuses.
 from concurrent.futures import ThreadPoolExecutor
 

@@ -1,6 +1,5 @@
-# Known issue: A held change shows other people's edits under one name. Check `ogv log` before you drop it. [wrong answer]
 """Input: regional placement. Ada's change to `x` and `a` loses `x` at a heal, and is voided. During the cut Cy had edited her line in `a`.
-Happens: all that waits under a held change is merged into one contender, with the credit of whichever edit comes first. Cy's line is
+Wrong: all that waits under a held change is merged into one contender, with the credit of whichever edit comes first. Cy's line is
 shown as Ada's, or Ada's whole change as Cy's. A decider who drops "Ada's change" drops Cy's landed line too.
 Right: each held edit is listed under its own author."""
 

@@ -258,6 +258,12 @@ impl WorkingCopy {
                 *progress = if taken { Ok(Progress::Blocked) } else { stage.place(step, path) };
             }
         });
+        let done = steps.iter().zip(&progress).filter(|(_, progress)| **progress == Ok(Progress::Done));
+        let olds = done.filter_map(|(step, _)| Some((step.file, step.old.as_ref()?)));
+        self.keep_unsure(
+            &stage.handle,
+            olds.flat_map(|(file, old)| [(staged_name(file), old), (parked_name(file), old)]).collect(),
+        )?;
         let (mut state, mut synced) = (self.state.clone(), Synced::default());
         let (mut returned, mut moves) = (Vec::new(), Vec::new());
         (state.steps, state.steps_discard) = Default::default();

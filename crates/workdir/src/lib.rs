@@ -24,6 +24,7 @@ mod overlap;
 mod pending;
 mod recall;
 mod rename;
+mod replaced;
 mod restored;
 mod resume;
 mod rules;
@@ -109,6 +110,7 @@ impl WorkingCopy {
         if !copy.state.steps.is_empty() {
             copy.take_steps()?;
         }
+        copy.check_replaced()?;
         copy.show_cut();
         Ok(copy)
     }

@@ -31,11 +31,12 @@ pub fn start_writing(file: &File) {
     }
 }
 
-/// Whether some program has this file open for writing. `file` is open for reading only.
+/// Whether some program has this file open for writing. `file` is open for reading only. `None` if it is another
+/// user's.
 ///
 /// The system grants a lease for reading unless there is a writer. Network disks refuse it for reasons of their own.
 #[cfg(target_os = "linux")]
-pub fn has_writer(file: File) -> bool {
+pub fn has_writer(file: File) -> Option<bool> {
     // NFS, and two versions of SMB.
     const NETWORK_DISKS: [u32; 3] = [0x6969, 0xFF53_4D42, 0xFE53_4D42];
     const F_SETSIG: libc::c_int = 10;
@@ -46,12 +47,18 @@ pub fn has_writer(file: File) -> bool {
         libc::fcntl(descriptor, F_SETSIG, libc::SIGURG) == 0
             && libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_RDLCK) != 0
     };
-    refused
-        && std::io::Error::last_os_error().kind() == std::io::ErrorKind::WouldBlock
-        && rustix::fs::fstatfs(file).is_ok_and(|disk| !NETWORK_DISKS.contains(&(disk.f_type as u32)))
+    match std::io::Error::last_os_error().kind() {
+        _ if !refused
+            || rustix::fs::fstatfs(file).is_ok_and(|disk| NETWORK_DISKS.contains(&(disk.f_type as u32))) =>
+        {
+            Some(false)
+        }
+        std::io::ErrorKind::PermissionDenied => None,
+        cause => Some(cause == std::io::ErrorKind::WouldBlock),
+    }
 }
 
 #[cfg(not(target_os = "linux"))]
-pub fn has_writer(_: File) -> bool {
-    false
+pub fn has_writer(_: File) -> Option<bool> {
+    Some(false)
 }

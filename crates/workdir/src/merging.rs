@@ -160,7 +160,7 @@ impl WorkingCopy {
     }
 
     /// A free name beside `path`.
-    fn name_aside(&self, path: &RepoPath) -> Result<RepoPath> {
+    pub(crate) fn name_aside(&self, path: &RepoPath) -> Result<RepoPath> {
         let (directory, name) = split(path);
         for suffix in [".yours".into()].into_iter().chain((2..).map(|number| format!(".yours-{number}"))) {
             let room = NAME_BYTES - suffix.len();

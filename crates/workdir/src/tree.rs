@@ -318,7 +318,12 @@ pub fn open_file(parent: impl AsFd, name: &[u8]) -> io::Result<Option<File>> {
 }
 
 pub fn has_writer(parent: impl AsFd, name: &[u8]) -> bool {
-    open_file(parent, name).ok().flatten().is_some_and(linux::has_writer)
+    open_file(parent, name).ok().flatten().and_then(linux::has_writer) == Some(true)
+}
+
+/// Whether this is a file of which the system will not say if it has a writer, as it is another user's.
+pub fn hides_writers(parent: impl AsFd, name: &[u8]) -> bool {
+    open_file(parent, name).ok().flatten().is_some_and(|file| linux::has_writer(file).is_none())
 }
 
 pub fn reader(parent: impl AsFd, name: &[u8], mode: Mode) -> io::Result<Reader> {

@@ -1,7 +1,6 @@
-# Known issue: A sync loses later writes to an open file that another user owns. Stop the writer first. [lost work]
 # Needs root: it acts as two users.
 # Input: (run as root, to have two users.) A tracked file in Bob's copy belongs to another user, as after a container has rewritten it, and a program has it open for appending. Bob syncs a change to it. The program then writes.
-# Happens: "Updated 1 file". The program writes to the replaced file, so its line is nowhere, and `status` says "No changes".
+# Without the fix: "Updated 1 file". The program writes to the replaced file, so its line is nowhere, and `status` says "No changes".
 # Right: `sync` leaves the file, as it does one of Bob's own, or says that it could not tell. CONTROL=1: the file is Bob's.
 . "$(dirname "$0")/../helpers/team.sh"
 need test "$(id -u)" = 0

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use gix::ObjectId;
 use ogv_client::Client;
 use ogv_core::api::{Filter, OpKind, Summary};
-use ogv_core::{Result, Token, fail, limits};
+use ogv_core::{Position, Result, Token, fail, limits};
 use ogv_edit::About;
 
 use crate::remote;
@@ -104,6 +104,11 @@ pub(crate) fn commit_of(labels: &BTreeMap<String, String>) -> Option<(u64, Objec
     Some((labels.get(NUMBER)?.parse().ok()?, labels.get(COMMIT)?.parse().ok()?))
 }
 
+/// Whether an operation with these labels is part of a visit to a tagged commit.
+pub(crate) fn is_visit(labels: &BTreeMap<String, String>) -> bool {
+    labels.contains_key(VISIT)
+}
+
 pub(crate) fn email_of(op: &Summary) -> Option<&str> {
     op.labels.get(EMAIL).filter(|_| op.vouched.is_some()).map(String::as_str)
 }
@@ -125,7 +130,7 @@ impl Record {
     }
 
     pub(crate) fn is_visit(&self) -> bool {
-        self.summary.labels.contains_key(VISIT)
+        is_visit(&self.summary.labels)
     }
 
     /// Whether it leaves the tree as its commit has it, but for what people have done.
@@ -140,16 +145,29 @@ impl Record {
 }
 
 /// Shows `visit` each stream's records, newest first, until it says that it has seen enough of that stream.
-async fn search(client: &Client, mut visit: impl FnMut(Record) -> bool) -> Result<()> {
+async fn search(client: &Client, mut visit: impl FnMut(&Record) -> bool) -> Result<()> {
     let filter = Filter { labels: [(IMPORT.into(), VERSION.into())].into(), ..Filter::default() };
-    remote::scan(client, filter, |summary| Record::of(summary).is_some_and(&mut visit)).await
+    remote::scan(client, filter, async |summary| match Record::of(summary) {
+        Some(record) if visit(&record) => Ok(!is_late_copy(client, &record.summary).await?),
+        _ => Ok(false),
+    })
+    .await
+}
+
+/// An operation that was sent twice may be saved again at any later time, after commits that follow it.
+async fn is_late_copy(client: &Client, summary: &Summary) -> Result<bool> {
+    let before = Position { number: summary.position.number - 1, ..summary.position };
+    if before.number == 0 {
+        return Ok(false);
+    }
+    remote::has(&client.at(remote::token_at(client, before)), summary.id).await
 }
 
 /// Every operation of every import, in the order of their commits.
 pub async fn records(client: &Client) -> Result<Vec<Record>> {
     let mut found = Vec::new();
     search(client, |record| {
-        found.push(record);
+        found.push(record.clone());
         false
     })
     .await?;
@@ -159,7 +177,7 @@ pub async fn records(client: &Client) -> Result<Vec<Record>> {
 
 pub(crate) async fn progress(client: &Client) -> Result<Progress> {
     let mut found = Vec::new();
-    search(client, |record| found.push_mut(record).exact).await?;
+    search(client, |record| found.push_mut(record.clone()).exact).await?;
     let last = found.iter().filter(|record| record.exact).max_by_key(|record| record.number).cloned();
     found.retain(|record| last.as_ref().is_none_or(|last| record.number > last.number));
     Ok(Progress { last, unfinished: found })
@@ -168,7 +186,8 @@ pub(crate) async fn progress(client: &Client) -> Result<Progress> {
 /// The last exact commit before the one with this number.
 pub(crate) async fn last_before(client: &Client, number: u64) -> Result<Option<Record>> {
     let mut found = Vec::new();
-    search(client, |record| record.exact && record.number < number && found.push_mut(record).exact).await?;
+    search(client, |record| record.exact && record.number < number && found.push_mut(record.clone()).exact)
+        .await?;
     Ok(found.into_iter().max_by_key(|record| record.number))
 }
 
@@ -178,7 +197,7 @@ pub async fn token_of(client: &Client, prefix: &str) -> Result<(ObjectId, Token)
     let (mut matches, mut exact) = (Vec::new(), BTreeMap::new());
     search(client, |record| {
         exact.extend(record.exact.then_some((record.number, record.commit)));
-        matches.extend(record.commit.to_string().starts_with(&prefix).then_some(record));
+        matches.extend(record.commit.to_string().starts_with(&prefix).then(|| record.clone()));
         false
     })
     .await?;

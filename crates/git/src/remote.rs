@@ -3,7 +3,9 @@
 use futures::TryStreamExt;
 use ogv_client::Client;
 use ogv_core::api::{Call, Changed, Filter, Reply, Summary, Target};
-use ogv_core::{Entry, FileId, FileView, Position, RepoPath, Result, Signed, Token, Wanted, fail};
+use ogv_core::{
+    Code, Entry, FileId, FileView, OpId, Position, RepoPath, Result, Signed, Token, Wanted, fail,
+};
 
 /// The cut that ends with one pack.
 pub(crate) fn token_at(client: &Client, position: Position) -> Token {
@@ -12,6 +14,14 @@ pub(crate) fn token_at(client: &Client, position: Position) -> Token {
 
 pub(crate) async fn view(client: &Client, file: FileId) -> Result<FileView> {
     client.read(Target::File(file), Wanted::default()).await
+}
+
+/// Whether the client's cut has this operation.
+pub(crate) async fn has(client: &Client, op: OpId) -> Result<bool> {
+    match client.operation(op).await {
+        Err(error) if error.code == Code::NotFound => Ok(false),
+        found => found.map(|_| true),
+    }
 }
 
 pub(crate) async fn history(client: &Client, file: FileId) -> Result<Vec<Summary>> {
@@ -39,7 +49,7 @@ pub(crate) async fn changed(client: &Client, since: &Token) -> Result<Vec<Change
 pub(crate) async fn scan(
     client: &Client,
     filter: Filter,
-    mut enough: impl FnMut(Summary) -> bool,
+    mut enough: impl AsyncFnMut(Summary) -> Result<bool>,
 ) -> Result<()> {
     let (cut, token) = client.cut().await?;
     let client = client.at(token);
@@ -53,7 +63,13 @@ pub(crate) async fn scan(
                     "a node did not answer a scan; use the same release as the cluster"
                 );
             };
-            packs = if found.into_iter().any(&mut enough) { 0..0 } else { rest };
+            packs = rest;
+            for summary in found {
+                if enough(summary).await? {
+                    packs = 0..0;
+                    break;
+                }
+            }
             limit = (2 * limit).min(1024);
         }
     }

@@ -137,13 +137,28 @@ impl Git {
         Ok(commit.parent_ids().map(gix::Id::detach).collect())
     }
 
-    /// Each tag that leads to a commit.
-    pub(crate) fn tags(&self) -> Result<Vec<(String, ObjectId)>> {
-        let failed = || "cannot list Git's tags; run `git fsck`".to_owned();
+    /// Each tag that leads to a commit, and each that is broken.
+    pub(crate) fn tags(&self) -> Result<Vec<(String, Result<ObjectId>)>> {
+        let (failed, broken) =
+            (|| "cannot list Git's tags; run `git fsck`".to_owned(), || "it is broken in Git".to_owned());
         let mut tags = Vec::new();
-        for mut tag in self.repo.references().explain(failed)?.tags().explain(failed)?.flatten() {
-            let name = tag.name().shorten().to_string();
-            tags.extend(tag.peel_to_commit().ok().map(|commit| (name, commit.id)));
+        for tag in self.repo.references().explain(failed)?.tags().explain(failed)? {
+            match tag.explain(broken) {
+                Ok(mut tag) => {
+                    let object = tag.peel_to_id().explain(broken).and_then(|id| id.object().explain(broken));
+                    let commit =
+                        object.map(|it| (it.kind == gix::objs::Kind::Commit).then_some(it.id)).transpose();
+                    tags.extend(commit.map(|commit| (tag.name().shorten().to_string(), commit)));
+                }
+                // Only the message names a reference that cannot be read.
+                Err(cause) => {
+                    let name = cause
+                        .message
+                        .rsplit_once("refs/tags/")
+                        .and_then(|(_, rest)| rest.split(['"', ' ']).next());
+                    tags.push((name.unwrap_or(&cause.message).to_owned(), Err(cause)));
+                }
+            }
         }
         Ok(tags)
     }

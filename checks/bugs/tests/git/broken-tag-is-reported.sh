@@ -1,6 +1,5 @@
-# Known issue: `git import --tags` leaves out broken tags in silence. Run `git fsck` first. [wrong answer]
 # Input: a Git repository with three tags. The ref file of one is empty, as after a power failure, and the object of an annotated one is missing. `ogv git import --tags`.
-# Happens: exit status 0, one tag is made, `not_tagged` is empty, and nothing is said. Git itself warns of the first, and fails on the second.
+# Without the fix: exit status 0, one tag is made, `not_tagged` is empty, and nothing is said. Git itself warns of the first, and fails on the second.
 # Right: the two are named under `not_tagged`, or the import fails (git.md). CONTROL=1 breaks nothing.
 . "$(dirname "$0")/../helpers/team.sh"
 up; need git init -q -b main "$T/git"; echo one > "$T/git/f"; commit

@@ -1,6 +1,5 @@
-# Known issue: `git import` drops a cherry-pick of an exported commit. Commit it with a new message. [lost work]
 # Input: Ada's change is exported and merged in Git. Git reverts it, which is imported, and later applies it again with `git cherry-pick`, which is imported too.
-# Happens: the import says "Imported 1 commit" and changes nothing. The next export descends from that commit, so merging it takes the change out of Git as well.
+# Without the fix: the import says "Imported 1 commit" and changes nothing. The next export descends from that commit, so merging it takes the change out of Git as well.
 # Right: the line is back in ogv, and stays in Git.
 . "$(dirname "$0")/../helpers/team.sh"
 

@@ -1,6 +1,5 @@
-# Known issue: An export can hold a name that Git takes for `.git`, which `git fsck` refuses. Rename it. [broken promise]
 """Input: a key that may write only `docs` creates `docs/.git\\xff/x`, whose byte after `.git` is not UTF-8. The tree is exported.
-What happens: the export succeeds, and `git fsck --strict` fails on it with `hasDotgit`. A host that checks pushes refuses that branch for good.
+Without the fix: the export succeeds, and `git fsck --strict` fails on it with `hasDotgit`. A host that checks pushes refuses that branch for good.
 Right: the path is refused, or the export is, as for a bad `.gitmodules`."""
 
 from guards import *

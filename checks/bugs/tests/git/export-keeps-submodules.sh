@@ -1,6 +1,5 @@
-# Known issue: An export can drop submodules, which Git's merge then deletes. Check the merge. [wrong answer]
 # Input: a history with a submodule is imported, and a bare clone of it is the mirror. A later commit is imported from the other repository. Ada then lands a .gitattributes, and that is exported to the mirror.
-# Happens: the export has no submodule, and says nothing. Git merges it cleanly, and deletes the submodule.
+# Without the fix: the export has no submodule, and says nothing. Git merges it cleanly, and deletes the submodule.
 # Right: the export keeps the submodule that its branch has, or is refused.
 . "$(dirname "$0")/../helpers/team.sh"
 

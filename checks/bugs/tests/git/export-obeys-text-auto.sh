@@ -1,6 +1,5 @@
-# Known issue: An export ignores `text=auto`, and keeps CRLF. Use `text` in `.gitattributes`. [broken promise]
 # Input: .gitattributes has `* text=auto`. A new file with CRLF endings is landed and exported.
-# Happens: the commit has the CRs. `git add` would have removed them.
+# Without the fix: the commit has the CRs. `git add` would have removed them.
 # Right: "Files are stored as `git add` would store them".
 . "$(dirname "$0")/../helpers/team.sh"
 

@@ -1,6 +1,5 @@
-# Known issue: Git's new file at a path that ogv has taken can only be dropped. Land its text by hand. [lost work]
 # Input: Ada lands a new c.txt together with an edit of another file. Git adds its own c.txt, and that is imported.
-# Happens: there are two conflicts, neither with Git's lines or Ada's. One is "malformed, so it can only be dropped". Git's c.txt cannot be kept or merged.
+# Without the fix: there are two conflicts, neither with Git's lines or Ada's. One is "malformed, so it can only be dropped". Git's c.txt cannot be kept or merged.
 # Right: one conflict shows both files, and `--all` gives the lines of both.
 . "$(dirname "$0")/../helpers/team.sh"
 

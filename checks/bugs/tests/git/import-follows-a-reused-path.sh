@@ -1,7 +1,6 @@
-# Known issue: `git import` changes the wrong file once ogv has reused a path. Export to Git and merge there first. [wrong answer]
 # Input: in ogv, Ada moves a.txt to b.txt and writes a new a.txt. An unrelated commit is imported. Then Git makes its a.txt executable and
 # renames it to c.txt, and that is imported.
-# What happens: with no clash reported, Ada's new file is renamed to c.txt and made executable. Git's edits of a.txt also go to the new file,
+# Without the fix: with no clash reported, Ada's new file is renamed to c.txt and made executable. Git's edits of a.txt also go to the new file,
 # if they fit there. Without the import in between, the change goes to b.txt, as it should.
 # Right: Ada's new a.txt stays as it is, and the two moves of the old file meet in a conflict.
 set -u

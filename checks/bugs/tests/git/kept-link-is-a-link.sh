@@ -1,6 +1,5 @@
-# Known issue: Keeping a link from Git gives a regular file. Land the link again. [wrong answer]
 # Input: Ada edits a file. Git replaces it by a symbolic link, and that is imported and held. Git's side is kept in every conflict.
-# Happens: each decision says "Landed", and the result is a regular file that holds the link's target. The next export turns Git's link into that file too.
+# Without the fix: each decision says "Landed", and the result is a regular file that holds the link's target. The next export turns Git's link into that file too.
 # Right: the file is a link.
 . "$(dirname "$0")/../helpers/team.sh"
 

@@ -1,6 +1,5 @@
-# Known issue: If a stalled request arrives late, the next `git import` brings old commits again. Check its count of commits. [wrong answer]
 # Input: three nodes. The connection that carries an import's one commit stalls, so another node saves it. Four more commits are imported. The stalled bytes arrive.
-# Happens: the next `git import`, with nothing new in Git, takes the late copy for the newest commit and imports the other four again, on top of later work.
+# Without the fix: the next `git import`, with nothing new in Git, takes the late copy for the newest commit and imports the other four again, on top of later work.
 # Right: "Nothing to import", and the tree stays as it is (git.md: an import brings every commit that no import has brought yet).
 import socket
 import threading

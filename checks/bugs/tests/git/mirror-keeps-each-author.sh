@@ -1,6 +1,5 @@
-# Known issue: A mirror with `--follow` gives some concurrent changes to another author. Take authors from `ogv blame`. [wrong answer, race]
 # Input: eight people land at the same time, ten times each. Each change adds a line to two files, which only that person edits. A mirror then gets the whole history with --follow.
-# Happens: some changes have no commit. Their lines are in another person's commit, under that name and message, with no Co-authored-by or Ogv-Op for them.
+# Without the fix: some changes have no commit. Their lines are in another person's commit, under that name and message, with no Co-authored-by or Ogv-Op for them.
 # Right: each change has a commit with its own author, so `git blame` agrees with `ogv blame` here.
 . "$(dirname "$0")/../helpers/team.sh"
 

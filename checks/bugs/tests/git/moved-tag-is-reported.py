@@ -1,6 +1,5 @@
-# Known issue: A tag that Git has moved keeps its old tree, unreported. Give moved tags new names. [wrong answer]
 """A Git tag is imported, moved to a newer commit in Git, and imported again.
-Got: status 0 and no word of it, and the name still reads the old tree. Right: a tag that lacks Git's tree is listed under `not_tagged`."""
+Without the fix: status 0 and no word of it, and the name still reads the old tree. Right: a tag that lacks Git's tree is listed under `not_tagged`."""
 
 from office import *
 

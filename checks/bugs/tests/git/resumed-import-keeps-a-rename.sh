@@ -1,6 +1,5 @@
-# Known issue: A resumed `git import` undoes a rename that landed meanwhile. Let it finish before others land. [lost work]
 # Input: an import is killed within a large merge, whose new feature.txt is in the tree already. Ada renames that file, and lands. The import is run again.
-# Happens: her rename is gone, and feature.txt is back. There is no conflict, and the import reports no clash.
+# Without the fix: her rename is gone, and feature.txt is back. There is no conflict, and the import reports no clash.
 # Right: an import "can be resumed, and displaces no work done in ogv".
 . "$(dirname "$0")/../helpers/team.sh"
 

@@ -1,6 +1,5 @@
-# Known issue: A resumed `git import` can cut a file that was edited meanwhile down to that edit. Let it finish before others land. [lost work]
 # Input: an import is killed within a large merge, whose new feature.txt is in the tree already. Ada edits one line of it, and lands. The import is run again.
-# Happens: feature.txt has only her line. Git's file is held in a conflict with it, so that neither side is her edited file.
+# Without the fix: feature.txt has only her line. Git's file is held in a conflict with it, so that neither side is her edited file.
 # Right: the file stays as she left it, since Git has not changed it since.
 . "$(dirname "$0")/../helpers/team.sh"
 

@@ -1,7 +1,6 @@
-# Known issue: A second held commit repeats the first one's lines. Decide each conflict before the next import. [wrong answer]
 # Input: Ada changes line 2 in ogv. Git's first commit changes lines 2 and 8, and is held. Git's second commit changes only line 8 again.
 # The conflict is decided with --all.
-# What happens: the second commit's contender repeats the first one's line 2, and does not replace its line 8. The file gets GIT2 twice,
+# Without the fix: the second commit's contender repeats the first one's line 2, and does not replace its line 8. The file gets GIT2 twice,
 # and also the line GIT8 that Git had replaced.
 # Right: GIT2 is there once, and GIT8 is gone.
 set -u

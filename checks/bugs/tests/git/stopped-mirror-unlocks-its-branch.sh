@@ -1,6 +1,5 @@
-# Known issue: A stopped mirror can leave its branch locked. Remove the `.lock` file. [broken promise]
 # Input: a mirror is stopped with SIGTERM while it flushes the move of its branch. It is started again. It needs strace.
-# Happens: refs/heads/ogv.lock stays, and every later export fails with "locked, or has moved meanwhile; export again", until someone removes that file.
+# Without the fix: refs/heads/ogv.lock stays, and every later export fails with "locked, or has moved meanwhile; export again", until someone removes that file.
 # Right: it "goes on where it stopped if you start it again". Git removes its own locks on SIGTERM.
 . "$(dirname "$0")/../helpers/team.sh"
 

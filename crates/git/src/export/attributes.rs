@@ -26,10 +26,12 @@ pub struct Attributes {
 }
 
 /// What holds for one path.
-#[derive(Default, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Rule {
-    /// Lines end in LF alone. Under `text=auto` Git leaves a file alone that was committed otherwise.
+    /// Lines end in LF alone.
     is_text: bool,
+    /// The same if it looks like text, unless it was committed otherwise.
+    is_auto: bool,
     pub is_lfs: bool,
     /// A filter that only a program can apply.
     filter: Option<String>,
@@ -79,6 +81,7 @@ impl Attributes {
                 StateRef::Value(value) => value.as_bstr() == "input",
                 _ => text == StateRef::Set,
             },
+            is_auto: text.as_bstr().is_some_and(|value| value == "auto"),
             is_lfs: filter.as_deref() == Some("lfs"),
             filter: filter.filter(|name| name != "lfs"),
             has_ident: ident == StateRef::Set,
@@ -87,7 +90,29 @@ impl Attributes {
     }
 }
 
+/// As Git guesses it: no NUL, no lone CR, and few control characters.
+fn looks_like_text(bytes: &[u8]) -> bool {
+    let is_control = |byte: &&u8| **byte == 127 || **byte < 32 && !b"\x08\t\n\x0c\r\x1b".contains(byte);
+    let controls = bytes.strip_suffix(b"\x1a").unwrap_or(bytes).iter().filter(is_control).count();
+    let printable = bytes.iter().filter(|byte| !is_control(byte) && !b"\r\n".contains(byte)).count();
+    !bytes.contains(&0)
+        && bytes.find_iter("\r").all(|at| bytes.get(at + 1) == Some(&b'\n'))
+        && printable >> 7 >= controls
+}
+
 impl Rule {
+    /// What holds for a file that has these bytes, whatever its others are.
+    pub fn given_part(&self, part: &[u8]) -> Self {
+        Self { is_auto: self.is_auto && !part.contains(&0), ..self.clone() }
+    }
+
+    /// What holds for a file with these bytes. `committed` gives the version that Git has at its path.
+    pub fn given(&self, bytes: &[u8], committed: impl FnOnce() -> Result<Option<Bytes>>) -> Result<Self> {
+        let has_crlf = |text: &[u8]| text.contains_str("\r\n") && looks_like_text(text);
+        let converts = self.is_auto && has_crlf(bytes) && !committed()?.is_some_and(|old| has_crlf(&old));
+        Ok(Self { is_text: self.is_text || converts, is_auto: false, ..self.clone() })
+    }
+
     /// The bytes that Git would store, apart from LFS, or why that cannot be told.
     pub fn clean<'a>(&self, bytes: &'a [u8]) -> Result<Cow<'a, [u8]>, String> {
         if let Some(name) = &self.filter {

@@ -1,5 +1,7 @@
 //! Opens and moves the branch that an export goes to, without harm to anyone who uses its repository.
 
+use std::fs::File;
+use std::io::{Read, Seek, Write};
 use std::path::Path;
 use std::time::Duration;
 
@@ -16,6 +18,8 @@ use crate::source::{Explain, Git};
 
 /// How long to wait for a lock of Git's.
 const PATIENCE: Fail = Fail::AfterDurationWithBackoff(Duration::from_secs(1));
+/// Exports take turns at this file in the Git repository. It names the branch that one is moving.
+const TURN: &str = "ogv-export";
 
 pub struct Branch {
     pub git: Git,
@@ -59,12 +63,38 @@ impl Branch {
         let expected =
             self.tip.map_or(PreviousValue::MustNotExist, |tip| PreviousValue::MustExistAndMatch(tip.into()));
         let edit = RefEdit::update(name.clone(), commit, expected, "ogv git export");
-        let prepared = repo.refs.transaction().prepare([edit], PATIENCE, PATIENCE).explain(unmoved)?;
+        let turn = self.take_turn(commit).explain(unsaved)?;
         let lock = repo.common_dir().join(format!("{name}.lock"));
-        flush(&lock).explain(unsaved)?;
-        prepared.commit(who).explain(unmoved)?;
+        let moved = repo.refs.transaction().prepare([edit], PATIENCE, PATIENCE).explain(unmoved).and_then(
+            |prepared| {
+                flush(&lock).explain(unsaved)?;
+                prepared.commit(who).explain(unmoved)
+            },
+        );
+        turn.set_len(0).explain(unsaved)?;
+        moved?;
         let mut directories = lock.ancestors().skip(1).take_while(|above| *above != repo.common_dir());
         directories.try_for_each(flush).explain(unsaved)
+    }
+
+    /// Git's lock on a branch is a file, which stays if its process is killed. So this removes the one of an export
+    /// that never ended its turn, unless it holds what no export would have put there.
+    fn take_turn(&self, commit: ObjectId) -> std::io::Result<File> {
+        let directory = self.git.repo.common_dir();
+        let mut turn =
+            File::options().read(true).write(true).create(true).truncate(false).open(directory.join(TURN))?;
+        let mut unfinished = String::new();
+        turn.lock().and_then(|()| turn.read_to_string(&mut unfinished))?;
+        if let Some((commit, Ok(name))) =
+            unfinished.split_once(' ').map(|(commit, name)| (commit, FullName::try_from(name)))
+        {
+            let lock = directory.join(format!("{name}.lock"));
+            if std::fs::read(&lock).is_ok_and(|held| commit.as_bytes().starts_with(held.trim())) {
+                std::fs::remove_file(lock)?;
+            }
+        }
+        turn.rewind().and_then(|()| turn.set_len(0))?;
+        write!(turn, "{commit} {}", self.name).and_then(|()| turn.sync_data()).map(|()| turn)
     }
 }
 

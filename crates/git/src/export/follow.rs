@@ -9,13 +9,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use gix::ObjectId;
 use ogv_client::{Authors, CheckedOut, Client};
 use ogv_core::api::{Changed, Filter, OpKind, Summary, Target};
-use ogv_core::{Code, FileId, RepoPath, Result, Signed, Token, Wanted};
+use ogv_core::{Body, Code, FileId, RepoPath, Result, Signed, Token, Wanted};
 use ogv_edit::diff_lines;
 
 use super::branch::Branch;
 use super::parents::Imports;
+use super::trailers::{OWN_EMAIL, trailers};
 use super::trees::{arrivals, changes_attributes};
-use super::{Export, Exported, Writer, signature, trailers};
+use super::{Export, Exported, Writer, signature};
 use crate::record::{self, Record};
 use crate::remote;
 
@@ -133,25 +134,43 @@ async fn steps(exact: &Client, branch: &Branch, since: Token) -> Result<Vec<Step
     Ok(steps)
 }
 
-/// A claimed change enters the tree with the step that publishes it, which has no message and may be a node's.
+/// A claimed change enters the tree with the step that publishes it, which has no message or files, and may be a
+/// node's. So that step stands for the change, and the claim itself for nothing.
 async fn put_claims_at_their_steps(exact: &Client, ops: &mut Vec<Summary>) -> Result<()> {
-    let mut claims = BTreeMap::new();
-    for steps in Vec::from_iter(ops.iter_mut().filter(|op| op.kind == OpKind::Step)).chunks_mut(8 * AHEAD) {
-        let parents = Vec::from_iter(steps.iter().flat_map(|step| &step.parents).copied());
-        let found = exact.operations(&parents).await?.into_iter().map(|(signed, _)| (signed.id, signed));
-        let found = BTreeMap::from_iter(found.filter(|(_, signed)| signed.op.claim().is_some()));
-        for step in steps {
-            let Some(Signed { id, op, .. }) = step.parents.iter().find_map(|id| found.get(id)) else {
-                continue;
-            };
-            let decides = op.edits().iter().any(|edit| !edit.settles().is_empty());
+    // An operation that has its pack to itself gets whatever that changes, and a claim changes nothing.
+    let mut sizes = BTreeMap::<_, usize>::new();
+    ops.iter().for_each(|op| *sizes.entry(op.position).or_default() += 1);
+    let unclear = ops
+        .iter_mut()
+        .enumerate()
+        .filter(|(_, op)| op.kind == OpKind::Step || op.vouched.is_none() && sizes[&op.position] > 1);
+    let mut idle = BTreeSet::new();
+    for page in Vec::from_iter(unclear).chunks_mut(8 * AHEAD) {
+        let signed = exact.operations(&Vec::from_iter(page.iter().map(|(_, op)| op.id))).await?;
+        let (mut steps, mut claims) = (Vec::new(), Vec::new());
+        for ((at, op), (signed, _)) in page.iter_mut().zip(signed) {
+            match signed.op.body {
+                Body::Step { claim, step: ogv_core::Step::Publish } => {
+                    steps.push(op);
+                    claims.push(claim);
+                }
+                Body::Claim(_) | Body::Step { .. } | Body::Hold(_) => _ = idle.insert(*at),
+                _ => {}
+            }
+        }
+        for (step, (claim, _)) in steps.into_iter().zip(exact.operations(&claims).await?) {
+            let Signed { id, op, .. } = claim;
+            let Some(body) = op.claim() else { continue };
+            let files = if body.lists.is_empty() { op.files(id) } else { exact.extent_of(id).await?.1 };
+            let decides = body.first.is_none() && op.edits().iter().any(|edit| !edit.settles().is_empty());
             step.kind = if decides { OpKind::Decision } else { OpKind::Publish };
-            (step.id, step.author, step.vouched) = (*id, op.author, op.vouched.clone());
+            (step.id, step.author, step.vouched) = (id, op.author, op.vouched.clone());
             (step.message, step.labels) = (op.message.clone(), op.labels.clone());
-            claims.entry(*id).or_insert(step.position);
+            step.files = files.into_iter().map(|file| (file, RepoPath::default())).collect();
         }
     }
-    ops.retain(|op| op.kind != OpKind::Step && claims.get(&op.id).is_none_or(|&at| at == op.position));
+    let mut places = 0..;
+    ops.retain(|op| places.next().is_some_and(|at| !idle.contains(&at)) && op.kind != OpKind::Step);
     Ok(())
 }
 
@@ -209,17 +228,18 @@ impl Writer<'_> {
         groups: Vec<Group<'_>>,
         files: Option<Vec<CheckedOut>>,
     ) -> Result<()> {
+        let model = self.model(imports);
         let (mut tree, mut made) = (self.git().tree(self.tip)?, Vec::new());
         for group in groups {
             let next = match &files {
                 Some(files) => {
                     let own = BTreeSet::from_iter(group.changed.iter().map(|it| it.file));
                     let files = Vec::from_iter(files.iter().filter(|it| own.contains(&it.file)).cloned());
-                    self.trees.write_changes(exact, tree, imports.base, &group.changed, &files).await?
+                    self.trees.write_changes(exact, tree, model, &group.changed, &files).await?
                 }
                 None => {
                     self.trees
-                        .write_cut(exact, self.cut.as_ref().map(|cut| (tree, cut)), imports.base, |_, _| ())
+                        .write_cut(exact, self.cut.as_ref().map(|cut| (tree, cut)), model, |_, _| ())
                         .await?
                 }
             };
@@ -264,7 +284,7 @@ impl Writer<'_> {
         for other in
             BTreeSet::from_iter(group.ops.iter().map(|op| name(op))).iter().filter(|it| **it != author)
         {
-            message += &format!("Co-authored-by: {other} <ogv@invalid>\n");
+            message += &format!("Co-authored-by: {other} <{OWN_EMAIL}>\n");
         }
         message.extend(
             authors.get(last.author).sponsor.iter().map(|sponsor| format!("Ogv-Sponsor: {sponsor}\n")),
@@ -300,7 +320,7 @@ impl Writer<'_> {
 
 /// Shares a step's files among its operations. Those that touch one file, or trade paths, stay together.
 fn groups(ops: &[Summary], changed: Vec<Changed>, may_split: bool) -> Vec<Group<'_>> {
-    if !may_split || trades_paths(&changed) {
+    if !may_split {
         return vec![Group { ops: ops.iter().collect(), changed }];
     }
     // Each operation points to the last one that it must go with, directly or not.
@@ -308,8 +328,11 @@ fn groups(ops: &[Summary], changed: Vec<Changed>, may_split: bool) -> Vec<Group<
     let end = |next: &[usize], at| {
         std::iter::successors(Some(at), |&at| Some(next[at]).filter(|&it| it != at)).last().unwrap_or(at)
     };
+    let (traders, mut last_trader) = (traders(&changed), None);
     for (at, op) in ops.iter().enumerate() {
-        for earlier in op.files.iter().filter_map(|(file, _)| last_on.insert(*file, at)) {
+        let trades = op.files.iter().any(|(file, _)| traders.contains(file));
+        let partner = if trades { last_trader.replace(at) } else { None };
+        for earlier in op.files.iter().filter_map(|(file, _)| last_on.insert(*file, at)).chain(partner) {
             let earlier = end(&next, earlier);
             next[earlier] = at;
         }
@@ -317,22 +340,29 @@ fn groups(ops: &[Summary], changed: Vec<Changed>, may_split: bool) -> Vec<Group<
     let mut groups = BTreeMap::<usize, Group>::new();
     (0..ops.len()).for_each(|at| groups.entry(end(&next, at)).or_default().ops.push(&ops[at]));
     for each in changed {
-        let at = last_on.get(&each.file).copied().unwrap_or(ops.len() - 1);
+        let trader = last_trader.filter(|_| traders.contains(&each.file));
+        let at = last_on.get(&each.file).copied().or(trader).unwrap_or(ops.len() - 1);
         groups.entry(end(&next, at)).or_default().changed.push(each);
     }
     groups.into_values().filter(|group| !group.changed.is_empty()).collect()
 }
 
-/// Whether a file takes a path, or a directory's, that another leaves.
-fn trades_paths(changed: &[Changed]) -> bool {
+/// The files that take a path, or a directory's, which another leaves, and those others.
+fn traders(changed: &[Changed]) -> BTreeSet<FileId> {
     let paths =
         |it: &Changed| [&it.before, &it.after].map(|entry| entry.as_ref().map(|entry| entry.path.clone()));
-    let moves = Vec::from_iter(changed.iter().map(paths).filter(|[old, new]| old != new));
-    let [left, taken] =
-        [0, 1].map(|side| BTreeSet::from_iter(moves.iter().filter_map(|it| it[side].as_ref())));
-    let meets = |some: &BTreeSet<&RepoPath>, others: &BTreeSet<&RepoPath>| {
-        some.iter()
-            .any(|path| others.contains(path) || path.directories().any(|above| others.contains(&above)))
-    };
-    meets(&left, &taken) || meets(&taken, &left)
+    let moves =
+        Vec::from_iter(changed.iter().map(|it| (it.file, paths(it))).filter(|(_, [old, new])| old != new));
+    let [left, taken] = [0, 1].map(|side| {
+        BTreeMap::from_iter(moves.iter().filter_map(|(file, it)| Some((it[side].as_ref()?, *file))))
+    });
+    let mut traders = BTreeSet::new();
+    for (some, others) in [(&left, &taken), (&taken, &left)] {
+        for (&path, &file) in some {
+            let met =
+                path.directories().chain([path.clone()]).filter_map(|above| others.get(&above).copied());
+            traders.extend(met.flat_map(|other| [file, other]));
+        }
+    }
+    traders
 }

@@ -2,7 +2,7 @@
 //! a commit stays in its branch for good.
 
 use gix::bstr::ByteSlice;
-use gix::validate::path::component::{self, Error::SymlinkedGitModules, Mode::Symlink};
+use gix::validate::path::component::{self, Error::DotGitDir, Error::SymlinkedGitModules, Mode::Symlink};
 use ogv_core::{Entry, Mode};
 
 const NAME_RULES: component::Options =
@@ -12,19 +12,39 @@ const ATTRIBUTES_LINE_BYTES: usize = 2047;
 
 /// Whether a tree may have this name at all.
 pub fn allows_name(name: &[u8]) -> bool {
-    gix::validate::path::component(name.as_bstr(), None, NAME_RULES).is_ok()
+    gix::validate::path::component(name.as_bstr(), None, NAME_RULES).is_ok() && !is_dot_git(name)
+}
+
+/// In looking for a name that macOS would take for one of its own, Git stops at the first byte that is not UTF-8.
+fn readable(name: &[u8]) -> &str {
+    let valid = name.utf8_chunks().next().map_or("", |chunk| chunk.valid());
+    valid.split(['\u{fffe}', '\u{ffff}']).next().unwrap_or_default()
+}
+
+fn is_dot_git(name: &[u8]) -> bool {
+    let is = |name: &[u8], rules| {
+        matches!(gix::validate::path::component(name.as_bstr(), None, rules), Err(DotGitDir))
+    };
+    name.split(|&byte| byte == b'\\').any(|part| is(part, NAME_RULES))
+        || is(readable(name).as_bytes(), component::Options { protect_ntfs: false, ..NAME_RULES })
 }
 
 /// Whether Git may object to this file.
 pub fn reads(entry: &Entry) -> bool {
-    entry.path.0.split(|&byte| byte == b'/').any(|part| is_modules(part) || is_attributes(part))
+    entry
+        .path
+        .0
+        .split(|&byte| byte == b'/')
+        .any(|part| is_modules(part) || is_attributes(part) || is_dot_git(part))
 }
 
 /// Why Git rejects a tree with this file, if it does.
 pub fn objection(entry: &Entry, bytes: &[u8]) -> Option<&'static str> {
     let mut parts = entry.path.0.rsplit(|&byte| byte == b'/');
     let name = parts.next()?;
-    if parts.any(|directory| is_modules(directory) || is_attributes(directory)) {
+    if entry.path.0.split(|&byte| byte == b'/').any(is_dot_git) {
+        Some("it takes a part of its path for `.git`")
+    } else if parts.any(|directory| is_modules(directory) || is_attributes(directory)) {
         Some("no directory may be named `.gitmodules` or `.gitattributes`")
     } else if is_modules(name) {
         if entry.mode == Mode::Symlink { Some("it may not be a link") } else { objection_to_modules(bytes) }
@@ -39,7 +59,7 @@ pub fn objection(entry: &Entry, bytes: &[u8]) -> Option<&'static str> {
 
 /// In any spelling that some disk takes for it.
 fn is_modules(name: &[u8]) -> bool {
-    name.split(|&byte| byte == b'\\').any(|part| {
+    name.split(|&byte| byte == b'\\').chain([readable(name).as_bytes()]).any(|part| {
         let checked = gix::validate::path::component(part.as_bstr(), Some(Symlink), NAME_RULES);
         matches!(checked, Err(SymlinkedGitModules))
     })
@@ -47,7 +67,8 @@ fn is_modules(name: &[u8]) -> bool {
 
 fn is_attributes(name: &[u8]) -> bool {
     let is_invisible = |letter: &char| matches!(letter, '\u{200c}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{206a}'..='\u{206f}' | '\u{feff}');
-    let seen = name.chars().take_while(|&letter| letter != ':').filter(|letter| !is_invisible(letter));
+    let seen =
+        readable(name).chars().take_while(|&letter| letter != ':').filter(|letter| !is_invisible(letter));
     let seen = String::from_iter(seen).to_ascii_lowercase();
     let seen = seen.trim_end_matches(['.', ' ']);
     seen == ".gitattributes"

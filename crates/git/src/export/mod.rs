@@ -6,6 +6,7 @@ mod follow;
 mod fsck;
 mod objects;
 mod parents;
+pub(crate) mod trailers;
 mod trees;
 
 use std::path::Path;
@@ -13,13 +14,14 @@ use std::path::Path;
 use gix::ObjectId;
 use gix::actor::Signature;
 use ogv_client::Client;
-use ogv_core::{OpId, Result, Token};
+use ogv_core::{Result, Token};
 
 use self::branch::Branch;
 pub use self::follow::Mirror;
 use self::parents::Imports;
+use self::trailers::{OWN_EMAIL, exported_cut, trailers};
 use self::trees::Trees;
-use crate::source::{Commit, Explain, Git};
+use crate::source::{Explain, Git};
 
 /// What to export, and where to.
 pub struct Export<'a> {
@@ -90,6 +92,11 @@ impl<'a> Writer<'a> {
         &self.branch.git
     }
 
+    /// The commit that has what ogv does not carry. The repository may lack the last one that was imported.
+    fn model(&self, imports: &Imports) -> Option<ObjectId> {
+        imports.base.or(self.tip)
+    }
+
     /// Adds one commit for all that the client's cut has beyond the tip.
     async fn commit_whole(
         &mut self,
@@ -100,7 +107,7 @@ impl<'a> Writer<'a> {
         let parents = imports.parents(self.branch, client.signer().repository, self.tip)?;
         let start =
             self.cut.as_ref().map(|cut| self.git().tree(self.tip).map(|tree| (tree, cut))).transpose()?;
-        let tree = self.trees.write_cut(client, start, imports.base, progress).await?;
+        let tree = self.trees.write_cut(client, start, self.model(imports), progress).await?;
         if parents != Vec::from_iter(self.tip) || parents.is_empty() || self.git().tree(self.tip)? != tree {
             let message = format!("{}\n\n{}", self.message.trim_end(), trailers(client, tree, true));
             self.commit(&self.exporter.clone(), &message, tree, parents)?;
@@ -136,41 +143,11 @@ impl<'a> Writer<'a> {
     }
 }
 
-/// Names the cut whose tree a commit has.
-const TOKEN: &str = "Ogv-Token: ";
-/// Names a cut that has the commit's changes, and those of the next few commits.
-const WITHIN: &str = "Ogv-Within: ";
-
-/// The trailers by which we know our own commit. One that was amended has another tree.
-fn seal(repository: OpId, tree: ObjectId) -> String {
-    format!("Ogv-Repository: {repository}\nOgv-Tree: {tree}\n")
-}
-
-fn trailers(exact: &Client, tree: ObjectId, is_whole: bool) -> String {
-    format!(
-        "{}{}{}\n",
-        seal(exact.signer().repository, tree),
-        if is_whole { TOKEN } else { WITHIN },
-        exact.token()
-    )
-}
-
-/// The cut that a commit came from, if an export from this repository wrote it, and whether it has all of that cut.
-pub(crate) fn cut_of_export(commit: &Commit, repository: OpId) -> Option<(Token, bool)> {
-    let line = commit.message.rsplit_once(&seal(repository, commit.tree))?.1.lines().next()?;
-    Some((line.strip_prefix(TOKEN).or(line.strip_prefix(WITHIN))?.parse().ok()?, line.starts_with(TOKEN)))
-}
-
-/// The cut whose tree a commit has, if an export from this repository wrote it.
-fn exported_cut(git: &Git, repository: OpId, commit: ObjectId) -> Result<Option<Token>> {
-    Ok(cut_of_export(&git.commit(commit)?, repository).and_then(|(cut, is_whole)| is_whole.then_some(cut)))
-}
-
 /// In a form that `git fsck` accepts, whatever the name and the stamp.
 fn signature(name: &str, email: Option<&str>, stamp: u64) -> Signature {
     const LAST_SECOND: u64 = 253_402_300_799;
     let plain = |text: &str| text.replace(['<', '>', '\n', '\0'], "").trim().to_owned();
     let name = Some(plain(name)).filter(|name| !name.is_empty()).unwrap_or_else(|| "unknown".into());
     let time = gix::date::Time::new((stamp / 1000).min(LAST_SECOND) as i64, 0);
-    Signature { name: name.into(), email: plain(email.unwrap_or("ogv@invalid")).into(), time }
+    Signature { name: name.into(), email: plain(email.unwrap_or(OWN_EMAIL)).into(), time }
 }

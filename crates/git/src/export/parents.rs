@@ -12,7 +12,7 @@ use ogv_client::{Client, Listing};
 use ogv_core::{OpId, RepoPath, Result, fail};
 
 use super::branch::Branch;
-use super::exported_cut;
+use super::trailers::exported_cut;
 use crate::record;
 use crate::source::Git;
 

@@ -33,7 +33,7 @@ pub struct Trees<'a> {
 /// One tree that is being made from another.
 struct Making {
     start: ObjectId,
-    /// The tree of the last imported commit.
+    /// The tree of the last imported commit, or else of the branch.
     imported: ObjectId,
     attributes: Attributes,
     /// Those that `start` lacks.
@@ -236,20 +236,22 @@ impl<'a> Trees<'a> {
         blob: &Blob,
     ) -> Result<ObjectId> {
         let (repo, mut file, mut chunks) = (&self.git.repo, self.objects.scratch()?, client.blob(blob));
+        let mut rule = rule.clone();
         while let Some(chunk) = chunks.try_next().await? {
             file.write_all(&chunk)?;
+            rule = rule.given_part(&chunk);
         }
         let id = self.objects.hash_file(repo, &file, blob.size)?;
         if is_in(repo, imported, entry, id)? {
             Ok(id)
         } else if rule.is_lfs {
             self.objects.write_blob(repo, self.objects.write_to_lfs(file)?.as_bytes())
-        } else if *rule == Rule::default() && !fsck::reads(entry) {
+        } else if rule == Rule::default() && !fsck::reads(entry) {
             self.objects.write_file(repo, &file, blob.size, id).map(|()| id)
         } else {
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes)?;
-            write(&self.objects, repo, imported, entry, rule, &bytes)
+            write(&self.objects, repo, imported, entry, &rule, &bytes)
         }
     }
 }
@@ -267,7 +269,13 @@ fn write(
     rule: &Rule,
     bytes: &[u8],
 ) -> Result<ObjectId> {
-    let objection = fsck::objection(entry, bytes);
+    let committed = || {
+        let old = source::find(repo, imported, &entry.path)?.map(|old| repo.find_blob(old.blob)).transpose();
+        Ok(old
+            .explain(|| format!("cannot read {:?} in Git", entry.path))?
+            .map(|mut old| old.take_data().into()))
+    };
+    let (objection, rule) = (fsck::objection(entry, bytes), &rule.given(bytes, committed)?);
     if objection.is_some() || *rule != Rule::default() {
         // What the history has already can do no new harm.
         let id = gix::objs::compute_hash(repo.object_hash(), Kind::Blob, bytes)

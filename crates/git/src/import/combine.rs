@@ -36,6 +36,11 @@ pub(super) fn holds(view: &FileView, bytes: &[u8]) -> bool {
     view.lines.blob.as_ref().map_or(view.lines.text == bytes, |blob| blob.hash == Hash::of(bytes))
 }
 
+/// Whether an export makes these bytes of the file, if `.gitattributes` calls it text.
+fn is_stored_as(view: &FileView, bytes: &[u8]) -> bool {
+    view.lines.blob.is_none() && view.lines.text.replace("\r\n", "\n") == bytes
+}
+
 /// The view with Git's change from `before` to `after`, or `None` if they clash.
 pub(super) fn combine(view: &FileView, before: &Snapshot, after: &Snapshot) -> Option<Outcome> {
     let is = |snapshot: &Snapshot| match snapshot {
@@ -45,7 +50,9 @@ pub(super) fn combine(view: &FileView, before: &Snapshot, after: &Snapshot) -> O
     if before == after || is(after) {
         return Some(Outcome::unchanged(view));
     }
-    if is(before) {
+    let is_stored =
+        |(entry, bytes): &(Entry, Bytes)| view.entry.as_ref() == Some(entry) && is_stored_as(view, bytes);
+    if is(before) || after.is_none() && before.as_ref().is_some_and(is_stored) {
         return Some(Outcome::exactly(after));
     }
     let ((old, base), (new, theirs), own) = (before.as_ref()?, after.as_ref()?, view.entry.as_ref()?);

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{FileId, Level, OpId, RepoPath, Result};
+use ogv_core::{Edit, FileId, Level, OpId, RepoPath, Result};
 use ogv_edit::{About, Draft, Sealed};
 
 use super::blame::{Blame, Line, Text, has_lost, has_text, is_text, recall, trace};
@@ -98,6 +98,7 @@ impl Importer<'_> {
     async fn match_files(&mut self, changes: Vec<Change>, may_revive: bool) -> Result<Matched> {
         let (mut wanted, mut changed) = (BTreeSet::new(), BTreeSet::new());
         let mut open: BTreeMap<RepoPath, Version> = BTreeMap::new();
+        self.find_owners(&changes).await?;
         for Change { before, after } in changes {
             if let Some(path) = before.as_ref().map(path_of) {
                 wanted.extend(self.owner(&path).await?);
@@ -212,7 +213,7 @@ impl Importer<'_> {
         }
         let file = &self.stretch.files[&id];
         let mut lines = trace(&text.bytes, &[&text, &file.start.text(), &file.known.text()], |_| Line::Lost);
-        if has_lost(&text.bytes, &lines) && self.files.is_resumed() {
+        if has_lost(&text.bytes, &lines) && self.files.is_resumed {
             self.outbox.settle().await?;
             match remote::operations_on(self.client, id).await {
                 Err(error) if error.code == ogv_core::Code::NotFound => {}
@@ -238,12 +239,15 @@ impl Importer<'_> {
             return Ok(None);
         }
         self.report.clashes.extend(path);
-        draft.wait(id);
+        let waits = !draft.edits().any(|edit| matches!(edit, Edit::Create { .. }));
+        if waits {
+            draft.wait(id);
+        }
         // What cannot be made to wait must not win by Git's date, which may be older than the edits that it meets.
-        let waits = about.level >= Level::FORMAT_2 && draft.changes(id);
+        let waits = waits && about.level >= Level::FORMAT_2;
         let about =
             About { stamp: if waits { about.stamp } else { self.client.cluster().now() }, ..about.clone() };
-        let sealed = draft.seal_unstaged(&self.outbox.signer, &about)?;
+        let sealed = rival::seal(draft, &self.outbox.signer, &about)?;
         let successor = sealed.created().next().map(|(path, file)| (file, path.clone()));
         self.outbox.beside(sealed).await?;
         Ok(successor)

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use gix::ObjectId;
 use ogv_client::Client;
-use ogv_core::api::{Changed, Filter};
-use ogv_core::{EditId, Entry, FileId, FileView, RepoPath, Result, Source, Token};
-use rustc_hash::FxHashMap;
+use ogv_core::api::Changed;
+use ogv_core::{Entry, FileId, FileView, RepoPath, Result, Source, Token};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::blame::{Blame, Text};
 use crate::remote;
@@ -35,14 +35,16 @@ impl Known {
 pub(super) struct Files {
     /// The last file that had each path. A side branch may still use a path that a file has since left.
     owners: FxHashMap<RepoPath, FileId>,
+    /// The paths whose owners this import has set or found out. The others have ogv's file of the last import's cut.
+    placed: FxHashSet<RepoPath>,
     /// Where each file is in the last exact commit.
     paths: FxHashMap<FileId, RepoPath>,
     /// Files that people have added or moved since the last import, by their new paths.
     arrivals: FxHashMap<RepoPath, FileId>,
     /// The tree in ogv, once all that has been signed has landed.
     standing: BTreeMap<RepoPath, FileId>,
-    /// The cut at which the last import ended.
-    resumed: Option<Token>,
+    /// Whether an earlier import has brought commits.
+    pub is_resumed: bool,
     cache: FxHashMap<FileId, Known>,
     cached_bytes: usize,
 }
@@ -53,7 +55,8 @@ impl Files {
         let then = resumed.clone().map_or(client.clone(), |token| client.at(token));
         for (file, entry) in remote::tree(&then).await? {
             files.standing.insert(entry.path.clone(), file);
-            files.place(file, Some(entry.path));
+            files.owners.insert(entry.path.clone(), file);
+            files.paths.insert(file, entry.path);
         }
         if let Some(since) = &resumed {
             for Changed { file, before, after } in remote::changed(client, since).await? {
@@ -61,17 +64,22 @@ impl Files {
                 files.stands(file, before.as_ref(), after.as_ref());
             }
         }
-        Ok(Self { resumed, ..files })
+        Ok(Self { is_resumed: resumed.is_some(), ..files })
     }
 
     pub fn place(&mut self, file: FileId, path: Option<RepoPath>) {
         match path {
             Some(path) => {
                 self.owners.insert(path.clone(), file);
+                self.placed.extend(self.is_resumed.then(|| path.clone()));
                 self.paths.insert(file, path)
             }
             None => self.paths.remove(&file),
         };
+    }
+
+    pub fn is_placed(&self, path: &RepoPath) -> bool {
+        self.placed.contains(path)
     }
 
     /// Notes where a file is in ogv.
@@ -89,11 +97,6 @@ impl Files {
             && path.directories().chain([path.clone()]).all(|above| !self.standing.contains_key(&above))
     }
 
-    /// Whether an earlier import has brought commits.
-    pub fn is_resumed(&self) -> bool {
-        self.resumed.is_some()
-    }
-
     pub fn path(&self, file: FileId) -> Option<&RepoPath> {
         self.paths.get(&file)
     }
@@ -109,24 +112,26 @@ impl Files {
         self.owners.get(path).into_iter().chain(self.arrivals.get(path)).copied()
     }
 
-    /// The file that has this path, or was the last to have it. `in_git` tells whether the last exact
-    /// commit has a path.
-    pub async fn owner(
-        &mut self,
-        client: &Client,
-        path: &RepoPath,
-        in_git: impl Fn(&RepoPath) -> Result<bool>,
-    ) -> Result<Option<FileId>> {
-        if let (None, Some(resumed)) = (self.owners.get(path), &self.resumed)
-            && let Some(file) = last_holder(&client.at(resumed.clone()), path).await?
+    /// The file that has this path, or was the last to have it, as far as is known.
+    pub fn owner(&self, path: &RepoPath) -> Option<FileId> {
+        self.owners.get(path).copied()
+    }
+
+    /// Notes the last file that had a path which none has now.
+    pub fn had(&mut self, path: RepoPath, file: FileId) {
+        self.owners.insert(path, file);
+    }
+
+    /// Notes that Git means `file` by this path, though people have moved or deleted it. One that they have put there
+    /// instead is theirs.
+    pub fn reclaim(&mut self, path: RepoPath, file: FileId) {
+        if let Some(other) =
+            self.owner(&path).filter(|other| *other != file && self.path(*other) == Some(&path))
         {
-            self.owners.insert(path.clone(), file);
-            // People moved or deleted it, and Git still has it where it was.
-            if in_git(path)? && !self.path(file).map_or(Ok(false), &in_git)? {
-                self.paths.insert(file, path.clone());
-            }
+            self.paths.remove(&other);
+            self.arrivals.extend(self.standing.get(&path).map(|standing| (path.clone(), *standing)));
         }
-        Ok(self.owners.get(path).copied())
+        self.place(file, Some(path));
     }
 
     pub fn take(&mut self, file: FileId) -> Option<Known> {
@@ -152,31 +157,4 @@ impl Files {
 fn weight(view: &FileView) -> usize {
     let runs = view.gaps.len() + view.lines.origins.len();
     size_of::<Known>() + view.lines.text.len() + size_of::<Source>() * view.sources.len() + 12 * runs
-}
-
-/// Searches history for the file that was moved away from `path`, or deleted there.
-async fn last_holder(client: &Client, path: &RepoPath) -> Result<Option<FileId>> {
-    let mut candidates = Vec::new();
-    remote::scan(client, Filter { scope: Some(path.clone()), ..Filter::default() }, |summary| {
-        candidates.push((summary.vouched.is_some(), summary.position.number, summary.id));
-        false
-    })
-    .await?;
-    // An imported file is a better guess than one that somebody made, and the newer the better.
-    candidates.sort_unstable_by(|a, b| b.cmp(a));
-    for page in candidates.chunks(64) {
-        for (signed, _) in client.operations(&Vec::from_iter(page.iter().map(|found| found.2))).await? {
-            // An import's parts only hold lines that are in no tree.
-            if signed.op.vouched.is_some() && signed.op.is_claimed() {
-                continue;
-            }
-            let mut edits = (0..).zip(signed.op.edits());
-            if let Some((index, edit)) =
-                edits.find(|(_, edit)| edit.entry().is_some_and(|to| to.path == *path))
-            {
-                return Ok(Some(edit.file(EditId { op: signed.id, index })));
-            }
-        }
-    }
-    Ok(None)
 }

@@ -11,8 +11,10 @@ mod exact;
 mod exported;
 mod files;
 mod lines;
-mod order;
+pub(crate) mod order;
 mod outbox;
+mod owners;
+mod resume;
 mod rival;
 mod side;
 mod stretch;
@@ -24,14 +26,13 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use gix::ObjectId;
 use ogv_client::{Client, Listing};
-use ogv_core::api::Target;
-use ogv_core::{Code, Cut, Error, RepoPath, Result, Token, Wanted, WantedConflicts, fail};
-use ogv_edit::{About, Draft};
+use ogv_core::{Cut, Error, RepoPath, Result, Token, fail};
 
 use self::ancestry::{Ancestry, Tracing};
 use self::files::Files;
 use self::order::Step;
 use self::outbox::Outbox;
+use self::owners::Doubts;
 use self::stretch::Stretch;
 use self::tags::{Tags, TreeDigests};
 use crate::record::{self, Record};
@@ -93,6 +94,10 @@ struct Importer<'a> {
     client: &'a Client,
     /// All that the repository held at the start.
     cut: Cut,
+    tip: ObjectId,
+    /// The exports among its ancestors, once they have been needed.
+    exports: Option<BTreeSet<ObjectId>>,
+    doubts: Doubts,
     /// The last exact commit, and its tree.
     last: Option<ObjectId>,
     tree: ObjectId,
@@ -125,21 +130,26 @@ pub async fn import(
     client.everything().await?;
     let found = record::progress(client).await?;
     let steps = order::plan(git, found.last.as_ref().map(|last| last.commit), what.tip)?;
-    let tags = if what.tags { tags::wanted(client, git, what.tip).await? } else { Tags::new() };
+    let (tags, not_tagged) =
+        if what.tags { tags::wanted(client, git, what.tip).await? } else { Default::default() };
     if !steps.is_empty() || !found.unfinished.is_empty() || !tags.is_empty() {
         require_no_other(client, &found).await?;
     }
     let record::Progress { last, unfinished } = found;
     let mut outbox =
         Outbox::new(client, last.iter().chain(&unfinished).map(|record| record.summary.id).collect());
-    take_back(client, &mut outbox, &unfinished, &caller.grant.name).await?;
+    let left_over = resume::take_back(client, &mut outbox, &unfinished, &caller.grant.name).await?;
     if steps.is_empty() && tags.is_empty() {
-        return Ok(Imported { token: client.token(), ..Imported::default() });
+        return Ok(Imported { token: client.token(), not_tagged, ..Imported::default() });
     }
 
-    let mut importer = Importer::new(client, git, last, outbox).await?;
+    let mut importer = Importer::new(client, git, what.tip, last, outbox).await?;
+    importer.report.not_tagged = not_tagged;
     importer.number = unfinished.iter().map(|record| record.number).fold(importer.number, u64::max);
     let visits = importer.visits(&tags, &steps).await?;
+    if !steps.is_empty() {
+        importer.take_over(left_over).await?;
+    }
     if let Err(error) = importer.run(&steps, visits, &caller.grant.name, progress).await {
         // The next run must find what this one sent. If that failed too, the first error says enough.
         importer.outbox.settle().await.ok();
@@ -171,13 +181,22 @@ async fn require_no_other(client: &Client, found: &record::Progress) -> Result<(
 }
 
 impl<'a> Importer<'a> {
-    async fn new(client: &'a Client, git: &'a Git, resumed: Option<Record>, outbox: Outbox) -> Result<Self> {
+    async fn new(
+        client: &'a Client,
+        git: &'a Git,
+        tip: ObjectId,
+        resumed: Option<Record>,
+        outbox: Outbox,
+    ) -> Result<Self> {
         let (last, mut ancestry) = (resumed.as_ref().map(|last| last.commit), Ancestry::default());
         last.into_iter().for_each(|last| ancestry.need(last));
         Ok(Self {
             git,
             client,
             cut: client.cut().await?.0,
+            tip,
+            exports: None,
+            doubts: Doubts::of(resumed.as_ref().map(|last| (last.commit, last.token(client)))),
             last,
             tree: git.tree(last)?,
             number: resumed.as_ref().map_or(0, |last| last.number),
@@ -241,7 +260,7 @@ impl<'a> Importer<'a> {
     async fn commit(&mut self, step: &Step, is_last: bool) -> Result<()> {
         let commit = self.git.commit(step.commit)?;
         let changes = self.git.changes(self.git.tree(commit.parents.first().copied())?, commit.tree)?;
-        let exported = self.as_export(&commit).map(|cut| (commit.id, cut));
+        let exported = self.as_export(&commit)?.map(|cut| (commit.id, cut));
         let is_passed_over = exported.is_some() && !is_last;
         (self.number, self.export) = (self.number + 1, exported.or(self.export.take()));
         if is_passed_over {
@@ -292,37 +311,4 @@ impl<'a> Importer<'a> {
         }
         Ok(self.report)
     }
-}
-
-/// Undoes a stretch that was cut short, so that it can be made afresh. The undo is recorded as part of that
-/// stretch, and is undone with it if the next attempt is cut short too.
-async fn take_back(client: &Client, outbox: &mut Outbox, unfinished: &[Record], name: &str) -> Result<()> {
-    let undone: ogv_edit::Undone =
-        unfinished.iter().map(|record| (record.summary.id, record.summary.id)).collect();
-    let files = unfinished.iter().flat_map(|record| &record.summary.files).map(|(file, _)| *file);
-    let (client, mut draft) = (client.snapshot().await?, Draft::new());
-    for file in BTreeSet::from_iter(files) {
-        let wanted = Wanted {
-            conflicts: WantedConflicts::Undoing(undone.keys().copied().collect()),
-            ..Wanted::default()
-        };
-        match client.read(Target::File(file), wanted).await {
-            // It only holds lines that are in no tree.
-            Err(error) if error.code == Code::NotFound => {}
-            view => draft.undo(&view?, &undone, &Default::default())?,
-        }
-    }
-    if let (Some(first), false) = (unfinished.first(), draft.is_empty()) {
-        let about = About {
-            stamp: first.summary.stamp,
-            message: "Take back the part of a merge that an interrupted import left".into(),
-            labels: first.labels_of_a_part(),
-            vouched: Some(name.into()),
-            ..client.about("")
-        };
-        let sealed = outbox.seal(draft, &about, Draft::seal_unstaged)?;
-        outbox.follow(sealed).await?;
-        outbox.drain().await?;
-    }
-    Ok(())
 }

@@ -8,14 +8,14 @@ use ogv_core::{Result, fail};
 use crate::source::Git;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Step {
+pub(crate) struct Step {
     pub commit: ObjectId,
     /// Every commit before it in the line is its ancestor. The last step always is.
     pub exact: bool,
 }
 
 /// The commits that `tip` has and `imported` lacks: parents first, and a merge's first parent before its others.
-pub(super) fn plan(git: &Git, imported: Option<ObjectId>, tip: ObjectId) -> Result<Vec<Step>> {
+pub(crate) fn plan(git: &Git, imported: Option<ObjectId>, tip: ObjectId) -> Result<Vec<Step>> {
     let mut seen = HashSet::new();
     if let Some(imported) = imported {
         if !git.has(imported) {

@@ -1,13 +1,16 @@
 //! Lands a change that clashes with work done in ogv as what it is: a concurrent edit, made on an older view.
 
+use std::collections::BTreeSet;
+
 use ogv_client::Client;
-use ogv_core::{Code, FileId, Result};
-use ogv_edit::Draft;
+use ogv_core::api::Target;
+use ogv_core::{Body, Code, EditId, FileId, FileView, Level, Result, Signed, Step, Wanted, WantedConflicts};
+use ogv_edit::{About, Draft, Sealed, Signer, apply_signed};
 
 use super::blame::{has_text, is_text};
 use super::combine::{Outcome, Snapshot, combine, has_part};
 use super::lines;
-use crate::remote;
+use crate::{record, remote};
 
 /// How many of a file's newest views are all tried. Further back, the steps grow.
 const RECENT: usize = 16;
@@ -23,7 +26,10 @@ pub(super) async fn draft(
     let history = remote::history(client, file).await?;
     let packs = Vec::from_iter(history.chunk_by(|a, b| a.position == b.position));
     let last_import = packs.iter().position(|pack| pack.iter().any(|op| op.vouched.is_some()));
-    let (mut draft, mut untouched) = (Draft::new(), None);
+    let now = client
+        .read(Target::File(file), Wanted { conflicts: WantedConflicts::Outline, ..Wanted::default() })
+        .await?;
+    let (mut draft, mut untouched, held) = (Draft::new(), None, held_imports(client, &now).await?);
     for (age, pack) in packs.iter().enumerate() {
         if age > RECENT && !age.is_power_of_two() && age + 1 < packs.len() {
             continue;
@@ -32,20 +38,30 @@ pub(super) async fn draft(
             Err(error) if error.code == Code::NotFound => continue,
             view => view?,
         };
+        // Its creation is held, or is in a claim that has yet to be published.
+        if view.gaps.is_empty() {
+            continue;
+        }
         // People who had the change and went on from it need not be asked. But if an import has edited the
         // file since, it may be Git that took the change out, and now brings it back.
-        if let Some(outcome) = combine(&view, before, after)
-            && (last_import.is_none_or(|last| age <= last) || !has_part(&view, before, after))
-        {
-            outcome.draft(&mut draft, &view)?;
-            return Ok(draft);
+        for view in with_held(&view, &held).iter().chain([&view]) {
+            if let Some(outcome) = combine(view, before, after)
+                && (last_import.is_none_or(|last| age <= last) || !has_part(view, before, after))
+            {
+                outcome.draft(&mut draft, view)?;
+                return Ok(draft);
+            }
         }
         let is_gits = view.entry.is_some() && view.sources.iter().all(|edit| edit.vouched.is_some());
         if untouched.is_none() && is_gits {
             untouched = Some(view);
         }
     }
-    // No view fits, as when the change builds on one that is itself held. Offer Git's version instead.
+    // No view fits, as when the change builds on one that was dropped. Offer Git's version instead.
+    if now.gaps.is_empty() && before.is_some() {
+        // That takes the place of Git's earlier version of a new file, which is held too.
+        draft.give_up(&now, file.0)?;
+    }
     match (untouched, before, after) {
         (Some(view), Some((_, old)), Some((entry, new))) if has_text(&view) && is_text(new) => {
             draft.restore(&view, entry.clone())?;
@@ -56,4 +72,40 @@ pub(super) async fn draft(
         (.., None) => {}
     }
     Ok(draft)
+}
+
+/// A file that becomes a link, or stops being one, needs its mode and its lines together. So those are held as one change.
+pub(super) fn seal(mut draft: Draft, signer: &Signer, about: &About) -> Result<Sealed> {
+    draft.claiming.each_file = true;
+    if !draft.is_claimed(about.level) {
+        return draft.seal_unstaged(signer, about);
+    }
+    let mut sealed = draft.seal(signer, about)?;
+    let void = Body::Step { claim: sealed.op, step: Step::Void };
+    sealed.stages.push(vec![
+        signer.sign(void, &About { stamp: about.stamp, level: about.level, ..About::default() })?,
+    ]);
+    Ok(sealed)
+}
+
+/// The file's held edits that came from Git, in the order of their commits. At level 0 an edit cannot be made to wait,
+/// and one that is built on them would displace their rivals.
+async fn held_imports(client: &Client, now: &FileView) -> Result<Vec<(EditId, Signed)>> {
+    let contenders = now.conflicts.iter().flat_map(|it| it.contenders.iter().chain(&it.behind));
+    let held = contenders
+        .filter(|it| !it.in_tree && client.level() >= Level::FORMAT_2)
+        .map(|it| now.source(it.source));
+    let edits = Vec::from_iter(BTreeSet::from_iter(held.filter(|it| it.vouched.is_some()).map(|it| it.edit)));
+    let operations = client.operations(&Vec::from_iter(edits.iter().map(|edit| edit.op))).await?;
+    let mut held = Vec::from_iter(edits.into_iter().zip(operations.into_iter().map(|(signed, _)| signed)));
+    held.retain(|(edit, _)| *edit != now.file.0);
+    held.sort_by_key(|(_, signed)| record::commit_of(&signed.op.labels));
+    Ok(held)
+}
+
+/// The view with those of the edits that fit it, if any does.
+fn with_held(view: &FileView, held: &[(EditId, Signed)]) -> Option<FileView> {
+    let mut view = held.first().map(|_| view.clone())?;
+    let fitting = held.iter().filter(|(edit, signed)| apply_signed(&mut view, signed, edit.index).is_ok());
+    (fitting.count() > 0).then_some(view)
 }

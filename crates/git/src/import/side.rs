@@ -24,6 +24,7 @@ impl Importer<'_> {
 
         let versions = changes.iter().flat_map(|change| &change.after);
         self.stretch.versions.extend(versions.map(|new| (path_of(new), new.clone())));
+        self.find_owners(&changes).await?;
         let mut targets = Vec::with_capacity(changes.len());
         for change in &changes {
             targets.push(self.target(change).await?);
@@ -36,7 +37,7 @@ impl Importer<'_> {
         for (change, file) in changes.iter().zip(targets) {
             bytes += match (file, change) {
                 (Some(file), _) if drafted.insert(file) => self.replay(&mut draft, commit, file, change)?,
-                (None, Change { before: None, after: Some(new) }) if self.files.is_free(&new.entry.path) => {
+                (None, Change { before: None, after: Some(new) }) if self.is_free(&new.entry.path) => {
                     self.create(&mut draft, new)?
                 }
                 _ => 0,
@@ -81,7 +82,9 @@ impl Importer<'_> {
 
     /// Returns the size of what it read. A file that only shares a path with the commit's is left alone.
     fn replay(&mut self, draft: &mut Draft, commit: &Commit, id: FileId, change: &Change) -> Result<usize> {
-        let Some(old) = &change.before else { return Ok(0) };
+        let Some(old) = change.before.as_ref().filter(|_| !self.stretch.files[&id].is_left_over()) else {
+            return Ok(0);
+        };
         let parent = self.blame_in(commit.parents[0], old)?;
         if !lines::is_related(&self.stretch.files[&id].known.blame, &parent)
             && is_text(&self.git.blob(old.blob)?)
@@ -92,7 +95,7 @@ impl Importer<'_> {
             Some(new) if new.blob != old.blob => self.replay_content(draft, id, parent, new)?,
             _ => 0,
         };
-        let is_taken = change.after.as_ref().is_some_and(|new| !self.files.is_free(&new.entry.path));
+        let is_taken = change.after.as_ref().is_some_and(|new| !self.is_free(&new.entry.path));
         let file = self.stretch.files.get_mut(&id).expect("it was touched");
         let (Some(own), false) = (&file.known.view.entry, file.is_diverged) else {
             return Ok(size);

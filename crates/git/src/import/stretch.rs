@@ -56,12 +56,6 @@ impl Touched {
 }
 
 impl Importer<'_> {
-    /// The file that has one of Git's paths, or was the last to have it.
-    pub(super) async fn owner(&mut self, path: &RepoPath) -> Result<Option<FileId>> {
-        let (git, tree) = (self.git, self.tree);
-        self.files.owner(self.client, path, |path| Ok(git.find(tree, path)?.is_some())).await
-    }
-
     pub(super) fn touched_at(&self, path: &RepoPath) -> Option<&Touched> {
         let mut likely = self.stretch.named.get(path).copied().into_iter().chain(self.files.known_at(path));
         likely.find_map(|file| self.stretch.files.get(&file))

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use gix::ObjectId;
 use ogv_client::Client;
 use ogv_core::{Code, Hash, LtHash, Result, Token};
@@ -12,24 +13,55 @@ use rustc_hash::FxHashMap;
 
 use super::ancestry::Tracing;
 use super::{Imported, Importer};
-use crate::record::{self, Record};
+use crate::record::{self, Progress, Record};
 use crate::source::Git;
 
 /// Names, by the commit that they lead to.
 pub(super) type Tags = BTreeMap<ObjectId, Vec<String>>;
 
 const MIXED: &str = "the tree held work from ogv too by then, so no cut has Git's tree";
+const TAKEN: &str = "a tag of this name has another tree, and tags never move";
+/// Tags that are checked at a time.
+const AT_ONCE: usize = 32;
 
-/// The tags that `tip` contains and the repository lacks.
-pub(super) async fn wanted(client: &Client, git: &Git, tip: ObjectId) -> Result<Tags> {
-    let taken = std::collections::BTreeSet::from_iter(client.tags().await?.into_iter().map(|it| it.tag.name));
+/// The tags that `tip` contains and the repository lacks, and why some others of Git's cannot be made.
+pub(super) async fn wanted(
+    client: &Client,
+    git: &Git,
+    tip: ObjectId,
+) -> Result<(Tags, BTreeMap<String, String>)> {
+    let mut taken = BTreeMap::from_iter(
+        client.tags().await?.into_iter().filter(|it| it.is_here).map(|it| (it.tag.name, it.token)),
+    );
     let (mut tags, history) = (Tags::new(), super::order::ancestors(git, tip)?);
-    for (name, commit) in
-        git.tags()?.into_iter().filter(|(name, commit)| !taken.contains(name) && history.contains(commit))
-    {
-        tags.entry(commit).or_default().push(name);
+    let (mut made, mut refused) = (Vec::new(), BTreeMap::new());
+    for (name, commit) in git.tags()? {
+        match (commit, taken.remove(&name)) {
+            (Err(cause), _) => _ = refused.insert(name, cause.message),
+            (Ok(commit), _) if !history.contains(&commit) => {}
+            (Ok(commit), Some(cut)) => {
+                made.push((name, commit, Token { cluster: client.token().cluster, ..cut }))
+            }
+            (Ok(commit), None) => tags.entry(commit).or_default().push(name),
+        }
     }
-    Ok(tags)
+    // Nearly always the cut ends with that very commit, which spares hashing its tree.
+    let is_made_here = async |tag: (String, ObjectId, Token)| {
+        let Progress { last, unfinished } = record::progress(&client.at(tag.2.clone())).await?;
+        let newest = last.into_iter().chain(unfinished).max_by_key(|it| (it.number, it.has_tree()));
+        let is_its_cut = |it: Record| {
+            it.commit == tag.1 && it.has_tree() && tag.2.packs.iter().any(|end| end == it.summary.position)
+        };
+        Result::<_>::Ok((!newest.is_some_and(is_its_cut)).then_some(tag))
+    };
+    let doubts: Vec<_> = stream::iter(made).map(is_made_here).buffered(AT_ONCE).try_collect().await?;
+    let mut digests = TreeDigests::default();
+    for (name, commit, cut) in doubts.into_iter().flatten() {
+        if !digests.is_at(client, git, commit, &cut).await? {
+            refused.insert(name, TAKEN.into());
+        }
+    }
+    Ok((tags, refused))
 }
 
 impl Importer<'_> {

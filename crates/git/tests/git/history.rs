@@ -5,7 +5,7 @@ use rand::{RngCore, SeedableRng, rngs::StdRng};
 
 use crate::world::{Tree, World, lines, tree};
 
-fn noise(seed: u64, size: usize) -> Vec<u8> {
+pub fn noise(seed: u64, size: usize) -> Vec<u8> {
     let mut bytes = vec![0; size];
     StdRng::seed_from_u64(seed).fill_bytes(&mut bytes[1..]);
     bytes

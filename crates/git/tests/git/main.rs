@@ -3,5 +3,6 @@
 mod beside;
 mod export;
 mod history;
+mod paths;
 mod random;
 mod world;

@@ -1,0 +1,74 @@
+//! The last lines of an export's message, by which it is known again.
+
+use std::collections::HashSet;
+
+use gix::ObjectId;
+use ogv_client::Client;
+use ogv_core::{OpId, Result, Token};
+
+use crate::import::order;
+use crate::source::{Commit, Git};
+
+/// Of every export's committer.
+pub const OWN_EMAIL: &str = "ogv@invalid";
+/// Names the cut whose tree a commit has.
+const TOKEN: &str = "Ogv-Token: ";
+/// Names a cut that has the commit's changes, and those of the next few commits.
+const WITHIN: &str = "Ogv-Within: ";
+
+/// The trailers by which we know our own commit. One that was amended has another tree.
+fn seal(repository: OpId, tree: ObjectId) -> String {
+    format!("Ogv-Repository: {repository}\nOgv-Tree: {tree}\n")
+}
+
+pub fn trailers(exact: &Client, tree: ObjectId, is_whole: bool) -> String {
+    format!(
+        "{}{}{}\n",
+        seal(exact.signer().repository, tree),
+        if is_whole { TOKEN } else { WITHIN },
+        exact.token()
+    )
+}
+
+/// The cut that a commit's trailers name, if they fit its tree, and whether it has all of that cut.
+fn named_cut(commit: &Commit, repository: OpId) -> Option<(Token, bool)> {
+    let line = commit.message.rsplit_once(&seal(repository, commit.tree))?.1.lines().next()?;
+    Some((line.strip_prefix(TOKEN).or(line.strip_prefix(WITHIN))?.parse().ok()?, line.starts_with(TOKEN)))
+}
+
+/// The exports from this repository among `tip` and its ancestors, oldest first, each with its cut.
+///
+/// A commit that Git has made from one keeps its trailers. It is that export if it is the first, as after a rebase.
+/// Otherwise it is a change of Git's, such as a cherry-pick after a revert.
+pub fn exports_in(git: &Git, repository: OpId, tip: ObjectId) -> Result<Vec<(ObjectId, Token)>> {
+    let (mut exports, mut seen) = (Vec::new(), HashSet::new());
+    for step in order::plan(git, None, tip)? {
+        let commit = git.commit(step.commit)?;
+        if let Some((cut, _)) = named_cut(&commit, repository)
+            && (seen.insert((commit.tree, cut.clone())) || commit.committer.email == OWN_EMAIL)
+        {
+            exports.push((commit.id, cut));
+        }
+    }
+    Ok(exports)
+}
+
+/// The cut that a commit came from, if it is an export from this repository, and whether it has all of that cut.
+/// `is_listed` is asked only if Git has made the commit, and says whether it is among [`exports_in`].
+pub fn cut_of_export(
+    commit: &Commit,
+    repository: OpId,
+    is_listed: impl FnOnce() -> Result<bool>,
+) -> Result<Option<(Token, bool)>> {
+    match named_cut(commit, repository) {
+        Some(_) if commit.committer.email != OWN_EMAIL && !is_listed()? => Ok(None),
+        cut => Ok(cut),
+    }
+}
+
+/// The cut whose tree a commit has, if it is an export from this repository.
+pub fn exported_cut(git: &Git, repository: OpId, commit: ObjectId) -> Result<Option<Token>> {
+    let is_listed = || Ok(exports_in(git, repository, commit)?.last().is_some_and(|last| last.0 == commit));
+    let cut = cut_of_export(&git.commit(commit)?, repository, is_listed)?;
+    Ok(cut.and_then(|(cut, is_whole)| is_whole.then_some(cut)))
+}

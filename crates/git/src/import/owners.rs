@@ -1,0 +1,248 @@
+//! Which file each of Git's paths meant when the last import ended.
+//!
+//! That is the file which ogv had there, unless people had moved files about by then. Git knows of such a move only if
+//! it has merged an export with it. Otherwise its path still means the file that an import last gave that path.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use gix::ObjectId;
+use ogv_client::Client;
+use ogv_core::api::{Filter, Target};
+use ogv_core::{Code, Edit, EditId, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted};
+use rustc_hash::FxHashSet;
+
+use super::Importer;
+use super::combine::holds;
+use super::resume::TAKE_BACK;
+use super::stretch::path_of;
+use crate::export::trailers::exports_in;
+use crate::source::{Change, Version};
+use crate::{record, remote};
+
+/// Operations that are fetched at a time, in a search of history.
+const PAGE: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Doubts {
+    /// The last commit of earlier imports, and its cut.
+    resumed: Option<(ObjectId, Token)>,
+    /// The paths that have been looked into.
+    settled: FxHashSet<RepoPath>,
+    /// The cut of the newest export that the commit descends from, once that has been needed.
+    export: Option<Option<Token>>,
+}
+
+impl Doubts {
+    pub fn of(resumed: Option<(ObjectId, Token)>) -> Self {
+        Self { resumed, ..Self::default() }
+    }
+}
+
+impl Importer<'_> {
+    /// The file that has one of Git's paths, or was the last to have it.
+    pub(super) async fn owner(&mut self, path: &RepoPath) -> Result<Option<FileId>> {
+        self.settle_paths(vec![path.clone()]).await?;
+        if let (None, Some((_, cut))) = (self.files.owner(path), &self.doubts.resumed)
+            && let Some(file) = last_holder(&self.client.at(cut.clone()), path).await?
+        {
+            // Both sides made the same file, and then people moved or deleted it.
+            if self.git.find(self.tree, path)?.is_some() && !self.is_elsewhere_in_git(file, path)? {
+                self.files.reclaim(path.clone(), file);
+            } else {
+                self.files.had(path.clone(), file);
+            }
+        }
+        Ok(self.files.owner(path))
+    }
+
+    /// Makes the reads that [`Importer::owner`] needs for the old paths of these changes, all at once.
+    pub(super) async fn find_owners(&mut self, changes: &[Change]) -> Result<()> {
+        self.settle_paths(changes.iter().flat_map(|change| &change.before).map(path_of).collect()).await
+    }
+
+    async fn settle_paths(&mut self, paths: Vec<RepoPath>) -> Result<()> {
+        let Some((commit, cut)) = self.doubts.resumed.clone() else { return Ok(()) };
+        let (then, tree, mut open) = (self.client.at(cut), self.git.tree(Some(commit))?, Vec::new());
+        for path in paths {
+            // One that this import has filled is beyond doubt.
+            if !self.files.is_placed(&path) && self.doubts.settled.insert(path.clone()) {
+                open.extend(self.git.find(tree, &path)?);
+            }
+        }
+        let open = self.not_named_by_git(&then, open).await?;
+        if open.is_empty() {
+            return Ok(());
+        }
+        let export = self.newest_export(commit)?.map(|cut| self.client.at(cut));
+        let exported = match &export {
+            Some(export) => outlines(export, &open).await?,
+            None => vec![None; open.len()],
+        };
+        for ((version, standing), exported) in open.iter().zip(outlines(&then, &open).await?).zip(exported) {
+            let (standing, exported) = (standing.map(|view| view.file), exported.map(|view| view.file));
+            if standing.is_some() && standing == exported {
+                continue;
+            }
+            let path = &version.entry.path;
+            let meant = match (self.named_by_git(&then, path).await?, exported.zip(export.as_ref())) {
+                (Some((_, op)), Some((file, export))) if remote::has(export, op).await? => Some(file),
+                (Some((file, _)), _) => Some(file),
+                (None, _) => exported,
+            };
+            if let Some(file) = meant.filter(|file| Some(*file) != standing)
+                && !self.is_elsewhere_in_git(file, path)?
+                && self.may_be_meant(&then, file, standing, version).await?
+            {
+                self.files.reclaim(path.clone(), file);
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves out the files of Git's at whose paths ogv had one that an import had put there.
+    async fn not_named_by_git(&self, then: &Client, files: Vec<Version>) -> Result<Vec<Version>> {
+        if files.is_empty() {
+            return Ok(files);
+        }
+        let namer = |view: FileView| {
+            let source = view.source(view.named_by);
+            source.vouched.as_ref().map(|_| (source.edit, source.edit == view.file.0))
+        };
+        let namers = Vec::from_iter(outlines(then, &files).await?.into_iter().map(|view| namer(view?)));
+        let moves = namers.iter().flatten().filter(|(_, creates)| !creates).map(|(edit, _)| edit.op);
+        let moves = then.operations(&Vec::from_iter(BTreeSet::from_iter(moves))).await?;
+        let (moves, mut open) = (BTreeMap::from_iter(moves.iter().map(|(op, _)| (op.id, op))), Vec::new());
+        for (file, namer) in files.into_iter().zip(namers) {
+            let is_gits = match namer {
+                Some((edit, creates)) => creates || self.is_gits_path(moves[&edit.op], &file.entry.path)?,
+                None => false,
+            };
+            open.extend((!is_gits).then_some(file));
+        }
+        Ok(open)
+    }
+
+    /// Whether an operation that gives a file this path does so because its commit did. One that only changes the
+    /// mode of a file that people have moved has their path.
+    fn is_gits_path(&self, signed: &Signed, path: &RepoPath) -> Result<bool> {
+        let commit = record::commit_of(&signed.op.labels).map(|(_, commit)| commit);
+        let Some(commit) = commit.filter(|commit| self.git.has(*commit)) else { return Ok(false) };
+        let commit = self.git.commit(commit)?;
+        let Some(own) = self.git.find(commit.tree, path)? else { return Ok(false) };
+        let find = |&parent: &ObjectId| self.git.find(self.git.tree(Some(parent))?, path);
+        let earlier = commit.parents.iter().map(find).collect::<Result<Vec<_>>>()?;
+        Ok(earlier.is_empty() || earlier.iter().any(|it| it.as_ref() != Some(&own)))
+    }
+
+    /// The file that an import has last given this path, and has not taken from it since, with that operation.
+    async fn named_by_git(&self, then: &Client, path: &RepoPath) -> Result<Option<(FileId, OpId)>> {
+        let mut imported = Vec::new();
+        remote::scan(then, within(path), async |op| {
+            let is_of_a_commit =
+                op.vouched.is_some() && !record::is_visit(&op.labels) && op.message != TAKE_BACK;
+            let number = record::commit_of(&op.labels).filter(|_| is_of_a_commit).map(|(number, _)| number);
+            imported.extend(number.map(|number| (Reverse(number), op.id)));
+            Ok(false)
+        })
+        .await?;
+        imported.sort_unstable();
+        let mut gone = BTreeSet::new();
+        for page in imported.chunks(PAGE) {
+            for (signed, _) in then.operations(&Vec::from_iter(page.iter().map(|found| found.1))).await? {
+                // An import's parts only hold lines that are in no tree.
+                for (index, edit) in (0..).zip(signed.op.edits()).filter(|_| !signed.op.is_claimed()) {
+                    let file = edit.file(EditId { op: signed.id, index });
+                    match edit.entry().map(|entry| &entry.path) {
+                        _ if gone.contains(&file) => {}
+                        Some(to) if !self.is_gits_path(&signed, to)? => {}
+                        Some(to) if to == path => return Ok(Some((file, signed.id))),
+                        Some(_) => _ = gone.insert(file),
+                        None => {
+                            gone.extend(matches!(edit, Edit::Name { change: Some(_), .. }).then_some(file))
+                        }
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Not if its creation was held and has been decided, nor if both sides made the change that put `standing` there.
+    async fn may_be_meant(
+        &self,
+        then: &Client,
+        file: FileId,
+        standing: Option<FileId>,
+        gits: &Version,
+    ) -> Result<bool> {
+        let (view, bytes) = match remote::view(self.client, file).await {
+            Err(error) if error.code == Code::NotFound => return Ok(false),
+            view => (view?, self.git.blob(gits.blob)?),
+        };
+        Ok(match standing {
+            _ if view.gaps.is_empty() => view.open_conflicts > 0,
+            Some(standing) => holds(&view, &bytes) || !holds(&remote::view(then, standing).await?, &bytes),
+            None => true,
+        })
+    }
+
+    /// Whether another of Git's paths is known to mean this file.
+    fn is_elsewhere_in_git(&self, file: FileId, path: &RepoPath) -> Result<bool> {
+        let is_known = |other: &&RepoPath| *other != path && self.files.is_placed(other);
+        self.files
+            .path(file)
+            .filter(is_known)
+            .map_or(Ok(false), |other| Ok(self.git.find(self.tree, other)?.is_some()))
+    }
+
+    fn newest_export(&mut self, commit: ObjectId) -> Result<Option<Token>> {
+        if self.doubts.export.is_none() {
+            let exports = exports_in(self.git, self.client.signer().repository, commit)?;
+            self.doubts.export = Some(exports.into_iter().rev().find_map(|(_, cut)| self.cut_here(cut)));
+        }
+        Ok(self.doubts.export.clone().flatten())
+    }
+}
+
+/// The files that a cut has at the paths of these.
+async fn outlines(exact: &Client, files: &[Version]) -> Result<Vec<Option<FileView>>> {
+    let reads =
+        files.iter().map(|it| (Target::Path(path_of(it)), Wanted { lines: Some(0..0), ..Wanted::default() }));
+    let found = |view: Result<FileView>| match view {
+        Err(error) if matches!(error.code, Code::NotFound | Code::Invalid) => Ok(None),
+        view => view.map(Some),
+    };
+    exact.read_each(reads.collect()).await?.into_iter().map(found).collect()
+}
+
+fn within(path: &RepoPath) -> Filter {
+    Filter { scope: Some(path.clone()), ..Filter::default() }
+}
+
+/// Searches history for the file that was moved away from `path`, or deleted there.
+async fn last_holder(client: &Client, path: &RepoPath) -> Result<Option<FileId>> {
+    let mut candidates = Vec::new();
+    remote::scan(client, within(path), async |summary| {
+        candidates.push((summary.vouched.is_some(), summary.position.number, summary.id));
+        Ok(false)
+    })
+    .await?;
+    // An imported file is a better guess than one that somebody made, and the newer the better.
+    candidates.sort_unstable_by(|a, b| b.cmp(a));
+    for page in candidates.chunks(PAGE) {
+        for (signed, _) in client.operations(&Vec::from_iter(page.iter().map(|found| found.2))).await? {
+            // An import's parts only hold lines that are in no tree.
+            if signed.op.vouched.is_some() && signed.op.is_claimed() {
+                continue;
+            }
+            let mut edits = (0..).zip(signed.op.edits());
+            if let Some((index, edit)) =
+                edits.find(|(_, edit)| edit.entry().is_some_and(|to| to.path == *path))
+            {
+                return Ok(Some(edit.file(EditId { op: signed.id, index })));
+            }
+        }
+    }
+    Ok(None)
+}

@@ -60,12 +60,21 @@ impl InGit {
         let tracked = Vec::from_iter(tracked.keys().filter_map(|path| path.0.get(skip..).map(RepoPath::new)));
         let above = directory.ancestors().skip(1).take_while(|above| above.starts_with(&home.root));
         let from = |above: &Path| directory.strip_prefix(above).expect("it is an ancestor").to_owned();
-        let nearer = above.map(|above| (above.join(".gitignore"), from(above)));
-        let general = git_rules(&home.root)?.into_iter().rev().map(|file| (file, from(&home.root)));
-        Ok(Some(Self {
-            withheld: (state.withheld, scope),
-            ..Self::new(&tracked, nearer.chain(general).collect())?
-        }))
+        let mut found = Self::new(&tracked, Vec::new())?;
+        let prefix = |above: &Path| RepoPath::new(from(above).as_os_str().as_bytes());
+        for above in above {
+            // A partial clone has the rules above its part only in its index.
+            let (file, known) = (above.join(".gitignore"), home.locate(above, Path::new(".gitignore"))?);
+            let fetched = state.outer_ignores.get(&known).filter(|_| !file.exists());
+            found.outer.push((
+                fetched.map_or_else(|| Rules::read(&file), |bytes| Ok(Rules::parse(bytes)))?,
+                prefix(above),
+            ));
+        }
+        for file in git_rules(&home.root)?.into_iter().rev() {
+            found.outer.push((Rules::read(&file)?, prefix(&home.root)));
+        }
+        Ok(Some(Self { withheld: (state.withheld, scope), ..found }))
     }
 
     fn ignores(&self, path: &[u8], is_directory: bool, folds_case: bool) -> bool {

@@ -1,6 +1,5 @@
-# Known issue: `sync --merge` fails on a clashing binary whose name is near 255 bytes. Copy yours away, and use `sync --discard`. [broken promise]
 # Input: Ada and Bob both change a binary whose name has 255 bytes, and Bob runs `sync --merge`.
-# Happens: the sync fails, as the name has no room for `.yours`.
+# Without the fix: the sync fails, as the name has no room for `.yours`.
 # Right: the file has Ada's bytes, and Bob's are in another. CONTROL=1 uses a short name.
 . "$(dirname "$0")/../helpers/team.sh"
 

@@ -1,6 +1,5 @@
-# Known issue: Git's delete of a file whose line endings the export converted is not applied. Delete it in ogv too. [wrong answer]
 # Input: .gitattributes has `*.txt text`. Ada lands a file with CRLF endings, which is exported and merged in Git. Git deletes it, and that is imported.
-# Happens: the file stays in the tree.
+# Without the fix: the file stays in the tree.
 # Right: it is deleted, with no conflict. CONTROL=1 gives it plain newlines.
 . "$(dirname "$0")/../helpers/team.sh"
 

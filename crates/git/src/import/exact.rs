@@ -3,16 +3,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{Edit, FileId, Level, OpId, RepoPath, Result};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use ogv_core::{Edit, Entry, FileId, Level, OpId, RepoPath, Result};
 use ogv_edit::{About, Draft, Sealed};
+use sha2::{Digest, Sha256};
 
 use super::blame::{Blame, Line, Text, has_lost, has_text, is_text, recall, trace};
 use super::combine::{Outcome, Snapshot, combine};
 use super::files::Known;
 use super::stretch::{Touched, path_of};
 use super::{DRAFT_BYTES, Importer, rival};
-use crate::remote;
 use crate::source::{Change, Commit, Version};
+use crate::{lfs, remote};
 
 /// What each touched file is in the commit, and the commit's files that none of them becomes.
 type Matched = (BTreeMap<FileId, Option<Version>>, Vec<Version>);
@@ -38,6 +41,9 @@ impl Importer<'_> {
             if let Some(file) = file {
                 let outcome = match self.outcome(file, after)? {
                     Ok(outcome) => outcome,
+                    Err([Some(before), None]) if self.is_in_lfs_as(file, &before).await? => {
+                        Outcome::exactly(&None)
+                    }
                     Err([before, after]) => {
                         clashed.push((file, self.send_rival(file, &before, &after, part).await?));
                         Outcome::unchanged(&self.stretch.files[&file].start.view)
@@ -163,6 +169,23 @@ impl Importer<'_> {
             return Ok(combine(&file.start.view, &versions[0], &versions[1]).ok_or(versions));
         }
         Ok(Ok(Outcome { entry: after.map(|after| after.entry.clone()), content: None }))
+    }
+
+    /// Whether Git's version is the pointer that an export makes of this file.
+    async fn is_in_lfs_as(&self, id: FileId, (entry, pointer): &(Entry, Bytes)) -> Result<bool> {
+        let view = &self.stretch.files[&id].start.view;
+        if !lfs::is_pointer(pointer) || view.entry.as_ref() != Some(entry) {
+            return Ok(false);
+        }
+        let (mut hasher, mut size) = (Sha256::new_with_prefix(&view.lines.text), view.lines.text.len());
+        if let Some(blob) = &view.lines.blob {
+            let mut chunks = self.client.blob(blob);
+            (hasher, size) = (Sha256::new(), blob.size as usize);
+            while let Some(chunk) = chunks.try_next().await? {
+                hasher.update(chunk);
+            }
+        }
+        Ok(lfs::pointer(&hex::encode(hasher.finalize()), size).as_bytes() == pointer)
     }
 
     /// Returns the size of the file's new content.

@@ -96,3 +96,20 @@ async fn work_on_what_an_interrupted_merge_had_brought_is_merged_with_the_rest_o
     assert_eq!(world.blame("here").await, "6@cy 7@cy 8@cy eve@eve");
     assert_eq!(world.conflicts().await, [""; 0]);
 }
+
+#[tokio::test]
+async fn gits_delete_of_a_file_that_an_export_has_converted_is_applied() {
+    let world = World::new().await;
+    let attributes = Tree::from([(".gitattributes".into(), b"*.txt text\n*.bin filter=lfs\n".into())]);
+    let base = world.commit("ana", &[], &attributes);
+    world.import(base).await;
+    let mut draft = ogv_edit::Draft::new();
+    for (path, bytes) in [("a.txt", b"one\r\n".into()), ("b.bin", vec![0; 9]), ("c.bin", vec![0; 1 << 20])] {
+        draft.create(ogv_core::Entry { path: path.into(), mode: ogv_core::Mode::File }, bytes).unwrap();
+    }
+    world.client.land(draft, "By hand").await.unwrap();
+    let to = Export { repository: world.repo.path(), branch: "ogv", message: "Export" };
+    let export = ogv_git::export(&world.client, &to, |_, _| ()).await.unwrap().commit;
+    world.import(world.commit("ben", &[export], &attributes)).await;
+    assert_eq!((world.tree().await, world.conflicts().await), (attributes, vec![]));
+}

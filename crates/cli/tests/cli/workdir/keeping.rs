@@ -109,3 +109,11 @@ fn large_text_in_a_land_of_each_file_keeps_its_lines_and_waits_for_no_other() {
     assert_eq!(bob.ok(&["blame", "large"]).lines().count(), 65_000);
     bob.assert_clean();
 }
+
+#[test]
+fn an_import_from_a_partial_clone_obeys_the_rules_above_its_part() {
+    let (cluster, ..) = story(&[(".gitignore", "*.local"), ("src/f", "a")]);
+    cluster.ogv.ok(&["clone", &cluster.nodes[0].url, "part", "--only", "src"]);
+    cluster.ogv.put("part/src/db.local", "private").ok(&["import", "part/src"]);
+    assert_eq!(cluster.ogv.ok(&["ls"]), lines(".gitignore f src/f"));
+}

@@ -1,0 +1,15 @@
+# Half of a held change
+
+Area: Working copies
+
+Found by a tester of working copies and Git. `sync --merge` set a binary aside. The next land had only the other file, and withdrew the whole held
+change.
+
+**Cause.** A file that had given way no longer differed from the tree, so it did not count as left out.
+
+**Fix.** The copy notes each such file. The land is refused until it is changed or discarded, or its `.yours` is removed.
+
+**Cost.** The index's state has a new part at its end, written only while it is in use.
+
+**Test.** [`half-a-held-change-replaces-only-half.sh`](../checks/bugs/tests/copies/half-a-held-change-replaces-only-half.sh),
+[`keeping.rs`](../crates/cli/tests/cli/workdir/keeping.rs).

@@ -1,4 +1,3 @@
-# Known issue: In a `regional` cut, a change that the other side was landing blocks its lines until the heal. [broken promise, race]
 """Input: nine nodes with `regional` placement. An agent in west keeps changing two files together, and west is cut off.
 3 s later an agent in east changes the same lines of those two files, with a timeout of 15 s.
 What happens: east has west's last claim and not its end. No node voids a claim while any group is out of reach, so

@@ -1,4 +1,3 @@
-# Known issue: An unconfirmed change with `if_unchanged` stays as a conflict although its condition failed. Drop it. [wrong answer]
 """A change with `if_unchanged` whose answer is lost stays as a held change, although its condition has failed.
 
 Input: Ann lands with `if_unchanged`, and gets `NotConfirmed`. Bob then changes what she had tested. A new process of hers sends the stored change again.

@@ -1,4 +1,3 @@
-# Known issue: Sending a landed change again gives a final error once its key has ended. Check the log. [wrong answer]
 """A change to two files has landed, but sending it again gives a final error once its key has expired or been revoked.
 
 Input: an agent signs a change to one file and a change to two, and both land. Its key is revoked. It sends both again, as it would after a lost answer.

@@ -1,4 +1,3 @@
-# Known issue: If a client stalls while it lands and a node then crashes, its landed change can be taken out later. Watch with `--mine`. [wrong answer, race]
 """Input: default (global) placement. A client is paused after it has saved its claim. East's node finds the claim idle,
 seals a Void, and crashes before another node has it. The client wakes, publishes, and is told that the change has landed.
 Bob builds a second change on it, which lands too. Ten seconds later east's node is started again.

@@ -1,4 +1,3 @@
-# Known issue: A wide change whose client is paused can push out work that had landed. Watch with `--mine`. [wrong answer, race]
 """Input: default (global) placement, two replica groups. A change to 70 files finds one file stale, and makes a second attempt.
 Its client is paused during that attempt's look, and one group then loses its majority, so no node may void the claim. Bob lands
 an edit of one of the lines, three seconds into the pause. Eight seconds after that, the client wakes.

@@ -1,4 +1,3 @@
-# Known issue: A change that is sent again right after a cancel is held, with no rival. Keep it. [broken promise, race]
 """A change to two files is held, with no rival, because its `send` was cancelled and at once repeated.
 
 Input: as docs/python.md advises, a task signs first, and calls `send` again after a cancellation. Nobody else writes. This is tried up to 300 times.

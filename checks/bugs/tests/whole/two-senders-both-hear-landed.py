@@ -1,4 +1,3 @@
-# Known issue: If two processes send one signed change, it lands, and one can get `invalid`. Send from one. [wrong answer]
 """Two processes send one signed change. It lands, and one of them gets the final error `invalid`.
 
 Input: Ann signs a change to two files, and a worker sends it. The worker's last request is slow, so Ann sends the change too, as "it applies once".

@@ -3,11 +3,12 @@
 //! A claim that meets nobody takes two calls and two operations. The first call saves it, waits for all that the
 //! cluster has acknowledged, and tries it there. The second saves the `Publish` and reads the files back.
 
+mod lease;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use lease::Lease;
 use ogv_core::api::{Ack, Answer, Call, Hindrance, Query, Reply, Saving, Verdict};
 use ogv_core::{Age, Body, Code, FileId, OpId, Placement, Result, Signed, Step, Token, fail};
 use ogv_edit::{About, Outgoing, Sealed};
@@ -17,15 +18,16 @@ use tokio::time::{Instant, sleep};
 use crate::attempt::{Attempts, is_stale};
 use crate::land::{Sent, with_receipts};
 use crate::outcome::ReadBack;
-use crate::{Client, Plan, wrong_reply};
+use crate::{Client, Landed, Plan, wrong_reply};
 
-/// A claim that has been silent for two seconds may be voided by anyone.
-const RENEWAL: Duration = Duration::from_millis(700);
 /// A claim may push an ordinary edit out of the tree only if it has read that file so lately.
 const FRESH_CHECK: Duration = Duration::from_millis(500);
 /// A verdict that was asked for longer ago than this may lack edits that have landed since, which it would push out.
 const FRESH_VERDICT: Duration = Duration::from_secs(1);
+/// A rival from another region that has not ended in this time, while some group is out of reach, is beyond the cut.
+const BEYOND_CUT: Duration = Duration::from_secs(4);
 const ATTEMPTS: usize = 24;
+const OTHER_DRIVER_POLL: Duration = Duration::from_millis(10);
 /// Claims that were signed and never sent are forgotten, past this many.
 const UNSENT: usize = 4096;
 
@@ -48,6 +50,20 @@ impl Claims {
         }
         claims.entry(claim).or_insert(Known::Unpublished);
     }
+
+    /// Makes the caller the claim's driver, once no other task is, and says what was known of it.
+    async fn take(&self, claim: OpId, deadline: Option<Instant>) -> Result<Option<Known>> {
+        loop {
+            let known = self.0.lock().insert(claim, Known::BeingDriven);
+            if known != Some(Known::BeingDriven) {
+                return Ok(known);
+            }
+            if deadline.is_some_and(|deadline| Instant::now() > deadline) {
+                fail!(Unavailable, "another task is still sending it");
+            }
+            sleep(OTHER_DRIVER_POLL).await;
+        }
+    }
 }
 
 /// What a driver may sign.
@@ -56,8 +72,6 @@ enum Rights {
     All,
     /// An earlier driver may have a `Publish` on its way. Only a node may void the claim, once it is idle.
     Publish,
-    /// Another task is driving it.
-    None,
 }
 
 /// One change, on its way.
@@ -67,8 +81,13 @@ struct Driver<'a> {
     first: OpId,
     age: Age,
     rights: Rights,
-    /// The latest attempt.
-    claim: &'a Mutex<Ack>,
+    lease: &'a Lease,
+    /// Whether it has made a new attempt because the lease had lapsed. One is enough, as more would feed an overload.
+    has_relisted: bool,
+    /// It may land only while what it has read is unchanged.
+    is_conditional: bool,
+    /// Rivals on the other side of a cut, which it meets at the heal.
+    beyond_cut: BTreeSet<OpId>,
     /// Files that may end up in a conflict over their path or their deletion.
     tolerant: &'a BTreeSet<FileId>,
     /// The cut that its author worked on.
@@ -84,12 +103,10 @@ struct Driver<'a> {
 impl Drop for Driver<'_> {
     fn drop(&mut self) {
         let mut claims = self.client.session.claims.0.lock();
-        match self.rights {
-            Rights::All if self.claim.lock().op == self.first => {
-                _ = claims.insert(self.first, Known::Unpublished)
-            }
-            Rights::None => {}
-            _ => _ = claims.remove(&self.first),
+        if self.rights == Rights::All && self.lease.claim().op == self.first {
+            claims.insert(self.first, Known::Unpublished);
+        } else {
+            claims.remove(&self.first);
         }
     }
 }
@@ -106,21 +123,24 @@ impl Client {
     pub async fn drive(&self, claim: &Signed) -> Result<Step> {
         let Some(body) = claim.op.claim() else { fail!(Invalid, "{} is not a claim", claim.id.short()) };
         let (client, tolerant) = (self.live(), BTreeSet::new());
-        let latest = Mutex::new(Ack { op: claim.id, receipt: Default::default() });
+        let lease = Lease::new(claim.id);
         let mut driver = Driver {
             client: &client,
             first: claim.id,
             age: body.age(claim.op.stamp, claim.id),
             rights: Rights::All,
-            claim: &latest,
+            lease: &lease,
+            has_relisted: false,
+            is_conditional: body.read.is_some(),
+            beyond_cut: BTreeSet::new(),
             tolerant: &tolerant,
             seen: &None,
             withdraws: body.read.is_some(),
             attempts: None,
             sent: Instant::now(),
         };
-        let driving = async { driver.run(client.look(claim.id, &None, Vec::new()).await?, None).await };
-        Ok(client.renewing(&latest, driving).await?.step)
+        let driving = async { driver.run(driver.look(Vec::new()).await?, None).await };
+        Ok(lease.keep(&client, driving).await?.step)
     }
 
     /// `saving` has the claim, whose parts are saved.
@@ -133,16 +153,17 @@ impl Client {
     ) -> Result<Sent> {
         let (signed, notes) = (sealed.claim().ok_or_else(wrong_reply)?, read_back.notes);
         let body = signed.op.claim().ok_or_else(wrong_reply)?;
-        let latest = Mutex::new(Ack { op: signed.id, receipt: Default::default() });
-        let known = self.session.claims.0.lock().insert(signed.id, Known::BeingDriven);
+        let known = self.session.claims.take(signed.id, Instant::now().checked_add(self.timeout())).await;
+        let (known, lease) = (known.map_err(unconfirmed)?, Lease::new(signed.id));
         let mut driver = Driver {
             client: self,
             first: signed.id,
             age: body.age(signed.op.stamp, signed.id),
-            rights: known.map_or(Rights::Publish, |it| {
-                if it == Known::Unpublished { Rights::All } else { Rights::None }
-            }),
-            claim: &latest,
+            rights: if known.is_some() { Rights::All } else { Rights::Publish },
+            lease: &lease,
+            has_relisted: false,
+            is_conditional: body.read.is_some(),
+            beyond_cut: BTreeSet::new(),
             tolerant: &notes.tolerant,
             seen: &notes.seen,
             withdraws: notes.is_decision || body.read.is_some(),
@@ -153,25 +174,37 @@ impl Client {
         if known.is_none() && self.is_unsaved(signed.id).await? {
             driver.rights = Rights::All;
         }
-        let reads = read_back.prepare(self);
+        let (reads, is_first_driver, mut is_saved) =
+            (read_back.prepare(self), driver.rights == Rights::All, false);
+        lease.start_again(signed.id);
         let driving = async {
-            let (acks, replies) = match self.save_and(saving, self.look_calls(signed.id, &notes.seen)).await?
-            {
+            let (acks, replies) = match self.save_and(saving, driver.look_calls()).await? {
                 Ok(saved) => saved,
                 Err(stale) => return Ok(Err(stale)),
             };
-            *latest.lock() = *acks.last().ok_or_else(wrong_reply)?;
-            driver
-                .run(
-                    self.look(signed.id, &notes.seen, replies).await?,
-                    reads.as_ref().map(|it| it.call(false)),
-                )
-                .await
-                .map(Ok)
+            lease.acknowledged(*acks.last().ok_or_else(wrong_reply)?);
+            is_saved = true;
+            driver.run(driver.look(replies).await?, reads.as_ref().map(|it| it.call(false))).await.map(Ok)
         };
-        let end = match self.renewing(&latest, driving).await.map_err(unconfirmed)? {
-            Ok(end) => end,
-            Err(stale) => return Ok(Sent::Stale(stale)),
+        let end = match lease.keep(self, driving).await {
+            Ok(Ok(end)) => end,
+            Ok(Err(stale)) => return Ok(Sent::Stale(stale)),
+            // The key can take no step and read nothing. Unless it has published the change before, a node holds that.
+            Err(error) if is_saved && has_key_stopped(&error) => {
+                let landed = Landed {
+                    op: sealed.op,
+                    saved: true,
+                    held: is_first_driver,
+                    token: self.token(),
+                    ..Landed::default()
+                };
+                return Ok(Sent::Landed(Box::new(landed)));
+            }
+            // Another process has sent the same change, and its `Publish` came first.
+            Err(error) if is_saved && error.code == Code::Invalid && self.is_published(signed.id).await? => {
+                End { step: Step::Publish, obstacles: Vec::new(), reply: None }
+            }
+            Err(error) => return Err(unconfirmed(error)),
         };
         if end.step == Step::Withdraw {
             // One that gave way to a rival has no obstacle to name, but that rival has ended by now.
@@ -189,11 +222,22 @@ impl Client {
     }
 
     async fn is_unsaved(&self, op: OpId) -> Result<bool> {
-        self.call(self.catch_up_call()).await?;
-        match self.operation(op).await {
+        let found = async {
+            self.call(self.catch_up_call()).await?;
+            self.operation(op).await
+        };
+        match found.await {
             Err(error) if error.code == Code::NotFound => Ok(true),
+            // It is acknowledged again all the same, if it is saved.
+            Err(error) if has_key_stopped(&error) => Ok(false),
             found => found.map(|_| false),
         }
+    }
+
+    async fn is_published(&self, claim: OpId) -> Result<bool> {
+        self.latest().await.map_err(unconfirmed)?;
+        let (verdict, _) = self.trial(claim, Vec::new(), None).await.map_err(unconfirmed)?;
+        Ok(verdict.steps.iter().any(|(step, _)| *step == Step::Publish))
     }
 
     /// `regional` placement exists to keep writing in a cut, so there a look covers only the groups in reach.
@@ -204,46 +248,11 @@ impl Client {
         }
     }
 
-    fn look_calls(&self, claim: OpId, seen: &Option<Token>) -> Vec<Call> {
-        vec![self.catch_up_call(), Call::Query(Query::Trial { claim, after: Vec::new(), seen: seen.clone() })]
-    }
-
-    /// Each rival was saved before it looked, so of any two, one sees the other. `replies` are those to the
-    /// look's calls, if they have been made.
-    async fn look(
-        &self,
-        claim: OpId,
-        seen: &Option<Token>,
-        mut replies: Vec<Result<Reply>>,
-    ) -> Result<Verdict> {
-        if replies.is_empty() {
-            replies = self.chain(self.look_calls(claim, seen)).await?;
-        }
-        match replies.pop().ok_or_else(wrong_reply)? {
-            Ok(Reply::Answer(Answer::Trial(verdict))) => Ok(verdict),
-            Err(error) if error.retryable() && !replies.is_empty() => {
-                Ok(self.trial(claim, Vec::new(), seen.clone()).await?.0)
-            }
-            other => Err(other.err().unwrap_or_else(wrong_reply)),
-        }
-    }
-
-    /// Says that the claim is not idle, for as long as `work` takes.
-    async fn renewing<T>(&self, claim: &Mutex<Ack>, work: impl Future<Output = T>) -> T {
-        let renewals = async {
-            loop {
-                sleep(RENEWAL).await;
-                let claim = *claim.lock();
-                if let (Ok(renewal), true) =
-                    (self.sign_step(claim, Step::Renew, None), claim.op != OpId::default())
-                {
-                    self.with_timeout(RENEWAL).submit(vec![renewal.submission()]).await.ok();
-                }
-            }
-        };
-        match select(pin!(work), pin!(renewals)).await {
-            Either::Left((done, _)) | Either::Right((done, _)) => done,
-        }
+    /// The region whose seats have saved `op`.
+    async fn origin_of(&self, op: OpId) -> Result<Option<String>> {
+        let (found, signed) = (self.operations(&[op]).await?, self.cluster().layout());
+        let group = found.first().and_then(|(_, receipt)| signed.layout.group_of(receipt.position.stream));
+        Ok(group.map(|group| signed.layout.node(signed.layout.groups[group].seats[0]).region.clone()))
     }
 
     fn sign_step(&self, claim: Ack, step: Step, after: Option<Ack>) -> Result<Outgoing> {
@@ -259,6 +268,30 @@ impl Client {
 }
 
 impl Driver<'_> {
+    /// A condition can be tested only on all that has been acknowledged anywhere.
+    fn look_calls(&self) -> Vec<Call> {
+        let catch_up = if self.is_conditional { Call::Everything } else { self.client.catch_up_call() };
+        let trial = Query::Trial { claim: self.lease.claim().op, after: Vec::new(), seen: self.seen.clone() };
+        vec![catch_up, Call::Query(trial)]
+    }
+
+    /// Each rival was saved before it looked, so of any two, one sees the other. `replies` are those to the
+    /// look's calls, if they have been made.
+    async fn look(&self, mut replies: Vec<Result<Reply>>) -> Result<Verdict> {
+        if replies.is_empty() {
+            replies = self.client.chain(self.look_calls()).await?;
+        }
+        match replies.pop().ok_or_else(wrong_reply)? {
+            Ok(Reply::Answer(Answer::Trial(verdict))) => Ok(verdict),
+            Err(error) if error.retryable() && !replies.is_empty() => self.trial(Vec::new()).await,
+            other => Err(other.err().unwrap_or_else(wrong_reply)),
+        }
+    }
+
+    async fn trial(&self, after: Vec<OpId>) -> Result<Verdict> {
+        Ok(self.client.trial(self.lease.claim().op, after, self.seen.clone()).await?.0)
+    }
+
     /// From the look at the first attempt. `then` goes with the last step.
     async fn run(&mut self, mut verdict: Verdict, then: Option<Call>) -> Result<End> {
         let deadline = Instant::now().checked_add(self.client.timeout());
@@ -268,9 +301,9 @@ impl Driver<'_> {
                 && !self.is_lost(&verdict.obstacles)
                 && verdict.steps.iter().all(|(step, _)| *step == Step::Renew)
             {
-                let claim = self.claim.lock().op;
-                verdict = self.client.look(claim, self.seen, Vec::new()).await?;
+                verdict = self.look(Vec::new()).await?;
             }
+            verdict.rivals.retain(|(_, rival)| !self.beyond_cut.contains(rival));
             let is_voided = verdict.steps.iter().any(|(step, _)| matches!(step, Step::Void | Step::Withdraw));
             let is_published = verdict.steps.iter().any(|(step, _)| *step == Step::Publish);
             let older = Vec::from_iter(
@@ -281,36 +314,52 @@ impl Driver<'_> {
             // Of those that are left, each file's last is its gravest.
             let obstacles = Vec::from_iter(BTreeMap::from_iter(obstacles));
             if is_published || is_voided && self.rights != Rights::All {
-                self.rights = if self.rights == Rights::All { Rights::Publish } else { self.rights };
+                self.rights = Rights::Publish;
                 let step = verdict.steps.iter().map(|(step, _)| *step).filter(|it| *it != Step::Renew).max();
+                // A node can only void it, which would leave a conflict.
+                if self.is_conditional && !is_published && step == Some(Step::Void) {
+                    return self.end(Step::Withdraw, obstacles, None).await;
+                }
                 return Ok(End { step: step.unwrap_or(Step::Void), obstacles, reply: None });
             }
-            if !is_voided && older.is_empty() && obstacles.is_empty() && self.rights != Rights::None {
-                self.rights = Rights::Publish;
-                return self.end(Step::Publish, obstacles, then).await;
+            let may_go_on = number < ATTEMPTS
+                && deadline.is_none_or(|deadline| Instant::now() < deadline)
+                && !self.is_lost(&obstacles);
+            if !is_voided && older.is_empty() && obstacles.is_empty() {
+                let may_relist = self.rights == Rights::All && self.attempts.is_some() && !self.withdraws;
+                if !(self.lease.has_lapsed() && may_relist && may_go_on && !self.has_relisted) {
+                    return self.publish(then).await;
+                }
+                // A `Void` may be on its way, and cannot touch a new claim of the same edits.
+                self.has_relisted = true;
             }
             if self.rights != Rights::All {
                 verdict = self.wait_for_end(deadline).await?;
                 continue;
             }
-            let may_go_on = number < ATTEMPTS
-                && deadline.is_none_or(|deadline| Instant::now() < deadline)
-                && !self.is_lost(&obstacles);
-            let Some(attempts) = self.attempts.as_mut().filter(|_| may_go_on && !self.withdraws) else {
+            if !may_go_on || self.withdraws || self.attempts.is_none() {
                 let end = self
                     .end(if self.withdraws { Step::Withdraw } else { Step::Void }, obstacles, then)
                     .await?;
-                self.await_others(&older, deadline).await?;
+                // Only a decision is made again by its caller, which should see how the rival ended.
+                if self.withdraws {
+                    self.await_claims(&older, deadline).await?;
+                }
                 return Ok(end);
-            };
+            }
             // It gives way first to an older rival, which may be waiting for it.
             let (client, claim, gives_way) =
-                (self.client, *self.claim.lock(), is_voided || !older.is_empty());
+                (self.client, self.lease.claim(), is_voided || !older.is_empty());
             if gives_way && !is_voided {
                 client.submit(vec![client.sign_step(claim, Step::Void, None)?.submission()]).await?;
-                Self::await_claims(client, &older, deadline).await?;
+                self.await_claims(&older, deadline).await?;
             }
-            let next = attempts.next(client, self.age, if gives_way { &[] } else { &obstacles }).await?;
+            let attempts = self.attempts.as_mut().expect("an author has them");
+            let next = match attempts.next(client, self.age, if gives_way { &[] } else { &obstacles }).await {
+                // The claim is saved, so a change that cannot be made again is held.
+                Err(error) if !error.retryable() => None,
+                next => next?,
+            };
             verdict = match next {
                 Some(next) => self.try_again(&next, (!gives_way).then_some(claim)).await?,
                 None if gives_way => return Ok(End { step: Step::Void, obstacles, reply: None }),
@@ -321,10 +370,10 @@ impl Driver<'_> {
     }
 
     /// Whether to try the claim once more on a newer cut. Younger rivals that this finds are not waited for: they
-    /// wait for this one. A wide change is spared, since its trial always takes long.
+    /// wait for this one. A wide change is spared unless its driver has been held up, since its trial always takes long.
     fn is_overtaken(&self) -> bool {
         let is_wide = self.attempts.as_ref().is_some_and(Attempts::is_wide);
-        self.sent.elapsed() > FRESH_VERDICT && self.rights != Rights::None && !is_wide
+        self.sent.elapsed() > FRESH_VERDICT && (!is_wide || self.lease.has_lapsed())
     }
 
     fn allows(&self, file: FileId, hindrance: &Hindrance) -> bool {
@@ -351,44 +400,57 @@ impl Driver<'_> {
     }
 
     /// Until each rival that was pending at the look has ended, or an older one is pending, or the change is lost.
-    async fn wait_for_rivals(&self, mut verdict: Verdict, deadline: Option<Instant>) -> Result<Verdict> {
-        let mut awaited = Vec::from_iter(verdict.rivals.iter().map(|(_, claim)| *claim));
+    async fn wait_for_rivals(&mut self, mut verdict: Verdict, deadline: Option<Instant>) -> Result<Verdict> {
+        let (mut awaited, began) =
+            (Vec::from_iter(verdict.rivals.iter().map(|(_, claim)| *claim)), Instant::now());
         loop {
+            verdict.rivals.retain(|(_, rival)| !self.beyond_cut.contains(rival));
             awaited.retain(|claim| verdict.rivals.iter().any(|(_, rival)| rival == claim));
             let has_older = verdict.rivals.iter().any(|(age, _)| *age < self.age);
             if awaited.is_empty() || has_older || self.is_lost(&verdict.obstacles) {
                 return Ok(verdict);
             }
             within(deadline)?;
-            let claim = self.claim.lock().op;
-            verdict = self.client.trial(claim, awaited.clone(), self.seen.clone()).await?.0;
+            self.note_if_beyond_cut(awaited[0], began).await?;
+            verdict = self.trial(awaited.clone()).await?;
         }
     }
 
     /// Whoever else drives it will end it, or a node will once it is idle. So it stops being renewed.
-    async fn wait_for_end(&self, deadline: Option<Instant>) -> Result<Verdict> {
-        let claim = std::mem::take(&mut self.claim.lock().op);
-        Self::await_claims(self.client, &[claim], deadline).await?;
-        Ok(self.client.trial(claim, Vec::new(), None).await?.0)
+    async fn wait_for_end(&mut self, deadline: Option<Instant>) -> Result<Verdict> {
+        self.lease.give_up();
+        self.await_claims(&[self.lease.claim().op], deadline).await?;
+        self.trial(Vec::new()).await
     }
 
-    async fn await_others(&self, claims: &[OpId], deadline: Option<Instant>) -> Result<()> {
-        // Only a decision is made again by its caller, which should see how the rival ended.
-        if self.withdraws { Self::await_claims(self.client, claims, deadline).await } else { Ok(()) }
-    }
-
-    async fn await_claims(client: &Client, claims: &[OpId], deadline: Option<Instant>) -> Result<()> {
+    async fn await_claims(&mut self, claims: &[OpId], deadline: Option<Instant>) -> Result<()> {
+        let began = Instant::now();
         for &claim in claims {
-            while client
-                .trial(claim, vec![claim], None)
-                .await?
-                .0
-                .steps
-                .iter()
-                .all(|(step, _)| *step == Step::Renew)
+            while !self.beyond_cut.contains(&claim)
+                && self
+                    .client
+                    .trial(claim, vec![claim], None)
+                    .await?
+                    .0
+                    .steps
+                    .iter()
+                    .all(|(step, _)| *step == Step::Renew)
             {
                 within(deadline)?;
+                self.note_if_beyond_cut(claim, began).await?;
             }
+        }
+        Ok(())
+    }
+
+    /// Only its own region can end a claim during a cut, and this one would not hear of that.
+    async fn note_if_beyond_cut(&mut self, rival: OpId, awaited_since: Instant) -> Result<()> {
+        let client = self.client;
+        if !client.is_complete()
+            && awaited_since.elapsed() > BEYOND_CUT
+            && client.origin_of(rival).await? != client.origin_of(self.lease.claim().op).await?
+        {
+            self.beyond_cut.insert(rival);
         }
         Ok(())
     }
@@ -403,13 +465,26 @@ impl Driver<'_> {
         let ops = last.iter().chain(&void).map(|outgoing| with_receipts(outgoing, &receipts)).collect();
         // The look makes the check.
         let saving = Saving { ops, checked_ms_ago: Some(0), ..Saving::default() };
-        self.claim.lock().op = next.op;
-        let (acks, replies) = client
-            .save_and(saving, client.look_calls(next.op, self.seen))
-            .await?
-            .map_err(|_| wrong_reply())?;
-        *self.claim.lock() = acks[0];
-        client.look(next.op, self.seen, replies).await
+        self.lease.start_again(next.op);
+        let (acks, replies) = client.save_and(saving, self.look_calls()).await?.map_err(|_| wrong_reply())?;
+        self.lease.acknowledged(acks[0]);
+        self.look(replies).await
+    }
+
+    /// The node tests a condition once more, and saves nothing if that has failed by now.
+    async fn publish(&mut self, then: Option<Call>) -> Result<End> {
+        self.rights = Rights::Publish;
+        match self.take_step(Step::Publish, then).await? {
+            Ok(reply) => Ok(End { step: Step::Publish, obstacles: Vec::new(), reply }),
+            Err(changed) => {
+                self.end(
+                    Step::Withdraw,
+                    changed.into_iter().map(|file| (file, Hindrance::Changed)).collect(),
+                    None,
+                )
+                .await
+            }
+        }
     }
 
     async fn end(
@@ -418,14 +493,31 @@ impl Driver<'_> {
         obstacles: Vec<(FileId, Hindrance)>,
         then: Option<Call>,
     ) -> Result<End> {
-        let claim = *self.claim.lock();
-        let saving = Saving::from(vec![self.client.sign_step(claim, step, None)?.submission()]);
-        let then = Vec::from_iter(then.filter(|_| step != Step::Withdraw));
-        let (acks, mut replies) = self.client.save_and(saving, then).await?.map_err(|_| wrong_reply())?;
-        self.rights = Rights::Publish;
-        *self.client.session.previous.lock() = acks.last().map(|&ack| (ack, BTreeSet::new()));
-        Ok(End { step, obstacles, reply: replies.pop() })
+        let reply = self
+            .take_step(step, then.filter(|_| step != Step::Withdraw))
+            .await?
+            .map_err(|_| wrong_reply())?;
+        Ok(End { step, obstacles, reply })
     }
+
+    /// Gives the reply to `then`, or else the files for which the node has refused the step.
+    async fn take_step(
+        &mut self,
+        step: Step,
+        then: Option<Call>,
+    ) -> Result<Result<Option<Result<Reply>>, Vec<FileId>>> {
+        let saving = Saving::from(vec![self.client.sign_step(self.lease.claim(), step, None)?.submission()]);
+        Ok(self.client.save_and(saving, Vec::from_iter(then)).await?.map(|(acks, mut replies)| {
+            self.rights = Rights::Publish;
+            *self.client.session.previous.lock() = acks.last().map(|&ack| (ack, BTreeSet::new()));
+            replies.pop()
+        }))
+    }
+}
+
+/// Whether it has been revoked, or has expired.
+fn has_key_stopped(error: &ogv_core::Error) -> bool {
+    matches!(error.code, Code::RevokedKey | Code::Forbidden)
 }
 
 fn within(deadline: Option<Instant>) -> Result<()> {

@@ -1,0 +1,15 @@
+# A failed condition leaves no conflict
+
+Area: Whole changes
+
+**Found by** a tester of the clients. A change with `if_unchanged` whose answer was lost was sent again by another process, and stayed as a held change.
+
+**Cause.** A node had voided it, and only its first driver would have withdrawn it.
+
+**Fix.** Whoever sends it again withdraws it.
+
+**Test.** `checks/bugs/tests/whole/failed-condition-leaves-no-conflict.py`.
+
+A node may not sign a `Withdraw`, so a change that is never sent again stays held.
+
+**Cost.** None.

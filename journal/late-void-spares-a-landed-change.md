@@ -1,0 +1,18 @@
+# A late void spares a landed change
+
+Area: Whole changes
+
+**Found by** a tester of clusters. A node sealed a `Void` for a paused client's claim, and crashed. The client published. When the node came back, the change left the
+tree.
+
+**Cause.** A driver published however long it had been silent.
+
+**Fix.** A driver keeps a lease: each renewal must be saved within 2 s of the last being sent. If that has lapsed, it lists the same edits in a new claim, which no
+earlier `Void` can touch.
+
+**Test.** `checks/bugs/tests/whole/late-void-spares-a-landed-change.py`.
+
+**Still open.** The lease does not cover a pause between signing and saving the `Publish`, a second lapse, a change that another process resumes, a node as driver, a
+decision, or a change with a condition. To close those, a node would have to save its suspicion before its `Void`, which is a new kind of operation.
+
+**Cost.** A lapse costs one more attempt, at most once for a change. Not measured.

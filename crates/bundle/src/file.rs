@@ -11,6 +11,8 @@ use tempfile::NamedTempFile;
 
 const MAGIC: &[u8; 8] = b"ogvbundl";
 pub const BUNDLE_FORMAT: u8 = 1;
+/// As many as Linux follows.
+const LINKS: usize = 40;
 const BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -39,7 +41,7 @@ pub struct Writer {
 
 impl Writer {
     pub fn create(path: &Path, genesis: &Signed) -> Result<Self> {
-        let path = std::path::absolute(path)?;
+        let path = follow_links(std::path::absolute(path)?)?;
         if path.metadata().is_ok_and(|found| !found.is_file()) {
             fail!(Invalid, "it is not a regular file; give a file's name");
         }
@@ -72,6 +74,15 @@ impl Writer {
         self.out.write_all(frame.as_flattened())?;
         Ok(self.out.write_all(&record)?)
     }
+}
+
+/// The file that `path` names, which need not exist yet.
+fn follow_links(mut path: PathBuf) -> Result<PathBuf> {
+    for _ in 0..LINKS {
+        let Ok(target) = path.read_link() else { return Ok(path) };
+        path = directory_of(&path).join(target);
+    }
+    fail!(Invalid, "its symbolic links form a loop; give a file's name")
 }
 
 fn directory_of(path: &Path) -> &Path {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 pub use memory::{DiskFaults, MemoryDisk};
-pub use real::{RealDisk, sync_name};
+pub use real::{RealDisk, make_directories, sync_name};
 pub use threads::{background, blocking};
 
 /// Names are relative, with `/` between their parts. Directories are made as needed.

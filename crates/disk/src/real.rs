@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,7 +17,7 @@ pub struct RealDisk {
 
 impl RealDisk {
     pub fn new(root: &Path) -> io::Result<Self> {
-        fs::create_dir_all(root)?;
+        make_directories(root, 0o777)?;
         let root = root.canonicalize()?;
         sync_name(&root)?;
         Ok(Self { root })
@@ -37,6 +37,14 @@ impl RealDisk {
             .map(Path::to_owned)
             .collect()
     }
+}
+
+/// Makes a directory and those above it that are missing, with this `mode`, and makes their names durable.
+pub fn make_directories(path: &Path, mode: u32) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = Vec::from_iter(path.ancestors().take_while(|above| !above.exists()));
+    fs::DirBuilder::new().recursive(true).mode(mode).create(&path)?;
+    missing.into_iter().try_for_each(sync_name)
 }
 
 /// Makes the name of `directory` durable. A parent that may be entered and not read cannot be synced by itself.

@@ -32,6 +32,7 @@ mod vitals;
 mod work;
 
 pub use clock::WallClock;
+pub use cluster::{give_layout, layout_at};
 pub use feed::Tuning as FeedTuning;
 pub use health::Gauges;
 pub use ingest::node_grant;

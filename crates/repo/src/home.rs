@@ -211,7 +211,9 @@ fn sync_directory_of(path: &Path) -> std::io::Result<()> {
 /// A synced file with these bytes that only its owner can read, ready to be moved to `path`.
 fn beside(path: &Path, bytes: &[u8]) -> std::io::Result<NamedTempFile> {
     let directory = directory_of(path)?;
+    let missing = Vec::from_iter(directory.ancestors().take_while(|above| !above.exists()));
     std::fs::create_dir_all(&directory)?;
+    missing.into_iter().try_for_each(sync_directory_of)?;
     let mut file = NamedTempFile::new_in(directory)?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;

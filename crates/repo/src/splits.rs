@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use ogv_core::{Cause, Conflict, Contender, Placement, Result, fail};
+use ogv_core::{Conflict, Contender, Placement, Result, fail};
 use tokio::time::{Instant, sleep};
 
 use crate::Client;
@@ -16,7 +16,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 /// The claimed edits that wait in a conflict of one file, and not with the rest of their change.
 pub fn splitting(conflict: &Conflict) -> impl Iterator<Item = &Contender> {
     let contenders = conflict.contenders.iter().filter(|_| conflict.kind.track().is_some());
-    contenders.filter(|each| each.claimed && !each.in_tree && each.cause != Cause::Overruled)
+    contenders.filter(|each| each.claimed && !each.in_tree)
 }
 
 impl Client {

@@ -49,3 +49,13 @@ pub fn claim(directory: &Path, layout: &Layout, id: NodeId) -> Result<File> {
         }
     }
 }
+
+/// Whether a node has ever run on this directory. It keeps its layout there from its first start.
+pub fn has_served(directory: &Path) -> bool {
+    directory.join(crate::config::LAYOUT).exists()
+}
+
+/// Whether a process is using it now.
+pub fn is_claimed(directory: &Path) -> bool {
+    File::open(directory).is_ok_and(|lock| lock.try_lock_shared().is_err())
+}

@@ -1,8 +1,8 @@
 //! The small files that describe a node or a cluster: versioned, private, and replaced whole.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -83,7 +83,7 @@ pub fn sync_directory(directory: &Path) -> Result<()> {
 }
 
 pub fn make_private_directory(path: &Path) -> Result<()> {
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    let made = ogv_disk::make_directories(path, 0o700);
     made.with_context(|| format!("cannot make the directory {}", path.display()))
 }
 

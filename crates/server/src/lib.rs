@@ -14,7 +14,7 @@ mod server;
 pub mod testing;
 mod v1;
 
-pub use cluster::{ClusterDir, Founding, Host, Origin, Running, check_distinct};
+pub use cluster::{ClusterDir, Founding, Host, Origin, Running, SERVED, check_distinct};
 pub use config::{Config, node_named};
 pub use process::run_until_stopped;
 pub use server::Server;

@@ -33,6 +33,11 @@ pub trait Peers: Send + Sync {
         self.call(to, message)
     }
 
+    /// Whether part of a large message has just passed, on the connection for `bulk` calls or the usual one.
+    fn is_transferring(&self, _with: NodeId, _bulk: bool) -> bool {
+        false
+    }
+
     /// Makes later calls go by a new connection, as the address may lead to another process by now.
     fn reconnect(&self, _to: NodeId) {}
 

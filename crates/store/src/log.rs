@@ -65,9 +65,12 @@ impl Log {
         }))
     }
 
-    /// The streams that have a log on `disk`.
+    /// The streams that have a log on `disk`, or a note that they had one.
     pub fn list(disk: &dyn Disk) -> Result<Vec<StreamId>> {
-        let stream = |name: &String| u64::from_str_radix(name.strip_suffix(".log")?, 16).ok().map(StreamId);
+        let stream = |name: &String| {
+            let hex = name.strip_suffix(".log").or(name.strip_suffix(".saved"))?;
+            u64::from_str_radix(hex, 16).ok().map(StreamId)
+        };
         Ok(disk.list(DIRECTORY)?.iter().filter_map(stream).collect())
     }
 

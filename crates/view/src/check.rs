@@ -46,13 +46,20 @@ impl Checked {
 
 impl View {
     /// Does the part of the check that any view can, for operations that are sent together. It gives what is left for
-    /// the views of their files, each with the place of its operation.
-    pub fn begin_check(&self, operations: &[&Signed]) -> Result<Vec<(usize, Checking)>> {
+    /// the views of their files, each with the place of its operation. Their edits of the names of the `staying` files
+    /// are known to be held, so those keep their paths.
+    pub fn begin_check(
+        &self,
+        operations: &[&Signed],
+        staying: &BTreeSet<FileId>,
+    ) -> Result<Vec<(usize, Checking)>> {
         let (mut all, mut leaving) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         for (place, signed) in operations.iter().enumerate() {
             for (index, edit) in (0..).zip(signed.op.edits()) {
                 let file = edit.file(EditId { op: signed.id, index });
-                leaving.extend(matches!(edit, Edit::Name { change: Some(_), .. }).then_some(file));
+                let leaves = matches!(edit, Edit::Name { change: Some(_), .. })
+                    && edit.terms().manner != Manner::Waits;
+                leaving.extend((leaves && !staying.contains(&file)).then_some(file));
                 all.entry((file, place)).or_default().push((index, edit.without_text()));
             }
         }

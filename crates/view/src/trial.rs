@@ -81,6 +81,11 @@ impl View {
         self.operations.locate(op, snapshot)?.map_or(Ok(None), |_| self.sets.facts(op, snapshot))
     }
 
+    /// Whether a claim may land only while what it has read is unchanged. Every view knows that.
+    pub fn is_conditional(&self, claim: OpId) -> Result<bool> {
+        Ok(self.sets.get(claim)?.is_some_and(|set| set.read.is_some()))
+    }
+
     /// Whether a claim is among the last few thousand that have ended.
     pub fn has_just_ended(&self, claim: OpId) -> bool {
         self.sets.has_just_ended(claim, self.timeline.tick())

@@ -1,4 +1,3 @@
-# Known issue: `accept-loss --yes` gives up packs that a node which has just started has. Wait for the alarm to clear. [lost work]
 """Input: a regional cluster loses region east. The one copy of its newest packs is on a node that is down, so there
 is an alarm. `cluster accept-loss --yes` refuses: "X does not answer, and may have the packs; start it". The admin
 starts X, waits until it is `ready`, and runs the command again.

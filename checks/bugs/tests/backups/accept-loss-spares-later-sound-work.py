@@ -1,4 +1,3 @@
-# Known issue: Accepting one lost pack drops later acknowledged work of sound groups, unlisted. Keep working copies to land it again. [lost work]
 """Input: regional placement. West's copy of east's packs is down for a moment, east lands one file, and east is then destroyed.
 West goes on working: it lands ten new files of its own, each acknowledged by a majority of sound disks. East is replaced,
 there is an alarm, and the admin accepts the loss that `accept-loss` lists: one pack.

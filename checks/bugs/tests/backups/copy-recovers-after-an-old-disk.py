@@ -1,4 +1,3 @@
-# Known issue: After an old disk is put back, a newer working copy retries for ever. Clone again, and copy your edits over. [crash or hang]
 # Input: the one disk of a repository is put back from an older copy, and the steps for that in docs/operating.md are followed. A working copy had landed since that copy was taken.
 # Happens: its `sync` and `land` exit 75, "try again", for ever. The node is `ready`, and `accept-loss` finds nothing, so the final error that tells it to clone again never comes.
 # Right: when every seat is ready and none has the token's packs, the error is final and names the way on, or an admin can accept the loss.

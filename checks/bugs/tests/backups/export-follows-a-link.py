@@ -1,4 +1,3 @@
-# Known issue: `bundle export` to a symbolic link replaces the link, and leaves the real backup old. Name the real file. [lost work]
 # Input: backup.bundle is a symbolic link to a file on another volume. Work lands, and `bundle export backup.bundle` runs.
 # Happens: it exits 0, and has replaced the link by a local file. The backup on the other volume stays old from then on.
 # Right: it writes the file that the link names, or refuses the link.

@@ -1,4 +1,3 @@
-# Known issue: Health checks are good while nodes cannot reach each other and no write is saved. Probe with a write. [broken promise]
 # Input: three nodes with global placement lose their links to each other for 30 s. Clients and the monitor still reach each node.
 # Happens: no write can be saved anywhere, yet every /healthz answers 200, with serving 1, recovering 0, alarms 0 and lag 0. No rule of deploy/alerts.yml can fire.
 # Right: a node whose group has had no majority for that long is not healthy, or raises an alarm.

@@ -1,4 +1,3 @@
-# Known issue: `bundle import` into an upgraded copy stops at a stale edit of the old cluster. Restore the later backup instead. [wrong answer]
 """Input: the steps of docs/operating.md. Restore a backup, run `cluster upgrade` on the copy, and bring it up to date
 with `bundle import` of a later backup. That backup has one stale edit, which the first cluster held.
 Happens: `upgrade` has revoked the first cluster's key, so the import is refused at the Hold, each time it is run. The stale

@@ -1,4 +1,3 @@
-# Known issue: Under a damage alarm, a lone node acknowledges writes that `accept-loss` then gives up. Stop writers at the alarm. [lost work]
 # Input: one byte of an older pack of `ogv serve` is flipped. The node raises its alarm, and `accept-loss` lists the pack as missing. A client lands a change 10 s later.
 # Happens: the change is acknowledged, as is any other for as long as the alarm is up. It rests on the lost pack, so no backup can have it, and `accept-loss --yes` throws it away.
 # Right: "the cluster takes no writes" while saved work is missing (operating.md), so nothing more is lost than was damaged or rested on it then.

@@ -1,4 +1,3 @@
-# Known issue: A restore voids a change that was landing at the backup, even if an import brings the rest. Restore the later backup instead. [wrong answer]
 """Input: a backup is taken while a change to two files is between its claim and its Publish, as on any busy cluster. The change
 lands, and Bob builds another on it. The backup is restored, and a few seconds later brought up to date with `bundle import`.
 Happens: the copy's nodes have voided the pending claim by then. The import succeeds, but the change that had landed is out of the

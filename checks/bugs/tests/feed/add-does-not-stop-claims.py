@@ -1,4 +1,3 @@
-# Known issue: After `cluster add`, wide changes, backups and restarts wait for the new machines. Start them at once. [crash or hang]
 """Input: three nodes run. `cluster add DIR HOSTS` adds three machines, which form a new group. It writes their folders,
 so they cannot be running yet. Meanwhile a client lands a change to two files, an admin takes a backup, and the old
 nodes restart.

@@ -1,4 +1,3 @@
-# Known issue: A group with full disks cannot be retired. Free a little room first. [broken promise]
 """Input: two groups, and the disks of group 0 are full. The admin runs `cluster retire --group 0`, which is "as when its disks are
 full", and which is the advice for OgvDiskFull too. It needs mount namespaces.
 Happens: a seat with a full disk cannot write `ballot`, so it casts no vote, and no layout can be chosen: no retire, add or rebalance.

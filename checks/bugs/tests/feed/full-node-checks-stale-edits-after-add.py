@@ -1,4 +1,3 @@
-# Known issue: After `cluster add`, stale edits displace landed ones at a node with a full disk. Stop that node. [wrong answer]
 # Input: one node of six has a full disk, and the operator adds three machines, as the alert's advice says. Ada lands edits. Ten seconds later Bob posts to the full node edits of the same lines, which he signed before hers. It needs a mount namespace.
 # Happens: that node cannot store the new layout, so its view stops, though it shows `ready`. It checks Bob's edits against that view and hands them to a hub. Bob is told that they landed, and Ada's are pushed out of the tree.
 # Right: Bob's stale edits are held, or refused retryably, and Ada's stay.

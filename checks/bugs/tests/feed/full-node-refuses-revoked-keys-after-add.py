@@ -1,4 +1,3 @@
-# Known issue: After `cluster add`, a revoked key writes at a node with a full disk. Stop that node. [security]
 # Input: one node of six has a full disk, and the operator adds three machines. Eve's key is then revoked. Ten seconds later she posts to the full node. It needs a mount namespace.
 # Happens: that node cannot store the new layout, so its view stops, though it shows `ready`. It admits her change, and a hub of its region that has the revocation saves it.
 # Right: "a region refuses a revoked key once it has the revocation", so the change is not saved.

@@ -1,4 +1,3 @@
-# Known issue: In a `regional` cut with the region's copy down, a restarted node does not serve until the heal. [crash or hang]
 """With regional placement, a node that restarts in a cut-off region never serves while the region's copy is down.
 
 Input: six nodes in two regions. East-1 keeps east's copy of west's group, and serves no files. It freezes, west lands

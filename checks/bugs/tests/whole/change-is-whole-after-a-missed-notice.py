@@ -1,4 +1,3 @@
-# Known issue: After a `regional` cut, changes stay split if nodes are down at the heal. Decide them by hand. [wrong answer, race]
 """Input: regional placement. During a cut, each side lands 120 changes, and each of east's shares one file with one of west's. At the
 heal one node of three is down in each region. They are started five seconds later.
 Happens: a node acts on a lost contest only when its notice comes, and gives up after eight tries in 2 s. Changes whose

@@ -1,4 +1,3 @@
-# Known issue: After a `regional` cut, a change stays split if the other side took its path or deleted its file. Decide it by hand. [wrong answer]
 """Input: regional placement, during a cut. Ada (east) lands a change that creates `new` and edits `a`, and another that
 edits `gone` and `b`. Before that, Bob (west) has created `new` in a change of his own, and deleted `gone`.
 Happens: after the heal, Ada's `new` and her edit of `gone` are out of the tree, and her edits of `a` and `b` stay.

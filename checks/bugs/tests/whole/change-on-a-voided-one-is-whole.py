@@ -1,4 +1,3 @@
-# Known issue: After a `regional` cut, a change that was built on a voided one stays split. Decide it by hand. [wrong answer]
 """Input: regional placement, during a cut. Bob (west) changes `x` and `y`. Ada (east) changes `x` and `a`. Cy (east) then
 changes Ada's line in `a`, and `c`. After the heal Ada's change has lost `x`, and a node voids it.
 Happens: Cy's edit of `a` is held while his edit of `c` stays, and no conflict in the list names him: his line is shown as Ada's.

@@ -1,4 +1,3 @@
-# Known issue: In a `regional` cut, a change whose client died blocks its lines until the heal. [broken promise]
 """Input: regional placement, during a cut. A client in east is killed between its claim and its Publish. Ten seconds later
 Bob, also in east, lands a change to the same two files.
 Happens: a node voids a claim only after hearing from every group, so nothing ends the dead claim. Bob's change, and each later

@@ -1,4 +1,3 @@
-# Known issue: With `--each-file`, a file that is replaced by a directory pushes out a newer edit of it. Land that as one change. [wrong answer]
 # Input: Ada edits the file util. Four seconds later Bob, who has not synced, replaces that file by a directory util/, and lands with --each-file.
 # Happens: his delete is held, but util/main.sh lands and pushes her file out of the tree. Her sync removes it, and her `status` names no conflict.
 # Right: a stale change "pushes nothing out": her file stays, and his new file is held.

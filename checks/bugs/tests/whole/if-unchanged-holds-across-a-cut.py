@@ -1,4 +1,3 @@
-# Known issue: In a `regional` cut, both sides can land with `if_unchanged`. Use `global` placement if you rely on it. [wrong answer]
 """With `regional` placement, a region is cut off. Each side then lands a change with `if_unchanged`, from the same cut.
 
 What happens: both are reported as landed, and after the heal both are in the tree, with no conflict. Nobody tested that tree.

@@ -1,4 +1,3 @@
-# Known issue: `if_unchanged` misses an edit that lands during the change's last round trip. [wrong answer, race]
 """A change that is to land only if what it read is unchanged lands, although that has changed.
 
 Input: one node. Ann lands on the condition that `api` is unchanged, over a link with 150 ms of delay each way. Once her

@@ -1,4 +1,3 @@
-# Known issue: A file that Git replaces by a directory pushes out a newer edit of it. Check `ogv conflicts` after an import. [wrong answer]
 # Input: Ada edits the file util. Four seconds later Git replaces that file by a directory util/, and that is imported.
 # Happens: the delete is held, but util/main.sh lands and pushes her file out of the tree. Her sync removes it, and her `status` names no conflict.
 # Right: an import "displaces nothing": her file stays, and Git's new file is held.

@@ -1,4 +1,3 @@
-# Known issue: Decisions on both sides of a `regional` cut can leave half of a change in the tree. Decide on one side. [wrong answer]
 """Two decisions on one held change, on two sides of a cut, leave half of that change in the tree for good.
 
 Input: two regions with regional placement. Ann's change edits `api` and adds `caller`, and is held. In a cut, east keeps

@@ -1,4 +1,3 @@
-# Known issue: On three nodes, just after a freeze or a heal, stale edits push out work that had landed. Watch with `--mine`. [wrong answer, race]
 """Input: the default cluster of three nodes. North's node is frozen, or with the argument `cut`, cut off. Ada lands edits of 100
 files in east. Five seconds later a program starts to post stale edits of the same lines to north, which then wakes or is healed.
 Happens: the stale check leaves out a group that it has not heard from lately, so for a moment it compares with north's old view.

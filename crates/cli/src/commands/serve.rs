@@ -2,13 +2,11 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use ogv_core::{Placement, fail};
-use ogv_server::{ClusterDir, Config, Host, Server};
+use ogv_server::{ClusterDir, Config, Host, SERVED, Server};
 
 use super::cluster::FirstRun;
 use super::node::{Overrides, announce};
 use crate::context::Context;
-
-const NAME: &str = "main";
 
 /// Run a whole repository in one process
 ///
@@ -31,8 +29,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let cluster = match args.first_run.existing(&args.dir)? {
         Some(cluster) => cluster,
         None => {
-            let free = Host::local(1, &[NAME.into()], None)?.remove(0).address;
-            let host = Host::new(NAME, NAME, args.overrides.listen.as_ref().unwrap_or(&free), None)?;
+            let free = Host::local(1, &[SERVED.into()], None)?.remove(0).address;
+            let host = Host::new(SERVED, SERVED, args.overrides.listen.as_ref().unwrap_or(&free), None)?;
             args.first_run.found(&args.dir, Placement::Global, vec![host], false, cx).await?
         }
     };

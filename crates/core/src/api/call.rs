@@ -124,6 +124,13 @@ pub enum Call {
         filter: Filter,
         limit: u32,
     },
+    /// `Cut`: the packs that stores hold. Any that the reply's token leaves out have been given up. For admins.
+    Stranded,
+    /// `Packs`: the first of these that can be read, in the cut or not, and perhaps more. For admins.
+    StrandedPacks {
+        stream: StreamId,
+        packs: Range<u64>,
+    },
 }
 
 /// Which node answers a call without passing it on.
@@ -179,11 +186,12 @@ impl Call {
             History { target, .. } => (target.aim(), Pace::Sweep),
             Contents { files } => (first(files.first().map(|&file| Shard::of_file(file))), Pace::Sweep),
             Operations { ids } => (first(ids.first().map(|&op| Shard::of_op(op))), Pace::Sweep),
-            Scan { stream, .. } | ScanAll { stream, .. } | Packs { stream, .. } => {
-                (Aim::Stream(*stream), Pace::Sweep)
-            }
+            Scan { stream, .. }
+            | ScanAll { stream, .. }
+            | Packs { stream, .. }
+            | StrandedPacks { stream, .. } => (Aim::Stream(*stream), Pace::Sweep),
             List { .. } | Changed { .. } | Conflicts { .. } | Contested { .. } => (Aim::Any, Pace::Sweep),
-            Grants { .. } | Tags { .. } | Status | SetLayout(_) => (Aim::Any, Pace::Sweep),
+            Grants { .. } | Tags { .. } | Status | SetLayout(_) | Stranded => (Aim::Any, Pace::Sweep),
             Digest | OwnDigest => (Aim::Home, Pace::Survey),
             Wait => (Aim::Any, Pace::Poll),
             Query(query) => query.aim(),

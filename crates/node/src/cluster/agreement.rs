@@ -7,11 +7,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ogv_core::{Code, Layout, NodeId, Result, SignedLayout, codec, fail};
-use ogv_disk::blocking;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use crate::cluster::ballot::{Ballot, Motion, Pledge, Vote, is_quorum};
+use crate::cluster::kept;
 use crate::cluster::membership::Membership;
 use crate::cluster::message::PeerCall;
 
@@ -36,15 +36,20 @@ pub struct Agreement {
 impl Agreement {
     pub fn start(membership: Arc<Membership>, process: u64) -> Arc<Self> {
         // A damaged file is as good as a lost one.
-        let stored = membership.disk.read(FILE).ok().flatten().unwrap_or_default();
-        let checked = stored.split_first_chunk().filter(|(hash, rest)| blake3::hash(rest) == **hash);
-        let pledge =
-            checked.and_then(|(_, rest)| codec::decode::<(u8, Pledge)>(rest).ok()).unwrap_or_default().1;
+        let mut pledge = Pledge::default();
+        for stored in kept::read(&*membership.disk, FILE).unwrap_or_default() {
+            let checked = stored.split_first_chunk().filter(|(hash, rest)| blake3::hash(rest) == **hash);
+            pledge.merge(
+                checked.and_then(|(_, rest)| codec::decode::<(u8, Pledge)>(rest).ok()).unwrap_or_default().1,
+            );
+        }
         let (is_recovered, last_ballot) = Default::default();
         let agreement =
             Arc::new(Self { membership, process, pledge: Mutex::new(pledge), is_recovered, last_ballot });
         let recovering = agreement.clone();
         tokio::spawn(async move {
+            let Membership { disk, .. } = &*recovering.membership;
+            kept::make_room(disk, FILE, codec::size(&*recovering.membership.layout())).await.ok();
             while recovering.recover().await.is_err() {
                 sleep(RETRY).await;
             }
@@ -101,7 +106,8 @@ impl Agreement {
         fail!(
             NoMajority,
             "too few seats agreed to the new layout, though it may still be chosen";
-            "it takes most seats of most replica groups, each upgraded and caught up with its whole group"
+            "it takes most seats of most replica groups, each upgraded and caught up with its whole group; \
+             if a seat is gone for good, give its place away with `ogv cluster replace --force`"
         )
     }
 
@@ -155,8 +161,8 @@ impl Agreement {
         let mut pledge = kept.clone();
         change(&mut pledge);
         if pledge != *kept {
-            let (bytes, disk) = (codec::encode(&(FORMAT, &pledge)), self.membership.disk.clone());
-            blocking(move || disk.replace(FILE, &[blake3::hash(&bytes).as_bytes(), &bytes[..]].concat()))
+            let bytes = codec::encode(&(FORMAT, &pledge));
+            kept::write(&self.membership.disk, FILE, [blake3::hash(&bytes).as_bytes(), &bytes[..]].concat())
                 .await?;
             kept.clone_from(&pledge);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ogv_core::{Group, Layout, NodeId, Result, SignedLayout, fail};
-use ogv_disk::{Disk, blocking};
+use ogv_disk::Disk;
 use ogv_store::Store;
 
 use crate::cluster::message::PeerCall;
@@ -18,13 +18,13 @@ pub struct Membership {
     pub peers: Arc<Peers>,
     pub store: Arc<Store>,
     pub disk: Arc<dyn Disk>,
-    /// Held while the layout is replaced.
-    adopting: tokio::sync::Mutex<()>,
+    /// Held while the layout is replaced. It says whether the disk has refused the present one.
+    is_unsaved: tokio::sync::Mutex<bool>,
 }
 
 impl Membership {
     pub fn new(peers: Arc<Peers>, store: Arc<Store>, disk: Arc<dyn Disk>) -> Self {
-        Self { peers, store, disk, adopting: Default::default() }
+        Self { peers, store, disk, is_unsaved: Default::default() }
     }
 
     pub fn layout(&self) -> Arc<SignedLayout> {
@@ -34,7 +34,7 @@ impl Membership {
     /// Takes a layout that has been chosen, and tells the seats. Stores and feeds carry it to all the others.
     pub async fn spread(&self, layout: SignedLayout) -> Result<()> {
         let is_forced = layout.layout.is_forced_on(self.peers.topology().layout());
-        self.adopt(layout.clone()).await?;
+        self.follow(layout.clone()).await?;
         let (call, topology) = (PeerCall::PutLayout(Box::new(layout)), self.peers.topology());
         let groups = &topology.layout().groups;
         let tell = async |&seat: &NodeId| self.peers.call_within::<()>(PATIENCE, seat, &call).await.is_ok();
@@ -57,6 +57,7 @@ impl Membership {
 
     /// Stores and feeds name their layout's version in every message, and this acts on any difference.
     pub async fn keep_levelling(self: Arc<Self>) {
+        self.peers.topology().make_room(&self.disk).await.ok();
         loop {
             let others = self.peers.other_layouts().await;
             join_all(others.into_iter().map(|(node, version)| self.level_layouts(node, version))).await;
@@ -67,7 +68,7 @@ impl Membership {
     pub async fn level_layouts(&self, other: NodeId, version: u64) -> Option<()> {
         let own = self.layout();
         if version > own.layout.version {
-            self.adopt(self.peers.call_within(PATIENCE, other, &PeerCall::GetLayout).await.ok()?)
+            self.follow(self.peers.call_within(PATIENCE, other, &PeerCall::GetLayout).await.ok()?)
                 .await
                 .ok()?;
         } else if version < own.layout.version {
@@ -79,9 +80,20 @@ impl Membership {
         Some(())
     }
 
-    /// Moves on to `next`, unless this node has it or a later one.
+    /// Moves on to `next`, unless this node has it or a later one, and fails unless that is on its disk.
     pub async fn adopt(&self, next: SignedLayout) -> Result<()> {
-        let _one_at_a_time = self.adopting.lock().await;
+        self.follow(next).await?;
+        let mut is_unsaved = self.is_unsaved.lock().await;
+        if *is_unsaved {
+            self.peers.topology().save(&self.disk).await?;
+            *is_unsaved = false;
+        }
+        Ok(())
+    }
+
+    /// A disk that cannot keep the layout does not hold the node back: it would miss the work of new groups.
+    async fn follow(&self, next: SignedLayout) -> Result<()> {
+        let mut is_unsaved = self.is_unsaved.lock().await;
         let own = self.peers.topology();
         if next == *own.signed || next.layout.version < own.layout().version {
             return Ok(());
@@ -94,8 +106,10 @@ impl Membership {
             );
         }
         Self::check(&next, own.layout())?;
-        let (topology, disk) = (Arc::new(own.followed_by(next)), self.disk.clone());
-        let topology = blocking(move || topology.save(&*disk).map(|()| topology)).await?;
+        let topology = Arc::new(own.followed_by(next));
+        let saved = topology.save(&self.disk).await;
+        *is_unsaved =
+            saved.inspect_err(|error| tracing::warn!("the layout cannot be saved: {error}")).is_err();
         tracing::info!(version = topology.layout().version, "adopted a new layout");
         self.peers.set_topology(topology.clone());
         self.store.set_layout(Arc::new(topology.layout().clone()));

@@ -74,6 +74,12 @@ pub enum PeerCall {
     Ask(Token, Ask),
     /// How busy it has been, if its layout has this version.
     Load(u64),
+    /// Whether this pack, of a stream that the node holds, came by an import.
+    IsImported(Position),
+    /// Someone waits for this claim to end.
+    Awaited(OpId),
+    /// All that the node's store holds or its view has applied.
+    Reached,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -3,8 +3,10 @@
 mod agreement;
 mod ask;
 mod ballot;
+mod kept;
 mod membership;
 mod message;
+mod outside;
 mod pace;
 mod peers;
 mod scatter;
@@ -15,6 +17,7 @@ pub use ask::{Ask, SearchPart};
 pub use ballot::Vote;
 pub use membership::Membership;
 pub use message::{FeedRequest, PeerCall, Question, reply};
+pub use outside::{give_layout, layout_at};
 pub use pace::Pace;
 pub use peers::{Lane, Loopback, Peers, SLOW_HEDGE_DELAY};
 pub use scatter::all_of;

@@ -22,6 +22,8 @@ pub const SLOW_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// A node whose answer takes this much more than a round trip is pinged, and has this long to show life.
 const LATE: Duration = Duration::from_millis(20);
 const PING_WAIT: Duration = Duration::from_millis(50);
+/// A transfer is taken to go on for this long after a piece of it.
+const TRANSFER_GAP: Duration = Duration::from_secs(1);
 /// A link is closed when it has had no call for this long.
 const IDLE_TIME: Duration = Duration::from_secs(60);
 /// The distance to another region is the quickest of so many calls.
@@ -166,6 +168,12 @@ impl Peers {
         link.is_silent() || !unanswered.is_zero() && unanswered >= PING_WAIT + self.distance(node)
     }
 
+    /// Whether part of a large message has just passed between this node and that.
+    pub fn is_transferring(&self, node: NodeId, lane: Lane) -> bool {
+        let rpc = self.links.lock().get(&(node, lane)).and_then(|(link, _)| link.current());
+        rpc.and_then(|rpc| rpc.transferred()).is_some_and(|last| last.elapsed() < TRANSFER_GAP)
+    }
+
     /// Ends when a call to `node` should go elsewhere too: after `delay`, or sooner if the node has stopped.
     pub async fn overdue(&self, node: NodeId, delay: Duration) {
         let stopped = async {
@@ -225,6 +233,10 @@ impl Peers {
 impl ogv_store::Peers for Peers {
     fn reconnect(&self, to: NodeId) {
         self.links.lock().retain(|(id, _), _| *id != to);
+    }
+
+    fn is_transferring(&self, with: NodeId, bulk: bool) -> bool {
+        self.is_transferring(with, if bulk { Lane::Bulk } else { Lane::Usual })
     }
 
     fn layout_differs(&self, node: NodeId, version: u64) {

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use ogv_core::{Group, Layout, NodeId, Result, Shard, ShardSet, SignedLayout, StreamId, codec, fail};
 use ogv_disk::Disk;
 
+use crate::cluster::kept;
+
 const FILE: &str = "layout";
 const FORMAT: u8 = 1;
 
@@ -88,12 +90,10 @@ impl Topology {
             fail!(Invalid, "the layout has no node {}; use the configuration made for this node", me.0);
         }
         // A damaged copy is passed over: gossip brings the newest layout again.
-        let stored = disk
-            .read(FILE)?
-            .and_then(|bytes| codec::decode::<(u8, SignedLayout, Vec<ShardSet>)>(&bytes).ok());
-        let Some((_, stored, former)) =
-            stored.filter(|(format, it, _)| *format == FORMAT && it.signature_holds())
-        else {
+        let decode = |bytes: &Vec<u8>| codec::decode::<(u8, SignedLayout, Vec<ShardSet>)>(bytes).ok();
+        let stored = Vec::from_iter(kept::read(disk, FILE)?.iter().filter_map(decode));
+        let sound = stored.into_iter().filter(|(format, it, _)| *format == FORMAT && it.signature_holds());
+        let Some((_, stored, former)) = sound.max_by_key(|(_, it, _)| it.layout.version) else {
             return Ok(Topology::new(me, given, Vec::new()).kept_on(disk));
         };
         if stored.layout.cluster != given.layout.cluster {
@@ -109,7 +109,7 @@ impl Topology {
 
     /// A later start may be given an older layout. A disk that cannot keep this one does not stop the node.
     fn kept_on(self, disk: &dyn Disk) -> Topology {
-        if let Err(error) = self.save(disk) {
+        if let Err(error) = disk.replace(FILE, &self.encode()) {
             tracing::warn!("the layout cannot be saved: {error}");
         }
         self
@@ -121,8 +121,17 @@ impl Topology {
         Topology::new(self.me, next, if moved { before } else { self.former.clone() })
     }
 
-    pub fn save(&self, disk: &dyn Disk) -> Result<()> {
-        Ok(disk.replace(FILE, &codec::encode(&(FORMAT, &*self.signed, &self.former)))?)
+    fn encode(&self) -> Vec<u8> {
+        codec::encode(&(FORMAT, &*self.signed, &self.former))
+    }
+
+    pub async fn save(&self, disk: &Arc<dyn Disk>) -> Result<()> {
+        kept::write(disk, FILE, self.encode()).await
+    }
+
+    /// Sets room aside for the next layout.
+    pub async fn make_room(&self, disk: &Arc<dyn Disk>) -> Result<()> {
+        kept::make_room(disk, FILE, self.encode().len()).await
     }
 
     pub fn layout(&self) -> &Layout {

@@ -1,10 +1,12 @@
 //! A node's part in claims: it drives those of programs that sign once, and voids those whose driver has gone.
+//! One that was restored or imported may have been published since, so it is voided only when someone waits for it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use ogv_core::api::{Answer, Call, Query, Reply};
-use ogv_core::{Body, Code, OpId, Result, Step, Token, fail};
+use ogv_core::{Body, Code, OpId, Placement, Position, Result, Step, Token, fail};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
@@ -14,8 +16,18 @@ use crate::feed::Wait;
 use crate::ingest::Posted;
 use crate::views::LiveView;
 
-/// For each pending claim, when the view last had word of it, and since when this node has watched it be silent.
-type Watched = BTreeMap<OpId, (u64, Instant)>;
+type Watched = BTreeMap<OpId, Watch>;
+
+/// Of one pending claim.
+#[derive(Clone, Copy)]
+struct Watch {
+    /// When the view last had word of it, and since when this node has watched it be silent.
+    renewed: u64,
+    since: Instant,
+    /// Its pack, and whether that is history. `None` until that has been asked.
+    origin: Option<(Position, bool)>,
+    is_awaited: bool,
+}
 
 impl Duties {
     /// Drives a claim that was saved at `token`, and gives a token that has its end. A claim has one driver, so
@@ -47,10 +59,17 @@ impl Duties {
         })
     }
 
+    pub fn note_awaited(&self, claim: OpId) {
+        self.awaited.lock().insert(claim);
+    }
+
     pub(super) async fn keep_voiding(self: Arc<Self>) {
         let mut watched = Watched::new();
         loop {
             sleep(ROUND).await;
+            for claim in std::mem::take(&mut *self.awaited.lock()) {
+                watched.entry(claim).and_modify(|it| it.is_awaited = true);
+            }
             let voided = match self.views.any() {
                 Ok(live) => self.void_idle(&live, &mut watched).await,
                 Err(error) => Err(error),
@@ -67,35 +86,64 @@ impl Duties {
         let own = &topology.layout().node(self.peers.me).region;
         let turn = topology.layout().regions().iter().position(|region| region == own).unwrap_or(0);
         let (patience, began) = (IDLE + REGION_TURN * turn as u32 + self.scheduler.delay(), Instant::now());
-        let is_idle = |(_, since): &(u64, Instant)| began.saturating_duration_since(*since) >= patience;
+        let is_idle = |it: &Watch, patience| {
+            let is_left_alone = !it.is_awaited && it.origin.is_some_and(|(_, is_history)| is_history);
+            began.saturating_duration_since(it.since) >= patience && !is_left_alone
+        };
         watch(live, watched);
-        if !watched.values().any(is_idle) {
+        let unasked = watched.iter_mut().filter(|(_, it)| is_idle(it, patience) && it.origin.is_none());
+        join_all(Vec::from_iter(unasked.take(VOIDS).map(|(claim, it)| self.ask_origin(live, *claim, it))))
+            .await;
+        if !watched.values().any(|it| is_idle(it, patience) && it.origin.is_some()) {
             return Ok(());
         }
         let latest = self.feeds.latest(Wait::Briefly).await;
-        latest.require_complete()?;
-        let cut = live.reach(&latest.cut).await?;
+        // With regional placement a region that is cut off ends its own claims, once their drivers have had more time.
+        let layout = topology.layout();
+        let is_own = |group: usize| {
+            layout.placement == Placement::Regional
+                && layout.groups.get(group).is_some_and(|it| topology.is_near(it.seats[0]))
+        };
+        let is_cut_off = layout.placement == Placement::Regional
+            && !latest.unheard.is_empty()
+            && !latest.unheard.iter().any(|&group| is_own(group));
+        if is_cut_off {
+            let is_abroad = |it: &&mut Watch| {
+                it.origin.is_some_and(|(pack, _)| !layout.group_of(pack.stream).is_some_and(is_own))
+            };
+            watched.values_mut().filter(is_abroad).for_each(|it| it.since = Instant::now());
+        } else {
+            latest.require_complete()?;
+        }
+        let (cut, patience) =
+            (live.reach(&latest.cut).await?, if is_cut_off { patience + IDLE } else { patience });
         watch(live, watched);
-        let idle = Vec::from_iter(watched.iter().filter(|(_, it)| is_idle(it)).map(|(claim, _)| *claim));
+        let idle = watched.iter().filter(|(_, it)| is_idle(it, patience) && it.origin.is_some());
+        let idle = Vec::from_iter(idle.map(|(claim, _)| *claim));
         let void = async |claim| {
             let (void, _) = self.signer.sign(live, Body::Step { claim, step: Step::Void }, &[]).await?;
             self.signer.vitals.voided_claims.add(1);
             self.signer.save(live, void, (*cut).clone()).await
         };
         // The rest get a look of their own, since this one grows old.
-        let outcomes = futures::future::join_all(idle.into_iter().take(VOIDS).map(void)).await;
+        let outcomes = join_all(idle.into_iter().take(VOIDS).map(void)).await;
         outcomes.into_iter().collect()
+    }
+
+    /// If it fails, it is asked again in the next round.
+    async fn ask_origin(&self, live: &LiveView, claim: OpId, watch: &mut Watch) -> Result<()> {
+        if let Some(found) = live.watch(live.view.locate(claim, &live.view.now()?))? {
+            watch.origin = Some((found.position, self.is_history(found.position).await?));
+        }
+        Ok(())
     }
 }
 
 fn watch(live: &LiveView, watched: &mut Watched) {
     let now = Instant::now();
     let pending = live.view.pending_claims().into_iter().map(|claim| {
-        let renewed = claim.renewed;
-        (
-            claim.id,
-            watched.get(&claim.id).copied().filter(|(seen, _)| *seen == renewed).unwrap_or((renewed, now)),
-        )
+        let new = Watch { renewed: claim.renewed, since: now, origin: None, is_awaited: false };
+        (claim.id, watched.get(&claim.id).copied().filter(|it| it.renewed == new.renewed).unwrap_or(new))
     });
     *watched = pending.collect();
 }

@@ -68,11 +68,11 @@ impl Duties {
                 Subscription { subject: Subject::Scope(RepoPath::default()), shards, cursor: cursor.clone() };
             let Ok(heard) = timeout(LISTEN, self.query.notices(&subscription)).await else { continue };
             let heard = heard?;
-            for Notice { file, path, edit, holder, .. } in
+            for Notice { file, path, .. } in
                 heard.notices.into_iter().filter(|it| matches!(it.fate, Fate::Open(_)))
             {
-                if holder.is_some() && topology.layout().placement == Placement::Regional {
-                    tokio::spawn(self.clone().hold_whole(file, edit.edit));
+                if topology.layout().placement == Placement::Regional {
+                    self.splits.suspect(file);
                 }
                 let rules = reader.rules().await?;
                 passed_over.review(rules.clone()).for_each(|(file, path)| self.note_conflict(file, path));
@@ -123,7 +123,9 @@ impl Duties {
 
     async fn decide(&self, file: FileId, path: &RepoPath) -> Result<bool> {
         let live = self.views.any()?;
-        if live.view.catalog().features().level() < Level::FORMAT_2 {
+        if live.view.catalog().features().level() < Level::FORMAT_2
+            || self.ends_in_history(&live, file).await?
+        {
             return Ok(false);
         }
         let client = self.client(&live, self.signer.grant(&live).await?);

@@ -2,6 +2,7 @@
 //! entries of lists.
 
 mod claims;
+mod history;
 mod lists;
 mod splits;
 mod tuning;
@@ -10,7 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ogv_core::api::{News, Request};
-use ogv_core::{OpId, Result};
+use ogv_core::{OpId, Placement, Result};
 use ogv_repo::Client;
 use ogv_transport::{Embedded, Options};
 use parking_lot::Mutex;
@@ -33,7 +34,10 @@ pub struct Duties {
     clients: Embedded,
     /// The claims that this node is driving.
     driven: Mutex<BTreeSet<OpId>>,
+    /// Those that someone has waited for since the pending claims were last looked at.
+    awaited: Mutex<BTreeSet<OpId>>,
     lists: lists::Lists,
+    splits: splits::Splits,
 }
 
 impl Duties {
@@ -57,10 +61,15 @@ impl Duties {
             clients,
             query,
             lists: Default::default(),
+            splits: Default::default(),
             driven: Mutex::default(),
+            awaited: Mutex::default(),
         });
         tokio::spawn(duties.clone().keep_voiding());
         tokio::spawn(duties.clone().keep_lists());
+        if duties.peers.topology().layout().placement == Placement::Regional {
+            tokio::spawn(duties.clone().keep_changes_whole());
+        }
         Ok(duties)
     }
 

@@ -1,52 +1,158 @@
 //! With `regional` placement, rival claims can be published on both sides of a cut. When they meet, the loser is
-//! voided, so that it is held whole.
+//! voided, so that it is held whole. So is each change that was built on it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ogv_core::api::Target;
-use ogv_core::{Body, EditId, FileId, OpId, Result, Step, Token, Wanted, WantedConflicts};
-use tokio::time::sleep;
+use futures::{StreamExt, TryStreamExt, stream};
+use ogv_core::api::{ConflictFilter, Target};
+use ogv_core::{Body, Conflict, ConflictKind, Contender, Cut, FileId, FileView, OpId, Position, Result};
+use ogv_core::{Shard, Step, Token, Wanted, WantedConflicts};
+use ogv_repo::Client;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use crate::duties::Duties;
-use crate::duties::tuning::{LIST_FAILURES, ROUND};
+use crate::duties::tuning::{CUT_OFF, MENDED_AT_ONCE, ROUND, SWEEP, SWEEPS};
+use crate::views::LiveView;
+
+/// The files in which a change may be split. Each stays until it has been looked at.
+#[derive(Default)]
+pub struct Splits(Mutex<BTreeSet<FileId>>);
+
+impl Splits {
+    pub fn suspect(&self, file: FileId) {
+        self.0.lock().insert(file);
+    }
+}
+
+/// A claim that is published and not voided.
+struct Firm {
+    claim: OpId,
+    /// Where its `Publish` is, and the cut that it was tried on.
+    published_at: Position,
+    tried_on: Arc<Cut>,
+}
+
+impl Firm {
+    /// A decision or an undo may knowingly take a path or delete lines. Only across a cut does neither see the other.
+    fn is_blind_to(&self, other: &Firm) -> bool {
+        !self.tried_on.contains(other.published_at) && !other.tried_on.contains(self.published_at)
+    }
+}
 
 impl Duties {
-    /// For an edit that has just lost its place to another.
-    pub(super) async fn hold_whole(self: Arc<Self>, file: FileId, edit: EditId) {
-        for _ in 0..LIST_FAILURES {
-            let Err(error) = self.void_if_split(file, edit).await else { return };
-            tracing::warn!(op = %edit.op, %error, "cannot tell whether a change is split");
+    /// Notices can be missed, and a lost path gives none. So after a start or a heal, every conflict is looked at.
+    pub(super) async fn keep_changes_whole(self: Arc<Self>) {
+        let (mut sweeps, mut swept_at) = (SWEEPS, Instant::now());
+        loop {
             sleep(ROUND).await;
+            if !self.feeds.has_heard_all_within(CUT_OFF) {
+                sweeps = SWEEPS;
+            } else if sweeps > 0 && swept_at.elapsed() >= SWEEP {
+                sweeps -= usize::from(self.sweep().await.is_ok());
+                swept_at = Instant::now();
+            }
+            let files = std::mem::take(&mut *self.splits.0.lock());
+            let mend = async |file| {
+                if let Err(error) = self.void_split(file).await {
+                    tracing::debug!(%error, "cannot tell yet whether a change is split");
+                    self.splits.0.lock().extend(error.retryable().then_some(file));
+                }
+            };
+            stream::iter(Vec::from_iter(files.into_iter().map(mend)))
+                .buffer_unordered(MENDED_AT_ONCE)
+                .count()
+                .await;
         }
     }
 
-    async fn void_if_split(&self, file: FileId, edit: EditId) -> Result<()> {
+    async fn sweep(&self) -> Result<()> {
         let live = self.views.any()?;
-        let cluster = self.peers.topology().layout().cluster;
-        let token = Token { cluster, packs: (*live.reach(&Default::default()).await?).clone() };
-        let Some(facts) = self.query.set(edit.op, &token).await? else { return Ok(()) };
-        let mut firm = Vec::new();
-        for claim in facts.claims.into_iter().chain([edit.op]) {
-            let steps = self.query.set(claim, &token).await?.map(|it| it.steps).unwrap_or_default();
-            let is_firm = !steps.is_empty() && steps.iter().all(|(step, _)| *step == Step::Publish);
-            firm.extend((is_firm && !firm.contains(&claim)).then_some(claim));
+        live.reach(&self.feeds.known()).await?;
+        let (client, shards) = (self.client(&live, OpId::default()), live.shards);
+        drop(live);
+        let mut conflicts =
+            client.open_conflicts(ConflictFilter { skips_closed: true, ..ConflictFilter::default() });
+        while let Some(conflict) = conflicts.try_next().await? {
+            let files = conflict.files.iter().map(|view| view.file);
+            self.splits.0.lock().extend(files.filter(|&file| shards.contains(Shard::of_file(file))));
         }
-        if firm.is_empty() {
+        Ok(())
+    }
+
+    async fn void_split(&self, file: FileId) -> Result<()> {
+        let live = self.views.any()?;
+        let token = Token::clone(&live.view.now()?.token);
+        let client = self.client(&live, OpId::default()).at(token.clone());
+        let wanted = Wanted { lines: Some(0..0), conflicts: WantedConflicts::Outline, ..Wanted::default() };
+        let (view, mut split) = (client.read(Target::File(file), wanted).await?, BTreeSet::new());
+        for conflict in &view.conflicts {
+            split.extend(self.split_by(&live, &client, &view, conflict).await?);
+        }
+        if split.is_empty() || self.ends_in_history(&live, file).await? {
             return Ok(());
         }
-        let conflicts = WantedConflicts::HoldingOutline(vec![edit.op]);
-        let wanted = Wanted { lines: Some(0..0), conflicts, ..Wanted::default() };
-        let view =
-            self.client(&live, OpId::default()).at(token.clone()).read(Target::File(file), wanted).await?;
-        if !view.conflicts.iter().flat_map(ogv_repo::splitting).any(|it| view.source(it.source).edit == edit)
-        {
-            return Ok(());
-        }
-        for claim in firm {
+        for claim in split {
             let (void, _) = self.signer.sign(&live, Body::Step { claim, step: Step::Void }, &[]).await?;
             self.signer.vitals.voided_claims.add(1);
             self.signer.save(&live, void, token.packs.clone()).await?;
         }
         Ok(())
     }
+
+    /// The published claims of which `conflict` keeps a part out of the tree.
+    async fn split_by(
+        &self,
+        live: &LiveView,
+        client: &Client,
+        view: &FileView,
+        conflict: &Conflict,
+    ) -> Result<Vec<OpId>> {
+        let ops_of = |contenders: &mut dyn Iterator<Item = &Contender>| {
+            BTreeSet::from_iter(
+                contenders.filter(|each| each.claimed).map(|each| view.source(each.source).edit.op),
+            )
+        };
+        let of_side = |in_tree| conflict.contenders.iter().filter(move |each| each.in_tree == in_tree);
+        let (losers, winners) = match conflict.kind {
+            ConflictKind::PathTaken | ConflictKind::DeletedAndEdited => {
+                (ops_of(&mut of_side(false)), Some(ops_of(&mut of_side(true))))
+            }
+            ConflictKind::HeldChange => {
+                (ops_of(&mut of_side(false).filter(|each| !each.builds_on.is_empty())), None)
+            }
+            _ => (ops_of(&mut ogv_repo::splitting(conflict)), None),
+        };
+        let mut losers = firm_claims(live, client, losers).await?;
+        if let Some(winners) = winners.filter(|_| !losers.is_empty()) {
+            let winners = firm_claims(live, client, winners).await?;
+            losers.retain(|loser| {
+                winners.iter().any(|winner| winner.claim != loser.claim && loser.is_blind_to(winner))
+            });
+        }
+        Ok(losers.into_iter().map(|firm| firm.claim).collect())
+    }
+}
+
+/// The firm claims that have edits of `ops`.
+async fn firm_claims(live: &LiveView, client: &Client, ops: BTreeSet<OpId>) -> Result<Vec<Firm>> {
+    let (mut claims, mut firm) = (ops.clone(), Vec::new());
+    for op in ops {
+        claims.extend(client.set(op).await?.into_iter().flat_map(|facts| facts.claims));
+    }
+    for claim in claims {
+        let steps = client.set(claim).await?.map(|facts| facts.steps).unwrap_or_default();
+        if let Some(&(_, publish)) =
+            steps.first().filter(|_| steps.iter().all(|(step, _)| *step == Step::Publish))
+        {
+            for (publish, receipt) in client.operations(&[publish]).await? {
+                // An imported one names packs of another cluster.
+                let packs = publish.op.rests_on.meet(&live.view.cut());
+                let tried_on = live.snapshot(&Token { packs, ..client.token() }, true).await?.cut;
+                firm.push(Firm { claim, published_at: receipt.position, tried_on });
+            }
+        }
+    }
+    Ok(firm)
 }

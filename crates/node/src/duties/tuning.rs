@@ -16,3 +16,10 @@ pub const VOIDS: usize = 64;
 pub const LISTEN: Duration = Duration::from_secs(2);
 /// After so many failures, a list's conflicts stay open until another opens.
 pub const LIST_FAILURES: usize = 8;
+/// A node that has had no word of some group for this long may have been on one side of a cut.
+pub const CUT_OFF: Duration = Duration::from_secs(3);
+/// After that it looks at every conflict so many times, this far apart, as other views may still be catching up.
+pub const SWEEPS: usize = 3;
+pub const SWEEP: Duration = Duration::from_secs(2);
+/// Files that are looked at together for split changes.
+pub const MENDED_AT_ONCE: usize = 8;

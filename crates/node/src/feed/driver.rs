@@ -172,7 +172,7 @@ impl Driver {
         }
         let mut complete = None::<Latest>;
         let answer = |look: Look| {
-            let shared = complete.clone().filter(|_| machine.as_of(false) >= Some(look.before));
+            let shared = complete.clone().filter(|_| machine.as_of() >= Some(look.before));
             let latest = shared.unwrap_or_else(|| machine.latest(look.before));
             if latest.is_complete && complete.is_none() {
                 complete = Some(latest.clone());
@@ -183,7 +183,7 @@ impl Driver {
     }
 
     fn keep_news(&self, machine: &Machine, now: Instant) {
-        let Some(as_of) = machine.as_of(true) else { return };
+        let Some(as_of) = machine.as_of() else { return };
         let mut news = self.feeds.news.lock();
         if news.back().is_none_or(|(last, _)| *last + REVIEW / 2 <= as_of) {
             news.retain(|(at, _)| now < *at + FRESH);
@@ -220,6 +220,11 @@ impl Driver {
                 }
             }
             Output::HurryStore => self.feeds.hurry_store(),
+            // What a link has seen only grows, so it starts again without the packs that are given up.
+            Output::Seal(link, entrants) if self.feeds.losses.void_in(&entrants[0].1.seen).is_some() => {
+                self.wires.remove(&link);
+                self.inputs.push(Input::Closed(link));
+            }
             Output::Seal(link, entrants) => _ = self.handed.send((link, entrants)),
             Output::Written(number, outcome) => _ = self.writes.remove(&number).map(|it| it.send(outcome)),
             Output::Suspects(nodes) => peers.set_suspects(nodes),

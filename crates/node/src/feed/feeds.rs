@@ -21,7 +21,7 @@ use crate::feed::message::Entrant;
 use crate::feed::routes::Routes;
 use crate::feed::shelf::Shelf;
 use crate::feed::supply::Backlog;
-use crate::feed::tuning::{BACKLOG_SHARE, FRESH, MOST_BACKLOG_BYTES, REVIEW};
+use crate::feed::tuning::{BACKLOG_SHARE, MOST_BACKLOG_BYTES, REVIEW};
 use crate::feed::v1::Released;
 use crate::tuning::Tuning;
 use crate::views::Views;
@@ -40,6 +40,8 @@ pub struct Feeds {
     requests: mpsc::UnboundedSender<Request>,
     /// Recent times, oldest first, each with a cut of all that the groups in reach had acknowledged by then.
     pub(super) news: Mutex<VecDeque<(Instant, Arc<Cut>)>>,
+    /// Held while seats are asked for news that the feed has not brought.
+    pub(super) asking_seats: tokio::sync::Mutex<()>,
     pub(super) store_hurried: Notify,
     pub(super) backlog: Backlog,
     pub(super) released: Released,
@@ -86,6 +88,7 @@ impl Feeds {
             machine,
             requests,
             news,
+            asking_seats: Default::default(),
             store_hurried,
             backlog: Backlog::new(),
             budget,
@@ -139,6 +142,7 @@ impl Feeds {
 
     /// All that had been acknowledged when it was called, in each group that is heard from in time.
     pub async fn latest(&self, wait: Wait) -> Latest {
+        self.note_losses_of_store();
         if let Err(error) = self.losses.check_none_missing() {
             return Latest::failed(error);
         }
@@ -146,27 +150,18 @@ impl Feeds {
         self.look(Instant::now() + Duration::from_nanos(1), wait).await
     }
 
-    /// All that each group in reach had acknowledged 750 ms ago. It is nearly always at hand, and applied already.
-    pub async fn news(&self) -> Arc<Cut> {
-        // No view could reach it, and no write is taken anyway.
-        if self.losses.check_none_missing().is_err() {
-            return Arc::default();
-        }
-        let now = Instant::now();
-        let at_hand = self.news.lock().iter().find(|(at, _)| now < *at + FRESH).map(|(_, cut)| cut.clone());
-        match at_hand {
-            Some(cut) => cut,
-            None => self.look(now.checked_sub(FRESH).unwrap_or(now), Wait::InReach).await.cut.into(),
-        }
-    }
-
-    async fn look(&self, before: Instant, wait: Wait) -> Latest {
+    pub(super) async fn look(&self, before: Instant, wait: Wait) -> Latest {
         let (answer, answered) = oneshot::channel();
         self.ask(Request::Look(Look { before, began: Instant::now(), wait, answer }));
         match answered.await {
             Ok(latest) => Latest { cut: self.losses.without_void(latest.cut), ..latest },
             Err(_shutting_down) => std::future::pending().await,
         }
+    }
+
+    /// Whether it has had word of every group so lately.
+    pub fn has_heard_all_within(&self, time: Duration) -> bool {
+        self.machine.lock().as_of().is_some_and(|as_of| as_of.elapsed() < time)
     }
 
     /// Whether there is another node to hand operations to.

@@ -1,9 +1,10 @@
-//! Saved packs that are gone, as after two lost disks in one group, or a restore from snapshots of different moments.
+//! Saved packs that are gone, as after two lost disks in one group, damage to every copy, or a restore from snapshots
+//! of different moments.
 //!
-//! A view may have such packs already, or wait for them. Either way it raises an alarm and the cluster stops writing,
-//! since whatever it wrote could rest on them. When an admin accepts the loss, those packs are void, and so is each
-//! pack that rests on one, with the rest of its stream. A pack lists all that it rests on, so every view finds the
-//! same ones by itself.
+//! A store may know of such packs, or a view may have them already or wait for them. Either way there is an alarm and
+//! the cluster stops writing, since whatever it wrote could rest on them. When an admin accepts the loss, those packs
+//! are void, and so is each pack that rests on one, with the rest of its stream. A pack lists all that it rests on, so
+//! every view finds the same ones by itself.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ogv_core::api::Health;
-use ogv_core::{Cut, Position, Result, StreamId, fail};
+use ogv_core::{Cut, Error, Group, Position, Result, StreamId, error, fail};
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
@@ -70,10 +71,9 @@ impl Losses {
     }
 
     pub fn note_missing(&self, firsts: &[Position]) {
-        self.0
-            .write()
-            .missing
-            .extend(firsts.iter().map(|first| (first.stream, (first.number, Instant::now()))));
+        for first in firsts {
+            self.0.write().missing.insert(first.stream, (first.number, Instant::now()));
+        }
     }
 
     pub fn missing(&self) -> Vec<Position> {
@@ -99,20 +99,22 @@ impl Losses {
 
     /// Refuses for good a cut with work that an admin has given up.
     pub fn check_token(&self, packs: &Cut) -> Result<()> {
-        match self.void_in(packs) {
-            Some(Position { stream, number }) => fail!(
-                ForeignToken,
-                "the token names work that the cluster has lost, from pack {number} of stream {stream:?}";
-                "leave the token out, and land that work again"
-            ),
-            None => Ok(()),
-        }
+        self.void_in(packs).map_or(Ok(()), |first| Err(lost_work(first)))
     }
+}
+
+fn lost_work(Position { stream, number }: Position) -> Error {
+    error!(
+        ForeignToken,
+        "the token names work that the cluster has lost, from pack {number} of stream {stream:?}";
+        "leave the token out, or clone a working copy anew, and land that work again"
+    )
 }
 
 impl Feeds {
     /// The alarms about losses, and the first pack of each that an admin has yet to accept.
     pub fn losses_found(&self) -> (Vec<String>, Vec<Position>) {
+        self.note_losses_of_store();
         let missing = self.losses.missing();
         let alarm = |Position { stream, number }: &Position| {
             format!(
@@ -125,7 +127,39 @@ impl Feeds {
             alarms
                 .push("this node's newest packs rest on lost work, so it takes no writes; restart it".into());
         }
-        (alarms, [missing, self.store.lost()].concat())
+        (alarms, missing)
+    }
+
+    /// Stops writes and complete answers here, for as long as this node's store knows of a loss.
+    pub(super) fn note_losses_of_store(&self) -> Vec<Position> {
+        let lost = self.store.lost();
+        self.losses.note_missing(&lost);
+        lost
+    }
+
+    /// Refuses for good a token with packs that every holder lacks, as after all their disks have been put back.
+    pub async fn check_token_is_held(&self, packs: &Cut) -> Result<()> {
+        let topology = self.peers.topology();
+        let is_in_reach = |pack: &Position| {
+            let holders = topology.holding_stream(pack.stream);
+            holders.is_ok_and(|holders| !holders.iter().any(|&holder| self.peers.has_stopped(holder)))
+        };
+        let unknown = packs.beyond(&self.known()).iter().filter(is_in_reach).collect();
+        match self.absent_of(&unknown, |group| group.holders().count()).await.first() {
+            Some(first) => Err(lost_work(*first)),
+            None => Ok(()),
+        }
+    }
+
+    /// The saved packs that the seats of a group hold, void or not.
+    pub async fn held_by(&self, group: &Group) -> Result<Cut> {
+        let ask = |&seat| self.peers.call_within::<Frontier>(OVERDUE, seat, &PeerCall::Frontier);
+        let answers = join_all(group.seats.iter().map(ask)).await.into_iter().flatten();
+        let ready = Vec::from_iter(answers.filter(|answer| answer.health == Health::Ready));
+        if ready.len() < group.majority() {
+            fail!(Unavailable, "too few seats of a replica group are ready"; "start them");
+        }
+        Ok(ready.iter().flat_map(|answer| answer.saved.iter()).collect())
     }
 
     /// Looks for packs that views have or need, and that have not turned up from one look to the next.
@@ -140,22 +174,23 @@ impl Feeds {
                 now.join(&view.awaited(&self.losses));
             }
             let still = now.iter().filter(|pack| doubted.get(pack.stream) == pack.number).collect();
-            let (before, found) = (absent, self.absent_of(&still).await);
-            let missing = Vec::from_iter(found.iter().copied().filter(|pack| before.contains(pack)));
+            let (before, found) = (absent, self.absent_of(&still, |group| group.seats.len()).await);
+            let mut missing = Vec::from_iter(found.iter().copied().filter(|pack| before.contains(pack)));
             (doubted, absent) = (now, found);
+            self.losses.note_missing(&missing);
+            missing.extend(self.note_losses_of_store());
             if !missing.is_empty() {
-                self.losses.note_missing(&missing);
                 let (topology, call) = (self.peers.topology(), PeerCall::Lost(missing));
-                let seats = topology.layout().groups.iter().flat_map(|group| &group.seats);
-                join_all(seats.map(|&seat| self.peers.call_within::<()>(BRIEFLY, seat, &call))).await;
+                let nodes = topology.layout().members();
+                join_all(nodes.map(|node| self.peers.call_within::<()>(BRIEFLY, node, &call))).await;
             }
         }
     }
 
-    /// In each stream, the first pack of `cut` that no holder has, if all the seats of its group are ready and say so.
-    async fn absent_of(&self, cut: &Cut) -> Vec<Position> {
+    /// In each stream, the first pack of `cut` that no holder has, if the first `needed` of them are ready and say so.
+    async fn absent_of(&self, cut: &Cut, needed: fn(&Group) -> usize) -> Vec<Position> {
         let topology = self.peers.topology();
-        let in_group = async |(index, group): (usize, &ogv_core::Group)| {
+        let in_group = async |(index, group): (usize, &Group)| {
             let doubted =
                 Vec::from_iter(cut.iter().filter(|it| topology.layout().group_of(it.stream) == Some(index)));
             let holders = group.holders().filter(|_| !doubted.is_empty());
@@ -165,7 +200,7 @@ impl Feeds {
             let is_ready =
                 |answer: &Result<Frontier>| answer.as_ref().is_ok_and(|it| it.health == Health::Ready);
             let held: Cut = answers.iter().flatten().flat_map(|answer| answer.saved.iter()).collect();
-            let is_sure = answers.iter().take(group.seats.len()).all(is_ready);
+            let is_sure = answers.iter().take(needed(group)).all(is_ready);
             let absent = doubted.into_iter().filter(|pack| is_sure && !held.contains(*pack));
             Vec::from_iter(absent.map(|pack| Position { number: held.get(pack.stream) + 1, ..pack }))
         };

@@ -93,6 +93,9 @@ pub struct Entrant {
     pub seen: Arc<Cut>,
     /// The parents that must turn out to be earlier in the stream.
     pub earlier: Vec<OpId>,
+    /// It is history that an admin imports. Such a one is never handed to another node.
+    #[serde(skip)]
+    pub is_imported: bool,
 }
 
 impl Message {

@@ -11,6 +11,7 @@ mod intake;
 mod losses;
 mod machine;
 mod message;
+mod news;
 mod parcel;
 mod places;
 mod routes;

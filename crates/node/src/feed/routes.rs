@@ -37,6 +37,8 @@ pub struct GroupRoute {
     pub near_holders: Vec<NodeId>,
     /// Hubs, or where they are few, leaves, that fetch from another region when the holders here fail.
     pub stand_ins: Vec<NodeId>,
+    /// With regional placement, every other node that may have stood in, before this one or after it.
+    pub keepers: Vec<NodeId>,
     pub far_holders: Vec<NodeId>,
 }
 
@@ -66,7 +68,9 @@ impl Routes {
                 .into_iter()
                 .chain(leaves.iter().copied())
                 .filter(|id| !near.contains(id));
-            let stand_ins: Vec<_> = others.take_while(|&id| id != me).take(STAND_INS + 1).collect();
+            let mut keepers: Vec<_> = others.take(STAND_INS + 1).collect();
+            let stand_ins: Vec<_> = keepers.iter().copied().take_while(|&id| id != me).collect();
+            keepers.retain(|&id| id != me);
             let mut near_holders = rotated(&near, rank);
             near_holders.retain(|&id| id != me);
             let hubs = if own_hub.is_some() || is_held { Vec::new() } else { feeders.clone() };
@@ -79,6 +83,7 @@ impl Routes {
                 hubs,
                 near_holders,
                 stand_ins,
+                keepers,
                 far_holders: by_distance(&rotated(&far, rank)),
             }
         };

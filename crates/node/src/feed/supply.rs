@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use futures::stream::{self, StreamExt};
 use ogv_core::api::Health;
 use ogv_core::{Pack, Position, Result, ShardSet, StreamId, fail};
 use ogv_disk::{background, blocking};
@@ -24,6 +25,8 @@ use crate::work::INLINE_BYTES;
 
 /// How many streams are read and cut at once, which bounds their memory however many views catch up.
 const CUTTERS: usize = 8;
+/// No further stream is added to an answer of this size. With the largest pack, it still fits a frame.
+const ANSWER_BYTES: usize = 4 * FETCH_BYTES;
 /// Two views share the work if they have asked for packs of one stream that are this close, within this time.
 const CLOSE_PACKS: u64 = 1024;
 const MEMORY: Duration = Duration::from_secs(5);
@@ -68,12 +71,7 @@ impl Feeds {
     /// The next parcels of each stream that `request` lacks, from this node's store or else from its cache.
     pub async fn supply(&self, request: &FeedRequest) -> Result<Vec<Parcel>> {
         let parcels = if self.holds(request.group) {
-            let ahead = self.on_offer(request)?;
-            let streams = Vec::from_iter(ahead.iter().map(|&last| {
-                let first = Position { number: request.after.get(last.stream) + 1, ..last };
-                self.supply_stream(first, last.number, FETCH_BYTES / ahead.len(), request.shards)
-            }));
-            try_join_all(streams).await?.into_iter().flatten().collect()
+            self.supply_stored(request).await?
         } else {
             let machine = self.machine.lock();
             let lacking = machine.known().beyond(&request.after);
@@ -86,6 +84,27 @@ impl Feeds {
             firsts.flat_map(from).collect()
         };
         Ok(parcels)
+    }
+
+    /// Each stream gives at least one pack, so it stops at a size. The asker's full streams make way for the rest.
+    async fn supply_stored(&self, request: &FeedRequest) -> Result<Vec<Parcel>> {
+        let ahead = self.on_offer(request)?;
+        let streams = Vec::from_iter(ahead.iter().map(|&last| {
+            let first = Position { number: request.after.get(last.stream) + 1, ..last };
+            self.supply_stream(first, last.number, FETCH_BYTES / ahead.len(), request.shards)
+        }));
+        let (mut streams, mut parcels, mut failure) =
+            (stream::iter(streams).buffered(CUTTERS), Vec::new(), None);
+        while parcels.iter().map(Parcel::weight).sum::<usize>() < ANSWER_BYTES
+            && let Some(supplied) = streams.next().await
+        {
+            // A damaged stream holds up no other.
+            match supplied {
+                Ok(more) => parcels.extend(more),
+                Err(error) => failure = Some(error),
+            }
+        }
+        failure.filter(|_| parcels.is_empty()).map_or(Ok(parcels), Err)
     }
 
     pub(super) fn holds(&self, group: usize) -> bool {

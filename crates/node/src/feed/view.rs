@@ -1,5 +1,7 @@
 //! One view's end of the feed: it takes what is delivered, fetches what it has missed, and applies both in order.
 
+use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -137,18 +139,34 @@ impl Feeds {
     /// The view answers once it has what every group had a moment ago, or as much of that as some holder has.
     /// If packs are missing, it answers once it has all that does not rest on them.
     async fn catch_up(self: Arc<Self>, feed: Arc<ViewFeed>) -> Result<()> {
-        let (opened_at, live) = (feed.live.view.cut(), &feed.live);
+        let (opened_at, started, live) = (feed.live.view.cut(), Instant::now(), &feed.live);
         loop {
             let (before, began) = (live.view.cut(), Instant::now());
             if self.store.health() != Health::Starting {
                 let is_complete = self.latest(Wait::Briefly).await.is_complete;
-                let known = self.known();
+                let mut known = self.known();
                 // A view that is ahead of every store has packs that are lost.
-                let is_known = if is_complete {
+                let mut is_known = if is_complete {
                     known.covers(&opened_at)
                 } else {
                     self.machine.lock().has_heard_every_group()
                 };
+                // A region that is cut off goes on from what its other views have.
+                let is_regional = self.machine.lock().routes().is_regional;
+                if !is_known
+                    && !is_complete
+                    && is_regional
+                    && started.elapsed() > 2 * OVERDUE
+                    && let Ok(reached) = self.ask_seats().await
+                {
+                    known.join(&self.losses.without_void(reached));
+                    feed.take(
+                        Batch { skipped: known.iter().collect(), ..Batch::default() },
+                        false,
+                        &self.losses,
+                    );
+                    is_known = true;
+                }
                 let is_level = is_known && live.reach(&known).await.is_ok();
                 let is_stuck = began.elapsed() >= OVERDUE
                     && before == live.view.cut()
@@ -164,6 +182,10 @@ impl Feeds {
 
     async fn fetch(&self, request: &FeedRequest, lacking: &Cut, is_much: bool) -> Result<Vec<Parcel>> {
         let mut route = self.machine.lock().suppliers(request.group);
+        // A second copy from another region would share the link with the store's, and neither might finish.
+        if is_much && self.store.is_copying(request.group as u16) {
+            route.retain(|&node| self.peers.topology().is_near(node));
+        }
         route.sort_by_cached_key(|&node| self.peers.has_stopped(node));
         let (lane, delay) = if is_much { (Lane::Bulk, SLOW_HEDGE_DELAY) } else { (Lane::Usual, HEDGE_DELAY) };
         let is_backup = self.machine.lock().routes().groups.get(request.group).is_some_and(|it| it.is_backup);
@@ -189,11 +211,32 @@ impl Feeds {
             }
             Ok(parcels)
         };
-        let attempts = hedged_by(route, |node| (from(node), self.peers.overdue(node, delay)));
-        match timeout(FETCH_PATIENCE, attempts).await {
-            Ok(outcome) => outcome,
-            Err(_) => fail!(Unavailable, "no holder answered"),
+        let asked = Mutex::new(BTreeSet::new());
+        let attempt = async |node| {
+            asked.lock().insert(node);
+            from(node).await.inspect_err(|_| _ = asked.lock().remove(&node))
+        };
+        let is_arriving = |node| is_much && self.peers.is_transferring(node, lane);
+        let overdue = async |node| {
+            self.peers.overdue(node, delay).await;
+            while is_arriving(node) {
+                sleep(HEDGE_DELAY).await;
+            }
+        };
+        let mut attempts = pin!(hedged_by(route, |node| (attempt(node), overdue(node))));
+        let (mut moved, mut showed_life) = (Instant::now(), Instant::now());
+        // Those that have refused may have the packs by now, so nodes that have stopped are not waited for.
+        while moved.elapsed() < FETCH_PATIENCE && showed_life.elapsed() < OVERDUE {
+            if let Ok(outcome) = timeout(HEDGE_DELAY, &mut attempts).await {
+                return outcome;
+            }
+            if asked.lock().iter().any(|&node| is_arriving(node)) {
+                (moved, showed_life) = (Instant::now(), Instant::now());
+            } else if asked.lock().iter().any(|&node| !self.peers.has_stopped(node)) {
+                showed_life = Instant::now();
+            }
         }
+        fail!(Unavailable, "no holder answered")
     }
 }
 
@@ -215,6 +258,9 @@ impl Following {
                     &feeds.losses,
                 );
                 (named, named_at) = (feeds.known(), Instant::now());
+                // And a region that is cut off may have packs that no source names any more.
+                named.join(&feed.awaited(&feeds.losses));
+                feeds.news.lock().back().inspect(|(_, cut)| named.join(cut));
             }
             tokio::select! {
                 biased;

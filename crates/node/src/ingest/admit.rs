@@ -172,7 +172,7 @@ impl Admission {
             batch.ops.values().filter(|it| it.op.claim().is_some_and(|claim| claim.driver == Driver::Node))
         {
             let is_new = async {
-                batch.live.reach(&*self.feeds.news().await).await?;
+                batch.live.reach(&*self.feeds.news().await?).await?;
                 self.query.set(claim.id, &batch.live.view.now()?.token).await.map(|found| found.is_none())
             };
             posted.push(Posted { claim: claim.clone(), is_new: Box::pin(is_new).await? });
@@ -252,6 +252,10 @@ impl Admission {
                 && let Err(error) = Box::pin(self.rights.of_body(&candidate.signed, context)).await
             {
                 *finding = Err(error);
+            } else if let Body::Step { claim, step: Step::Publish } = candidate.signed.op.body
+                && !context.is_import
+            {
+                *finding = Box::pin(self.checker.check_condition(claim, context)).await;
             }
         }
         findings
@@ -306,6 +310,7 @@ impl Admission {
             needs,
             seen,
             earlier,
+            is_imported: batch.if_stale == IfStale::Ignore,
         };
         let position = self.packer.enter(entrant).await?;
         if is_part {

@@ -1,5 +1,7 @@
 //! Group commit: checks the signatures of whatever has queued up, and seals it as the stream's next pack.
 //! A node that cannot seal hands its operations to a hub, whose packer takes them beside its own.
+//!
+//! Imported operations get packs of their own, each after an empty one. No other pack is empty, so that marks them for good.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -97,8 +99,11 @@ impl Packer {
         if parents.is_empty() {
             return Vec::new();
         }
+        let may_seal = self.check_takes_writes().and_then(|()| self.store.may_seal()).is_ok();
         let known = self.known.lock();
-        parents.extract_if(.., |parent| known.ops.contains_key(parent)).collect()
+        // A hub that this node hands over to has not sealed what this one did.
+        let is_known = |parent: &mut OpId| known.ops.get(parent).is_some_and(|at| at.is_none() || may_seal);
+        parents.extract_if(.., is_known).collect()
     }
 
     /// Resolves when `parent` is next queued here.
@@ -200,10 +205,13 @@ impl Packer {
         if let Some(bytes) = large {
             pause_until(self.throttle.book(bytes, !entrant.is_chunk, self.farthest_seat())).await;
         }
-        if self.check_takes_writes().and_then(|()| self.store.may_seal()).is_err() && self.feeds.has_writers()
-        {
-            let _leaving = Leaving(self, entrant.op);
-            return self.announce(entrant, |entrant| self.feeds.hand_over(entrant)).await;
+        match self.check_takes_writes().and_then(|()| self.store.may_seal()) {
+            Err(error) if entrant.is_imported => return Err(error),
+            Err(_) if self.feeds.has_writers() => {
+                let _leaving = Leaving(self, entrant.op);
+                return self.announce(entrant, |entrant| self.feeds.hand_over(entrant)).await;
+            }
+            _ => {}
         }
         let (outcome, sealed) = oneshot::channel();
         let turn = self.queue.reserve().await.map_err(|_| stopped())?;
@@ -246,6 +254,7 @@ impl Packer {
             }
             let writable =
                 self.store.writable().await.and(self.check_takes_writes()).and(self.check_sound(&base.cut));
+            let is_imported = waiting[0].0.is_imported;
             last = Instant::now();
             waiting.extend(std::iter::from_fn(|| handed.try_recv().ok()).flat_map(unpack));
             let room = PACK_OPERATIONS.saturating_sub(waiting.len());
@@ -254,7 +263,7 @@ impl Packer {
             while bytes < PACK_BYTES
                 && batch.len() < PACK_OPERATIONS
                 && batch.last().is_none_or(|(entrant, _)| !entrant.ends_pack)
-                && let Some(next) = waiting.pop_front()
+                && let Some(next) = waiting.pop_front_if(|(entrant, _)| entrant.is_imported == is_imported)
             {
                 bytes += next.0.bytes.len();
                 batch.push(next);
@@ -272,12 +281,17 @@ impl Packer {
                     (true, Ok(())) => good.push(queued),
                 }
             }
-            self.seal(good, &mut base, &mut outcomes);
+            self.seal(good, &mut base, &mut outcomes).await;
             outcomes.into_iter().for_each(|(link, outcomes)| self.feeds.sealed(link, outcomes));
         }
     }
 
-    fn seal(&self, batch: Vec<Queued>, base: &mut Base, outcomes: &mut Outcomes) {
+    async fn mark_next_as_imported(&self) -> Result<()> {
+        self.store.append(Cut::default(), Vec::new())?;
+        self.store.writable().await
+    }
+
+    async fn seal(&self, batch: Vec<Queued>, base: &mut Base, outcomes: &mut Outcomes) {
         let (mut fresh, mut ops, mut inside) = (Vec::new(), Vec::new(), FxHashSet::default());
         let mut ids = Vec::new();
         for queued in batch {
@@ -306,12 +320,14 @@ impl Packer {
             return;
         }
         let rests_on = base.addition(fresh.iter().map(|(entrant, _)| entrant));
-        let position = match self.store.append_labelled(rests_on.clone(), ops, label_of(&ids)) {
-            Ok(position) => position,
-            Err(error) => {
-                return fresh.into_iter().for_each(|queued| self.refuse(queued, error.clone(), outcomes));
-            }
-        };
+        let marked = if fresh[0].0.is_imported { self.mark_next_as_imported().await } else { Ok(()) };
+        let position =
+            match marked.and_then(|()| self.store.append_labelled(rests_on.clone(), ops, label_of(&ids))) {
+                Ok(position) => position,
+                Err(error) => {
+                    return fresh.into_iter().for_each(|queued| self.refuse(queued, error.clone(), outcomes));
+                }
+            };
         if !rests_on.is_empty() {
             base.cut.join(&rests_on);
             base.renewed = Some(Instant::now());

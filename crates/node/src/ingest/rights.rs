@@ -50,7 +50,7 @@ impl Rights {
             Box::pin(self.keys.learn(live, is_known)).await?;
         }
         let catalog = live.view.catalog();
-        let found = catalog.authorise(signed)?;
+        let found = if is_import { catalog.authorise_past(signed)? } else { catalog.authorise(signed)? };
         if is_import && !matches!(signed.op.body, Body::Level(_)) {
             return catalog.features().reaches(signed.op.level()).map(|()| found);
         }

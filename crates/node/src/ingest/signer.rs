@@ -103,6 +103,7 @@ impl Signer {
             needs,
             seen,
             earlier,
+            is_imported: false,
         };
         let position = self.packer.enter(entrant).await?;
         live.reach(&Cut::from_iter([position])).await.map(drop)

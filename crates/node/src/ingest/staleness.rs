@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ogv_core::api::IfStale;
+use ogv_core::api::{Hindrance, IfStale};
 use ogv_core::{Body, Cut, Edit, FileId, Held, Level, Manner, OpId, Position, Result, Signed, fail};
 use ogv_view::Checked;
 
-use crate::feed::Feeds;
+use crate::feed::{Feeds, Wait};
 use crate::ingest::rights::{Context, fetch};
 use crate::ingest::signer::Signer;
 use crate::query::Query;
@@ -80,10 +80,26 @@ impl Checker {
         findings
     }
 
+    /// Whether what a claim has read is still unchanged, as its `Publish` comes. Work may have landed since its trial.
+    pub async fn check_condition(&self, claim: OpId, context: Context<'_>) -> Result<Finding> {
+        let live = context.live;
+        live.reach(&context.token.packs).await?;
+        if !live.watch(live.view.is_conditional(claim))? {
+            return Ok(Finding::Current);
+        }
+        let latest = self.feeds.latest(Wait::WhileAlive).await;
+        latest.require_complete()?;
+        live.reach(&latest.cut).await?;
+        let obstacles = self.query.trial(claim, None, &live.view.now()?.token).await?.obstacles.into_iter();
+        let changed =
+            Vec::from_iter(obstacles.filter(|(_, it)| *it == Hindrance::Changed).map(|(file, _)| file));
+        Ok(if changed.is_empty() { Finding::Current } else { Finding::Stale(changed) })
+    }
+
     /// Ascending, for each of `ops`. A `Publish` has those of its staged parts.
     async fn stale_edits(&self, ops: &[&Signed], context: Context<'_>) -> Result<Vec<Result<Vec<Held>>>> {
         let mut cut = context.token.packs.clone();
-        cut.join(&*self.feeds.news().await);
+        cut.join(&*self.feeds.news().await?);
         let mut all = Vec::with_capacity(ops.len());
         for (signed, checked) in ops.iter().zip(self.query.check(ops, &cut).await?) {
             all.push(match (&signed.op.body, checked.is_saved) {

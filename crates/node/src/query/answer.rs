@@ -126,6 +126,8 @@ impl Query {
             | Call::Wait
             | Call::Status
             | Call::Welcome
+            | Call::Stranded
+            | Call::StrandedPacks { .. }
             | Call::SetLayout(_) => {
                 unreachable!("`rpc` gives these to other parts")
             }

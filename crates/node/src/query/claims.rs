@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ogv_core::api::{SetFacts, Verdict};
-use ogv_core::{Cut, OpId, Result, Shard, ShardSet, Signed, Token, fail};
+use ogv_core::{Cut, FileId, OpId, Result, Shard, ShardSet, Signed, Token, TrackKind, fail};
 use ogv_net::HEDGE_DELAY;
 use ogv_view::{Checked, Checking, Effort};
 use tokio::time::timeout;
@@ -27,13 +27,33 @@ const BYTES_PER_EDIT: usize = 4096;
 impl Query {
     /// Compares operations that are sent together, and are not saved yet, with views that have reached `cut`.
     pub async fn check(&self, operations: &[&Signed], cut: &Cut) -> Result<Vec<Checked>> {
+        let gives_paths = operations.iter().any(|it| it.op.edits().iter().any(|edit| edit.entry().is_some()));
+        let mut staying = BTreeSet::new();
+        // A file whose move or delete is stale stays, and may be in the way of another.
+        loop {
+            let (all, before) = (self.check_once(operations, cut, &staying).await?, staying.len());
+            let stale = all.iter().filter(|it| !it.is_saved).flat_map(|it| &it.stale);
+            staying.extend(stale.filter(|it| it.track == TrackKind::Name).map(|it| it.file));
+            if !gives_paths || staying.len() == before {
+                return Ok(all);
+            }
+        }
+    }
+
+    async fn check_once(
+        &self,
+        operations: &[&Signed],
+        cut: &Cut,
+        staying: &BTreeSet<FileId>,
+    ) -> Result<Vec<Checked>> {
         let live = self.views.any()?;
         live.reach(cut).await?;
         let checkings = match operations.iter().map(|signed| signed.op.edits().len()).sum::<usize>() {
-            ..=QUICK_FILES => live.view.begin_check(operations),
+            ..=QUICK_FILES => live.view.begin_check(operations, staying),
             edits => {
                 let (view, all) = (live.view.clone(), Vec::from_iter(operations.iter().copied().cloned()));
-                sized(edits * BYTES_PER_EDIT, move || view.begin_check(&Vec::from_iter(&all))).await
+                let staying = staying.clone();
+                sized(edits * BYTES_PER_EDIT, move || view.begin_check(&Vec::from_iter(&all), &staying)).await
             }
         };
         let (places, checkings): (Vec<usize>, Vec<Checking>) = live.watch(checkings)?.into_iter().unzip();
@@ -81,8 +101,24 @@ impl Query {
         if !rivals.is_empty() {
             let have_ended =
                 |_: &Cut| rivals.iter().take(QUICK_FILES).all(|&rival| live.view.has_just_ended(rival));
-            timeout(RIVAL_WAIT, live.until(have_ended)).await.ok();
+            if timeout(RIVAL_WAIT, live.until(have_ended)).await.is_err() {
+                let pending = rivals.iter().take(QUICK_FILES).filter(|&&it| !live.view.has_just_ended(it));
+                pending.for_each(|&claim| self.say_awaited(claim));
+            }
         }
+    }
+
+    /// Tells the node that would void it. Whoever waits says it again, so it may be lost.
+    fn say_awaited(&self, claim: OpId) {
+        let peers = self.peers.clone();
+        tokio::spawn(async move {
+            let (topology, call) = (peers.topology(), PeerCall::Awaited(claim));
+            timeout(
+                SLOW_HEDGE_DELAY,
+                peers.call_any::<()>(topology.serving(Shard::of_op(claim)), HEDGE_DELAY, &call),
+            )
+            .await
+        });
     }
 
     /// Tries a claim on the views of its files, all exactly at `token`.

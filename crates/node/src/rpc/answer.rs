@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use ogv_core::api::{Call, Pace, Query, Reply, Request, Response, Saving, Target, Welcome};
+use ogv_core::api::{Call, Pace, Query, Reply, Request, Response, Saved, Saving, Target, Welcome};
 use ogv_core::{Code, NodeId, OpId, PublicKey, Result, Shard, SignedLayout, Token, error, fail};
 use ogv_net::Need;
 use tokio::time::timeout;
@@ -67,7 +67,12 @@ impl Service {
         Box::pin(async move {
             match self.answer_here(caller.key, &request).await {
                 Err(error) if caller.hops > 0 && matches!(error.code, Code::Unavailable | Code::Behind) => {
-                    let answer = Box::pin(self.forward(caller, request, error)).await?;
+                    let packs = request.token.packs.clone();
+                    let answer = Box::pin(self.forward(caller, request, error)).await;
+                    if answer.as_ref().is_err_and(|error| error.code == Code::Behind) {
+                        Box::pin(self.feeds.check_token_is_held(&packs)).await?;
+                    }
+                    let answer = answer?;
                     Box::pin(self.learn_level()).await.map(|()| answer)
                 }
                 answer => answer,
@@ -128,6 +133,12 @@ impl Service {
     ) -> Result<Response> {
         self.check_token(&request.token)?;
         let (mut response, posted) = self.admission.save(live, caller, saving, &request.token).await?;
+        let is_lacking = |it: &Result<Saved>| {
+            it.as_ref().is_err_and(|it| matches!(it.code, Code::Behind | Code::MissingParents))
+        };
+        if matches!(&response.reply, Reply::Save(outcomes) if outcomes.iter().any(is_lacking)) {
+            Box::pin(self.feeds.check_token_is_held(&request.token.packs)).await?;
+        }
         let drives =
             Vec::from_iter(posted.into_iter().map(|it| self.duties.see_through(it, response.token.clone())));
         for drive in drives.into_iter().filter(|_| saving.drive) {
@@ -139,6 +150,9 @@ impl Service {
     async fn answer_rarer(&self, live: Arc<LiveView>, caller: OpId, request: &Request) -> Result<Response> {
         if matches!(request.call, Call::Latest | Call::Everything) {
             return self.answer_latest(&live, request).await;
+        }
+        if matches!(request.call, Call::Stranded | Call::StrandedPacks { .. }) {
+            return self.answer_about_losses(&live, caller, request).await;
         }
         let is_wait = matches!(request.call, Call::Wait);
         if is_wait {
@@ -191,6 +205,7 @@ impl Service {
             fail!(Forbidden, "only an admin may change the layout");
         }
         self.feeds.latest(Wait::Briefly).await;
+        self.check_losses(&layout.layout).await?;
         self.agreement.set_layout(layout.clone()).await
     }
 }

@@ -4,6 +4,7 @@ mod answer;
 mod clients;
 mod forward;
 mod level;
+mod losses;
 mod peers;
 mod v1;
 

@@ -75,6 +75,12 @@ impl Service {
                 self.feeds.losses.note_missing(&firsts);
                 reply(Ok(()))
             }
+            PeerCall::IsImported(pack) => reply(self.duties.is_imported_here(pack).await),
+            PeerCall::Awaited(claim) => {
+                self.duties.note_awaited(claim);
+                reply(Ok(()))
+            }
+            PeerCall::Reached => reply(self.feeds.reached()),
             PeerCall::GetLayout => reply(Ok(self.membership.layout())),
             PeerCall::PutLayout(layout) => reply(self.membership.adopt(*layout).await),
         }

@@ -1,6 +1,7 @@
 //! A cluster's directory: its certificate authority, its layout, and a folder for each node.
 
 mod faults;
+mod forcing;
 mod found;
 mod hosts;
 mod local;
@@ -17,12 +18,14 @@ use ogv_net::{Authority, Pin, Url};
 use serde::{Deserialize, Serialize};
 
 use crate::config::{CONFIG, LAYOUT, SECRETS, Secrets};
-use crate::{Config, Server, files};
+use crate::{Config, Server, data, files};
 
 const AUTHORITY: &str = "authority.toml";
 const CERTIFICATE: &str = "ca.pem";
 const NODES: &str = "nodes";
 const DATA: &str = "data";
+/// The name and the region of the node of `ogv serve`.
+pub const SERVED: &str = "main";
 
 /// All that it takes to let another node in.
 #[derive(Serialize, Deserialize)]
@@ -80,15 +83,26 @@ impl ClusterDir {
 
     /// Every node's URL, with commas between them.
     pub fn urls(&self) -> String {
-        let mut urls = Vec::from_iter(self.nodes().iter().map(|node| self.url(node).to_string()));
-        // `ogv serve` may have been told to listen elsewhere since its first run.
-        if let [only] = self.nodes()[..]
-            && let Ok(Config { listen: address, .. }) = Config::load(&self.folder(&only.name))
-            && address != only.address
-        {
-            urls.push(Url { pin: Some(self.pin), address }.to_string());
+        // A lone node listens where its folder says. If that is a copy, the layout has the original's address.
+        if let Some(Config { listen: address, .. }) = self.served_here() {
+            return Url { pin: Some(self.pin), address }.to_string();
         }
-        urls.join(",")
+        Vec::from_iter(self.nodes().iter().map(|node| self.url(node).to_string())).join(",")
+    }
+
+    /// The settings of the only node, if it runs from this directory and not from a copy on another machine.
+    fn served_here(&self) -> Option<Config> {
+        let [only] = self.nodes()[..] else { return None };
+        let config = Config::load(&self.folder(&only.name)).ok()?;
+        (only.name == SERVED || data::has_served(&config.data)).then_some(config)
+    }
+
+    /// Fails if a lone node has run from this directory and does not now. Whatever has its address is another.
+    pub fn check_running(&self) -> Result<()> {
+        if self.served_here().is_some_and(|it| data::has_served(&it.data) && !data::is_claimed(&it.data)) {
+            fail!(Unavailable, "no server is running on the data in {}", self.path.display(); "start it first");
+        }
+        Ok(())
     }
 
     /// What an admin grants the nodes, so that they can sign their own work.
@@ -118,6 +132,11 @@ impl ClusterDir {
         files::write_layout(&self.path.join(LAYOUT), &self.layout)
     }
 
+    /// Whether the folder of the node `name` is whole.
+    pub fn has_folder(&self, name: &str) -> bool {
+        self.folder(name).join(CONFIG).exists()
+    }
+
     /// Records where the only node of a repository listens, so that it comes back there.
     pub fn remember_address(server: &Server) -> Result<()> {
         let path = server.config.folder.join(CONFIG);
@@ -140,15 +159,22 @@ impl ClusterDir {
             };
             files::write_toml(&folder.join(SECRETS), &secrets)?;
             files::write_layout(&folder.join(LAYOUT), &self.layout)?;
-            let config = Config {
-                name,
-                listen: address,
-                monitor,
-                data: DATA.into(),
-                cache_mib: None,
-                memory_mib: None,
-                local: self.root.local,
-                folder,
+            // A node that moves keeps its other settings.
+            let config = match folder.join(CONFIG).try_exists()? {
+                true => {
+                    let old: Config = files::read_toml(&folder.join(CONFIG))?;
+                    Config { listen: address, monitor, folder, ..old }
+                }
+                false => Config {
+                    name,
+                    listen: address,
+                    monitor,
+                    data: DATA.into(),
+                    cache_mib: None,
+                    memory_mib: None,
+                    local: self.root.local,
+                    folder,
+                },
             };
             files::write_toml(&config.folder.join(CONFIG), &config)?;
         }

@@ -172,6 +172,19 @@ impl Replica {
         waits
     }
 
+    pub(super) fn arriving(&mut self, id: StreamId, first: u64) {
+        let fetching = self.streams.get_mut(&id).and_then(|stream| stream.fetching.as_mut());
+        if let Some((_, deadline)) = fetching.filter(|(awaited, _)| *awaited == first) {
+            *deadline = (self.now + FETCH_PATIENCE).max(*deadline);
+            self.arrived_at = Some(self.now);
+        }
+    }
+
+    /// Whether a backlog is coming in as fast as the link brings it.
+    pub fn is_copying(&self, now: Duration) -> bool {
+        self.arrived_at.is_some_and(|at| now < at + BULK_PATIENCE) && self.packs_behind() > 0
+    }
+
     pub(super) fn fetched(&mut self, id: StreamId, first: u64, mut records: Vec<Record>) {
         let is_seated = self.is_seated();
         let stream = self.streams.entry(id).or_default();
@@ -261,11 +274,18 @@ impl Replica {
     fn may_fetch(&self, id: StreamId) -> bool {
         let stream = &self.streams[&id];
         let fetching = || self.busy.iter().filter(|other| self.streams[other].fetching.is_some());
+        // History may fill the queues of all streams only so far. A stream that is nearly level is never held up.
+        let has_room = || {
+            let queued: usize = self.busy.iter().map(|other| self.streams[other].queue_bytes).sum();
+            queued <= self.tuning.window_bytes
+                || self.on_offer(id) < stream.accepted() + BULK_PACKS && stream.queue.is_empty()
+        };
         stream.fetching.is_none()
             && stream.fetch_not_before <= self.now
             && stream.queue_bytes <= self.tuning.fetch_bytes * 2
             && self.on_offer(id) > stream.accepted()
             && fetching().nth(STREAMS_FETCHED_AT_ONCE - 1).is_none()
+            && has_room()
     }
 
     fn fetch(&mut self, id: StreamId) {

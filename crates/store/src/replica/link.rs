@@ -30,7 +30,7 @@ pub struct Link {
     pub push_at: Duration,
     pub pushed_at: Duration,
     pub called_at: Duration,
-    answered_at: Duration,
+    pub answered_at: Duration,
     failed: bool,
     report_at: Duration,
     calls_in_flight: usize,

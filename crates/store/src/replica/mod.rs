@@ -51,6 +51,11 @@ pub enum Input {
         report: Option<Report>,
         word: Word,
     },
+    /// The answer to an [`Output::Fetch`] is arriving, so to ask again would only crowd the link.
+    Arriving {
+        stream: StreamId,
+        first: u64,
+    },
     /// An [`Output::Fetch`] ended, with no records if it failed.
     Fetched {
         stream: StreamId,
@@ -131,6 +136,8 @@ pub struct Replica {
     /// Other writers' streams, with packs here that are not known to be saved.
     undecided: BTreeSet<StreamId>,
     as_of: Option<Duration>,
+    /// When the answer to a fetch was last seen to be on its way.
+    arrived_at: Option<Duration>,
     own: Own,
     tuning: Tuning,
     now: Duration,
@@ -167,6 +174,7 @@ impl Replica {
             unannounced: BTreeSet::new(),
             undecided: BTreeSet::new(),
             as_of: None,
+            arrived_at: None,
             own: Own::new(stream),
             tuning,
             now,
@@ -205,6 +213,7 @@ impl Replica {
             Input::Sealed(record) => self.sealed(record),
             Input::Told { from, ticket, report, push } => self.told(from, ticket, &report, push),
             Input::Answered { call, report, word } => self.answered(call, report, word),
+            Input::Arriving { stream, first } => self.arriving(stream, first),
             Input::Fetched { stream, first, records } => self.fetched(stream, first, records),
             Input::Written { stream, synced } => self.written(stream, synced),
             Input::Damaged { stream, at } => self.damaged(stream, at),

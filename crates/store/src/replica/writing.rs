@@ -55,6 +55,12 @@ impl Replica {
             && self.own.unsaved_bytes < self.tuning.window_bytes)
     }
 
+    /// Whether this seat has heard from no majority for so long.
+    pub fn has_lacked_majority(&self, time: Duration, now: Duration) -> bool {
+        let heard = self.links.iter().filter(|link| link.seated && now < link.answered_at + time);
+        self.is_seated() && 1 + heard.count() < self.majority
+    }
+
     pub fn unsaved_packs(&self) -> usize {
         self.own.unsaved.len()
     }

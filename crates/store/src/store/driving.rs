@@ -1,12 +1,12 @@
 //! Feeds the replicas, and does what they say. Whichever task has an input runs the step, so nothing is
 //! handed to another thread except a sync.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use ogv_core::{Code, NodeId, Position, Result, StreamId, fail};
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{Store, Trouble, count};
 use crate::log::{INLINE_BYTES, by_size};
@@ -17,6 +17,7 @@ use crate::replica::{Input, Output};
 /// These only free what a lost call holds. Replicas stop counting on a call much sooner.
 const TELL_TIMEOUT: Duration = Duration::from_secs(5);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+const PROGRESS_PERIOD: Duration = Duration::from_millis(200);
 /// A fetch on the connection that pushes and votes use asks for this share of a bulk one.
 const SMALL_FETCH_SHARE: usize = 16;
 
@@ -63,8 +64,8 @@ impl Store {
                 self.step(group, Input::Answered { call, report, word: word.unwrap_or(Word::None) });
             }
             Output::Fetch { from, stream, first, bulk } => {
-                let records = self.fetch(from, Position { stream, number: first }, bulk, FETCH_TIMEOUT).await;
-                self.step(group, Input::Fetched { stream, first, records: records.unwrap_or_default() });
+                let records = self.keep_fetching(group, from, Position { stream, number: first }, bulk).await;
+                self.step(group, Input::Fetched { stream, first, records });
             }
             Output::Write { stream, at, records, live } => {
                 let end = at.past_all(&records);
@@ -123,27 +124,43 @@ impl Store {
         Ok((message::decode(&call(Message::TellV1(telling)).await?)?, Word::None))
     }
 
-    /// Sound records from `first` on: at least one.
+    /// Fetches for a replica, and tells it while the answer is arriving. It gives no records if it fails.
+    async fn keep_fetching(&self, group: u16, from: NodeId, first: Position, bulk: bool) -> Vec<Record> {
+        let (mut fetch, began) = (pin!(self.fetch(from, first, bulk)), Instant::now());
+        let mut moved = began;
+        while moved.elapsed() < FETCH_TIMEOUT {
+            if let Ok(records) = timeout(PROGRESS_PERIOD, &mut fetch).await {
+                return records.unwrap_or_default();
+            }
+            // What passes on the usual connection may as well be pushes, which never end.
+            if self.peers.is_transferring(from, bulk) && (bulk || began.elapsed() < TELL_TIMEOUT) {
+                moved = Instant::now();
+                self.step(group, Input::Arriving { stream: first.stream, first: first.number });
+            }
+        }
+        Vec::new()
+    }
+
+    /// Sound records from `first` on. There are none if that node lacks the first.
     pub(super) async fn fetch(
         &self,
         from: NodeId,
         Position { stream, number: first }: Position,
         bulk: bool,
-        patience: Duration,
     ) -> Result<Vec<Record>> {
         let ask = |max_bytes| message::encode(&Message::Fetch { stream, first, max_bytes: max_bytes as u32 });
         let answer = match bulk {
             true => self.peers.call_for_bulk(from, ask(self.tuning.fetch_bytes)),
             false => self.peers.call(from, ask(self.tuning.fetch_bytes / SMALL_FETCH_SHARE)),
         };
-        let answer = within(patience, from, answer).await?;
+        let answer = answer.await?;
         let records = by_size(answer.len(), move || {
             let records: Vec<Record> = message::decode(&answer)?;
             message::check_records(stream, &records).map(|()| records)
         });
         let records = records.await?;
-        if records.first().is_none_or(|record| record.number != first) {
-            fail!(Unavailable, "node {} does not have pack {first} of stream {stream:?}", from.0);
+        if records.first().is_some_and(|record| record.number != first) {
+            fail!(Unavailable, "node {} did not give pack {first} of stream {stream:?}", from.0);
         }
         count(&self.counters.bytes_fetched, total_bytes(&records));
         Ok(records)
@@ -166,7 +183,11 @@ impl Store {
     }
 }
 
-async fn within(patience: Duration, to: NodeId, call: impl Future<Output = Result<Bytes>>) -> Result<Bytes> {
+pub(super) async fn within<T>(
+    patience: Duration,
+    to: NodeId,
+    call: impl Future<Output = Result<T>>,
+) -> Result<T> {
     match timeout(patience, call).await {
         Ok(answer) => answer,
         Err(_) => fail!(Unavailable, "node {} did not answer", to.0),

@@ -33,6 +33,10 @@ use crate::{Config, Peers, Tuning};
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A fenced node that is still called at its address takes its place back well within this.
 const FENCED_ALARM: Duration = Duration::from_secs(4);
+/// Longer than a restart takes.
+const MAJORITY_ALARM: Duration = Duration::from_secs(15);
+/// How long an alarm tells of a repair, so that someone sees it.
+const REPAIR_ALARM: Duration = Duration::from_secs(600);
 const OPEN_LOGS: usize = 64;
 const DISK_READS_AT_ONCE: usize = 16;
 
@@ -71,6 +75,10 @@ struct State {
     tickets: BTreeMap<Ticket, oneshot::Sender<(Report, Word)>>,
     last_ticket: Ticket,
     alarms: BTreeMap<Trouble, String>,
+    /// The damaged packs that every other holder has said it lacks, at the last try.
+    beyond_repair: BTreeSet<Position>,
+    /// When a damaged pack was last repaired.
+    repaired_at: Option<Instant>,
     /// The peers that run the first release.
     released: BTreeSet<NodeId>,
 }
@@ -161,6 +169,8 @@ impl Store {
             tickets: BTreeMap::new(),
             last_ticket: 0,
             alarms: BTreeMap::new(),
+            beyond_repair: BTreeSet::new(),
+            repaired_at: None,
             released: BTreeSet::new(),
         };
         let store = Arc::new_cyclic(|this| Store {
@@ -282,9 +292,16 @@ impl Store {
             if replica.fenced_since().is_some_and(|since| since + FENCED_ALARM < self.started.elapsed()) {
                 alarms.push("another process has taken this node's place; stop this one".into());
             }
+            if replica.has_lacked_majority(MAJORITY_ALARM, self.started.elapsed()) {
+                alarms.push("this node's replica group saves nothing, as most seats are out of its reach; start them, or heal the cut".into());
+            }
             alarms.extend(replica.lost().filter(|&pack| !is_accepted(pack)).map(|Position { stream, number }| {
                 format!("no holder has saved pack {number} of stream {stream:?}; restore from a backup, or accept the loss")
             }));
+        }
+        if state.repaired_at.is_some_and(|at| at.elapsed() < REPAIR_ALARM) {
+            alarms
+                .push("a damaged pack was repaired from another node; change the disk if this recurs".into());
         }
         alarms.dedup();
         alarms
@@ -293,17 +310,9 @@ impl Store {
     /// In each stream, the first saved pack that no holder can give, unless an admin has accepted that.
     pub fn lost(&self) -> Vec<Position> {
         let state = self.state.lock();
-        let is_alone = |pack: &Position| {
-            state
-                .layout
-                .group_of(pack.stream)
-                .is_some_and(|group| state.layout.groups[group].holders().count() == 1)
-        };
-        let damaged = state
-            .alarms
-            .keys()
-            .filter_map(|it| if let Trouble::Damage(pack) = it { Some(*pack) } else { None });
-        let lost = state.replicas.values().flat_map(Replica::lost).chain(damaged.filter(is_alone));
+        let damaged =
+            state.beyond_repair.iter().filter(|&&it| state.alarms.contains_key(&Trouble::Damage(it)));
+        let lost = state.replicas.values().flat_map(Replica::lost).chain(damaged.copied());
         lost.filter(|&pack| !state.is_given_up(pack)).collect()
     }
 
@@ -414,6 +423,11 @@ impl Store {
         };
         let groups = state.replicas.iter_mut().map(currency).collect();
         (state.frontier.clone(), groups)
+    }
+
+    /// Whether a backlog of this group is coming in as fast as the link brings it.
+    pub fn is_copying(&self, group: u16) -> bool {
+        self.state.lock().replicas.get(&group).is_some_and(|it| it.is_copying(self.started.elapsed()))
     }
 
     /// Has [`Currency::as_of`] pass this moment soon, with calls to each seat `spacing` apart.

@@ -4,10 +4,11 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ogv_core::{Pack, Position, Result, StreamId, fail};
+use ogv_core::{NodeId, Pack, Position, Result, StreamId, fail};
 use ogv_disk::blocking;
 use tokio::time::{Instant, timeout_at};
 
+use super::driving::within;
 use super::{PATIENCE, Store, Trouble, count};
 use crate::log::Log;
 use crate::packing::Unpacker;
@@ -131,6 +132,9 @@ impl Store {
         let max_bytes = max_bytes.min(LARGEST_FETCH);
         {
             let state = self.state.lock();
+            if state.unclaimed.is_none() {
+                fail!(Unavailable, "this node has not read its logs yet");
+            }
             let unsaved =
                 state.replica_of(stream).map(|(_, replica)| replica.unsaved_from(stream, first, max_bytes));
             let unsaved = unsaved.unwrap_or_default();
@@ -197,29 +201,63 @@ impl Store {
 
     async fn copy_over(&self, damaged: Position, at: Mark) -> Result<()> {
         let Position { stream, number } = damaged;
-        let sources =
-            self.state.lock().replica_of(stream).map(|(_, replica)| replica.sources(stream, number));
-        for from in sources.unwrap_or_default() {
-            if let Ok(mut records) = self.fetch(from, damaged, false, REPAIR_PATIENCE).await {
-                records.truncate(self.state.lock().kept(stream).end.packs.saturating_sub(at.packs) as usize);
-                if let Err(cause) = self.open(stream)?.log.write(at, records).await {
-                    fail!(
-                        Unavailable,
-                        "pack {number} of stream {stream:?} is damaged, and cannot be rewritten: {cause}"
-                    );
-                }
-                tracing::warn!(
-                    "pack {number} of stream {stream:?} was damaged; repaired it from node {}",
-                    from.0
-                );
-                count(&self.counters.repairs, 1);
-                return Ok(());
+        let found = self.find_at_peers(damaged).await;
+        {
+            let packs = &mut self.state.lock().beyond_repair;
+            _ = if matches!(found, Ok(None)) { packs.insert(damaged) } else { packs.remove(&damaged) };
+        }
+        let (from, mut records) = match found {
+            Ok(Some(found)) => found,
+            Ok(None) => fail!(
+                Unavailable,
+                "pack {number} of stream {stream:?} is damaged, and no other node has it; \
+                 restore from a backup, or accept the loss"
+            ),
+            Err(_) => fail!(
+                Unavailable,
+                "pack {number} of stream {stream:?} is damaged, and no peer within reach has it; \
+                 bring the group's other nodes back, or restore from a backup"
+            ),
+        };
+        records.truncate(self.state.lock().kept(stream).end.packs.saturating_sub(at.packs) as usize);
+        if let Err(cause) = self.open(stream)?.log.write(at, records).await {
+            fail!(
+                Unavailable,
+                "pack {number} of stream {stream:?} is damaged, and cannot be rewritten: {cause}"
+            );
+        }
+        tracing::warn!("pack {number} of stream {stream:?} was damaged; repaired it from node {}", from.0);
+        count(&self.counters.repairs, 1);
+        self.state.lock().repaired_at = Some(Instant::now());
+        Ok(())
+    }
+
+    /// A holder that can give a sound copy of `pack` now. It is `None` only if every holder has answered.
+    pub async fn holder_of(&self, pack: Position) -> Result<Option<NodeId>> {
+        if !self.records_for_peer(pack.stream, pack.number, 1).await?.is_empty() {
+            return Ok(Some(self.stream.writer()));
+        }
+        Ok(self.find_at_peers(pack).await?.map(|(holder, _)| holder))
+    }
+
+    /// Some records from `pack` on, and who gave them. Those that are known to hold it are asked first.
+    async fn find_at_peers(&self, pack: Position) -> Result<Option<(NodeId, Vec<Record>)>> {
+        let holders = {
+            let state = self.state.lock();
+            let likely = state.replica_of(pack.stream).map(|(_, it)| it.sources(pack.stream, pack.number));
+            let (likely, group) = (likely.unwrap_or_default(), state.layout.group_of(pack.stream));
+            let all = group.into_iter().flat_map(|group| state.layout.groups[group].holders());
+            let others = Vec::from_iter(all.filter(|id| *id != self.stream.writer() && !likely.contains(id)));
+            [likely, others].concat()
+        };
+        let mut outcome = Ok(None);
+        for holder in holders {
+            match within(REPAIR_PATIENCE, holder, self.fetch(holder, pack, false)).await {
+                Ok(records) if records.is_empty() => {}
+                Ok(records) => return Ok(Some((holder, records))),
+                Err(silence) => outcome = Err(silence),
             }
         }
-        fail!(
-            Unavailable,
-            "pack {number} of stream {stream:?} is damaged, and no peer within reach has it; \
-             bring the group's other nodes back, or restore from a backup"
-        )
+        outcome
     }
 }

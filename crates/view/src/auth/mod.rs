@@ -170,11 +170,17 @@ impl Catalog {
     /// Checks that the author of `signed` may make it. Gives the key that must have signed it, and where
     /// its grant is stored.
     pub fn authorise(&self, signed: &Signed) -> Result<(PublicKey, Position)> {
-        let verdict = self.judge(signed);
+        let verdict = self.judge(signed, true);
         self.check().and(verdict)
     }
 
-    fn judge(&self, signed: &Signed) -> Result<(PublicKey, Position)> {
+    /// The same for history, which was saved elsewhere while its key was in force there.
+    pub fn authorise_past(&self, signed: &Signed) -> Result<(PublicKey, Position)> {
+        let verdict = self.judge(signed, false);
+        self.check().and(verdict)
+    }
+
+    fn judge(&self, signed: &Signed, is_new: bool) -> Result<(PublicKey, Position)> {
         let id = signed.op.author;
         let Some(author) = self.grants.get(id) else {
             fail!(
@@ -183,7 +189,7 @@ impl Catalog {
             );
         };
         let Grant { key, name, admin, .. } = &author.grant;
-        if self.grants.is_revoked(&author) {
+        if is_new && self.grants.is_revoked(&author) {
             fail!(
                 RevokedKey,
                 "the key of {name:?}, or its sponsor's, is revoked; ask an admin to grant a new one"

@@ -3,22 +3,22 @@
 //! They get other positions there, so a tag's cut means nothing. Instead its operations go first, and the tag
 //! straight after them: readers find its cut just before the tag's own pack.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::io::Write;
+use std::iter::successors;
 use std::path::PathBuf;
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use ogv_client::Client;
-use ogv_core::api::{IfStale, Saving, Submission};
-use ogv_core::{Body, Code, Cut, Pack, Position, Signed, Tag, fail};
+use ogv_core::api::{KeyFacts, Whose};
+use ogv_core::{Body, Code, Cut, Kind, OpId, Pack, Position, PublicKey, Signed, Tag, fail};
 use serde_json::json;
 
+use super::Sender;
 use crate::commands::replay;
 use crate::context::Context;
 use crate::output;
 
-const BATCH_OPERATIONS: usize = 1024;
-const BATCH_BYTES: usize = 1 << 20;
 /// The most that is held back while a tag's operations go ahead. Past it, that tag is given up.
 const WAITING_BYTES: usize = 256 << 20;
 
@@ -27,19 +27,20 @@ pub async fn run(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()>
     if genesis.id != client.cluster().repository() {
         fail!(WrongRepository, "the bundle is of another repository; make a new one of it with --restore");
     }
+    let mut sender = Sender::new(client).await?;
     let (present, _) = client.cut().await?;
     let is_new =
         |pack: &ogv_core::Result<Pack>| !pack.as_ref().is_ok_and(|pack| present.contains(pack.position));
-    let tags = tags_in(replay::open(files)?.1.filter(is_new))?;
+    let (tags, revoked) = survey(replay::open(files)?.1, &present)?;
+    let barred = barred(&client.keys(Whose::All).await?, &revoked);
     let (mut stops, mut packs) = (stops(&tags), packs.filter(is_new));
     let bar = output::progress("Sending operations");
-    let mut sender = Sender { client, batch: Vec::new(), bytes: 0, revocations: Vec::new() };
     let (mut sent, mut waiting, mut later, mut held) = (present.clone(), VecDeque::new(), VecDeque::new(), 0);
     loop {
         while let Some(stop) = stops.pop_front_if(|stop| sent.covers(stop.cut) || held > WAITING_BYTES) {
             sender.flush().await?;
             // If it is refused now, it is sent again in its turn.
-            client.submit_each(stop.tags.into_iter().map(submission).collect()).await;
+            sender.save(stop.tags.into_iter().filter(|tag| !barred.contains_key(&tag.op.author))).await;
             later.append(&mut waiting);
             (waiting, held) = (std::mem::take(&mut later), 0);
         }
@@ -58,11 +59,30 @@ pub async fn run(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()>
         }
         sent.add(pack.position);
         for encoded in pack.ops {
-            sender.add(Signed::decode(encoded)?).await?;
+            let signed = Signed::decode(encoded)?;
+            if let Some(name) = barred.get(&signed.op.author) {
+                sender.flush().await?;
+                match client.operation(signed.id).await {
+                    Err(cause) if cause.code == Code::NotFound => fail!(
+                        RevokedKey,
+                        "the import stopped at operation {}, as the key of {name:?} is revoked here and not in the bundle", signed.id.short();
+                        "to have its work all the same, revoke it in the bundle's cluster too, and export again"
+                    ),
+                    found => found?,
+                };
+            }
+            sender.add(signed).await?;
             bar.inc(1);
         }
     }
-    sender.flush_with_revocations().await?;
+    sender.flush().await?;
+    if !sender.orphans.is_empty() {
+        fail!(
+            Invalid,
+            "all is imported but {} operations that follow from a tag whose name is taken here", sender.orphans.len();
+            "to have those too, restore the bundle into a new cluster"
+        );
+    }
     let (sent, token) = (bar.position(), client.token().to_string());
     drop(bar);
     for Found { tag, .. } in &tags {
@@ -82,20 +102,40 @@ struct Found {
     position: Position,
 }
 
-/// Smallest first.
-fn tags_in(packs: impl Iterator<Item = ogv_core::Result<Pack>>) -> Result<Vec<Found>> {
-    let mut tags = Vec::new();
+/// The tags beyond `present`, smallest first, and the keys that the packs revoke.
+fn survey(
+    packs: impl Iterator<Item = ogv_core::Result<Pack>>,
+    present: &Cut,
+) -> Result<(Vec<Found>, HashSet<PublicKey>)> {
+    let (mut tags, mut revoked) = (Vec::new(), HashSet::new());
     for pack in packs {
         let Pack { position, ops, .. } = pack?;
         for signed in ops.into_iter().map(Signed::decode) {
             let signed = signed?;
-            if let Body::Tag(tag) = &signed.op.body {
-                tags.push(Found { tag: tag.clone(), signed, position });
+            match &signed.op.body {
+                Body::Tag(tag) if !present.contains(position) => {
+                    tags.push(Found { tag: tag.clone(), signed, position })
+                }
+                Body::Revoke(key) => _ = revoked.insert(*key),
+                _ => {}
             }
         }
     }
     tags.sort_by_cached_key(|found| found.tag.cut.iter().map(|last| u128::from(last.number)).sum::<u128>());
-    Ok(tags)
+    Ok((tags, revoked))
+}
+
+/// The grants that this cluster has stopped and the bundles have not, with their names. The key of the bundles' nodes
+/// is revoked in every restored copy, and what it has signed is part of the history.
+fn barred(keys: &[KeyFacts], revoked: &HashSet<PublicKey>) -> HashMap<OpId, String> {
+    let by_id = HashMap::<_, _>::from_iter(keys.iter().map(|it| (it.author.id, it)));
+    let sponsor = |it: &KeyFacts| by_id.get(&it.by).copied().filter(|_| it.author.grant.kind == Kind::Agent);
+    let is_barred = |it: &&KeyFacts| {
+        it.author.revoked
+            && it.author.grant.kind != Kind::Node
+            && !successors(Some(*it), |it| sponsor(it)).any(|it| revoked.contains(&it.author.grant.key))
+    };
+    keys.iter().filter(is_barred).map(|it| (it.author.id, it.author.grant.name.clone())).collect()
 }
 
 /// Tags to send as soon as all of a cut is sent.
@@ -115,60 +155,4 @@ fn stops(tags: &[Found]) -> VecDeque<Stop<'_>> {
         }
     }
     stops
-}
-
-fn submission(signed: &Signed) -> Submission {
-    Submission { op: signed.bytes.clone(), receipts: Vec::new() }
-}
-
-/// Takes operations parents first, and sends them in batches.
-struct Sender<'a> {
-    client: &'a Client,
-    batch: Vec<Signed>,
-    bytes: usize,
-    /// Held back as long as they can be, since each shuts out what its key did at the same time.
-    revocations: Vec<Signed>,
-}
-
-impl Sender<'_> {
-    async fn add(&mut self, signed: Signed) -> Result<()> {
-        if self.revocations.iter().any(|revocation| signed.op.parents.contains(&revocation.id)) {
-            self.flush_with_revocations().await?;
-        }
-        // A key counts only once its grant is saved.
-        let awaits_grant = self.batch.iter().any(|earlier| earlier.id == signed.op.author);
-        if awaits_grant || self.batch.len() >= BATCH_OPERATIONS || self.bytes >= BATCH_BYTES {
-            self.flush().await?;
-        }
-        self.bytes += signed.bytes.len();
-        match signed.op.body {
-            Body::Revoke(_) => self.revocations.push(signed),
-            _ => self.batch.push(signed),
-        }
-        Ok(())
-    }
-
-    async fn flush_with_revocations(&mut self) -> Result<()> {
-        self.flush().await?;
-        self.batch.append(&mut self.revocations);
-        self.flush().await
-    }
-
-    async fn flush(&mut self) -> Result<()> {
-        // History must arrive as it was, so no node may hold an edit of it. Only an admin can ask for that.
-        let is_admin = self.client.welcome().await?.caller.grant.admin;
-        let if_stale = if is_admin { IfStale::Ignore } else { IfStale::Hold };
-        let ops = self.batch.iter().map(submission).collect();
-        let answers = self.client.save(Saving { ops, if_stale, ..Saving::default() }).await;
-        self.bytes = 0;
-        for (Signed { id, .. }, answer) in self.batch.drain(..).zip(answers) {
-            // What a key wrote before it was revoked is refused now, and may well be there.
-            if let Err(refusal) = answer
-                && (refusal.retryable() || self.client.operation(id).await.is_err())
-            {
-                return Err(refusal).context(format!("the import stopped at operation {}", id.short()));
-            }
-        }
-        Ok(())
-    }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use ogv_client::Client;
 use ogv_core::api::{Health, NodeStatus, Target};
-use ogv_core::{Layout, NodeId, Shard, SignedLayout, Wanted, fail};
+use ogv_core::{Layout, NodeId, SecretKey, Shard, SignedLayout, Wanted, fail};
 use ogv_server::{ClusterDir, Config, Host, check_distinct, node_named};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -24,10 +24,10 @@ pub struct Force {
     force: bool,
 }
 
-/// Add nodes, and new replica groups if the cluster's size calls for them
+/// Add nodes to the cluster
 ///
-/// A new group takes writes at once. The nodes serve files after `ogv cluster rebalance`. If it is interrupted, run it
-/// again.
+/// Once they are ready, `ogv cluster rebalance` gives them files, and seats in new replica groups if the cluster's size
+/// calls for those. On this machine they are started and seated at once. If it is interrupted, run it again.
 #[derive(clap::Args)]
 pub struct Add {
     /// The cluster's directory
@@ -42,7 +42,8 @@ pub struct Add {
 
 /// Share each region's files out among its nodes
 ///
-/// A node serves its old share until the whole region has built the new ones.
+/// A node serves its old share until the whole region has built the new ones. If the cluster's size calls for more
+/// replica groups, nodes without a seat form them first.
 #[derive(clap::Args)]
 pub struct Rebalance {
     /// A cluster's directory [default: the cluster at --url]
@@ -104,12 +105,14 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
         (_, Some(count)) if cluster.is_local() => Host::local(count.into(), &old.regions(), Some(&old))?,
         _ => fail!(Invalid, "this cluster is not run by `ogv cluster up`; list the new machines in a file"),
     };
+    // An earlier run may have got this far.
+    let is_new = |Host { name, region, address, .. }: &Host| {
+        !old.nodes.iter().any(|node| (&node.name, &node.region, &node.address) == (name, region, address))
+    };
     let layout = change(&client, Force::default(), |layout| {
-        // An earlier run may have got this far.
-        let is_new = |(name, region, address): &(String, String, String)| {
-            !old.nodes.iter().any(|node| (&node.name, &node.region, &node.address) == (name, region, address))
-        };
-        layout.add_nodes(Host::entries(&hosts).filter(is_new));
+        layout.add_nodes(Host::entries(&Vec::from_iter(hosts.iter().filter(|it| is_new(it)).cloned())));
+        // Everything waits for a group, so none opens before its seats run.
+        layout.groups.truncate(old.groups.len());
         // A new region has no old shares to keep.
         let mut spread = layout.clone();
         spread.spread_shards();
@@ -120,30 +123,61 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
         Ok(())
     })
     .await?;
-    let seatless =
-        layout.layout.ids().skip(old.nodes.len()).filter(|&id| layout.layout.seat_of(id).is_none()).count();
-    if seatless > 0 {
-        output::hint(format!("{seatless} of the new nodes have no seat in a replica group, and are leaves"));
+    let unwritten = hosts.iter().filter(|host| is_new(host) || !cluster.has_folder(&host.name));
+    cluster.adopt(layout, &Vec::from_iter(unwritten.cloned()))?;
+    if cluster.is_local() {
+        cluster.renew_faults().await?;
+        local::run_nodes(&cluster, cx).await?;
+        let (_, client) = open(&args.dir, cx).await?;
+        let layout =
+            seat_ready(&client, |layout, id| hosts.iter().any(|host| host.name == layout.node(id).name))
+                .await?;
+        cluster.adopt(layout, &[])?;
     }
-    hand_over(&mut cluster, layout, &hosts, cx).await?;
-    output::hint("once the new nodes are ready, `ogv cluster rebalance` gives them their share of the files");
+    hand_over(&cluster, &hosts, cx).await?;
+    output::hint("once the new nodes are ready, `ogv cluster rebalance` gives them their share of the work");
     Ok(())
 }
 
+/// Opens the groups that the cluster's size calls for, on nodes that are ready and `is_free`.
+async fn seat_ready(client: &Client, is_free: impl Fn(&Layout, NodeId) -> bool) -> Result<SignedLayout> {
+    let (statuses, old) = (client.status().await?, client.cluster().layout());
+    let is_ready = |id| statuses.iter().any(|it| it.node == id && it.health == Health::Ready);
+    change(client, Force::default(), |layout| {
+        layout.open_groups(|id| is_ready(id) && is_free(&old.layout, id));
+        Ok(())
+    })
+    .await
+}
+
 pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
-    let (mut cluster, client) = open(&args.dir, cx).await?;
+    let (mut cluster, client) = match args.force.force {
+        true => (ClusterDir::open(&args.dir)?, None),
+        false => open(&args.dir, cx).await.map(|(cluster, client)| (cluster, Some(client)))?,
+    };
+    if client.is_none() {
+        cluster.learn_layout().await?;
+    }
     let id = node_named(&cluster.layout.layout, &args.node)?;
     let kept =
         Config::load(&cluster.folder(&args.node)).ok().filter(|old| old.local).and_then(|old| old.monitor);
     let region = &cluster.layout.layout.node(id).region;
-    let host = Host::reachable(&args.node, region, &args.address, args.monitor.or(kept).as_deref())?;
-    let layout = change(&client, args.force, |layout| {
+    let hosts = [Host::reachable(&args.node, region, &args.address, args.monitor.or(kept).as_deref())?];
+    let edit = |layout: &mut Layout| {
         layout.nodes[usize::from(id.0)].address = args.address;
         Ok(())
-    })
-    .await?;
+    };
+    let layout = match client {
+        Some(client) => change(&client, args.force, edit).await?,
+        None => {
+            let layout = successor(&cluster.layout, args.force, &cx.secret_key()?, edit)?;
+            cluster.force(&layout).await?;
+            layout
+        }
+    };
     cluster.kill(&args.node).await?;
-    hand_over(&mut cluster, layout, &[host], cx).await
+    cluster.adopt(layout, &hosts)?;
+    hand_over(&cluster, &hosts, cx).await
 }
 
 pub async fn retire(args: Retire, cx: &Context) -> Result<()> {
@@ -173,14 +207,16 @@ pub async fn retire(args: Retire, cx: &Context) -> Result<()> {
 
 pub async fn rebalance(args: Rebalance, cx: &Context) -> Result<()> {
     let client = connect(args.dir.as_deref(), cx).await?;
-    let mut wanted = client.cluster().layout().layout.clone();
-    let drained = args.drain.iter().map(|name| node_named(&wanted, name)).collect::<Result<Vec<_>>>()?;
+    let old = client.cluster().layout();
+    let drained = args.drain.iter().map(|name| node_named(&old.layout, name)).collect::<Result<Vec<_>>>()?;
     let mut hot = BTreeSet::new();
     client.latest().await?;
     for path in &args.hot {
         let name_only = Wanted { lines: Some(0..0), ..Wanted::default() };
         hot.insert(Shard::of_file(client.read(Target::Path(path.as_str().into()), name_only).await?.file));
     }
+    await_ready(&client, &[], cx.timeout.unwrap_or(local::PATIENCE)).await?;
+    let mut wanted = seat_ready(&client, |_, id| !drained.contains(&id)).await?.layout;
     wanted.spread_shards_with(&drained, &hot);
     wanted.check()?;
     move_shards(&client, &wanted, &[], cx).await?;
@@ -244,14 +280,28 @@ async fn open(dir: &Path, cx: &Context) -> Result<(ClusterDir, Client)> {
 /// Makes the next layout the cluster's, unless `edit` changes nothing.
 pub async fn change(
     client: &Client,
-    Force { force }: Force,
+    force: Force,
     edit: impl FnOnce(&mut Layout) -> Result<()>,
 ) -> Result<SignedLayout> {
     let old = client.cluster().layout();
+    let layout = successor(&old, force, &client.signer().key, edit)?;
+    if layout != *old {
+        client.set_layout(layout.clone()).await?;
+    }
+    Ok(layout)
+}
+
+/// The next layout, or `old` if `edit` changes nothing.
+fn successor(
+    old: &SignedLayout,
+    Force { force }: Force,
+    key: &SecretKey,
+    edit: impl FnOnce(&mut Layout) -> Result<()>,
+) -> Result<SignedLayout> {
     let mut layout = old.layout.clone();
     edit(&mut layout)?;
     if layout == old.layout {
-        return Ok(SignedLayout::clone(&old));
+        return Ok(old.clone());
     }
     // Two forced changes get different versions, so that nodes can at least tell them apart.
     let spread = u64::from(layout.hash().0[0]);
@@ -261,18 +311,10 @@ pub async fn change(
     if check_distinct(&old.layout).is_ok() {
         check_distinct(&layout)?;
     }
-    let layout = layout.sign(&client.signer().key);
-    client.set_layout(layout.clone()).await?;
-    Ok(layout)
+    Ok(layout.sign(key))
 }
 
-async fn hand_over(
-    cluster: &mut ClusterDir,
-    layout: SignedLayout,
-    hosts: &[Host],
-    cx: &Context,
-) -> Result<()> {
-    cluster.adopt(layout, hosts)?;
+async fn hand_over(cluster: &ClusterDir, hosts: &[Host], cx: &Context) -> Result<()> {
     if !cluster.is_local() {
         return plan::print_folders(cluster, hosts, cx);
     }

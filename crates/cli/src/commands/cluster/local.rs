@@ -75,10 +75,13 @@ pub async fn up(args: Up, cx: &Context) -> Result<()> {
     start(&cluster, cx).await
 }
 
+pub async fn run_nodes(cluster: &ClusterDir, cx: &Context) -> Result<Vec<Running>> {
+    let _bar = output::progress("Starting the nodes");
+    cluster.up(&std::env::current_exe()?, cx.timeout.unwrap_or(PATIENCE)).await
+}
+
 pub async fn start(cluster: &ClusterDir, cx: &Context) -> Result<()> {
-    let bar = output::progress("Starting the nodes");
-    let nodes = cluster.up(&std::env::current_exe()?, cx.timeout.unwrap_or(PATIENCE)).await?;
-    drop(bar);
+    let nodes = run_nodes(cluster, cx).await?;
     cx.print(&json!({"nodes": nodes}), |out| {
         for Running { name, region, pid, url, .. } in &nodes {
             writeln!(out, "{name:12} {region:8} pid {pid:<8} {url}")?;

@@ -3,20 +3,28 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
+use ogv_client::Client;
 use ogv_core::api::Health;
-use ogv_core::{Position, StreamId, fail};
+use ogv_core::{Code, Position, StreamId, fail};
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 
 use super::change::{Force, change};
+use super::rescue::{self, Rescue};
 use crate::context::Context;
 use crate::output;
 
+const UNFINISHED: &str = "the loss is accepted, but later work is not saved again yet; \
+    restart any node whose alarm says so, and run this again";
+
 /// Give up packs that no node has any more, so that the cluster can go on
 ///
-/// Without --yes it only lists them. Later packs that rest on them are given up too. Tokens that name any of that work
-/// are then refused, and nodes whose views have it rebuild them. It cannot be undone, even if the packs turn up.
+/// Without --yes it only lists them. Later packs that rest on them are given up too, and each of their operations that
+/// needs no lost one is saved again. Tokens that name any of those packs are then refused, and nodes whose views have
+/// them rebuild those. It cannot be undone, even if the packs turn up. If it is interrupted, run it again.
 #[derive(clap::Args)]
 pub struct Args {
     /// A cluster's directory [default: the cluster at --url]
@@ -58,9 +66,20 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         })
         .await?;
     }
+    let rescue = match args.yes && client.cluster().layout().layout.losses().next().is_some() {
+        true => rescue(&client).await.context(UNFINISHED)?,
+        false => Rescue::default(),
+    };
     let lost =
         firsts.iter().map(|(stream, first)| json!({"stream": format!("{stream:?}"), "from_pack": first}));
-    cx.print(&json!({"lost": Vec::from_iter(lost), "accepted": is_accepted}), |out| {
+    let left = rescue
+        .left
+        .iter()
+        .map(|(op, (author, message))| json!({"op": op, "grant": author, "message": message}));
+    let value = json!({
+        "lost": Vec::from_iter(lost), "accepted": is_accepted, "saved_again": rescue.sent, "given_up": Vec::from_iter(left),
+    });
+    cx.print(&value, |out| {
         for (stream, first) in &firsts {
             writeln!(out, "Stream {stream:?} is lost from pack {first} on.")?;
         }
@@ -70,8 +89,31 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
                 out,
                 "That work is given up. `ogv cluster status` names any node that must restart."
             )?,
-            _ => output::hint("if no disk or snapshot has those packs, run this again with --yes"),
+            _ => output::hint("if no disk or snapshot has those packs, run this again with --yes; later work that needs none of their operations is kept"),
+        }
+        if rescue.sent > 0 {
+            writeln!(out, "{} later operations are saved again.", rescue.sent)?;
+        }
+        for (op, (_, message)) in &rescue.left {
+            writeln!(out, "Operation {} needs a lost one, and is given up: {message:?}", op.short())?;
         }
         Ok(())
     })
+}
+
+/// Until every view has dropped what is given up, a token may name some of it. Such a session is begun again.
+async fn rescue(admin: &Client) -> Result<Rescue> {
+    let deadline = Instant::now() + admin.timeout();
+    loop {
+        let fresh = admin.cluster().client_for(admin.signer().key.clone(), admin.signer().author);
+        let is_foreign = |failure: &anyhow::Error| {
+            failure.downcast_ref().is_some_and(|error: &ogv_core::Error| error.code == Code::ForeignToken)
+        };
+        match rescue::run(&fresh).await {
+            Err(failure) if is_foreign(&failure) && Instant::now() < deadline => {
+                sleep(Duration::from_millis(250)).await
+            }
+            outcome => return outcome,
+        }
+    }
 }

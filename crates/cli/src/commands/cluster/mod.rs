@@ -5,6 +5,7 @@ mod found;
 mod local;
 mod loss;
 mod plan;
+mod rescue;
 mod status;
 mod upgrade;
 

@@ -36,7 +36,9 @@ fn figure(status: &NodeStatus, name: &str) -> Option<u8> {
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let (cluster, client) = (ClusterDir::open(&args.dir)?, super::connect(Some(&args.dir), cx).await?);
+    let cluster = ClusterDir::open(&args.dir)?;
+    cluster.check_running()?;
+    let client = super::connect(Some(&args.dir), cx).await?;
     client.everything().await?;
     let (statuses, layout) = (client.status().await?, client.cluster().layout());
     let present = Level(statuses.iter().filter_map(|it| figure(it, "feature_level")).max().unwrap_or(0));

@@ -206,3 +206,56 @@ fn a_bundle_of_a_later_policy_is_refused_by_name() {
         assert_refused(&cluster.ogv, args, "unsupported_version", "policy version 2");
     }
 }
+
+#[test]
+fn an_export_never_replaces_a_backup_that_has_more() {
+    let origin = Cluster::single();
+    let copy = origin.another(&["--nodes", "1", "--restore", &export(&origin, "first")]);
+    wait(client(&origin.ogv).land(creating("later", "\n"), "")).unwrap();
+    let backup = export(&origin, "backup");
+    let bytes = fs::read(&backup).unwrap();
+    assert_refused(
+        &copy.ogv,
+        &["bundle", "export", &backup],
+        "invalid",
+        "1 operations that this export lacks",
+    );
+    let stranger = origin.another(&["--nodes", "1"]);
+    assert_refused(&stranger.ogv, &["bundle", "export", &backup], "wrong_repository", "another repository");
+    assert_eq!(fs::read(&backup).unwrap(), bytes);
+
+    copy.ogv.ok(&["bundle", "import", &backup]);
+    copy.ogv.ok(&["bundle", "export", &backup]);
+    assert_eq!(copy.ogv.json(&["replay", &backup]), agreed(&origin));
+    stranger.ogv.ok(&["bundle", "export", &backup, "--force"]);
+}
+
+#[test]
+fn an_import_stops_at_a_key_that_only_the_copy_has_revoked() {
+    let origin = Cluster::single();
+    let bot = client(&origin.agent("bot"));
+    let copy = origin.another(&["--nodes", "1", "--restore", &export(&origin, "first")]);
+    copy.ogv.ok(&["key", "revoke", "bot"]);
+    wait(bot.land(creating("stolen", "\n"), "")).unwrap();
+    assert_refused(&copy.ogv, &["bundle", "import", &export(&origin, "second")], "revoked_key", "\"bot\"");
+    assert_eq!(copy.ogv.ok(&["ls"]), "");
+}
+
+#[test]
+fn a_restored_claim_that_was_still_landing_is_voided_for_a_rival() {
+    let origin = Cluster::single();
+    let both = |text| {
+        let mut draft = creating("a", text);
+        draft
+            .create(ogv_core::Entry { path: "b".into(), mode: ogv_core::Mode::File }, text.to_owned())
+            .unwrap();
+        draft
+    };
+    let author = client(&origin.ogv);
+    wait(author.submit(author.seal(both("never published\n"), "").unwrap().submissions().concat())).unwrap();
+    origin.ogv.ok(&["bundle", "export", "backup", "--at", &author.token().to_string()]);
+    let backup = origin.ogv.dir.join("backup").display().to_string();
+    let copy = origin.another(&["--nodes", "3", "--restore", &backup]);
+    assert!(!wait(client(&copy.ogv).land(both("rival\n"), "")).unwrap().held);
+    assert_eq!(copy.ogv.ok(&["cat", "b"]), "rival\n");
+}

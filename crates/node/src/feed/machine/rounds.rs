@@ -31,13 +31,15 @@ pub struct Latest {
     pub cut: Cut,
     /// A majority of every group was heard, so nothing acknowledged is missing from `cut`.
     pub is_complete: bool,
-    /// Why not.
+    /// The groups that were not.
+    pub unheard: Vec<usize>,
+    /// Why it is not complete.
     pub(in crate::feed) failure: Option<Error>,
 }
 
 impl Latest {
     pub fn failed(error: Error) -> Self {
-        Self { cut: Cut::default(), is_complete: false, failure: Some(error) }
+        Self { cut: Cut::default(), is_complete: false, unheard: Vec::new(), failure: Some(error) }
     }
 
     pub fn require_complete(&self) -> Result<()> {
@@ -58,10 +60,9 @@ impl Machine {
         &self.groups[..self.routes.groups.len()]
     }
 
-    /// The time as of which all that was acknowledged is known: in every group, or in each that has a sound source.
-    pub fn as_of(&self, in_reach: bool) -> Option<Instant> {
-        let counted = self.listed_groups().iter().filter(|it| !in_reach || it.standing >= Standing::Pending);
-        counted.map(|group| group.as_of).min().unwrap_or(Some(self.now))
+    /// The time as of which all that was acknowledged is known, in every group.
+    pub fn as_of(&self) -> Option<Instant> {
+        self.listed_groups().iter().map(|group| group.as_of).min().flatten()
     }
 
     /// Whether a caller that began to wait at `began`, for all that was acknowledged `before`, is to be answered.
@@ -81,11 +82,17 @@ impl Machine {
     /// this region's reach.
     pub fn latest(&self, before: Instant) -> Latest {
         let is_heard = |group: &Group| group.as_of >= Some(before);
-        let unheard = self.listed_groups().iter().position(|group| !is_heard(group));
+        let unheard = Vec::from_iter((0..self.routes.groups.len()).filter(|&it| !is_heard(&self.groups[it])));
         let cut = self.listed_groups().iter().filter(|it| is_heard(it)).flat_map(Group::known).collect();
         let failure =
-            unheard.map(|group| error!(Unavailable, "too few seats of replica group {group} answered"));
-        Latest { cut, is_complete: unheard.is_none(), failure }
+            unheard.first().map(|group| {
+                error!(
+                    Unavailable,
+                    "too few seats of replica group {group} answered";
+                    "one that has restarted counts only once it has met every other, so start or replace those that are down"
+                )
+            });
+        Latest { cut, is_complete: unheard.is_empty(), unheard, failure }
     }
 
     /// Whether some holder of every group has said how far it is.

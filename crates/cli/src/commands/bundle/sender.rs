@@ -1,0 +1,81 @@
+//! Sends operations that were saved once, in another cluster or in packs that are given up.
+
+use std::collections::HashSet;
+
+use anyhow::{Context as _, Result};
+use ogv_client::Client;
+use ogv_core::api::{IfStale, Saving, Submission};
+use ogv_core::{Body, Code, OpId, Signed, fail};
+
+use crate::output;
+
+const BATCH_OPERATIONS: usize = 1024;
+const BATCH_BYTES: usize = 1 << 20;
+
+/// Takes operations parents first, and sends them in batches. They arrive as they were: no node holds an edit of them.
+pub struct Sender<'a> {
+    client: &'a Client,
+    batch: Vec<Signed>,
+    bytes: usize,
+    /// Tags whose names are taken.
+    refused: HashSet<OpId>,
+    /// The operations that follow from those.
+    pub orphans: HashSet<OpId>,
+}
+
+impl<'a> Sender<'a> {
+    pub async fn new(client: &'a Client) -> Result<Self> {
+        if !client.welcome().await?.caller.grant.admin {
+            fail!(Forbidden, "only an admin may bring in history"; "use an admin's key");
+        }
+        let (batch, bytes, refused, orphans) = Default::default();
+        Ok(Self { client, batch, bytes, refused, orphans })
+    }
+
+    /// Whether `op` was added, and cannot be saved.
+    pub fn has_left_out(&self, op: &OpId) -> bool {
+        self.refused.contains(op) || self.orphans.contains(op)
+    }
+
+    pub async fn add(&mut self, signed: Signed) -> Result<()> {
+        if signed.op.parents.iter().chain([&signed.op.author]).any(|op| self.has_left_out(op)) {
+            self.orphans.insert(signed.id);
+            return Ok(());
+        }
+        // A key counts only once its grant is saved.
+        let awaits_grant = self.batch.iter().any(|earlier| earlier.id == signed.op.author);
+        if awaits_grant || self.batch.len() >= BATCH_OPERATIONS || self.bytes >= BATCH_BYTES {
+            self.flush().await?;
+        }
+        // What follows depends on these, or may have to be left out with them.
+        let ends_batch = matches!(signed.op.body, Body::Tag(_) | Body::Level(_));
+        self.bytes += signed.bytes.len();
+        self.batch.push(signed);
+        if ends_batch { self.flush().await } else { Ok(()) }
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        let answers = self.save(self.batch.iter()).await;
+        self.bytes = 0;
+        for (Signed { id, op, .. }, answer) in self.batch.drain(..).zip(answers) {
+            match answer {
+                Err(refusal) if refusal.code == Code::Invalid && matches!(op.body, Body::Tag(_)) => {
+                    output::hint(format!("left out: {}", refusal.message));
+                    self.refused.insert(id);
+                }
+                answer => {
+                    answer.with_context(|| format!("the import stopped at operation {}", id.short()))?
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends these now, ahead of the batch.
+    pub async fn save(&self, operations: impl Iterator<Item = &Signed>) -> Vec<ogv_core::Result<()>> {
+        let ops =
+            operations.map(|signed| Submission { op: signed.bytes.clone(), receipts: Vec::new() }).collect();
+        let answers = self.client.save(Saving { ops, if_stale: IfStale::Ignore, ..Saving::default() }).await;
+        answers.into_iter().map(|answer| answer.map(drop)).collect()
+    }
+}

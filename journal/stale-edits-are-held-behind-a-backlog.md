@@ -1,0 +1,15 @@
+# Stale edits are held behind a backlog
+
+Area: Whole changes
+
+**Found by** a tester of storage. A node that was 45 packs behind on a slow link let stale edits displace landed work.
+
+**Cause.** Its own group looked unsound, so the check left it out.
+
+**Fix.** The check [asks the seats](stale-edits-are-held-after-a-freeze.md), and waits for its view to reach what they have.
+
+**Test.** `checks/bugs/tests/whole/stale-edits-are-held-behind-a-backlog.py`.
+
+On a crowded machine the script can pass without the fix, as every post is refused anyway.
+
+**Cost.** Such a node refuses edits, retryably, until it has caught up.

@@ -13,11 +13,15 @@ use crate::hunks::FileDraft;
 use crate::{Draft, Undone};
 
 /// The settled edits that an undo opens again: those that undone decisions settled, and the equal edits that were
-/// dropped in favour of undone ones.
-pub(crate) fn reopened<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = &'a Dropped> {
+/// dropped in favour of undone ones. Only the undone operations that are `due` count.
+pub(crate) fn reopened<'a>(
+    view: &'a FileView,
+    undone: &'a Undone,
+    due: &'a Undone,
+) -> impl Iterator<Item = &'a Dropped> {
     let op = |source: SourceIx| view.source(source).edit.op;
     let edits = view.trace.iter().flat_map(|trace| &trace.edits);
-    let applied = edits.filter(move |edit| edit.taken_by.is_none() && undone.contains_key(&op(edit.source)));
+    let applied = edits.filter(move |edit| edit.taken_by.is_none() && due.contains_key(&op(edit.source)));
     // Whoever builds on an edit of format 1 drops its quiet copies, and has decided nothing by that.
     let builders = applied.clone().filter(|edit| !edit.hunks.is_empty() && edit.settles.is_empty());
     let builders = BTreeSet::from_iter(builders.map(|edit| op(edit.source)));
@@ -33,10 +37,11 @@ impl Draft {
         &mut self,
         view: &FileView,
         undone: &Undone,
+        due: &Undone,
         operations: &BTreeMap<OpId, Signed>,
     ) -> Result<()> {
         let mut found: BTreeMap<EditId, (&Dropped, &Signed, &Edit)> = BTreeMap::new();
-        for dropped in reopened(view, undone) {
+        for dropped in reopened(view, undone, due) {
             let (id, signed) =
                 (view.source(dropped.source).edit, operations.get(&view.source(dropped.source).edit.op));
             match signed.zip(signed.and_then(|signed| signed.op.edits().get(id.index as usize))) {
@@ -70,9 +75,10 @@ fn change_of(signed: &Signed) -> Option<OpId> {
 /// `None` for a drop, and for an edit of a file that never was.
 fn again(view: &FileView, draft: &mut FileDraft, dropped: &Dropped, edit: &Edit) -> Option<Edit> {
     let (file, id, settles) = (view.file.0, draft.refer(view, dropped.source), Vec::new());
-    // Format 1 cannot say that an edit waits. One that needs its rival can never apply, which is as good.
+    // Format 1 cannot say that an edit waits. One that needs its rival can never apply, which is as good. Nor can
+    // one that needs both a settled edit and what settled it.
     let keeps =
-        Vec::from_iter(dropped.rival.into_iter().chain([dropped.by]).map(|kept| draft.refer(view, kept)));
+        [dropped.rival.unwrap_or(dropped.source), dropped.by].map(|kept| draft.refer(view, kept)).into();
     match edit {
         Edit::Create { entry, content, terms } => {
             let (mut credits, mut first) = (Vec::new(), 0);

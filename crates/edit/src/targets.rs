@@ -18,8 +18,8 @@ pub const TARGETS_LABEL: &str = "ogv.targets";
 const PAGE_TARGETS: usize = 50_000;
 const FORMAT: u8 = 1;
 
-/// The operations that are taken back in each file.
-pub type Targets = BTreeMap<FileId, BTreeSet<OpId>>;
+/// The operations that are taken back in each file, and whether their lines are.
+pub type Targets = BTreeMap<FileId, (BTreeSet<OpId>, bool)>;
 
 /// One chunk of an undo's list.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub struct Target {
     pub op: OpId,
     /// Whether the undo has an edit of that file which is meant to apply.
     pub is_edited: bool,
+    /// Whether it takes back the target's lines there.
+    pub took_lines: bool,
 }
 
 impl TargetPage {
@@ -49,9 +51,9 @@ impl TargetPage {
 impl Draft {
     /// Signs the list of its targets, if it has any, and has `about` name that.
     pub(crate) fn list_targets(&self, signer: &Signer, about: &mut About) -> Result<Vec<Outgoing>> {
-        let rows = self.targets.iter().flat_map(|(&file, ops)| {
+        let rows = self.targets.iter().flat_map(|(&file, &(ref ops, took_lines))| {
             let is_edited = self.changed.get(&file).is_some_and(|it| !it.edits.is_empty());
-            ops.iter().map(move |&op| Target { file, op, is_edited })
+            ops.iter().map(move |&op| Target { file, op, is_edited, took_lines })
         });
         let (rows, mut pages) = (Vec::from_iter(rows), Vec::<Outgoing>::new());
         let mark = self.mark(about);

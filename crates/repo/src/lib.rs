@@ -44,6 +44,7 @@ mod told;
 mod trace;
 mod unchanged;
 mod undo;
+mod undos;
 mod unseen;
 mod unsynced;
 mod watch;

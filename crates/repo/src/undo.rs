@@ -3,11 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
-use ogv_core::api::{Filter, OpKind, Summary, Target};
-use ogv_core::{
-    Code, Edit, Fate, FileId, FileView, Kind, OpId, RepoPath, Result, Signed, Wanted, WantedConflicts, fail,
-};
-use ogv_edit::{Draft, Left, UNDO_LABEL, needs_lines, needs_operations};
+use ogv_core::api::{Filter, OpKind, Summary};
+use ogv_core::{Code, Edit, Fate, FileId, FileView, Kind, OpId, RepoPath, Result, Signed, fail};
+use ogv_edit::{Draft, Left, UNDO_LABEL, needs_operations};
 use serde::Serialize;
 
 use crate::outcome::files_of;
@@ -37,7 +35,7 @@ pub struct Undo {
     pub author: Option<String>,
     /// Only the operations that have all of these labels.
     pub labels: BTreeMap<String, String>,
-    /// Only the files that are, or were last, within these. With none, all files.
+    /// Only the files that are, or have been since those operations, within these. With none, all files.
     pub paths: Vec<RepoPath>,
 }
 
@@ -52,6 +50,8 @@ struct Chosen {
     only_moved: BTreeMap<FileId, bool>,
     /// The files that the decisions among them give each path.
     named: BTreeMap<RepoPath, BTreeSet<FileId>>,
+    /// The earliest of their stamps.
+    since: Option<u64>,
 }
 
 impl Chosen {
@@ -59,6 +59,7 @@ impl Chosen {
         if self.ops.insert(signed.id, whole).is_some() {
             return;
         }
+        self.add_stamp(signed.op.stamp);
         let is_decision = signed.op.edits().iter().any(|edit| !edit.settles().is_empty());
         for (file, edit) in files_of(signed).zip(signed.op.edits()) {
             self.add_file(file, signed.id, matches!(edit, Edit::Name { .. }) && edit.entry().is_some());
@@ -66,6 +67,10 @@ impl Chosen {
                 self.named.entry(entry.path.clone()).or_default().insert(file);
             }
         }
+    }
+
+    fn add_stamp(&mut self, stamp: u64) {
+        self.since = Some(self.since.map_or(stamp, |since| since.min(stamp)));
     }
 
     fn add_file(&mut self, file: FileId, op: OpId, is_moved: bool) {
@@ -152,7 +157,8 @@ impl Client {
             }
             chosen.ops.extend(wholes);
         }
-        for Summary { id, files, .. } in plain {
+        for Summary { id, files, stamp, .. } in plain {
+            chosen.add_stamp(stamp);
             if chosen.ops.insert(id, id).is_none() {
                 chosen.add_file(files[0].0, id, false);
             }
@@ -201,17 +207,33 @@ impl Client {
         if chosen.files.is_empty() {
             fail!(NotFound, "no operation that changes a file was chosen"; "the log lists them");
         }
+        let (client, since) = (self.snapshot().await?, chosen.since.unwrap_or_default());
+        let undos = client.undos_since(since).await?;
+        // An undo may have voided edits in a file that it had no need to change.
+        for (file, op) in undos.files_of(&chosen.ops) {
+            if chosen.files.get(&file).is_none_or(|ops| !ops.contains(&op)) {
+                chosen.add_file(file, op, false);
+            }
+        }
         let (mut draft, mut todo) = (Draft::new(), Vec::from_iter(chosen.files.keys().copied()));
-        let (client, mut decisions) =
-            (if todo.len() > BATCH { self.snapshot().await? } else { self.clone() }, BTreeSet::new());
-        let is_chosen =
-            |view: &FileView| paths.is_empty() || paths.iter().any(|it| view.last_entry.path.is_within(it));
+        let (mut decisions, mut in_place, mut removed) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
         while !todo.is_empty() {
-            let mut views = client.traces(&todo.split_off(todo.len().saturating_sub(BATCH)), &chosen).await?;
-            views.retain(is_chosen);
-            let needed = views.iter().flat_map(|view| needs_operations(view, &chosen.ops));
+            let files = todo.split_off(todo.len().saturating_sub(BATCH));
+            let reads = files
+                .iter()
+                .map(|file| (*file, chosen.files[file].clone(), chosen.only_moved.get(file) != Some(&true)));
+            let views = client.within(client.traces(reads.collect()).await?, paths, since).await?;
+            let fuller = client.with_histories(&views, &chosen.ops, &undos).await?;
+            let needed = fuller.iter().flat_map(|(view, _)| needs_operations(view, &chosen.ops));
             let operations = client.by_id(needed.collect()).await?;
-            views.iter().try_for_each(|view| draft.undo(view, &chosen.ops, &operations))?;
+            for (view, earlier) in &fuller {
+                let took_lines = draft.undo_after(view, &chosen.ops, earlier, &operations)?;
+                draft
+                    .targets
+                    .insert(view.file, (chosen.files[&view.file].iter().copied().collect(), took_lines));
+                removed.insert(view.file, std::mem::take(&mut draft.account.removed));
+                in_place.extend(view.entry.is_some().then_some(view.file));
+            }
             // An undo holds a dropped new file again as another file, with its lines credited to their writer.
             let dropped = views.iter().filter(|view| settler(view).is_some());
             let dropped = BTreeSet::from_iter(dropped.map(|view| view.last_entry.path.clone()));
@@ -243,7 +265,9 @@ impl Client {
         let contending =
             Vec::from_iter(restored.filter(|(file, named)| named.iter().any(|it| it != file)).map(|it| it.0));
         draft.tolerant.extend(contending);
-        client.leave_the_blocked(&mut draft).await?;
+        client.leave_the_blocked(&mut draft, &in_place).await?;
+        removed.retain(|&file, _| draft.changes(file));
+        draft.account.removed = removed.into_values().flatten().collect();
         if draft.is_empty() {
             let left = self.accounted(&draft.account).await?.left;
             let listed = String::from_iter(
@@ -254,8 +278,9 @@ impl Client {
         Ok(Plan { summary: format!("Undo {what}"), is_undo: true, ..draft.into() })
     }
 
-    /// Leaves each file whose old path another has taken, rather than have the whole undo held for it.
-    async fn leave_the_blocked(&self, draft: &mut Draft) -> Result<()> {
+    /// Leaves each file whose old path another has taken where it is, rather than have the whole undo held for it.
+    /// The files that are `in_place` have a path, so their lines can be taken back there.
+    async fn leave_the_blocked(&self, draft: &mut Draft, in_place: &BTreeSet<FileId>) -> Result<()> {
         loop {
             let names = draft.edits().filter(|edit| matches!(edit, Edit::Name { change: Some(_), .. }));
             let names = BTreeMap::from_iter(
@@ -284,8 +309,10 @@ impl Client {
                 return Ok(());
             }
             for (file, path) in blocked {
-                draft.forget(file);
-                draft.account.removed.retain(|loss| loss.path != path);
+                if !(in_place.contains(&file) && draft.stay(file)) {
+                    draft.forget(file);
+                    draft.targets.remove(&file);
+                }
                 draft
                     .account
                     .left
@@ -294,25 +321,34 @@ impl Client {
         }
     }
 
-    /// Each file with what has become of the chosen operations in it. A part that no change lists may name a file
-    /// that does not exist.
-    async fn traces(&self, files: &[FileId], chosen: &Chosen) -> Result<Vec<FileView>> {
-        let read = |file: FileId, is_whole: bool| {
-            let (fates, lines) = (chosen.files[&file].clone(), (!is_whole).then_some(0..0));
-            (Target::File(file), Wanted { lines, conflicts: WantedConflicts::Undoing(fates.clone()), fates })
-        };
-        let first = files.iter().map(|&file| read(file, chosen.only_moved.get(&file) != Some(&true)));
-        let (mut views, mut again) = (Vec::new(), Vec::new());
-        for view in self.read_each(first.collect()).await? {
-            match view {
-                Err(error) if error.code == Code::NotFound => {}
-                Ok(view) if needs_lines(&view) && view.lines.origins.is_empty() && view.total_lines > 0 => {
-                    again.push(read(view.file, true))
+    /// The files that are within `paths`, or have been at some time `since`. With no paths, all of them.
+    async fn within(
+        &self,
+        mut views: Vec<FileView>,
+        paths: &[RepoPath],
+        since: u64,
+    ) -> Result<Vec<FileView>> {
+        let is_within = |path: &RepoPath| paths.is_empty() || paths.iter().any(|it| path.is_within(it));
+        let (inside, outside): (Vec<_>, Vec<_>) = views.iter().partition(|it| is_within(&it.last_entry.path));
+        let mut inside = BTreeSet::from_iter(inside.iter().map(|view| view.file));
+        let renamed = outside.iter().filter(|view| view.source(view.named_by).stamp >= since);
+        let mut namings = Vec::from_iter(renamed.map(|view| (view.file, view.source(view.named_by).edit)));
+        while !namings.is_empty() {
+            let operations = self.by_id(namings.iter().map(|(_, edit)| edit.op).collect()).await?;
+            for (file, id) in std::mem::take(&mut namings) {
+                let op = &operations[&id.op].op;
+                match op.edits().get(id.index as usize) {
+                    Some(edit) if edit.entry().is_some_and(|it| is_within(&it.path)) => {
+                        _ = inside.insert(file)
+                    }
+                    Some(Edit::Name { change: Some(change), .. }) if op.stamp >= since => {
+                        namings.push((file, change.spends))
+                    }
+                    _ => {}
                 }
-                view => views.push(view?),
             }
         }
-        views.extend(self.read_all(again).await?);
+        views.retain(|view| inside.contains(&view.file));
         Ok(views)
     }
 }

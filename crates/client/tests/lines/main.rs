@@ -8,6 +8,7 @@ mod lists;
 mod model;
 mod search;
 mod sizes;
+mod stacked;
 mod story;
 mod undo;
 mod whole;

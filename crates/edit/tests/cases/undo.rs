@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::Target;
 use ogv_core::{Level, Mode, OpId, Piece, Span, Wanted, WantedConflicts};
-use ogv_edit::{Decision, Draft, lines_needed};
+use ogv_edit::{Decision, Draft, lines_needed, witnesses};
 use ogv_reduce::Repository;
 
 use crate::story::{Story, check, check_deepening, everything, read};
@@ -12,11 +12,15 @@ use crate::story::{Story, check, check_deepening, everything, read};
 /// The draft that takes back some operations, for one who has `seen` them.
 pub fn undoing(s: &Story, seen: &Repository, undone: &[OpId]) -> Draft {
     let operations = BTreeMap::from_iter(s.ops.iter().map(|signed| (signed.id, signed.clone())));
-    let (mut draft, conflicts) = (Draft::new(), WantedConflicts::Undoing(undone.to_vec()));
+    let mut draft = Draft::new();
     for file in BTreeSet::from_iter(undone.iter().flat_map(|op| operations[op].op.files(*op))) {
-        let view =
-            seen.read(&Target::File(file), &Wanted { conflicts: conflicts.clone(), ..Wanted::default() });
-        draft.undo(&view.unwrap(), &undone.iter().map(|&op| (op, op)).collect(), &operations).unwrap();
+        let traced = |ops| {
+            let wanted = Wanted { conflicts: WantedConflicts::Undoing(ops), ..Wanted::default() };
+            seen.read(&Target::File(file), &wanted).unwrap()
+        };
+        let others = witnesses(&traced(undone.to_vec()), |op| undone.contains(&op));
+        let view = traced(undone.iter().copied().chain(others).collect());
+        draft.undo(&view, &undone.iter().map(|&op| (op, op)).collect(), &operations).unwrap();
     }
     draft
 }
@@ -164,8 +168,10 @@ fn two_undos_do_not_restore_one_line_in_two_places() {
         s.write("A", &[back], "f", "p gone a q");
         let second = s.write("A", &[], "f", "p a q");
         let seen = s.all.clone();
-        let rivals = [("B", first), ("C", second)].map(|(author, undone)| {
-            let draft = undoing(s, &seen, &[undone]);
+        // The second removal stands, whatever becomes of the first.
+        assert!(undoing(s, &seen, &[first]).is_empty());
+        let rivals = [("B", vec![first, back, second]), ("C", vec![second])].map(|(author, undone)| {
+            let draft = undoing(s, &seen, &undone);
             s.send(author, draft, &[])
         });
         assert_eq!(s.blame("f").matches("gone").count(), 1);

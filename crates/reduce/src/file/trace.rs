@@ -32,6 +32,8 @@ struct Ghost {
     is_replaced: bool,
     /// What replaced it still comes next, so an insertion goes above it.
     sticks: bool,
+    /// The line is back with another ending. This stays just above it, for an undo that restores the ending.
+    is_form: bool,
 }
 
 #[derive(Default)]
@@ -280,6 +282,7 @@ impl Follower {
                     by: edit,
                     is_replaced: last > 0,
                     sticks: last > 0,
+                    is_form: false,
                 };
                 moved.push((place(&ghost), ghost));
             }
@@ -322,16 +325,15 @@ impl Follower {
         hunk: &Hunk,
         moved: Vec<(usize, Ghost)>,
     ) -> Result<Vec<(usize, Ghost)>> {
-        let places: Map<_, _> =
-            moved.iter().map(|(_, it)| (it.id, it.line.ending == Ending::Unfinished)).zip(0..).collect();
-        // Each line that comes back: its place in `moved`, and the gap before it.
-        let (mut back, mut news) = (Vec::<(usize, usize)>::new(), vec![0]);
+        let places: Map<_, _> = moved.iter().map(|(_, it)| it.id).zip(0..).collect();
+        // Each line that comes back: its place in `moved`, the gap before it, and its ending.
+        let (mut back, mut news) = (Vec::<(usize, usize, Ending)>::new(), vec![0]);
         for gap in 0..hunk.lines {
             let line = record.shape.line_after(edit, hunk.first_gap + gap).expect("a hunk has its lines");
             let id = reader.identify(line)?;
-            match places.get(&(id, line.ending == Ending::Unfinished)) {
+            match places.get(&id) {
                 Some(&at) if back.last().is_none_or(|last| last.0 < at) => {
-                    back.push((at, gap as usize));
+                    back.push((at, gap as usize, line.ending));
                     news.push(0);
                 }
                 _ => *news.last_mut().expect("it starts with one") += 1,
@@ -343,13 +345,20 @@ impl Follower {
         if back.is_empty() {
             return Ok(moved);
         }
-        let mut rest = Vec::new();
+        let (mut rest, ids) = (Vec::new(), Vec::from_iter(moved.iter().map(|(_, ghost)| ghost.id)));
         for (at, (_, mut ghost)) in moved.into_iter().enumerate() {
-            let next = back.partition_point(|(place, _)| *place < at);
-            if back.get(next).is_none_or(|(place, _)| *place != at) {
-                ghost.is_replaced &= ghost.by != edit || news[next] > 0;
-                ghost.sticks &= ghost.is_replaced;
-                rest.push((next.checked_sub(1).map_or(0, |previous| back[previous].1 + 1), ghost));
+            let next = back.partition_point(|(place, ..)| *place < at);
+            match back
+                .get(next)
+                .filter(|(place, ..)| *place == at || ghost.is_form && ids[*place] == ghost.id)
+            {
+                Some(&(place, _, ending)) if place == at && ending == ghost.line.ending => {}
+                Some(&(_, gap, _)) => rest.push((gap, Ghost { sticks: true, is_form: true, ..ghost })),
+                None => {
+                    ghost.is_replaced &= ghost.by != edit || news[next] > 0;
+                    ghost.sticks &= ghost.is_replaced;
+                    rest.push((next.checked_sub(1).map_or(0, |previous| back[previous].1 + 1), ghost));
+                }
             }
         }
         Ok(rest)

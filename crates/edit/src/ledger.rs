@@ -1,0 +1,349 @@
+//! Which lines a file should have, once some edits are taken back.
+//!
+//! Each edit that put a line in or took it out has a vote on it, and so has each held edit that a decision took. An
+//! undo has none: it voids those of its targets. A line belongs in the file if its last vote that counts is for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::{EditId, FileView, OpId, SourceIx, Span, Trace, Traced, TrackKind};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::line::LineId;
+use crate::voids::{Earlier, Moment, NOW, Voids};
+
+/// What a hunk takes out and puts in, without the lines that its edit only keeps or moves.
+#[derive(Default)]
+pub(crate) struct Net {
+    pub old: Vec<LineId>,
+    pub new: Vec<LineId>,
+    /// The lines that it takes out, and that its edit has again. Each with whether it is just as it was, and here.
+    pub kept: Vec<(LineId, bool)>,
+}
+
+/// A traced edit of the file's lines.
+pub(crate) struct Step<'a> {
+    pub edit: &'a Traced,
+    pub id: EditId,
+    pub at: Moment,
+    pub hunks: Vec<Net>,
+    /// Of a decision, the traced edits that it settled, oldest first.
+    pub taken: Vec<Step<'a>>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Vote {
+    pub is_for: bool,
+    /// Unknown where the trace only shows that some edit must have done it.
+    pub by: Option<SourceIx>,
+    pub at: Moment,
+    /// Its edit never saw the line, only what a void edit had put in its place.
+    pub is_inherited: bool,
+}
+
+/// A hunk whose votes are void.
+#[derive(Clone, Copy)]
+pub(crate) struct Void<'l> {
+    pub step: &'l Step<'l>,
+    pub hunk: &'l Net,
+    /// The applied edit that did it: its own, or the decision that took that.
+    pub by: SourceIx,
+}
+
+/// The outcome of one count.
+#[derive(Default)]
+pub(crate) struct Tally<'l> {
+    /// Each line's last vote that counts.
+    pub votes: FxHashMap<LineId, Vote>,
+    /// Whether each line was in the file before the first traced edit of it.
+    began: FxHashMap<LineId, bool>,
+    /// Newest first.
+    pub void: Vec<Void<'l>>,
+}
+
+pub(crate) struct Ledger<'a> {
+    view: &'a FileView,
+    trace: &'a Trace,
+    /// The applied edits, oldest first.
+    pub steps: Vec<Step<'a>>,
+    /// The place of each line that is in the file.
+    pub standing: FxHashMap<LineId, usize>,
+    /// The held edits that only carried the lines of others.
+    copiers: &'a BTreeSet<SourceIx>,
+    /// For each line that is gone, the edit that took it out and the gap where it would stand.
+    ghosts: FxHashMap<LineId, Vec<(SourceIx, u32)>>,
+}
+
+pub(crate) fn ids_of<'a>(
+    view: &'a FileView,
+    runs: &'a [Span<SourceIx>],
+) -> impl Iterator<Item = LineId> + 'a {
+    runs.iter().flat_map(|run| (run.start..run.start + run.count).map(|it| (view.source(run.edit).edit, it)))
+}
+
+impl<'a> Step<'a> {
+    fn of(view: &FileView, edit: &'a Traced, at: Moment, taken: Vec<Step<'a>>) -> Self {
+        let added = FxHashSet::from_iter(edit.hunks.iter().flat_map(|hunk| ids_of(view, &hunk.added)));
+        let removed = FxHashSet::from_iter(edit.hunks.iter().flat_map(|hunk| ids_of(view, &hunk.removed)));
+        let exact = |runs: &'a [Span<SourceIx>]| {
+            runs.iter().flat_map(|run| (run.start..run.start + run.count).map(|number| (run.edit, number)))
+        };
+        let hunks = edit.hunks.iter().map(|hunk| {
+            let (mut net, here) = (Net::default(), FxHashSet::from_iter(exact(&hunk.added)));
+            for (id, line) in ids_of(view, &hunk.removed).zip(exact(&hunk.removed)) {
+                if added.contains(&id) { net.kept.push((id, here.contains(&line))) } else { net.old.push(id) }
+            }
+            Net { new: ids_of(view, &hunk.added).filter(|id| !removed.contains(id)).collect(), ..net }
+        });
+        Self { edit, id: view.source(edit.source).edit, at, hunks: hunks.collect(), taken }
+    }
+
+    pub fn is_decision(&self) -> bool {
+        !self.edit.settles.is_empty()
+    }
+
+    fn old(&self) -> impl Iterator<Item = &LineId> {
+        self.hunks.iter().flat_map(|hunk| &hunk.old)
+    }
+
+    pub fn new_lines(&self) -> impl Iterator<Item = &LineId> {
+        self.hunks.iter().flat_map(|hunk| &hunk.new)
+    }
+}
+
+impl Tally<'_> {
+    /// `None` if no traced edit has touched the line, and its writer stays.
+    pub fn wants(&self, id: &LineId, voids: &Voids) -> Option<bool> {
+        let vote = self.votes.get(id);
+        match voids.undone_at(id.0.op) {
+            // Only one who knowingly brings it back afterwards outvotes the undo of its writer.
+            Some(undone) => Some(vote.is_some_and(|it| it.is_for && it.at > undone)),
+            None => vote.map(|it| it.is_for).or(self.began.get(id).copied()),
+        }
+    }
+
+    /// The count goes from the newest edit back, so the first vote is the one that decides.
+    fn cast(&mut self, id: LineId, is_for: bool, by: Option<SourceIx>, at: Moment) {
+        self.votes.entry(id).or_insert(Vote { is_for, by, at, is_inherited: false });
+    }
+
+    fn against(&self, id: &LineId) -> Option<Vote> {
+        self.votes.get(id).copied().filter(|vote| !vote.is_for)
+    }
+
+    /// Whoever has since removed what a hunk wrote answers for what it replaced, too: line by line if it replaced
+    /// line for line, and else once nothing that it wrote is left.
+    fn pass_on(&mut self, hunk: &Net) {
+        let heirs = Vec::from_iter(hunk.new.iter().map(|id| self.against(id)));
+        let of_all = heirs.first().copied().flatten().filter(|_| heirs.iter().all(Option::is_some));
+        for (number, &id) in hunk.old.iter().enumerate() {
+            if let Some(heir) = if heirs.len() == hunk.old.len() { heirs[number] } else { of_all } {
+                self.votes.entry(id).or_insert(Vote { is_inherited: true, ..heir });
+            }
+        }
+    }
+}
+
+impl<'a> Ledger<'a> {
+    pub fn new(view: &'a FileView, trace: &'a Trace, copiers: &'a BTreeSet<SourceIx>) -> Self {
+        let (mut steps, mut taken) = (Vec::new(), Vec::new());
+        for edit in trace.edits.iter().filter(|edit| edit.track == TrackKind::Content) {
+            // The moments between are for what has no step here.
+            let at = 2 * steps.len() + 1;
+            match edit.taken_by {
+                Some(_) => taken.push(Step::of(view, edit, at, Vec::new())),
+                None => steps.push(Step::of(view, edit, at, std::mem::take(&mut taken))),
+            }
+        }
+        let mut ghosts = FxHashMap::<_, Vec<_>>::default();
+        for gone in &trace.gone {
+            ids_of(view, &[gone.lines]).for_each(|id| ghosts.entry(id).or_default().push((gone.by, gone.at)));
+        }
+        let standing = ids_of(view, &view.lines.origins).zip(0..).collect();
+        Self { view, trace, steps, standing, copiers, ghosts }
+    }
+
+    /// What is void before `targets` are taken back, and what is void after.
+    pub fn voids(&self, earlier: &[Earlier], targets: &BTreeSet<OpId>) -> [Voids; 2] {
+        // Undos that have no step here may share a moment, and then their stamps order them.
+        let mut moments = BTreeMap::new();
+        for step in self.steps.iter().flat_map(|step| step.taken.iter().chain([step])) {
+            moments.entry(step.id.op).or_insert((step.at, 0));
+        }
+        let moment_of = |undo: &Earlier| {
+            let own = self.steps.iter().find(|step| undo.ops.contains(&step.id.op)).map(|step| step.at);
+            let is_before = |step: &&Step| {
+                self.view.source(step.edit.source).stamp <= undo.stamp
+                    || step.taken.iter().chain([*step]).any(|it| undo.targets.contains(&it.id.op))
+            };
+            let between = || self.steps.iter().rfind(is_before).map_or(0, |step| step.at + 1);
+            own.map_or_else(|| (between(), undo.stamp), |at| (at, 0))
+        };
+        let mut undos =
+            Vec::from_iter(earlier.iter().filter(|it| it.took_lines).map(|it| (moment_of(it), it)));
+        for (at, undo) in &undos {
+            undo.ops.iter().for_each(|&op| _ = moments.entry(op).or_insert(*at));
+        }
+        // The file as it was at any moment already shows the undos before that. So only later ones matter.
+        let first = |ops: &BTreeSet<OpId>| ops.iter().filter_map(|op| moments.get(op)).min().copied();
+        let mut start = first(targets).unwrap_or((NOW, 0));
+        undos.sort_by_key(|(at, _)| std::cmp::Reverse(*at));
+        undos.retain(|&(at, undo)| {
+            let is_later = at > start;
+            start = first(&undo.targets).filter(|_| is_later).map_or(start, |at| at.min(start));
+            is_later
+        });
+        let undos = Vec::from_iter(undos.into_iter().map(|((at, _), undo)| (at, undo)));
+        [Voids::of(&undos, &BTreeSet::new()), Voids::of(&undos, targets)]
+    }
+
+    pub fn count(&self, voids: &Voids) -> Tally<'_> {
+        let traced = FxHashSet::from_iter(self.trace.edits.iter().map(|edit| edit.source));
+        let stranger =
+            |id: &LineId| self.ghosts.get(id)?.iter().map(|it| it.0).find(|by| !traced.contains(by));
+        let mut tally = Tally::default();
+        for (id, ghosts) in self.ghosts.iter().filter(|(id, _)| !self.standing.contains_key(id)) {
+            if ghosts.iter().all(|(by, _)| !traced.contains(by)) {
+                tally.cast(*id, false, stranger(id), NOW);
+            }
+        }
+        let repeats = self.repeats(voids);
+        for step in self.steps.iter().rev() {
+            // A line that is not as this edit left it has been changed by an edit that the trace lacks.
+            for Net { old, new, kept } in &step.hunks {
+                let left_in = new.iter().chain(kept.iter().map(|(id, _)| id));
+                for (id, was_in) in old.iter().map(|id| (id, false)).chain(left_in.map(|id| (id, true))) {
+                    let is_in = tally.began.insert(*id, was_in).unwrap_or(self.standing.contains_key(id));
+                    if is_in != was_in {
+                        tally.cast(*id, is_in, stranger(id).filter(|_| !is_in), step.at + 1);
+                    }
+                }
+            }
+            if voids.undone_at(step.id.op).is_some() || repeats.contains(&step.id) {
+                step.hunks.iter().for_each(|hunk| void(&mut tally, step, hunk, step));
+            } else if voids.is_undo(step.id.op) {
+                // Format 1 cannot credit a line, so an undo that gives one a newline writes it anew.
+                let own = step.new_lines().filter(|id| id.0 == step.id);
+                own.for_each(|&id| tally.cast(id, true, Some(step.edit.source), step.at));
+                step.hunks.iter().for_each(|hunk| tally.pass_on(hunk));
+            } else {
+                self.count_step(&mut tally, step, voids);
+            }
+            tally
+                .began
+                .extend(step.old().map(|&id| (id, true)).chain(step.new_lines().map(|&id| (id, false))));
+        }
+        tally
+    }
+
+    /// The edits that only do again what a void edit did, as the undo of an undo does that lists no targets.
+    fn repeats(&self, voids: &Voids) -> FxHashSet<EditId> {
+        let by_id = FxHashMap::from_iter(self.steps.iter().map(|step| (step.id, step)));
+        let repeats = |step: &&Step| {
+            let Some(original) = step.new_lines().next().and_then(|id| by_id.get(&id.0)) else {
+                return false;
+            };
+            voids.undone_at(original.id.op).is_some_and(|at| at > step.at)
+                && !step.is_decision()
+                && !voids.is_undo(step.id.op)
+                && step.new_lines().all(|id| id.0 == original.id)
+                && FxHashSet::from_iter(step.old()).is_subset(&original.old().collect())
+        };
+        self.steps.iter().filter(repeats).map(|step| step.id).collect()
+    }
+
+    /// Counts an edit that stays, with the held edits that it took.
+    fn count_step<'l>(&'l self, tally: &mut Tally<'l>, step: &'l Step<'l>, voids: &Voids) {
+        let taken = self.taken_hunks(tally, step);
+        let is_void = |each: &Step| match self.copiers.contains(&each.edit.source) {
+            true => {
+                let mut undone = each.new_lines().map(|id| voids.undone_at(id.0.op)).peekable();
+                undone.peek().is_some() && undone.all(|at| at.is_some_and(|at| at > step.at))
+            }
+            false => voids.undone_at(each.id.op).is_some(),
+        };
+        let void_edits = BTreeSet::from_iter(step.taken.iter().filter(|it| is_void(it)).map(|it| it.id));
+        // What the decision did for a held edit is that edit's doing. For each such line, whether all those are void.
+        let mut done_for = FxHashMap::<LineId, bool>::default();
+        for (each, hunk) in &taken {
+            let removed = hunk.old.iter().filter(|id| !self.was_in(tally, id));
+            for id in removed.chain(hunk.new.iter().filter(|id| self.was_in(tally, id))) {
+                *done_for.entry(*id).or_insert(true) &= void_edits.contains(&each.id);
+            }
+        }
+        let settled =
+            BTreeSet::from_iter(step.edit.settles.iter().map(|it| self.view.source(it.source).edit));
+        let is_for_nobody = !settled.is_empty() && settled.is_subset(&void_edits);
+        let removals = taken.iter().filter(|(_, hunk)| hunk.new.is_empty()).flat_map(|(_, hunk)| &hunk.old);
+        let removals = &FxHashSet::from_iter(removals) - &step.old().collect();
+        let gaps = |id: &LineId| self.ghosts.get(id).into_iter().flatten().map(|it| it.1);
+        let (removal_gaps, is_anywhere) = (
+            FxHashSet::from_iter(removals.iter().flat_map(|id| gaps(id))),
+            removals.iter().any(|id| !self.ghosts.contains_key(id)),
+        );
+        for hunk in &step.hunks {
+            let lines = || hunk.old.iter().chain(&hunk.new);
+            let is_wanted =
+                |id: &LineId| id.0 == step.id || settled.contains(&id.0) && !void_edits.contains(&id.0);
+            let stays = hunk.new.iter().any(is_wanted) || lines().any(|id| done_for.get(id) == Some(&false));
+            // Taking a side also puts back what its rival removed, and takes out what that wrote in its place.
+            let is_rivals = !hunk.new.is_empty()
+                || is_anywhere
+                || hunk.old.iter().flat_map(gaps).any(|gap| removal_gaps.contains(&gap));
+            if !stays && (lines().any(|id| done_for.contains_key(id)) || is_for_nobody && is_rivals) {
+                void(tally, step, hunk, step);
+                continue;
+            }
+            let votes = hunk.old.iter().map(|id| (id, false)).chain(hunk.new.iter().map(|id| (id, true)));
+            for (&id, is_for) in votes.filter(|(id, _)| !done_for.contains_key(id)) {
+                tally.cast(id, is_for, Some(step.edit.source), step.at);
+            }
+        }
+        let struck = FxHashSet::from_iter(taken.iter().flat_map(|(_, hunk)| &hunk.old));
+        for (each, hunk) in taken {
+            for id in hunk
+                .new
+                .iter()
+                .filter(|id| !self.was_in(tally, id) && !struck.contains(id))
+                .collect::<Vec<_>>()
+            {
+                tally.cast(*id, false, Some(step.edit.source), step.at);
+            }
+            if void_edits.contains(&each.id) {
+                void(tally, each, hunk, step);
+                continue;
+            }
+            for &id in hunk.old.iter().filter(|id| !self.was_in(tally, id)).collect::<Vec<_>>() {
+                tally.cast(id, false, Some(each.edit.source), step.at);
+            }
+            hunk.new.iter().for_each(|&id| tally.cast(id, true, Some(each.edit.source), step.at));
+        }
+    }
+
+    /// The hunks of held edits that a decision has carried out, in whole or in part. Newest first.
+    fn taken_hunks<'l>(&self, tally: &Tally, step: &'l Step<'l>) -> Vec<(&'l Step<'l>, &'l Net)> {
+        let (mut taken, mut struck) = (Vec::new(), FxHashSet::default());
+        for (each, hunk) in
+            step.taken.iter().rev().flat_map(|each| each.hunks.iter().map(move |it| (each, it)))
+        {
+            let is_taken = match hunk.new.is_empty() {
+                true => hunk.old.iter().any(|id| !self.was_in(tally, id)),
+                false => hunk.new.iter().any(|id| self.was_in(tally, id) || struck.contains(id)),
+            };
+            if is_taken {
+                struck.extend(hunk.old.iter().copied());
+                taken.push((each, hunk));
+            }
+        }
+        taken
+    }
+
+    /// Whether a line was in the file just after the edit that the count has reached.
+    fn was_in(&self, tally: &Tally, id: &LineId) -> bool {
+        tally.began.get(id).copied().unwrap_or(self.standing.contains_key(id))
+    }
+}
+
+fn void<'l>(tally: &mut Tally<'l>, step: &'l Step<'l>, hunk: &'l Net, applied: &Step) {
+    tally.pass_on(hunk);
+    tally.void.push(Void { step, hunk, by: applied.edit.source });
+}

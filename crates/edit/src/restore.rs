@@ -1,0 +1,356 @@
+//! Turns the ledger's verdict into an edit: which lines go, where the others come back, and what has to be left.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ogv_core::{EditId, FileView, Gone, OpId, Piece, Signed, Source, SourceIx, Trace, split_lines};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::blend::OTHER_PLACES;
+use crate::ledger::{Ledger, Net, Tally, Void};
+use crate::line::{Line, LineId, ids, is_same_text, join, run_of};
+use crate::rewrite::Rewrite;
+use crate::voids::{Earlier, Voids};
+use crate::witnesses::disturbed;
+use crate::{Left, is_binary};
+
+/// What an undo does to one file's lines.
+pub(crate) struct Restored<'a> {
+    pub rewrite: Rewrite<'a>,
+    /// Each with the edit that stood in the way, if one did.
+    pub left: Vec<(Left, Option<Source>)>,
+    /// Whether no line remains.
+    pub is_emptied: bool,
+    /// Whether any line comes back.
+    pub brings_back: bool,
+    /// The makers of the gaps beside the lines that an undone decision brought back and that stay.
+    pub beside_spared: Vec<SourceIx>,
+}
+
+/// What is to be taken back in one file, and all that is known about it.
+#[derive(Clone, Copy)]
+pub(crate) struct Request<'a> {
+    pub view: &'a FileView,
+    pub trace: &'a Trace,
+    pub targets: &'a BTreeSet<OpId>,
+    pub earlier: &'a [Earlier],
+    pub copiers: &'a BTreeSet<SourceIx>,
+    pub operations: &'a BTreeMap<OpId, Signed>,
+    /// If this takes back the undo of a decision, the writers of the lines which that undo holds.
+    pub held_again: Option<&'a BTreeSet<EditId>>,
+}
+
+/// The edit that made each of the file's gaps.
+pub(crate) fn gap_makers(view: &FileView) -> Vec<SourceIx> {
+    view.gaps.iter().flat_map(|run| std::iter::repeat_n(run.edit, run.count as usize)).collect()
+}
+
+struct Restoring<'a, 'l> {
+    request: Request<'a>,
+    ledger: &'l Ledger<'a>,
+    standing: &'l [Line<'a>],
+    /// The lines that are gone, in the order of the file.
+    ghosts: Vec<(Line<'a>, &'a Gone)>,
+    /// Which of `ghosts` each line has.
+    ghosts_of: FxHashMap<LineId, Vec<usize>>,
+    /// When each line last came into the file, where the trace shows that.
+    entered: FxHashMap<LineId, usize>,
+    /// When each traced edit applied.
+    moments: FxHashMap<SourceIx, usize>,
+    /// Which standing lines stay where they are.
+    stays: Vec<bool>,
+    /// Which of `ghosts` come back.
+    coming: BTreeSet<usize>,
+    left: BTreeSet<(Option<u32>, String, Option<SourceIx>)>,
+}
+
+pub(crate) fn restore(request: Request) -> Restored {
+    let Request { view, trace, .. } = request;
+    let (ledger, mut rewrite) = (Ledger::new(view, trace, request.copiers), Rewrite::new(view));
+    let [voids_before, voids] = ledger.voids(request.earlier, request.targets);
+    let (before, after) = (ledger.count(&voids_before), ledger.count(&voids));
+    let were_void = FxHashSet::from_iter(before.void.iter().map(|it| std::ptr::from_ref::<Net>(it.hunk)));
+    let is_fresh = |void: &Void| !were_void.contains(&std::ptr::from_ref(void.hunk));
+    let fresh = Vec::from_iter(after.void.iter().copied().filter(is_fresh));
+    let concerned = after.void.iter().filter(|it| is_fresh(it) || request.targets.contains(&it.step.id.op));
+    let concerned = Vec::from_iter(concerned);
+    let lines = FxHashSet::from_iter(concerned.iter().flat_map(|it| it.hunk.old.iter().chain(&it.hunk.new)));
+    let is_concerned = |id: &LineId| lines.contains(id) || request.targets.contains(&id.0.op);
+    let wanted_before = |id: &LineId| before.wants(id, &voids_before);
+    let wanted = |id: &LineId| after.wants(id, &voids);
+
+    let mut work = Restoring::new(request, &ledger, &rewrite.standing);
+    let places = work.places(&after, &fresh, &voids);
+    let absent = work.ghosts_of.iter().filter(|(id, _)| !ledger.standing.contains_key(id));
+    let due = absent.filter(|(id, _)| wanted(id) == Some(true));
+    let due =
+        BTreeMap::from_iter(due.map(|(id, all)| (places.get(id).copied().unwrap_or(work.last(all)), *id)));
+    // A line that this undo has no bearing on is left as it is, whatever the count says of it.
+    let was_typed_back = work.typed_back(&due.keys().copied().collect());
+    let is_new = |(at, id): &(&usize, &LineId)| {
+        is_concerned(id) || wanted_before(id) != Some(true) || was_typed_back.contains(at)
+    };
+    work.coming = due.iter().filter(is_new).map(|(&at, _)| at).collect();
+    for (at, id) in ids(&rewrite.standing).enumerate() {
+        let goes = wanted(&id) == Some(false) && (is_concerned(&id) || wanted_before(&id) != Some(false));
+        // Such a vote keeps a line out. To take one out that nobody has chosen to be without would lose it.
+        let is_unseen =
+            after.votes.get(&id).is_some_and(|it| it.is_inherited) && voids.undone_at(id.0.op).is_none();
+        work.stays[at] = !goes || is_unseen;
+        if goes && is_unseen {
+            let reason = format!("line {} stays, as the edit that had replaced it is undone", at + 1);
+            work.left.insert((Some(at as u32), reason, None));
+        }
+    }
+    let typed_back = work.typed_back(&work.coming);
+    work.coming = &work.coming - &typed_back;
+    work.keep_binaries_whole();
+    work.move_back(&fresh, &places);
+
+    let is_back =
+        FxHashSet::from_iter(work.coming.iter().chain(&typed_back).filter_map(|&at| work.ghosts[at].0.id()));
+    let is_there =
+        |id: &LineId| is_back.contains(id) || ledger.standing.get(id).is_some_and(|&at| work.stays[at]);
+    let (mut spared, mut counted_on, mut notes) =
+        (BTreeSet::<usize>::new(), BTreeSet::<usize>::new(), Vec::new());
+    for Void { hunk, by, .. } in concerned {
+        let is_lacking = |id: &&LineId| !is_there(id) && voids.undone_at(id.0.op).is_none();
+        let lacking = Vec::from_iter(hunk.old.iter().filter(is_lacking));
+        notes.extend(work.hindrances(hunk, &lacking, *by, &after, |id| wanted(id) == Some(true)));
+    }
+    for Void { step, hunk, .. } in &fresh {
+        let is_copy = |id: &&LineId| id.0 != step.id && is_there(id);
+        spared.extend(hunk.new.iter().filter(is_copy).filter_map(|id| ledger.standing.get(id)));
+        counted_on.extend(
+            hunk.old.iter().filter(|id| work.is_decided(id, &after)).filter_map(|id| ledger.standing.get(id)),
+        );
+    }
+    work.left.extend(notes);
+    for &at in &spared {
+        let reason = format!("line {} stays, as it is also there for another reason", at + 1);
+        work.left.insert((Some(at as u32), reason, None));
+    }
+
+    let (makers, Restoring { ghosts, stays, coming, left, .. }) = (gap_makers(view), work);
+    for at in (0..stays.len() as u32).filter(|&at| !stays[at as usize]) {
+        rewrite.put(at..at + 1, Vec::new());
+    }
+    // The line is back already. This makes the undo contend with that of the decision which brought it.
+    for &at in counted_on.iter().filter(|&&at| stays[at]) {
+        rewrite.spend(at as u32..at as u32 + 1);
+    }
+    for (line, gone) in coming.iter().map(|&at| &ghosts[at]) {
+        // The decision may have given the line a second place, and another undo may be putting it in the first.
+        if request.held_again.zip(line.id()).is_some_and(|(held, (writer, _))| !held.contains(&writer)) {
+            rewrite.spend(gone.at.saturating_sub(OTHER_PLACES)..view.total_lines.min(gone.at + OTHER_PLACES));
+        }
+        rewrite.put(gone.at..gone.at, vec![line.clone()]);
+    }
+    let left = left.into_iter().map(|(line, reason, by)| {
+        (Left { path: view.last_entry.path.clone(), line, reason }, by.map(|by| view.source(by).clone()))
+    });
+    Restored {
+        rewrite,
+        left: left.collect(),
+        is_emptied: coming.is_empty() && !stays.contains(&true),
+        brings_back: !coming.is_empty(),
+        beside_spared: spared.iter().flat_map(|&at| [makers[at], makers[at + 1]]).collect(),
+    }
+}
+
+impl<'a, 'l> Restoring<'a, 'l> {
+    fn new(request: Request<'a>, ledger: &'l Ledger<'a>, standing: &'l [Line<'a>]) -> Self {
+        let (mut ghosts, mut ghosts_of) = (Vec::new(), FxHashMap::<_, Vec<_>>::default());
+        for run in &request.trace.gone {
+            // A copy needs no text, but it must be known where one has no newline, and which to give it.
+            let text: &[u8] = if run.is_crlf { b"\r\n" } else { b"\n" };
+            ghosts.extend(
+                run_of(request.view, run.lines).map(|line| (Line { text: text.into(), ..line }, run)),
+            );
+            if let (Some(text), Some((last, _))) = (&run.unfinished, ghosts.last_mut()) {
+                last.text = text[..].into();
+            }
+        }
+        for (at, (line, _)) in ghosts.iter().enumerate() {
+            line.id().into_iter().for_each(|id| ghosts_of.entry(id).or_default().push(at));
+        }
+        let entered =
+            ledger.steps.iter().flat_map(|step| step.new_lines().map(|&id| (id, step.at))).collect();
+        let moments = ledger.steps.iter().map(|step| (step.edit.source, step.at)).collect();
+        let (stays, coming, left) = (vec![true; standing.len()], BTreeSet::new(), BTreeSet::new());
+        Self { request, ledger, standing, ghosts, ghosts_of, entered, moments, stays, coming, left }
+    }
+
+    /// Of one line's ghosts, that of its last removal.
+    fn last(&self, all: &[usize]) -> usize {
+        let moment = |at: &&usize| self.moments.get(&self.ghosts[**at].1.by).unwrap_or(&usize::MAX);
+        *all.iter().max_by_key(moment).expect("a line with no ghost has no entry")
+    }
+
+    fn ghost(&self, id: &LineId, is_remover: impl Fn(SourceIx) -> bool) -> Option<usize> {
+        self.ghosts_of.get(id)?.iter().copied().find(|&at| is_remover(self.ghosts[at].1.by))
+    }
+
+    /// Where each line was before the first void hunk took it out, moved it or changed its ending.
+    fn places(&self, tally: &Tally, fresh: &[Void], voids: &Voids) -> FxHashMap<LineId, usize> {
+        let mut places = FxHashMap::default();
+        // Where a hunk moved a line and the line has been back since, an undo has moved it last.
+        let is_undo = |by| voids.is_undo(self.request.view.source(by).edit.op);
+        for (id, _) in fresh.iter().flat_map(|it| &it.hunk.kept).filter(|(_, is_same)| !is_same) {
+            places.extend(self.ghost(id, is_undo).map(|at| (*id, at)));
+        }
+        for Void { step, hunk, by } in &tally.void {
+            let is_decided = |id: &&LineId| tally.votes.get(id).is_some_and(|vote| vote.at > step.at);
+            for id in hunk.old.iter().filter(|id| !is_decided(id)).chain(hunk.kept.iter().map(|(id, _)| id)) {
+                places.extend(self.ghost(id, |remover| remover == *by).map(|at| (*id, at)));
+            }
+        }
+        places
+    }
+
+    /// Gives the standing lines that these hunks moved, or brought back elsewhere, their earlier places and endings.
+    fn move_back(&mut self, fresh: &[Void], places: &FxHashMap<LineId, usize>) {
+        let last_line = self.stays.iter().rposition(|&stays| stays);
+        let lines =
+            fresh.iter().flat_map(|it| it.hunk.new.iter().chain(it.hunk.kept.iter().map(|(id, _)| id)));
+        for id in lines {
+            let Some((&at, &place)) = self.ledger.standing.get(id).zip(places.get(id)) else { continue };
+            let (line, gone) = &self.ghosts[place];
+            // It would only be given its newline again.
+            let is_futile = gone.at as usize == at && line.is_unfinished() && last_line != Some(at);
+            if self.stays[at] && !is_futile {
+                self.stays[at] = false;
+                self.coming.insert(place);
+            }
+        }
+    }
+
+    /// Whether a decision may be what brought a line back.
+    fn is_decided(&self, id: &LineId, tally: &Tally) -> bool {
+        let is_decision = |by| {
+            let edit = self.request.trace.edits.iter().find(|edit| edit.source == by);
+            edit.is_some_and(|edit| edit.taken_by.is_some() || !edit.settles.is_empty())
+        };
+        let vote = tally
+            .votes
+            .get(id)
+            .filter(|vote| vote.is_for && self.entered.get(id).is_none_or(|at| *at <= vote.at));
+        vote.is_some_and(|vote| {
+            vote.by.is_none_or(|by| is_decision(by) && self.request.view.source(by).edit != id.0)
+        })
+    }
+
+    /// The bytes of some ghosts, if the operations that have them are at hand.
+    fn texts(&self, ghosts: &[usize]) -> Option<Vec<&'a [u8]>> {
+        let (mut texts, mut edits) = (Vec::new(), FxHashMap::<SourceIx, Vec<&[u8]>>::default());
+        for &at in ghosts {
+            let (source, number) = self.ghosts[at].0.copy?;
+            let EditId { op, index } = self.request.view.source(source).edit;
+            let edit = self.request.operations.get(&op)?.op.edits().get(index as usize)?;
+            let lines = edits.entry(source).or_insert_with(|| {
+                let lines = edit.pieces().flat_map(|piece| match piece {
+                    Piece::Text(text) => Vec::from_iter(split_lines(text)),
+                    other => vec![&[][..]; other.line_count() as usize],
+                });
+                lines.collect()
+            });
+            texts.push(*lines.get(number as usize)?);
+        }
+        Some(texts)
+    }
+
+    /// The ghosts whose whole stretch of text someone has since put in their place again.
+    fn typed_back(&self, ghosts: &BTreeSet<usize>) -> BTreeSet<usize> {
+        let (ghosts, mut found) = (Vec::from_iter(ghosts.iter().copied()), BTreeSet::new());
+        let removal = |at: &usize| (self.ghosts[*at].1.at, self.ghosts[*at].1.by);
+        let disturbed = disturbed(self.request.view, |op| self.request.targets.contains(&op));
+        let disturbed = BTreeSet::from_iter(disturbed.iter().map(|gone| (gone.at, gone.by)));
+        for stretch in
+            ghosts.chunk_by(|a, b| removal(a) == removal(b)).filter(|it| disturbed.contains(&removal(&it[0])))
+        {
+            let (gap, by) = removal(&stretch[0]);
+            let is_newer = |line: &&Line| match line.id().and_then(|id| self.entered.get(&id)) {
+                Some(entered) => self.moments.get(&by).is_some_and(|removed| entered > removed),
+                None => {
+                    line.origin.is_some_and(|(writer, _)| writer.stamp > self.request.view.source(by).stamp)
+                }
+            };
+            let staying = |at: usize| self.stays[at].then(|| &self.standing[at]);
+            let mut newer = Vec::from_iter((0..gap as usize).rev().filter_map(staying).take_while(is_newer));
+            newer.reverse();
+            newer.extend((gap as usize..self.standing.len()).filter_map(staying).take_while(is_newer));
+            let Some(texts) = (newer.len() >= stretch.len()).then(|| self.texts(stretch)).flatten() else {
+                continue;
+            };
+            let is_equal = |lines: &[&Line]| {
+                lines
+                    .iter()
+                    .zip(&texts)
+                    .all(|(line, text)| !text.is_empty() && is_same_text(&line.text, text))
+            };
+            if newer.windows(texts.len()).any(is_equal) {
+                found.extend(stretch);
+            }
+        }
+        found
+    }
+
+    /// A binary comes back whole or not at all, and no line comes into one.
+    fn keep_binaries_whole(&mut self) {
+        let staying = Vec::from_iter(
+            (0..self.stays.len()).filter(|&at| self.stays[at]).map(|at| self.standing[at].clone()),
+        );
+        let Some(first) = self.coming.first().filter(|_| !staying.is_empty()) else { return };
+        let gap = self.ghosts[*first].1.at;
+        let coming = self.texts(&Vec::from_iter(self.coming.iter().copied())).unwrap_or_default();
+        if self.request.view.lines.blob.is_some() || is_binary(&join(&staying)) || is_binary(&coming.concat())
+        {
+            self.coming.clear();
+            let reason = "what it replaced stays out, as a binary cannot be joined to other lines".into();
+            self.left.insert((Some(gap), reason, None));
+        }
+    }
+
+    /// Why a void hunk cannot be taken back whole. `lacking` are the lines that it removed and that stay out.
+    fn hindrances(
+        &self,
+        hunk: &Net,
+        lacking: &[&LineId],
+        by: SourceIx,
+        tally: &Tally,
+        is_wanted: impl Fn(&LineId) -> bool,
+    ) -> Vec<(Option<u32>, String, Option<SourceIx>)> {
+        let remover = |id: &LineId| {
+            let by = tally.votes.get(id).filter(|vote| !vote.is_for)?.by?;
+            Some(self.ghosts[self.ghost(id, |remover| remover == by)?].1)
+        };
+        let changed =
+            hunk.new.iter().filter_map(remover).filter(|gone| gone.is_replaced || !lacking.is_empty());
+        let changed =
+            changed.chain(lacking.iter().filter_map(|id| remover(id)).filter(|gone| gone.is_replaced));
+        let changed =
+            changed.filter(|gone| self.moments.get(&gone.by).is_none_or(|at| *at > self.moments[&by]));
+        let told = |gone: &Gone| {
+            (Some(gone.at), format!("line {} has since been changed", gone.at + 1), Some(gone.by))
+        };
+        let changed = Vec::from_iter(changed.map(told));
+        let stays_out = |id: &&LineId| match (self.ghosts_of.get(*id), tally.votes.get(*id)) {
+            (None, _) => is_wanted(id).then(|| {
+                (
+                    None,
+                    "a line that it removed stays out, as that was held and has no place in the file".into(),
+                    None,
+                )
+            }),
+            (Some(all), vote) => {
+                let (gap, own) = (self.ghosts[self.last(all)].1.at, self.ghost(id, |remover| remover == by));
+                let vote = vote.filter(|vote| !vote.is_for);
+                let why =
+                    if vote.is_some() { "that was also removed" } else { "what had put it there is undone" };
+                let reason = format!("what it removed at line {} stays out, as {why}", gap + 1);
+                let is_its_doing = own.is_some() || vote.is_some_and(|vote| vote.at > self.moments[&by]);
+                is_its_doing.then(|| (Some(gap), reason, vote.and_then(|vote| vote.by)))
+            }
+        };
+        if changed.is_empty() { lacking.iter().filter_map(stays_out).collect() } else { changed }
+    }
+}

@@ -1,0 +1,73 @@
+//! Which operations stand undone. An undo counts until it is undone itself.
+
+use std::collections::BTreeSet;
+
+use ogv_core::OpId;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// A place in the order of one file's edits.
+pub(crate) type Moment = usize;
+pub(crate) const NOW: Moment = Moment::MAX;
+
+/// An undo that has landed, as it concerns one file.
+#[derive(Clone, Debug)]
+pub struct Earlier {
+    /// Its own operations.
+    pub ops: BTreeSet<OpId>,
+    pub stamp: u64,
+    /// What it took back there.
+    pub targets: BTreeSet<OpId>,
+    /// Whether it took back their lines. Those of a file that it left deleted are as they were.
+    pub took_lines: bool,
+}
+
+pub(crate) struct Voids {
+    /// Each operation that stands undone, and when it was last taken back.
+    undone: FxHashMap<OpId, Moment>,
+    undos: FxHashSet<OpId>,
+}
+
+impl Voids {
+    /// What some undos leave void, if `targets` are taken back as well.
+    pub fn of(undos: &[(Moment, &Earlier)], targets: &BTreeSet<OpId>) -> Self {
+        let owner = FxHashMap::from_iter(
+            undos
+                .iter()
+                .enumerate()
+                .flat_map(|(index, (_, undo))| undo.ops.iter().map(move |op| (op, index))),
+        );
+        let undone_by =
+            |undo: &Earlier| BTreeSet::from_iter(undo.targets.iter().filter_map(|op| owner.get(op)));
+        // An undo names its targets by their hashes, so there is no cycle. Each is judged after all that name it.
+        let mut namers = vec![0; undos.len()];
+        undos.iter().flat_map(|(_, undo)| undone_by(undo)).for_each(|&index| namers[index] += 1);
+        let mut ready = Vec::from_iter((0..undos.len()).filter(|&index| namers[index] == 0));
+        let mut undone = FxHashMap::from_iter(targets.iter().map(|&op| (op, NOW)));
+        while let Some((at, undo)) = ready.pop().map(|index| undos[index]) {
+            match undo.ops.iter().filter_map(|op| undone.get(op)).max().copied() {
+                Some(last) => undone.extend(undo.ops.iter().map(|&op| (op, last))),
+                None => undo.targets.iter().for_each(|&op| {
+                    undone.entry(op).and_modify(|last| *last = at.max(*last)).or_insert(at);
+                }),
+            }
+            for &index in undone_by(undo) {
+                namers[index] -= 1;
+                ready.extend((namers[index] == 0).then_some(index));
+            }
+        }
+        Self { undone, undos: owner.into_keys().copied().collect() }
+    }
+
+    /// What all of some undos leave void, whenever they were.
+    pub fn of_all(undos: &[Earlier], targets: &BTreeSet<OpId>) -> Self {
+        Self::of(&Vec::from_iter(undos.iter().map(|undo| (0, undo))), targets)
+    }
+
+    pub fn undone_at(&self, op: OpId) -> Option<Moment> {
+        self.undone.get(&op).copied()
+    }
+
+    pub fn is_undo(&self, op: OpId) -> bool {
+        self.undos.contains(&op)
+    }
+}

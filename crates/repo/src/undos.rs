@@ -1,0 +1,225 @@
+//! What an undo reads besides its targets: the undos that have landed since, and other work on the same lines.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::TryStreamExt;
+use ogv_core::api::{LogFilter, Summary, Target};
+use ogv_core::{Code, Fate, FileId, FileView, OpId, Result, SourceIx, Wanted, WantedConflicts};
+use ogv_edit::{Earlier, TARGETS_LABEL, TargetPage, UNDO_KIND, Undone, needs_lines, witnesses};
+
+use crate::Client;
+
+/// An undo that came after an operation may have a stamp this much lower, in milliseconds.
+const SKEW: u64 = 3_600_000;
+/// A trace is read again for the undos and the witnesses, for what those settled, and once to spare.
+const ROUNDS: usize = 3;
+
+/// An undo that has been saved. It may be held.
+#[derive(Default)]
+struct Saved {
+    ops: BTreeSet<OpId>,
+    stamp: u64,
+    targets: BTreeMap<FileId, BTreeSet<OpId>>,
+    /// The files in which it has an edit that is meant to apply.
+    edited: BTreeSet<FileId>,
+    /// The files in which it took back lines.
+    lined: BTreeSet<FileId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Undos {
+    all: Vec<Saved>,
+    /// Which of them took something back in each file.
+    by_file: BTreeMap<FileId, Vec<usize>>,
+}
+
+impl Undos {
+    /// Each file in which one of `ops` took something back, with that operation.
+    pub fn files_of(&self, ops: &Undone) -> Vec<(FileId, OpId)> {
+        let chosen = self
+            .all
+            .iter()
+            .filter_map(|undo| Some((undo, *undo.ops.iter().find(|op| ops.contains_key(op))?)));
+        chosen.flat_map(|(undo, op)| undo.targets.keys().map(move |&file| (file, op))).collect()
+    }
+
+    fn of(&self, file: FileId) -> impl Iterator<Item = &Saved> {
+        self.by_file.get(&file).into_iter().flatten().map(|&index| &self.all[index])
+    }
+}
+
+impl Client {
+    /// The undos that may have come after an operation with this stamp. Those of version 0.2 list no targets.
+    pub(crate) async fn undos_since(&self, stamp: u64) -> Result<Undos> {
+        let labels = BTreeMap::from([(UNDO_KIND.0.into(), UNDO_KIND.1.into())]);
+        let filter =
+            LogFilter { labels, stamps: Some(stamp.saturating_sub(SKEW)..u64::MAX), ..LogFilter::default() };
+        let (mut found, mut parents) = (BTreeMap::<_, Saved>::new(), BTreeSet::new());
+        let mut log = self.indexed(filter);
+        while let Some(Summary { id, author, stamp, labels, parents: own, .. }) = log.try_next().await? {
+            let Some(page) = labels.get(TARGETS_LABEL).and_then(|page| page.parse::<OpId>().ok()) else {
+                continue;
+            };
+            let undo = found.entry((author, page)).or_default();
+            undo.ops.insert(id);
+            undo.stamp = stamp;
+            parents.extend(own.into_iter().map(|parent| (author, page, parent)));
+        }
+        // Anyone can set a label, but a parent is sure to exist.
+        let is_parent =
+            |&((author, first), page): &((OpId, OpId), OpId)| parents.contains(&(author, first, page));
+        let mut next = Vec::from_iter(found.keys().map(|&key| (key, key.1)).filter(is_parent));
+        while !next.is_empty() {
+            let pages = self.by_id(next.iter().map(|(_, page)| *page).collect()).await?;
+            for (key, page) in std::mem::take(&mut next) {
+                let Some((page, undo)) = TargetPage::of(&pages[&page]).zip(found.get_mut(&key)) else {
+                    continue;
+                };
+                for target in page.targets {
+                    undo.targets.entry(target.file).or_default().insert(target.op);
+                    undo.edited.extend(target.is_edited.then_some(target.file));
+                    undo.lined.extend(target.took_lines.then_some(target.file));
+                }
+                next.extend(page.next.map(|page| (key, page)).filter(is_parent));
+            }
+        }
+        let mut undos = Undos { all: found.into_values().collect(), ..Undos::default() };
+        for (index, undo) in undos.all.iter().enumerate() {
+            undo.targets.keys().for_each(|&file| undos.by_file.entry(file).or_default().push(index));
+        }
+        Ok(undos)
+    }
+
+    /// Each file with what has become of some operations in it, and with its lines if those are known to be needed.
+    /// A part that no change lists may name a file that does not exist.
+    pub(crate) async fn traces(&self, reads: Vec<(FileId, Vec<OpId>, bool)>) -> Result<Vec<FileView>> {
+        let read = |(file, ops, is_whole): &(FileId, Vec<OpId>, bool)| {
+            let (fates, lines) = (ops.clone(), (!is_whole).then_some(0..0));
+            (Target::File(*file), Wanted { lines, conflicts: WantedConflicts::Undoing(fates.clone()), fates })
+        };
+        let (mut views, mut again) = (Vec::new(), Vec::new());
+        for (view, (file, ops, _)) in
+            self.read_each(reads.iter().map(read).collect()).await?.into_iter().zip(reads)
+        {
+            match view {
+                Err(error) if error.code == Code::NotFound => {}
+                Ok(view) if needs_lines(&view) && view.lines.origins.is_empty() && view.total_lines > 0 => {
+                    again.push(read(&(file, ops, true)))
+                }
+                view => views.push(view?),
+            }
+        }
+        views.extend(self.read_all(again).await?);
+        Ok(views)
+    }
+
+    /// The same files with all that their ledgers need, and each with the undos that have applied in it.
+    pub(crate) async fn with_histories(
+        &self,
+        views: &[FileView],
+        undone: &Undone,
+        undos: &Undos,
+    ) -> Result<Vec<(FileView, Vec<Earlier>)>> {
+        let mut files = BTreeMap::from_iter(views.iter().map(|view| {
+            let asked = view.fates.iter().map(|(edit, _)| edit.op);
+            (view.file, (view.clone(), BTreeSet::from_iter(asked)))
+        }));
+        let mut growing = Vec::from_iter(files.keys().copied());
+        for _ in 0..ROUNDS {
+            let mut reads = Vec::new();
+            for file in growing {
+                let (view, asked) = files.get_mut(&file).expect("it is one of them");
+                let targets =
+                    BTreeSet::from_iter(undos.of(file).flat_map(|undo| &undo.targets[&file]).copied());
+                let (count, own) = (asked.len(), undos.of(file).flat_map(|undo| &undo.ops));
+                asked.extend(witnesses(view, |op| undone.contains_key(&op) || targets.contains(&op)));
+                asked.extend(own.chain(&targets));
+                reads.extend(
+                    (asked.len() > count).then(|| (file, asked.iter().copied().collect(), needs_lines(view))),
+                );
+            }
+            growing = reads.iter().map(|(file, ..)| *file).collect();
+            for view in self.traces(reads).await? {
+                files.entry(view.file).and_modify(|(known, _)| *known = view);
+            }
+        }
+        let applied_elsewhere = self.applied_elsewhere(files.keys().copied(), undos).await?;
+        let mut fuller = Vec::new();
+        for (first, (mut view, _)) in
+            views.iter().filter_map(|first| Some((first, files.remove(&first.file)?)))
+        {
+            keep_unseen(first, &mut view);
+            let earlier = undos.of(view.file).filter_map(|undo| {
+                let ops = match undo.edited.contains(&view.file) {
+                    true => applied(&view, undo),
+                    false if applied_elsewhere.contains(&undo.ops) || undo.edited.is_empty() => {
+                        undo.ops.clone()
+                    }
+                    false => BTreeSet::new(),
+                };
+                (!ops.is_empty()).then(|| Earlier {
+                    ops,
+                    stamp: undo.stamp,
+                    targets: undo.targets[&view.file].clone(),
+                    took_lines: undo.lined.contains(&view.file),
+                })
+            });
+            let earlier = earlier.collect();
+            fuller.push((view, earlier));
+        }
+        Ok(fuller)
+    }
+
+    /// Of the undos that had no need to change one of these files, those that have applied in another.
+    async fn applied_elsewhere<'a>(
+        &self,
+        files: impl Iterator<Item = FileId>,
+        undos: &'a Undos,
+    ) -> Result<BTreeSet<&'a BTreeSet<OpId>>> {
+        let silent = files.flat_map(|file| undos.of(file).filter(move |undo| !undo.edited.contains(&file)));
+        let silent =
+            BTreeMap::from_iter(silent.filter_map(|undo| Some((&undo.ops, (*undo.edited.first()?, undo)))));
+        let read = |(file, undo): &(FileId, &Saved)| {
+            let fates = undo.ops.iter().copied().collect();
+            (Target::File(*file), Wanted { lines: Some(0..0), fates, ..Wanted::default() })
+        };
+        let mut found = BTreeSet::new();
+        for (view, (ops, (_, undo))) in
+            self.read_each(silent.values().map(read).collect()).await?.into_iter().zip(silent)
+        {
+            match view {
+                Err(error) if error.code == Code::NotFound => {}
+                view => found.extend((!applied(&view?, undo).is_empty()).then_some(ops)),
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// The operations of an undo that have an applied edit in a file.
+fn applied(view: &FileView, undo: &Saved) -> BTreeSet<OpId> {
+    let applied =
+        view.fates.iter().filter(|(edit, fate)| *fate == Fate::Applied && undo.ops.contains(&edit.op));
+    applied.map(|(edit, _)| edit.op).collect()
+}
+
+/// What a delete has not seen is told without the traced edits. Only the undo's own targets may be left out of that.
+fn keep_unseen(first: &FileView, fuller: &mut FileView) {
+    let (Some(narrow), Some(wide)) = (&first.trace, &mut fuller.trace) else { return };
+    let (sources, carried) = (&mut fuller.sources, &fuller.carried);
+    for named in narrow.names.iter().filter(|named| named.deletes) {
+        let mut index_of = |source: SourceIx| {
+            let is_credited = |at: SourceIx| carried.iter().any(|it| it.writer == at);
+            let known = (0..)
+                .zip(&*sources)
+                .find(|(at, it)| it.edit == first.source(source).edit && !is_credited(*at));
+            known.map(|(at, _)| at).unwrap_or_else(|| {
+                sources.push(first.source(source).clone());
+                sources.len() as SourceIx - 1
+            })
+        };
+        let (source, unseen) =
+            (index_of(named.source), Vec::from_iter(named.unseen.iter().map(|&it| index_of(it))));
+        wide.names.iter_mut().filter(|it| it.source == source).for_each(|it| it.unseen.clone_from(&unseen));
+    }
+}

@@ -36,6 +36,7 @@ kept up to date, so their figures belong to the commits that they name, and a la
 | [Bringing a line back only once](reviving-lines.md) | Why two decisions cannot both restore one line |
 | [Deciding only what was seen](deciding-what-was-seen.md) | How `decide` knows what its user was shown |
 | [A merged file that undoes unseen work](merged-files.md) | When a merged file is refused |
+| [A ledger of votes for undo](ledger-of-votes.md) | How an undo knows what stands undone |
 | [Undo from a trace](undo-by-trace.md) | Undo at a cost that follows the change |
 | [Undo](undo.md) | The earlier undo, which read a file's whole history |
 | [Making conflicts drain](draining-conflicts.md) | Why conflicts pile up, and the rules that clients once had to follow |

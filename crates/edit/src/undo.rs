@@ -326,7 +326,7 @@ impl<'a> Undo<'a> {
             let taken_back = edits_of(&|op| undo.targets.contains(op));
             // A delete that stands for the undo of the file's creation is the only sign of that.
             if let Some(own) =
-                own.filter(|it| !self.stands_undone(it.source) && !(it.deletes && taken_back.contains(&0)))
+                own.filter(|it| !(self.stands_undone(it.source) || it.deletes && taken_back.contains(&0)))
                 && taken_back.iter().any(is_naming)
             {
                 void.extend(taken_back.into_iter().chain([own.source]));

@@ -1,6 +1,5 @@
-# Known issue: Undoing the replacement of a binary by text can join the two. Land the binary again. [wrong answer]
 """A replaces a small binary by two lines of text, and B rewrites one of those. A is undone.
-Happens: the file is the binary with B's line after it, which nobody wrote. Right: a binary is restored whole or not at all."""
+Wrong: the file is the binary with B's line after it, which nobody wrote. Right: a binary is restored whole or not at all."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: A delete cannot be undone once a decision that restored the file was undone. Land the file again. [wrong answer]
 """A deletes a file, and B's stale edit is held. C keeps the edit, which restores the file. That decision is undone, and then the delete.
-Happens: "nothing is left to undo", and the file stays deleted although its only delete is undone. Right: it comes back."""
+Wrong: "nothing is left to undo", and the file stays deleted although its only delete is undone. Right: it comes back."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: Undoing two deletes of neighbouring lines can put them back in the wrong order. Check the file. [wrong answer]
 """A deletes line `2`, and B then deletes its neighbour `3`. A is undone, and then B.
-Happens: the file is 1 3 2 4, and nothing is said. Right: 1 2 3 4."""
+Wrong: the file is 1 3 2 4, and nothing is said. Right: 1 2 3 4."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: An undo does not restore a final newline once a later append was undone. Add it by hand. [wrong answer]
 """A takes away a file's final newline, and B appends a line. B is undone, and then A.
-Happens: "nothing is left to undo", and the newline stays away. Right: the file is as it began."""
+Wrong: "nothing is left to undo", and the newline stays away. Right: the file is as it began."""
 
 from story import *
 

@@ -1,7 +1,6 @@
-# Known issue: At level 0, undoing a drop applies the held edits, and pushes others' lines out. Run `ogv cluster upgrade` first. [wrong answer]
 # Needs version 0.1.
 """In a repository of version 0.1, B has two held edits, the second built on the first. C keeps A's side, A goes on writing, and the decision is undone.
-Happens: B's edits take the tree, and A's lines are pushed out of it. Right: the tree stays as it is, and B's edits are held again."""
+Wrong: B's edits take the tree, and A's lines are pushed out of it. Right: the tree stays as it is, and B's edits are held again."""
 
 from story import *
 

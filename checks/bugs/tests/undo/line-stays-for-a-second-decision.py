@@ -1,6 +1,5 @@
-# Known issue: A line that two decisions restored goes when one of them is undone. Check the file. [wrong answer]
 """Two undos both bring `x` back, and both come late and are held. Each is kept by a decision. The first decision is undone.
-Happens: `x` leaves the tree. Right: it stays, as the second decision wants it too."""
+Wrong: `x` leaves the tree. Right: it stays, as the second decision wants it too."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: A line goes if both the edit that removed it and the merge that restored it are undone. Check the file. [wrong answer]
 """A removes `old`, and a merge by hand brings it back. A is undone, D adds a line beside it, and the merge is undone.
-Happens: `old` leaves the tree. Right: it stays, as the only edit that removed it has been undone."""
+Wrong: `old` leaves the tree. Right: it stays, as the only edit that removed it has been undone."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: After keep-all, undoing one side brings back a line that the other removed too. Check the file. [wrong answer]
 """A and B both replace `old`, and the decision keeps all. A is undone, and then B.
-Happens: undoing A brings `old` back beside B's line, although B removed it too, and nothing is said. Right: 1 b 2, and then 1 old 2."""
+Wrong: undoing A brings `old` back beside B's line, although B removed it too, and nothing is said. Right: 1 b 2, and then 1 old 2."""
 
 from story import *
 

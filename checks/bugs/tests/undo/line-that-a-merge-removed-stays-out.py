@@ -1,6 +1,5 @@
-# Known issue: Undoing an edit brings back an unrelated line that its merge by hand removed. Check the file. [wrong answer]
 """C merges A's and B's lines by hand, and also removes an unrelated line, `secret`. B's edit is undone.
-Happens: `secret` comes back, and nothing is said. Right: only B's line goes."""
+Wrong: `secret` comes back, and nothing is said. Right: only B's line goes."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: Undoing several edits, newest first, can swap lines. Check the file. [wrong answer]
 """Three edits in a row, with no conflict. The last is undone, and then the one before it.
-Happens: the file is `a y`, an order that it never had. Right: `y a`, as after the first edit."""
+Wrong: the file is `a y`, an order that it never had. Right: `y a`, as after the first edit."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: In a file with no final newline, an undo can swap lines. End files with a newline. [wrong answer]
 """A file has no final newline. A deletes `3`, and B then deletes the last line, `4`. A is undone.
-Happens: the file is 1 3 2, and nothing is said. Right: 1 2 3."""
+Wrong: the file is 1 3 2, and nothing is said. Right: 1 2 3."""
 
 from story import *
 

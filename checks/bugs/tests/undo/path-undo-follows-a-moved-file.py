@@ -1,6 +1,5 @@
-# Known issue: An undo for given paths skips a file that has moved since. Name its present path. [wrong answer]
 """A changes `f` and `h`, and B then moves `f` to `g`. A's change is undone for the paths `f` and `h`, as it named them.
-Happens: it succeeds, A's line stays in `g`, and nothing is said. Right: the line goes, or the result says that `f` chose no file."""
+Wrong: it succeeds, A's line stays in `g`, and nothing is said. Right: the line goes, or the result says that `f` chose no file."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: Undoing a decision twice reverts someone else's later decision. Undo each only once. [wrong answer]
 """C keeps B's side, and that is undone. D decides the conflict again, the same way. C's decision is undone a second time, as a second `--author C` would.
-Happens: D's decision is reverted and the conflict opens again. (Without D, the held edit is listed twice.) Right: nothing is left to undo."""
+Wrong: D's decision is reverted and the conflict opens again. (Without D, the held edit is listed twice.) Right: nothing is left to undo."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: A second `undo --author` reverts a delete that someone else made since the first. Undo by operation. [wrong answer]
 """A deletes `x`, and is undone by author. B then deletes `x` on purpose. A writes more, and is undone by author again.
-Happens: `x` comes back, and nothing is said. Right: B's later work stays."""
+Wrong: `x` comes back, and nothing is said. Right: B's later work stays."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: A second `undo --author` reverts a move that someone else made since the first. Undo by operation. [wrong answer]
 """A moves `f` to `g`, and is undone by author. B then makes that move on purpose. A writes more, and is undone by author again.
-Happens: the file is moved back, and nothing is said. Right: B's later work stays."""
+Wrong: the file is moved back, and nothing is said. Right: B's later work stays."""
 
 from story import *
 

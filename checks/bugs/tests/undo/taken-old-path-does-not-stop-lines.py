@@ -1,6 +1,5 @@
-# Known issue: An undo leaves a moved file's lines if its old path is taken. Free that path first. [wrong answer]
 """A adds a line to `f`, and moves it to `g`. Someone makes a new `f`. A is undone.
-Happens: A's line stays in `g`, and the answer speaks only of the path `f`. Right: the file stays at `g`, without A's line."""
+Wrong: A's line stays in `g`, and the answer speaks only of the path `f`. Right: the file stays at `g`, without A's line."""
 
 from story import *
 

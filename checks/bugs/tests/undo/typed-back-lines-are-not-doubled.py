@@ -1,6 +1,5 @@
-# Known issue: Undoing a delete doubles text that someone has typed back. Check the file. [wrong answer]
 """A deletes a function. B puts the very same text back by an ordinary edit. A is undone.
-Happens: the function is there twice, and nothing is said. Right: once. The manual says "unless they are back already"."""
+Wrong: the function is there twice, and nothing is said. Right: once. The manual says "unless they are back already"."""
 
 from story import *
 

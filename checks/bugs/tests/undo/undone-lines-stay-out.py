@@ -1,6 +1,5 @@
-# Known issue: Undoing a delete brings back a line whose own edit was undone. Undo the newest first. [wrong answer]
 """A adds two lines, and B deletes one of them. A is undone, and then B.
-Happens: A's line is in the tree again, although all of A was taken back with nothing left. Right: 1 2, as when they are undone in the other order or together."""
+Wrong: A's line is in the tree again, although all of A was taken back with nothing left. Right: 1 2, as when they are undone in the other order or together."""
 
 from story import *
 

@@ -1,0 +1,45 @@
+# A ledger of votes for undo
+
+## The problem
+
+[The trace](undo-by-trace.md) says what an edit did, but nothing said what had been undone. So an undo guessed why a line was in the file, from marks on
+gaps and from stamps. Two or three ordinary steps were enough to bring back a line that someone had removed, or to swap two.
+
+## The rule
+
+Each edit that put a line in or took it out has a vote on it, and so has each held edit that a decision took. An undo has no vote: it voids those of its
+targets. A line belongs in the file if its last vote that counts is for it. Whoever has removed what a void hunk wrote inherits that hunk's vote
+against what it replaced. The ledger takes the place of the old planner of lines, which walked edits back and then patched the result.
+
+## Where an undo lists its targets
+
+| Option | Why not, or why |
+|---|---|
+| In labels | They hold a few thousand ids, and an undo by author can have far more. |
+| In each edit's `after` | Format 1 has no such field, and an undo may have no edit of a file whose votes it voids. |
+| As the filter and the cut that chose them | A token means nothing after a restore. |
+| In chunks, which a label names | Chosen. It needs no new format, level or call, and reduction never reads it. |
+
+A second label, which every undo has, lets the log's index find them. Only undos after the earliest target matter, as the file at that moment already
+shows the others. The search starts an hour before that target's stamp. An undo that it misses, like one of version 0.2, counts as an ordinary edit.
+
+Tracing a file's whole history would be exact, and would cost what the trace was made to save. So an undo adds only the edits that last worked at its
+targets' places, and the held edits that those settled. Where a line is not as the traced edits left it, an unknown edit has voted.
+
+## What went wrong
+
+The first version failed 17 of 48 runs of the account of lines, each of 250 histories.
+
+| Wrong guess | What holds |
+|---|---|
+| An undo has taken back its targets in every file that it chose. | Not in one that it left deleted. The list says which. |
+| Whatever a held edit names is that edit's doing. | Only what the decision carried out. A merge by hand may restore a line that the edit removes. |
+| An inherited vote is like any other. | It keeps a line out, but takes none out: nobody has chosen to be without that line. It stays, and the result says so. |
+| A second undo has nothing to report. | It must say again what stays out, or its result reads as complete. |
+| A dropped edit that stands undone need not be held again. | Its undo may be undone later, and it would then be nowhere. |
+| An undo of an undo concerns the files that it edits. | Also those in which the first only voided votes. |
+
+## Cost
+
+An undo takes a cut, searches the log, and saves a chunk before its edits: three more round trips. It reads the lists of the undos since its target, and
+reads a file up to three more times if others have worked at the same lines. The search asks every shard, so an undo now waits while any has no view.

@@ -40,5 +40,5 @@ try:
 except ogv.Error as error:
     verdict(
         False,
-        f"a.key works, but the repeat raised {error.code} (retryable={error.retryable}): {error.message.replace(ROOT, '')}",
+        f"a.key works, but the repeat raised {error.code} (retryable={error.retryable}): {error.message}",
     )

@@ -6,7 +6,6 @@ Right: the group is retired."""
 
 from clusterlab import *
 
-own_mounts()
 c = Cluster("--nodes", "6")
 c.fill({"a": "old\n"})
 seats = [name for name, node in c.status().items() if node["group"] == 0]

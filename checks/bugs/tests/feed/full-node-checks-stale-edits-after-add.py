@@ -3,7 +3,6 @@
 # Right: Bob's stale edits are held, or refused retryably, and Ada's stay.
 from storelab import *
 
-own_mounts()
 cluster, paths = Cluster(2, start=False), [f"f{n}" for n in range(16)]
 small_disk(cluster, "west-1")
 cluster.start(*cluster.names)

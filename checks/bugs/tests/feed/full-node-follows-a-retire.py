@@ -3,7 +3,6 @@
 # Right: with a full disk "reads, status and backups go on", and a group is left out only if most of its seats are down.
 from storelab import *
 
-own_mounts()
 cluster = Cluster(3, start=False)
 small_disk(cluster, "west-1")
 cluster.start(*cluster.names)

@@ -3,7 +3,6 @@
 # Right: "a region refuses a revoked key once it has the revocation", so the change is not saved.
 from storelab import *
 
-own_mounts()
 cluster = Cluster(2, start=False)
 small_disk(cluster, "west-1")
 cluster.start(*cluster.names)

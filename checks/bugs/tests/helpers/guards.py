@@ -1,30 +1,13 @@
-"""Throw-away repositories, and operations built by hand from docs/formats.md. Needs `blake3` and `cryptography`; set OGV to the binary."""
+"""Throw-away repositories, and operations built by hand from docs/formats.md."""
 
-import atexit
 import base64
 import glob
 import hashlib
-import http.client
-import json
-import os
-import shutil
 import ssl
-import subprocess
-import sys
-import tempfile
-import time
-from urllib.parse import urlencode, urlsplit
 
 from blake3 import blake3
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
-OGV = os.environ.get("OGV", "ogv")
-ROOT = tempfile.mkdtemp(prefix="case")
-os.environ["OGV_HOME"] = f"{ROOT}/home"
-for name in ("OGV_URL", "OGV_KEY"):
-    os.environ.pop(name, None)
-atexit.register(lambda: subprocess.run(["rm", "-rf", ROOT]))
-sys.excepthook = lambda *error: (sys.__excepthook__(*error), atexit._run_exitfuncs(), os._exit(2))
+from lab import *
+from signing import NO_ANSWER, Caller, target
 
 
 def run(*args, who=None, cwd=None, limit=60, prefix=()):
@@ -47,11 +30,6 @@ def put(path, text):
     os.makedirs(os.path.dirname(f"{ROOT}/{path}"), exist_ok=True)
     with open(f"{ROOT}/{path}", "wb") as file:
         file.write(raw(text))
-
-
-def verdict(right, got):
-    print(("ok: " if right else "FAULT: ") + str(got)[:1500])
-    raise SystemExit(0 if right else 1)
 
 
 class Cluster:
@@ -306,50 +284,21 @@ def edit_id(text):
     return bytes.fromhex(op), int(index)
 
 
-class Key:
+class Key(Caller):
     """One key's session with one node, over HTTP."""
 
     def __init__(self, cluster, file, url=None, greet=True):
-        self.cluster, self.file, held = cluster, file, json.load(open(file))
-        self.public, self.secret = (
-            held["public"],
-            Ed25519PrivateKey.from_private_bytes(bytes.fromhex(held["secret"])),
-        )
-        self.pin, self.address = urlsplit(url or cluster.url).netloc.split("@")
-        self.trust = ssl.create_default_context(cafile=cluster.ca)
-        self.trust.check_hostname = False
+        super().__init__(url or cluster.url, cluster.ca, file)
+        self.cluster, self.file = cluster, file
         if greet:
             self.grant = bytes.fromhex(self.get("welcome")["you"]["grant"])
 
     def call(self, what, body=None, limit=40, **query):
         """Gives (status, answer). The status is 0 if nothing answered."""
-        method, data = (
-            ("GET", b"")
-            if body is None
-            else ("POST", body if isinstance(body, bytes) else json.dumps(body).encode())
-        )
-        target, digest, now = (
-            f"/v1/{what}" + (f"?{urlencode(query, True)}" if query else ""),
-            hashlib.sha256(data).hexdigest(),
-            time.time_ns() // 10**6,
-        )
-        signed = self.secret.sign(
-            b"ogv1 rq:" + hashlib.sha256(f"{self.pin}\n{method}\n{target}\n{digest}\n{now}".encode()).digest()
-        )
-        connection = http.client.HTTPSConnection(self.address, context=self.trust, timeout=limit)
         try:
-            connection.request(
-                method, target, data, {"Authorization": f"Ogv {self.public}.{now}.{digest}.{signed.hex()}"}
-            )
-            response = connection.getresponse()
-            answer = response.read()
-            return response.status, json.loads(answer) if "json" in response.getheader(
-                "content-type", ""
-            ) else answer
-        except (OSError, http.client.HTTPException) as cause:
+            return self.ask(target(what, query), body, limit)
+        except NO_ANSWER as cause:
             return 0, repr(cause)
-        finally:
-            connection.close()
 
     def get(self, what, **query):
         if what != "welcome" and "at" not in query:
@@ -397,9 +346,7 @@ class Key:
         )
         if status != 200:
             return status, made
-        for operation in made["operations"]:
-            operation["signature"] = self.secret.sign(b"ogv1 op:" + bytes.fromhex(operation["id"])).hex()
-        return self.post(*made["operations"], outcome=True)
+        return self.post(*self.signed(made["operations"]), outcome=True)
 
     def tree(self):
         return {

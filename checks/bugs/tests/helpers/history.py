@@ -1,43 +1,12 @@
-"""A throw-away cluster. Set OGV to the binary."""
+"""A throw-away cluster."""
 
-import atexit
-import hashlib
-import http.client
-import json
-import os
-import shutil
-import signal
-import ssl
-import subprocess
-import sys
-import tempfile
-import time
-import warnings
-from urllib.parse import urlencode, urlsplit
+from lab import *
+from signing import Caller, target
 
-import ogv
-
-OGV = os.environ.get("OGV", "ogv")
-ROOT = tempfile.mkdtemp(prefix="views")
 CLUSTER = f"{ROOT}/c"
-os.environ["OGV_HOME"] = f"{ROOT}/home"
-os.environ.pop("OGV_URL", None)
-warnings.simplefilter("ignore", ogv.IncompleteWarning)
 
 
-def failed_setup(kind, error, trace):
-    sys.__excepthook__(kind, error, trace)
-    stop()
-    os._exit(2)
-
-
-def stop():
-    subprocess.run([OGV, "cluster", "down", CLUSTER], capture_output=True)
-    shutil.rmtree(ROOT, ignore_errors=True)
-
-
-sys.excepthook = failed_setup
-atexit.register(stop)
+atexit.register(run, "cluster", "down", CLUSTER)
 
 
 def run(*args, who=None, cwd=None):
@@ -73,22 +42,8 @@ def agent(name, node=None):
 
 def get(who, call, node=None, **query):
     """One signed GET of the HTTP API."""
-    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
-    pin, address = urlsplit(node["url"] if node else os.environ["OGV_URL"]).netloc.split("@")
-    trust = ssl.create_default_context(cafile=f"{CLUSTER}/ca.pem")
-    trust.check_hostname = False
-    with open(f"{ROOT}/{who}.key") as file:
-        key = json.load(file)
-    target = f"/v1/{call}?" + urlencode({name: it for name, it in query.items() if it is not None})
-    body, now = hashlib.sha256(b"").hexdigest(), time.time_ns() // 10**6
-    digest = hashlib.sha256(f"{pin}\nGET\n{target}\n{body}\n{now}".encode()).digest()
-    signature = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(key["secret"])).sign(b"ogv1 rq:" + digest)
-    connection = http.client.HTTPSConnection(address, context=trust, timeout=60)
-    connection.request(
-        "GET", target, b"", {"Authorization": f"Ogv {key['public']}.{now}.{body}.{signature.hex()}"}
-    )
-    return json.load(connection.getresponse())
+    caller = Caller(node["url"] if node else os.environ["OGV_URL"], f"{CLUSTER}/ca.pem", f"{ROOT}/{who}.key")
+    return caller.ask(target(call, query))[1]
 
 
 def watched(who, since, *options, node=None):
@@ -109,8 +64,3 @@ def watched(who, since, *options, node=None):
 
 def numbers(count):
     return "".join(f"<{n}>\n" for n in range(count))
-
-
-def verdict(is_right, got):
-    print(("ok: " if is_right else "FAULT: ") + str(got))
-    raise SystemExit(0 if is_right else 1)

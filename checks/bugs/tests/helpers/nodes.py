@@ -1,41 +1,13 @@
-"""Throw-away nodes, each a process of its own. The binary comes from $OGV."""
+"""Throw-away nodes, each a process of its own."""
 
-import atexit
-import json
-import os
 import resource
-import shutil
 import socket
-import subprocess
-import sys
-import tempfile
-import time
-import traceback
 import urllib.request
-import warnings
-from pathlib import Path
 
-import ogv
+from lab import *
 
-OGV = os.environ.get("OGV", "ogv")
-ROOT = Path(tempfile.mkdtemp(prefix="ogv-case-"))
 CLUSTER = ROOT / "cluster"
-os.environ["OGV_HOME"] = str(ROOT / "home")
 os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
-for name in ("OGV_URL", "OGV_KEY"):
-    os.environ.pop(name, None)
-warnings.simplefilter("ignore", ogv.IncompleteWarning)
-atexit.register(shutil.rmtree, ROOT, ignore_errors=True)
-
-
-def no_scene(kind, error, trace):
-    traceback.print_exception(error)
-    print("could not set the scene", flush=True)
-    atexit._run_exitfuncs()
-    os._exit(2)
-
-
-sys.excepthook = no_scene
 
 
 def cli(*args, check=True):
@@ -108,9 +80,3 @@ def ready(seconds=30):
     return until(
         lambda: (nodes := status()) and all(it["health"] == "ready" for it in nodes.values()), seconds
     )
-
-
-def verdict(right, got):
-    print("right:" if right else "WRONG:", got, flush=True)
-    atexit._run_exitfuncs()
-    os._exit(0 if right else 1)

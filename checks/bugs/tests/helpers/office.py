@@ -1,21 +1,7 @@
-"""A throw-away repository for one script. Set OGV to the binary."""
+"""A throw-away repository for one script."""
 
-import atexit
-import json
-import os
-import shutil
-import subprocess
-import tempfile
-import time
-import warnings
-
-import ogv
-
-OGV = os.environ.get("OGV", "ogv")
-ROOT = tempfile.mkdtemp(prefix="lab")
-os.environ["OGV_HOME"] = f"{ROOT}/home"
-os.environ.pop("OGV_URL", None)
-warnings.simplefilter("ignore", ogv.IncompleteWarning)
+import desk
+from lab import *
 
 
 def cli(*args, who=None, cwd=None, check=True):
@@ -33,7 +19,7 @@ def up(*options):
     nodes = cli(
         "cluster", "up", f"{ROOT}/c", "--name", "admin", *(options or ("--nodes", "1", "--regions", "1"))
     )["nodes"]
-    atexit.register(lambda: (cli("cluster", "down", f"{ROOT}/c"), shutil.rmtree(ROOT)))
+    atexit.register(run, "cluster", "down", f"{ROOT}/c")
     os.environ["OGV_URL"] = nodes[0]["url"]
     return nodes
 
@@ -68,11 +54,6 @@ def show(who, under, title=""):
     ]
     print(f"{title}: files {files}; open conflicts {conflicts}")
     return files, conflicts
-
-
-def verdict(right, got):
-    print(("ok: " if right else "VIOLATION: ") + repr(got)[:300])
-    raise SystemExit(not right)
 
 
 def put(path, text):
@@ -114,32 +95,6 @@ def numbers(count):
     return "".join(f"<{n}>\n" for n in range(count))
 
 
-class Mcp:
-    def __init__(self, *options):
-        self.process = subprocess.Popen(
-            [OGV, "mcp", *options], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-        )
-        self.calls = 0
-        self.ask(
-            "initialize",
-            protocolVersion="2025-06-18",
-            capabilities={},
-            clientInfo={"name": "case", "version": "1"},
-        )
-        print(
-            json.dumps({"jsonrpc": "2.0", "method": "notifications/initialized"}),
-            file=self.process.stdin,
-            flush=True,
-        )
-
-    def ask(self, method, **params):
-        self.calls += 1
-        print(
-            json.dumps({"jsonrpc": "2.0", "id": self.calls, "method": method, "params": params}),
-            file=self.process.stdin,
-            flush=True,
-        )
-        return json.loads(self.process.stdout.readline())
-
+class Mcp(desk.Mcp):
     def __call__(self, tool, **arguments):
         return str(self.ask("tools/call", name=tool, arguments=arguments))

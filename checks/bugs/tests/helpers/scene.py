@@ -1,38 +1,8 @@
-"""A throw-away cluster. The binary comes from $OGV."""
+"""A throw-away cluster."""
 
-import atexit
-import json
-import os
-import shutil
-import signal
-import subprocess
-import sys
-import tempfile
-import time
-import traceback
-import warnings
-from pathlib import Path
+from lab import *
 
-import ogv
-
-OGV, CONTROL = os.environ.get("OGV", "ogv"), os.environ.get("CONTROL") == "1"
-ROOT = Path(tempfile.mkdtemp(prefix="ogv-case-"))
 CLUSTER, NODES = ROOT / "cluster", []
-os.environ["OGV_HOME"] = str(ROOT / "home")
-for name in ("OGV_URL", "OGV_KEY", "OGV_TIMEOUT"):
-    os.environ.pop(name, None)
-warnings.simplefilter("ignore", ogv.IncompleteWarning)
-atexit.register(shutil.rmtree, ROOT, ignore_errors=True)
-
-
-def no_scene(kind, error, trace):
-    traceback.print_exception(error)
-    print("could not set the scene", flush=True)
-    atexit._run_exitfuncs()
-    os._exit(2)
-
-
-sys.excepthook = no_scene
 
 
 def run(*args, cwd=None):
@@ -73,8 +43,3 @@ def agent(name, url, **options):
 def git(repo, *args):
     command = ["git", "-C", repo, "-c", "user.name=Gil", "-c", "user.email=gil@example.org", *args]
     return subprocess.run(command, capture_output=True, text=True, check=True).stdout.strip()
-
-
-def verdict(right, got):
-    print("right:" if right else "WRONG:", got)
-    sys.exit(0 if right else 1)

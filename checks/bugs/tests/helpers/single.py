@@ -1,51 +1,13 @@
-"""Throw-away repositories. The binary comes from $OGV."""
+"""Throw-away repositories."""
 
-import atexit
-import base64
-import hashlib
-import http.client
-import json
-import os
-import shutil
-import signal
 import socket
-import ssl
-import subprocess
-import sys
-import tempfile
-import time
-import traceback
-from pathlib import Path
 
-OGV = shutil.which(os.environ.get("OGV", "ogv")) or "ogv"
-CONTROL = os.environ.get("CONTROL") == "1"
-ROOT = Path(tempfile.mkdtemp(prefix="ogv-case-")).resolve()
-os.environ.update(OGV_HOME=str(ROOT / "home"), HOME=str(ROOT), GIT_CONFIG_NOSYSTEM="1")
+from lab import *
+from signing import Caller, target
+
+os.environ.update(HOME=str(ROOT), GIT_CONFIG_NOSYSTEM="1")
 os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
-for name in ("OGV_URL", "OGV_KEY", "OGV_LABELS", "XDG_CONFIG_HOME"):
-    os.environ.pop(name, None)
-atexit.register(shutil.rmtree, ROOT, ignore_errors=True)
-signal.signal(signal.SIGTERM, lambda *_: leave(2))
-
-
-def leave(status):
-    sys.stdout.flush()
-    atexit._run_exitfuncs()
-    os._exit(status)
-
-
-def no_scene(kind, error, trace):
-    traceback.print_exception(error)
-    print("could not set the scene")
-    leave(2)
-
-
-sys.excepthook = no_scene
-
-
-def verdict(right, got):
-    print("right:" if right else "WRONG:", got)
-    leave(0 if right else 1)
+os.environ.pop("XDG_CONFIG_HOME", None)
 
 
 def run(*args, cwd=None, timeout=150, **more):
@@ -122,13 +84,6 @@ def node(folder, *options, **more):
     return start([OGV, "node", folder, *options], **{"stdout": log, "stderr": log, **more})
 
 
-def until(condition, seconds):
-    end = time.time() + seconds
-    while not (met := condition()) and time.time() < end:
-        time.sleep(0.2)
-    return met
-
-
 def ready():
     nodes = lambda: (cli("cluster", "status", ROOT / "cluster", check=False) or {}).get("nodes", [])
     return until(lambda: (all_ := nodes()) and all(it["health"] == "ready" for it in all_), 40)
@@ -155,41 +110,14 @@ def key(name, *options):
     return ROOT / f"{name}.key"
 
 
-class Http:
+class Http(Caller):
     def __init__(self, url, key_file=None, ca=None):
-        from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+        super().__init__(url, ca or ROOT / "repo/ca.pem", key_file or ROOT / "home/key.json")
 
-        self.pin, address = url.removeprefix("https://").split("@")
-        fields = json.loads(Path(key_file or ROOT / "home/key.json").read_text())
-        self.key, self.public = (
-            Ed25519PrivateKey.from_private_bytes(bytes.fromhex(fields["secret"])),
-            fields["public"],
-        )
-        context = ssl.create_default_context(cafile=ca or ROOT / "repo/ca.pem")
-        self.connection = http.client.HTTPSConnection(address, context=context, timeout=60)
-
-    def call(self, target, body=None):
-        data = b"" if body is None else json.dumps(body).encode()
-        method, now, digest = (
-            "GET" if body is None else "POST",
-            int(time.time() * 1000),
-            hashlib.sha256(data).hexdigest(),
-        )
-        signed = hashlib.sha256(f"{self.pin}\n{method}\n{target}\n{digest}\n{now}".encode()).digest()
-        header = f"Ogv {self.public}.{now}.{digest}.{self.key.sign(b'ogv1 rq:' + signed).hex()}"
-        try:
-            self.connection.request(method, target, data or None, {"Authorization": header})
-            answer = self.connection.getresponse()
-            text = answer.read()
-        except Exception:
-            self.connection.close()
-            raise
-        return answer.status, json.loads(text) if "json" in (answer.getheader("content-type") or "") else text
+    call = Caller.ask
 
     def land(self, wish):
         status, draft = self.call("/v1/drafts", wish)
         if status != 200 or not draft["operations"]:
             return status, draft
-        for each in draft["operations"]:
-            each["signature"] = self.key.sign(b"ogv1 op:" + bytes.fromhex(each["id"])).hex()
-        return self.call("/v1/operations", {"operations": draft["operations"], "outcome": True})
+        return self.call("/v1/operations", {"operations": self.signed(draft["operations"]), "outcome": True})

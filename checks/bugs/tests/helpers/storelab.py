@@ -1,107 +1,23 @@
-"""Throw-away clusters of real node processes, with optional proxies between them. Set OGV to the binary."""
+"""Throw-away clusters of real node processes, with optional proxies between them."""
 
 import asyncio
-import atexit
 import glob
 import hashlib
-import http.client
-import json
-import os
-import random
-import shutil
-import signal
 import socket
 import ssl
 import struct
-import subprocess
-import sys
-import tempfile
 import threading
-import time
-import traceback
-import urllib.parse
 import urllib.request
-import warnings
 
-import ogv
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from lab import *
+from signing import Caller, target
 
-OGV = os.environ.get("OGV", "ogv")
-CONTROL = os.environ.get("CONTROL") == "1"
-ROOT = tempfile.mkdtemp(prefix="slab")
-os.environ["OGV_HOME"] = f"{ROOT}/home"
-os.environ.pop("OGV_URL", None)
-os.environ.pop("OGV_KEY", None)
-warnings.simplefilter("ignore", ogv.IncompleteWarning)
-CHILDREN, MOUNTS, BEGAN = [], [], time.time()
-
-
-@atexit.register
-def tidy():
-    for child in CHILDREN:
-        child.kill()
-    for child in CHILDREN:
-        child.wait()
-    for mount in MOUNTS:
-        subprocess.run(["umount", "-l", mount])
-    if not os.environ.get("KEEP"):
-        shutil.rmtree(ROOT, ignore_errors=True)
-
-
-def end(status):
-    sys.stdout.flush()
-    tidy()
-    os._exit(status)
+BEGAN = time.time()
 
 
 def say(*words):
     print(f"[{time.time() - BEGAN:5.1f}]", *words, flush=True)
-
-
-def unset(why):
-    print(f"could not set the scene: {why}")
-    end(2)
-
-
-def verdict(right, got):
-    print(("ok: " if right else "FAULT: ") + str(got))
-    end(0 if right else 1)
-
-
-sys.excepthook = lambda *error: (traceback.print_exception(*error), end(2))
-signal.signal(signal.SIGTERM, lambda *_: end(2))
-
-
-def run(*args, cwd=None, limit=60, binary=None):
-    """The exit status of a command, and its JSON: the answer or the error."""
-    done = subprocess.run(
-        [binary or OGV, "--json", *map(str, args)], capture_output=True, text=True, cwd=cwd, timeout=limit
-    )
-    for text in (done.stdout, (done.stderr.strip().splitlines() or [""])[-1]):
-        try:
-            return done.returncode, json.loads(text)
-        except ValueError:
-            pass
-    return done.returncode, done.stdout + done.stderr
-
-
-def cli(*args, **options):
-    status, answer = run(*args, **options)
-    if status:
-        unset(f"ogv {' '.join(map(str, args))}: {answer}")
-    return answer
-
-
-def until(test, seconds, pause=0.1):
-    stop = time.time() + seconds
-    while not (found := test()) and time.time() < stop:
-        time.sleep(pause)
-    return found
-
-
-def spawn(*command, **options):
-    CHILDREN.append(subprocess.Popen(list(map(str, command)), **options))
-    return CHILDREN[-1]
 
 
 def own_ports():
@@ -314,51 +230,19 @@ def flip(path, offset):
         file.write(bytes([byte[0] ^ 0x55]))
 
 
-class Http:
-    """A program that talks to one node alone, as docs/http.md says."""
+class Http(Caller):
+    __call__ = Caller.answer
 
     def __init__(self, cluster, name, node):
-        self.pin, self.address = cluster.pin, f"127.0.0.1:{cluster.listen[node]}"
-        self.tls = ssl.create_default_context(cafile=f"{cluster.dir}/ca.pem")
-        self.tls.check_hostname = False
-        with open(cluster.key(name)) as file:
-            self.key = json.load(file)
-        self.sign = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(self.key["secret"])).sign
-
-    def __call__(self, call, body=None, wait=30, **query):
-        method, data = ("POST", json.dumps(body).encode()) if body is not None else ("GET", b"")
-        target, digest, now = (
-            f"/v1/{call}?{urllib.parse.urlencode(query)}",
-            hashlib.sha256(data).hexdigest(),
-            int(time.time() * 1000),
-        )
-        proof = self.sign(
-            b"ogv1 rq:"
-            + hashlib.sha256("\n".join([self.pin, method, target, digest, str(now)]).encode()).digest()
-        )
-        connection = http.client.HTTPSConnection(self.address, context=self.tls, timeout=wait)
-        try:
-            connection.request(
-                method,
-                target,
-                data,
-                {"Authorization": f"Ogv {self.key['public']}.{now}.{digest}.{proof.hex()}"},
-            )
-            answer = connection.getresponse()
-            text = answer.read()
-            return {"raw": text} if call == "raw" and answer.status == 200 else json.loads(text)
-        except (OSError, http.client.HTTPException) as cause:
-            return {"error": {"code": "no answer", "message": str(cause), "retryable": True}}
-        finally:
-            connection.close()
+        """It goes past the node's proxy."""
+        url = f"https://{cluster.pin}@127.0.0.1:{cluster.listen[node]}"
+        super().__init__(url, f"{cluster.dir}/ca.pem", cluster.key(name))
 
     def draft(self, **change):
         """The signed operations of a change."""
         made = self("drafts", {"message": "edit", **change})
         "operations" in made or unset(made)
-        for op in made["operations"]:
-            op["signature"] = self.sign(b"ogv1 op:" + bytes.fromhex(op["id"])).hex()
-        return made["operations"]
+        return self.signed(made["operations"])
 
 
 class Wires:
@@ -451,30 +335,8 @@ class Wires:
                 [self.loop.call_soon_threadsafe(it.transport.abort) for it in ends]
 
 
-def own_mounts():
-    """Starts this script again in a mount namespace of its own, so that it can give nodes small disks."""
-    if not os.environ.get("SLAB_MOUNTS"):
-        os.rmdir(ROOT)
-        os.environ["SLAB_MOUNTS"] = "1"
-        os.execvp(
-            "unshare", ["unshare", "-m", *([] if os.getuid() == 0 else ["-r"]), sys.executable, *sys.argv]
-        )
-
-
 def small_disk(cluster, node, size="32m"):
-    os.makedirs(cluster.data(node), 0o700, exist_ok=True)
-    subprocess.run(
-        ["mount", "-t", "tmpfs", "-o", f"size={size},mode=700", "none", cluster.data(node)], check=True
-    )
-    MOUNTS.append(cluster.data(node))
-
-
-def fill_disk(cluster, node):
-    with open(f"{cluster.data(node)}/ballast", "ab", buffering=0) as file:
-        try:
-            file.writelines(bytes(4096) for _ in range(1 << 16))
-        except OSError:
-            pass
+    small_file_system(cluster.data(node), size)
 
 
 class Served:

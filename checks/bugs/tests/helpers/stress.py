@@ -1,48 +1,13 @@
-"""Throw-away nodes, each a process of its own. The binary comes from $OGV."""
+"""Throw-away nodes, each a process of its own."""
 
-import atexit
-import json
-import os
 import resource
-import shutil
-import signal
 import socket
-import subprocess
-import sys
-import tempfile
-import time
-import traceback
 import urllib.request
-import warnings
-from pathlib import Path
 
-import ogv
+from lab import *
+from signing import Caller, target
 
-OGV = os.environ.get("OGV", "ogv")
-CONTROL = os.environ.get("CONTROL") == "1"
-ROOT = Path(tempfile.mkdtemp(prefix="ogv-case-"))
 CLUSTER = ROOT / "cluster"
-os.environ["OGV_HOME"] = str(ROOT / "home")
-for name in ("OGV_URL", "OGV_KEY"):
-    os.environ.pop(name, None)
-warnings.simplefilter("ignore", ogv.IncompleteWarning)
-atexit.register(shutil.rmtree, ROOT, ignore_errors=True)
-
-
-def leave(status):
-    sys.stdout.flush()
-    atexit._run_exitfuncs()
-    os._exit(status)
-
-
-def no_scene(kind, error, trace):
-    traceback.print_exception(error)
-    print("could not set the scene")
-    leave(2)
-
-
-sys.excepthook = no_scene
-signal.signal(signal.SIGTERM, lambda *_: leave(2))
 
 
 def run(*args, timeout=150, cwd=None):
@@ -145,41 +110,14 @@ def agent(repo, name):
     return repo.with_key(ROOT / f"{name}.key")
 
 
-def verdict(right, got):
-    print("right:" if right else "WRONG:", got)
-    leave(0 if right else 1)
-
-
-class Http:
-    """Signed requests with the key in a file."""
-
+class Http(Caller):
     def __init__(self, node, key_file, timeout=120):
-        import http.client
-        import ssl
-
-        from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
-        key = json.loads(Path(key_file).read_text())
-        self.public, self.secret = (
-            key["public"],
-            Ed25519PrivateKey.from_private_bytes(bytes.fromhex(key["secret"])),
-        )
-        trust = ssl.create_default_context(cafile=CLUSTER / "ca.pem")
-        trust.check_hostname = False  # This authority signs only the cluster's own nodes.
-        self.pin, address = node.url.removeprefix("https://").split("@")
-        self.link = http.client.HTTPSConnection(address, context=trust, timeout=timeout)
+        super().__init__(node.url, CLUSTER / "ca.pem", key_file)
+        self.link = self.connect(timeout)
 
     def send(self, name, body=None, /, **query):
-        from hashlib import sha256
-        from urllib.parse import urlencode
-
-        method, data = ("GET", b"") if body is None else ("POST", json.dumps(body).encode())
-        target = f"/v1/{name}?" + urlencode({key: value for key, value in query.items() if value is not None})
-        digest, stamp = sha256(data).hexdigest(), time.time_ns() // 1_000_000
-        request = sha256(f"{self.pin}\n{method}\n{target}\n{digest}\n{stamp}".encode()).digest()
-        header = f"Ogv {self.public}.{stamp}.{digest}.{self.secret.sign(b'ogv1 rq:' + request).hex()}"
         self.link.close()
-        self.link.request(method, target, data, {"Authorization": header})
+        self.request(self.link, target(name, query), body)
 
     def call(self, name, body=None, /, **query):
         self.send(name, body, **query)
@@ -189,7 +127,4 @@ class Http:
         draft = self.call("drafts", change)
         if "error" in draft:
             return draft
-        sign = lambda op: op | {"signature": self.secret.sign(b"ogv1 op:" + bytes.fromhex(op["id"])).hex()}
-        return self.call(
-            "operations", {"operations": [sign(op) for op in draft["operations"]], "outcome": True}
-        )
+        return self.call("operations", {"operations": self.signed(draft["operations"]), "outcome": True})

@@ -170,7 +170,12 @@ impl<'a> Names<'a> {
 
 pub fn tell_of_earlier(earlier: &[Landed]) {
     for landed in earlier {
-        let how = if landed.held { ", and is held; see `ogv conflicts --mine`" } else { "" };
+        let how = match landed.is_held() {
+            Some(true) if landed.is_dropped() => ", and a decision has dropped it",
+            Some(true) => ", and is held; see `ogv conflicts --mine`",
+            Some(false) => "",
+            None => ", and may be held; see `ogv conflicts --mine`",
+        };
         hint(format!("the earlier operation {} is confirmed now{how}", landed.op.short()));
     }
 }

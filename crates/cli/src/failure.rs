@@ -25,13 +25,18 @@ impl std::fmt::Display for NothingFound {
 
 impl std::error::Error for NothingFound {}
 
+pub fn is_closed_pipe(failure: &anyhow::Error) -> bool {
+    let io = failure.chain().find_map(|cause| cause.downcast_ref::<io::Error>());
+    io.is_some_and(|cause| cause.kind() == io::ErrorKind::BrokenPipe)
+}
+
 /// The code is that of the first [`ogv_core::Error`] among the causes.
 pub fn report(failure: &anyhow::Error, as_json: bool) -> ExitCode {
     if failure.is::<NothingFound>() {
         return ExitCode::FAILURE;
     }
     let io = failure.chain().find_map(|cause| cause.downcast_ref::<io::Error>());
-    if io.is_some_and(|cause| cause.kind() == io::ErrorKind::BrokenPipe) {
+    if is_closed_pipe(failure) {
         // The reader, such as `head` or a pager, has all that it wants.
         return ExitCode::SUCCESS;
     }

@@ -36,6 +36,10 @@ impl Context {
         self.print(&as_json(landed), |out| {
             let op = out.palette.paint(style::ID, landed.op.short());
             match (landed.saved, landed.held) {
+                (true, true) if !landed.read_back => {
+                    writeln!(out, "Saved {op}, but its outcome is not known")?
+                }
+                (true, true) if landed.is_dropped() => writeln!(out, "Dropped {op}")?,
                 (true, false) if landed.left.is_empty() => writeln!(out, "Landed {op}")?,
                 (true, false) => writeln!(out, "Landed {op}, in part")?,
                 (true, true) => writeln!(out, "Held {op}")?,
@@ -74,14 +78,14 @@ pub fn deciding(conflict: &Conflict) -> String {
 }
 
 pub fn as_json(landed: &Landed) -> Value {
-    let Landed { op, token, saved, held, conflicts, files, left, removed, dropped, .. } = landed;
+    let Landed { op, token, saved, conflicts, files, left, removed, dropped, .. } = landed;
     let file = |it: &Outcome| json!({"path": it.path.to_string(), "fate": it.fate, "reason": it.why.map(|why| why.words())});
     let left = left.iter().map(
         |it| json!({"path": it.path.to_string(), "line": it.line.map(|line| line + 1), "reason": it.reason}),
     );
     let lost = |it: &Lost| Who(&it.credit).json(json!({"path": it.path.to_string(), "lines": it.lines}));
     json!({
-        "op": saved.then_some::<&OpId>(op), "token": token.to_string(), "conflicts": conflicts, "saved": saved, "held": held,
+        "op": saved.then_some::<&OpId>(op), "token": token.to_string(), "conflicts": conflicts, "saved": saved, "held": landed.is_held(),
         "files": Vec::from_iter(files.iter().map(file)), "left": Vec::from_iter(left),
         "removed": Vec::from_iter(removed.iter().map(lost)), "dropped": Vec::from_iter(dropped.iter().map(lost)),
     })
@@ -104,6 +108,7 @@ fn write_details(out: &mut Out, landed: &Landed, would: &str) -> Result<()> {
         let verdict = match (file.is_held(), landed.saved) {
             (true, true) => "saved, but held",
             (true, false) => "does not apply",
+            (false, _) if file.why == Some(Why::Dropped) => "not in the tree",
             (false, _) if ids.is_empty() => return None,
             (false, _) => "in the tree, but contested",
         };

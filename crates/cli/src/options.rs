@@ -38,6 +38,15 @@ impl ReadArgs {
 pub async fn at_cut(client: &Client, text: &str) -> Result<Client> {
     match (client.at_named(text).await, parse_time(text)) {
         (Err(error), Ok(stamp)) if error.code == Code::NotFound => {
+            // Shorter ages, such as `30d`, start some id in all but the smallest repository.
+            if text.len() >= 4
+                && let Ok(op) = client.find(text).await
+            {
+                let (op, days) = (op.short(), text.trim_end_matches(['d', 'D']));
+                let error =
+                    ogv_core::error!(Ambiguous, "{text:?} is an age, and the start of the operation {op}");
+                return Err(error.with_hint(format!("write {op}, or {days}days")).into());
+            }
             Ok(client.at_named(&jiff::Timestamp::from_millisecond(stamp as i64)?.to_string()).await?)
         }
         (named, _) => Ok(named?),

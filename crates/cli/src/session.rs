@@ -118,14 +118,15 @@ impl Context {
         self.session.connected.get()
     }
 
-    /// Lands what `plan` gives, and keeps it on disk until it is confirmed. A repeat of `request` sends that again.
+    /// Lands what `plan` gives, and keeps it on disk until it is confirmed. A repeat of `request` sends that again,
+    /// and this says whether it did.
     pub async fn once(
         &self,
         client: &Client,
         request: &impl serde::Serialize,
         message: Option<&str>,
         plan: impl Future<Output = ogv_core::Result<Plan>>,
-    ) -> Result<Landed> {
+    ) -> Result<(Landed, bool)> {
         let client = client.with_outbox(&Home::locate()?.0);
         let kept = || Ok::<_, Error>(Vec::from_iter(client.unconfirmed()?.iter().map(|it| it.parcel.op())));
         let before = kept()?;
@@ -137,9 +138,9 @@ impl Context {
             }
             Ok(landed) if before.contains(&landed.op) => {
                 tell_of_earlier(std::slice::from_ref(&landed));
-                Ok(landed)
+                Ok((landed, true))
             }
-            landed => Ok(landed?),
+            landed => Ok((landed?, false)),
         }
     }
 

@@ -168,7 +168,8 @@ impl Operation {
             Format::Two => (limits::PARENTS_2, 0),
         };
         let spanned = edits.iter().flat_map(|edit| spends(edit).chain(copies(edit)));
-        let longest = self.names().chain(self.labels.iter().flat_map(<[_; 2]>::from)).map(String::len).max();
+        let labels = self.all_labels();
+        let longest = self.names().chain(labels.iter().flat_map(<[_; 2]>::from)).map(String::len).max();
         let largest = edits.iter().flat_map(Edit::blobs).map(|blob| blob.size).max();
         let listed = self.claim().into_iter().flat_map(|claim| &claim.lists).map(|it| u64::from(it.count));
         let paths = self.paths_read().len().max(self.claim().map_or(0, |claim| claim.moves.len()));
@@ -179,7 +180,7 @@ impl Operation {
             ("files times parents", told as u64, limits::FILES_TIMES_PARENTS as u64),
             ("gaps spent and lines copied", spanned.map(|span| u64::from(span.count)).sum(), limits::SPANNED),
             ("bytes of message", self.message.len() as u64, limits::MESSAGE_BYTES as u64),
-            ("labels", self.labels.len() as u64, limits::LABELS as u64),
+            ("labels", labels.len() as u64, limits::LABELS as u64),
             ("bytes in a name or label", longest.unwrap_or(0) as u64, limits::NAME_BYTES as u64),
             ("bytes in one file", largest.unwrap_or(0), limits::FILE_BYTES),
             ("listed edits", listed.sum(), limits::LISTED),

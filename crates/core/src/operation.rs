@@ -1,5 +1,6 @@
 //! Operations, as every part of the program sees them, whichever format they were signed in.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -13,6 +14,8 @@ use crate::{
 
 /// The version of the rule of reduction that a genesis names. Levels add to the rule without changing it.
 pub const POLICY: u32 = 1;
+/// The label that carries an operation's nonce. It is not among [`Operation::labels`].
+pub const NONCE_LABEL: &str = "ogv.nonce";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Operation {
@@ -31,6 +34,9 @@ pub struct Operation {
     pub stamp: u64,
     pub message: String,
     pub labels: BTreeMap<String, String>,
+    /// Tells it from another operation that says the same in the same millisecond. It is encoded as the label
+    /// [`NONCE_LABEL`].
+    pub nonce: Option<String>,
     pub body: Body,
 }
 
@@ -160,8 +166,8 @@ impl Operation {
         parents.sort_unstable();
         parents.dedup();
         let format = if body.level() == Level::FORMAT_1 { Format::One } else { Format::Two };
-        let (message, labels, rests_on) = Default::default();
-        Self { format, repository, author, vouched: None, parents, rests_on, stamp, message, labels, body }
+        let (vouched, message, labels, nonce, rests_on) = Default::default();
+        Self { format, repository, author, vouched, parents, rests_on, stamp, message, labels, nonce, body }
     }
 
     /// The first operation of a new repository. `nonce` is random, so that no two are the same.
@@ -174,6 +180,15 @@ impl Operation {
         let admin = Grant { key, name: name.into(), kind: Kind::Person, admin: true, vouch: true };
         let body = Body::Genesis { policy: POLICY, nonce, admin, level };
         Self::new(OpId::default(), OpId::default(), stamp, body, &[])
+    }
+
+    /// Its labels as they are encoded, with its nonce.
+    pub(crate) fn all_labels(&self) -> Cow<'_, BTreeMap<String, String>> {
+        let mut labels = Cow::Borrowed(&self.labels);
+        if let Some(nonce) = &self.nonce {
+            labels.to_mut().insert(NONCE_LABEL.into(), nonce.clone());
+        }
+        labels
     }
 
     /// The edits that it holds itself.

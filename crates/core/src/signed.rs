@@ -121,7 +121,7 @@ impl<'a> Fields<'a> {
             stamp: op.stamp,
         };
         let body = op.body.convert(&mut encoding(&op.parents))?;
-        Ok(Self { head, message: Cow::Borrowed(&op.message), labels: Cow::Borrowed(&op.labels), body })
+        Ok(Self { head, message: Cow::Borrowed(&op.message), labels: op.all_labels(), body })
     }
 
     /// Gives the id of the fields that `bytes` start with, before `rest`.
@@ -142,6 +142,7 @@ impl<'a> Fields<'a> {
         let id = known.map_or_else(|| fields.check(bytes, rest), Ok)?;
         let Fields { head, message, labels, body } = fields;
         let body = body.convert(&mut decoding(&head.parents))?;
+        let mut labels = labels.into_owned();
         let op = Operation {
             format: Format::Two,
             repository: head.repository,
@@ -152,7 +153,8 @@ impl<'a> Fields<'a> {
             rests_on: head.rests_on.into_owned(),
             stamp: head.stamp,
             message: message.into_owned(),
-            labels: labels.into_owned(),
+            nonce: labels.remove(crate::NONCE_LABEL),
+            labels,
         };
         Ok((id, op))
     }

@@ -21,6 +21,7 @@ pub enum Why {
     Decided,
     Changed,
     WithChange,
+    Dropped,
 }
 
 impl Why {
@@ -37,6 +38,7 @@ impl Why {
             Self::Decided => "someone else decided the conflict first",
             Self::Changed => "it has changed since it was read",
             Self::WithChange => "it waits with the rest of its change",
+            Self::Dropped => "a decision dropped it",
         }
     }
 }

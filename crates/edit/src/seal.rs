@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{Ack, Submission};
 use ogv_core::{
-    Body, Cut, Edit, EditId, FileId, Level, OpId, Operation, Receipt, RepoPath, Result, SecretKey, Signed,
+    Body, Cut, Edit, EditId, FileId, Level, NONCE_LABEL, OpId, Operation, Receipt, RepoPath, Result,
+    SecretKey, Signed, fail, limits,
 };
 
 /// A granted key, in one repository.
@@ -23,6 +24,8 @@ pub struct About {
     pub stamp: u64,
     pub message: String,
     pub labels: BTreeMap<String, String>,
+    /// See [`Operation::nonce`]. It takes the place of a label, if one is free.
+    pub nonce: Option<String>,
     pub vouched: Option<String>,
     /// Further parents, such as the author's previous operation. A receipt may be the default.
     pub after: Vec<Ack>,
@@ -120,6 +123,9 @@ impl Signer {
         after: &[Ack],
         receipts: &BTreeMap<OpId, Receipt>,
     ) -> Result<Outgoing> {
+        if about.labels.contains_key(NONCE_LABEL) {
+            fail!(Invalid, "the label {NONCE_LABEL:?} is ogv's own"; "choose another key");
+        }
         let mut rests_on = about.rests_on.clone();
         if about.level >= Level::FORMAT_2 {
             shorten_deletes(&mut body, receipts, &mut rests_on);
@@ -129,6 +135,7 @@ impl Signer {
             vouched: about.vouched.clone(),
             message: about.message.clone(),
             labels: about.labels.clone(),
+            nonce: about.nonce.clone().filter(|_| about.labels.len() < limits::LABELS),
             rests_on,
             ..Operation::new(self.repository, self.author, about.stamp, body, &others)
         };

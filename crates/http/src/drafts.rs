@@ -159,7 +159,7 @@ struct Decide {
 
 #[derive(Serialize, ToSchema)]
 pub struct Drafted {
-    /// The change's id, which is that of the last operation. Null after a dry run.
+    /// The change's id, which is that of the last operation. Null after a dry run, and for a decision that comes too late.
     op: Option<String>,
     /// Sign each, and send them in this order to `/v1/operations`, in one call or several.
     operations: Vec<Envelope>,
@@ -224,12 +224,16 @@ impl Wish {
             let since = Box::pin(client.at_named(&since)).await?.token();
             client.require_unchanged(&mut plan, &since, typed(paths)?)?;
         }
-        let foreseen = if dry_run || takes_away || !plan.draft.account.left.is_empty() {
-            Some(Box::pin(client.dry_run(plan.clone())).await?.into())
+        let (foreseen, plan) = if dry_run || takes_away || !plan.draft.account.left.is_empty() {
+            let (foreseen, plan) = Box::pin(client.foresee(plan)).await?;
+            (Some(foreseen.into()), plan)
         } else {
-            None
+            (None, Some(plan))
         };
-        let parcel = if dry_run { None } else { Some(client.sign_under_rules(plan, &message).await?) };
+        let parcel = match plan.filter(|_| !dry_run) {
+            Some(plan) => Some(client.sign_under_rules(plan, &message).await?),
+            None => None,
+        };
         let operations =
             parcel.iter().flat_map(|it| &it.sealed.stages).flatten().map(Envelope::unsigned).collect();
         Ok(Drafted { op: parcel.map(|it| it.op().to_string()), operations, foreseen })

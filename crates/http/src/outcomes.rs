@@ -20,7 +20,7 @@ const WAIT: Duration = Duration::from_secs(20);
 pub struct Outcome {
     /// False of a draft, and of a change whose `if_unchanged` did not hold. Then `files` are those that had changed.
     saved: bool,
-    /// Whether any of it is out of the tree.
+    /// Whether any of it is out of the tree: waiting in a conflict, or dropped.
     held: bool,
     /// The ids of the open conflicts that name it, whether it is in the tree or held.
     conflicts: Vec<String>,
@@ -40,7 +40,7 @@ struct FileOutcome {
     path: Text,
     /// `applied`, `held`, `settled` or `quiet`.
     fate: &'static str,
-    /// Why it is held.
+    /// Why it is out of the tree.
     reason: Option<&'static str>,
 }
 
@@ -104,10 +104,13 @@ pub struct Asked {
 #[utoipa::path(get, path = "/v1/outcome", params(Asked, When), responses((status = OK, body = Outcome)))]
 pub async fn outcome(Caller(client): Caller, Params(Asked { id, wait }): Params<Asked>) -> Answer<Outcome> {
     let op = id.parse()?;
-    if wait && let Some(decided) = client.decided_within(op, WAIT).await? {
+    if wait
+        && !client.is_exact()
+        && let Some(decided) = client.decided_within(op, WAIT).await?
+    {
         return Ok(Json(client.with_condition(decided).await?.into()));
     }
-    Ok(Json(client.with_condition(client.outcome(op).await?).await?.into()))
+    Ok(Json(client.with_condition(client.outcome_then(op).await?).await?.into()))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -146,10 +149,9 @@ pub async fn watch(
     client.observe(&since)?;
     let watching = Watching { scope: scope.path(), author: whose.author(&client).await? };
     let update = match wait {
-        true => client.update_within(since.clone(), &watching, WAIT).await?,
-        false => Some(client.update_since(since.clone(), &watching).await?),
+        true => client.news_within(since, &watching, WAIT).await?,
+        false => client.update_since(since, &watching).await?,
     };
-    let update = update.unwrap_or(ogv_client::Update { token: since, ..Default::default() });
     let changes = update.changed.iter().map(|changed| {
         let mut file = ChangedFile::from(changed);
         file.ops.extend(update.ops.get(&changed.file).into_iter().flatten().map(Credit::from));

@@ -129,8 +129,10 @@ arguments! {
         pub mine: bool,
         /// Show this one conflict whole.
         pub id: Option<String>,
-        /// The page, counted from 1.
+        /// With `id`: the page, counted from 1.
         pub page: Option<usize>,
+        /// Go on with a list after this conflict.
+        pub after: Option<String>,
     }
 
     pub struct Show {

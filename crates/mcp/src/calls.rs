@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use ogv_client::Client;
-use ogv_core::{Hash, OpId, RepoPath, Result, fail};
+use ogv_core::{Hash, OpId, RepoPath, Result, Token, fail};
 use rmcp::RoleServer;
 use rmcp::model::RequestId;
 use rmcp::service::RequestContext;
@@ -29,6 +29,8 @@ pub struct Sent {
     pub request: Hash,
     pub paths: BTreeSet<RepoPath>,
     pub op: OpId,
+    /// The cut at which it was first known to be saved.
+    pub token: Token,
     /// Its outbox has the change while that is unconfirmed, and nothing else.
     pub client: Client,
     pub news: News,
@@ -54,6 +56,10 @@ impl Record {
         if self.0.iter().filter(|it| it.news == News::Delivered).count() > ANSWERED {
             self.take(|it| it.news == News::Delivered);
         }
+    }
+
+    pub fn find(&self, is_wanted: impl Fn(&Sent) -> bool) -> Option<&Sent> {
+        self.0.iter().find(|it| is_wanted(it))
     }
 
     pub fn take(&mut self, is_wanted: impl Fn(&Sent) -> bool) -> Option<Sent> {

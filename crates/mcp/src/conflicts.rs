@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt};
 use ogv_client::reader::Reader;
 use ogv_client::report::Conflict;
 use ogv_client::{Client, Listing, Watching};
-use ogv_core::Result;
+use ogv_core::{Result, fail};
 
 use crate::Agent;
 use crate::args::{self, path};
@@ -25,39 +24,46 @@ pub async fn briefs(client: &Client, reader: &mut Reader, outlines: &[Conflict])
     let mut text = String::new();
     for outline in outlines.iter().take(LISTED) {
         let (conflict, mut brief) = (client.sides(&outline.seen).await?, Page::new(BRIEF_BYTES));
-        if !rows(&conflict).iter().all(|row| brief.add(row)) {
+        let (rows, needed) = rows(&conflict, client.signer().author);
+        let shown = rows.iter().take_while(|row| brief.add(row)).count();
+        if shown < rows.len() {
             brief.text += &format!("[cut short: `conflicts` with id={:?}]\n", conflict.id.short());
         }
         text.extend([&brief.text, "\n"]);
-        reader.show_conflict(conflict);
+        reader.show_conflict(conflict, 0..shown, needed);
     }
     Ok(text)
 }
 
 impl Agent {
     pub async fn show_conflicts(&self, asked: args::Conflicts) -> Result<String> {
-        let (reader, client) = (&mut self.memory.lock().await.reader, self.latest().await?);
+        let (reader, client) = (&mut self.memory().await.reader, self.latest().await?);
         let number = asked.page.unwrap_or(1).clamp(1, u32::MAX as usize);
         let (text, more) = match &asked.id {
             Some(id) => whole(client, reader, id, number).await?,
+            None if number > 1 => {
+                fail!(Invalid, "`page` is for one conflict"; "go on with a list by `after`")
+            }
             None => {
                 let listing = Listing {
                     scope: path(&asked.path),
                     author: asked.mine.then_some(client.signer().author),
                 };
-                let outlines = client.list_conflicts(listing).enumerate();
-                let page = outlines.filter_map(async |(place, it)| {
-                    (it.is_err() || place >= (number - 1) * LISTED).then_some(it)
-                });
-                let page: Vec<Conflict> = page.take(LISTED + 1).boxed().try_collect().await?;
-                (briefs(client, reader, &page).await?, page.len() > LISTED)
+                // No two conflicts start alike for as long as a short id.
+                let after = asked.after.as_ref().map(|id| format!("{id:f<64}"));
+                let page = client.conflict_page(&listing, after.as_deref(), LISTED as u32).await?;
+                let last = page.conflicts.last().filter(|_| page.next.is_some());
+                let more = last.map(|last| format!("after={:?}", last.id.short()));
+                (briefs(client, reader, &page.conflicts).await?, more)
             }
         };
         Ok(match more {
-            true => format!("{text}[more: page={}]", number + 1),
-            false if !text.is_empty() => text,
-            false if number == 1 => none(client, "open conflicts", &asked.path).await?,
-            false => "No more.".into(),
+            Some(more) => format!("{text}[more: {more}]"),
+            None if !text.is_empty() => text,
+            None if number == 1 && asked.after.is_none() => {
+                none(client, "open conflicts", &asked.path).await?
+            }
+            None => "No more.".into(),
         })
     }
 
@@ -65,7 +71,7 @@ impl Agent {
         let client = self.latest().await?;
         let since = match &asked.after {
             Some(token) => client.at_named(token).await?.token(),
-            None => self.memory.lock().await.heard.get_or_insert_with(|| client.token()).clone(),
+            None => self.memory().await.heard.get_or_insert_with(|| client.token()).clone(),
         };
         let watching = Watching { scope: Default::default(), author: Some(client.signer().author) };
         let wait = Duration::from_secs(asked.seconds).min(LONGEST_WAIT);
@@ -91,18 +97,25 @@ impl Agent {
         } else {
             String::new()
         };
-        self.memory.lock().await.heard = Some(update.token.clone());
+        self.memory().await.heard = Some(update.token.clone());
         Ok(format!("{}{more}[next: after=\"{}\"]", page.text, update.token))
     }
 }
 
 /// The first page fetches the conflict, and the others go on with that same state of it.
-async fn whole(client: &Client, reader: &mut Reader, prefix: &str, number: usize) -> Result<(String, bool)> {
-    let conflict = match reader.shown_conflict(prefix).last() {
+async fn whole(
+    client: &Client,
+    reader: &mut Reader,
+    prefix: &str,
+    number: usize,
+) -> Result<(String, Option<String>)> {
+    let conflict = match reader.shown_conflict(prefix) {
         Some(shown) if number > 1 => shown.clone(),
         _ => client.conflict(prefix).await?,
     };
-    let page = page::nth(&rows(&conflict), number);
-    reader.show_conflict(conflict);
-    Ok(page)
+    let (rows, needed) = rows(&conflict, client.signer().author);
+    let (text, shown) = page::nth(&rows, number);
+    let more = (shown.end < rows.len()).then(|| format!("page={}", number + 1));
+    reader.show_conflict(conflict, shown, needed);
+    Ok((text, more))
 }

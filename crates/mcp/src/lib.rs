@@ -4,6 +4,7 @@
 mod args;
 mod calls;
 mod conflicts;
+mod host;
 mod page;
 mod reading;
 mod search;
@@ -12,13 +13,16 @@ mod tools;
 mod writing;
 
 use std::collections::BTreeMap;
+use std::sync::mpsc;
 
 use ogv_client::reader::Reader;
 use ogv_client::{Client, Home, Options};
 use ogv_core::{Code, Error, Result, SecretKey, Token};
 use rmcp::ServiceExt;
+use rmcp::model::RequestId;
+use rmcp::transport::async_rw::AsyncRwTransport;
 use tokio::net::UnixStream;
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, OnceCell};
 
 /// Refuses a repository that is not the one meant, before any tool uses it.
 pub type Vet = Box<dyn Fn(&Client) -> Result<()> + Send + Sync>;
@@ -55,10 +59,18 @@ struct Agent {
     config: Config,
     client: OnceCell<Client>,
     /// Held for the whole of a call that uses it, so that calls made at once take effect one by one.
-    memory: Mutex<Memory>,
+    /// With it are the calls that the host has cancelled since it was last used.
+    memory: Mutex<(Memory, mpsc::Receiver<RequestId>)>,
 }
 
 impl Agent {
+    async fn memory(&self) -> MappedMutexGuard<'_, Memory> {
+        MutexGuard::map(self.memory.lock().await, |(memory, cancelled)| {
+            cancelled.try_iter().for_each(|call| memory.cancel(&call));
+            memory
+        })
+    }
+
     /// Connects on first use, so that an outage fails a call and not the host's start.
     async fn client(&self) -> Result<&Client> {
         let Config { home, url, key, signs_as_given, agent, options, vet, .. } = &self.config;
@@ -88,7 +100,9 @@ impl Agent {
 /// Answers on `host` until that is closed.
 pub async fn serve(config: Config, host: UnixStream) -> Result<()> {
     let failed = |cause: String| Error::new(Code::Io, format!("the talk with the MCP host failed: {cause}"));
-    let agent = Agent { config, client: OnceCell::new(), memory: Mutex::default() };
+    let ((cancelled, heard), (input, output)) = (mpsc::channel(), host.into_split());
+    let agent = Agent { config, client: OnceCell::new(), memory: Mutex::new((Memory::default(), heard)) };
+    let host = host::Host { messages: AsyncRwTransport::new_server(input, output), cancelled };
     let running = agent.serve(host).await.map_err(|cause| failed(cause.to_string()))?;
     running.waiting().await.map(drop).map_err(|cause| failed(cause.to_string()))
 }

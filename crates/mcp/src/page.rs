@@ -1,5 +1,7 @@
 //! How answers are worded, and kept small.
 
+use std::ops::Range;
+
 use ogv_client::report::Credit;
 use serde::Serialize;
 
@@ -31,17 +33,17 @@ impl Page {
     }
 }
 
-/// One page of `rows`, counted from 1, and whether there is another.
-pub fn nth(rows: &[String], number: usize) -> (String, bool) {
-    let (mut rows, mut page) = (rows.iter().peekable(), Page::new(0));
+/// One page of `rows`, counted from 1, and which rows it has.
+pub fn nth(rows: &[String], number: usize) -> (String, Range<usize>) {
+    let (mut shown, mut page) = (0..0, Page::new(0));
     for _ in 0..number {
         page = Page::new(LIST_BYTES);
-        while rows.next_if(|row| page.add(row)).is_some() {}
+        shown = shown.end..shown.end + rows[shown.end..].iter().take_while(|row| page.add(row)).count();
         if page.text.is_empty() {
             break;
         }
     }
-    (page.text, rows.peek().is_some())
+    (page.text, shown)
 }
 
 /// A line of a file, without its `\n`, cut at `limit` bytes.

@@ -7,7 +7,7 @@ use ogv_client::reader::is_shown_as_text;
 use ogv_client::report::Credit;
 use ogv_client::{Client, Search, Telling, reply};
 use ogv_core::api::{Call, Listed, OpKind, Target};
-use ogv_core::{FileView, Mode, Result, fail, split_lines};
+use ogv_core::{FileView, Mode, RepoPath, Result, fail, split_lines};
 
 use crate::Agent;
 use crate::args::{self, path};
@@ -52,6 +52,24 @@ impl args::Lines {
     }
 }
 
+/// A path to go on after, as a JSON string that needs no escape. `%` and two digits stand for a byte.
+fn cursor(path: &RepoPath) -> String {
+    let escaped = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("%{byte:02x}")));
+    let chunks = path.0.utf8_chunks().flat_map(|chunk| {
+        let valid =
+            chunk.valid().chars().map(move |it| match it.is_control() || matches!(it, '%' | '"' | '\\') {
+                true => escaped(it.to_string().as_bytes()),
+                false => it.to_string(),
+            });
+        valid.chain([escaped(chunk.invalid())])
+    });
+    format!("\"{}\"", String::from_iter(chunks))
+}
+
+fn place(cursor: &str) -> RepoPath {
+    RepoPath::as_typed(Vec::from_iter(percent_encoding::percent_decode_str(cursor)))
+}
+
 impl Agent {
     /// Fetches the whole file, so that a later change to any of it is against this moment.
     pub async fn read_lines(&self, asked: args::Read) -> Result<String> {
@@ -63,7 +81,7 @@ impl Agent {
             let (page, shown, _) = fill(&view, asked.range()?);
             return Ok(asked.frame(&view, shown, &page, None));
         }
-        let (range, mut memory) = (asked.range()?, self.memory.lock().await);
+        let (range, mut memory) = (asked.range()?, self.memory().await);
         let client = self.latest().await?;
         memory.oriented.get_or_insert_with(|| client.token());
         let view = client.read_path(path(&asked.path)).await;
@@ -97,11 +115,11 @@ impl Agent {
     }
 
     pub async fn list_paths(&self, asked: args::List) -> Result<String> {
-        let (scope, after) = (path(&asked.path), asked.after.as_deref().map(path));
+        let (scope, after) = (path(&asked.path), asked.after.as_deref().map(place));
         let call = Call::List { scope: scope.clone(), recursive: asked.recursive, after, limit: MOST_ITEMS };
         let response = self.latest().await?.call(call).await?;
         let found = reply!(response.reply, List);
-        self.memory.lock().await.oriented = Some(response.token);
+        self.memory().await.oriented = Some(response.token);
         let mut page = Page::new(LIST_BYTES);
         let fits = |Listed { path, file }: &&Listed| page.add(&(one_line(path) + file.map_or("/", |_| "")));
         let shown = found.items.iter().take_while(fits).count();
@@ -109,7 +127,7 @@ impl Agent {
             None if scope.0.is_empty() || asked.after.is_some() => Ok("No files.".into()),
             None => fail!(NotFound, "the repository has nothing at {scope:?}; list its parent"),
             Some(last) if found.more || shown < found.items.len() => {
-                Ok(format!("{}[more: after={:?}]", page.text, last.path))
+                Ok(format!("{}[more: after={}]", page.text, cursor(&last.path)))
             }
             Some(_) => Ok(page.text),
         }
@@ -129,9 +147,9 @@ impl Agent {
                 .then(|| format!("[only the first {MOST_EDITS} of its {} edits]", told.total)),
         );
         Ok(match page::nth(&rows, number) {
-            (text, true) => format!("{text}[more: page={}]", number + 1),
-            (text, false) if text.is_empty() => "No more.".into(),
-            (text, false) => text,
+            (text, shown) if shown.end < rows.len() => format!("{text}[more: page={}]", number + 1),
+            (text, _) if text.is_empty() => "No more.".into(),
+            (text, _) => text,
         })
     }
 

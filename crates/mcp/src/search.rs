@@ -86,7 +86,7 @@ impl Agent {
                 shown.into_iter().flat_map(|it| [one_line(&it.file.path)].into_iter().chain(it.rows)),
             );
         } else {
-            let mut memory = self.memory.lock().await;
+            let mut memory = self.memory().await;
             let reads = shown.iter().map(|it| (Target::File(it.file.file), Wanted::default()));
             let views = client.at(found.token.clone()).read_all(reads.collect()).await?;
             memory.oriented.get_or_insert(found.token.clone());

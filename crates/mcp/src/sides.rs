@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ogv_client::reader::state_of;
 use ogv_client::report::{Conflict, Contender, Proposes, Side, Suggested};
 use ogv_client::{Told, TracedHunk};
-use ogv_core::split_lines;
+use ogv_core::{OpId, split_lines};
 use ogv_edit::diff_lines;
 
 use crate::page::{self, one_line};
@@ -19,7 +19,8 @@ fn marked(mark: char, lines: impl IntoIterator<Item = impl AsRef<[u8]>>) -> impl
 }
 
 /// A listing may show only the first rows, so those say whose work a decision could remove.
-pub fn rows(conflict: &Conflict) -> Vec<String> {
+/// It also says how many of them it takes to show all the work of others than `agent`.
+pub fn rows(conflict: &Conflict, agent: OpId) -> (Vec<String>, usize) {
     let (id, paths, count) =
         (conflict.id.short(), page::some(conflict.paths.iter().map(one_line)), conflict.total);
     let advice =
@@ -38,12 +39,17 @@ pub fn rows(conflict: &Conflict) -> Vec<String> {
             page::some(writers.into_iter())
         ));
     }
-    conflict.contenders.iter().for_each(|contender| contender_rows(&mut rows, conflict, contender));
+    let mut needed = rows.len();
+    for contender in &conflict.contenders {
+        contender_rows(&mut rows, conflict, contender);
+        needed = if contender.credit.grant == agent { needed } else { rows.len() };
+    }
     for side in rewritten {
         rows.push(format!("{}, in the tree now", place(conflict, side)));
         rows.extend(marked('=', split_lines(side.now.as_deref().unwrap_or_default())));
+        needed = rows.len();
     }
-    rows
+    (rows, needed)
 }
 
 fn place(conflict: &Conflict, side: &Side) -> String {

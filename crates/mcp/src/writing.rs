@@ -1,5 +1,6 @@
 //! Changes, decisions and undo: from the agent's words to an operation, and from its outcome back to words.
 
+use futures::TryStreamExt;
 use ogv_client::reader::{Intended, Intent, Reader, Remarks, Step, Verdict};
 use ogv_client::{Client, Landed, Lost, Plan, Seen, Undo};
 use ogv_core::{Hash, Result, codec, fail};
@@ -36,12 +37,19 @@ struct Prepared {
 
 impl Agent {
     pub async fn save(&self, call: &Call, request: Request, Why { message, model }: Why) -> Result<String> {
-        let start = async { Ok((self.memory.lock().await, self.client().await?)) };
+        let start = async { Ok((self.memory().await, self.client().await?)) };
         let (mut memory, client) = unless_cancelled(call, start).await?;
         let (memory, named) = (&mut *memory, Hash::of(&codec::encode(&request)));
         let only_asks = matches!(&request, Request::Change { steps, .. } if steps.is_empty());
-        let comes_first =
-            |it: &Sent| it.news == News::Unconfirmed || it.news == News::Lost && it.request == named;
+        let is_lost = |it: &Sent| it.news == News::Lost && it.request == named;
+        let mut has_changed = false;
+        if let Some(lost) = memory.sent.find(is_lost) {
+            let is_new;
+            (has_changed, is_new) =
+                unless_cancelled(call, since(client, &memory.reader, lost, &request)).await?;
+            is_new.then(|| memory.sent.take(is_lost));
+        }
+        let comes_first = |it: &Sent| it.news == News::Unconfirmed || is_lost(it);
         if let Some(mut earlier) = memory.sent.take(comes_first) {
             let (was_confirmed, is_same) = (earlier.news == News::Lost, earlier.request == named);
             earlier.news = if is_same || only_asks { News::Delivered } else { News::Lost };
@@ -51,6 +59,12 @@ impl Agent {
             };
             let landed = note(memory, call, earlier, landed)?;
             let outcome = report_unseen(client, &mut memory.reader, &landed).await;
+            if was_confirmed && has_changed && !landed.held && landed.conflicts.is_empty() {
+                let (op, files) = (landed.op.short(), files(&landed));
+                return Ok(format!(
+                    "Saved before as {op}, and changed since. Read again before you edit: {files}"
+                ));
+            }
             if only_asks || was_confirmed {
                 return Ok(outcome);
             }
@@ -85,6 +99,7 @@ impl Agent {
             request: named,
             paths,
             op,
+            token: client.token(),
             client: client.clone(),
             news: News::Delivered,
         };
@@ -101,14 +116,42 @@ impl Agent {
         let remarks = reader.landed(&client, intended, &landed).await;
         Ok(report(&client, reader, &landed).await + &in_words(remarks))
     }
+}
 
+impl Memory {
     /// The host has dropped this call's answer, so the model does not know what it did to its files.
-    pub async fn cancelled(&self, call: &RequestId) {
-        let memory = &mut *self.memory.lock().await;
-        if let Some(sent) = memory.sent.take(|it| it.call == *call && it.news != News::Unconfirmed) {
-            sent.paths.iter().for_each(|path| memory.reader.forget(path));
-            memory.sent.add(Sent { news: News::Lost, ..sent });
+    pub fn cancel(&mut self, call: &RequestId) {
+        if let Some(sent) = self.sent.take(|it| it.call == *call && it.news != News::Unconfirmed) {
+            sent.paths.iter().for_each(|path| self.reader.forget(path));
+            self.sent.add(Sent { news: News::Lost, ..sent });
         }
+    }
+}
+
+/// For a request whose answer was `lost`: whether its files have changed since, and whether the same words are a new
+/// request now, because the model has seen how things stand and they ask for more.
+async fn since(client: &Client, reader: &Reader, lost: &Sent, request: &Request) -> Result<(bool, bool)> {
+    client.latest().await?;
+    match request {
+        Request::Change { .. } => {
+            for path in &lost.paths {
+                if client.changed(lost.token.clone(), path.clone()).try_next().await?.is_some() {
+                    return Ok((true, lost.paths.iter().any(|path| reader.knows(path))));
+                }
+            }
+            Ok((false, false))
+        }
+        Request::Decide(decide) => {
+            let is_shown = reader.shown_conflict(&decide.id).is_some();
+            Ok((false, is_shown && !client.outcome(lost.op).await?.held))
+        }
+        Request::Undo(undo) => match client.plan_undo(&undo.parse()).await {
+            Err(error) if error.retryable() => Err(error),
+            rest => Ok((
+                false,
+                rest.is_ok_and(|it| !it.is_empty()) && client.outcome(lost.op).await?.conflicts.is_empty(),
+            )),
+        },
     }
 }
 
@@ -123,12 +166,13 @@ fn note(memory: &mut Memory, call: &Call, sent: Sent, landed: Result<Landed>) ->
         Err(_) if sent.op != Default::default() => (sent.op, News::Lost),
         _ => return landed,
     };
-    memory.sent.add(Sent { call: call.id.clone(), op, news, ..sent });
+    let token = if op == sent.op { sent.token.clone() } else { sent.client.token() };
+    memory.sent.add(Sent { call: call.id.clone(), op, news, token, ..sent });
     landed
 }
 
-async fn prepare(client: &Client, memory: &Memory, request: Request) -> Result<Prepared> {
-    let reader = &memory.reader;
+async fn prepare(client: &Client, memory: &mut Memory, request: Request) -> Result<Prepared> {
+    let reader = &mut memory.reader;
     Ok(match request {
         Request::Change { steps, each_file, if_unchanged, dry_run } => {
             let steps = steps.into_iter().map(args::Step::parse).collect::<Result<_>>()?;
@@ -152,7 +196,7 @@ async fn prepare(client: &Client, memory: &Memory, request: Request) -> Result<P
                 (None, None, None, Some(text)) => Verdict::Content { text, version },
                 _ => fail!(Invalid, "give one of: `keep`, `old` with `new`, or `content`"),
             };
-            if reader.shown_conflict(&id).is_empty() {
+            if reader.shown_conflict(&id).is_none() {
                 fail!(Invalid, "a decision covers what you have seen"; "call `conflicts` with id={id:?} first");
             }
             let (seen, choice) = reader.choice(client, &id, state.as_deref(), verdict)?;
@@ -163,12 +207,23 @@ async fn prepare(client: &Client, memory: &Memory, request: Request) -> Result<P
                 decides: Some(seen),
             }
         }
-        Request::Undo(args::Undo { op, author, labels, paths, dry_run, .. }) => {
+        Request::Undo(undo) => {
             client.latest().await?;
-            let undo = Undo { op, author, labels, paths: paths.iter().map(|it| path(it)).collect() };
-            Prepared { plan: client.plan_undo(&undo).await?, dry_run, intended: None, decides: None }
+            Prepared {
+                plan: client.plan_undo(&undo.parse()).await?,
+                dry_run: undo.dry_run,
+                intended: None,
+                decides: None,
+            }
         }
     })
+}
+
+impl args::Undo {
+    fn parse(&self) -> Undo {
+        let paths = self.paths.iter().map(|it| path(it)).collect();
+        Undo { op: self.op.clone(), author: self.author.clone(), labels: self.labels.clone(), paths }
+    }
 }
 
 impl args::Step {
@@ -237,6 +292,11 @@ async fn report(client: &Client, reader: &mut Reader, landed: &Landed) -> String
     }
     if !landed.read_back {
         return format!("Saved as {op}, but its outcome could not be read. Look at `conflicts`.");
+    }
+    if landed.is_dropped() {
+        return format!(
+            "Dropped. It was saved as {op}, and a decision has left it out of the tree.{details}"
+        );
     }
     if landed.conflicts.is_empty() {
         return format!("Landed {op}.{details}");

@@ -9,7 +9,8 @@ use ogv_core::{Code, Error, Result};
 
 /// Tries `candidates` in order: the next one at once after a retryable error, or after `delay` of silence,
 /// while earlier attempts go on. The first success or final error wins. If all fail, the error is the
-/// first that says more than `Unavailable`.
+/// first that says more than `Unavailable`. A stranger at one address says nothing of the others, so `Untrusted` is
+/// not final here.
 pub async fn hedged<C, T, F>(
     candidates: impl IntoIterator<Item = C>,
     delay: Duration,
@@ -46,7 +47,7 @@ where
             None => poll_fn(|cx| next_ended(&mut running, cx)).await,
         };
         match outcome {
-            Some(Err(error)) if error.retryable() => {
+            Some(Err(error)) if error.retryable() || error.code == Code::Untrusted => {
                 failure = failure.filter(|earlier| earlier.code != Code::Unavailable).or(Some(error));
             }
             Some(outcome) => return outcome,

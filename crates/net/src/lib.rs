@@ -28,7 +28,7 @@ pub use link::Link;
 pub use pause::pause_until;
 pub use pulse::Pulse;
 pub use rpc::Rpc;
-pub use serve::serve;
+pub use serve::{Caller, serve, serve_polls};
 pub use shaped::{Condition, Shaped};
 pub use tls::{Accepted, Acceptor, Tls, TlsStream};
 pub use tuning::HEDGE_DELAY;

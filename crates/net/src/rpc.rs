@@ -17,7 +17,8 @@ use crate::{Connection, Receiver, Sender, closed, pause_until};
 
 /// The most that a call or its answer may hold.
 pub(crate) const BODY_BYTES: usize = limits::FRAME_BYTES - size_of::<u64>();
-/// No call has this number. From the caller it is a ping, and from the other end a sign of life.
+/// No call has this number. From the caller it is a ping, and from the other end a sign of life. A ping may carry the
+/// number of a call whose answer is wanted no more.
 pub(crate) const HEARTBEAT: u64 = 0;
 /// A sign of life says which of these it is.
 pub(crate) const ALIVE: &[u8] = &[0];
@@ -78,6 +79,15 @@ impl Rpc {
 
     /// As [`Rpc::call`], but it is written no sooner than `spacing` after the last write, with all that came meanwhile.
     pub async fn call_spaced(&self, request: Bytes, spacing: Duration) -> Result<Bytes> {
+        self.send(request, spacing, false).await
+    }
+
+    /// The same for a call that waits for something to happen. If it is abandoned, the other end is told.
+    pub async fn poll(&self, request: Bytes, spacing: Duration) -> Result<Bytes> {
+        self.send(request, spacing, true).await
+    }
+
+    async fn send(&self, request: Bytes, spacing: Duration, is_poll: bool) -> Result<Bytes> {
         if request.len() > BODY_BYTES {
             fail!(TooLarge, "a request has {} bytes, and the limit is {BODY_BYTES}; split it", request.len());
         }
@@ -93,7 +103,7 @@ impl Rpc {
             calls.waiting.insert(number, answer);
             (number, number == calls.answered + 1 && !calls.must_ping)
         };
-        let forget = ForgetOnDrop(&self.0.calls, number);
+        let forget = ForgetOnDrop { rpc: &self.0, number, is_poll };
         turn.send((number, request, spacing));
         if first {
             self.0.called.notify_one();
@@ -191,11 +201,18 @@ impl Drop for Handle {
     }
 }
 
-struct ForgetOnDrop<'a>(&'a Mutex<Calls>, u64);
+struct ForgetOnDrop<'a> {
+    rpc: &'a Handle,
+    number: u64,
+    is_poll: bool,
+}
 
 impl Drop for ForgetOnDrop<'_> {
     fn drop(&mut self) {
-        self.0.lock().waiting.remove(&self.1);
+        if self.rpc.calls.lock().waiting.remove(&self.number).is_some() && self.is_poll {
+            let ping = Bytes::copy_from_slice(&self.number.to_le_bytes());
+            self.rpc.outgoing.try_send((HEARTBEAT, ping, Duration::ZERO)).ok();
+        }
     }
 }
 

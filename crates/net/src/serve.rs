@@ -10,7 +10,9 @@ use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use ogv_core::Result;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::activity::Activity;
 use crate::rpc::{ALIVE, BODY_BYTES, HEARTBEAT, RECEIVING};
@@ -27,6 +29,32 @@ struct Shared {
     unread: AtomicUsize,
     wrote: AtomicBool,
     hang_up: Notify,
+    /// By call. Dropping one says that its caller has gone.
+    polls: Mutex<FxHashMap<u64, oneshot::Sender<()>>>,
+}
+
+/// Whoever has made one call.
+pub struct Caller<'a> {
+    shared: &'a Arc<Shared>,
+    number: u64,
+}
+
+impl Caller<'_> {
+    /// Ends once the caller has abandoned its [poll](crate::Rpc::poll), or its connection has ended.
+    pub fn gone(&self) -> impl Future<Output = ()> + use<> {
+        let (present, gone) = oneshot::channel();
+        self.shared.polls.lock().insert(self.number, present);
+        let entry = Entry(self.shared.clone(), self.number);
+        gone.map(move |_| drop(entry))
+    }
+}
+
+struct Entry(Arc<Shared>, u64);
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        self.0.polls.lock().remove(&self.1);
+    }
 }
 
 /// Answers calls until the connection ends. `handler` is called in the order of arrival, and each of its
@@ -35,15 +63,24 @@ pub async fn serve<F>(connection: Connection, handler: impl Fn(Bytes) -> F)
 where
     F: Future<Output = Bytes> + Send + 'static,
 {
+    serve_polls(connection, move |request, _| handler(request)).await
+}
+
+/// As [`serve`], for a handler that can end its wait when a caller has gone.
+pub async fn serve_polls<F>(connection: Connection, handler: impl Fn(Bytes, Caller) -> F)
+where
+    F: Future<Output = Bytes> + Send + 'static,
+{
     let Connection { sender, receiver, .. } = connection;
     let (answers, queue) = mpsc::unbounded_channel();
-    let (unread, wrote, hang_up) = Default::default();
+    let (unread, wrote, hang_up, polls) = Default::default();
     let shared = Arc::new(Shared {
         budget: Arc::new(Semaphore::new(CONNECTION_BYTES)),
         answers,
         unread,
         wrote,
         hang_up,
+        polls,
     });
     let (activity, gate, mut waiting) =
         (receiver.activity.clone(), receiver.gate.clone(), Waiting(VecDeque::new()));
@@ -54,12 +91,13 @@ where
         _ = beat(&activity, &gate, &shared) => {}
         _ = run_requests(receiver, handler, &mut waiting, &shared) => {}
     }
+    shared.polls.lock().clear();
     waiting.start(REQUESTS);
 }
 
 async fn run_requests<F>(
     mut receiver: Receiver,
-    handler: impl Fn(Bytes) -> F,
+    handler: impl Fn(Bytes, Caller) -> F,
     waiting: &mut Waiting,
     shared: &Arc<Shared>,
 ) -> Option<()>
@@ -81,6 +119,7 @@ where
         };
         let number = request.try_get_u64_le().ok()?;
         if number == HEARTBEAT {
+            request.try_get_u64_le().ok().map(|abandoned| shared.polls.lock().remove(&abandoned));
             shared.show_life(ALIVE);
             continue;
         }
@@ -92,7 +131,8 @@ where
                 shared.budget.clone().acquire_many_owned(charge).await.ok()?
             }
         };
-        let (work, debt) = (handler(request), Debt { shared: shared.clone(), paid: false });
+        let (work, debt) =
+            (handler(request, Caller { shared, number }), Debt { shared: shared.clone(), paid: false });
         waiting.0.push_back(Box::pin(async move { debt.pay(number, work.await, permit) }));
     }
 }

@@ -166,12 +166,12 @@ impl Client {
         self.job(work, plain)
     }
 
-    /// Reads several whole files, with one call to each node. With `missing_ok`, those that are not there are left out.
+    /// Reads several whole files, all at one cut. With `missing_ok`, those that are not there are left out.
     #[pyo3(signature = (paths, *, missing_ok = false))]
     fn read_many(&self, paths: Vec<Place>, missing_ok: bool) -> Job {
         let reads = paths.into_iter().map(|path| (path.target(), Wanted::default())).collect();
         let work = async move |client: ogv_client::Client| {
-            let mut files = Vec::new();
+            let (client, mut files) = (client.snapshot().await?, Vec::new());
             for view in client.read_each(reads).await? {
                 if !(missing_ok && view.as_ref().is_err_and(|error| error.code == Code::NotFound)) {
                     files.push(File::of(&client, Arc::new(view?), client.token()).await?);

@@ -133,7 +133,7 @@ pub fn landed(py: Python<'_>, landed: Landed, blames: Vec<Blame>) -> Made {
     let (removed, dropped) = (each(py, &landed.removed, lost)?, each(py, &landed.dropped, lost)?);
     let op = if landed.saved { landed.op.to_string() } else { String::new() };
     let conflicts = Vec::from_iter(landed.conflicts.iter().map(ToString::to_string));
-    let Landed { token, read_back, held, saved, .. } = landed;
+    let (held, Landed { token, read_back, saved, .. }) = (landed.is_held(), landed);
     record!(
         py,
         Landed,

@@ -37,12 +37,12 @@ impl Change {
     /// `file`, read whole, as this change leaves it. Edits to that can be signed before this is sent, and are sent after it.
     fn applied_to(&self, py: Python<'_>, file: &File) -> PyResult<File> {
         let view = self.0.applied_to(&file.view).map_err(|error| records::error(py, error, None))?;
-        Ok(File {
-            bytes: view.lines.text.clone(),
-            view: Arc::new(view),
-            token: file.token.clone(),
-            read: file.read,
-        })
+        let bytes = match &view.lines.blob {
+            None => view.lines.text.clone(),
+            same if *same == file.view.lines.blob => file.bytes.clone(),
+            Some(blob) => self.0.bytes_of(blob).map_err(|error| records::error(py, error, None))?,
+        };
+        Ok(File { bytes, view: Arc::new(view), token: file.token.clone(), read: file.read })
     }
 
     fn __bytes__<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
@@ -80,11 +80,14 @@ pub fn land(
     let (client, (ask, stale), asks) = (client.live().apart(), mpsc::unbounded(), remake.is_some());
     let work = async move {
         let mut plan = plan.await.map_err(|error| (error, None))?;
-        let (reader, reads_lines) = (client.clone(), plan.reads_lines);
+        let (reader, reads_lines, before) = (client.clone(), plan.reads_lines, client.token());
         let asking = move |view: Arc<FileView>| {
             let (reader, ask, (answer, answered)) = (reader.clone(), ask.clone(), oneshot::channel());
+            // Other calls move the client's token meanwhile, and a file's must have nothing that its text lacks.
+            let mut token = before.clone();
+            token.packs.extend(view.sources.iter().map(|source| source.receipt.position));
             async move {
-                ask.unbounded_send((File::of(&reader, view, reader.token()).await?, answer)).ok();
+                ask.unbounded_send((File::of(&reader, view, token).await?, answer)).ok();
                 Ok(answered.await.unwrap_or_default())
             }
             .boxed()

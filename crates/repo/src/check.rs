@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ogv_core::api::Target;
-use ogv_core::{EditId, FileId, FileView, Result, Wanted};
+use ogv_core::{Edit, EditId, FileId, FileView, Level, RepoPath, Result, Wanted};
 use ogv_edit::{Draft, Why, predict};
 
 use crate::change::apply_wishes;
-use crate::{Client, Landed, Outcome, Plan, Standing};
+use crate::{Client, Landed, Outcome, Plan, Standing, Wish};
 
 /// The lines that are read to make an append again.
 const TAIL: u32 = 8;
@@ -25,11 +25,15 @@ impl Plan {
 impl Client {
     /// What landing the plan would do now. Nothing is saved.
     pub async fn dry_run(&self, plan: impl Into<Plan>) -> Result<Landed> {
-        let mut plan = plan.into();
+        Ok(self.foresee(plan.into()).await?.0)
+    }
+
+    /// The same, with the plan that this is true of, as what is stale is made again. A decision that comes too late has none.
+    pub async fn foresee(&self, mut plan: Plan) -> Result<(Landed, Option<Plan>)> {
         if let Some(basis) = &plan.draft.claiming.read
             && let changed @ [_, ..] = &self.changed_within(basis).await?[..]
         {
-            return self.unsaved(changed).await;
+            return Ok((self.unsaved(changed).await?, Some(plan)));
         }
         let mut files = self.check(&plan.draft).await?;
         let stale = Vec::from_iter(files.iter().filter(|file| file.is_held()).map(|file| file.view.file));
@@ -37,18 +41,59 @@ impl Client {
             if plan.decides.is_empty() {
                 self.remake(&mut plan, &stale).await?;
             } else if !self.decide_again(&mut plan).await? {
-                return self.too_late(&plan, &stale).await;
+                return Ok((self.too_late(&plan, &stale).await?, None));
             }
             files = self.check(&plan.draft).await?;
         }
         let created = plan.draft.edits().filter_map(|edit| predict::created(EditId::default(), edit));
         files.extend(created.map(|view| Outcome::foreseen(view, None)));
+        // A decision or an undo gives way to what has its paths, or has meant to wait for them.
+        let misplaced = if plan.decides.is_empty() && !plan.is_undo {
+            Box::pin(self.misplaced(&plan)).await?
+        } else {
+            Vec::new()
+        };
+        for (file, path, why) in misplaced {
+            // New files all have one id here.
+            let is_it = |it: &&mut Outcome| {
+                it.view.file == file && (file != FileId(EditId::default()) || it.path == path)
+            };
+            for outcome in files.iter_mut().filter(is_it).filter(|it| !it.is_held()) {
+                (outcome.fate, outcome.why) = (Standing::Held, Some(why));
+            }
+        }
         let held = files.iter().any(Outcome::is_held);
         let is_whole = !plan.each_file && plan.draft.is_claimed(self.level());
         for file in files.iter_mut().filter(|file| held && is_whole && !file.is_held()) {
             (file.fate, file.why) = (Standing::Held, Some(Why::WithChange));
         }
-        Ok(Landed { held, files, ..self.accounted(&plan.draft.account).await? })
+        Ok((Landed { held, files, ..self.accounted(&plan.draft.account).await? }, Some(plan)))
+    }
+
+    /// The files of a plan that cannot have the paths which it gives them.
+    async fn misplaced(&self, plan: &Plan) -> Result<Vec<(FileId, RepoPath, Why)>> {
+        let (client, file_of) = (self.live(), |edit: &Edit| edit.file(EditId::default()));
+        let named =
+            Vec::from_iter(plan.draft.edits().filter_map(|it| Some((file_of(it), it.entry()?.path.clone()))));
+        let renames = plan.draft.edits().filter(|edit| matches!(edit, Edit::Name { change: Some(_), .. }));
+        let paths = Vec::from_iter(named.iter().map(|(_, path)| path.clone()));
+        let occupants =
+            client.occupants(paths.iter().cloned().collect(), &renames.map(file_of).collect(), 1).await?;
+        let taken = BTreeSet::from_iter(occupants.into_iter().map(|(_, path)| path));
+        let above = BTreeSet::from_iter(taken.iter().flat_map(RepoPath::directories));
+        let moved = match plan.seen.clone().filter(|_| self.level() >= Level::CLAIMS && !plan.each_file) {
+            Some(seen) => client.moved(paths, seen).await?,
+            None => Vec::new(),
+        };
+        let hindered = named.into_iter().enumerate().filter_map(|(place, (file, path))| {
+            let is_taken = above.contains(&path)
+                || taken.contains(&path)
+                || path.directories().any(|it| taken.contains(&it));
+            let has_moved = moved.get(place).is_some_and(Option::is_some);
+            let why = is_taken.then_some(Why::PathTaken).or(has_moved.then_some(Why::DirectoryMoved))?;
+            Some((file, path, why))
+        });
+        Ok(hindered.collect())
     }
 
     /// Makes the edits of some files again, from those as they are now. Returns whether it could for all.
@@ -92,7 +137,28 @@ impl Client {
             return Ok(plan.draft.insert_again(&now, again));
         }
         let Some(remake) = &plan.remake else { return Ok(false) };
-        let Some(wishes) = remake(now.clone()).await? else { return Ok(false) };
+        let Some(mut wishes) = remake(now.clone()).await? else { return Ok(false) };
+        // All that the plan did to the file is replaced, so its new name must be said again.
+        let rename = plan.draft.edits().find_map(|edit| match edit {
+            Edit::Name { file, change, .. } if FileId(*file) == now.file => change.as_ref(),
+            _ => None,
+        });
+        if let Some(rename) = rename.filter(|_| !wishes.iter().any(|wish| matches!(wish, Wish::Delete))) {
+            let is_named = wishes.iter().any(|wish| matches!(wish, Wish::Move(_) | Wish::Chmod(_)));
+            match &rename.entry {
+                Some(entry) if rename.spends == now.source(now.named_by).edit => {
+                    let moves = entry.path != now.last_entry.path
+                        && !wishes.iter().any(|it| matches!(it, Wish::Move(_)));
+                    let chmods = entry.mode != now.last_entry.mode
+                        && !wishes.iter().any(|it| matches!(it, Wish::Chmod(_)));
+                    wishes.extend(moves.then(|| Wish::Move(entry.path.clone())));
+                    wishes.extend(chmods.then_some(Wish::Chmod(entry.mode)));
+                }
+                // Someone else has named it since, and only the plan's author may overrule that.
+                Some(_) if !is_named => return Ok(false),
+                _ => {}
+            }
+        }
         apply_wishes(again, &now, &wishes).map(|()| true)
     }
 

@@ -8,12 +8,16 @@ use ogv_core::{OpId, Result, Token};
 use tokio::time::{sleep, timeout};
 
 use crate::watch::PACE;
-use crate::{Client, Landed, Update, Watching};
+use crate::{Client, Landed, Update, Watching, wrong_reply};
 
-/// How long the last look tries to reach a node.
-const LAST_LOOK: Duration = Duration::from_secs(5);
+/// The last look tries to reach a node for the client's own timeout, but within these bounds.
+const LAST_LOOK: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(5)];
 
 impl Client {
+    fn for_last_look(&self) -> Client {
+        self.live().with_timeout(self.timeout().clamp(LAST_LOOK[0], LAST_LOOK[1]))
+    }
+
     /// The first update after `since`, or `None` if there is still none after `wait`.
     pub async fn update_within(
         &self,
@@ -21,27 +25,39 @@ impl Client {
         watching: &Watching,
         wait: Duration,
     ) -> Result<Option<Update>> {
+        Ok(Some(self.news_within(since, watching, wait).await?).filter(|update| !update.is_empty()))
+    }
+
+    /// The same, but with no news it gives an empty update, whose token is of the last look.
+    pub async fn news_within(&self, since: Token, watching: &Watching, wait: Duration) -> Result<Update> {
         let live = self.live();
         let first = async {
             let (patient, mut from) = (live.with_timeout(Duration::MAX), since.clone());
             loop {
                 let update = match watching.author {
                     Some(_) => patient.next_update(from, watching.clone()).await?,
-                    None => return patient.watch_for(from, watching.clone()).try_next().await,
+                    None => {
+                        return patient
+                            .watch_for(from, watching.clone())
+                            .try_next()
+                            .await?
+                            .ok_or_else(wrong_reply);
+                    }
                 };
                 if !update.is_empty() {
-                    return Ok(Some(Update { since: since.clone(), ..update }));
+                    return Ok(Update { since: since.clone(), ..update });
                 }
                 from = update.token;
                 sleep(PACE).await;
             }
         };
-        if let Ok(update) = timeout(wait, first).await {
+        if !wait.is_zero()
+            && let Ok(update) = timeout(wait, first).await
+        {
             return update;
         }
         live.observe(&since)?;
-        let update = live.with_timeout(LAST_LOOK).update_since(since, watching).await?;
-        Ok((!update.is_empty()).then_some(update))
+        self.for_last_look().update_since(since.clone(), watching).await
     }
 
     /// A change's outcome once no open conflict names it, or `None` if that is not known after `wait`.
@@ -49,7 +65,7 @@ impl Client {
         if let Ok(landed) = timeout(wait, self.with_timeout(Duration::MAX).wait_for(op)).await {
             return landed.map(Some);
         }
-        match self.with_timeout(LAST_LOOK).outcome(op).await {
+        match self.for_last_look().outcome(op).await {
             Err(error) if error.retryable() => Ok(None),
             landed => Ok(Some(landed?).filter(|landed| landed.conflicts.is_empty())),
         }

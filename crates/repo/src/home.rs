@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use ogv_core::{Code, Error, Layout, PublicKey, Result, SecretKey, fail};
 use ogv_net::{Pin, Tls, Url, hedged};
+use rand::Rng;
+use rand::rngs::OsRng;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -72,7 +74,8 @@ fn key_in(json: &[u8]) -> Option<SecretKey> {
 
 /// Makes a new key in a file that only its owner can read. It never overwrites one.
 pub fn create_key(path: &Path) -> Result<SecretKey> {
-    let key = SecretKey::from_seed(rand::random());
+    // A forked process inherits the state of any generator but the system's.
+    let key = SecretKey::from_seed(OsRng.r#gen());
     let file = KeyFile { format: KEY_FORMAT, public: key.public(), secret: hex::encode(key.seed()) };
     let text = serde_json::to_string_pretty(&file).expect("these fields are plain") + "\n";
     let write = || {
@@ -89,9 +92,17 @@ pub fn create_key(path: &Path) -> Result<SecretKey> {
 
 /// Replaces a file, all at once and durably, by one that only its owner can read.
 pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
+    write_locked(path, bytes).map(drop)
+}
+
+/// The same, and the file is locked from its first moment until the result is dropped.
+pub(crate) fn write_locked(path: &Path, bytes: &[u8]) -> Result<std::fs::File> {
     let write = || {
-        beside(path, bytes)?.persist(path)?;
-        sync_directory_of(path)
+        let file = beside(path, bytes)?;
+        // Some file systems have no locks, which is no reason to write nothing.
+        file.as_file().lock().ok();
+        let file = file.persist(path)?;
+        sync_directory_of(path).map(|()| file)
     };
     write().map_err(io_error("write", path))
 }

@@ -160,13 +160,21 @@ impl Client {
         grant: impl FnOnce(PublicKey) -> Grant,
         limits: Limits,
     ) -> Result<(PublicKey, OpId)> {
-        let mut is_made = false;
+        let (mut is_made, grant) = (false, grant(PublicKey([0; 32])));
+        // A life that is counted from now ends later at each repeat.
+        let rights = Limits { expires: limits.expires.map(|_| 0), ..limits.clone() };
+        let request = ("new key", std::path::absolute(file)?.into_os_string(), grant.clone(), rights);
+        let (end, now) = (limits.expires, self.cluster().now());
         let body = async {
             let key = create_key(file)?.public();
             is_made = true;
-            self.granting(grant(key), limits).await
+            self.granting(Grant { key, ..grant }, limits).await
         };
-        match self.write_once(&("new key", std::path::absolute(file)?.as_os_str()), body).await {
+        match self.write_once(&request, body).await {
+            Ok(signed) if !is_made && outlives(&signed.op, end, now) => {
+                let file = file.display();
+                fail!(Invalid, "an earlier call has granted {file}, for longer"; "revoke it, and choose another file")
+            }
             Ok(signed) => Ok((read_key(file)?.public(), signed.id)),
             Err(refusal) if is_made && !refusal.retryable() => {
                 std::fs::remove_file(file).ok();
@@ -198,4 +206,13 @@ impl Client {
         agent.observe(&self.token())?;
         Ok(agent)
     }
+}
+
+/// Whether a grant both ends later and lasts longer than one that is asked for `now`, to last until `end`.
+fn outlives(grant: &ogv_core::Operation, end: Option<u64>, now: u64) -> bool {
+    const SLACK: u64 = 1000;
+    let ends = grant.limits().and_then(|limits| limits.expires).zip(end);
+    ends.is_some_and(|(own, end)| {
+        own > end && own.saturating_sub(grant.stamp) > end.saturating_sub(now) + SLACK
+    })
 }

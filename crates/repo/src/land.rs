@@ -29,6 +29,8 @@ pub(crate) struct Manner<'a> {
     pub if_stale: IfStale,
     /// Its edits were made just now, from the files as they are.
     pub is_checked: bool,
+    /// It has not been sent before.
+    pub is_new: bool,
     /// What can make its stale files again.
     pub plan: Option<&'a Plan>,
 }
@@ -82,7 +84,7 @@ impl Client {
             self.spare_occupants(&mut plan).await?;
             let change = Unconfirmed { parcel: Arc::new(self.sign(plan, message)?), request };
             let if_stale = if refuses { IfStale::Refuse } else { IfStale::Hold };
-            let manner = Manner { if_stale, is_checked, plan: kept.as_ref() };
+            let manner = Manner { if_stale, is_checked, is_new: true, plan: kept.as_ref() };
             let (in_flight, Parcel { sealed, notes }) = (self.in_flight(change.clone()), &*change.parcel);
             let stale = match in_flight.answered(self.send_change(sealed, notes, manner).await)? {
                 Sent::Landed(landed) if notes.entries.is_some() && !notes.is_decision => {
@@ -130,6 +132,7 @@ impl Client {
         } = plan.into();
         let mut about = self.about(if message.is_empty() { &summary } else { message });
         about.stamp = about.stamp.max(draft.not_before);
+        about.nonce = Some(self.cluster().nonce());
         // In format 1, if both change one file, the draft's view may be the older and must not borrow its depth.
         if let Some((ack, files)) = &*self.session.previous.lock() {
             let lends_depth = about.level == Level::FORMAT_1 && files.iter().any(|&file| draft.changes(file));
@@ -169,7 +172,8 @@ impl Client {
     /// Saves a part of a change outside the tree. It counts once a plan that lists it in `staged` lands.
     /// If that will not be claimed, set `claiming.each_file` here too.
     pub async fn stage(&self, draft: Draft) -> Result<Vec<Staged>> {
-        self.stage_sealed(&draft.seal_parts(self.signer(), &self.about(""))?).await
+        let about = About { nonce: Some(self.cluster().nonce()), ..self.about("") };
+        self.stage_sealed(&draft.seal_parts(self.signer(), &about)?).await
     }
 
     pub(crate) async fn stage_sealed(&self, sealed: &Sealed) -> Result<Vec<Staged>> {
@@ -217,7 +221,8 @@ impl Client {
             if_stale: manner.if_stale,
             ..Saving::default()
         };
-        let read_back = ReadBack::of(sealed, notes);
+        let mut read_back = ReadBack::of(sealed, notes);
+        read_back.is_new = manner.is_new;
         if let Some(claim) = sealed.claim().and_then(|signed| signed.op.claim()) {
             let edits = claim.lists.iter().fold(0, |sum: u32, listing| sum.saturating_add(listing.count));
             let client = client.with_timeout(client.timeout().saturating_add(PATIENCE_PER_EDIT * edits));

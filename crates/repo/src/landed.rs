@@ -16,7 +16,7 @@ pub struct Landed {
     pub token: Token,
     /// False after a dry run, and for a decision that came too late: its caller looks again.
     pub saved: bool,
-    /// Whether any of it is out of the tree.
+    /// Whether any of it is out of the tree: waiting in a conflict, or dropped. Unless `read_back`, whether it may be.
     pub held: bool,
     /// The open conflicts that name one of its edits, in the tree or held.
     pub conflicts: Vec<ConflictId>,
@@ -43,7 +43,7 @@ pub struct Outcome {
     pub path: RepoPath,
     /// Whether the file has the change.
     pub fate: Standing,
-    /// Why it is held.
+    /// Why it is out of the tree.
     pub why: Option<Why>,
     /// With `fates` and the conflicts that name the change. It has lines if the plan asked for them.
     pub view: FileView,
@@ -86,6 +86,22 @@ pub struct Lost {
     pub lines: u32,
 }
 
+impl Landed {
+    /// Whether any of it is out of the tree, if that is known.
+    pub fn is_held(&self) -> Option<bool> {
+        (self.read_back || !self.saved || !self.held).then_some(self.held)
+    }
+
+    /// Whether a decision has dropped some of it, and none of it waits for another.
+    pub fn is_dropped(&self) -> bool {
+        self.files.iter().any(|it| it.why == Some(Why::Dropped)) && !self.files.iter().any(Outcome::is_held)
+    }
+}
+
+pub(crate) fn lacks_its_path(view: &FileView) -> bool {
+    view.entry.is_some() && !view.in_tree
+}
+
 impl Outcome {
     /// From a view with the fates of the change's edits, and what the driver of its claim found there.
     pub(crate) fn of(
@@ -98,8 +114,10 @@ impl Outcome {
         let open = fates
             .iter()
             .find_map(|it| if let Fate::Open(id) | Fate::Pending(id) = it { Some(*id) } else { None });
+        // An edit applies to a file that waits for its path, and then waits with that.
+        let lacks_path = fates.contains(&Fate::Applied) && lacks_its_path(&view);
         let fate = match () {
-            () if open.is_some() => Standing::Held,
+            () if open.is_some() || lacks_path => Standing::Held,
             () if fates.iter().any(|fate| matches!(fate, Fate::Settled(_))) => Standing::Settled,
             () if fates.is_empty() || fates.contains(&Fate::Applied) => Standing::Applied,
             () => Standing::Quiet,
@@ -125,7 +143,12 @@ impl Outcome {
                 _ => Why::Contested,
             }
         });
-        Self { path: view.last_entry.path.clone(), fate, why, view }
+        Self {
+            path: view.last_entry.path.clone(),
+            fate,
+            why: why.or(lacks_path.then_some(Why::PathTaken)),
+            view,
+        }
     }
 
     /// For a change that is not saved.

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use ogv_core::api::{Author, By, Call, Filter, LogFilter, OpKind, Reply, Summary, Target, Whose};
-use ogv_core::{Body, Code, Cut, FileId, OpId, Position, RepoPath, Result, Signed, StreamId, Token, Wanted};
+use ogv_core::{Body, Code, FileId, OpId, Position, RepoPath, Result, Signed, StreamId, Token, Wanted};
 use ogv_transport::in_order;
 use rustc_hash::FxHashSet;
 
@@ -39,6 +39,8 @@ struct Cursor {
 
 struct Merge {
     client: Client,
+    /// Reads at the earlier cut.
+    then: Client,
     filter: Filter,
     cursors: Vec<Cursor>,
     /// A retried operation can be in two streams.
@@ -54,12 +56,8 @@ impl Client {
     }
 
     async fn log_exactly(self, filter: Filter) -> Result<Stream<Summary>> {
-        if let Some(path) = filter.scope.clone().filter(|path| !path.0.is_empty()) {
-            match self.read(Target::Path(path), no_lines()).await {
-                Ok(view) => return Ok(self.passing(self.file_log(Target::File(view.file)), filter)),
-                Err(error) if matches!(error.code, Code::NotFound | Code::Invalid) => {}
-                Err(error) => return Err(error),
-            }
+        if let Some(file) = self.file_at(filter.scope.as_ref()).await? {
+            return Ok(self.passing(self.file_log(Target::File(file)), filter));
         }
         let (Filter { author, labels, stamps, scope }, mut by) = (filter, None);
         if let Some(name) = author {
@@ -67,6 +65,15 @@ impl Client {
             by = Some(By { grants: named.map(|it| it.author.id).collect(), vouched: Some(name) });
         }
         Ok(self.indexed(LogFilter { by, labels, stamps, scope: scope.unwrap_or_default() }))
+    }
+
+    /// The file whose own log stands for that of `scope`.
+    pub(crate) async fn file_at(&self, scope: Option<&RepoPath>) -> Result<Option<FileId>> {
+        let Some(path) = scope.filter(|path| !path.0.is_empty()) else { return Ok(None) };
+        match self.read(Target::Path(path.clone()), no_lines()).await {
+            Err(error) if matches!(error.code, Code::NotFound | Code::Invalid) => Ok(None),
+            view => Ok(Some(view?.file)),
+        }
     }
 
     pub(crate) fn indexed(&self, filter: LogFilter) -> Stream<Summary> {
@@ -77,12 +84,11 @@ impl Client {
     /// The operations that pass `filter` and that this client's cut has beyond `since`, steps too.
     pub fn log_since(&self, since: Token, filter: Filter) -> Stream<Summary> {
         let client = self.clone();
-        stream::once(async move { client.merged(client.at(since).cut().await?.0, filter).await })
-            .try_flatten()
-            .boxed()
+        stream::once(async move { client.merged(client.at(since), filter).await }).try_flatten().boxed()
     }
 
-    async fn merged(&self, since: Cut, filter: Filter) -> Result<Stream<Summary>> {
+    async fn merged(&self, then: Client, filter: Filter) -> Result<Stream<Summary>> {
+        let since = then.cut().await?.0;
         let cursor = |Position { stream, number }| Cursor {
             stream,
             packs: since.get(stream) + 1..number + 1,
@@ -91,7 +97,7 @@ impl Client {
         };
         let (cut, token) = self.cut().await?;
         let cursors = cut.beyond(&since).iter().map(cursor).collect();
-        let merge = Merge { client: self.at(token), filter, cursors, seen: FxHashSet::default() };
+        let merge = Merge { client: self.at(token), then, filter, cursors, seen: FxHashSet::default() };
         let merged = stream::try_unfold(merge, |mut merge| async move {
             Ok(merge.next().await?.map(|summary| (summary, merge)))
         });
@@ -141,7 +147,7 @@ impl Client {
     }
 }
 
-fn no_lines() -> Wanted {
+pub(crate) fn no_lines() -> Wanted {
     Wanted { lines: Some(0..0), ..Wanted::default() }
 }
 
@@ -150,7 +156,8 @@ impl Merge {
     async fn next(&mut self) -> Result<Option<Summary>> {
         loop {
             let empty = self.cursors.iter_mut().filter(|cursor| cursor.found.is_empty());
-            let fills = Vec::from_iter(empty.map(|cursor| cursor.fill(&self.client, &self.filter)));
+            let fills =
+                Vec::from_iter(empty.map(|cursor| cursor.fill(&self.client, &self.then, &self.filter)));
             future::try_join_all(fills).await?;
             self.cursors.retain(|cursor| !cursor.found.is_empty());
             let head = |index: usize| &self.cursors[index].found[0];
@@ -171,13 +178,16 @@ impl Merge {
 }
 
 impl Cursor {
-    async fn fill(&mut self, client: &Client, filter: &Filter) -> Result<()> {
+    async fn fill(&mut self, client: &Client, then: &Client, filter: &Filter) -> Result<()> {
         while self.found.is_empty() && !self.packs.is_empty() {
             let Self { stream, limit, .. } = *self;
             let call = Call::ScanAll { stream, packs: self.packs.clone(), filter: filter.clone(), limit };
             match client.call(call).await?.reply {
                 Reply::Scan { found, rest } if rest != self.packs => {
-                    (self.found, self.packs) = (found.into(), rest)
+                    // A retry stores an operation again, in a later pack.
+                    let old = then.counts(&Vec::from_iter(found.iter().map(|it| it.id))).await?;
+                    let new = found.into_iter().zip(old).filter_map(|(it, is_old)| (!is_old).then_some(it));
+                    (self.found, self.packs) = (new.collect(), rest)
                 }
                 _ => return Err(wrong_reply()),
             }

@@ -4,11 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_core::api::{By, Filter, LogFilter, OpKind, Summary};
+use ogv_core::api::{By, Filter, LogFilter, OpKind, Summary, Target};
 use ogv_core::{FileId, OpId, RepoPath, Result, Token};
 
+use crate::log::no_lines;
+use crate::outcome::files_of;
 use crate::report::Credit;
+use crate::whole::parts_of;
 use crate::{Client, Stream};
+
+/// The entry of a change has all its files if it has at most so many parts, with so many edits.
+const LISTED_PARTS: usize = 16;
+const LISTED_EDITS: u64 = 10_000;
 
 /// Which operations to list. One is listed if it meets every condition given.
 #[derive(Clone, Debug, Default)]
@@ -42,7 +49,7 @@ pub struct Logged {
     pub labels: BTreeMap<String, String>,
     /// The operations that it builds on.
     pub parents: Vec<OpId>,
-    /// Each with its path, or the last that it had.
+    /// Each with its path, or the last that it had. A very large change has the kind `Publish`, and only some or none.
     pub files: Vec<(FileId, RepoPath)>,
 }
 
@@ -63,17 +70,11 @@ impl Client {
     /// Operations, newest first, all at one cut.
     pub fn search_log(&self, search: Search) -> Stream<Logged> {
         let client = self.clone();
-        stream::once(async move { client.start_search(search).await }).try_flatten().boxed()
+        stream::once(async move { client.snapshot().await?.start_search(search).await }).try_flatten().boxed()
     }
 
     async fn start_search(self, search: Search) -> Result<Stream<Logged>> {
         let Search { scope, mut author, labels, mut stamps, since, after, with_carriers } = search;
-        // The log is in order of stamps, so only the operations with the same one are walked past again.
-        let mut skipping = None;
-        if let Some(op) = after {
-            let (stamp, all) = (self.operation(op).await?.op.stamp, stamps.unwrap_or(0..u64::MAX));
-            (skipping, stamps) = (Some((op, stamp)), Some(all.start..all.end.min(stamp.saturating_add(1))));
-        }
         let mut grants = BTreeSet::new();
         // A plain name needs no look-up, and may be one that an import vouched for.
         let is_plain = |who: &str| !who.contains('/') && !who.bytes().all(|byte| byte.is_ascii_hexdigit());
@@ -86,8 +87,19 @@ impl Client {
             }
         }
         let scope = (!scope.0.is_empty()).then_some(scope);
+        // Where the log is in order of stamps, only the operations with the same one are walked past again.
+        if let Some(op) = after.filter(|_| since.is_none())
+            && (!grants.is_empty() || self.file_at(scope.as_ref()).await?.is_none())
+        {
+            let (stamp, all) = (self.operation(op).await?.op.stamp, stamps.unwrap_or(0..u64::MAX));
+            stamps = Some(all.start..all.end.min(stamp.saturating_add(1)));
+        }
         // A large change is listed as what publishes it or, within a path, as its parts.
-        let carrier = if scope.is_some() { OpKind::Publish } else { OpKind::Staged };
+        let (mut skipping, is_scoped) = (after, scope.is_some());
+        let is_carrier = move |op: &Summary| match is_scoped {
+            true => op.kind == OpKind::Publish && op.files.is_empty(),
+            false => op.kind == OpKind::Staged,
+        };
         let log = match since {
             Some(since) => self.log_since(since, Filter { author, labels, stamps, scope }),
             None if grants.is_empty() => self.log(Filter { author, labels, stamps, scope }),
@@ -97,18 +109,40 @@ impl Client {
             }
         };
         let mut is_wanted = move |op: &Summary| {
-            if skipping.is_some_and(|(_, stamp)| op.stamp == stamp) {
-                skipping.take_if(|(last, _)| *last == op.id);
+            if skipping.is_some() {
+                skipping.take_if(|last| *last == op.id);
                 return false;
             }
-            (with_carriers || op.kind != carrier && !op.kind.is_step())
+            (with_carriers || !is_carrier(op) && !op.kind.is_step())
                 && (grants.is_empty() || grants.contains(&op.author))
         };
         let credited = log.try_filter(move |op| future::ready(is_wanted(op))).and_then(move |op| {
             let client = self.clone();
-            async move { client.credited(op).await }
+            async move {
+                client.credited(if with_carriers { op } else { client.with_files_of_parts(op).await? }).await
+            }
         });
         Ok(credited.boxed())
+    }
+
+    /// A change whose parts are few is told as if it were one operation.
+    async fn with_files_of_parts(&self, mut summary: Summary) -> Result<Summary> {
+        if summary.kind != OpKind::Publish {
+            return Ok(summary);
+        }
+        let head = self.operation(summary.id).await?;
+        let listed =
+            head.op.claim().iter().flat_map(|claim| &claim.lists).map(|it| u64::from(it.count)).sum::<u64>();
+        if !(1..=LISTED_EDITS).contains(&listed) || parts_of(&head).len() > LISTED_PARTS {
+            return Ok(summary);
+        }
+        let all = self.with_parts([head]).await?;
+        let files = BTreeSet::from_iter(all.values().flat_map(files_of));
+        let reads = files.into_iter().map(|file| (Target::File(file), no_lines())).collect();
+        summary.files =
+            self.read_all(reads).await?.into_iter().map(|it| (it.file, it.last_entry.path)).collect();
+        let decides = all.values().flat_map(|it| it.op.edits()).any(|edit| !edit.settles().is_empty());
+        Ok(Summary { kind: if decides { OpKind::Decision } else { OpKind::Edits }, ..summary })
     }
 
     /// Looks up the author of one entry of [`Client::log`].

@@ -1,6 +1,6 @@
 //! Signed changes, from before they are sent until they are known to be saved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -12,7 +12,11 @@ use ogv_edit::Sealed;
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::{Client, Landed, Parcel, Plan, write_private};
+use crate::home::write_locked;
+use crate::{Client, Landed, Parcel, Plan};
+
+/// So many changes that other calls have confirmed are remembered for their own repeats.
+const OVERTAKEN: usize = 256;
 
 /// A change that is signed, and may or may not be saved.
 #[derive(Clone, Debug)]
@@ -27,6 +31,8 @@ pub struct Unconfirmed {
 #[derive(Default)]
 pub(crate) struct Outbox {
     kept: Mutex<BTreeMap<OpId, Unconfirmed>>,
+    /// Those that were confirmed by another call, oldest first. The caller who asked for each has yet to hear of it.
+    overtaken: Mutex<VecDeque<Unconfirmed>>,
     /// So that changes made at once after an outage do not each send all the kept ones.
     resending: tokio::sync::Mutex<()>,
 }
@@ -35,6 +41,8 @@ pub(crate) struct Outbox {
 pub(crate) struct InFlight<'a> {
     client: &'a Client,
     change: Option<Unconfirmed>,
+    /// Tells other programs that its file is not theirs to send: they would not have it refused if it is stale.
+    _lock: Option<fs::File>,
 }
 
 impl InFlight<'_> {
@@ -43,8 +51,7 @@ impl InFlight<'_> {
         if !answer.as_ref().is_err_and(Error::retryable)
             && let Some(change) = self.change.take()
         {
-            self.client.session.outbox.kept.lock().remove(&change.parcel.op());
-            self.client.file_of(change.parcel.op()).map(fs::remove_file);
+            self.client.give_up(change.parcel.op());
         }
         answer
     }
@@ -58,10 +65,18 @@ impl Drop for InFlight<'_> {
 
 impl Client {
     /// Also keeps unconfirmed changes under `directory`, so that they outlive the process. Programs that
-    /// share it may each send one, which does no harm.
+    /// share it may each send one that its own program has stopped sending, which does no harm.
     pub fn with_outbox(&self, directory: &Path) -> Client {
         let mut client = self.clone();
         client.outbox = Some(directory.join("unconfirmed").join(self.owner()).into());
+        client
+    }
+
+    /// A client for `request` alone, which never sends what was kept for another. Use it if an unconfirmed change
+    /// must not land once its caller has asked for something else.
+    pub fn apart_for(&self, request: &impl Serialize) -> Client {
+        let (mut client, name) = (self.apart(), format!("{}-{}", self.owner(), name_of(request).short()));
+        client.outbox = self.outbox.as_ref().map(|directory| directory.with_file_name(name).into());
         client
     }
 
@@ -78,7 +93,7 @@ impl Client {
         message: &str,
         plan: impl Future<Output = Result<Plan>>,
     ) -> Result<Landed> {
-        let request = Hash::of(&codec::encode(request));
+        let request = name_of(request);
         self.unless_sent(Some(request), async { self.land_plan(plan.await?, message, Some(request)).await })
             .await
     }
@@ -89,7 +104,7 @@ impl Client {
         request: &impl Serialize,
         signed: impl Future<Output = Result<Sealed>>,
     ) -> Result<Landed> {
-        let request = Some(Hash::of(&codec::encode(request)));
+        let request = Some(name_of(request));
         let landing =
             async { self.send_kept(Unconfirmed { parcel: Arc::new(signed.await?.into()), request }).await };
         self.unless_sent(request, landing).await
@@ -102,55 +117,92 @@ impl Client {
         landing: impl Future<Output = Result<Landed>>,
     ) -> Result<Landed> {
         let mut earlier = Vec::new();
-        while let Some((change, sent)) = self.resend_one().await? {
-            match sent {
-                _ if request.is_some() && change.request == request => {
-                    return Ok(Landed { earlier, ..sent? });
-                }
-                Ok(landed) => earlier.push(landed),
-                Err(cause) if cause.retryable() => {
-                    fail!(Unavailable, "this change was not sent, because of an earlier one: {cause}")
-                }
-                Err(cause) => {
-                    return Err(Error {
-                        message: format!("an earlier change was refused: {}", cause.message),
-                        ..cause
-                    });
+        let landed = async {
+            while let Some((change, sent)) = self.resend_one(request).await? {
+                match sent {
+                    _ if request.is_some() && change.request == request => return sent,
+                    Ok(landed) => earlier.push(landed),
+                    Err(cause) if cause.retryable() => {
+                        fail!(Unavailable, "this change was not sent, because of an earlier one: {cause}")
+                    }
+                    Err(cause) => {
+                        let message = format!("an earlier change was refused: {}", cause.message);
+                        return Err(Error { message, ..cause });
+                    }
                 }
             }
+            let own = |it: &Unconfirmed| it.request == request;
+            let overtaken = {
+                let mut all = self.session.outbox.overtaken.lock();
+                all.iter().position(own).and_then(|place| all.remove(place))
+            };
+            match overtaken {
+                Some(change) => Box::pin(self.send_kept(change)).await,
+                None => landing.await,
+            }
+        };
+        match landed.await {
+            Ok(landed) => Ok(Landed { earlier, ..landed }),
+            Err(cause) => Err(after(&earlier, cause)),
         }
-        Ok(Landed { earlier, ..landing.await? })
     }
 
     /// Sends again each change that could not be confirmed.
     pub async fn resend(&self) -> Result<Vec<Landed>> {
         let mut landed = Vec::new();
-        while let Some((_, sent)) = self.resend_one().await? {
-            landed.push(sent?);
+        while let Some((_, sent)) = self.resend_one(None).await.map_err(|cause| after(&landed, cause))? {
+            landed.push(sent.map_err(|cause| after(&landed, cause))?);
         }
         Ok(landed)
     }
 
-    async fn resend_one(&self) -> Result<Option<(Unconfirmed, Result<Landed>)>> {
-        if self.unconfirmed()?.is_empty() {
+    /// `request` is what its caller was asked to do.
+    async fn resend_one(&self, request: Option<Hash>) -> Result<Option<(Unconfirmed, Result<Landed>)>> {
+        if self.kept(request)?.is_empty() {
             return Ok(None);
         }
         let Ok(_turn) = tokio::time::timeout(self.timeout(), self.session.outbox.resending.lock()).await
         else {
             fail!(Unavailable, "this change was not sent, as an earlier one is still being sent again");
         };
-        let Some(change) = self.unconfirmed()?.into_iter().next() else { return Ok(None) };
-        Ok(Some((change.clone(), Box::pin(self.send_kept(change)).await)))
+        let Some(change) = self.kept(request)?.into_iter().next() else { return Ok(None) };
+        let sent = Box::pin(self.send_kept(change.clone())).await;
+        if sent.is_ok() && change.request.is_some() && change.request != request {
+            let mut overtaken = self.session.outbox.overtaken.lock();
+            overtaken.push_back(change.clone());
+            (overtaken.len() > OVERTAKEN).then(|| overtaken.pop_front());
+        }
+        Ok(Some((change, sent)))
     }
 
     /// The changes that the next landing sends again first.
     pub fn unconfirmed(&self) -> Result<Vec<Unconfirmed>> {
+        self.kept(None)
+    }
+
+    /// The change that a repeat of `request` would be answered with.
+    pub(crate) fn sent_for(&self, request: &impl Serialize) -> Result<Option<Unconfirmed>> {
+        let (request, overtaken) = (Some(name_of(request)), self.session.outbox.overtaken.lock().clone());
+        Ok(self.kept(request)?.into_iter().chain(overtaken).find(|change| change.request == request))
+    }
+
+    /// Sends a change no more.
+    pub(crate) fn give_up(&self, op: OpId) {
+        self.session.outbox.kept.lock().remove(&op);
+        self.file_of(op).map(fs::remove_file);
+    }
+
+    /// A change that its program is still sending is left to that, unless it is for the same `request`.
+    fn kept(&self, request: Option<Hash>) -> Result<Vec<Unconfirmed>> {
         let mut kept = self.session.outbox.kept.lock().clone();
         for entry in self.outbox.iter().flat_map(fs::read_dir).flatten().flatten() {
+            // Its program removes the file before it lets go of it, so this comes before the read.
+            let is_taken = is_being_sent(&entry.path());
             let found = read(&entry.path()).map_err(|cause| {
                 let message = format!("cannot use {}: {}", entry.path().display(), cause.message);
                 Error::new(cause.code, message).with_hint("remove it to give up that change")
             })?;
+            let found = found.filter(|change| !is_taken || request.is_some() && change.request == request);
             kept.extend(found.map(|change| (change.parcel.op(), change)));
         }
         Ok(kept.into_values().collect())
@@ -161,17 +213,37 @@ impl Client {
     }
 
     pub(crate) fn in_flight(&self, change: Unconfirmed) -> InFlight<'_> {
-        if let Some(file) = self.file_of(change.parcel.op()).filter(|file| !file.exists()) {
+        let lock = self.file_of(change.parcel.op()).filter(|file| !file.exists()).and_then(|file| {
             let bytes = codec::append(&(change.request, change.parcel.to_bytes()), vec![FORMAT]);
             // On a read-only disk a change can still land, and is kept in memory.
-            write_private(&file, &bytes).ok();
-        }
-        InFlight { client: self, change: Some(change) }
+            write_locked(&file, &bytes).ok()
+        });
+        InFlight { client: self, change: Some(change), _lock: lock }
     }
 
     fn file_of(&self, op: OpId) -> Option<PathBuf> {
         Some(self.outbox.as_ref()?.join(op.to_string()))
     }
+}
+
+fn name_of(request: &impl Serialize) -> Hash {
+    Hash::of(&codec::encode(request))
+}
+
+/// A failure must not hide what was landed on the way to it.
+fn after(earlier: &[Landed], cause: Error) -> Error {
+    let ops = Vec::from_iter(earlier.iter().map(|landed| landed.op.short())).join(", ");
+    match earlier {
+        [] => cause,
+        _ => Error {
+            message: format!("the earlier operation {ops} is confirmed now, but {}", cause.message),
+            ..cause
+        },
+    }
+}
+
+fn is_being_sent(file: &Path) -> bool {
+    fs::File::open(file).is_ok_and(|file| matches!(file.try_lock_shared(), Err(fs::TryLockError::WouldBlock)))
 }
 
 const FORMAT: u8 = 2;

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use ogv_core::api::{ConflictFilter, Hindrance, Reply, Subject, Target};
+use ogv_core::api::{ConflictFilter, Hindrance, Notice, Reply, Subject, Target};
 use ogv_core::{
-    ConflictId, ConflictKind, Edit, EditId, Fate, FileId, FileView, Level, Manner, OpId, Result, Signed,
-    Wanted,
+    ConflictId, ConflictKind, Edit, EditId, Fate, FileId, FileView, Level, Manner, OpId, Result, Shard,
+    Signed, Token, Wanted,
 };
 use ogv_core::{WantedConflicts, split_lines};
 use ogv_edit::{Account, Left, Loss, Sealed};
@@ -15,6 +15,7 @@ use ogv_transport::FileReads;
 use tokio::time::timeout;
 
 use crate::attempt::Attempts;
+use crate::landed::lacks_its_path;
 use crate::plan::Notes;
 use crate::report::Credit;
 use crate::{Client, Landed, Lost, Outcome};
@@ -40,16 +41,30 @@ pub(crate) struct ReadBack<'a> {
     reopened: BTreeSet<EditId>,
     /// Also the conflicts that it has won, which costs as much as all their contenders.
     has_won: bool,
+    /// It was signed by the call that sends it, so no decision has had time to settle it.
+    pub is_new: bool,
     pub notes: &'a Notes,
     pub obstacles: BTreeMap<FileId, Hindrance>,
+    /// The files that wait for their paths.
+    pathless: BTreeSet<FileId>,
     left: Vec<Left>,
 }
 
 impl<'a> ReadBack<'a> {
     fn new<'s>(op: OpId, operations: impl IntoIterator<Item = &'s Signed>, notes: &'a Notes) -> Self {
-        let (files, reopened, obstacles, left) = Default::default();
-        let mut read_back =
-            Self { op, author: OpId::default(), files, reopened, has_won: false, notes, obstacles, left };
+        let (files, reopened, obstacles, pathless, left) = Default::default();
+        let mut read_back = Self {
+            op,
+            author: OpId::default(),
+            files,
+            reopened,
+            has_won: false,
+            is_new: false,
+            notes,
+            obstacles,
+            pathless,
+            left,
+        };
         for signed in operations {
             files_of(signed).for_each(|file| _ = read_back.files.entry(file).or_default().insert(signed.id));
             // Without holds, a stale edit may well displace another.
@@ -97,10 +112,14 @@ impl<'a> ReadBack<'a> {
         let swept = BTreeSet::from_iter(self.notes.sweeps.iter().map(|(file, _)| file));
         let read = |(file, ops): (&FileId, &BTreeSet<OpId>)| {
             let fates = Vec::from_iter(ops.iter().copied());
-            let conflicts = if self.has_won { WantedConflicts::Naming } else { WantedConflicts::Own };
+            let conflicts = match self.has_won {
+                _ if self.pathless.contains(file) => WantedConflicts::Outline,
+                true => WantedConflicts::Naming(fates.clone()),
+                false => WantedConflicts::Own(fates.clone()),
+            };
             let has_lines = self.notes.reads_lines || swept.contains(file);
             let lines = if has_lines { self.notes.windows.get(file).cloned() } else { Some(0..0) };
-            (Target::File(*file), Wanted { lines, conflicts: conflicts(fates.clone()), fates })
+            (Target::File(*file), Wanted { lines, conflicts, fates })
         };
         self.files.iter().map(read).collect()
     }
@@ -114,9 +133,13 @@ impl<'a> ReadBack<'a> {
 impl Client {
     /// What has become of a saved change by now.
     pub async fn outcome(&self, op: OpId) -> Result<Landed> {
-        let (client, notes) = (self.live(), Notes::default());
-        let change = client.change_of(op).await?;
-        client.outcome_now(ReadBack::new(change.id, &change.operations, &notes)).await
+        self.live().outcome_then(op).await
+    }
+
+    /// The same at this client's cut, if it reads exactly at one.
+    pub async fn outcome_then(&self, op: OpId) -> Result<Landed> {
+        let (change, notes) = (self.change_of(op).await?, Notes::default());
+        self.outcome_now(ReadBack::new(change.id, &change.operations, &notes)).await
     }
 
     /// Waits until no open conflict names a saved change, and gives its outcome then.
@@ -137,7 +160,11 @@ impl Client {
                 return Ok(landed);
             }
             // One that is in the tree, or still landing, may be done with no word to its author.
-            let waits = landed.held && landed.met.iter().all(|it| it.kind != ConflictKind::PendingChange);
+            let waits = landed.held
+                && landed
+                    .met
+                    .iter()
+                    .all(|it| !matches!(it.kind, ConflictKind::PendingChange | ConflictKind::PathTaken));
             let stream = news.get_or_insert_with(|| client.notices(Subject::Author(read_back.author), since));
             let hear = async {
                 while let Some(heard) = stream.try_next().await? {
@@ -185,7 +212,8 @@ impl Client {
         read_back: ReadBack<'_>,
         sent: Option<(FileReads, Result<Reply>)>,
     ) -> Landed {
-        let unread = Landed { op: read_back.op, saved: true, ..Landed::default() };
+        let unread =
+            Landed { op: read_back.op, saved: true, held: !read_back.files.is_empty(), ..Landed::default() };
         self.outcome_in(read_back, sent).await.unwrap_or_else(|_| Landed { token: self.token(), ..unread })
     }
 
@@ -207,6 +235,9 @@ impl Client {
             kept.extend(
                 read_back.notes.sweeps.iter().map(|(file, _)| file).chain(read_back.obstacles.keys()),
             );
+            if !read_back.is_new {
+                kept.extend(Box::pin(self.settled_files(&read_back, &own)).await?);
+            }
             read_back.files.retain(|file, _| kept.contains(file));
         }
         let views = match sent {
@@ -214,6 +245,11 @@ impl Client {
             Some((reads, reply)) => self.finish_reads(reads, Some(reply?)).await?,
         };
         let mut views = views.into_iter().collect::<Result<Vec<_>>>()?;
+        // The conflict over a file's path does not name those who have only edited it.
+        read_back.pathless = views.iter().filter(|view| lacks_its_path(view)).map(|view| view.file).collect();
+        if !read_back.pathless.is_empty() {
+            views = self.read_all(read_back.reads()).await?;
+        }
         let mut landed = self.accounted(&read_back.notes.account).await?;
         // Each file was read at a cut of its own, and a conflict can be decided only as it was at one that is known.
         let (mut exact, mut cut) = (None, landed.token.clone());
@@ -233,7 +269,8 @@ impl Client {
         let mut met: BTreeMap<ConflictId, Vec<&FileView>> = BTreeMap::new();
         for view in exact.as_ref().unwrap_or(&views) {
             let names_it = |conflict: &&ogv_core::Conflict| {
-                conflict.contenders.iter().any(|each| own.contains(&view.source(each.source).edit.op))
+                conflict.kind == ConflictKind::PathTaken && view.fates.iter().any(|it| it.1 == Fate::Applied)
+                    || conflict.contenders.iter().any(|each| own.contains(&view.source(each.source).edit.op))
             };
             view.conflicts.iter().filter(names_it).for_each(|it| met.entry(it.id).or_default().push(view));
         }
@@ -257,8 +294,24 @@ impl Client {
             landed.held |= outcome.is_held();
             landed.files.push(outcome);
         }
+        Box::pin(self.note_dropped(&mut landed.files, &own)).await?;
+        landed.held |= landed.is_dropped();
         self.check_rules(&mut landed).await;
         Ok(landed)
+    }
+
+    /// The files in which a decision has settled edits of a change since it was saved.
+    async fn settled_files(&self, read_back: &ReadBack<'_>, own: &BTreeSet<OpId>) -> Result<Vec<FileId>> {
+        let saved = self.operations(&[read_back.op]).await?[0].1.position;
+        let since = Token { cluster: self.token().cluster, packs: [saved].into_iter().collect() };
+        let notices = self
+            .happened(Subject::Author(read_back.author), since, Shard::all().collect())
+            .await?
+            .into_iter();
+        let is_settled = |it: &Notice| {
+            own.contains(&it.edit.edit.op) && matches!(it.fate, Fate::Settled(by) if !own.contains(&by.op))
+        };
+        Ok(notices.filter(is_settled).map(|notice| notice.file).take(READ_BACK_FILES).collect())
     }
 
     /// A result that has only what a draft does to others' work.
@@ -305,7 +358,14 @@ fn missed(view: &FileView, old: &[u8], own: &BTreeSet<OpId>) -> Vec<Left> {
     };
     let found =
         memchr::memmem::find_iter(&view.lines.text, old).map(|at| line_of(at)..=line_of(at + old.len() - 1));
-    let theirs = found.filter(|lines| writers[lines.clone()].iter().all(|by| !own.contains(&by.edit.op)));
+    // Where the new text keeps the old lines, the change shows only in the gaps around them.
+    let makers =
+        view.gaps.iter().flat_map(|run| std::iter::repeat_n(view.source(run.edit), run.count as usize));
+    let makers = Vec::from_iter(makers);
+    let theirs = found.filter(|lines| {
+        let around = &makers[*lines.start()..=lines.end() + 1];
+        writers[lines.clone()].iter().chain(around).all(|by| !own.contains(&by.edit.op))
+    });
     let left = theirs.map(|lines| Left {
         path: view.last_entry.path.clone(),
         line: Some(view.first_line + *lines.start() as u32),

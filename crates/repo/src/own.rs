@@ -62,7 +62,7 @@ impl Client {
         self.observe(&from.since)?;
         let exact = self.snapshot().await?;
         self.observe(&exact.token())?;
-        Ok((exact.happened(author, from.since, heard.shards).await?, exact.token()))
+        Ok((exact.happened(Subject::Author(author), from.since, heard.shards).await?, exact.token()))
     }
 
     /// Makes this client read what an answer tells of. A notice may be newer than its cursor.

@@ -119,6 +119,16 @@ impl Parcel {
         ogv_edit::view_after(view, &self.sealed)
     }
 
+    /// The bytes of a large file that this change writes.
+    pub fn bytes_of(&self, blob: &ogv_core::Blob) -> Result<bytes::Bytes> {
+        let own = BTreeMap::from_iter(self.sealed.operations().map(|signed| (signed.id, &signed.op.body)));
+        let chunk = |id| match own.get(id) {
+            Some(ogv_core::Body::Chunk(bytes)) => Ok(&bytes[..]),
+            _ => fail!(Invalid, "the change does not hold the file's bytes"; "send it, and read the file"),
+        };
+        Ok(blob.chunks.iter().map(chunk).collect::<Result<Vec<_>>>()?.concat().into())
+    }
+
     /// For storing it, or handing it to another process. It holds no secret.
     pub fn to_bytes(&self) -> Vec<u8> {
         codec::append(&(self.sealed.op, self.sealed.submissions(), &self.notes), vec![FORMAT])

@@ -41,7 +41,15 @@ impl Found {
 /// a slash in its path, and in any case.
 pub fn by_name(name: &str, paths: Vec<RepoPath>) -> Searching {
     let is_glob = name.contains(['*', '?', '[', '{']);
-    let plain = name.trim_start_matches("./").replace('\\', "\\\\");
+    // Beside a pattern, `ignore_case` is about that alone, so the glob has each letter in both cases.
+    let either = |letter: char| match [letter.to_lowercase().to_string(), letter.to_uppercase().to_string()] {
+        _ if letter == '\\' => "\\\\".into(),
+        [lower, upper] if lower != upper && (lower.clone() + &upper).chars().count() == 2 => {
+            format!("[{lower}{upper}]")
+        }
+        _ => letter.to_string(),
+    };
+    let plain = String::from_iter(name.trim_start_matches("./").chars().map(either));
     let globs = match name.contains('/') {
         _ if is_glob => vec![name.into()],
         true => vec![format!("**/*{plain}*"), format!("**/*{plain}*/**")],

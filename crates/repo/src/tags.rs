@@ -1,7 +1,7 @@
 //! Names for exact sets of operations: tags, operations and times.
 
-use futures::{StreamExt, TryStreamExt};
-use ogv_core::api::{Ack, Call, Filter, OpKind, Summary, Tagged};
+use futures::TryStreamExt;
+use ogv_core::api::{Ack, Call, Tagged};
 use ogv_core::{Body, OpId, Position, Result, Signed, Tag, Token, fail};
 use ogv_edit::Sealed;
 use serde::Serialize;
@@ -10,12 +10,10 @@ use crate::{Client, reply, wrong_reply};
 
 /// A shorter start of an id is more likely a misspelt tag.
 const OP_DIGITS: usize = 6;
-/// The operations whose packs make up a cut at a time. Each pack rests on all that is a second older.
-const JUST_BEFORE: usize = 256;
 
 impl Client {
     /// Names the operations in this client's cut. Gives the tag's operation, and the token that it names.
-    /// After `NotConfirmed`, the same call sends the same tag again.
+    /// After `NotConfirmed`, the same call gives that tag if it was saved.
     pub async fn tag(&self, name: &str) -> Result<(Ack, Token)> {
         if name.parse::<Token>().is_ok() {
             fail!(Invalid, "that name is a token, so nothing could be read at the tag"; "choose another");
@@ -28,11 +26,27 @@ impl Client {
             let frontier = self.at(token).digest().await?.0.frontier;
             Ok(Body::Tag(Tag { name: name.into(), cut, frontier }))
         };
-        let signed = self.write_once(&("tag", name), body).await?;
+        let request = ("tag", name, self.is_exact().then(|| self.token()));
+        // One that never arrived names less than there is by now.
+        if let Some(op) = self.sent_for(&request)?.filter(|_| !self.is_exact()).map(|it| it.parcel.op())
+            && self.tags_named(Some(name.into())).await?.is_empty()
+            && self.is_complete()
+            && !self.names_the_present(&request).await?
+        {
+            self.give_up(op);
+        }
+        let signed = self.write_once(&request, body).await?;
         let Body::Tag(tag) = signed.op.body else { return Err(wrong_reply()) };
         // It is saved, so nothing may fail now.
         let receipt = self.live().operations(&[signed.id]).await.map(|found| found[0].1).unwrap_or_default();
         Ok((Ack { op: signed.id, receipt }, Token { cluster: self.token().cluster, packs: tag.cut }))
+    }
+
+    /// Whether the unconfirmed tag of `request` has all that this client has seen.
+    async fn names_the_present(&self, request: &impl Serialize) -> Result<bool> {
+        let (sent, (cut, _)) = (self.sent_for(request)?, self.cut().await?);
+        let mut signed = sent.iter().flat_map(|it| it.parcel.sealed.operations());
+        Ok(signed.any(|it| matches!(&it.op.body, Body::Tag(tag) if tag.cut.covers(&cut))))
     }
 
     /// Signs and saves `body`, unless an unconfirmed operation was signed for the same `request`.
@@ -41,8 +55,9 @@ impl Client {
         request: &impl Serialize,
         body: impl Future<Output = Result<Body>>,
     ) -> Result<Signed> {
-        let mut signed =
-            Vec::from_iter(self.unconfirmed()?.iter().flat_map(|it| it.parcel.sealed.operations().cloned()));
+        let mut signed = Vec::from_iter(
+            self.sent_for(request)?.iter().flat_map(|it| it.parcel.sealed.operations().cloned()),
+        );
         let sealed = async {
             let outgoing = self.signer().sign(body.await?, &self.about(""))?;
             signed.push(outgoing.signed.clone());
@@ -88,19 +103,7 @@ impl Client {
 
     async fn at_moment(&self, text: &str) -> Result<Client> {
         let positions = if let Ok(time) = text.parse::<jiff::Timestamp>() {
-            let stamps = Some(0..time.as_millisecond().max(0) as u64 + 1);
-            let newest: Vec<Summary> =
-                self.log(Filter { stamps, ..Filter::default() }).take(JUST_BEFORE).try_collect().await?;
-            // An import's stamps are old, though it rests on all that was there when it was made.
-            let taken = newest
-                .iter()
-                .enumerate()
-                .filter(|(place, op)| *place == 0 || op.vouched.is_none() && newest[0].vouched.is_none());
-            let mut positions = Vec::new();
-            for (place, op) in taken.filter(|(_, op)| op.kind != OpKind::Genesis) {
-                positions.push(if place == 0 { self.counts_from(op.id).await? } else { op.position });
-            }
-            positions
+            Box::pin(self.snapshot().await?.packs_by(time.as_millisecond().max(0) as u64)).await?
         } else if text.len() >= OP_DIGITS && text.bytes().all(|byte| byte.is_ascii_hexdigit()) {
             vec![self.counts_from(self.whole_of(self.find(text).await?).await?).await?]
         } else {
@@ -111,7 +114,7 @@ impl Client {
     }
 
     /// Where an operation is saved or, for a claim, the step that ended it.
-    async fn counts_from(&self, op: OpId) -> Result<Position> {
+    pub(crate) async fn counts_from(&self, op: OpId) -> Result<Position> {
         let step = self.set(op).await?.and_then(|set| set.steps.last().map(|(_, step)| *step));
         Ok(self.operations(&[step.unwrap_or(op)]).await?[0].1.position)
     }

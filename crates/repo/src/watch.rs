@@ -1,18 +1,13 @@
 //! Follows a repository as it changes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_core::Fate;
-use ogv_core::api::{Changed, FileChanges, Filter, OPERATIONS_PER_CHANGE, OpKind, Subject, Summary, Target};
-use ogv_core::{
-    Code, ConflictId, ConflictKind, FileId, FileView, OpId, RepoPath, Result, Shard, Token, Wanted,
-    WantedConflicts,
-};
+use ogv_core::api::{Changed, Subject};
+use ogv_core::{ConflictId, FileId, OpId, RepoPath, Result, Shard, Token};
 use serde::{Deserialize, Serialize};
 
-use crate::outcome::files_of;
 use crate::report::{Conflict, Credit};
 use crate::{Client, Stream, wrong_reply};
 
@@ -75,23 +70,6 @@ pub enum Happened {
 }
 
 impl Update {
-    /// An edit that is held, or still landing, has changed nothing. `views` have the fates of the update's operations.
-    fn leave_out_held(&mut self, views: &[FileView]) {
-        let mut untouched = BTreeSet::new();
-        for view in views {
-            let Some(ops) = self.ops.get_mut(&view.file) else { continue };
-            let those = |is: fn(&Fate) -> bool| {
-                BTreeSet::from_iter(view.fates.iter().filter(|(_, fate)| is(fate)).map(|(edit, _)| edit.op))
-            };
-            let out = those(|fate| matches!(fate, Fate::Open(_) | Fate::Pending(_) | Fate::Withdrawn));
-            let applied = those(|fate| *fate == Fate::Applied);
-            let is_whole = (1..OPERATIONS_PER_CHANGE).contains(&ops.len());
-            ops.retain(|by| !out.contains(&by.op) || applied.contains(&by.op));
-            untouched.extend((is_whole && ops.is_empty()).then_some(view.file));
-        }
-        self.changed.retain(|it| it.before != it.after || !untouched.contains(&it.file));
-    }
-
     /// Whether it has no news.
     pub fn is_empty(&self) -> bool {
         self.changed.is_empty() && self.opened.is_empty() && self.notices.is_empty()
@@ -150,83 +128,14 @@ impl Client {
         let mut update = Update { since, token: exact.token(), ..Update::default() };
         match watching.author {
             Some(author) => {
-                let notices = exact.happened(author, update.since.clone(), Shard::all().collect()).await?;
+                let notices = exact
+                    .happened(Subject::Author(author), update.since.clone(), Shard::all().collect())
+                    .await?;
                 update = exact.told(update, author, &watching.scope, notices).await?;
             }
             None => exact.compare_files(&mut update, &watching.scope).await?,
         }
         self.observe(&update.token)?;
         Ok(update)
-    }
-
-    async fn compare_files(&self, update: &mut Update, scope: &RepoPath) -> Result<()> {
-        let changes: Vec<FileChanges> =
-            self.changes(update.since.clone(), scope.clone()).try_collect().await?;
-        let filter = Filter { scope: Some(scope.clone()), ..Filter::default() };
-        let log: Vec<Summary> = self.log_since(update.since.clone(), filter).try_collect().await?;
-        let mut touched = self.touched(&log).await?;
-        let mut known =
-            BTreeMap::from_iter(log.into_iter().map(|it| (it.id, (it.author, it.vouched, it.stamp))));
-        // A claim that has just ended may have been saved long before.
-        let older = changes
-            .iter()
-            .flat_map(|file| &file.operations)
-            .map(|(op, _)| *op)
-            .filter(|op| !known.contains_key(op));
-        let older = self.by_id(older.collect()).await?;
-        known.extend(older.into_iter().map(|(id, it)| (id, (it.op.author, it.op.vouched, it.op.stamp))));
-        let authors = self.authors(Vec::from_iter(known.values().map(|it| it.0))).await?;
-        for FileChanges { changed, operations } in changes {
-            let ops = Vec::from_iter(operations.iter().rev().map(|(op, _)| *op));
-            let credit =
-                |op: &OpId| Credit::new(*op, authors.get(known[op].0), known[op].1.as_deref(), known[op].2);
-            update.ops.insert(changed.file, ops.iter().map(credit).collect());
-            touched.insert(changed.file, ops);
-            update.changed.push(changed);
-        }
-        let read = |(file, ops): (FileId, Vec<OpId>)| {
-            // A file that nobody has touched can still lose its path.
-            let conflicts =
-                if ops.is_empty() { WantedConflicts::Outline } else { WantedConflicts::Naming(ops.clone()) };
-            (Target::File(file), Wanted { lines: Some(0..0), conflicts, fates: ops })
-        };
-        // A part may name a file that no claim has listed yet, and so is not found.
-        let mut views = Vec::new();
-        for view in self.read_each(touched.into_iter().map(read).collect()).await? {
-            match view {
-                Err(error) if error.code == Code::NotFound => {}
-                view => views.push(view?),
-            }
-        }
-        let mut opened = BTreeMap::<_, Vec<_>>::new();
-        for view in &views {
-            let open = view.conflicts.iter().filter(|it| it.kind != ConflictKind::PendingChange);
-            open.for_each(|conflict| opened.entry(conflict.id).or_default().push(view));
-        }
-        for (id, files) in opened {
-            let conflict = self.outline(id, &files, files.len(), &update.token).await?;
-            let paths = files.iter().map(|view| &view.last_entry.path);
-            let is_moved = |view: &&FileView| update.ops.contains_key(&view.file);
-            if paths.chain(&conflict.paths).any(|path| path.is_within(scope)) || files.iter().any(is_moved) {
-                update.opened.push(conflict);
-            }
-        }
-        update.leave_out_held(&views);
-        Ok(())
-    }
-
-    /// The operations of `log` on each file. What is held changes no file, so only the log tells of it.
-    async fn touched(&self, log: &[Summary]) -> Result<BTreeMap<FileId, Vec<OpId>>> {
-        let mut touched = BTreeMap::<_, Vec<_>>::new();
-        for summary in log {
-            summary.files.iter().for_each(|(file, _)| touched.entry(*file).or_default().push(summary.id));
-        }
-        let voids = log.iter().filter(|it| it.kind == OpKind::Void).map(|void| self.change_of(void.id));
-        for change in future::try_join_all(Vec::from_iter(voids)).await? {
-            for signed in &change.operations {
-                files_of(signed).for_each(|file| touched.entry(file).or_default().push(signed.id));
-            }
-        }
-        Ok(touched)
     }
 }

@@ -37,7 +37,11 @@ impl Client {
 
     /// An operation that is no part and no step: `op` itself, or one that lists it or that it follows.
     async fn head_of(&self, op: OpId) -> Result<Signed> {
-        let signed = self.operation(op).await?;
+        self.head_with(self.operation(op).await?).await
+    }
+
+    pub(crate) async fn head_with(&self, signed: Signed) -> Result<Signed> {
+        let op = signed.id;
         let head = match signed.op.body {
             Body::Step { claim, .. } => Some(claim),
             Body::Staged(_) => self.set(op).await?.and_then(|set| Some(set.steps.first()?.1)),

@@ -285,7 +285,7 @@ impl User {
         let fates =
             landed.files.iter().flat_map(|file| file.view.fates.iter().map(|it| (file.view.file, it)));
         ensure!(
-            !landed.held || !landed.read_back || !landed.conflicts.is_empty(),
+            !landed.held || !landed.read_back || landed.is_dropped() || !landed.conflicts.is_empty(),
             "Nothing dropped: {:?} is held, and its author is told of no conflict",
             landed.op
         );

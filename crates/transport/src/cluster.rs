@@ -12,7 +12,7 @@ use ogv_core::{
 };
 use ogv_net::{HEDGE_DELAY, Link, Network, hedged};
 use parking_lot::{Mutex, RwLock};
-use rand::rngs::StdRng;
+use rand::rngs::{OsRng, StdRng};
 use rand::{Rng, SeedableRng};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::time::Instant;
@@ -36,14 +36,15 @@ pub struct Options {
     pub wait_for_node: bool,
     /// Milliseconds since 1970, for stamps.
     pub clock: Arc<dyn Fn() -> u64 + Send + Sync>,
-    /// For spreading clients over nodes, and retries over time.
+    /// For spreading clients over nodes, and retries over time, and for telling changes apart. Two clients that
+    /// sign with one key must not have the same.
     pub seed: u64,
 }
 
 impl Default for Options {
     fn default() -> Self {
         let clock = Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64));
-        Self { timeout: Duration::from_secs(30), wait_for_node: false, clock, seed: rand::random() }
+        Self { timeout: Duration::from_secs(30), wait_for_node: false, clock, seed: OsRng.r#gen() }
     }
 }
 
@@ -61,6 +62,7 @@ pub(crate) struct Shared {
     routes: RwLock<Arc<Routes>>,
     pub(crate) layout_asked: Mutex<Instant>,
     clients: AtomicUsize,
+    nonces: AtomicUsize,
     /// How many reads were of paths whose shard was not known.
     pub(crate) lookups: AtomicUsize,
     pub(crate) random: Mutex<StdRng>,
@@ -108,12 +110,14 @@ async fn first_welcome(
     let (mut retry, mut random) = (Retry::new(options.timeout), StdRng::seed_from_u64(options.seed));
     // A node that takes the connection and cannot answer yet is starting, and is worth waiting for.
     let is_there = &AtomicBool::new(options.wait_for_node);
+    let is_trusted = &AtomicBool::new(false);
     loop {
         // Longer than usual, since a handshake takes two round trips and the first address is preferred.
         let asking = hedged(0..peers.len(), 3 * HEDGE_DELAY, |index| async move {
             let (peer, line) = (&peers[index], peers[index].line(bearer.key.public(), chain));
             let (rpc, sent) = (line.link.rpc().await?, Instant::now());
             is_there.store(true, Relaxed);
+            is_trusted.store(true, Relaxed);
             let answers = line.call(&rpc, bearer, Attempt::default(), chain, Duration::ZERO).await;
             let answers =
                 answers.map_err(|error| if error.code == Code::Malformed { too_old() } else { error })?;
@@ -122,6 +126,9 @@ async fn first_welcome(
         });
         let is_worth_waiting = || is_there.load(Relaxed) || peers.iter().any(|peer| peer.link().is_silent());
         match retry.bound(asking, || None).await {
+            Err(error) if error.code == Code::Untrusted && is_trusted.load(Relaxed) => {
+                retry.pause(ogv_core::Error { code: Code::Unavailable, ..error }, random.r#gen()).await?;
+            }
             Err(error) if is_worth_waiting() || error.code != Code::Unavailable => {
                 retry.pause(error, random.r#gen()).await?;
             }
@@ -155,6 +162,7 @@ impl Cluster {
             routes: RwLock::new(Arc::new(routes)),
             layout_asked: Mutex::new(Instant::now()),
             clients: AtomicUsize::new(0),
+            nonces: AtomicUsize::new(0),
             lookups: AtomicUsize::new(0),
             hedges: HedgeBudget::default(),
             crowd: Crowd::default(),
@@ -190,6 +198,12 @@ impl Cluster {
     /// The newest layout seen.
     pub fn layout(&self) -> Arc<SignedLayout> {
         self.routes().layout.clone()
+    }
+
+    /// A word that is new at each call, in this process and any other.
+    pub fn nonce(&self) -> String {
+        let count = self.0.nonces.fetch_add(1, Relaxed);
+        ogv_core::Hash::of(&ogv_core::codec::encode(&(self.0.options.seed, count))).short()
     }
 
     /// Milliseconds since 1970, by the cluster's clock. [`Options::clock`] keeps the time between answers.

@@ -114,7 +114,12 @@ impl Line {
     ) -> Result<Answers> {
         let between_pings = patience_for_poll(chain).unwrap_or(CALL_PING);
         let send = async |frame| -> Result<Answers> {
-            let mut call = pin!(rpc.call_spaced(frame, spacing));
+            let mut call = pin!(async {
+                match patience_for_poll(chain) {
+                    Some(_) => rpc.poll(frame, spacing).await,
+                    None => rpc.call_spaced(frame, spacing).await,
+                }
+            });
             // An unanswered ping makes the link try a new connection.
             let answer = loop {
                 match timeout(between_pings, &mut call).await {

@@ -211,11 +211,11 @@ impl Client {
         heard.boxed()
     }
 
-    /// What has happened to the author's edits in `shards`, between `since` and this client's cut.
-    pub async fn happened(&self, author: OpId, since: Token, shards: ShardSet) -> Result<Vec<Notice>> {
+    /// What has happened to the subject's edits in `shards`, between `since` and this client's cut.
+    pub async fn happened(&self, subject: Subject, since: Token, shards: ShardSet) -> Result<Vec<Notice>> {
         let call = move |last: Option<&FileNotices>, _| {
             Call::Query(Query::Happened {
-                author,
+                subject: subject.clone(),
                 since: since.clone(),
                 shards,
                 after: last.map(|it| it.file),
@@ -223,6 +223,15 @@ impl Client {
         };
         let files = items(self.pages(call, |reply| Ok(answer!(reply, Happened))));
         files.map_ok(|file| file.notices).try_concat().await
+    }
+
+    /// For each of `ops`, whether it counts at this client's cut.
+    pub async fn counts(&self, ops: &[OpId]) -> Result<Vec<bool>> {
+        let mut counts = Vec::new();
+        for ops in ops.chunks(ogv_core::api::FILES_PER_READ) {
+            counts.extend(answer!(self.call(Call::Query(Query::Counts(ops.to_vec()))).await?.reply, Counts));
+        }
+        Ok(counts)
     }
 
     /// See [`Query::Trial`]. It also gives the cut, which a `Publish` must rest on.

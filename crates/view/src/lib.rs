@@ -217,21 +217,21 @@ impl View {
         self.conflicts.list(listing, &pending, snapshot)
     }
 
-    /// The files of `shards` in which something may have happened to the author's edits between two cuts, ascending.
+    /// The files of `shards` in which something may have happened to the subject's edits between two cuts, ascending.
     pub fn files_with_news(
         &self,
-        author: OpId,
+        subject: &Subject,
         shards: ShardSet,
         after: Option<FileId>,
         cuts: [&Snapshot; 2],
     ) -> Result<Vec<FileId>> {
-        let files = self.files.by_id(self.conflicts.files_with_news(author, cuts)?, after).into_iter();
+        let files = self.files.by_id(self.conflicts.files_with_news(subject, cuts)?, after).into_iter();
         Ok(files.map(|(file, _)| file).filter(|&file| shards.contains(Shard::of_file(file))).collect())
     }
 
-    /// What has happened to the author's edits of one file, from the first cut to the second.
-    pub fn happened(&self, author: OpId, file: FileId, cuts: [&Snapshot; 2]) -> Result<Vec<Notice>> {
-        self.conflicts.happened(author, self.find_served(&Target::File(file), cuts[1])?, cuts)
+    /// What has happened to the subject's edits of one file, from the first cut to the second.
+    pub fn happened(&self, subject: &Subject, file: FileId, cuts: [&Snapshot; 2]) -> Result<Vec<Notice>> {
+        self.conflicts.happened(subject, self.find_served(&Target::File(file), cuts[1])?, cuts)
     }
 
     /// The conflict of each claim that is pending now and may pass `filter`, with each of its files.

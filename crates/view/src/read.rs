@@ -50,7 +50,7 @@ impl View {
         self.find_served(target, &self.timeline.now()).is_ok_and(|ix| !self.contents.is_loaded(ix))
     }
 
-    /// The file's path or the last that it had, and whether it has ever claimed one within `scope`.
+    /// The file's path or the last that it had, and whether it has claimed one within `scope` by then.
     pub fn whereabouts(
         &self,
         file: FileId,
@@ -59,7 +59,7 @@ impl View {
     ) -> Result<(RepoPath, bool)> {
         let Some(ix) = self.files.read().find(file) else { return Ok((RepoPath::default(), false)) };
         let path = self.namespace.named(ix, snapshot)?.last_path.clone();
-        let was_within = path.is_within(scope) || self.namespace.was_within(ix, scope)?;
+        let was_within = path.is_within(scope) || self.namespace.was_within(ix, scope, snapshot)?;
         Ok((path, was_within))
     }
 

@@ -29,7 +29,8 @@ pub struct Imported {
     pub skipped: Vec<Skipped>,
 }
 
-/// Nothing is visible until all of it is. If `client` has an earlier import that was not confirmed, it sends that.
+/// Nothing is visible until all of it is. If `client` has an earlier import of the very same files that was not
+/// confirmed, it sends that.
 ///
 /// An ignored file that is not committed, such as `.env`, was never meant to be
 /// shared. `ask_git` is given `directory`, and each nested repository. Without it, everything is taken.
@@ -53,6 +54,9 @@ pub async fn import(
         let skipped = String::from_iter(skipped.take(5));
         fail!(Invalid, "there are no files in {directory:?} to import; check the path{skipped}");
     }
+    let mut files = Vec::from_iter(found.new.iter().map(|(path, local)| (path, local.stamp)));
+    files.sort_unstable_by_key(|(path, _)| *path);
+    let client = &client.apart_for(&files);
     let landed = client.once(&"import", message, plan(client, &tree, &found.new, progress)).await?;
     Ok(Imported { landed, files: found.new.len(), skipped: found.skipped })
 }

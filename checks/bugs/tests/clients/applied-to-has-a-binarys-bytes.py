@@ -1,7 +1,6 @@
-# Known issue: Python's `applied_to` has no bytes for a large binary, so an edit on it truncates the file. Read the file again. [lost work]
 # Input: Python signs a move of a binary file of 200 kB, and builds on it: it appends to the `data` of `change.applied_to(file)`, and writes
 # that. It needs the `ogv` package.
-# What happens: that `data` is empty, so the second change replaces the whole file with the appended bytes, and lands.
+# Wrong: that `data` is empty, so the second change replaces the whole file with the appended bytes, and lands.
 # Right: `data` has the file's bytes, or `applied_to` raises an error.
 import atexit
 import json

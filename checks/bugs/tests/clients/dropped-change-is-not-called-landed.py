@@ -1,6 +1,5 @@
-# Known issue: A change that was dropped reports `held: false`, like one that landed. Go by each file's fate. [wrong answer]
 # Input: an edit is held, and Bob drops it. Its author then asks: Python's `wait` and `send`, HTTP's /v1/outcome, and a repeat of a cancelled MCP call.
-# Happens: `held` is false in all three, just as when the edit is kept, and MCP says "Landed". None of its text is in the tree.
+# Wrong: `held` is false in all three, just as when the edit is kept, and MCP says "Landed". None of its text is in the tree.
 # Right: `Landed` or `held: false` means in the tree. An answer about a dropped change must say so. CONTROL=1 has Bob keep the edit.
 from desk import *
 

@@ -1,6 +1,5 @@
-# Known issue: `--dry-run` says "Would land" for a taken path or a moved directory. Sync first. [wrong answer]
 # Input: `land --dry-run` of a new file whose path Ada has taken, of a move to that path, and of a new file in a directory that she has moved.
-# What happens: each says "Would land", and the land just afterwards is held.
+# Wrong: each says "Would land", and the land just afterwards is held.
 # Right: the dry run says what the land then does.
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

@@ -1,7 +1,6 @@
-# Known issue: An edit of a file that waits for its path says "Landed". Check `ogv conflicts --mine`. [wrong answer]
 # Input: Bob replaces the directory d by a file d, with --each-file. Ada has changed d/f, so the delete is held and his file waits for its
 # path. He then rewrites d and lands.
-# What happens: "Landed", with `"held": false` and no conflict, but the tree has no file d.
+# Wrong: "Landed", with `"held": false` and no conflict, but the tree has no file d.
 # Right: "Held", with the conflict over the path.
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

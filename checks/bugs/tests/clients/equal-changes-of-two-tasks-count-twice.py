@@ -1,6 +1,5 @@
-# Known issue: Two tasks with one key that sign the same edit in one millisecond land it once. Give them different messages. [lost work, race]
 # Input: two tasks on one AsyncRepository each raise a counter by one, with `remake` and the same message. It needs the `ogv` package.
-# What happens: when they sign within one millisecond they make the very same operation. Both are told that it landed, with no conflict,
+# Wrong: when they sign within one millisecond they make the very same operation. Both are told that it landed, with no conflict,
 # and the counter rises by one.
 # Right: it rises by two, or an `equal` conflict is open.
 import atexit

@@ -1,6 +1,5 @@
-# Known issue: `every=True` lists changed places as missed if the new text has the old. Go by the file. [wrong answer]
 # Input: one author, no rival: `file.replace("@test\n", "@slow\n@test\n", every=True)`, which keeps the old line and adds one above it.
-# Happens: both places are changed, but `left` says of each that it "has the text too, and landed after the file was read".
+# Wrong: both places are changed, but `left` says of each that it "has the text too, and landed after the file was read".
 # Right: `left` is empty. It lists only places that were missed (python.md), and an agent that acts on it adds each line twice.
 from desk import *
 

@@ -1,8 +1,7 @@
-# Known issue: A failed `ogv decide` hides that it landed an earlier, interrupted one. Check `ogv log`. [wrong answer]
 """`ogv decide` fails, and does not say that it has just landed an earlier decision that its user had interrupted.
 
 Input: `ogv decide ID --keep bob` is interrupted before its request reaches the node. The user meant Cy, and runs `ogv decide ID --keep cy`.
-What happens: the second command sends the first decision, which drops Cy's line. Then it fails with `not_found`. Neither its JSON nor its
+Wrong: the second command sends the first decision, which drops Cy's line. Then it fails with `not_found`. Neither its JSON nor its
 standard error names the operation that it has landed.
 What is right: it says that the earlier operation is confirmed now, as it does when its own work succeeds.
 """

@@ -1,9 +1,8 @@
-# Known issue: Forked Python workers all make the same secret key. Make keys before you fork, or use `spawn`. [security]
 """Forked Python workers make the same secret key.
 
 Input: a program connects, and then forks three workers, as `multiprocessing` does on Linux. As the manual says, each connects again.
 Each calls `new_key` for an agent of its own, with rights to a directory of its own.
-What happens: all the key files hold one and the same secret, and so does the next key that the parent makes.
+Wrong: all the key files hold one and the same secret, and so does the next key that the parent makes.
 What is right: every key is different.
 """
 

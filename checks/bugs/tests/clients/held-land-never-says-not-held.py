@@ -1,7 +1,6 @@
-# Known issue: A land says `held: false` if its read-back times out. Check `ogv conflicts --mine` after a stall. [wrong answer]
 """`ogv --json land` of a stale change is held. Just after it is saved so, the nodes stall for longer than the timeout.
 
-What happens: the command exits with 0 and prints `"held": false`, with nothing to say that the outcome is unknown.
+Wrong: the command exits with 0 and prints `"held": false`, with nothing to say that the outcome is unknown.
 Scripts are told to read `held`, so they go on as if the change were in the tree.
 What is right: `held` is true, or null, or the command exits with 75.
 """

@@ -1,6 +1,5 @@
-# Known issue: An HTTP draft's `foreseen` can be of other operations than the draft's. Go by the outcome. [wrong answer]
 # Input: a program reads a conflict over HTTP. Bob adds a line beside the contested one. The program drafts its decision at the token that it read, and posts it.
-# Happens: the draft's `foreseen` says `held: false`, but its operations are stale. They are saved and held, and one conflict has become two.
+# Wrong: the draft's `foreseen` says `held: false`, but its operations are stale. They are saved and held, and one conflict has become two.
 # Right: `foreseen` is true of the operations that come with it, and a decision that no longer fits saves nothing (conflicts.md).
 from desk import *
 

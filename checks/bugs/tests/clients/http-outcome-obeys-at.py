@@ -1,8 +1,7 @@
-# Known issue: `/v1/outcome` ignores `at`, and answers for the present. [broken promise]
 """`GET /v1/outcome` ignores `at`.
 
 Input: a change is held at token T. A decision then drops it. A program asks for `/v1/outcome?id=OP&at=T`.
-What happens: the answer is the present one: `held` is false, the fate is `settled`, and the token is a later one.
+Wrong: the answer is the present one: `held` is false, the fate is `settled`, and the token is a later one.
 What is right: openapi.json gives this call `at`: "The answer has exactly its operations". So `held` is true, or `at` is refused.
 """
 

@@ -1,6 +1,5 @@
-# Known issue: MCP's pages of `conflicts` skip some once others are decided. Start again from the first page. [wrong answer]
 # Input: 8 conflicts are open. An MCP agent lists them, decides the 4 on the first page, and goes on as the last line says: `page=2`.
-# Happens: "No more.", though 4 are open and were never shown. A page is a position in a new list, so each decision makes it skip one.
+# Wrong: "No more.", though 4 are open and were never shown. A page is a position in a new list, so each decision makes it skip one.
 # Right: going on shows every conflict that was open all along.
 import re
 

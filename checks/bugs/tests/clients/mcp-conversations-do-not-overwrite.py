@@ -1,6 +1,5 @@
-# Known issue: Conversations that share an MCP server and give no `version` overwrite each other. Give each its own server. [lost work]
 # Input: two conversations share one `ogv mcp`, and give no `version`. Both read a file, and each writes it with a function of its own at the end. Both also write one new path.
-# Happens: all four calls say "Landed". The first one's function and its new file are gone, with no conflict and no word of it.
+# Wrong: all four calls say "Landed". The first one's function and its new file are gone, with no conflict and no word of it.
 # Right: "Changes that the agent has not been shown are never undone, even by `write`" (mcp.md): the second is held or refused. CONTROL=1 gives the versions, and two new paths.
 import re
 

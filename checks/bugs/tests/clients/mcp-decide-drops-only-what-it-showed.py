@@ -1,6 +1,5 @@
-# Known issue: MCP's `decide` drops a contender that was cut from its answer. Read the whole conflict first. [lost work]
 # Input: Bob rewrites a function (40 lines). Cat's fix to it is held, and so is an MCP agent's. The agent's answer is cut short within Bob's side. It keeps its own edit.
-# Happens: "Landed". Cat's held edit is dropped, though neither her name nor her text was ever shown to the agent.
+# Wrong: "Landed". Cat's held edit is dropped, though neither her name nor her text was ever shown to the agent.
 # Right: "A decision changes only what was shown to its author": it is refused until the rest is read, or her edit stays open. CONTROL=1 makes Bob's side short.
 import re
 

@@ -1,6 +1,5 @@
-# Known issue: MCP's `decide` and `word` garble Latin-1, CRLF and byte-order marks. Use the command line for such files. [wrong answer]
 # Input: over MCP, `decide` puts "é" in a Latin-1 file with old and new; `decide` gives the content of a deleted CRLF file with a BOM; `edit` with `word` adds a line to a CRLF file.
-# Happens: all say "Landed". The first file gets two encodings. The second loses its BOM and CRs, and so its line authors. The third gets a bare LF.
+# Wrong: all say "Landed". The first file gets two encodings. The second loses its BOM and CRs, and so its line authors. The third gets a bare LF.
 # Right: mcp.md, "Bytes that a model cannot see": garbled text is refused, and a file keeps its endings and its mark. CONTROL=1 uses `edit` and `write`.
 from desk import *
 

@@ -1,6 +1,5 @@
-# Known issue: MCP's `decide` with `content` keeps a newer line that the agent left out. Remove it with `edit`. [wrong answer]
 # Input: over MCP an agent looks at a conflict. Cy adds `DEBUG = True` elsewhere in the file. The agent reads the file, sees that line, and decides with a `content` that leaves it out.
-# Happens: "Landed", and the file is not that content: the line is still there, and the answer does not mention it.
+# Wrong: "Landed", and the file is not that content: the line is still there, and the answer does not mention it.
 # Right: the file has the given bytes (conflicts.md, the table of choices), or the call is refused, or it says what it left. CONTROL=1: Cy adds the line before the look.
 from desk import *
 

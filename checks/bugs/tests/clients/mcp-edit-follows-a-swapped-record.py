@@ -1,6 +1,5 @@
-# Known issue: An MCP `edit` goes to the wrong record after a swap that the agent has not seen. Read the file again first. [wrong answer]
 # Input: an MCP agent reads three like records. Bob swaps the first and the last. The agent edits the title, and then makes alice an admin, quoting her whole record.
-# Happens: "Landed", and carol is the admin. The server merges the edit onto Bob's swap by text alone.
+# Wrong: "Landed", and carol is the admin. The server merges the edit onto Bob's swap by text alone.
 # Right: the edit is held (as it is without the edit of the title), or refused, or alice is the admin.
 from desk import *
 

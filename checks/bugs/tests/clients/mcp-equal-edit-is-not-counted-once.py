@@ -1,6 +1,5 @@
-# Known issue: MCP counts an edit once if someone else has just made an equal one. Read a counter just before you raise it. [wrong answer]
 # Input: an MCP agent reads `next_id = 41`. Bob raises it to 42. The agent edits another line, and then raises 41 to 42 along with a new file.
-# Happens: "Landed". The two equal edits count once, with no conflict and no remark, so both have taken id 41.
+# Wrong: "Landed". The two equal edits count once, with no conflict and no remark, so both have taken id 41.
 # Right: the change is held in a conflict (as it is without the edit in between), or refused with the lines to read.
 from desk import *
 

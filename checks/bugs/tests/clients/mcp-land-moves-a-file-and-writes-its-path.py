@@ -1,6 +1,5 @@
-# Known issue: One MCP `land` that moves a file and writes its old path overwrites the moved file. Use two calls. [lost work]
 # Input: over MCP, one `land` moves `a` to `b`, and writes a new `a`.
-# Happens: the new text goes to `b`.
+# Wrong: the new text goes to `b`.
 # Right: `b` has the old text and `a` the new, or the call is refused and changes nothing.
 from desk import *
 

@@ -1,6 +1,5 @@
-# Known issue: MCP's `list` repeats a page if a name has a combining mark. List a narrower path. [broken promise]
 # Input: 300 files under a directory whose name has a combining mark (a decomposed "é", or most Hindi and Thai names). An MCP agent lists them, going on as the last line says.
-# Happens: the last line is `[more: after="re\u{301}sume\u{301}/..."]`, in Rust's escapes, which are not JSON and are not decoded. Given back, it yields the first page again, for ever.
+# Wrong: the last line is `[more: after="re\u{301}sume\u{301}/..."]`, in Rust's escapes, which are not JSON and are not decoded. Given back, it yields the first page again, for ever.
 # Right: the pages cover all 300 files. CONTROL=1 uses a composed "é".
 import re
 

@@ -1,7 +1,6 @@
-# Known issue: MCP answers a new call with the "Landed" of an equal one that was cancelled long before. Read the file after it. [wrong answer]
 # Input: over MCP, the edit `x = 1` -> `x = 2` is saved, and the host's cancellation crosses its answer. The model reads the file, changes it
 # back, reads again, and later makes the edit `x = 1` -> `x = 2` anew.
-# What happens: the new call is taken for a repeat of the cancelled one. It answers "Landed" with the old id, and the file keeps `x = 1`.
+# Wrong: the new call is taken for a repeat of the cancelled one. It answers "Landed" with the old id, and the file keeps `x = 1`.
 # Right: the file has `x = 2`, or the answer is not "Landed".
 import atexit
 import json

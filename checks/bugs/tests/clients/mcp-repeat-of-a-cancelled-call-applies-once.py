@@ -1,6 +1,5 @@
-# Known issue: An MCP call that is repeated just as it is cancelled can apply twice. Read the file before you repeat. [wrong answer, race]
 # Input: an MCP host cancels an `edit` that adds a line, just as it lands, and repeats the call at once. The server reads both messages together. Up to 1,500 tries.
-# Happens: now and then the repeat's task takes the server's lock before the cancellation's does, so it counts as a new call, and the line is there twice.
+# Wrong: now and then the repeat's task takes the server's lock before the cancellation's does, so it counts as a new call, and the line is there twice.
 # Right: "The change applies once, and the repeat gives its outcome" (mcp.md). CONTROL=1 waits 50 ms between the two messages.
 from desk import *
 

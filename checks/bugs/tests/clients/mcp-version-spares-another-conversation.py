@@ -1,7 +1,6 @@
-# Known issue: An MCP `write` with `version` can erase the lines of another conversation on that server. Give each its own server. [lost work]
 # Input: two conversations share one MCP server. B reads a file, and then A does. B lands an `edit` with no `version`, which is optional.
 # A then lands a `write` of what it read, with another line changed, and gives its own `version`.
-# What happens: B's edit was booked under A's version. So A's write says "Landed" and takes B's landed line back, with no conflict.
+# Wrong: B's edit was booked under A's version. So A's write says "Landed" and takes B's landed line back, with no conflict.
 # Right: "a change that gives its version is made against exactly what that conversation read", so B's line stays, or A is refused.
 import atexit
 import json

@@ -1,6 +1,5 @@
-# Known issue: An MCP `write` at a path that someone has moved away overwrites the moved file. Restart the server first. [lost work]
 # Input: over MCP an agent reads util.py. Bob moves it to lib/util.py. The agent lists the tree, sees that util.py is free, and writes a shim there.
-# Happens: "Landed". No util.py is made. The shim replaces all of lib/util.py, and no conflict is opened.
+# Wrong: "Landed". No util.py is made. The shim replaces all of lib/util.py, and no conflict is opened.
 # Right: lib/util.py keeps its text, and util.py is a new file, or the write is refused. CONTROL=1 also tries to `read` util.py after the move, which is enough.
 from desk import *
 

@@ -1,6 +1,5 @@
-# Known issue: An MCP `write` at a path that the agent has moved away overwrites the moved file. Restart the server first. [lost work]
 # Input: over MCP, an agent reads util/core.py, moves the directory util to lib, lists the tree, and writes a new util/core.py (a shim).
-# Happens: "Landed". No util/core.py is made. The shim replaces all of lib/core.py, and no conflict is opened.
+# Wrong: "Landed". No util/core.py is made. The shim replaces all of lib/core.py, and no conflict is opened.
 # Right: lib/core.py keeps its text, and util/core.py is a new file (as after a move of the one file), or the write is refused.
 from desk import *
 

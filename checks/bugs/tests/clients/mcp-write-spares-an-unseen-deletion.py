@@ -1,6 +1,5 @@
-# Known issue: After a partial read, an MCP `write` brings back a deletion that it never saw. Use `edit`. [lost work]
 # Input: an MCP agent reads a file. Bob deletes line 4, `allow mallory`. The agent reads lines 1-3 again with its version, and writes the file with line 1 changed.
-# Happens: "Landed". `allow mallory` is back, under the agent's name, with no conflict. The agent was shown only lines 1-3, which are as they were.
+# Wrong: "Landed". `allow mallory` is back, under the agent's name, with no conflict. The agent was shown only lines 1-3, which are as they were.
 # Right: Bob's deletion stays, as it does when the second read ends at line 2, or the write is refused or held (mcp.md: "never undone, even by `write`").
 import re
 

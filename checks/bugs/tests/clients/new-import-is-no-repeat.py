@@ -1,8 +1,7 @@
-# Known issue: After an interrupted `ogv import`, the next one lands what the directory held then, deleted files too. Check what landed. [security]
 """`ogv import DIR` lands what DIR held at an earlier, interrupted run, and reports the files that it holds now.
 
 Input: `ogv import DIR` is interrupted before its request reaches the node. The user deletes a private file from DIR, changes another, adds two, and runs it again.
-What happens: the status is 0, and it says that 3 files are imported. The tree has the 2 old ones, with the private file, which history keeps for good.
+Wrong: the status is 0, and it says that 3 files are imported. The tree has the 2 old ones, with the private file, which history keeps for good.
 What is right: the tree has what DIR holds now, or the command fails and says why.
 """
 

@@ -1,8 +1,7 @@
-# Known issue: After an interrupted `ogv tag`, the next one of that name tags the earlier cut. Use another name. [wrong answer]
 """`ogv tag v1 --at NEW` tags another cut, for good, because an earlier `ogv tag v1` was interrupted.
 
 Input: `ogv tag v1 --at OLD` is interrupted before its request reaches the node, so there is no such tag. The user runs `ogv tag v1 --at NEW`.
-What happens: the status is 0, and v1 names OLD. A tag never moves.
+Wrong: the status is 0, and v1 names OLD. A tag never moves.
 What is right: v1 names NEW, or the command fails.
 """
 

@@ -1,8 +1,7 @@
-# Known issue: After an interrupted `undo --author`, the next one says "Landed" and undoes nothing new. Run it once more. [wrong answer]
 """`ogv undo --author bot` says "Landed" and undoes nothing, because an earlier undo of that author lost its answer.
 
 Input: `ogv undo --author bot` is saved, but is interrupted before its answer comes. The bot goes on, and damages another file. The user runs the command again.
-What happens: the old undo is sent again in its place. The status is 0 and `left` is empty, but the bot's new line is still in the tree.
+Wrong: the old undo is sent again in its place. The status is 0 and `left` is empty, but the bot's new line is still in the tree.
 What is right: all that the bot had landed before the command began is taken back, or the result says what is left.
 """
 

@@ -1,6 +1,5 @@
-# Known issue: An async watch that is cancelled and polled often never delivers. Keep one task waiting on it. [broken promise, race]
 """An asynchronous watch is polled with `asyncio.wait_for`, 15 ms at a time, while a change is waiting.
-Got: nothing, for as long as the polling lasts, since each cancelled call starts again. Right: the change arrives, once."""
+Wrong: nothing, for as long as the polling lasts, since each cancelled call starts again. Right: the change arrives, once."""
 
 import asyncio
 import contextlib

@@ -1,9 +1,8 @@
-# Known issue: A token from `read_many` can be newer than its text, which defeats `if_unchanged`. Pass `at`. [wrong answer]
 """The `token` of a file from `read_many` can be newer than its text, so `if_unchanged` passes although the file has changed.
 
 Input: Ann calls `read_many(["logo.bin", "api.py"])`. While the large file is being fetched, Bob changes `api.py`. Ann has the old text,
 and lands a change to another file with `if_unchanged=api.token, within=["api.py"]`.
-What happens: `api.token` has Bob's change, which `api.text` lacks. Ann's change lands beside an `api.py` that she never saw.
+Wrong: `api.token` has Bob's change, which `api.text` lacks. Ann's change lands beside an `api.py` that she never saw.
 What is right: `repo.at(file.token).read(path)` is that file, as it is after `read`, and her change is not saved.
 """
 

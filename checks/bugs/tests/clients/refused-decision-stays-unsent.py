@@ -1,9 +1,8 @@
-# Known issue: Another `ogv` with the same key and home can send a decision that was refused. Give each process its own `OGV_HOME`. [wrong answer]
 """`ogv decide` says that nothing was saved, but another `ogv` with the same key and OGV_HOME has saved that decision.
 
 Input: Ann's `ogv decide` comes just after Bob's, so the node refuses it as stale. While that answer is on its way, `ogv sync` runs in one of her
 working copies. It finds the decision in `unconfirmed/`, and sends it too, with no request to refuse it.
-What happens: `decide` answers `"saved": false`. But the decision is saved, and the conflict that Bob had closed is open again.
+Wrong: `decide` answers `"saved": false`. But the decision is saved, and the conflict that Bob had closed is open again.
 What is right: a change that a live process is still sending is left to it. Nothing is saved, and no conflict is open.
 """
 

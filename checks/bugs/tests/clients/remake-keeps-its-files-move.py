@@ -1,6 +1,5 @@
-# Known issue: An edit that `remake` makes again loses the move of its file. Return the move from `remake` too. [wrong answer]
 # Input: one change edits `a` and moves it to `b`. Bob has changed that line, so `remake` gives a new edit of its lines.
-# Happens: the change lands, and the file is still `a`.
+# Wrong: the change lands, and the file is still `a`.
 # Right: it is at `b`, or the change is held.
 from desk import *
 

@@ -1,8 +1,7 @@
-# Known issue: A repeat of Python's `new_key` is refused, although granted, if another key was made between. Repeat it at once. [broken promise]
 """In Python, `new_key` is not confirmed, and the repeat gets a final error although the key is granted.
 
 Input: the answer to `new_key("a.key")` is lost. The program makes another key, and then repeats the first call, as the retryable error asks.
-What happens: the second call has emptied the client's outbox, so the repeat raises `invalid`: "exists, and a key is never overwritten; choose
+Wrong: the second call has emptied the client's outbox, so the repeat raises `invalid`: "exists, and a key is never overwritten; choose
 another file". The key is in force. `tag` does the same ("the tag exists").
 What is right: the repeat gives the key, as `ogv key new` does whatever has been run in between.
 """

@@ -1,6 +1,5 @@
-# Known issue: `resolve --once` into a closed pipe stops early, with status 0. Send its output to a file. [broken promise]
 # Input: one file has three conflicts, which a tool can merge. A script runs `ogv resolve '*=run:...' --once | head -1`, with pipefail.
-# Happens: exit status 0 and no message, although the bot stopped part-way and left a conflict that its rule decides.
+# Wrong: exit status 0 and no message, although the bot stopped part-way and left a conflict that its rule decides.
 # Right: status 0 means "done" (commands.md): it finishes, or its status says that it did not. CONTROL=1 pipes into `cat`.
 . "$(dirname "$0")/../helpers/team.sh"
 up; people ada bob

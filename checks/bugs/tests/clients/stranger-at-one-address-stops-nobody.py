@@ -1,6 +1,5 @@
-# Known issue: Another server at a dead node's address stops every new client. Take that address out of the URL. [broken promise]
 # Input: three nodes, all named in the URL. The first dies, and another TLS server (here another repository) gets its address.
-# Happens: every new client fails at once with the final error `untrusted`, and never asks the two healthy nodes.
+# Wrong: every new client fails at once with the final error `untrusted`, and never asks the two healthy nodes.
 # Right: while a minority is down the others serve, as they do for the nodes' own links. CONTROL=1 leaves the address unused.
 from single import *
 

@@ -1,8 +1,7 @@
-# Known issue: Python's `wait` overruns its timeout by seconds when a node is silent. [broken promise]
 """Python's `wait(landed, timeout=0.2)` takes 5 s when the node is silent.
 
 Input: a client with `timeout=1` has a held change. Its node stops answering.
-What happens: `TimeoutError` comes after about 5 s, as the last look has a fixed limit that ignores both timeouts.
+Wrong: `TimeoutError` comes after about 5 s, as the last look has a fixed limit that ignores both timeouts.
 What is right: it comes within its own timeout plus the client's.
 """
 

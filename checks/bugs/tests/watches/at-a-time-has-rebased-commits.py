@@ -1,6 +1,5 @@
-# Known issue: `--at TIME` leaves out rebased Git commits. Use a tag or a token. [wrong answer]
 # Input: a Git history whose last commit was written on 3 January and rebased onto one of 5 January, as most are. It is imported, and read `--at` 10 January, and `--at 1s`.
-# Happens: both give the tree of the first commit. The last one is left out, although it was written, committed and imported before then.
+# Wrong: both give the tree of the first commit. The last one is left out, although it was written, committed and imported before then.
 # Right: the last commit's tree. CONTROL=1 has the authors' dates in order.
 from single import *
 

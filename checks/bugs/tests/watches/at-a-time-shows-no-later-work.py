@@ -1,8 +1,7 @@
-# Known issue: `--at TIME` shows later work if an earlier operation was saved late. Use a tag or a token. [wrong answer]
 """`--at TIME` shows work that was made after that time, once an operation signed before it is saved late.
 
 Input: Bob signs an edit and sends it later, as after an outage or `NotConfirmed`. Meanwhile Ann changes another file.
-What happens: `cat ann.txt --at TIME`, for a time before Ann's change, gives the old text until Bob sends, and Ann's new text ever after.
+Wrong: `cat ann.txt --at TIME`, for a time before Ann's change, gives the old text until Bob sends, and Ann's new text ever after.
 Right: it gives the old text both times.
 """
 

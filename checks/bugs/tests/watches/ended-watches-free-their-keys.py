@@ -1,8 +1,7 @@
-# Known issue: Watches that have ended stay for 120 s, and many lock their keys out. Keep one watch open instead of polling. [crash or hang, race]
 # Runs alone: it measures a load.
 """Input: one node with 1,024 MiB. One process has 100 agents, each with its own key. Each looks for news of its edits
 with `watch(mine=True, timeout=0.1)` in a loop, for 25 s. When all the watches have ended, one of them lands an edit.
-What happens: each watch that has timed out stays in the node for two minutes, and counts against its connection and its
+Wrong: each watch that has timed out stays in the node for two minutes, and counts against its connection and its
 key's share. So every 8,192 watches all calls of the process stall for 0.8 s, and then the idle node refuses every
 call of those keys as `overloaded`, for well over a minute. With more memory (MIB in the environment) it only stalls.
 Right: a watch that has ended holds nothing, and the edit lands. Needs the `ogv` package.

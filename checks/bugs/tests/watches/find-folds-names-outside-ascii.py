@@ -1,6 +1,5 @@
-# Known issue: `find` minds the case of names outside ASCII, and its `?` fits only one byte. Use the exact name. [wrong answer]
 # Input: the files Über.txt, Файл.md and café.txt. `ogv find über`, `ogv find файл` and `ogv find 'caf?.txt'`.
-# Happens: none is found. Names are matched as bytes, so case is ignored only in ASCII, and `?` is one byte. `ogv grep -i` does fold those letters.
+# Wrong: none is found. Names are matched as bytes, so case is ignored only in ASCII, and `?` is one byte. `ogv grep -i` does fold those letters.
 # Right: a name is found "in any case" (search.md), and `?` fits one letter. CONTROL=1 uses ASCII names.
 from desk import *
 

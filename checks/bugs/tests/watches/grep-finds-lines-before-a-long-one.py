@@ -1,8 +1,7 @@
-# Known issue: With a large pattern, `grep` drops matches before a very long line. Check the files that it lists as skipped. [broken promise]
 """With a large pattern, grep leaves out matches that come before a very long line.
 
 Input: a file with "needle" in line 1 and 1 MiB in line 3, searched for `needle|[01]{1000}`.
-What happens: no match, and exit status 1. The file is named as skipped.
+Wrong: no match, and exit status 1. The file is named as skipped.
 Right: line 1 is found. docs/search.md says that such a file is left unsearched "from that line on".
 """
 

@@ -1,8 +1,7 @@
-# Known issue: A quiet `/v1/watch` answers with a token older than its `after`. Keep your own. [broken promise]
 """A quiet `/v1/watch?wait=true` answers with a token that is older than its `after`.
 
 Input: a program lands a change, and watches another directory from an earlier token, with `after` set to the token of its write. Nothing happens there.
-What happens: the answer's `token` is `since` again, which lacks the write. A program that passes on "the token of your last answer", as
+Wrong: the answer's `token` is `since` again, which lacks the write. A program that passes on "the token of your last answer", as
 docs/http.md says and examples/http_agent.py does, has lost the promise that it reads its own write on any node.
 What is right: the token has at least `after`, as it does without `wait`. This takes 20 s.
 """

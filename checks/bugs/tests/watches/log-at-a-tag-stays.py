@@ -1,8 +1,7 @@
-# Known issue: A directory's `log` at a tag changes when a file is later moved into it. [wrong answer]
 """The log of a directory at a tag changes when a file is later moved into that directory.
 
 Input: `log src --at v1`, before and after notes/secret.txt is moved into src/.
-What happens: the second answer has the operations on notes/secret.txt, which at v1 had never been in src/. So two replicas
+Wrong: the second answer has the operations on notes/secret.txt, which at v1 had never been in src/. So two replicas
 also answer differently at one token until both have the move.
 Right: an answer at a cut depends on that cut alone.
 """

@@ -1,6 +1,5 @@
-# Known issue: `log` lists only the last paths of a change of over 1 MiB. Use `ogv diff`. [wrong answer]
 # Input: one change adds three files of 700 KB, a/x, b/x and c/x. Then `ogv log`, and `ogv log a/x`.
-# Happens: the log says that the change has the one path c/x, and nothing marks the list as partial. So does a/x's own log.
+# Wrong: the log says that the change has the one path c/x, and nothing marks the list as partial. So does a/x's own log.
 # Right: a change's entry has all of its paths, or says that there are more. With small files it lists all three.
 from stress import *
 

@@ -1,8 +1,7 @@
-# Known issue: Pages of a file's `log` skip and repeat operations. Ask for one large page. [wrong answer]
 """The pages of a file's log, and of a log `since` a cut, skip some operations and repeat others.
 
 Input: 12 edits to one file, each saved in another order than it was signed, as concurrent agents' edits are.
-What happens: GET /v1/log?path=f.txt&limit=3, followed by its cursors at one token, gives other operations than one large page does.
+Wrong: GET /v1/log?path=f.txt&limit=3, followed by its cursors at one token, gives other operations than one large page does.
 So does ?since=. The MCP tool `log` pages in the same way.
 Right: the pages, end to end, are the whole list.
 """

@@ -1,8 +1,7 @@
-# Known issue: `log --from` and `watch` show a retried operation as new. Go by its id. [wrong answer]
 """A retried operation is listed as new by `log --from` and `watch`, though the earlier cut has it.
 
 Input: an edit is saved through east-1, and a token is taken. The same signed edit is then sent again through west-1, as after a lost answer.
-What happens: `log --from TOKEN` lists it, and `watch --after TOKEN` says that it has changed the file again.
+Wrong: `log --from TOKEN` lists it, and `watch --after TOKEN` says that it has changed the file again.
 Right: both are empty. "Retries are idempotent by hash", and --from lists "only those that this token or tag lacks".
 """
 

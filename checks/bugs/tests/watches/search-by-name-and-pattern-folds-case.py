@@ -1,6 +1,5 @@
-# Known issue: A search by name minds the name's case if a pattern is given too. Use the exact name. [wrong answer]
 # Input: README.md has "hello". Search over MCP and HTTP with name="readme" and pattern="hello", with and without ignore_case.
-# Happens: "Nothing found", and no items. The same name with no pattern finds the file.
+# Wrong: "Nothing found", and no items. The same name with no pattern finds the file.
 # Right: a name with no wildcard matches in any case (search.md), so the line is found.
 from desk import *
 

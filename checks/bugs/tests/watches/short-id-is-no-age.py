@@ -1,6 +1,5 @@
-# Known issue: `--at 418d` takes a short id for an age. Give more of the id. [wrong answer]
 # Input: `ogv ls --at ID`, where ID is a unique prefix of an operation's id, of digits and then "d", such as 418d.
-# Happens: it is taken for "418 days ago", and gives that tree with exit 0. Any other prefix under six digits is refused.
+# Wrong: it is taken for "418 days ago", and gives that tree with exit 0. Any other prefix under six digits is refused.
 # Right: the operation's state, or a refusal as ambiguous (commands.md: "An id may be given by any unique prefix"). CONTROL=1 gives twelve digits.
 import re
 

@@ -1,9 +1,8 @@
-# Known issue: `watch` misses a file whose bytes changed because a change was voided after a `regional` cut. Use `ogv diff`. [wrong answer]
 """`watch` leaves out a file whose bytes have changed, when a published change is voided.
 
 Input: regional placement. During a cut, each side publishes a change to shared.txt and to a file of its own. After the heal
 the loser is voided, so the loser's own file goes back to its old text.
-What happens: a watcher who has seen the loser's change is never told that this file has changed again.
+Wrong: a watcher who has seen the loser's change is never told that this file has changed again.
 Right: each file that `diff` lists between two of a watcher's tokens is among the `changes` of that update.
 """
 

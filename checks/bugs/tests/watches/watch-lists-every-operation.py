@@ -1,6 +1,5 @@
-# Known issue: `watch` drops a file's operations past 1,024 in one update. Use `ogv log`. [wrong answer]
 # Input: while a watcher is away, a conflict opens in one file, and 1,500 more edits land in it. It goes on with `ogv watch --after TOKEN`.
-# Happens: the update has the newest 1,024 operations. The earlier ones and the open conflict are in no update, and nothing says so.
+# Wrong: the update has the newest 1,024 operations. The earlier ones and the open conflict are in no update, and nothing says so.
 # Right: a watch goes on with no gap: each change, and each conflict that has opened (commands.md). With 1,000 edits it does.
 from stress import *
 

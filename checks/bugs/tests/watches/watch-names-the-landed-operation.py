@@ -1,8 +1,7 @@
-# Known issue: `watch` names the wrong operation for a change whose client stalled. Use `ogv log`. [wrong answer, race]
 """A client lands changes to two files, and is paused for 4 s now and then. A node voids the claim that was pending,
 and the client claims the same edits again and lands them. Someone else watches the tree.
 
-What happens: for such a change the watch's `ops` has only the id of the second claim, which has no edits. The id that
+Wrong: for such a change the watch's `ops` has only the id of the second claim, which has no edits. The id that
 `land` returned and that `blame` shows is in no update, so a program that follows a change by its id never sees it land.
 What is right (python.md, "Waiting"): each changed file comes with the `ops` that changed it.
 """

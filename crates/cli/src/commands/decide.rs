@@ -105,9 +105,29 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         tool,
         (drop, files.as_deref().map(Path::as_os_str)),
     );
-    let landed = cx.once(&client, &request, args.message.as_deref(), plan.map_err(in_our_words)).await?;
+    let (landed, is_repeat) =
+        cx.once(&client, &request, args.message.as_deref(), plan.map_err(in_our_words)).await?;
+    if let Some(directory) = files.as_deref().filter(|_| is_repeat && !landed.held) {
+        require_as_merged(&client, &landed, directory).await?;
+    }
     decided.into_iter().filter(|_| landed.saved).for_each(|id| sightings.forget(id));
     cx.print_landed_aside(&landed)
+}
+
+/// An earlier decision was made of the files under `directory` as they were then.
+async fn require_as_merged(client: &Client, landed: &ogv_client::Landed, directory: &Path) -> Result<()> {
+    let then = client.at_named(&landed.op.to_string()).await?;
+    for ogv_client::Outcome { path, view, .. } in landed.files.iter().filter(|it| it.view.in_tree) {
+        let Ok(merged) = std::fs::read(directory.join(OsStr::from_bytes(path.as_bytes()))) else { continue };
+        let decided = then.read(ogv_core::api::Target::File(view.file), Default::default()).await?;
+        if then.bytes(&decided.lines).await? != merged {
+            let op = landed.op.short();
+            let error =
+                error!(Invalid, "the earlier operation {op} has decided it, and gave {path:?} other text");
+            return Err(error.with_hint("land your text as an edit").into());
+        }
+    }
+    Ok(())
 }
 
 async fn plan(

@@ -5,6 +5,7 @@ use ogv_client::{Grain, Remedy, Resolver, Rule};
 use serde_json::json;
 
 use crate::context::Context;
+use crate::failure::is_closed_pipe;
 use crate::merge_tool;
 use crate::options::LabelArgs;
 use crate::output::{Safe, style, to_stderr};
@@ -68,12 +69,18 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             to_stderr(style::BAD, "not decided", Safe::new(&format!("{path}: {error}")));
             failure = Some(error);
         }
-        let mut out = cx.out();
-        for (path, landed) in round.landed.iter().filter(|_| !cx.json) {
-            let op = out.palette.paint(style::ID, landed.op.short());
-            writeln!(out, "Landed {op} in {}", Safe::new(path.as_bytes()))?;
-        }
-        out.finish()?;
+        let tell = || -> Result<()> {
+            let mut out = cx.out();
+            for (path, landed) in round.landed.iter().filter(|_| !cx.json) {
+                let op = out.palette.paint(style::ID, landed.op.short());
+                writeln!(out, "Landed {op} in {}", Safe::new(path.as_bytes()))?;
+            }
+            out.finish()?;
+            Ok(())
+        };
+        // A reader who has heard enough does not end work that has an end.
+        tell()
+            .or_else(|failure| if args.once && is_closed_pipe(&failure) { Ok(()) } else { Err(failure) })?;
         if args.once && round.landed.is_empty() {
             failure.map_or(Ok(()), Err)?;
             break;

@@ -23,8 +23,11 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let Some(name) = args.name else { return list(&cx.read(&args.cut).await?, cx).await };
     let client = cx.read_everything(&args.cut).await?;
-    let (ack, token) =
-        cx.repeatable(&client, &("tag", &name), async |client| client.tag(&name).await).await?;
+    let (ack, token) = cx
+        .repeatable(&client, &("tag", &name, client.is_exact().then(|| client.token())), async |client| {
+            client.tag(&name).await
+        })
+        .await?;
     cx.print(&json!({"name": name, "op": ack.op, "token": token.to_string()}), |out| {
         Ok(writeln!(out, "Tagged {} at {token}", Safe::new(&name))?)
     })

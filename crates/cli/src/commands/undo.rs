@@ -52,10 +52,21 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         client.latest().await?;
     }
     undo.author = agents_of(&client, sponsor).await?.or(undo.author);
-    let plan = async { client.snapshot().await?.plan_undo(&undo).await };
+    let plan = async || client.snapshot().await?.plan_undo(&undo).await;
     if dry_run {
-        return cx.print_foreseen(&client.dry_run(plan.await?).await?);
+        return cx.print_foreseen(&client.dry_run(plan().await?).await?);
     }
-    let landed = cx.once(&client, &("undo", &undo), message.as_deref(), plan).await?;
+    let (request, message) = (("undo", &undo), message.as_deref());
+    let (mut landed, is_repeat) = cx.once(&client, &request, message, plan()).await?;
+    // More operations may have been chosen since that was signed.
+    if is_repeat && undo.op.is_none() && !landed.held {
+        match plan().await {
+            Ok(rest) if !rest.is_empty() => {
+                landed = cx.once(&client, &request, message, async { Ok(rest) }).await?.0
+            }
+            Err(error) if error.retryable() => return Err(error.into()),
+            _ => {}
+        }
+    }
     cx.print_landed_aside(&landed)
 }

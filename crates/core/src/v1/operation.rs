@@ -138,7 +138,7 @@ impl<'a, T> Operation<'a, T> {
             parents: Cow::Borrowed(&op.parents),
             stamp: op.stamp,
             message: Cow::Borrowed(&op.message),
-            labels: Cow::Borrowed(&op.labels),
+            labels: op.all_labels(),
             body,
         })
     }
@@ -160,6 +160,7 @@ impl Operation<'_, Bytes> {
             Body::Staged(list) => Model::Staged(edits(&list)?),
             Body::Publish(parts) => Model::Publish(parts),
         };
+        let mut labels = self.labels.into_owned();
         Ok(crate::Operation {
             format: Format::One,
             repository: self.repository,
@@ -169,7 +170,8 @@ impl Operation<'_, Bytes> {
             rests_on: Cut::default(),
             stamp: self.stamp,
             message: self.message.into_owned(),
-            labels: self.labels.into_owned(),
+            nonce: labels.remove(crate::NONCE_LABEL),
+            labels,
             body,
         })
     }

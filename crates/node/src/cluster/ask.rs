@@ -1,6 +1,6 @@
 //! What one node asks another's view or store, for reads that came after the first release.
 
-use ogv_core::api::{LogCursor, LogFilter, Reading, SearchCursor, Searching};
+use ogv_core::api::{LogCursor, LogFilter, Reading, SearchCursor, Searching, Subject};
 use ogv_core::{FileId, OpId, Position, RepoPath, ShardSet, Token};
 use ogv_view::{Checking, Listing};
 use serde::{Deserialize, Serialize};
@@ -46,7 +46,7 @@ pub enum Ask {
     Summarise(Vec<(Position, u32)>),
     Grep(SearchPart),
     Happened {
-        author: OpId,
+        subject: Subject,
         since: Token,
         shards: ShardSet,
         after: Option<FileId>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ogv_core::api::{self, Answer, Call, FILES_PER_READ, Page, Reply, Request, Response, Whose};
 use ogv_core::{OpId, Result, Token, fail};
-use ogv_view::{Snapshot, Sought, View};
+use ogv_view::{Located, Snapshot, Sought, Standing, View};
 
 use crate::query::Query;
 use crate::query::bounds::page;
@@ -81,9 +81,16 @@ impl Query {
                 self.check_token(&since)?;
                 Answer::Changes(self.changes(since, scope, after, limit, &token).await?)
             }
-            Happened { author, since, shards, after } => {
+            Happened { subject, since, shards, after } => {
                 self.check_token(&since)?;
-                Answer::Happened(self.happened(author, since, shards, after, &token).await?)
+                Answer::Happened(self.happened(subject, since, shards, after, &token).await?)
+            }
+            Counts(ops) => {
+                let counts = |at: Located| matches!(at.standing, Standing::Counts(_));
+                let located = self.locate(&ops[..ops.len().min(FILES_PER_READ)], &token, true).await;
+                Answer::Counts(
+                    located.into_iter().map(|at| Ok(at?.is_some_and(counts))).collect::<Result<_>>()?,
+                )
             }
             Search { searching, from, limit } => {
                 Answer::Search(self.search(&live, searching, (from, limit), &snapshot).await?)

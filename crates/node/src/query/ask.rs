@@ -24,8 +24,8 @@ impl Query {
             Ask::Search { filter, shards, before, limit } => {
                 reply(self.search_here(filter, shards, before, limit, &token).await)
             }
-            Ask::Happened { author, since, shards, after } => {
-                reply(self.happened_here(author, since, shards, after, &token).await)
+            Ask::Happened { subject, since, shards, after } => {
+                reply(self.happened_here(subject, since, shards, after, &token).await)
             }
             Ask::Grep(part) => reply(self.grep_here(part, &token).await),
             Ask::Summarise(places) => reply(self.summarise_places(places).await),

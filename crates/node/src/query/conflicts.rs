@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use ogv_core::api::{
     ConflictFilter, FileNotices, LISTED_FILES, NOTICE_WAIT, NoticeCursor, Notices, OpenConflict, Page,
-    Subscription,
+    Subject, Subscription,
 };
-use ogv_core::{ConflictId, FileId, OpId, Result, Shard, ShardSet, Token, fail};
+use ogv_core::{ConflictId, FileId, Result, Shard, ShardSet, Token, fail};
 use ogv_view::{From, Heard, Listing, Snapshot, View};
 use tokio::time::Instant;
 
@@ -19,7 +19,7 @@ use crate::scheduler::Work;
 const CONFLICTS_PER_PAGE: u32 = 1000;
 /// Each view is asked for its share of a page and this many more, as conflicts' ids are spread evenly.
 const SPARE_CONFLICTS: u32 = 16;
-/// A view looks at no more of an author's files in one turn.
+/// A view looks at no more files in one turn.
 const FILES_PER_CATCH_UP: u32 = 1000;
 
 impl Query {
@@ -80,20 +80,20 @@ impl Query {
 
     pub async fn happened(
         &self,
-        author: OpId,
+        subject: Subject,
         since: Token,
         shards: ShardSet,
         after: Option<FileId>,
         token: &Token,
     ) -> Result<Page<FileNotices>> {
-        let ask = |shards| Ask::Happened { author, since: since.clone(), shards, after };
+        let ask = |shards| Ask::Happened { subject: subject.clone(), since: since.clone(), shards, after };
         let pages = self.ask_across(shards, token, SLOW_HEDGE_DELAY, ask).await?;
         Ok(merge(pages, u32::MAX, |item: &FileNotices| item.file))
     }
 
     pub(super) async fn happened_here(
         &self,
-        author: OpId,
+        subject: Subject,
         since: Token,
         shards: ShardSet,
         after: Option<FileId>,
@@ -101,15 +101,15 @@ impl Query {
     ) -> Result<Page<FileNotices>> {
         let live = self.views.covering(shards)?;
         let cuts = [live.snapshot(&since, true).await?, live.snapshot(token, true).await?];
-        let between = cuts.clone();
-        let files = live.slowly(move |view| view.files_with_news(author, shards, after, between.each_ref()));
+        let (whose, between) = (subject.clone(), cuts.clone());
+        let files = live.slowly(move |view| view.files_with_news(&whose, shards, after, between.each_ref()));
         let Page { items: files, more } = Page::of(files.await?, FILES_PER_CATCH_UP as usize);
         if files.is_empty() {
             return Ok(Page { items: Vec::new(), more });
         }
         let look = move |view: &View| {
             let look =
-                |file| Ok(FileNotices { file, notices: view.happened(author, file, cuts.each_ref())? });
+                |file| Ok(FileNotices { file, notices: view.happened(&subject, file, cuts.each_ref())? });
             let page = Page::of(files.into_iter().map(look).collect::<Result<_>>()?, usize::MAX);
             Ok(Page { more: more || page.more, ..page })
         };

@@ -138,7 +138,7 @@ pub(super) fn summary(signed: &Signed, position: Position) -> Summary {
         Body::Chunk(_) => OpKind::Chunk,
         Body::Staged(_) | Body::Part(_) => OpKind::Staged,
         Body::Claim(claim) if claim.first.is_some() => OpKind::Staged,
-        Body::Claim(_) if op.edits().is_empty() => OpKind::Publish,
+        Body::Claim(claim) if claim.edits.is_empty() || !claim.lists.is_empty() => OpKind::Publish,
         Body::Edits(_) | Body::Claim(_) if op.edits().iter().any(settles) => OpKind::Decision,
         Body::Edits(_) | Body::Claim(_) => OpKind::Edits,
         Body::Publish(_) => OpKind::Publish,

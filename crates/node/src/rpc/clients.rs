@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use ogv_core::api::{Aim, Pace, Response, Ticket};
 use ogv_core::api::{Answers, Approach, Call, Chain, Envelope, Frame, News, Proof, Reply, Request};
-use ogv_core::{PublicKey, Purpose, Result, Shard, Signature, Token, codec, fail};
+use ogv_core::{PublicKey, Purpose, Result, Shard, Signature, Token, codec, error, fail};
 use ogv_net::{Connection, Gate};
 use tokio::time::{Instant, sleep};
 
@@ -48,14 +49,20 @@ impl Service {
         let _open = self.vitals.client_connections.open();
         let (binding, gate) = (connection.binding, connection.gate());
         let session = Arc::new(Session { binding, gate, slots: Slots::default() });
-        ogv_net::serve(connection, |frame| {
+        ogv_net::serve_polls(connection, |frame, caller| {
             // Taken on arrival, so that requests which wait for a thread are counted too.
             let (taken, arrived) = (self.take(&session, &frame), Instant::now());
             let (service, session) = (self.clone(), session.clone());
+            let only_waits = |chain: &Chain| chain.calls.iter().all(|call| call.aim().1 == Pace::Poll);
+            let gone = matches!(&taken, Ok((Frame::Chain(_, chain), _)) if only_waits(chain)).then(|| caller.gone());
             async move {
                 let answer = match taken {
                     Ok((Frame::Chain(envelope, chain), _permit)) => {
-                        reply(service.answer_chain(&session, envelope, chain, arrived).await)
+                        tokio::select! {
+                            biased;
+                            Some(()) = OptionFuture::from(gone) => reply::<()>(Err(error!(Unavailable, "the call was abandoned"))),
+                            answers = service.answer_chain(&session, envelope, chain, arrived) => reply(answers),
+                        }
                     }
                     Ok((frame, _permit)) => {
                         reply(Box::pin(service.answer_v1(&session, frame, arrived)).await)

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
+use globset::{Glob, GlobBuilder};
 use memchr::{memchr, memchr_iter, memrchr};
 use ogv_core::api::Searching;
 use ogv_core::{Result, error, fail};
@@ -86,7 +86,11 @@ impl Pattern {
             if start == end {
                 end = end_of_line(text.len().min(start + SLICE_STEPS / self.width));
                 if (end - start).saturating_mul(self.width) > LINE_STEPS {
-                    return (found, Reached::LongLine);
+                    // Only the slice's last line can be so long.
+                    let Some(before) = memrchr(b'\n', &text[start..end - 1]) else {
+                        return (found, Reached::LongLine);
+                    };
+                    end = start + before + 1;
                 }
             }
             let from =
@@ -179,7 +183,7 @@ fn one_letter(class: &Class) -> Option<u8> {
 /// Which paths a search's globs let through.
 pub fn names(searching: &Searching) -> Result<Names> {
     let ignore_case = searching.ignore_case && searching.pattern.is_none();
-    let [mut wanted, mut unwanted] = [GlobSetBuilder::new(), GlobSetBuilder::new()];
+    let [mut wanted, mut unwanted] = [Vec::new(), Vec::new()];
     for given in &searching.globs {
         let (set, glob) = match given.strip_prefix('!') {
             Some(glob) => (&mut unwanted, glob),
@@ -192,18 +196,40 @@ pub fn names(searching: &Searching) -> Result<Names> {
         let beneath = (given.starts_with('!') || given.ends_with('/')).then(|| format!("{glob}/**"));
         for glob in beneath.into_iter().chain((!given.ends_with('/')).then_some(glob)) {
             let built = GlobBuilder::new(&glob).literal_separator(true).case_insensitive(ignore_case).build();
-            set.add(built.map_err(|cause| error!(Invalid, "{given:?} is no glob: {}", cause.kind()))?);
+            set.push(by_letters(
+                &built.map_err(|cause| error!(Invalid, "{given:?} is no glob: {}", cause.kind()))?,
+            ));
         }
     }
-    let build = |set: GlobSetBuilder| -> Result<GlobSet> {
-        set.build().map_err(|cause| error!(Invalid, "the globs cannot be used: {cause}"))
+    let build = |set: &[String]| {
+        let syntax = regex_automata::util::syntax::Config::new().dot_matches_new_line(true);
+        let config = Regex::config().dfa(false).nfa_size_limit(Some(10 * AUTOMATON_BYTES));
+        let built = Regex::builder().syntax(syntax).configure(config).build_many(set);
+        built.map_err(|cause| error!(Invalid, "the globs cannot be used: {cause}"))
     };
-    let (wanted, unwanted) = (build(wanted)?, build(unwanted)?);
+    let (wants_all, wanted, unwanted) = (wanted.is_empty(), build(&wanted)?, build(&unwanted)?);
     if searching.globs.is_empty() {
         return Ok(Box::new(|_| true));
     }
     Ok(Box::new(move |path| {
-        let path = globset::Candidate::from_bytes(path);
-        (wanted.is_empty() || wanted.is_match_candidate(&path)) && !unwanted.is_match_candidate(&path)
+        let path = String::from_utf8_lossy(path);
+        (wants_all || wanted.is_match(&*path)) && !unwanted.is_match(&*path)
     }))
+}
+
+/// A glob as a regular expression over letters. The library's own is over bytes, and spells out all that are not ASCII.
+fn by_letters(glob: &Glob) -> String {
+    let (mut rest, mut letters) = (glob.regex().trim_start_matches("(?-u)").as_bytes(), Vec::new());
+    while !rest.is_empty() {
+        let (token, after) = rest.split_at(match rest {
+            [b'\\', b'x', ..] => 4,
+            [b'\\', ..] => 2,
+            _ => 1,
+        });
+        let byte =
+            token.get(2..).and_then(|digits| u8::from_str_radix(str::from_utf8(digits).ok()?, 16).ok());
+        letters.extend_from_slice(byte.as_ref().map_or(token, std::slice::from_ref));
+        rest = after;
+    }
+    String::from_utf8_lossy(&letters).into()
 }

@@ -251,8 +251,8 @@ class Landed:
     """Past 64 files, only those with a conflict."""
     read_back: bool
     """False if its outcome could not be read in time. The lists are then empty, and `wait` fills them."""
-    held: bool
-    """Whether any of it is out of the tree."""
+    held: bool | None
+    """Whether any of it is out of the tree: waiting in a conflict, or dropped. `None` if it was not read back."""
     saved: bool
     """False after a dry run, and for a decision that came too late: look at the conflict again."""
     left: list[Left]

@@ -1,5 +1,6 @@
 """The same calls twice: blocking, and as coroutines."""
 
+import asyncio
 import math
 import os
 import time
@@ -87,8 +88,23 @@ class _BlockingWatch(_Watch, Iterator[Update]):
 
 
 class _AsyncWatch(_Watch, AsyncIterator[Update]):
+    """Its look goes on when a call is cancelled, or one who polls often would never let any look finish."""
+
+    look: asyncio.Task[Update | None] | None = None
+
     async def __anext__(self) -> Update:
-        return self.hand_over(None if self.is_over else await run(self.job()), StopAsyncIteration)
+        if self.is_over:
+            raise StopAsyncIteration
+        if not self.look or self.look.cancelled() or self.look.get_loop() is not asyncio.get_running_loop():
+            self.look = asyncio.create_task(run(self.job()))
+        look = self.look
+        await asyncio.wait([look])
+        self.look = None
+        return self.hand_over(look.result(), StopAsyncIteration)
+
+    def __del__(self) -> None:
+        if self.look and not self.look.get_loop().is_closed():
+            self.look.get_loop().call_soon_threadsafe(self.look.cancel)
 
 
 class Repository(_Session):

@@ -1,15 +1,24 @@
 //! The conflicts that were shown, each in every state that a conversation may have in mind.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use ogv_core::{ConflictKind, Hash, Result, Source, codec, fail};
 
 use super::Reader;
-use super::typed::{replacement, rewrite};
-use crate::report::Conflict;
+use super::typed::{keep_encoding, replacement, rewrite};
+use crate::report::{Conflict, Proposes};
 use crate::{Choice, Client, Grain, Seen, Wish};
 
 /// States of one conflict. Past this, the oldest stays and the next is forgotten.
 const STATES: usize = 4;
+
+/// One state of a conflict.
+pub struct Look {
+    conflict: Conflict,
+    /// The first of its rows that has yet to be shown, if a decision needs any more.
+    unread: Option<usize>,
+}
 
 /// A decision, as a model states it.
 pub enum Verdict {
@@ -40,15 +49,20 @@ pub fn state_of(conflict: &Conflict) -> String {
 }
 
 impl Reader {
-    pub fn show_conflict(&mut self, conflict: Conflict) {
+    /// Notes that these `rows` of a conflict were shown. The first `needed` have all that a decision could take from others.
+    pub fn show_conflict(&mut self, conflict: Conflict, rows: Range<usize>, needed: usize) {
         let (id, state) = (conflict.id, state_of(&conflict));
         let mut states = self.conflicts.remove(&id).unwrap_or_default();
-        states.retain(|old| state_of(old) != state);
-        states.push(conflict);
+        let before =
+            states.iter().position(|old| state_of(&old.conflict) == state).map(|at| states.remove(at));
+        let unread = before.map_or(Some(0), |look| look.unread);
+        let unread =
+            unread.map(|row| if rows.contains(&row) { rows.end } else { row }).filter(|&row| row < needed);
+        states.push(Look { conflict, unread });
         if states.len() > STATES {
             states.remove(1);
         }
-        let weight = |it: &Conflict| {
+        let weight = |Look { conflict: it, .. }: &Look| {
             let sides =
                 it.contenders.iter().flat_map(|each| &each.sides).flat_map(|side| [&side.base, &side.text]);
             1024 * it.contenders.len() + 2 * sides.chain([&it.text]).flatten().map(Bytes::len).sum::<usize>()
@@ -57,8 +71,13 @@ impl Reader {
         self.conflicts.insert(id, states, weight);
     }
 
-    /// The states that were shown of the one conflict whose id starts with `prefix`, oldest first.
-    pub fn shown_conflict(&self, prefix: &str) -> &[Conflict] {
+    /// The one conflict whose id starts with `prefix`, as it was last shown.
+    pub fn shown_conflict(&self, prefix: &str) -> Option<&Conflict> {
+        self.looks(prefix).last().map(|look| &look.conflict)
+    }
+
+    /// Oldest first.
+    fn looks(&self, prefix: &str) -> &[Look] {
         let digits = prefix.to_ascii_lowercase();
         let mut meant = self.conflicts.keys().filter(|id| id.to_string().starts_with(&digits));
         let id = meant.next().filter(|_| !digits.is_empty() && meant.next().is_none());
@@ -77,11 +96,21 @@ impl Reader {
         state: Option<&str>,
         verdict: Verdict,
     ) -> Result<(Seen, Choice)> {
-        let states = self.shown_conflict(prefix);
-        let Some(conflict) = states.iter().rfind(|it| state.is_none_or(|state| state_of(it) == state)) else {
+        let states = self.looks(prefix);
+        let Some(Look { conflict, unread }) =
+            states.iter().rfind(|it| state.is_none_or(|state| state_of(&it.conflict) == state))
+        else {
             fail!(Invalid, "a decision covers what you have seen"; "look at conflict {prefix:?} first");
         };
-        if state.is_none() && states.len() > 1 && !matches!(verdict, Verdict::All | Verdict::Words) {
+        let may_drop = !matches!(verdict, Verdict::All | Verdict::Words);
+        if unread.is_some() && may_drop {
+            fail!(
+                Invalid,
+                "nothing was decided: you have been shown only a part of the conflict";
+                "call `conflicts` with id={prefix:?}, and read each of its pages"
+            );
+        }
+        if state.is_none() && states.len() > 1 && may_drop {
             fail!(
                 Invalid,
                 "nothing was decided: the conflict changed between two looks, and this could drop what came";
@@ -89,6 +118,8 @@ impl Reader {
             );
         }
         let tree = conflict.text.clone().unwrap_or_default();
+        let deletes = conflict.contenders.iter().filter(|each| each.proposes == Proposes::Delete);
+        let deleted = deletes.flat_map(|each| &each.sides).find_map(|side| side.base.clone());
         let choice = match verdict {
             Verdict::Keep(name) => Choice::Keep(name),
             Verdict::All => Choice::All,
@@ -96,11 +127,15 @@ impl Reader {
             Verdict::Words => Choice::Merge(Grain::Words),
             Verdict::Replace { old, new } => {
                 let [old, new] = replacement(&tree, old, new);
+                keep_encoding(&tree, &[&tree[..], &new].concat().into())?;
                 Choice::Replace { old, new }
             }
             // A deleted file cannot be read, so its whole text is the model's to give.
             Verdict::Content { text, .. } if conflict.kind == ConflictKind::DeletedAndEdited => {
-                Choice::File(text.into())
+                let known = deleted.unwrap_or(tree);
+                let text = rewrite(&known, text);
+                keep_encoding(&known, &text)?;
+                Choice::File(text)
             }
             Verdict::Content { text, version } => {
                 let (base, others) = self.base(&conflict.path, version.as_deref())?;
@@ -109,11 +144,11 @@ impl Reader {
                 let shown = sides
                     .flat_map(|side| &side.rewritten_by)
                     .chain(conflict.contenders.iter().map(|it| &it.credit));
-                let is_known = |by: &Source| {
-                    by.author == client.signer().author || shown.clone().any(|it| it.op == by.edit.op)
-                };
-                base.refuse_undoing(others, &meant, is_known)?;
-                Choice::File(base.onto(&tree, &meant)?)
+                let is_known = |by: &Source| shown.clone().any(|it| it.op == by.edit.op);
+                base.refuse_undoing(others, &meant, client.signer().author, is_known)?;
+                Choice::File(base.onto(&tree, &meant).map_err(|error| {
+                    error.with_hint("look at the conflict again, and read the file again")
+                })?)
             }
         };
         Ok((conflict.seen.clone(), choice))

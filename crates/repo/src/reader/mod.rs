@@ -6,6 +6,7 @@
 //! something that the holder of an older one has not seen.
 
 mod conflicts;
+mod gaps;
 mod plan;
 mod recent;
 mod typed;
@@ -16,12 +17,12 @@ use std::ops::Range;
 
 use ogv_core::{ConflictId, FileId, FileView, RepoPath, Result, fail};
 
+use self::conflicts::Look;
 pub use self::conflicts::{Verdict, state_of};
 pub use self::plan::{Intended, Intent, Remarks, Step};
 use self::recent::Recent;
 pub use self::typed::is_shown_as_text;
 use self::version::Version;
-use crate::report::Conflict;
 
 /// Of one file. Past this, the oldest stays, since it has seen the least, and the next is forgotten.
 const VERSIONS: usize = 32;
@@ -32,7 +33,7 @@ pub struct Reader {
     /// Kept when a file's versions are forgotten.
     paths: BTreeMap<RepoPath, FileId>,
     files: Recent<FileId, Versions>,
-    conflicts: Recent<ConflictId, Vec<Conflict>>,
+    conflicts: Recent<ConflictId, Vec<Look>>,
 }
 
 #[derive(Default)]
@@ -65,11 +66,22 @@ impl Reader {
         name
     }
 
-    /// From now on, a change to this path needs another read, or a version.
+    /// From now on, a change within this path needs another read, or a version.
     pub fn forget(&mut self, path: &RepoPath) {
-        if let Some(versions) = self.paths.get(path).and_then(|file| self.files.get_mut(file)) {
-            versions.has_default = false;
+        let within = self.paths.range(path.clone()..).take_while(|(each, _)| each.0.starts_with(&path.0));
+        for (each, file) in within.filter(|(each, _)| each.is_within(path)) {
+            // A file that has been read at another path since is not forgotten.
+            let is_there =
+                |versions: &&mut Versions| versions.all.last().is_none_or(|last| last.path() == each);
+            if let Some(versions) = self.files.get_mut(file).filter(is_there) {
+                versions.has_default = false;
+            }
         }
+    }
+
+    /// Whether the file at this path has been read or changed since it was last forgotten.
+    pub fn knows(&self, path: &RepoPath) -> bool {
+        self.base(path, None).is_ok()
     }
 
     fn put(&mut self, mut versions: Versions, version: Version) {
@@ -77,8 +89,8 @@ impl Reader {
         self.paths.insert(version.path().clone(), file);
         versions.all.push(version);
         versions.has_default = true;
-        if versions.all.len() > VERSIONS {
-            versions.all.remove(1);
+        while versions.all.len() > VERSIONS {
+            versions.all.remove(versions.all.iter().skip(1).position(Version::is_past).unwrap_or(0) + 1);
         }
         let weight = Version::weight(&versions.all);
         self.files.insert(file, versions, weight);

@@ -7,7 +7,7 @@ use crate::{Change, Client, Landed, Wish};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ogv_core::api::Target;
-use ogv_core::{Entry, Hash, Mode, RepoPath, Result, Source, Wanted, fail};
+use ogv_core::{Entry, Fate, Hash, Mode, OpId, RepoPath, Result, Wanted, fail};
 use ogv_edit::diff_lines;
 
 use super::Reader;
@@ -55,6 +55,8 @@ pub struct Intended {
 /// What is meant to become of one file.
 struct Meant {
     base: Option<Version>,
+    /// Whether the change named that version.
+    is_named: bool,
     /// `None` if it is deleted.
     path: Option<RepoPath>,
     text: Bytes,
@@ -73,18 +75,28 @@ pub struct Remarks {
 
 impl Reader {
     /// Each step is about its file as it was read, and not as earlier steps leave it.
-    pub async fn plan(&self, client: &Client, steps: Vec<Step>) -> Result<Intended> {
+    pub async fn plan(&mut self, client: &Client, steps: Vec<Step>) -> Result<Intended> {
         let mut by_path: BTreeMap<RepoPath, (Option<String>, Vec<Intent>)> = BTreeMap::new();
         for Step { path, version, intent } in steps {
             let (named, intents) = by_path.entry(path.clone()).or_default();
             if version.is_some() && std::mem::replace(named, version).is_some_and(|it| Some(it) != *named) {
                 fail!(Invalid, "the changes to {path:?} name different versions"; "use one for all");
             }
+            if matches!(intent, Intent::Write(_)) && intents.iter().any(|it| matches!(it, Intent::Move(_))) {
+                fail!(
+                    Invalid,
+                    "a write of {path:?} after its move would replace the moved file";
+                    "put the write first if you mean that, or else make the new file in the next call"
+                );
+            }
             intents.push(intent);
         }
         let mut plan = Intended::default();
         for (path, (version, intents)) in by_path {
             plan.paths.insert(path.clone());
+            if version.is_none() && matches!(intents[..], [Intent::Write(_)]) {
+                self.refuse_moved(client, &path).await?;
+            }
             match (self.base(&path, version.as_deref()), &intents[..]) {
                 (Err(_), [Intent::Write(text)]) if version.is_none() => {
                     plan.create(path, text.clone().into())
@@ -101,18 +113,39 @@ impl Reader {
                         view => Change::To(Arc::new(view?), Wish::Move(to.clone())),
                     });
                 }
-                (base, _) => plan.change(base?, intents, |source| source.author == client.signer().author)?,
+                (base, _) => plan.change(base?, version.is_some(), intents, client.signer().author)?,
             }
         }
         Ok(plan)
     }
 
+    /// A whole text for the path that a file has left may be meant for that file, or for a new one.
+    async fn refuse_moved(&mut self, client: &Client, path: &RepoPath) -> Result<()> {
+        let Ok((base, _)) = self.base(path, None) else { return Ok(()) };
+        client.latest().await?;
+        let no_lines = Wanted { lines: Some(0..0), ..Wanted::default() };
+        let now = client.read(Target::File(base.view.file), no_lines).await?;
+        let Some(Entry { path: moved, .. }) = now.entry.filter(|entry| entry.path != *path) else {
+            return Ok(());
+        };
+        self.forget(path);
+        fail!(
+            Invalid,
+            "nothing was saved: the file that you read at {path:?} is at {moved:?} now";
+            "read it there to change it, or repeat this call to make a new file"
+        )
+    }
+
     /// Call this before the changes are sent. Until [`Reader::landed`], their files must be read again.
     pub fn sending(&mut self, plan: &Intended) {
         plan.paths.iter().for_each(|path| self.forget(path));
-        for base in plan.files.iter().flat_map(|file| &file.base) {
+        for (base, is_named) in
+            plan.files.iter().filter_map(|file| Some((file.base.as_ref()?, file.is_named)))
+        {
             if let Some(versions) = self.files.get_mut(&base.view.file) {
                 versions.all.retain(|it| it.name != base.name);
+                versions.all.extend((!is_named).then(|| base.past()));
+                versions.has_default = false;
             }
         }
     }
@@ -140,7 +173,7 @@ impl Reader {
             Some(async move { (client.read(target, Wanted::default()).await, meant) })
         });
         let mut reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(PARALLEL);
-        while let Some((view, Meant { base, text, replaced, .. })) = reads.next().await {
+        while let Some((view, Meant { base, is_named, text, replaced, .. })) = reads.next().await {
             let Ok(view) = view else { continue };
             let path = view.last_entry.path.clone();
             let lines = new_lines_with(&replaced, &text, &view.lines.text);
@@ -153,7 +186,13 @@ impl Reader {
                 None => text,
             };
             let versions = self.files.remove(&view.file).unwrap_or_default();
-            self.put(versions, Version::written(base.as_ref(), view, known));
+            let edits =
+                landed.files.iter().filter(|it| it.view.file == view.file).flat_map(|it| &it.view.fates);
+            // A node may have put an entry of a list in the tree for its author.
+            let own = edits
+                .map(|&(edit, fate)| if let Fate::Settled(by) = fate { by.op } else { edit.op })
+                .collect();
+            self.put(versions, Version::written(base.as_ref(), is_named, view, known, &own));
         }
         remarks
     }
@@ -167,32 +206,52 @@ impl Intended {
 
     fn create(&mut self, path: RepoPath, text: Bytes) {
         self.changes.push(Change::Create(Entry { path: path.clone(), mode: Mode::File }, text.clone()));
-        self.files.push(Meant { base: None, path: Some(path), text, replaced: Vec::new() });
+        self.files.push(Meant { base: None, is_named: false, path: Some(path), text, replaced: Vec::new() });
     }
 
     fn change(
         &mut self,
         (base, others): (&Version, &[Version]),
+        is_named: bool,
         intents: Vec<Intent>,
-        is_own: impl Fn(&Source) -> bool,
+        agent: OpId,
     ) -> Result<()> {
         let wishes = Vec::from_iter(intents.into_iter().map(|intent| match intent {
             Intent::Replace { old, new, every } => {
                 let [old, new] = replacement(&base.known, old, new);
                 Wish::Replace { old, new, every }
             }
-            Intent::Rename { old, new } => Wish::Rename { old: old.into(), new: new.into() },
+            Intent::Rename { old, new } => {
+                let [old, new] = replacement(&base.known, old, new);
+                Wish::Rename { old, new }
+            }
             Intent::Write(content) => Wish::Write(rewrite(&base.known, content)),
             Intent::Move(to) => Wish::Move(to),
             Intent::Delete => Wish::Delete,
         }));
         let (meant, now) = (base.meant(&wishes)?, &base.view.lines.text);
         if let Some(meant) = &meant {
-            self.changes.push(Change::To(base.view.clone(), Wish::Write(base.onto(now, meant)?)));
+            let (text, is_whole) =
+                (base.onto(now, meant)?, wishes.iter().any(|it| matches!(it, Wish::Write(_))));
+            base.refuse_blind(&text, !is_whole)?;
+            if is_whole
+                && !is_named
+                && base.is_unread()
+                && diff_lines(now, &text).iter().any(|it| !it.before.is_empty())
+            {
+                let path = base.path();
+                fail!(Invalid, "nothing was saved: an earlier call has made {path:?}, and this would replace its lines"; "read it first");
+            }
+            self.changes.push(Change::To(base.view.clone(), Wish::Write(text)));
         }
         let text = meant.unwrap_or(base.known.clone());
-        let mut file =
-            Meant { base: Some(base.clone()), path: Some(base.path().clone()), text, replaced: Vec::new() };
+        let mut file = Meant {
+            base: Some(base.clone()),
+            is_named,
+            path: Some(base.path().clone()),
+            text,
+            replaced: Vec::new(),
+        };
         for wish in wishes {
             match &wish {
                 // A replacement quotes all that it removes.
@@ -200,8 +259,8 @@ impl Intended {
                 Wish::Rename { old, .. } => file.replaced.push(old.clone()),
                 Wish::Move(to) => file.path = Some(to.clone()),
                 Wish::Delete if base.known != now => return base.refuse_unseen(now),
-                Wish::Delete => (file.path, ()) = (None, base.refuse_undoing(others, b"", &is_own)?),
-                _ => base.refuse_undoing(others, &file.text, &is_own)?,
+                Wish::Delete => (file.path, ()) = (None, base.refuse_undoing(others, b"", agent, |_| false)?),
+                _ => base.refuse_undoing(others, &file.text, agent, |_| false)?,
             }
             if matches!(wish, Wish::Move(_) | Wish::Delete) {
                 self.changes.push(Change::To(base.view.clone(), wish));

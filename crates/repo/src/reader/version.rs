@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use crate::{Wish, rewritten};
 use bytes::Bytes;
-use ogv_core::{FileView, RepoPath, Result, Source, fail, split_lines};
+use ogv_core::{EditId, FileView, OpId, RepoPath, Result, Source, fail, split_lines};
 use ogv_edit::{Change, Grain, diff_lines, merge};
 
+use super::gaps::Unseen;
 use super::typed::{keep_encoding, require_text};
 
 #[derive(Clone)]
@@ -22,6 +23,18 @@ pub struct Version {
     unread: Option<usize>,
     /// The same, counting only what was shown under this name. The rest may have gone to someone else.
     unsure: Option<usize>,
+    unseen: Unseen,
+    holder: Holder,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Holder {
+    /// A conversation that has read the file.
+    Reader,
+    /// One that has made the file. Nobody has read it, so any other takes its path for free.
+    Creator,
+    /// A change that named no version has been made against this. It has a holder only if that was another's.
+    Past,
 }
 
 fn new_name() -> String {
@@ -32,7 +45,22 @@ impl Version {
     /// Stands for versions that were forgotten, whose holders may know none of the file's lines.
     pub fn unknown(view: &FileView) -> Self {
         let view = Arc::new(view.clone());
-        Self { name: new_name(), view, known: Bytes::new(), unread: Some(0), unsure: Some(0) }
+        let (unseen, holder) = (Unseen::default(), Holder::Reader);
+        Self { name: new_name(), view, known: Bytes::new(), unread: Some(0), unsure: Some(0), unseen, holder }
+    }
+
+    /// What its holder still knows, if a change that names no version is not the holder's.
+    pub fn past(&self) -> Self {
+        Self { name: new_name(), holder: Holder::Past, ..self.clone() }
+    }
+
+    pub fn is_past(&self) -> bool {
+        self.holder == Holder::Past
+    }
+
+    /// Whether a whole new text that names no version may come from one who takes the path for free.
+    pub fn is_unread(&self) -> bool {
+        self.holder == Holder::Creator
     }
 
     /// For a reader who is probably this one's holder, but did not say so.
@@ -51,17 +79,36 @@ impl Version {
                 .filter(|&it| it < view.total_lines as usize)
         };
         let (unread, unsure) = (read_on(before.unread), read_on(before.unsure));
+        let mut unseen = match *before.view == view {
+            true => before.unseen,
+            false => before.unseen.carried(&before.view, &view, |_| false),
+        };
+        unseen.show(&lines, view.total_lines as usize);
         let known = learn(&before.known, &view.lines.text, lines);
         let view = if *before.view == view { before.view } else { Arc::new(view) };
-        Self { name: before.name, view, known, unread, unsure }
+        Self { name: before.name, view, known, unread, unsure, unseen, holder: Holder::Reader }
     }
 
-    /// What the holder of `before`, or a file's creator, knows once its change has made the text `meant`.
-    pub fn written(before: Option<&Self>, view: FileView, meant: Bytes) -> Self {
+    /// What the holder of `before`, or a file's creator, knows once its change has made the text `meant`,
+    /// by the operations `own`. Unless the change `is_named`, it may have been someone else's.
+    pub fn written(
+        before: Option<&Self>,
+        is_named: bool,
+        view: FileView,
+        meant: Bytes,
+        own: &BTreeSet<OpId>,
+    ) -> Self {
         let name = before.map_or_else(new_name, |it| it.name.clone());
         let [unread, unsure] =
             before.map_or([None; 2], |it| [it.unread, it.unsure].map(|line| line.and(Some(0))));
-        Self { name, view: Arc::new(view), known: meant, unread, unsure }
+        let is_own = |edit: EditId| own.contains(&edit.op);
+        let unseen = match before {
+            Some(before) => before.unseen.carried(&before.view, &view, is_own),
+            None => Unseen::default().carried(&FileView { gaps: Vec::new(), ..view.clone() }, &view, is_own),
+        };
+        let holder = before.map_or(Holder::Creator, |it| it.holder);
+        let unsure = if is_named { unsure } else { Some(0) };
+        Self { name, view: Arc::new(view), known: meant, unread, unsure, unseen, holder }
     }
 
     pub fn path(&self) -> &RepoPath {
@@ -98,13 +145,29 @@ impl Version {
         Ok(meant)
     }
 
-    /// `meant`, with the changes that the holder has not been shown, which it must not undo.
+    /// `meant`, with the changes that the holder has not been shown, which it must neither undo nor repeat.
     pub fn onto(&self, now: &Bytes, meant: &Bytes) -> Result<Bytes> {
         if self.known == now {
             return Ok(meant.clone());
         }
-        merge(&self.known, meant, now, Grain::Apart)
-            .map_or_else(|| self.refuse_unseen(now), |it| Ok(it.into()))
+        let unseen = diff_lines(&self.known, now);
+        let is_apart = diff_lines(&self.known, meant).iter().all(|made| !touches(&unseen, &made.before));
+        let merged = merge(&self.known, meant, now, Grain::Apart).filter(|_| is_apart);
+        merged.map_or_else(|| self.refuse_unseen(now), |it| Ok(it.into()))
+    }
+
+    /// Refuses to give the file this `text`, if that would spend a gap that the holder has not seen.
+    pub fn refuse_blind(&self, text: &[u8], is_quoted: bool) -> Result<()> {
+        let changes = differences(&self.view.lines.text, text);
+        let gaps = changes
+            .iter()
+            .filter_map(|it| self.unseen.first_among(it.before.start..=it.before.end, is_quoted));
+        let lines = numbers(gaps.map(|gap| gap.saturating_sub(1)));
+        if lines.is_empty() {
+            return Ok(());
+        }
+        let path = self.path();
+        fail!(Invalid, "nothing was saved: {path:?} has changes that you have not seen, from line {lines}"; "read it again")
     }
 
     pub fn refuse_unseen<T>(&self, now: &[u8]) -> Result<T> {
@@ -114,26 +177,38 @@ impl Version {
     }
 
     /// Refuses a whole new text that, if its author really holds one of `others`, undoes what they never saw.
-    /// Changing lines that pass `is_own` is ordinary, so those count only if they go back to what they were.
+    /// Lines that pass `is_known` count only if they go back to what they were. So do those of the `agent`, unless
+    /// another conversation may have read the whole file before they were written.
     pub fn refuse_undoing(
         &self,
         others: &[Self],
         meant: &[u8],
-        is_own: impl Fn(&Source) -> bool,
+        agent: OpId,
+        is_known: impl Fn(&Source) -> bool,
     ) -> Result<()> {
-        let older = BTreeSet::from_iter(others.iter().map(|it| &it.known).filter(|it| **it != self.known));
+        let may_write = |it: &Self| !it.is_past() && it.unread.is_none();
+        let older = others.iter().filter(|it| it.known != self.known).map(|it| (&it.known, may_write(it)));
+        let older = BTreeSet::from_iter(older);
         let blob = |version: &Self| version.view.lines.blob.as_ref().map(|blob| blob.hash);
-        let mut undone = BTreeSet::from_iter(others.iter().any(|it| blob(it) != blob(self)).then_some(0));
+        let mut undone =
+            BTreeSet::from_iter(others.iter().any(|it| !it.is_past() && blob(it) != blob(self)).then_some(0));
         if !older.is_empty() {
             let written = self.view.authors(&self.view.lines).zip(split_lines(&self.view.lines.text));
-            let foreign = BTreeSet::from_iter(written.filter(|(by, _)| !is_own(by)).map(|(_, line)| line));
+            let (mut own, mut foreign) = (BTreeSet::new(), BTreeSet::new());
+            for (by, line) in written.filter(|(by, _)| !is_known(by)) {
+                if by.author == agent { &mut own } else { &mut foreign }.insert(line);
+            }
             let (lines, made) = (Vec::from_iter(split_lines(&self.known)), diff_lines(&self.known, meant));
             let removed = BTreeSet::from_iter(made.iter().flat_map(|it| it.before.clone()));
-            for old in older {
-                let from_old = diff_lines(old, meant);
+            for (old, may_write) in older {
+                let (from_old, had) = (diff_lines(old, meant), BTreeSet::from_iter(split_lines(old)));
+                // Whoever has written someone else's later line has read more than that.
+                let may_write =
+                    may_write && split_lines(meant).all(|line| had.contains(line) || !foreign.contains(line));
                 for unseen in diff_lines(old, &self.known) {
-                    let loses =
-                        removed.range(unseen.after.clone()).any(|&line| foreign.contains(lines[line]));
+                    let loses = removed
+                        .range(unseen.after.clone())
+                        .any(|&line| foreign.contains(lines[line]) || may_write && own.contains(lines[line]));
                     let reverts = touches(&made, &unseen.after) && !touches(&from_old, &unseen.before);
                     undone.extend((loses || reverts).then_some(unseen.after.start));
                 }

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::api::Notice;
+use ogv_core::api::{Notice, Subject};
 use ogv_core::{ConflictId, EditId, Fate, FileId, OpId, Result, Role, Step, TrackKind, Wanted};
 use ogv_reduce::Settlement;
 
@@ -66,12 +66,22 @@ fn parties(seen: &Seen) -> Result<BTreeMap<Seat, Party>> {
 }
 
 impl Conflicts {
-    /// The author's files whose conflicts may have changed between two cuts, with repeats.
-    pub fn files_with_news(&self, author: OpId, [since, now]: [&Snapshot; 2]) -> Result<Vec<FileIx>> {
+    /// The subject's files whose conflicts may have changed between two cuts, with repeats.
+    pub fn files_with_news(&self, subject: &Subject, [since, now]: [&Snapshot; 2]) -> Result<Vec<FileIx>> {
         let both =
             Snapshot { lower: since.lower.min(now.lower), upper: since.upper.max(now.upper), ..now.clone() };
         let unsure = self.index.lock().unsure_at(&both);
-        self.concerning(author, &BTreeSet::from_iter(unsure))
+        let scope = match subject {
+            Subject::Author(author) => return self.concerning(*author, &BTreeSet::from_iter(unsure)),
+            Subject::Scope(scope) => scope,
+        };
+        let mut within = Vec::new();
+        for ix in unsure {
+            let [then, now] = [since, now].map(|cut| self.namespace.named(ix, cut));
+            within
+                .extend((then?.last_path.is_within(scope) || now?.last_path.is_within(scope)).then_some(ix));
+        }
+        Ok(within)
     }
 
     /// Those of `files` whose conflicts may name the author, with repeats. The winner of a path is named in another's.
@@ -82,8 +92,17 @@ impl Conflicts {
         Ok([created?, edited?, clashing.collect()].concat())
     }
 
-    /// The notices that name the author, of what has happened in a file from one cut to another.
-    pub fn happened(&self, author: OpId, ix: FileIx, [since, now]: [&Snapshot; 2]) -> Result<Vec<Notice>> {
+    /// The notices for the subject, of what has happened in a file from one cut to another.
+    pub fn happened(
+        &self,
+        subject: &Subject,
+        ix: FileIx,
+        [since, now]: [&Snapshot; 2],
+    ) -> Result<Vec<Notice>> {
+        if self.has_only_moved(ix, [since, now])? {
+            return Ok(Vec::new());
+        }
+        let is_meant = |author| !matches!(subject, Subject::Author(meant) if *meant != author);
         let (seen, then) = (self.contents.visit(ix, now)?, self.contents.visit_conflicted(ix, since, false)?);
         let (mut before, after) =
             (then.as_ref().map(parties).transpose()?.unwrap_or_default(), parties(&seen)?);
@@ -93,7 +112,7 @@ impl Conflicts {
         // A decision that was held may have been applied since.
         operations.extend(before.keys().map(|(_, edit)| edit.op));
         let mut settlements = seen.state().settlements(operations)?;
-        settlements.retain(|it| it.settled.iter().chain(&it.removed).any(|edit| edit.author == author));
+        settlements.retain(|it| it.settled.iter().chain(&it.removed).any(|edit| is_meant(edit.author)));
         if !settlements.is_empty() {
             // A retry stores a decision again.
             let then = then.map_or_else(|| self.contents.visit(ix, since), Ok)?;
@@ -104,12 +123,21 @@ impl Conflicts {
         let mut moves = Vec::from_iter(
             after.into_iter().filter_map(|(seat, party)| moved(seat, before.remove(&seat), Some(party))),
         );
-        let own = before.into_iter().filter(|(_, party)| party.edit.author == author);
+        let own = before.into_iter().filter(|(_, party)| is_meant(party.edit.author));
         moves.extend(own.filter_map(|(seat, party)| moved(seat, Some(party), None)));
         let mut notices = notices(self.files.get(ix).id, &seen, moves, settlements, &BTreeMap::new())?;
         notices
-            .retain(|it| it.edit.author == author || it.holder.is_some_and(|(_, holder)| holder == author));
+            .retain(|it| is_meant(it.edit.author) || it.holder.is_some_and(|(_, holder)| is_meant(holder)));
         Ok(notices)
+    }
+
+    /// Whether a file is known to have no news, without loading its content. A large move has a great many such.
+    fn has_only_moved(&self, ix: FileIx, cuts: [&Snapshot; 2]) -> Result<bool> {
+        let since = cuts[0].lower.min(cuts[1].lower);
+        Ok(self.files.get(ix).content.tick <= since
+            && self.has_its_path(ix, cuts[0])?
+            && self.has_its_path(ix, cuts[1])?
+            && !self.has_name_decision(ix, since)?)
     }
 
     /// The operations whose edits the wanted links after `tick` add to a file or publish in it.

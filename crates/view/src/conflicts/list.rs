@@ -64,7 +64,9 @@ fn passes(seen: &Seen, id: ConflictId, filter: &ConflictFilter) -> Result<bool> 
         is_theirs = is_theirs || outline.holder.as_ref().is_some_and(is_by);
         let mut waiting = track.waiting_in(id, archive);
         while !is_theirs && let Some(edit) = waiting.next().transpose()? {
-            is_theirs = is_by(&edit) || track.rivals_of(edit.edit, archive)?.iter().any(is_by);
+            is_theirs = is_by(&edit)
+                || outline.kind != ConflictKind::PendingChange
+                    && track.rivals_of(edit.edit, archive)?.iter().any(is_by);
         }
     }
     Ok(is_theirs)

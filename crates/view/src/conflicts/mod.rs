@@ -24,7 +24,7 @@ use crate::files::Files;
 use crate::history::History;
 use crate::namespace::Namespace;
 use crate::storage::FileIx;
-use crate::timeline::{Tick, Timeline};
+use crate::timeline::{Snapshot, Tick, Timeline};
 
 pub struct Conflicts {
     pub timeline: Arc<Timeline>,
@@ -161,11 +161,15 @@ impl Conflicts {
             return Ok(None);
         }
         let now = self.timeline.now();
-        let named = self.namespace.named(ix, &now)?;
-        // A file that has a path and no rival has no conflict between its tracks.
-        let is_calm =
-            named.claim.is_some() && !named.has_open_conflicts && self.namespace.rival(ix, &now)?.is_none();
-        Ok(is_calm.then_some(now.lower))
+        Ok(self.has_its_path(ix, &now)?.then_some(now.lower))
+    }
+
+    /// A file that has a path and no rival has no conflict over its name, or between its tracks.
+    fn has_its_path(&self, ix: FileIx, snapshot: &Snapshot) -> Result<bool> {
+        let named = self.namespace.named(ix, snapshot)?;
+        Ok(named.claim.is_some()
+            && !named.has_open_conflicts
+            && self.namespace.rival(ix, snapshot)?.is_none())
     }
 
     /// Brings the index up to date with a file, and makes the notices of what has happened after `since`. Says whether

@@ -218,13 +218,13 @@ impl Namespace {
         Ok(String::new())
     }
 
-    /// Whether the file has ever claimed a path within `scope`.
-    pub fn was_within(&self, ix: FileIx, scope: &RepoPath) -> Result<bool> {
+    /// Whether the file has claimed a path within `scope` by `snapshot`.
+    pub fn was_within(&self, ix: FileIx, scope: &RepoPath, snapshot: &Snapshot) -> Result<bool> {
         let file = self.files.get(ix);
         let id = file.track(ix, TrackKind::Name);
         let mut decoder = self.chains.decoder(id);
-        for link in self.chains.links(id, file.names.tail, 0) {
-            let edits = decoder.patch(&link?)?.edits;
+        for link in self.chains.links_between(id, 0, file.names.tail, Some(snapshot))? {
+            let edits = decoder.patch(&link)?.edits;
             if edits.iter().filter_map(|(_, edit)| edit.entry()).any(|entry| entry.path.is_within(scope)) {
                 return Ok(true);
             }

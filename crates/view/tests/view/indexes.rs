@@ -118,7 +118,8 @@ async fn a_list_of_conflicts_is_the_models_by_any_filter_at_any_cut() {
             BTreeSet::from_iter(views.iter().flat_map(|view| listed(view, &filter, token, limit, is_exact)))
         };
         let (now, found, still) = (views[0].now().unwrap().token, list(token, true), list(token, false));
-        assert!(still.is_subset(&found) && (&found & &list(&now, true)).is_subset(&still), "{filter:?}");
+        let (extra, missing) = (&still - &found, &(&found & &list(&now, true)) - &still);
+        assert!(extra.is_empty() && missing.is_empty(), "{filter:?}: {extra:?}, {missing:?}");
         assert!(
             passing(false).is_subset(&found) && found.is_subset(&passing(true)),
             "{filter:?}: {found:?} against {:?}",
@@ -296,8 +297,10 @@ async fn what_has_happened_since_a_cut_leads_from_the_models_conflicts_then_to_t
         let (author, mut notices) = (*AUTHORS.choose(random).unwrap(), Vec::new());
         for view in views {
             let cuts = [view.at(token).unwrap(), view.now().unwrap()];
-            for file in view.files_with_news(author, view.shards(), None, cuts.each_ref()).unwrap() {
-                notices.extend(view.happened(author, file, cuts.each_ref()).unwrap());
+            for file in
+                view.files_with_news(&Subject::Author(author), view.shards(), None, cuts.each_ref()).unwrap()
+            {
+                notices.extend(view.happened(&Subject::Author(author), file, cuts.each_ref()).unwrap());
             }
         }
         let [then, now] = [cut, &views[0].cut()].map(|cut| waiting(&world.repository(cut), author));
@@ -306,7 +309,10 @@ async fn what_has_happened_since_a_cut_leads_from_the_models_conflicts_then_to_t
             own().filter_map(|it| if let Fate::Open(id) = it.fate { Some((it.edit.edit, id)) } else { None });
         let closed = own().filter_map(|it| Some((it.edit.edit, it.before?)));
         let (opened, closed) = (BTreeSet::from_iter(opened), BTreeSet::from_iter(closed));
-        assert!((&now - &then).is_subset(&opened) && (&then - &now).is_subset(&closed), "{notices:?}");
+        assert_eq!(
+            [&(&now - &then) - &opened, &(&then - &now) - &closed],
+            [BTreeSet::new(), BTreeSet::new()]
+        );
         assert!(opened.iter().all(|(edit, _)| now.iter().any(|it| it.0 == *edit)), "{notices:?}");
     })
     .await;

@@ -128,7 +128,7 @@ pub enum OpKind {
     Decision,
     /// Some of the edits of a large change, or a later attempt at a change.
     Staged,
-    /// Stands for a change whose edits are all in other operations.
+    /// Stands for a change that has edits in other operations.
     Publish,
     /// Publishes, renews or withdraws a claim, or holds a stale operation.
     Step,

@@ -42,9 +42,11 @@ pub enum Query {
     Search { searching: Searching, from: SearchCursor, limit: u32 },
     /// Grants as they stand now, by ascending id.
     Keys { whose: Whose, after: Option<OpId> },
-    /// What has happened to an author's edits in some shards, between `since` and this cut, by ascending file. Unlike
+    /// What has happened to the subject's edits in some shards, between `since` and this cut, by ascending file. Unlike
     /// [`Query::Notices`], it does not wait, leaves nothing out and repeats nothing.
-    Happened { author: OpId, since: Token, shards: ShardSet, after: Option<FileId> },
+    Happened { subject: Subject, since: Token, shards: ShardSet, after: Option<FileId> },
+    /// For each of these operations, whether it counts at this cut. It answers for at most [`FILES_PER_READ`].
+    Counts(#[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")] Vec<OpId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,6 +63,7 @@ pub enum Answer {
     Search(SearchPage),
     Keys(Page<KeyFacts>),
     Happened(Page<FileNotices>),
+    Counts(Vec<bool>),
 }
 
 impl Query {
@@ -79,7 +82,7 @@ impl Query {
             Query::FileLog { target, .. } => (target.aim(), Pace::Sweep),
             Query::Conflicts { .. } | Query::Log { .. } | Query::Changes { .. } => (Aim::Any, Pace::Sweep),
             Query::Search { .. } | Query::Keys { .. } | Query::Happened { .. } => (Aim::Any, Pace::Sweep),
-            Query::Moved { .. } => (Aim::Any, Pace::Quick),
+            Query::Moved { .. } | Query::Counts(_) => (Aim::Any, Pace::Quick),
         }
     }
 

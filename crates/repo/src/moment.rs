@@ -1,0 +1,101 @@
+//! The cut that a time names. Stamps are by the authors' clocks, and a pack rests on all that was saved before it, so
+//! an operation that was saved late would bring later work with it.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, future, stream};
+use ogv_core::api::{Filter, LogFilter, OpKind, Summary};
+use ogv_core::{Position, Result, Token};
+
+use crate::Client;
+
+/// The operations whose packs make up a cut at a time. Each pack rests on all that is a second older.
+const JUST_BEFORE: usize = 256;
+/// An operation that is saved at once may rest on others that were signed so many milliseconds after it.
+const IN_FLIGHT: u64 = 1000;
+
+fn is_work(op: &Summary) -> bool {
+    matches!(op.kind, OpKind::Edits | OpKind::Decision | OpKind::Publish)
+}
+
+impl Client {
+    /// The last packs of the cut at `time`. This client reads at one cut.
+    pub(crate) async fn packs_by(&self, time: u64) -> Result<Vec<Position>> {
+        // With the steps that end claims.
+        let pages = self
+            .log_pages(LogFilter { stamps: Some(0..time.saturating_add(1)), ..LogFilter::default() }, None);
+        let log = pages.map_ok(|page| stream::iter(page.items).map(Result::<_>::Ok)).try_flatten();
+        let mut batches =
+            log.try_filter(|op| future::ready(op.kind != OpKind::Genesis)).try_chunks(JUST_BEFORE);
+        let later = self.first_after(time.saturating_add(IN_FLIGHT), |op| op.vouched.is_none()).await?;
+        let (mut packs, mut has_imports) = (Vec::new(), false);
+        while packs.is_empty()
+            && let Some(newest) = batches.try_next().await.map_err(|failed| failed.1)?
+        {
+            has_imports |= newest.iter().any(|op| op.vouched.is_some());
+            let first = newest.iter().find(|op| !op.kind.is_step()).unwrap_or(&newest[0]);
+            let last = self.counts_from(first.id).await?;
+            // An import's stamps are old, though it rests on all that was there when it was made.
+            packs = match first.vouched {
+                Some(_) => vec![last],
+                None => {
+                    let native = newest.iter().filter(|op| op.vouched.is_none()).map(|op| op.position);
+                    self.without(&later, &Vec::from_iter(BTreeSet::from_iter(native.chain([last])))).await?
+                }
+            };
+        }
+        if has_imports {
+            packs.extend(self.before_later_work(time).await?);
+        }
+        Ok(packs)
+    }
+
+    /// The packs of some of the earliest work after `time` that passes `is_wanted`, newest first.
+    async fn first_after(&self, time: u64, is_wanted: fn(&Summary) -> bool) -> Result<Vec<Position>> {
+        let (mut start, mut width) = (time.saturating_add(1), IN_FLIGHT);
+        while start < u64::MAX {
+            // Only a wrong clock gives stamps beyond the present.
+            let end = if start > self.cluster().now() { u64::MAX } else { start.saturating_add(width) };
+            let log =
+                self.log(Filter { stamps: Some(start..end), ..Filter::default() }).take(16 * JUST_BEFORE);
+            let found =
+                log.try_filter(|op| future::ready(is_work(op) && is_wanted(op))).map_ok(|op| op.position);
+            if let found @ [_, ..] = &found.try_collect::<Vec<_>>().await?[..] {
+                return Ok(found.to_vec());
+            }
+            (start, width) = (end, 4 * width);
+        }
+        Ok(Vec::new())
+    }
+
+    fn at_packs(&self, packs: &[Position]) -> Client {
+        self.at(Token { cluster: self.token().cluster, packs: packs.iter().copied().collect() })
+    }
+
+    /// Those of `packs` that rest on none of `later`.
+    async fn without(&self, later: &[Position], packs: &[Position]) -> Result<Vec<Position>> {
+        let cut = self.at_packs(packs).cut().await?.0;
+        match packs.split_at(packs.len() / 2) {
+            _ if !later.iter().any(|&pack| cut.contains(pack)) => Ok(packs.to_vec()),
+            ([], _) => Ok(Vec::new()),
+            (one, other) => {
+                let [one, other] = [one, other].map(|half| Box::pin(self.without(later, half)));
+                futures::try_join!(one, other).map(|(one, other)| [one, other].concat())
+            }
+        }
+    }
+
+    /// All that was saved before the first work after `time`, if none of that is later still. A rebased commit is older
+    /// than those that it rests on, so the newest stamp need not be the last.
+    async fn before_later_work(&self, time: u64) -> Result<Vec<Position>> {
+        let Some(&first) = self.first_after(time, |_| true).await?.last() else {
+            return Ok(self.token().packs.iter().collect());
+        };
+        let (mut packs, after) =
+            (self.at_packs(&[first]).cut().await?.0.iter().collect::<Vec<_>>(), time + 1..u64::MAX);
+        packs.iter_mut().filter(|pack| **pack == first).for_each(|pack| pack.number -= 1);
+        let log = self.at_packs(&packs).log(Filter { stamps: Some(after), ..Filter::default() });
+        let has_later = log.try_any(|op| future::ready(is_work(&op))).await?;
+        Ok(if has_later { Vec::new() } else { packs })
+    }
+}

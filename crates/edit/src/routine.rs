@@ -1,6 +1,6 @@
 //! What a bot may decide, with nobody looking.
 
-use ogv_core::{Cause, Conflict, Contender, FileView, Proposal, Result, TrackKind};
+use ogv_core::{Cause, Conflict, ConflictKind, Contender, FileView, Proposal, Result, TrackKind};
 
 use crate::contest::{Contest, in_tree, is_written_merge, only_adds, with_sides};
 use crate::decide::Treatment;
@@ -23,11 +23,18 @@ pub fn is_routine_attempt(view: &FileView, contender: &Contender) -> bool {
     !contender.settles.is_empty() && only_adds(view, contender) && !is_written_merge(view, contender)
 }
 
+/// An edit that is built on a stale attempt at a change waits under that change, even once a later attempt has landed.
+fn is_over_lines(conflict: &Conflict) -> bool {
+    let is_built_on_it = |each: &Contender| each.in_tree || !each.claimed && !each.builds_on.is_empty();
+    conflict.kind.track() == Some(TrackKind::Content)
+        || conflict.kind == ConflictKind::HeldChange && conflict.contenders.iter().all(is_built_on_it)
+}
+
 impl Draft {
     /// Settles what it safely can of one conflict, and leaves the rest open. Fails with `Code::Ambiguous` where
     /// edits cannot be merged, and then adds nothing.
     pub fn resolve(&mut self, view: &FileView, conflict: &Conflict, routine: Routine) -> Result<()> {
-        if conflict.kind.track() != Some(TrackKind::Content) || view.entry.is_none() {
+        if !is_over_lines(conflict) || view.entry.is_none() {
             return Ok(());
         }
         let contest = Contest::new(view, self.file(view));

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use ogv_core::api::{Notice, NoticeCursor, Subject, Subscription};
-use ogv_core::{Fate, FileId, Level, OpId, Placement, RepoPath, Result, Shard};
-use ogv_repo::Rules;
+use futures::TryStreamExt;
+use ogv_core::api::{ConflictFilter, Notice, NoticeCursor, Subject, Subscription};
+use ogv_core::{Fate, FileId, Level, OpId, Placement, RepoPath, Result, Shard, ShardSet};
+use ogv_repo::{Client, RULES_PATH, Rules};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -82,9 +83,30 @@ impl Duties {
                     passed_over.files.insert(file, path);
                 }
             }
+            if !heard.is_complete {
+                self.sweep_lists(&reader, shards).await?;
+            }
             *cursor = heard.cursor;
             if heard.shards != shards {
                 sleep(ROUND).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes up for notices that the view has forgotten.
+    async fn sweep_lists(self: &Arc<Self>, reader: &Client, shards: ShardSet) -> Result<()> {
+        if !reader.has(&RULES_PATH.into()).await? {
+            return Ok(());
+        }
+        let rules = reader.rules().await?;
+        let mut conflicts =
+            reader.open_conflicts(ConflictFilter { skips_closed: true, ..ConflictFilter::default() });
+        while let Some(conflict) = conflicts.try_next().await? {
+            for view in conflict.files.into_iter().filter(|view| shards.contains(Shard::of_file(view.file))) {
+                if rules.keeps_all(&view.last_entry.path) {
+                    self.note_conflict(view.file, view.last_entry.path);
+                }
             }
         }
         Ok(())

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use ogv_core::{ConflictId, FileView, Result};
 
-use crate::contest::{Contest, find_conflict, in_tree, sides};
+use crate::contest::{Contest, find_conflict, sides};
 use crate::diff_lines;
 use crate::draft::has_lines;
 use crate::hunks::{FileDraft, require_whole};
 use crate::predict::items;
 
-/// The gaps of the tree's file that `merged` would spend, outside all that was shown of the conflict.
+/// The gaps of the tree's file that `merged` would spend, outside the held contenders' stretches.
 pub fn changes_beside(view: &FileView, conflict: ConflictId, merged: &[u8]) -> Result<Vec<usize>> {
     require_whole(view)?;
     let (conflict, contest) = (find_conflict(view, conflict)?, Contest::new(view, &FileDraft::default()));
@@ -18,13 +18,12 @@ pub fn changes_beside(view: &FileView, conflict: ConflictId, merged: &[u8]) -> R
     if view.gaps.is_empty() || !has_lines(view, merged) || carried.iter().all(|each| sides(each).is_empty()) {
         return Ok(Vec::new());
     }
-    let rivals = BTreeSet::from_iter(in_tree(conflict).map(|each| each.source));
-    let mut is_shown = Vec::from_iter(items(&view.gaps).map(|(maker, _)| rivals.contains(&maker)));
+    let mut is_contested = vec![false; view.total_lines as usize + 1];
     for side in carried.into_iter().filter(|each| !each.in_tree).flat_map(sides) {
-        is_shown[side.at.start as usize..=side.at.end as usize].fill(true);
+        is_contested[side.at.start as usize..=side.at.end as usize].fill(true);
     }
     let changes = diff_lines(&view.lines.text, merged).into_iter();
-    Ok(changes.flat_map(|it| it.before.start..=it.before.end).filter(|&gap| !is_shown[gap]).collect())
+    Ok(changes.flat_map(|it| it.before.start..=it.before.end).filter(|&gap| !is_contested[gap]).collect())
 }
 
 /// The first of some `gaps` of `view` that is where the file has changed since it was as in `then`.

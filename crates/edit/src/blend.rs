@@ -139,6 +139,23 @@ impl<'a> Blend<'a> {
         };
         contested.retain(|line| !line.id().is_some_and(comes_back));
         let mut merged = overlay(&contested, now, lines);
+        // A later diff may have taken a line that all sides have for a new one, among the rival's, which go.
+        let [left, shared] = [&merged, &contested].map(|lines| FxHashSet::from_iter(ids(lines)));
+        let goes = |line: &&Line| line.id().is_some_and(|id| !left.contains(&id) && !shared.contains(&id));
+        let mut retyped = FxHashMap::<&[u8], usize>::default();
+        now.iter().filter(goes).for_each(|line| *retyped.entry(&line.text).or_default() += 1);
+        let count = contested.len();
+        contested.retain(|line| {
+            let is_lost = line.id().is_some_and(|id| own.contains(&id) && !left.contains(&id));
+            retyped
+                .get_mut(&line.text[..])
+                .filter(|count| is_lost && **count > 0)
+                .map(|count| *count -= 1)
+                .is_none()
+        });
+        if contested.len() < count {
+            merged = overlay(&contested, now, lines);
+        }
         merged.retain(|line| line.id().is_none_or(|id| !going.contains(&id)));
         Ok(merged)
     }

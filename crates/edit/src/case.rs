@@ -8,7 +8,7 @@ use ogv_core::{
 };
 
 use crate::Decision;
-use crate::contest::{Contest, has_rivals, is_change};
+use crate::contest::{Contest, ends, has_rivals, is_change};
 use crate::decide::Treatment;
 
 /// All the views are of whole files, at one cut.
@@ -21,6 +21,8 @@ pub struct Case<'a> {
     pub others: &'a [FileView],
     /// The operations of the held contenders. Only a held delete needs its own.
     pub operations: &'a BTreeMap<OpId, Signed>,
+    /// For a new file that an earlier decision has made anew, the file that it has become, which is among `others`.
+    pub heirs: &'a BTreeMap<FileId, FileId>,
     /// If given, any other held contender stays open.
     pub covered: Option<&'a BTreeSet<EditId>>,
 }
@@ -56,7 +58,10 @@ pub fn held_name(view: &FileView, id: ConflictId) -> Option<(&Contender, &Option
     let held = || view.conflict(id).into_iter().filter(|it| is_change(it)).flat_map(|it| &it.contenders);
     let is_remade =
         |edit: &Contender| held().any(|each| each.settles.iter().any(|(it, _)| *it == edit.source));
-    held().filter(|each| !each.in_tree && !is_remade(each)).find_map(|each| match &each.proposal {
+    let names = held().filter(|each| !each.in_tree && matches!(each.proposal, Proposal::Name(_)));
+    let names = Vec::from_iter(names.filter(|each| !is_remade(each)));
+    // Others may have moved or deleted the file since, by edits that wait with the change.
+    ends(&names).into_iter().find_map(|each| match &each.proposal {
         Proposal::Name(entry) => Some((each, entry)),
         _ => None,
     })
@@ -89,6 +94,10 @@ impl<'a> Case<'a> {
         }
     }
 
+    pub(crate) fn heir(&self, view: &FileView) -> Option<&'a FileView> {
+        self.heirs.get(&view.file).and_then(|heir| self.others.iter().find(|other| other.file == *heir))
+    }
+
     /// Whether anything stands in the way of the held edits of one of its files.
     pub fn is_contested(&self, view: &'a FileView) -> bool {
         view.conflict(self.id).is_some_and(|it| has_rivals(view, it)) || !self.implied(view).is_empty()
@@ -96,11 +105,14 @@ impl<'a> Case<'a> {
 
     /// The files in the tree whose paths clash with `entry`, and that the change leaves where they are.
     fn holders(&self, view: &FileView, entry: &Entry) -> impl Iterator<Item = &'a FileView> {
-        let (id, own) = (self.id, view.file);
+        let (id, own, heirs) = (self.id, view.file, self.heirs);
         let first = self.others.partition_point(|other| other.conflict(id).is_some());
         self.others[first..].iter().filter(move |other| {
             let path = &other.last_entry.path;
-            other.file != own && (path.is_within(&entry.path) || entry.path.is_within(path))
+            other.file != own
+                && other.in_tree
+                && !heirs.values().any(|heir| *heir == other.file)
+                && (path.is_within(&entry.path) || entry.path.is_within(path))
         })
     }
 

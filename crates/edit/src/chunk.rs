@@ -21,9 +21,11 @@ pub fn is_binary(start: &[u8]) -> bool {
     memchr::memchr(0, &start[..start.len().min(SNIFFED_BYTES)]).is_some()
 }
 
-/// Whether a file of `size` bytes is kept as a blob. `start` is its first 8,000 bytes, or more.
+/// Whether a file of `size` bytes is kept as a blob. `start` is its first 8,000 bytes, or all of a text.
 pub fn is_blob(start: &[u8], size: u64) -> bool {
-    size > limits::TEXT_FILE_BYTES as u64 || (size > INLINE_BINARY_BYTES && is_binary(start))
+    size > limits::TEXT_FILE_BYTES as u64
+        || crate::outgrows_an_edit(start)
+        || (size > INLINE_BINARY_BYTES && is_binary(start))
 }
 
 /// As [`is_blob`], for a draft that may be signed as a claim, whose parts can hold much more text.

@@ -147,7 +147,10 @@ impl Draft {
         id: ConflictId,
         decision: &Decision,
     ) -> Result<()> {
-        self.close(&Case { id, view, others, operations: &BTreeMap::new(), covered: None }, decision)
+        self.close(
+            &Case { id, view, others, operations: &BTreeMap::new(), heirs: &BTreeMap::new(), covered: None },
+            decision,
+        )
     }
 
     /// As [`Draft::decide`], with all that is known of the conflict.

@@ -1,19 +1,22 @@
 //! Decisions on whole files: a path that is taken, an edit to a deleted file, and a held change.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use ogv_core::{
-    Conflict, Contender, Edit, Entry, FileView, Hash, Lines, Piece, Result, Terms, TrackKind, fail,
+    Conflict, Contender, Edit, Entry, FileView, Hash, Piece, Proposal, Result, Terms, TrackKind, fail,
 };
 use rustc_hash::FxHashSet;
 
 use crate::blend::Blend;
 use crate::case::{Implied, held_name};
-use crate::contest::{Contest, ends, has_hunks, has_rivals, in_tree, require_sides};
+use crate::contest::{Contest, ends, has_hunks, has_rivals, in_tree};
 use crate::decide::{Treatment, find_contender, lines_by};
 use crate::draft::has_lines;
 use crate::hunks::{FileDraft, require_whole};
-use crate::line::{Line, ids, is_opaque, join, lines_of};
+use crate::line::{Line, ids, join, lines_of};
 use crate::rewrite::{Rewrite, replacement};
+use crate::version::versions_of;
 use crate::{Case, Decision, Draft, Left};
 
 impl Draft {
@@ -77,7 +80,7 @@ impl Draft {
             }
             _ => {
                 require_whole(view)?;
-                self.unite(rival, &view.last_entry, view, &view.lines, decision)?;
+                self.unite(rival, &view.last_entry, view, &lines_of(view, &view.lines), decision)?;
                 self.file(view).name(view, None, &[])?;
             }
         }
@@ -94,7 +97,7 @@ impl Draft {
         holder: &FileView,
         entry: &Entry,
         from: &FileView,
-        lines: &Lines,
+        lines: &[Line],
         decision: &Decision,
     ) -> Result<()> {
         let path = &entry.path;
@@ -102,18 +105,18 @@ impl Draft {
             fail!(Ambiguous, "{path:?} is both a file and a directory"; "move the file, or keep one");
         }
         require_whole(holder)?;
-        let hash = |lines: &Lines| lines.blob.as_ref().map_or(Hash::of(&lines.text), |it| it.hash);
-        let is_text = |entry: &Entry, lines| !is_opaque(lines) && entry.mode != ogv_core::Mode::Symlink;
+        let hash = |lines: &[Line]| blob_in(lines).map_or_else(|| Hash::of(&join(lines)), |it| it.hash);
+        let is_text =
+            |entry: &Entry, lines: &[Line]| !is_opaque(lines) && entry.mode != ogv_core::Mode::Symlink;
         let mut rewrite = Rewrite::new(holder);
-        rewrite.count_on(&ids(&lines_of(from, lines)).collect());
+        rewrite.count_on(&ids(lines).collect());
         match (decision, only_file(holder, decision)?) {
             (_, Some(merged)) => return self.merge_into(holder, merged, &[], Some((from, lines))),
-            _ if hash(lines) == hash(&holder.lines) && *entry == holder.last_entry => {}
-            (Decision::All, _) if is_text(entry, lines) && is_text(&holder.last_entry, &holder.lines) => {
+            _ if hash(lines) == hash(&rewrite.standing) && *entry == holder.last_entry => {}
+            (Decision::All, _) if is_text(entry, lines) && is_text(&holder.last_entry, &rewrite.standing) => {
                 let standing = FxHashSet::from_iter(ids(&rewrite.standing));
-                let new = lines_of(from, lines)
-                    .into_iter()
-                    .filter(|line| line.id().is_none_or(|id| !standing.contains(&id)));
+                let new =
+                    lines.iter().cloned().filter(|line| line.id().is_none_or(|id| !standing.contains(&id)));
                 let (end, new) = (holder.total_lines, Vec::from_iter(new.map(Line::carried)));
                 if !new.is_empty() {
                     rewrite.put(end..end, new);
@@ -131,11 +134,10 @@ impl Draft {
         view: &'a FileView,
         merged: &'a Bytes,
         shown: &[&'a Contender],
-        other: Option<(&'a FileView, &'a Lines)>,
+        other: Option<(&'a FileView, &[Line<'a>])>,
     ) -> Result<()> {
-        let mut others = Vec::from_iter(
-            other.into_iter().flat_map(|(from, lines)| lines_of(from, lines)).map(Line::carried),
-        );
+        let mut others =
+            Vec::from_iter(other.into_iter().flat_map(|(_, lines)| lines).cloned().map(Line::carried));
         let from = other.map_or(view, |(from, _)| from);
         if !has_lines(view, merged) {
             self.account.remove(from, &others);
@@ -177,8 +179,17 @@ impl Draft {
         for (view, conflict) in case.files() {
             let contest = Contest::new(view, &FileDraft::default());
             let held = Case { covered: None, ..*case }.held(&contest, conflict);
+            // A change is decided whole, so it cannot leave open an edit that has come to wait with it.
+            if case.held(&contest, conflict).len() < held.len() {
+                fail!(Invalid, "more waits with the change than was shown"; "look at the conflict, then decide again");
+            }
             if takes {
                 self.take_file(case, &contest, conflict, &held, decision)?;
+                let names = held.iter().copied().filter(|each| matches!(each.proposal, Proposal::Name(_)));
+                let remade =
+                    BTreeSet::from_iter(held.iter().flat_map(|each| &each.settles).map(|(it, _)| *it));
+                let names = Vec::from_iter(names.filter(|each| !remade.contains(&each.source)));
+                self.drop_all(view, ends(&names).get(1..).unwrap_or_default(), &[]);
                 let settled = contest.carried(&held);
                 self.settle_quietly(view, &settled);
             } else {
@@ -224,11 +235,33 @@ impl Draft {
             fail!(Ambiguous, "the change is also contested in {:?}", view.last_entry.path; "give each contested file, or keep a side");
         }
         let is_new = view.gaps.is_empty();
-        let lines = match ends(&current).last() {
-            Some(end) if is_new => require_sides(end)?.first().map(|side| &side.lines),
-            _ => None,
+        if is_new && conflict.behind.iter().any(|each| each.source == 0) {
+            fail!(Ambiguous, "another held change creates {:?}", view.last_entry.path; "decide that one first");
+        }
+        if let Some(heir) = case.heir(view) {
+            if heir.entry.is_none() && !matches!(name, Some((_, None))) {
+                fail!(Ambiguous, "{:?} has been deleted since it was kept", heir.last_entry.path; "undo that, or drop the change");
+            }
+            holders.iter().try_for_each(|holder| self.rename_by(holder, None, &[]))?;
+            return match (name, merged) {
+                (_, Some(_)) => {
+                    fail!(Ambiguous, "the change's {:?} has been kept already", view.last_entry.path; "keep a side, or keep all")
+                }
+                (Some((_, None)), _) => self.rename_by(heir, None, &[]),
+                _ => {
+                    self.take_into(heir, view, &current)?;
+                    name.map_or(Ok(()), |(_, entry)| self.set_entry(heir, entry.clone()))
+                }
+            };
+        }
+        let lines = &if is_new {
+            if current.is_empty() && matches!(name, Some((_, Some(_)))) {
+                fail!(Ambiguous, "the change moves {:?}, a new file that has been dropped", view.last_entry.path; "undo that, or drop the change");
+            }
+            versions_of(view, &ends(&current), |_| true)?.into_iter().flat_map(|it| it.lines).collect()
+        } else {
+            lines_of(view, &view.lines)
         };
-        let lines = lines.unwrap_or(&view.lines);
         if is_merged && name.is_some() && in_tree(conflict).any(|each| each.track == TrackKind::Name) {
             fail!(Ambiguous, "the contenders give {:?} different names or modes", view.last_entry.path; "keep one of them");
         }
@@ -262,18 +295,30 @@ impl Draft {
                 return match merged {
                     Some(Treatment::Write { merged, .. }) => self.create_merged(entry, view, lines, merged),
                     _ => {
-                        self.create_from(entry, view, &lines_of(view, lines));
+                        self.create_from(entry, view, lines);
                         Ok(())
                     }
                 };
             }
-            (Some((_, None)), _) if view.entry.is_none() => {}
+            // Its lines go with it, whatever the change had made of them.
+            (Some((edit, None)), _) => {
+                self.drop_all(view, &content, &[]);
+                return if view.entry.is_none() {
+                    Ok(())
+                } else {
+                    self.rename_by(view, None, &contest.carried(&[edit]))
+                };
+            }
             (Some((edit, entry)), _) => {
                 holders.iter().try_for_each(|holder| self.rename_by(holder, None, &[]))?;
                 self.rename_by(view, entry.clone(), &contest.carried(&[edit]))?;
                 // Where it stays, it may have a rival for its path already.
                 let stays = entry.as_ref().is_some_and(|entry| entry.path == view.last_entry.path);
                 self.tolerant.extend((stays && view.entry.is_some()).then_some(view.file));
+            }
+            (None, _) if is_new && !current.is_empty() => {
+                self.create_from(&view.last_entry, view, lines);
+                return Ok(());
             }
             (None, _) => {}
         }
@@ -317,15 +362,14 @@ impl Draft {
         });
     }
 
-    fn create_merged(&mut self, entry: &Entry, from: &FileView, lines: &Lines, merged: &Bytes) -> Result<()> {
-        if !has_lines(from, merged) || is_opaque(lines) {
+    fn create_merged(&mut self, entry: &Entry, from: &FileView, old: &[Line], merged: &Bytes) -> Result<()> {
+        if !has_lines(from, merged) || is_opaque(old) {
             return self.create(entry.clone(), merged.clone());
         }
-        let (old, mut new) =
-            (lines_of(from, lines), Vec::from_iter(ogv_core::split_lines(merged).map(Line::new)));
+        let mut new = Vec::from_iter(ogv_core::split_lines(merged).map(Line::new));
         let (mut from_old, mut from_new) = (0, 0);
         let end = crate::Change { before: old.len()..old.len(), after: new.len()..new.len() };
-        for change in crate::diff_lines(&lines.text, merged).into_iter().chain([end]) {
+        for change in crate::diff_lines(&join(old), merged).into_iter().chain([end]) {
             new[from_new..change.after.start].clone_from_slice(&old[from_old..change.before.start]);
             self.account.remove(from, &old[change.before.clone()]);
             (from_old, from_new) = (change.before.end, change.after.end);
@@ -333,6 +377,14 @@ impl Draft {
         self.create_from(entry, from, &new);
         Ok(())
     }
+}
+
+fn blob_in<'a>(lines: &[Line<'a>]) -> Option<&'a ogv_core::Blob> {
+    lines.first()?.blob
+}
+
+fn is_opaque(lines: &[Line]) -> bool {
+    blob_in(lines).is_some() || crate::is_binary(&join(lines))
 }
 
 /// The bytes that a decision gives a conflict of one path.

@@ -42,11 +42,17 @@ fn changes(diff: &Diff) -> Vec<Change> {
     diff.hunks().map(|hunk| Change { before: widen(hunk.before), after: widen(hunk.after) }).collect()
 }
 
+/// Some lines that a replacement has quoted, and the changes within them.
+pub struct Quoted {
+    pub lines: Range<usize>,
+    pub changes: Vec<Change>,
+}
+
 /// `old` with other text in some ranges of its bytes, which are in order and apart, and the lines that this changes.
 /// Each change stays within the lines of its ranges, however like them the lines around are.
-pub fn substituted(old: &[u8], parts: &[(Range<usize>, &[u8])]) -> (Vec<u8>, Vec<Change>) {
+pub fn substituted(old: &[u8], parts: &[(Range<usize>, &[u8])]) -> (Vec<u8>, Vec<Quoted>) {
     let line_end = |at: usize| memchr::memchr(b'\n', &old[at..]).map_or(old.len(), |end| at + end + 1);
-    let (mut new, mut all, mut rest) = (Vec::with_capacity(old.len()), Vec::<Change>::new(), parts);
+    let (mut new, mut all, mut rest) = (Vec::with_capacity(old.len()), Vec::new(), parts);
     // How much of `old` is done, and how many lines that was and has become.
     let (mut done, mut old_line, mut new_line) = (0, 0, 0);
     while let [(first, _), ..] = rest {
@@ -72,18 +78,14 @@ pub fn substituted(old: &[u8], parts: &[(Range<usize>, &[u8])]) -> (Vec<u8>, Vec
         }
         let (before, after) = (&old[start..end], &new[begins..]);
         (old_line, new_line) = (old_line + same, new_line + same);
-        for Change { before, after } in diff_quoted(before, after) {
-            let [before, after] =
-                [(old_line, before), (new_line, after)].map(|(by, it)| by + it.start..by + it.end);
-            match all.last_mut() {
-                Some(last) if last.before.end == before.start => {
-                    (last.before.end, last.after.end) = (before.end, after.end)
-                }
-                _ => all.push(Change { before, after }),
-            }
-        }
-        (old_line, new_line) =
-            (old_line + split_lines(before).count(), new_line + split_lines(after).count());
+        let shifted = |Change { before, after }| Change {
+            before: old_line + before.start..old_line + before.end,
+            after: new_line + after.start..new_line + after.end,
+        };
+        let changes = diff_quoted(before, after).into_iter().map(shifted).collect();
+        let lines = old_line..old_line + split_lines(before).count();
+        (old_line, new_line) = (lines.end, new_line + split_lines(after).count());
+        all.push(Quoted { lines, changes });
     }
     new.extend_from_slice(&old[done..]);
     (new, all)

@@ -10,10 +10,12 @@ use ogv_core::{
 };
 
 use crate::contest::in_tree;
+use crate::copies::Copied;
 use crate::hunks::{FileDraft, require_lines, require_whole};
 use crate::line::{Line, ending, finished, is_same_text, lines_of};
 use crate::replacement::Replacement;
 use crate::rewrite::{Rewrite, replacement};
+use crate::split::outgrows_an_edit;
 use crate::swaps::{moved_records, spending};
 use crate::{Account, Change, Claiming, Targets, diff_lines, is_binary, lacks_lines, substituted};
 
@@ -28,6 +30,8 @@ pub struct Draft {
     pub(crate) receipts: BTreeMap<OpId, Receipt>,
     /// Settled edits that an undo signs again, to wait in a conflict. Those of a held change are under its decision.
     pub(crate) reopened: BTreeMap<Option<OpId>, Vec<Edit>>,
+    /// Besides what its files' drafts know.
+    pub(crate) copied: Copied,
     /// Of an undo, what it takes back.
     pub targets: Targets,
     /// Files that may end up in a conflict over their path or their deletion, because the draft means them to.
@@ -87,21 +91,30 @@ impl Draft {
         splices: Vec<(Range<u32>, Bytes)>,
     ) -> Result<()> {
         let (old, first) = (&view.lines.text, view.first_line);
-        let (new, changes) = substituted(old, parts);
+        let (new, quoted) = substituted(old, parts);
+        let changes = Vec::from_iter(quoted.iter().flat_map(|it| &it.changes).cloned());
         if splices.is_empty() && require_whole(view).is_ok() {
             return self.write_as(view, new.into(), Some(changes));
         }
         let (moved, lines) = (moved_records(old, &new, &changes), Vec::from_iter(split_lines(&new)));
-        let changes = changes.into_iter().map(|Change { before, after }| {
-            (first + before.start as u32..first + before.end as u32, lines[after].concat().into())
-        });
-        self.splice_with(view, changes.chain(splices).collect(), &moved)
+        let in_file = |at: Range<usize>| first + at.start as u32..first + at.end as u32;
+        let as_splice = |Change { before, after }| (in_file(before), Bytes::from(lines[after].concat()));
+        // What is quoted stays in one piece, so a splice at either end of it goes outside.
+        let quoted =
+            quoted.into_iter().map(|it| (in_file(it.lines), it.changes.into_iter().map(as_splice).collect()));
+        let mut all: Vec<(_, Vec<_>)> =
+            quoted.chain(splices.into_iter().map(|it| (it.0.clone(), vec![it]))).collect();
+        all.sort_by_key(|(at, _)| (at.start, at.end));
+        if let Some(pair) = all.windows(2).find(|pair| pair[1].0.start < pair[0].0.end) {
+            fail!(Invalid, "two changes overlap at line {}; make them one", pair[1].0.start + 1);
+        }
+        self.splice_with(view, all.into_iter().flat_map(|(_, splices)| splices).collect(), &moved)
     }
 
     fn write_as(&mut self, view: &FileView, bytes: Bytes, changes: Option<Vec<Change>>) -> Result<()> {
         let replacements = self.rewrite(view, bytes.clone(), changes)?;
         self.replace(view, replacements, &[])?;
-        if bytes.len() > limits::TEXT_FILE_BYTES && self.changes(view.file) {
+        if outgrows_an_edit(&bytes) && self.changes(view.file) {
             let gaps = view.gaps.iter().map(|run| Span {
                 edit: view.source(run.edit).edit,
                 start: run.start,
@@ -265,6 +278,7 @@ impl Draft {
         self.changed.extend(other.changed.into_iter().filter(|(_, file)| !file.edits.is_empty()));
         self.unchunked.extend(other.unchunked);
         self.receipts.extend(other.receipts);
+        self.copied.join(&other.copied);
         self.tolerant.extend(other.tolerant);
         self.account.join(other.account);
         Ok(())

@@ -10,6 +10,7 @@ use ogv_core::{
 };
 use rustc_hash::FxHashSet;
 
+use crate::copies::Copied;
 use crate::insertion::Insertion;
 use crate::line::LineId;
 use crate::replacement::{Replacement, window};
@@ -25,6 +26,7 @@ pub(crate) struct FileDraft {
     settled: BTreeSet<(EditId, TrackKind)>,
     /// The lines that its decisions have put in the file.
     pub placed: FxHashSet<LineId>,
+    pub copied: Copied,
     /// It settles a claimed edit, which only a claim may do.
     pub is_claimed: bool,
     /// For a claim that changes the lines of a file that is not firm: the edit that keeps its name.
@@ -33,6 +35,8 @@ pub(crate) struct FileDraft {
     pub is_occupant: bool,
     /// Its insertions need not apply for its claim to be published.
     pub is_loose: bool,
+    /// It only adds to a list, and so can be made again. It may also end the last line, and then cannot be loose.
+    pub is_entry: bool,
     /// If all that it does is to insert lines: where, so that it can be done again.
     pub insertions: Vec<Insertion>,
     /// Its path, if the draft changes its lines.

@@ -60,8 +60,12 @@ pub(crate) fn merge_identified<'a>(
 ) -> Option<Vec<Line<'a>>> {
     // A side may have written lines again as they were. Their text tells which they are, if no two are equal.
     let clash = |sides: [&[Line<'a>]; 3]| {
-        let mut texts = FxHashSet::default();
-        match sides[0].iter().all(|line| texts.insert(&line.text)) {
+        let [old, mine, yours] = sides.map(|lines| FxHashSet::from_iter(ids(lines)));
+        // Changes that only touch clash for a line that both may have written, and their text cannot settle that.
+        old.iter().find(|id| !mine.contains(id) && !yours.contains(id))?;
+        let is_plain =
+            |lines: &&[Line]| FxHashSet::from_iter(lines.iter().map(|it| &it.text)).len() == lines.len();
+        match sides.iter().all(is_plain) {
             true => merge_texts(sides, grain, Equal::Clash),
             false => merge_words(sides, grain, Equal::Clash),
         }

@@ -8,8 +8,9 @@ use ogv_core::{
     Piece, Receipt, Result, Step, TrackKind, fail, limits,
 };
 
+use crate::copies::{COPY_BYTES, Copied};
 use crate::hunks::FileDraft;
-use crate::split::{Link, Size, split};
+use crate::split::{Link, Scale, Size, split};
 use crate::{About, Draft, Outgoing, Sealed, Signer};
 
 /// The label that the operations of one undo share, where there are several.
@@ -44,15 +45,35 @@ struct Part {
     size: Size,
     parents: usize,
     existing_files: usize,
+    /// For each file, how many edits have hunks, and the most that one of them copies.
+    shares: BTreeMap<FileId, (usize, usize)>,
     /// It goes on with the last edit of the part before it.
     continues: bool,
 }
 
 impl Part {
+    fn of(edit: Edit, continues: bool, scale: Scale) -> Self {
+        let (size, is_new) = (Size::of(&edit, scale), matches!(edit, Edit::Create { .. }));
+        let share =
+            (!is_new && !edit.hunks().is_empty()).then(|| (edit.file(EditId::default()), (1, size.copied)));
+        let (shares, parents) = (share.into_iter().collect(), edit.blobs().map(|it| it.chunks.len()).sum());
+        Self { edits: vec![edit], size, parents, existing_files: usize::from(!is_new), shares, continues }
+    }
+
+    /// Whether each edit of both would have the share that it needs of what one operation may copy.
+    fn can_share_with(&self, next: &Part) -> bool {
+        next.shares.iter().all(|(file, (count, most))| {
+            self.shares
+                .get(file)
+                .is_none_or(|(others, theirs)| *most.max(theirs) <= COPY_BYTES / (count + others))
+        })
+    }
+
     fn has_room_for(&self, next: &Part, level: Level) -> bool {
         let (files, parents) = (self.existing_files + next.existing_files, self.parents + next.parents);
         let size = self.size.plus(next.size);
         !next.continues
+            && self.can_share_with(next)
             && size.bytes + 40 * parents <= PART_BYTES
             && size.fits(parents)
             && self.edits.len() + next.edits.len() <= PART_EDITS
@@ -65,6 +86,10 @@ impl Part {
         self.size = self.size.plus(next.size);
         self.parents += next.parents;
         self.existing_files += next.existing_files;
+        for (file, (count, most)) in next.shares {
+            let share = self.shares.entry(file).or_default();
+            *share = (share.0 + count, share.1.max(most));
+        }
     }
 }
 
@@ -89,7 +114,10 @@ impl Draft {
                 .changed
                 .values()
                 .flat_map(|file| file.edits.iter().map(|edit| (edit, file.receipts.len())));
-            edits.chain(created).any(|(edit, parents)| !Size::of(edit).fits(parents))
+            let copied = self.all_copied();
+            edits
+                .chain(created)
+                .any(|(edit, parents)| !Size::of(edit, &|it| copied.weight(it, level)).fits(parents))
         };
         level >= Level::CLAIMS
             && (!each_file && (*always || is_wide() || names())
@@ -97,6 +125,17 @@ impl Draft {
                 || read.is_some()
                 || is_large()
                 || changed.any(|file| file.is_claimed || file.is_retyped && file.path.is_some()))
+    }
+
+    fn all_copied(&self) -> Copied {
+        let mut all = self.copied.clone();
+        self.changed.values().for_each(|file| all.join(&file.copied));
+        all
+    }
+
+    /// A draft of some of the edits that it opens again.
+    fn reopening(&self, edits: Vec<Edit>) -> Draft {
+        Draft { created: edits, receipts: self.receipts.clone(), copied: self.copied.clone(), ..Draft::new() }
     }
 
     /// Signs the draft as one change, which becomes visible all at once.
@@ -194,15 +233,13 @@ impl Draft {
                 waiting.extend(edits);
                 continue;
             }
-            let held = Draft { created: edits, receipts: self.receipts.clone(), ..Draft::new() };
-            let sealed = held.seal(signer, about)?;
+            let sealed = self.reopening(edits).seal(signer, about)?;
             let void = signer.sign(Body::Step { claim: sealed.op, step: Step::Void }, about)?;
             stages.extend(sealed.stages.into_iter().chain([vec![void]]));
         }
         waiting.iter_mut().for_each(|edit| edit.terms_mut().manner = Manner::Waits);
         if is_claimed && !waiting.is_empty() {
-            let waiting = Draft { created: waiting, receipts: self.receipts.clone(), ..Draft::new() };
-            stages.extend(waiting.seal_unstaged(signer, about)?.stages);
+            stages.extend(self.reopening(waiting).seal_unstaged(signer, about)?.stages);
         } else {
             self.created.extend(waiting);
         }
@@ -217,8 +254,10 @@ impl Draft {
         is_claimed: bool,
         stages: &mut Vec<Vec<Outgoing>>,
     ) -> Result<(Vec<Part>, BTreeMap<OpId, Receipt>)> {
+        let copied = self.all_copied();
+        let scale = &|lines: &ogv_core::Span| copied.weight(lines, level);
         if !is_claimed {
-            self.make_blobs()?;
+            self.make_blobs(scale)?;
         }
         let chunks = self.cut_chunks(signer)?;
         stages.extend((!chunks.is_empty()).then_some(chunks));
@@ -237,26 +276,19 @@ impl Draft {
         for (edits, parents) in files.into_iter().chain(created.map(|(parents, edit)| (vec![edit], parents)))
         {
             let mut pieces: Vec<Part> = Vec::new();
-            for Link { edit, continues } in edits.into_iter().flat_map(|edit| split(edit, parents)) {
-                let chunks = edit.blobs().map(|blob| blob.chunks.len()).sum::<usize>();
-                let (size, existing_files) =
-                    (Size::of(&edit), usize::from(!matches!(edit, Edit::Create { .. })));
+            for Link { edit, continues } in edits.into_iter().flat_map(|edit| split(edit, parents, scale)) {
+                let next = Part::of(edit, continues, scale);
                 // One file's edits share an operation for as long as they fit.
                 match pieces.last_mut() {
                     Some(last)
                         if !continues
-                            && last.size.plus(size).fits(parents)
+                            && last.size.plus(next.size).fits(parents)
+                            && last.can_share_with(&next)
                             && last.edits.len() < PART_EDITS =>
                     {
-                        last.add(Part { edits: vec![edit], size, parents: chunks, ..Part::default() })
+                        last.add(Part { existing_files: 0, ..next })
                     }
-                    _ => pieces.push(Part {
-                        edits: vec![edit],
-                        size,
-                        parents: parents + chunks,
-                        existing_files,
-                        continues,
-                    }),
+                    _ => pieces.push(Part { parents: parents + next.parents, ..next }),
                 }
             }
             for piece in pieces {
@@ -270,9 +302,10 @@ impl Draft {
     }
 
     /// Only the parts of a claim can build on each other. Elsewhere, text that would need that goes as a blob.
-    fn make_blobs(&mut self) -> Result<()> {
+    fn make_blobs(&mut self, scale: Scale) -> Result<()> {
         let is_chain = |edit: &Edit, parents| {
-            !Size::of(edit).fits(parents) && split(edit.clone(), parents).iter().any(|link| link.continues)
+            !Size::of(edit, scale).fits(parents)
+                && split(edit.clone(), parents, scale).iter().any(|link| link.continues)
         };
         let mut blob = |bytes| crate::draft::blob_of(&mut self.unchunked, bytes);
         for edit in self.created.iter_mut().filter(|edit| is_chain(edit, 0)) {
@@ -285,7 +318,7 @@ impl Draft {
         for FileDraft { edits, receipts, whole, .. } in self.changed.values_mut() {
             let Some(edit) = edits.iter_mut().find(|edit| is_chain(edit, receipts.len())) else { continue };
             let (Edit::Content { hunks, terms, .. }, Some((bytes, spends))) = (edit, whole.take()) else {
-                fail!(TooLarge, "an edit is too large to land without a claim"; "make it in several steps");
+                fail!(TooLarge, "an edit is too large to land without a claim"; "make it in several steps, or have an admin raise the repository's level");
             };
             (*hunks, terms.credits) = (vec![Hunk { spends, lines: vec![blob(bytes)?] }], Vec::new());
         }
@@ -313,15 +346,19 @@ impl Draft {
 
     /// If all that it does to a file is to insert lines, its claim does not depend on that. Returns whether so.
     pub fn loosen(&mut self, file: FileId) -> bool {
+        let is_entry = self.only_inserts(file);
         let Some(file) = self.changed.get_mut(&file) else { return false };
-        file.is_loose = file.edits.iter().all(is_insertion);
+        (file.is_loose, file.is_entry) = (file.edits.iter().all(is_insertion), is_entry);
         file.is_loose
     }
 
-    /// Only its loose insertions, if it has any.
+    /// Only its entries in lists, if it has any.
     pub fn loose_part(&self) -> Option<Draft> {
-        let loose =
-            self.changed.iter().filter(|(_, file)| file.is_loose).map(|(id, file)| (*id, file.clone()));
+        let loose = self
+            .changed
+            .iter()
+            .filter(|(_, file)| file.is_loose || file.is_entry)
+            .map(|(id, file)| (*id, file.clone()));
         Some(Draft { changed: loose.collect(), ..Draft::new() }).filter(|part| !part.is_empty())
     }
 

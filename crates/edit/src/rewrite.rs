@@ -98,7 +98,11 @@ impl<'a> Rewrite<'a> {
         }
         let replaced = FxHashSet::from_iter(self.changes.iter().flat_map(|(at, _)| at.clone()));
         let kept = (0..).zip(&self.standing).filter(|(at, _)| !replaced.contains(at)).map(|(_, line)| line);
-        self.changes.iter().flat_map(|(_, lines)| lines).chain(kept).all(Line::is_unfinished)
+        self.changes
+            .iter()
+            .flat_map(|(_, lines)| lines)
+            .chain(kept)
+            .all(|line| line.is_unfinished() && !line.text.is_empty() && !line.text.contains(&0))
     }
 
     /// Its hunks, in order.
@@ -171,7 +175,11 @@ pub(crate) fn replacement(
     for run in lines.chunk_by(follows) {
         let (line, count) = (&run[0], run.len() as u32);
         made.pieces.push(match (line.copy, line.blob) {
-            (Some((edit, start)), _) => Piece::Copy(Span { edit: draft.refer(view, edit), start, count }),
+            (Some((edit, start)), _) => {
+                let span = Span { edit: draft.refer(view, edit), start, count };
+                draft.copied.note(span, run.iter().map(|line| line.text.len()).sum());
+                Piece::Copy(span)
+            }
             (None, Some(blob)) => Piece::Blob(blob.clone()),
             (None, None) => Piece::Text(Bytes::from(join(run))),
         });

@@ -1,10 +1,13 @@
 //! Cuts an edit that is too large for one operation into several.
 
-use ogv_core::{Credit, Edit, EditId, Hunk, Piece, Span, Terms, count_lines};
+use ogv_core::{Credit, Edit, EditId, Hunk, Piece, Span, Terms, count_lines, limits};
 
-/// What one edit may hold: bytes, roughly as encoded; lines of text; runs, each of which may need a parent; and
-/// gaps spent and lines copied.
-const ROOM: Size = Size { bytes: 6 << 20, lines: 1 << 19, runs: 60_000, spanned: 1 << 23 };
+use crate::copies::COPY_BYTES;
+
+/// What one edit may hold: bytes, roughly as encoded; lines of text; runs, each of which may need a parent; gaps
+/// spent and lines copied; and the weight of those lines.
+const ROOM: Size =
+    Size { bytes: 6 << 20, lines: 1_000_000, runs: 60_000, spanned: 1 << 23, copied: COPY_BYTES };
 /// Text and runs are cut into pieces of about this size, before they are packed.
 const TEXT_BYTES: usize = 256 << 10;
 const SPAN: u32 = 1 << 20;
@@ -15,26 +18,38 @@ pub(crate) struct Size {
     lines: usize,
     runs: usize,
     spanned: usize,
+    pub copied: usize,
+}
+
+/// What a run of copied lines weighs.
+pub(crate) type Scale<'a> = &'a dyn Fn(&Span) -> usize;
+
+/// Whether one edit may be unable to write all of this text.
+pub fn outgrows_an_edit(text: &[u8]) -> bool {
+    text.len() > limits::TEXT_FILE_BYTES || text.len() > ROOM.lines && count_lines(text) as usize > ROOM.lines
 }
 
 impl Size {
-    pub fn of(edit: &Edit) -> Self {
+    pub fn of(edit: &Edit, scale: Scale) -> Self {
         let spans = edit.hunks().iter().flat_map(|hunk| &hunk.spends).map(Size::of_span);
         let named = edit.settles().len() + edit.keeps().len() + edit.terms().credits.len() * 2;
         let bytes = 24 + 40 * named + edit.entry().map_or(0, |entry| entry.path.0.len());
-        edit.pieces().map(Size::of_piece).chain(spans).fold(Size { bytes, ..Size::default() }, Size::plus)
+        edit.pieces()
+            .map(|piece| Size::of_piece(piece, scale))
+            .chain(spans)
+            .fold(Size { bytes, ..Size::default() }, Size::plus)
     }
 
     fn of_span(span: &Span) -> Self {
-        Self { bytes: 12, lines: 0, runs: 1, spanned: span.count as usize }
+        Self { bytes: 12, lines: 0, runs: 1, spanned: span.count as usize, copied: 0 }
     }
 
-    fn of_piece(piece: &Piece) -> Self {
+    fn of_piece(piece: &Piece, scale: Scale) -> Self {
         match piece {
             Piece::Text(text) => {
                 Self { bytes: text.len() + 4, lines: count_lines(text) as usize, ..Self::default() }
             }
-            Piece::Copy(span) => Self::of_span(span),
+            Piece::Copy(span) => Self { copied: scale(span), ..Self::of_span(span) },
             Piece::Blob(blob) => Self { bytes: 66 * blob.chunks.len(), ..Self::default() },
         }
     }
@@ -45,6 +60,7 @@ impl Size {
             lines: self.lines + other.lines,
             runs: self.runs + other.runs,
             spanned: self.spanned + other.spanned,
+            copied: self.copied + other.copied,
         }
     }
 
@@ -55,6 +71,7 @@ impl Size {
             && self.runs.min(parents) <= ROOM.runs
             && self.runs <= 4 * ROOM.runs
             && self.spanned <= ROOM.spanned
+            && self.copied <= ROOM.copied
     }
 }
 
@@ -76,11 +93,14 @@ pub(crate) fn attach(link: &mut Edit, id: EditId, previous: &Edit) {
 }
 
 /// The same change as several edits, in order. An edit that fits is given as it is.
-pub(crate) fn split(edit: Edit, parents: usize) -> Vec<Link> {
-    if Size::of(&edit).fits(parents) || edit.blobs().next().is_some() || matches!(edit, Edit::Name { .. }) {
+pub(crate) fn split(edit: Edit, parents: usize, scale: Scale) -> Vec<Link> {
+    if Size::of(&edit, scale).fits(parents)
+        || edit.blobs().next().is_some()
+        || matches!(edit, Edit::Name { .. })
+    {
         return vec![Link { edit, continues: false }];
     }
-    let mut packer = Packer { parents, packs: vec![Pack::default()], size: Size::default() };
+    let mut packer = Packer { parents, scale, packs: vec![Pack::default()], size: Size::default() };
     match &edit {
         Edit::Create { content, .. } => {
             packer.add(&Hunk { spends: Vec::new(), lines: Vec::from_iter(content.clone()) })
@@ -138,17 +158,19 @@ struct Pack {
     continues: bool,
 }
 
-struct Packer {
+struct Packer<'a> {
+    scale: Scale<'a>,
     parents: usize,
     packs: Vec<Pack>,
     /// Of the last pack.
     size: Size,
 }
 
-impl Packer {
+impl Packer<'_> {
     /// A hunk that is too large by itself first takes out its old lines, and then adds its new ones.
     fn add(&mut self, hunk: &Hunk) {
-        let sizes = hunk.spends.iter().map(Size::of_span).chain(hunk.lines.iter().map(Size::of_piece));
+        let lines = hunk.lines.iter().map(|piece| Size::of_piece(piece, self.scale));
+        let sizes = hunk.spends.iter().map(Size::of_span).chain(lines);
         if !sizes.fold(self.size, Size::plus).fits(self.parents) && self.size.bytes > 0 {
             self.begin(false);
         }
@@ -161,7 +183,7 @@ impl Packer {
             self.room_for(Size::of_span(&span)).spends.push(span);
         }
         for piece in hunk.lines.iter().flat_map(pieces) {
-            self.room_for(Size::of_piece(&piece)).lines.push(piece);
+            self.room_for(Size::of_piece(&piece, self.scale)).lines.push(piece);
         }
     }
 

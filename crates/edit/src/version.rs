@@ -134,41 +134,59 @@ fn joined<'a>(
         let has = FxHashSet::from_iter(sides.iter().flat_map(|side| ids(&side.lines)));
         gone.extend(had.filter(|id| !has.contains(id)));
     }
-    let stays = |line: &Line| line.id().is_none_or(|id| !gone.contains(&id));
     versions.sort_by_key(|version| (version.at.start, version.at.end));
-    let mut joined: Vec<Version> = Vec::new();
+    let mut places: Vec<(Range<u32>, Vec<Version>)> = Vec::new();
     for next in versions {
-        match joined.last_mut() {
-            Some(last) if next.at.start <= last.at.end => {
-                last.at.end = last.at.end.max(next.at.end);
-                last.base = weave(&last.base, &next.base, |_, _| {});
-                let both_wrote =
-                    |a: &[Line], b: &[Line]| last.is_torn |= a.iter().any(stays) && b.iter().any(stays);
-                last.lines = weave(&last.lines, &next.lines, both_wrote);
+        match places.last_mut() {
+            Some((at, same)) if next.at.start <= at.end => {
+                at.end = at.end.max(next.at.end);
+                same.push(next);
             }
-            _ => joined.push(next),
+            _ => places.push((next.at.clone(), vec![next])),
         }
     }
-    joined.iter_mut().for_each(|version| version.lines.retain(stays));
-    Ok(joined)
+    let join = |(at, same): (Range<u32>, Vec<Version<'a>>)| {
+        let (base, _) = weave(same.iter().map(|it| &it.base[..]), &FxHashSet::default());
+        let (lines, is_torn) = weave(same.iter().map(|it| &it.lines[..]), &gone);
+        Version { at, base, lines, removes: true, is_torn }
+    };
+    Ok(places.into_iter().map(join).collect())
 }
 
-/// Every line of both, once. `between` is shown what each has between two lines that they share.
-fn weave<'a>(a: &[Line<'a>], b: &[Line<'a>], mut between: impl FnMut(&[Line], &[Line])) -> Vec<Line<'a>> {
-    let places: FxHashMap<LineId, usize> = (0..).zip(a).filter_map(|(at, it)| Some((it.id()?, at))).collect();
-    let (mut woven, mut block, mut done) = (Vec::new(), Vec::new(), 0);
-    for line in b.iter().map(Some).chain([None]) {
-        match line.map_or(Some(a.len()), |line| places.get(&line.id()?).copied()) {
-            None => block.extend(line.cloned()),
-            Some(shared) if shared >= done => {
-                between(&a[done..shared], &block);
-                woven.extend(
-                    a[done..shared].iter().cloned().chain(block.drain(..)).chain(a.get(shared).cloned()),
-                );
-                done = shared + 1;
+/// Every line of some versions that is not `gone`, once, after all that any of them has above it. Also says whether
+/// that left a choice, in which case the earlier version's block comes first.
+fn weave<'a: 'v, 'v>(
+    versions: impl Iterator<Item = &'v [Line<'a>]>,
+    gone: &FxHashSet<LineId>,
+) -> (Vec<Line<'a>>, bool) {
+    // Each line, those that follow it somewhere, and how many it follows that are still to be placed.
+    let (mut numbers, mut nodes) = (FxHashMap::default(), Vec::<(&Line, Vec<usize>, usize)>::new());
+    for version in versions {
+        let mut above = None;
+        for line in version {
+            let number = *numbers.entry(line.id()).or_insert(nodes.len());
+            nodes.extend((number == nodes.len()).then_some((line, Vec::new(), 0)));
+            if let Some(above) = above.replace(number) {
+                nodes[above].1.push(number);
+                nodes[number].2 += 1;
             }
-            Some(_) => {}
         }
     }
-    woven
+    let stays = Vec::from_iter(nodes.iter().map(|(line, ..)| line.id().is_none_or(|id| !gone.contains(&id))));
+    let mut ready =
+        BTreeSet::from_iter((0..nodes.len()).filter(|&it| nodes[it].2 == 0).map(|it| (stays[it], it)));
+    let (mut woven, mut is_torn) = (Vec::new(), false);
+    while let Some((is_kept, number)) = ready.pop_first() {
+        is_torn |= is_kept && !ready.is_empty();
+        woven.extend(is_kept.then(|| nodes[number].0.clone()));
+        for next in std::mem::take(&mut nodes[number].1) {
+            nodes[next].2 -= 1;
+            ready.extend((nodes[next].2 == 0).then_some((stays[next], next)));
+        }
+    }
+    // One has moved lines past others.
+    let circling = nodes.iter().zip(stays).filter(|((.., above), stays)| *above > 0 && *stays);
+    is_torn |= circling.clone().next().is_some();
+    woven.extend(circling.map(|((line, ..), _)| Line::clone(line)));
+    (woven, is_torn)
 }

@@ -9,8 +9,10 @@ use ogv_core::{
     Code, Conflict, ConflictId, Edit, EditId, FileId, FileView, Proposal, RepoPath, Result, Source, Wanted,
     fail,
 };
-use ogv_edit::{Case, Decision, Draft, Grain, Versions, Why, edits_to_merge, kept_with, versions};
+use ogv_edit::predict::items;
+use ogv_edit::{Case, Decision, Draft, Grain, Versions, Why, edits_to_merge, held_name, kept_with, versions};
 
+use crate::outcome::files_of;
 use crate::reading::{HOLDERS, Reading, open};
 use crate::unseen::parties;
 use crate::{Client, Landed, Plan, Seen, Sight, Tool, Wish, rewritten};
@@ -85,10 +87,42 @@ impl Client {
         }
         let before = plan.draft.account.removed.len();
         plan.decide(reading.clone(), decision)?;
+        self.refuse_doubling(&reading, &plan.draft).await?;
         if seen.sight == Sight::Outline {
             self.refuse_unseen_lines(&reading, &plan.draft.account.removed[before..]).await?;
         }
         self.spare_occupants(plan).await
+    }
+
+    /// A deleted file's lines may live on in another, as when two at one path were joined. It cannot then come back.
+    async fn refuse_doubling(&self, reading: &Reading, draft: &Draft) -> Result<()> {
+        let named = draft.edits().filter(|edit| matches!(edit, Edit::Name { .. }) && edit.entry().is_some());
+        let named = BTreeSet::from_iter(named.map(|edit| edit.file(EditId::default())));
+        for (view, _) in
+            reading.case().files().filter(|(view, _)| view.entry.is_none() && named.contains(&view.file))
+        {
+            let deleting = self.change_of(view.source(view.named_by).edit.op).await?.operations;
+            let edits = deleting.iter().flat_map(|signed| files_of(signed).zip(signed.op.edits()));
+            let heirs = edits.filter(|(file, edit)| *file != view.file && !edit.terms().credits.is_empty());
+            let reads = BTreeSet::from_iter(heirs.map(|(file, _)| file)).into_iter();
+            let heirs =
+                self.read_all(reads.map(|file| (Target::File(file), Wanted::default())).collect()).await?;
+            let lines = |it: &FileView| {
+                BTreeSet::from_iter(
+                    items(&it.lines.origins).map(|(writer, number)| (it.source(writer).edit, number)),
+                )
+            };
+            if let Some(heir) =
+                heirs.iter().find(|heir| heir.in_tree && !lines(heir).is_disjoint(&lines(view)))
+            {
+                fail!(
+                    Ambiguous,
+                    "this would restore {:?}, whose lines are in {:?} now", view.last_entry.path, heir.last_entry.path;
+                    "drop what is held and make it again there, or first undo {}", view.source(view.named_by).edit.op.short()
+                );
+            }
+        }
+        Ok(())
     }
 
     /// A decision or an undo may bring a file back to a path that another has taken. It is then the one that waits.
@@ -121,12 +155,8 @@ impl Client {
                 let (case, has_it) = (reading.case(), |view: &&FileView| {
                     memchr::memmem::find(&view.lines.text, &old).is_some()
                 });
-                let other = case
-                    .files()
-                    .skip(1)
-                    .map(|(view, _)| view)
-                    .filter(|view| case.is_contested(view))
-                    .find(has_it);
+                let other =
+                    case.files().map(|(view, _)| view).filter(|view| case.is_contested(view)).find(has_it);
                 let other = other.filter(|_| !has_it(&reading.tree()));
                 let (file, tree) =
                     other.map_or((reading.view.file, reading.tree()), |view| (view.file, view));
@@ -265,7 +295,9 @@ impl Client {
     async fn decide_read(&self, reading: Reading, decision: &Decision, message: &str) -> Result<Landed> {
         self.refuse_half_a_change(&reading).await?;
         let mut plan = Plan::default();
-        plan.decide(Arc::new(reading), decision.clone())?;
+        let reading = Arc::new(reading);
+        plan.decide(reading.clone(), decision.clone())?;
+        self.refuse_doubling(&reading, &plan.draft).await?;
         self.land(plan, message).await
     }
 
@@ -343,6 +375,13 @@ impl Plan {
     fn decide(&mut self, reading: Arc<Reading>, decision: Decision) -> Result<()> {
         self.is_mixed |= !self.draft.is_empty();
         self.draft.close(&reading.case(), &decision)?;
+        let takes = |edit: &Edit| matches!(edit, Edit::Create { .. } | Edit::Name { change: Some(_), .. });
+        if let Some(path) = reading.crowded.as_ref().filter(|_| self.draft.edits().any(takes)) {
+            fail!(
+                TooLarge, "the change would take the place of more than {HOLDERS} files under {path:?}";
+                "move or delete that directory first, or drop the change"
+            );
+        }
         revert_type(&mut self.draft, &reading, &decision)?;
         let how = match &decision {
             Decision::Keep(kept) => format!("Keep {}", kept.op.short()),
@@ -390,17 +429,24 @@ fn is_partial(reading: &Reading, decision: &Decision) -> bool {
 
 /// A file's type goes with its lines: if the contender that changed both is not kept, it has its old type again.
 fn revert_type(draft: &mut Draft, reading: &Reading, decision: &Decision) -> Result<()> {
-    let Some((op, before)) = reading.retyped.filter(|_| reading.view.entry.is_some()) else { return Ok(()) };
-    let is_in_tree = contenders(reading).any(|(source, each)| source.edit.op == op && each.in_tree);
-    let kept_is_held =
-        |kept: &EditId| contenders(reading).any(|(source, each)| source.edit == *kept && !each.in_tree);
-    let has_lost = match decision {
-        Decision::Keep(kept) => kept.op != op && (!is_in_tree || kept_is_held(kept)),
-        Decision::Drop => !is_in_tree,
-        _ => false,
-    };
-    if has_lost && (before != ogv_core::Mode::Symlink || draft.leaves_a_target(&reading.view)) {
-        draft.chmod(&reading.view, before)?;
+    let place_of =
+        |kept: &EditId| contenders(reading).find(|(source, _)| source.edit == *kept).map(|it| it.1.in_tree);
+    for (view, conflict) in reading.case().files().filter(|(view, _)| view.entry.is_some()) {
+        let Some(&(op, before)) = reading.retyped.get(&view.file) else { continue };
+        let is_in_tree =
+            conflict.contenders.iter().any(|each| view.source(each.source).edit.op == op && each.in_tree);
+        let has_lost = match decision {
+            Decision::Keep(kept) => kept.op != op && (!is_in_tree || place_of(kept) == Some(false)),
+            Decision::Drop => !is_in_tree,
+            _ => false,
+        };
+        // A held change that names the file says itself what it is to be.
+        if has_lost
+            && held_name(view, reading.id).is_none()
+            && (before != ogv_core::Mode::Symlink || draft.leaves_a_target(view))
+        {
+            draft.chmod(view, before)?;
+        }
     }
     Ok(())
 }

@@ -7,18 +7,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::BoxFuture;
 use ogv_core::api::Target;
 use ogv_core::{
-    ConflictId, ConflictKind, Edit, FileId, FileView, Mode, OpId, Proposal, RepoPath, Result, Signed, Token,
+    ConflictId, ConflictKind, Edit, Fate, FileId, FileView, Mode, OpId, Proposal, RepoPath, Result, Signed,
+    Token,
 };
 use ogv_core::{TrackKind, Wanted, WantedConflicts, fail};
 use ogv_edit::{Case, held_name};
 
 use crate::Client;
+use crate::claim::MOVED_LABEL;
 use crate::outcome::files_of;
 
 /// Of a wider change, a file that is only moved is read without its lines.
 pub(crate) const WHOLE_FILES: usize = 64;
 /// The files under a path that a held change may take the place of.
-pub(crate) const HOLDERS: u32 = 1000;
+pub(crate) const HOLDERS: u32 = 10_000;
 
 /// One conflict, at one cut.
 pub(crate) struct Reading {
@@ -29,8 +31,11 @@ pub(crate) struct Reading {
     pub others: Vec<FileView>,
     /// All those of a held change. For any other conflict, none.
     pub operations: BTreeMap<OpId, Signed>,
-    /// The contender's operation that turned the file into a link or out of one, and its mode before.
-    pub retyped: Option<(OpId, Mode)>,
+    /// The contender's operation that turned a file into a link or out of one, and its mode before.
+    pub retyped: BTreeMap<FileId, (OpId, Mode)>,
+    pub heirs: BTreeMap<FileId, FileId>,
+    /// A path that a held change wants, and under which there are more than [`HOLDERS`] files.
+    pub crowded: Option<RepoPath>,
 }
 
 impl Reading {
@@ -40,6 +45,7 @@ impl Reading {
             view: &self.view,
             others: &self.others,
             operations: &self.operations,
+            heirs: &self.heirs,
             covered: None,
         }
     }
@@ -96,15 +102,24 @@ impl Client {
             .change
             .as_ref()
             .map(|change| BTreeSet::from_iter(change.attempts.iter().copied()));
-        let mut reading =
-            Reading { id, view, others: Vec::new(), operations: BTreeMap::new(), retyped: None };
+        let mut reading = Reading {
+            id,
+            view,
+            others: Vec::new(),
+            operations: BTreeMap::new(),
+            retyped: BTreeMap::new(),
+            heirs: BTreeMap::new(),
+            crowded: None,
+        };
         match attempts {
             Some(attempts) => self.read_change(&mut reading, attempts, wanted).await?,
-            None => {
-                reading.others = self.other_files(&reading.view, id).await?;
-                reading.retyped = self.retyping(&reading.view, id).await?;
-            }
+            None => reading.others = self.other_files(&reading.view, id).await?,
         }
+        let mut retyped = BTreeMap::new();
+        for (view, _) in reading.case().files() {
+            retyped.extend(self.retyping(view, id).await?.map(|found| (view.file, found)));
+        }
+        reading.retyped = retyped;
         Ok(reading)
     }
 
@@ -141,13 +156,23 @@ impl Client {
         let mut views = self.read_all(needs_lines.into_iter().map(&read).collect()).await?;
         views.retain(|view| view.conflict(id).is_some());
         views.push(reading.view.clone());
-        let moved = self.moved_paths(&views, id).await?;
+        let moved = self.moved_paths(&views, reading).await?;
         follow(&mut views, &moved);
         let named = Vec::from_iter(views.iter().filter_map(|view| Some((view.file, held_name(view, id)?.1))));
-        let paths = named.iter().filter_map(|(_, entry)| Some(entry.as_ref()?.path.clone()));
-        let holders =
-            self.occupants(paths.collect(), &named.iter().map(|(file, _)| *file).collect(), HOLDERS).await?;
-        let holders = BTreeSet::from_iter(holders.into_iter().map(|(file, _)| file));
+        let paths =
+            BTreeSet::from_iter(named.iter().filter_map(|(_, entry)| Some(entry.as_ref()?.path.clone())));
+        let holders = self
+            .occupants(paths.clone(), &named.iter().map(|(file, _)| *file).collect(), HOLDERS + 1)
+            .await?;
+        let mut counts = BTreeMap::<RepoPath, u32>::new();
+        let above = holders.iter().flat_map(|(_, path)| path.directories()).filter(|it| paths.contains(it));
+        above.for_each(|directory| *counts.entry(directory).or_default() += 1);
+        reading.crowded = counts.into_iter().find(|(_, count)| *count > HOLDERS).map(|(path, _)| path);
+        for view in views.iter().filter(|view| view.gaps.is_empty()) {
+            reading.heirs.extend(self.heir_of(view, id).await?.map(|heir| (view.file, heir)));
+        }
+        let holders = holders.into_iter().map(|(file, _)| file);
+        let holders = BTreeSet::from_iter(holders.chain(reading.heirs.values().copied()));
         let count = views.len();
         views.extend(
             self.read_all(holders.into_iter().map(|it| (Target::File(it), Wanted::default())).collect())
@@ -168,19 +193,40 @@ impl Client {
             }
         }
         views[..count].sort_by(|a, b| a.last_entry.path.cmp(&b.last_entry.path));
-        let case =
-            Case { id, view: &views[0], others: &views, operations: &reading.operations, covered: None };
+        let case = Case {
+            id,
+            view: &views[0],
+            others: &views,
+            operations: &reading.operations,
+            heirs: &reading.heirs,
+            covered: None,
+        };
         let first = views[..count].iter().position(|view| case.is_contested(view)).unwrap_or(0);
         (reading.view, reading.others) = (views.remove(first), views);
         Ok(())
     }
 
     /// A held file whose directory has moved away is offered the path that it would have had by now.
-    async fn moved_paths(&self, views: &[FileView], id: ConflictId) -> Result<BTreeMap<RepoPath, RepoPath>> {
+    async fn moved_paths(
+        &self,
+        views: &[FileView],
+        reading: &Reading,
+    ) -> Result<BTreeMap<RepoPath, RepoPath>> {
+        let id = reading.id;
         let path_of = |view: &FileView| Some(held_name(view, id)?.1.as_ref()?.path.clone());
-        let paths = Vec::from_iter(views.iter().filter_map(path_of));
+        let own = Vec::from_iter(
+            reading.operations.values().filter_map(|it| it.op.claim()).flat_map(|it| &it.moves),
+        );
+        let may_follow = |path: &RepoPath| {
+            path.directories().next().is_some() && !own.iter().any(|it| path.is_within(&it.to))
+        };
+        let paths = Vec::from_iter(views.iter().filter_map(path_of).filter(may_follow));
+        if paths.is_empty() {
+            return Ok(BTreeMap::new());
+        }
         let mut moved: BTreeMap<RepoPath, RepoPath> = BTreeMap::new();
-        for (path, to) in paths.iter().zip(self.moved(paths.clone(), Token::default()).await?) {
+        for (path, to) in paths.iter().zip(self.moved(paths.clone(), self.moves_seen(reading).await?).await?)
+        {
             if let Some(to) = to
                 && !self.has(&path.directories().last().unwrap_or_default()).await?
             {
@@ -190,13 +236,55 @@ impl Client {
         Ok(moved)
     }
 
+    /// A cut with the directory moves that a held change's author is taken to have seen: all before the change,
+    /// unless it was held for missing one.
+    async fn moves_seen(&self, reading: &Reading) -> Result<Token> {
+        let Some(change) = &open(&reading.view, reading.id)?.change else { return Ok(Token::default()) };
+        let mut ops = vec![change.age.first];
+        for &attempt in &change.attempts {
+            ops.extend(
+                self.set(attempt).await?.into_iter().flat_map(|facts| facts.steps).map(|(_, step)| step),
+            );
+        }
+        let found = self.operations(&ops).await?;
+        let has_missed =
+            change.attempts.is_empty() || found.iter().any(|(it, _)| it.op.labels.contains_key(MOVED_LABEL));
+        let packs = found.first().map(|(_, receipt)| receipt.position).into_iter().collect();
+        Ok(if has_missed { Token::default() } else { Token { packs, ..self.token() } })
+    }
+
+    /// The file that a decision has made of a held new one, which it has settled.
+    async fn heir_of(&self, view: &FileView, id: ConflictId) -> Result<Option<FileId>> {
+        let conflict = open(view, id)?;
+        if conflict.contenders.iter().chain(&conflict.behind).any(|each| each.source == 0) {
+            return Ok(None);
+        }
+        let wanted = Wanted { lines: Some(0..0), fates: vec![view.file.0.op], ..Wanted::default() };
+        let fates = self.read(Target::File(view.file), wanted).await?.fates;
+        let Some(&(_, Fate::Settled(decision))) = fates.iter().find(|(edit, _)| *edit == view.file.0) else {
+            return Ok(None);
+        };
+        let operations = self.change_of(decision.op).await?.operations;
+        let edits = || operations.iter().flat_map(|signed| files_of(signed).zip(signed.op.edits()));
+        let has_its_lines = |edit: &Edit| edit.terms().credits.iter().any(|it| it.lines.edit == view.file.0);
+        let has_its_path =
+            |edit: &Edit| matches!(edit, Edit::Create { entry, .. } if entry.path == view.last_entry.path);
+        let heir = edits()
+            .find(|(_, edit)| has_its_lines(edit))
+            .or_else(|| edits().find(|(_, edit)| has_its_path(edit)));
+        Ok(heir.map(|(file, _)| file))
+    }
+
     /// A change of type is two edits, on two tracks, and only the one to the lines is a contender.
     async fn retyping(&self, view: &FileView, id: ConflictId) -> Result<Option<(OpId, Mode)>> {
         let contending =
             BTreeSet::from_iter(open(view, id)?.contenders.iter().map(|it| view.source(it.source).edit.op));
         let is_link = view.last_entry.mode == Mode::Symlink;
+        let conflict = open(view, id)?;
+        let has_rival =
+            conflict.contenders.iter().any(|each| each.in_tree && each.track == TrackKind::Content);
         if view.named_by == 0
-            || open(view, id)?.kind.track() != Some(TrackKind::Content)
+            || conflict.kind.track() != Some(TrackKind::Content) && !(conflict.change.is_some() && has_rival)
             || !is_link && !contending.contains(&view.source(view.named_by).edit.op)
         {
             return Ok(None);

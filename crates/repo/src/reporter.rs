@@ -216,8 +216,10 @@ impl Reporter<'_> {
                 _ => {}
             }
         }
-        if let Some((_, before)) =
-            self.reading.and_then(|it| it.retyped).filter(|(op, _)| *op == source.edit.op)
+        if let Some((_, before)) = self
+            .reading
+            .and_then(|it| it.retyped.get(&view.file).copied())
+            .filter(|(op, _)| *op == source.edit.op)
         {
             made.does =
                 Some(format!("changes its type from {} to {}", word(before), word(view.last_entry.mode)));

@@ -275,6 +275,7 @@ impl Client {
             );
             fail!(Invalid, "nothing is left to undo: it was undone or replaced already{listed}"; "blame shows who has the lines now");
         }
+        draft.weigh(&client.by_id(draft.to_weigh(self.level())).await?);
         Ok(Plan { summary: format!("Undo {what}"), is_undo: true, ..draft.into() })
     }
 

@@ -57,8 +57,9 @@ pub enum Searchable {
     TooLarge,
 }
 
+/// A smaller one is binary. This one may be text with more lines than one edit can write.
 fn is_too_large(blob: &Blob) -> bool {
-    blob.size > limits::TEXT_FILE_BYTES as u64
+    blob.size > limits::LINES as u64
 }
 
 impl View {

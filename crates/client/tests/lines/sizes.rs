@@ -107,3 +107,32 @@ fn the_lines_of_hundreds_of_appenders_are_all_kept_once() {
         })
     }
 }
+
+#[test]
+fn a_side_that_fits_in_no_answer_is_kept_in_place_of_all_the_parts_of_its_rival() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "old")]).await;
+        let text = |letter: &str, lines| numbered(lines, |number| format!("{letter}{number:0998}"));
+        assert!(!world.land('A', [write(&f, text("a", 14_000))]).await.held);
+        assert!(world.land('B', [write(&f, text("b", 44_000))]).await.held);
+        let landed = world.decide('D', keep("B")).await;
+        assert!(world.text("f").await == text("b", 44_000) && landed.dropped.is_empty());
+        assert!(world.writers("f").await.iter().all(|it| *it == "B"));
+    })
+}
+
+#[test]
+fn a_conflicts_report_does_not_grow_with_its_contenders_times_later_edits() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "log")]).await;
+        for number in 0..200 {
+            world.land('A', [splice(&f, 1..1, &number.to_string())]).await;
+        }
+        for line in 2..302 {
+            world.land('B', [splice(&world.read("f").await, line..line, "later")]).await;
+        }
+        let conflict = world.only_conflict().await;
+        let named = Vec::from_iter(conflict.contenders.iter().map(|each| each.sides[0].rewritten_by.len()));
+        assert!(named[0] == 300 && !named.contains(&0) && named.iter().sum::<usize>() < 21_000);
+    })
+}

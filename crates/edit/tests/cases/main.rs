@@ -1,5 +1,6 @@
 //! What users must see when edits meet, told as stories. `story::check` replays each in every order.
 
+mod alike;
 mod bytes;
 mod decisions;
 mod delivery;

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use ogv_core::{EditId, FileId, FileView, Piece, Signed, Source, count_lines, limits, split_lines};
+use ogv_core::{EditId, FileId, FileView, Piece, Signed, Source, count_lines, split_lines};
 use ogv_edit::{Change, diff_lines, is_binary};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -38,7 +38,7 @@ pub(super) struct Text {
 
 /// Whether an import follows it line by line. Anything else keeps its writers only as a whole.
 pub(super) fn is_text(bytes: &[u8]) -> bool {
-    !is_binary(bytes) && bytes.len() <= limits::TEXT_FILE_BYTES
+    !is_binary(bytes) && !ogv_edit::outgrows_an_edit(bytes)
 }
 
 pub(super) fn has_text(view: &FileView) -> bool {

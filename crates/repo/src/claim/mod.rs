@@ -20,6 +20,8 @@ use crate::land::{Sent, with_receipts};
 use crate::outcome::ReadBack;
 use crate::{Client, Landed, Plan, wrong_reply};
 
+/// On the step that holds a change because it has a path in a directory whose move its author had not seen.
+pub(crate) const MOVED_LABEL: &str = "ogv.moved";
 /// A claim may push an ordinary edit out of the tree only if it has read that file so lately.
 const FRESH_CHECK: Duration = Duration::from_millis(500);
 /// A verdict that was asked for longer ago than this may lack edits that have landed since, which it would push out.
@@ -256,13 +258,19 @@ impl Client {
     }
 
     fn sign_step(&self, claim: Ack, step: Step, after: Option<Ack>) -> Result<Outgoing> {
+        self.sign_labelled_step(claim, step, after, BTreeMap::new())
+    }
+
+    fn sign_labelled_step(
+        &self,
+        claim: Ack,
+        step: Step,
+        after: Option<Ack>,
+        labels: BTreeMap<String, String>,
+    ) -> Result<Outgoing> {
         let rests_on = if step == Step::Publish { self.token().packs } else { Default::default() };
-        let about = About {
-            after: [claim].into_iter().chain(after).collect(),
-            rests_on,
-            labels: Default::default(),
-            ..self.about("")
-        };
+        let about =
+            About { after: [claim].into_iter().chain(after).collect(), rests_on, labels, ..self.about("") };
         self.signer().sign(Body::Step { claim: claim.op, step }, &about)
     }
 }
@@ -474,7 +482,7 @@ impl Driver<'_> {
     /// The node tests a condition once more, and saves nothing if that has failed by now.
     async fn publish(&mut self, then: Option<Call>) -> Result<End> {
         self.rights = Rights::Publish;
-        match self.take_step(Step::Publish, then).await? {
+        match self.take_step(Step::Publish, &[], then).await? {
             Ok(reply) => Ok(End { step: Step::Publish, obstacles: Vec::new(), reply }),
             Err(changed) => {
                 self.end(
@@ -494,7 +502,7 @@ impl Driver<'_> {
         then: Option<Call>,
     ) -> Result<End> {
         let reply = self
-            .take_step(step, then.filter(|_| step != Step::Withdraw))
+            .take_step(step, &obstacles, then.filter(|_| step != Step::Withdraw))
             .await?
             .map_err(|_| wrong_reply())?;
         Ok(End { step, obstacles, reply })
@@ -504,9 +512,14 @@ impl Driver<'_> {
     async fn take_step(
         &mut self,
         step: Step,
+        obstacles: &[(FileId, Hindrance)],
         then: Option<Call>,
     ) -> Result<Result<Option<Result<Reply>>, Vec<FileId>>> {
-        let saving = Saving::from(vec![self.client.sign_step(self.lease.claim(), step, None)?.submission()]);
+        let has_moved = obstacles.iter().any(|(_, it)| matches!(it, Hindrance::Moved(_)));
+        let labels = has_moved.then(|| (MOVED_LABEL.into(), "true".into())).into_iter().collect();
+        let saving = Saving::from(vec![
+            self.client.sign_labelled_step(self.lease.claim(), step, None, labels)?.submission(),
+        ]);
         Ok(self.client.save_and(saving, Vec::from_iter(then)).await?.map(|(acks, mut replies)| {
             self.rights = Rights::Publish;
             *self.client.session.previous.lock() = acks.last().map(|&ack| (ack, BTreeSet::new()));

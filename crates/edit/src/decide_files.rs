@@ -116,7 +116,7 @@ impl Draft {
             (Decision::All, _) if is_text(entry, lines) && is_text(&holder.last_entry, &rewrite.standing) => {
                 let standing = FxHashSet::from_iter(ids(&rewrite.standing));
                 let new =
-                    lines.iter().cloned().filter(|line| line.id().is_none_or(|id| !standing.contains(&id)));
+                    lines.iter().filter(|line| line.id().is_none_or(|id| !standing.contains(&id))).cloned();
                 let (end, new) = (holder.total_lines, Vec::from_iter(new.map(Line::carried)));
                 if !new.is_empty() {
                     rewrite.put(end..end, new);

@@ -1,6 +1,5 @@
-# Known issue: A held file whose path is now a directory of over 1,000 files cannot be kept. Move the directory first. [broken promise]
 # Input: a held change puts a file (or link) at `gen`, where someone has meanwhile landed a directory of 1,200 files. It is kept.
-# Happens: "Not decided… someone else changed the same lines", however often it is looked at and tried. Only the first 1,000 files are read.
+# Wrong: "Not decided… someone else changed the same lines", however often it is looked at and tried. Only the first 1,000 files are read.
 # Right: it is taken, or the refusal names the limit. CONTROL=1 has 900 files.
 from single import *
 

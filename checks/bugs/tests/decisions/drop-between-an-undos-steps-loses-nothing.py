@@ -1,7 +1,6 @@
-# Known issue: Dropping an edit just as an undo holds it again can leave its lines in no file and no conflict. Check the file. [lost work]
 """C keeps B's held edit, or held change, in a decision that has two files. An undo of that first holds B's work again, and then
 puts A's line back. Between those steps D keeps the side in the tree, which has B's line, or drops what is held.
-Happens: the undo's second step takes B's line out, and it is in no conflict. Right: it stays, or is held."""
+Wrong: the undo's second step takes B's line out, and it is in no conflict. Right: it stays, or is held."""
 
 from story import *
 

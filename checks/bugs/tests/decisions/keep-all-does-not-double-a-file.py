@@ -1,8 +1,7 @@
-# Known issue: If keep-all joins two files, a later decision can restore one, so its lines are in both. Delete that file. [wrong answer]
 """A held move of `f` to a path that is taken is decided with keep-all, which joins f's text to that file.
 Then an older held change, which has an edit of `f`, is decided with keep-all too. No two steps race.
 
-What happens: the second decision restores `f` with all its text, so each of its lines is now in the tree twice. Its result says nothing of that.
+Wrong: the second decision restores `f` with all its text, so each of its lines is now in the tree twice. Its result says nothing of that.
 What is right: a decision never doubles a line. Only the held line is added, or the decision is refused.
 """
 

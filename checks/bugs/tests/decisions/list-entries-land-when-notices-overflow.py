@@ -1,6 +1,5 @@
-# Known issue: With thousands of held entries at once, some in `.ogvrules` lists stay held. Run `ogv resolve` on them. [broken promise, race]
 # Input: a node with --cache-mib 16, and `CHANGELOG.md=all` in .ogvrules. Ann and Bob each add a line to 2,000 changelogs, Bob with each_file.
-# Happens: the node keeps about 1,500 of Bob's entries. The others stay held, and it never comes back to them.
+# Wrong: the node keeps about 1,500 of Bob's entries. The others stay held, and it never comes back to them.
 # Right: all are kept with no bot, as with the default cache (CONTROL=1). The size of a cache should change no answer.
 from replicas import *
 

@@ -1,6 +1,5 @@
-# Known issue: An entry in an `.ogvrules` list stays held if the entry under it was made again. Run `ogv resolve` on it. [broken promise, race]
 # Input: LOG is a list in .ogvrules. Python signs a change to LOG and another file, and a second append on `applied_to`. Bob appends. Both are sent in order. 16 rounds.
-# Happens: in most rounds the first entry is made again, and the second stays held for good. No node keeps it, and nor does `ogv resolve LOG=all`.
+# Wrong: in most rounds the first entry is made again, and the second stays held for good. No node keeps it, and nor does `ogv resolve LOG=all`.
 # Right: in such a file all concurrent insertions are kept with no bot. CONTROL=1 leaves the other file out.
 from desk import *
 

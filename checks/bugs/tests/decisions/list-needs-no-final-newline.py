@@ -1,6 +1,5 @@
-# Known issue: An `.ogvrules` list with no final newline holds up changes. End the file with a newline. [broken promise]
 # Input: `.ogvrules` has `NEWS=all`, and NEWS lacks its final newline. Ann appends an entry. Bob, from an older working copy, lands an entry and an edit of another file.
-# Happens: Bob's whole change is held, and stays so. Alone, the same entry is kept.
+# Wrong: Bob's whole change is held, and stays so. Alone, the same entry is kept.
 # Right: conflicts.md: "Such an insertion does not hold up a change to several files", as when NEWS ends in a newline (CONTROL=1).
 from scene import *
 

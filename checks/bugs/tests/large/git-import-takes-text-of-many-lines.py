@@ -1,6 +1,5 @@
-# Known issue: `git import` stops for good at a commit that adds over 524,288 lines to a file. Start the import after it. [broken promise]
 # Input: a Git history of three commits. The second adds 600,000 short lines (3.4 MiB) to a small word list.
-# Happens: `ogv git import` stops there with the final error "an edit is too large to land without a claim; make it in several steps", on every run.
+# Wrong: `ogv git import` stops there with the final error "an edit is too large to land without a claim; make it in several steps", on every run.
 # Right: the history is imported. That works if the commit adds 500,000 lines, and also if it makes the file larger than 4 MiB.
 from stress import *
 

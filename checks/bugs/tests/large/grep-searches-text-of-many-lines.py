@@ -1,6 +1,5 @@
-# Known issue: Imported text of over 524,288 lines has no line authors, and `grep` skips it in silence. Search it in a working copy. [wrong answer]
 # Input: `ogv git import` of a word list of 600,000 short lines (3.4 MiB, no NUL), and then `ogv grep` for a word in it.
-# Happens: grep finds nothing, exits with 1, and names no skipped file. The file became a blob of under 4 MiB, taken for binary.
+# Wrong: grep finds nothing, exits with 1, and names no skipped file. The file became a blob of under 4 MiB, taken for binary.
 # Right: the match is found, or the file is named under `skipped` (search.md). With 500,000 lines it is found.
 from stress import *
 

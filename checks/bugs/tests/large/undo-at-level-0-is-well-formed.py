@@ -1,7 +1,6 @@
-# Known issue: At level 0, an undo that restores megabytes saves a malformed edit. Run `ogv cluster upgrade` first. [wrong answer]
 # Needs version 0.1.
 # Input: a repository that 0.1 made, still at level 0. A log has grown to 9 MB by appends. Ann empties it by mistake, and undoes that.
-# Happens: the undo is saved as a malformed edit, which can only be dropped. The result blames "someone else", and the lines do not come back.
+# Wrong: the undo is saved as a malformed edit, which can only be dropped. The result blames "someone else", and the lines do not come back.
 # Right: the lines come back, as with 6 MB (CONTROL=1), or the undo is refused with the true reason and saves nothing.
 from replicas import *
 

@@ -1,6 +1,5 @@
-# Known issue: Undoing a decision with many contenders in a large file saves a malformed edit. Drop that, and land the old text. [wrong answer]
 # Input: Ann regenerates a file of 1 MiB, and 70 stale edits of one line are held against her. One of them is kept, and that decision is undone.
-# Happens: the 70 are held again, but the edit that brings Ann's text back is malformed, and can only be dropped. The result blames "someone else".
+# Wrong: the 70 are held again, but the edit that brings Ann's text back is malformed, and can only be dropped. The result blames "someone else".
 # Right: Ann's text is back, as with 50 held edits (CONTROL=1). With the brief's 300 agents, a file of 256 KiB is enough.
 from replicas import *
 

@@ -1,6 +1,5 @@
-# Known issue: A merge with `old` and `new` is refused if the held change also moves the file to a taken path. Free that path. [broken promise]
 """B's held change edits a contested line of `f`, and moves `f` to `g`, which is taken. The decider replaces the contested line.
-Happens: it is refused as if that text were not there. Right: it is done, or the refusal says that the path is taken."""
+Wrong: it is refused as if that text were not there. Right: it is done, or the refusal says that the path is taken."""
 
 from story import *
 

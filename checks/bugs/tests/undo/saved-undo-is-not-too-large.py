@@ -1,6 +1,5 @@
-# Known issue: An undo that holds thousands of edits again is saved, but reported as `too_large`. Check `ogv log`. [wrong answer]
 # Input: 5,000 held edits of one line, each built on the last. The last is kept, and that decision is undone.
-# Happens: the undo raises the final error `too_large`, but it is saved and the file has changed. Its read-back did not fit a frame.
+# Wrong: the undo raises the final error `too_large`, but it is saved and the file has changed. Its read-back did not fit a frame.
 # Right: an error that is not retryable saves nothing. A saved change is reported as saved, if need be with `read_back` false.
 from stress import *
 

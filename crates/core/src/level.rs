@@ -92,7 +92,8 @@ impl Features {
                 "upgrade every node first"
             );
         }
-        if op.format == Format::One && !self.admits_format_1() {
+        // Every release signs chunks in format 1, so that equal bytes have one id. They change no tree.
+        if op.format == Format::One && !self.admits_format_1() && !matches!(op.body, Body::Chunk(_)) {
             fail!(UnsupportedVersion, "this repository no longer takes operations of format 1"; "upgrade the client");
         }
         self.reaches(op.level())

@@ -70,6 +70,10 @@ impl Client {
 
     async fn keep_landing(&self, mut plan: Plan, message: &str, request: Option<Hash>) -> Result<Landed> {
         let (mut tries, mut is_checked) = (0, false);
+        // The level may have been raised since the last answer, and decides whether a change lands whole.
+        if self.level() < Level::CLAIMS {
+            self.live().without_retries().call(Call::Authors { grants: Vec::new() }).await.ok();
+        }
         self.claim_if_moved(&mut plan).await?;
         loop {
             // A wide claim is made again by later attempts, which need not send its other files.

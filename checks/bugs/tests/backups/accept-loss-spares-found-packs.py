@@ -1,7 +1,7 @@
 """Input: a regional cluster loses region east. The one copy of its newest packs is on a node that is down, so there
 is an alarm. `cluster accept-loss --yes` refuses: "X does not answer, and may have the packs; start it". The admin
 starts X, waits until it is `ready`, and runs the command again.
-Happens: the packs are back, but nodes remember the alarm for 6 s, and the command trusts that. It gives up, for
+Without the fix: the packs are back, but nodes remember the alarm for 6 s, and the command trusts that. It gives up, for
 good, acknowledged work that is on X's disk.
 Right: nothing that some holder has is given up."""
 

@@ -1,7 +1,7 @@
 """Input: regional placement. West's copy of east's packs is down for a moment, east lands one file, and east is then destroyed.
 West goes on working: it lands ten new files of its own, each acknowledged by a majority of sound disks. East is replaced,
 there is an alarm, and the admin accepts the loss that `accept-loss` lists: one pack.
-Happens: west's ten files go too, although they are on disk and none of their parents is lost. The listing does not say so, and
+Without the fix: west's ten files go too, although they are on disk and none of their parents is lost. The listing does not say so, and
 the backup that the docs suggest (`bundle export --at`) cannot save them.
 Right: only what needs the lost operation goes."""
 

@@ -1,5 +1,5 @@
 # Input: a planned cluster whose nodes run from DIR/nodes, with `data` set in each node.toml. A line is added to the hosts file, which is given to `cluster add`. Later all nodes restart.
-# Happens: `add` takes the old lines as done already, but writes their node.toml anew, without `data` or any other setting. The nodes start on empty folders, and are `ready` with no alarm and no files.
+# Without the fix: `add` takes the old lines as done already, but writes their node.toml anew, without `data` or any other setting. The nodes start on empty folders, and are `ready` with no alarm and no files.
 # Right: `add` leaves the folders of nodes that it did not add as they are.
 import socket
 

@@ -1,5 +1,5 @@
 # Input: `regional` placement, five nodes in the east and five in the west. West's copy of east's packs is down while work lands and a backup is taken. East is destroyed and replaced, as the manual says. The seats raise the alarm about missing packs. The next backup runs, with the usual URL.
-# Happens: the seats refuse, so the client asks a leaf, which is never told of the loss. `bundle export` exits 0, and replaces the only copy of the lost work with a bundle that lacks it. `verify` exits 0, and the leaf says that its `latest` is complete.
+# Without the fix: the seats refuse, so the client asks a leaf, which is never told of the loss. `bundle export` exits 0, and replaces the only copy of the lost work with a bundle that lacks it. `verify` exits 0, and the leaf says that its `latest` is complete.
 # Right: while the alarm is up, an export and `verify` fail retryably on every node, and the good backup stays.
 from storelab import *
 

@@ -1,5 +1,5 @@
 # Input: backup.bundle is a symbolic link to a file on another volume. Work lands, and `bundle export backup.bundle` runs.
-# Happens: it exits 0, and has replaced the link by a local file. The backup on the other volume stays old from then on.
+# Without the fix: it exits 0, and has replaced the link by a local file. The backup on the other volume stays old from then on.
 # Right: it writes the file that the link names, or refuses the link.
 from oplab import *
 

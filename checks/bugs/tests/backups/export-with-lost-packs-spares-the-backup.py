@@ -1,5 +1,5 @@
 # Input: one node. Work lands, a key is revoked, and a backup is taken. The node is killed, one bit of a recent pack flips on its disk, and it is started. The next backup runs.
-# Happens: the node raises "no holder has saved pack N; restore from a backup". But `bundle export` exits 0 and replaces that backup with one that lacks the work. `verify` and `tag` exit 0, writes are taken, and the revoked key reads again.
+# Without the fix: the node raises "no holder has saved pack N; restore from a backup". But `bundle export` exits 0 and replaces that backup with one that lacks the work. `verify` and `tag` exit 0, writes are taken, and the revoked key reads again.
 # Right: while acknowledged work is missing, an export, `verify` and `tag` fail retryably, and writes are refused.
 import glob
 

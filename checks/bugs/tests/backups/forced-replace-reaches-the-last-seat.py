@@ -1,5 +1,5 @@
 # Input: two machines of three are gone with their addresses. The third has every operation, and has been restarted. The admin follows "Several disks of one group": `cluster replace --force` for each.
-# Happens: the command must first connect as a client, and the last seat serves none until it hears from another seat. It exits 75 for ever, and blames a dead address. `bundle export` cannot save the data either.
+# Without the fix: the command must first connect as a client, and the last seat serves none until it hears from another seat. It exits 75 for ever, and blames a dead address. `bundle export` cannot save the data either.
 # Right: the forced change is made, and the cluster comes back with its files, as it does if the third node has kept running.
 import socket
 

@@ -1,5 +1,5 @@
 # Input: three nodes with global placement lose their links to each other for 30 s. Clients and the monitor still reach each node.
-# Happens: no write can be saved anywhere, yet every /healthz answers 200, with serving 1, recovering 0, alarms 0 and lag 0. No rule of deploy/alerts.yml can fire.
+# Without the fix: no write can be saved anywhere, yet every /healthz answers 200, with serving 1, recovering 0, alarms 0 and lag 0. No rule of deploy/alerts.yml can fire.
 # Right: a node whose group has had no majority for that long is not healthy, or raises an alarm.
 import urllib.error
 import urllib.request

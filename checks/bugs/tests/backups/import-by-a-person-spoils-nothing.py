@@ -1,5 +1,5 @@
 # Input: `bundle import` with a person's key that is not an admin's, of a backup with two changes to two files each. Then the admin imports it.
-# Happens: the first import exits 75 ("run the same command again") every time, and the copy voids the claim that it left. The admin's import then exits 0, with another tree.
+# Without the fix: the first import exits 75 ("run the same command again") every time, and the copy voids the claim that it left. The admin's import then exits 0, with another tree.
 # Right: the first import works, or is refused before it saves anything. After the admin's, the copy has the tree of the backup.
 from oplab import *
 

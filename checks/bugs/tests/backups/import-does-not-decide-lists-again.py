@@ -1,5 +1,5 @@
 # Input: agents append at once to a file that .ogvrules names, so the nodes decide for them. A copy restored from an earlier backup gets the later one with `bundle import`. There is no fault, and nobody writes to the copy.
-# Happens: between two batches the copy's nodes see a list's conflict without its decision, and decide it themselves. The import exits 0, and the copy has other bytes in that file for good.
+# Without the fix: between two batches the copy's nodes see a list's conflict without its decision, and decide it themselves. The import exits 0, and the copy has other bytes in that file for good.
 # Right: the copy has the digests of the backup.
 import threading
 

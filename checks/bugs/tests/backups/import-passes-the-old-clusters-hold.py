@@ -1,6 +1,6 @@
 """Input: the steps of docs/operating.md. Restore a backup, run `cluster upgrade` on the copy, and bring it up to date
 with `bundle import` of a later backup. That backup has one stale edit, which the first cluster held.
-Happens: `upgrade` has revoked the first cluster's key, so the import is refused at the Hold, each time it is run. The stale
+Without the fix: `upgrade` has revoked the first cluster's key, so the import is refused at the Hold, each time it is run. The stale
 edit itself is saved without its Hold, and pushes the landed edit out of the copy's tree.
 Right: the copy has the tree of the backup."""
 

@@ -1,5 +1,5 @@
 # Input: three seats, and a leaf in two of the regions. The seats go back to snapshots that lack some work. Under the alarm each leaf is sent one write, and refuses it. The admin accepts the loss, and restarts any node that asks for it. Later the third region's node is down, and a client is killed while it lands changes to pairs of files.
-# Happens: a hub refuses all that its leaf hands it from then on, though the leaf shows `ready`. The leaves pass clients' writes on, but their own Voids are never saved. So dead claims stay pending, and each change to their lines fails as not confirmed.
+# Without the fix: a hub refuses all that its leaf hands it from then on, though the leaf shows `ready`. The leaves pass clients' writes on, but their own Voids are never saved. So dead claims stay pending, and each change to their lines fails as not confirmed.
 # Right: once the loss is accepted the leaves can write again, and dead claims are voided within seconds.
 from concurrent.futures import ThreadPoolExecutor
 

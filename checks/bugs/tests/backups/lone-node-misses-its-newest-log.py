@@ -1,5 +1,5 @@
 # Input: `ogv serve` is restarted, acknowledges five changes, is backed up, and is killed within two seconds. Its newest pack log is then missing. The `.saved` note beside it, which counts the acknowledged packs, is still there.
-# Happens: the node is `ready`, with no alarm and no log line. It acknowledges writes, and `bundle export` exits 0 and replaces the backup that had the work.
+# Without the fix: the node is `ready`, with no alarm and no log line. It acknowledges writes, and `bundle export` exits 0 and replaces the backup that had the work.
 # Right: the note is read, so there is an alarm, as there is if the kill comes three seconds later. (That such an alarm does not stop exports is another bug.)
 from storelab import *
 

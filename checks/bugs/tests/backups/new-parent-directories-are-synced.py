@@ -1,5 +1,5 @@
 # Input: `ogv serve new/deep/repo` on a machine with no ogv home yet, under strace. One change is acknowledged.
-# Happens: `new`, `new/deep` and the home with the admin's only key were made by ogv, and the directories that name them have not been synced. POSIX lets a power failure take the whole repository, or the key.
+# Without the fix: `new`, `new/deep` and the home with the admin's only key were made by ogv, and the directories that name them have not been synced. POSIX lets a power failure take the whole repository, or the key.
 # Right: before the first acknowledgement, the parent of each directory that ogv made on the way to the log or the key is synced.
 import re
 

@@ -1,5 +1,5 @@
 # Input: one byte of an older pack of `ogv serve` is flipped. The node raises its alarm, and `accept-loss` lists the pack as missing. A client lands a change 10 s later.
-# Happens: the change is acknowledged, as is any other for as long as the alarm is up. It rests on the lost pack, so no backup can have it, and `accept-loss --yes` throws it away.
+# Without the fix: the change is acknowledged, as is any other for as long as the alarm is up. It rests on the lost pack, so no backup can have it, and `accept-loss --yes` throws it away.
 # Right: "the cluster takes no writes" while saved work is missing (operating.md), so nothing more is lost than was damaged or rested on it then.
 from storelab import *
 

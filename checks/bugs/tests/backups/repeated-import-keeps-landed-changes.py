@@ -1,5 +1,5 @@
 # Input: a copy is restored from a backup. `bundle import` of a later one is killed half-way, and run again 4 s later.
-# Happens: the copy's nodes void the claims whose Publish had not been sent yet. The second run exits 0, but those landed changes are out of the tree for good.
+# Without the fix: the copy's nodes void the claims whose Publish had not been sent yet. The second run exits 0, but those landed changes are out of the tree for good.
 # Right: "it is safe to repeat": after the second run the copy has the digests of the backup.
 import threading
 

@@ -1,9 +1,7 @@
-# Known issue: With one seat dead and another restarted, no wide change lands and `cluster replace` fails. Replace before any restart. [broken promise]
 """Input: three nodes. One machine is gone for good, and one of the other two restarts with its disk intact. The admin
-follows "One machine" in docs/operating.md: `cluster replace DIR NODE ADDRESS`.
-Happens: the restarted seat casts no vote until it has heard from the dead one, so no layout can be chosen, for ever.
-Nor does it count for `latest`, so meanwhile no change to several files can land.
-Right: two seats of three are up, and the docs say that a change needs only "most seats of most groups"."""
+follows "One machine" in docs/operating.md.
+Right: the restarted seat cannot know that its disk is current, so a change to several files and a vote both fail, retryably.
+The vote's error names the way out. That works, and the change then lands."""
 
 import socket
 
@@ -17,17 +15,23 @@ shutil.rmtree(c.data("north-1"))
 c.start("west-1")
 if not until(lambda: c.status().get("west-1", {}).get("health") == "recovering", 30):
     unset("west did not come back")
+change = ada.sign(*(ada.read(path).write("new\n") for path in "ab"), message="two")
 try:
-    change = (
-        "held" if ada.land(*(ada.read(path).write("new\n") for path in "ab"), message="two").held else "ok"
-    )
+    verdict(False, f"the change was taken on one sure disk: {ada.send(change)}")
 except ogv.Error as error:
-    change = str(error)[:100]
+    if not error.retryable:
+        verdict(False, error)
 with socket.socket() as free:
     free.bind(("127.0.0.1", 0))
-    port = free.getsockname()[1]
-status, answer = c.admin("replace", "north-1", f"127.0.0.1:{port}", "--timeout", "20")
-verdict(
-    status == 0 and change == "ok",
-    {"change to two files": change, "replace": answer["error"]["message"] if status else "ok"},
-)
+    address = f"127.0.0.1:{free.getsockname()[1]}"
+export = run("bundle", "export", f"{ROOT}/backup", "--url", c.url(), "--timeout", "8")
+vote = c.admin("replace", "north-1", address, "--timeout", "20")
+if (export[0], vote[0]) != (75, 75) or "--force" not in str(vote):
+    verdict(False, f"the export: {export}; the vote: {vote}")
+status, answer = c.admin("replace", "north-1", address, "--force")
+if status:
+    verdict(False, answer)
+ada = c.client("ada")
+ada.latest()
+landed = ada.land(*(ada.read(path).write("newer\n") for path in "ab"), message="two")
+verdict(not landed.held and tree(ada) == {"a": "newer\n", "b": "newer\n"}, tree(ada))

@@ -1,6 +1,6 @@
 """Input: a backup is taken while a change to two files is between its claim and its Publish, as on any busy cluster. The change
 lands, and Bob builds another on it. The backup is restored, and a few seconds later brought up to date with `bundle import`.
-Happens: the copy's nodes have voided the pending claim by then. The import succeeds, but the change that had landed is out of the
+Without the fix: the copy's nodes have voided the pending claim by then. The import succeeds, but the change that had landed is out of the
 copy's tree for good, and Bob's is split.
 Right: after importing a backup, a copy to which nobody has written has the backup's tree."""
 

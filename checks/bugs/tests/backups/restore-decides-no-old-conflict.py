@@ -1,5 +1,5 @@
 # Input: two insertions in NEWS conflict. Later `.ogvrules` gets `NEWS=all`, which leaves that older conflict open. A backup is restored. Nobody writes.
-# Happens: the restored nodes decide the conflict by themselves. All four digests, and the text of NEWS, differ from the backup's.
+# Without the fix: the restored nodes decide the conflict by themselves. All four digests, and the text of NEWS, differ from the backup's.
 # Right: operating.md: a restore keeps the digests. requests.md: restoring changes no digest. conflicts.md: a rule applies to later conflicts.
 from scene import *
 

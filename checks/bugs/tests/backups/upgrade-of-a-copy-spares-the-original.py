@@ -1,6 +1,6 @@
 # Needs version 0.1.
 # Input: `ogv serve repo` runs 0.2 on data of 0.1. To try the last step first, the folder is copied and served at another port, and `cluster upgrade` is run on the copy.
-# Happens: the command goes to the address in the copied layout. The original is raised to level 4 for good, and refuses 0.1 clients' writes. The copy stays at level 0.
+# Without the fix: the command goes to the address in the copied layout. The original is raised to level 4 for good, and refuses 0.1 clients' writes. The copy stays at level 0.
 # Right: the command acts on the server of the folder that it was given.
 from oplab import *
 

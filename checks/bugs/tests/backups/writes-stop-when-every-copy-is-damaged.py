@@ -1,5 +1,5 @@
 # Input: the same record of a pack log is damaged on all three seats of a group, and they are restarted.
-# Happens: an alarm says that no peer has the pack, but writes are still acknowledged. No backup can be made, and `accept-loss` lists nothing, so there is no way on.
+# Without the fix: an alarm says that no peer has the pack, but writes are still acknowledged. No backup can be made, and `accept-loss` lists nothing, so there is no way on.
 # Right: while acknowledged work is missing from every disk, writes are refused, and `accept-loss` lists the pack.
 from storelab import *
 

@@ -1,7 +1,7 @@
 """Input: three nodes run. `cluster add DIR HOSTS` adds three machines, which form a new group. It writes their folders,
 so they cannot be running yet. Meanwhile a client lands a change to two files, an admin takes a backup, and the old
 nodes restart.
-Happens: until the new machines run, every change to several files and every backup fails, and a node that restarts never
+Without the fix: until the new machines run, every change to several files and every backup fails, and a node that restarts never
 serves again. No command takes the group back out.
 Right: a group that has never run stops nothing."""
 

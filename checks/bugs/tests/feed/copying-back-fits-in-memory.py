@@ -1,6 +1,5 @@
-# Known issue: After a lost disk, copying back many streams can exhaust the node's memory. Raise its limit meanwhile. [crash or hang, race]
 # Input: three nodes have each been restarted 20 times, with 13 MiB written to each in between (60 streams, 780 MiB). One comes back with an empty disk, a limit of 512 MiB on its data, and syncs that take 0.1 s (with quick syncs it happens in most runs).
-# Happens: it queues up to 12 MiB for every stream, outside its budget, and aborts with "memory allocation failed". With the same bytes in three streams it copies them within the limit.
+# Without the fix: it queues up to 12 MiB for every stream, outside its budget, and aborts with "memory allocation failed". With the same bytes in three streams it copies them within the limit.
 # Right: the node keeps to its memory limit however often the cluster has been restarted, and becomes ready.
 from concurrent.futures import ThreadPoolExecutor
 

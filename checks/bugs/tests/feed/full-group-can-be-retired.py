@@ -1,6 +1,6 @@
 """Input: two groups, and the disks of group 0 are full. The admin runs `cluster retire --group 0`, which is "as when its disks are
 full", and which is the advice for OgvDiskFull too. It needs mount namespaces.
-Happens: a seat with a full disk cannot write `ballot`, so it casts no vote, and no layout can be chosen: no retire, add or rebalance.
+Without the fix: a seat with a full disk cannot write `ballot`, so it casts no vote, and no layout can be chosen: no retire, add or rebalance.
 (With group 1 full instead the vote passes. Its nodes cannot save the layout, so they keep the old one, and their `latest` is incomplete.)
 Right: the group is retired."""
 

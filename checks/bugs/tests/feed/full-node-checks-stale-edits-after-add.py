@@ -1,5 +1,5 @@
 # Input: one node of six has a full disk, and the operator adds three machines, as the alert's advice says. Ada lands edits. Ten seconds later Bob posts to the full node edits of the same lines, which he signed before hers. It needs a mount namespace.
-# Happens: that node cannot store the new layout, so its view stops, though it shows `ready`. It checks Bob's edits against that view and hands them to a hub. Bob is told that they landed, and Ada's are pushed out of the tree.
+# Without the fix: that node cannot store the new layout, so its view stops, though it shows `ready`. It checks Bob's edits against that view and hands them to a hub. Bob is told that they landed, and Ada's are pushed out of the tree.
 # Right: Bob's stale edits are held, or refused retryably, and Ada's stay.
 from storelab import *
 

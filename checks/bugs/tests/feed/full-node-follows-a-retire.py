@@ -1,5 +1,5 @@
 # Input: one node of nine has a full disk, and its group is retired, which is the remedy that `cluster retire` names. It needs a mount namespace.
-# Happens: the node cannot store the new layout, so it never takes it, and believes no other node's round. It shows `ready`, and every `latest` there is incomplete until room is made.
+# Without the fix: the node cannot store the new layout, so it never takes it, and believes no other node's round. It shows `ready`, and every `latest` there is incomplete until room is made.
 # Right: with a full disk "reads, status and backups go on", and a group is left out only if most of its seats are down.
 from storelab import *
 

@@ -1,5 +1,5 @@
 # Input: one node of six has a full disk, and the operator adds three machines. Eve's key is then revoked. Ten seconds later she posts to the full node. It needs a mount namespace.
-# Happens: that node cannot store the new layout, so its view stops, though it shows `ready`. It admits her change, and a hub of its region that has the revocation saves it.
+# Without the fix: that node cannot store the new layout, so its view stops, though it shows `ready`. It admits her change, and a hub of its region that has the revocation saves it.
 # Right: "a region refuses a revoked key once it has the revocation", so the change is not saved.
 from storelab import *
 

@@ -1,7 +1,6 @@
-# Known issue: A client that was idle during `cluster upgrade` can split its next change. Restart clients after it. [wrong answer]
 # Needs version 0.1.
 # Input: an upgrade in the documented order. A 0.2 Python client connects and reads two files (step 3), `cluster upgrade` ends (step 4), and Bob changes one of them. 3 s later the client lands its change to both.
-# Happens: it still believes in level 0, so it signs format 1 with no claim. One file is applied and one is held. With `--old-clients false` it gets the final error "upgrade the client" instead.
+# Without the fix: it still believes in level 0, so it signs format 1 with no claim. One file is applied and one is held. With `--old-clients false` it gets the final error "upgrade the client" instead.
 # Right: once the upgrade is over, a 0.2 client's change lands whole or is held whole.
 from oplab import *
 

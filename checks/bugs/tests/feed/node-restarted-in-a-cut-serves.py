@@ -2,7 +2,7 @@
 
 Input: six nodes in two regions. East-1 keeps east's copy of west's group, and serves no files. It freezes, west lands
 changes, and east is cut off. East lands a change, and east-2 is restarted (or east-3, if that is the argument).
-What happens: the restarted node stays `starting` for as long as the cut lasts, as it waits to hear from a holder of west's
+Without the fix: the restarted node stays `starting` for as long as the cut lasts, as it waits to hear from a holder of west's
 group. The files of its shards can be neither read nor changed, although the other stand-in has every pack.
 What is right: docs/operating.md says that it "serves again at once", and excepts only the case in which the copy and BOTH
 stand-ins are down.

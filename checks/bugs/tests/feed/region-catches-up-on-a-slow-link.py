@@ -1,5 +1,5 @@
 # Input: each link to the west carries 4 MB/s, and a steady load uses 30% of that, with no lag. The west is cut off for 20 s, and the links then have room for its backlog within 10 s.
-# Happens: fetches that take over a fixed 2 or 3 s are sent again while the first still runs, so the links fill with copies. The west falls further behind for as long as the load lasts, showing `ready` and no alarm.
+# Without the fix: fetches that take over a fixed 2 or 3 s are sent again while the first still runs, so the links fill with copies. The west falls further behind for as long as the load lasts, showing `ready` and no alarm.
 # Right: the west converges after the heal, and the cluster is as it was before the fault.
 from storelab import *
 

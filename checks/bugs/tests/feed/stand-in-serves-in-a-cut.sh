@@ -1,4 +1,3 @@
-# Known issue: In a `regional` cut with the region's copy down, its views can stall until the heal. Start that copy. [crash or hang, race]
 # In the simulator, a region is cut off while its copy of another's packs is down. Its stand-in lacks a pack that a later one has.
 # Right: the region's views converge.
 . "$(dirname "$0")/../helpers/seeds.sh"

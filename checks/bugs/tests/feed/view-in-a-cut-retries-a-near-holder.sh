@@ -1,4 +1,3 @@
-# Known issue: In a cut, a view can stall for 6 s while it waits for nodes on the other side. [broken promise, race]
 # In the simulator, a view in a region that is cut off waits for far holders of a pack before it tries a near one again.
 # Right: the region's views converge.
 . "$(dirname "$0")/../helpers/seeds.sh"

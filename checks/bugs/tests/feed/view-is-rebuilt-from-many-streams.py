@@ -1,6 +1,5 @@
-# Known issue: After a lost disk, a leaf never rebuilds its view if the cluster has had a hundred restarts. [crash or hang]
 # Input: the three seats of a group have each been restarted 36 times, and each time were sent a text file of 1 MB (108 streams). Then a leaf, which has all of its region's shards, comes back with an empty disk.
-# Happens: a fetch takes at least one pack of every stream, so its answer is over the 64 MiB of a frame and the connection is closed. The leaf asks again for ever and stays `starting`, with no alarm, while each seat burns a core.
+# Without the fix: a fetch takes at least one pack of every stream, so its answer is over the 64 MiB of a frame and the connection is closed. The leaf asks again for ever and stays `starting`, with no alarm, while each seat burns a core.
 # Right: the leaf builds its view and is `ready`, as it is within seconds when the same files are in three streams.
 import base64
 from concurrent.futures import ThreadPoolExecutor

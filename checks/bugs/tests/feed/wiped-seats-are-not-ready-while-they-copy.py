@@ -1,6 +1,5 @@
-# Known issue: With `regional` placement, seats that have lost their disks show `ready` while they still copy back. Wait until their lag is 0. [broken promise, race]
 # Input: `regional` placement. All of east loses its disks, and copies 20 MB back from the west over a slow link.
-# Happens: its nodes show `ready` long before they have the packs.
+# Without the fix: its nodes show `ready` long before they have the packs.
 # Right: a node that shows `ready` has them.
 from storelab import *
 

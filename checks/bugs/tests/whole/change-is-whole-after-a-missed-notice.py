@@ -1,6 +1,6 @@
 """Input: regional placement. During a cut, each side lands 120 changes, and each of east's shares one file with one of west's. At the
 heal one node of three is down in each region. They are started five seconds later.
-Happens: a node acts on a lost contest only when its notice comes, and gives up after eight tries in 2 s. Changes whose
+Without the fix: a node acts on a lost contest only when its notice comes, and gives up after eight tries in 2 s. Changes whose
 operation was indexed on the nodes that were down stay split for good.
 Right: "After the heal, a node voids a change that has lost a contest for lines", so that it is held whole."""
 

@@ -1,6 +1,6 @@
 """Input: regional placement, during a cut. Ada (east) lands a change that creates `new` and edits `a`, and another that
 edits `gone` and `b`. Before that, Bob (west) has created `new` in a change of his own, and deleted `gone`.
-Happens: after the heal, Ada's `new` and her edit of `gone` are out of the tree, and her edits of `a` and `b` stay.
+Without the fix: after the heal, Ada's `new` and her edit of `gone` are out of the tree, and her edits of `a` and `b` stay.
 Right: Whole. Each change is in the tree whole or not at all."""
 
 from clusterlab import *

@@ -1,6 +1,6 @@
 """Input: regional placement, during a cut. Bob (west) changes `x` and `y`. Ada (east) changes `x` and `a`. Cy (east) then
 changes Ada's line in `a`, and `c`. After the heal Ada's change has lost `x`, and a node voids it.
-Happens: Cy's edit of `a` is held while his edit of `c` stays, and no conflict in the list names him: his line is shown as Ada's.
+Without the fix: Cy's edit of `a` is held while his edit of `c` stays, and no conflict in the list names him: his line is shown as Ada's.
 Right: Cy's change is whole or held whole, and a held edit of his is named in an open conflict."""
 
 from clusterlab import *

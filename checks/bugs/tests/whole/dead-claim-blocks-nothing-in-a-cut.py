@@ -1,6 +1,6 @@
 """Input: regional placement, during a cut. A client in east is killed between its claim and its Publish. Ten seconds later
 Bob, also in east, lands a change to the same two files.
-Happens: a node voids a claim only after hearing from every group, so nothing ends the dead claim. Bob's change, and each later
+Without the fix: a node voids a claim only after hearing from every group, so nothing ends the dead claim. Bob's change, and each later
 one on those lines, fails as not confirmed for as long as the cut lasts.
 Right: a node voids the claim "after about two seconds", and in a cut a change "lands whole on each side"."""
 

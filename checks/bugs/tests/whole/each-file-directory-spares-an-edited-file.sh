@@ -1,5 +1,5 @@
 # Input: Ada edits the file util. Four seconds later Bob, who has not synced, replaces that file by a directory util/, and lands with --each-file.
-# Happens: his delete is held, but util/main.sh lands and pushes her file out of the tree. Her sync removes it, and her `status` names no conflict.
+# Without the fix: his delete is held, but util/main.sh lands and pushes her file out of the tree. Her sync removes it, and her `status` names no conflict.
 # Right: a stale change "pushes nothing out": her file stays, and his new file is held.
 . "$(dirname "$0")/../helpers/team.sh"
 

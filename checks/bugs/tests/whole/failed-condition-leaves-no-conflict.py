@@ -1,7 +1,7 @@
 """A change with `if_unchanged` whose answer is lost stays as a held change, although its condition has failed.
 
 Input: Ann lands with `if_unchanged`, and gets `NotConfirmed`. Bob then changes what she had tested. A new process of hers sends the stored change again.
-What happens: the result is `saved` and `held`, and a conflict stays open. Whoever keeps that contender puts the change into a tree that nobody tested.
+Without the fix: the result is `saved` and `held`, and a conflict stays open. Whoever keeps that contender puts the change into a tree that nobody tested.
 What is right: "If the condition fails, the result is not `saved` ... and no conflict is left" (docs/python.md). The process that signed it does get that.
 """
 

@@ -1,6 +1,6 @@
 """With `regional` placement, a region is cut off. Each side then lands a change with `if_unchanged`, from the same cut.
 
-What happens: both are reported as landed, and after the heal both are in the tree, with no conflict. Nobody tested that tree.
+Without the fix: both are reported as landed, and after the heal both are in the tree, with no conflict. Nobody tested that tree.
 What is right: at most one is in the tree. The other is refused (retryably, if the cluster cannot tell), or ends in a conflict.
 """
 

@@ -2,7 +2,7 @@
 
 Input: one node. Ann lands on the condition that `api` is unchanged, over a link with 150 ms of delay each way. Once her
 claim is saved, Bob changes `api`, is told that it has landed, and reads a tree with his change and without hers.
-What happens: Ann's change is then published all the same, and she is told that it has landed. Nothing compares what she
+Without the fix: Ann's change is then published all the same, and she is told that it has landed. Nothing compares what she
 read between her one look and her `Publish`. No tree ever has her change beside the `api` that she tested.
 What is right: her change is not saved, as docs/working-copies.md says of `--if-unchanged`.
 """

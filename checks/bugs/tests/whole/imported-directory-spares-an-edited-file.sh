@@ -1,5 +1,5 @@
 # Input: Ada edits the file util. Four seconds later Git replaces that file by a directory util/, and that is imported.
-# Happens: the delete is held, but util/main.sh lands and pushes her file out of the tree. Her sync removes it, and her `status` names no conflict.
+# Without the fix: the delete is held, but util/main.sh lands and pushes her file out of the tree. Her sync removes it, and her `status` names no conflict.
 # Right: an import "displaces nothing": her file stays, and Git's new file is held.
 . "$(dirname "$0")/../helpers/team.sh"
 

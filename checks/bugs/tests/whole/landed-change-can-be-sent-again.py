@@ -1,7 +1,7 @@
 """A change to two files has landed, but sending it again gives a final error once its key has expired or been revoked.
 
 Input: an agent signs a change to one file and a change to two, and both land. Its key is revoked. It sends both again, as it would after a lost answer.
-What happens: the first is acknowledged. The second raises `revoked_key`, not retryable, so its author takes it for refused. (An outbox forgets it, too.)
+Without the fix: the first is acknowledged. The second raises `revoked_key`, not retryable, so its author takes it for refused. (An outbox forgets it, too.)
 What is right: "An operation that is saved already is acknowledged again, even if its key has since been revoked or has expired" (docs/requests.md).
 """
 

@@ -1,7 +1,7 @@
 """Input: default (global) placement. A client is paused after it has saved its claim. East's node finds the claim idle,
 seals a Void, and crashes before another node has it. The client wakes, publishes, and is told that the change has landed.
 Bob builds a second change on it, which lands too. Ten seconds later east's node is started again.
-Happens: the Void is saved now. The first change leaves the tree, long after it was reported as landed, and the second
+Without the fix: the Void is saved now. The first change leaves the tree, long after it was reported as landed, and the second
 is split: one of its files stays and one goes.
 Right: both changes stay. At the least, the second is not split."""
 

@@ -1,7 +1,7 @@
 """Input: default (global) placement, two replica groups. A change to 70 files finds one file stale, and makes a second attempt.
 Its client is paused during that attempt's look, and one group then loses its majority, so no node may void the claim. Bob lands
 an edit of one of the lines, three seconds into the pause. Eight seconds after that, the client wakes.
-Happens: it publishes on its old verdict, and Bob's edit is pushed out of the tree. With two files it would look again.
+Without the fix: it publishes on its old verdict, and Bob's edit is pushed out of the tree. With two files it would look again.
 Right: Lasting. Bob's edit stays."""
 
 from clusterlab import *

@@ -2,7 +2,7 @@
 
 Input: two regions with regional placement. Ann's change edits `api` and adds `caller`, and is held. In a cut, east keeps
 it and west drops it. Then the cut heals. It is done twice, with each side deciding first once.
-What happens: in one order the keep is overruled in `api`, but its `caller` stays in the tree. No node voids the decision that lost.
+Without the fix: in one order the keep is overruled in `api`, but its `caller` stays in the tree. No node voids the decision that lost.
 What is right: all of Ann's change is in the tree, or none. docs/concepts.md says that after the heal "a node voids a
 change that has lost a contest for lines or for a file's name, so that it is held whole". No path is taken here, no file
 is deleted, and nothing is built on a voided change.

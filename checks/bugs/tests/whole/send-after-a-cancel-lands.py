@@ -1,7 +1,7 @@
 """A change to two files is held, with no rival, because its `send` was cancelled and at once repeated.
 
 Input: as docs/python.md advises, a task signs first, and calls `send` again after a cancellation. Nobody else writes. This is tried up to 300 times.
-What happens: about one repeat in twenty finds the cancelled call still registered as the claim's driver, and leaves the claim to it. So nobody
+Without the fix: about one repeat in twenty finds the cancelled call still registered as the claim's driver, and leaves the claim to it. So nobody
 publishes it. After two seconds a node voids it, and the change waits in a conflict until someone decides.
 What is right: every change lands.
 """

@@ -1,6 +1,6 @@
 """Input: the default cluster of three nodes. North's node is frozen, or with the argument `cut`, cut off. Ada lands edits of 100
 files in east. Five seconds later a program starts to post stale edits of the same lines to north, which then wakes or is healed.
-Happens: the stale check leaves out a group that it has not heard from lately, so for a moment it compares with north's old view.
+Without the fix: the stale check leaves out a group that it has not heard from lately, so for a moment it compares with north's old view.
 Those edits are saved with no Hold, are reported as landed, and push Ada's edits out of the tree.
 Right: Lasting. Every stale edit is held or refused: "It does not matter how long ago the edit was signed"."""
 

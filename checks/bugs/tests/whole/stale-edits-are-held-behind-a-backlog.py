@@ -1,5 +1,5 @@
 # Input: three sound nodes, and links to the west of 2 MB/s. Ada lands 40 MB of text, and then edits some files. Six seconds later Bob posts to the west edits of the same lines, which he signed before hers.
-# Happens: word from the group queues behind the backlog, so the stale check leaves the group out and compares with the west's old view, for as long as the backlog lasts. Bob's edits are saved with no Hold, and push Ada's out of the tree.
+# Without the fix: word from the group queues behind the backlog, so the stale check leaves the group out and compares with the west's old view, for as long as the backlog lasts. Bob's edits are saved with no Hold, and push Ada's out of the tree.
 # Right: Bob's stale edits are held, or refused retryably, and Ada's stay.
 import base64
 from concurrent.futures import ThreadPoolExecutor

@@ -2,7 +2,7 @@
 
 Input: Ann signs a change to two files, and a worker sends it. The worker's last request is slow, so Ann sends the change too, as "it applies once".
 Bob has changed one of its lines by then, so Ann's client sets out to void the claim. The worker's `Publish` gets there first.
-What happens: Ann's `send` raises `invalid`, not retryable, although the change is saved and published.
+Without the fix: Ann's `send` raises `invalid`, not retryable, although the change is saved and published.
 What is right: both get the change's outcome. (A node that drives a claim already treats this refusal so.)
 """
 

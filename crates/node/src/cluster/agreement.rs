@@ -22,7 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(250);
 
 pub struct Agreement {
-    membership: Arc<Membership>,
+    pub membership: Arc<Membership>,
     process: u64,
     /// As it is on the disk.
     pledge: Mutex<Pledge>,

@@ -2,7 +2,7 @@
 //!
 //! Operations need no order, but layouts do, since nodes compare them by version alone.
 
-use ogv_core::{Layout, NodeId, SignedLayout};
+use ogv_core::{Group, Layout, NodeId, Placement, SignedLayout};
 use serde::{Deserialize, Serialize};
 
 /// One attempt to choose a layout. A later one shuts out the earlier.
@@ -65,11 +65,24 @@ impl Pledge {
     }
 }
 
-/// Whether the seats that `agree` can choose a layout: most groups, each by most of its seats. Half of the groups
-/// will do if they include the first. So a lost region of several blocks nothing, with either placement.
+/// Whether the seats that `agree` can choose a layout: most groups, each by most of its seats. With regional placement
+/// it takes most regions, each by most of its groups. So a lost region of three blocks nothing, whatever its size.
 pub fn is_quorum(layout: &Layout, agree: impl Fn(NodeId) -> bool) -> bool {
     let has_majority =
-        |group: &ogv_core::Group| group.seats.iter().filter(|&&id| agree(id)).count() >= group.majority();
-    let weight = 2 * layout.groups.iter().filter(|group| has_majority(group)).count();
-    weight + usize::from(has_majority(&layout.groups[0])) > layout.groups.len()
+        |group: &Group| group.seats.iter().filter(|&&id| agree(id)).count() >= group.majority();
+    if layout.placement == Placement::Global {
+        return are_most(layout.groups.iter().map(has_majority).collect());
+    }
+    let votes_in = |region: String| {
+        let own = layout.groups.iter().filter(|group| layout.node(group.seats[0]).region == region);
+        Vec::from_iter(own.map(has_majority))
+    };
+    are_most(
+        layout.regions().into_iter().map(votes_in).filter(|votes| !votes.is_empty()).map(are_most).collect(),
+    )
+}
+
+/// Half will do if they include the first.
+fn are_most(votes: Vec<bool>) -> bool {
+    2 * votes.iter().filter(|&&vote| vote).count() + usize::from(votes[0]) > votes.len()
 }

@@ -183,9 +183,12 @@ impl Feeds {
         self.tell(Input::Sealed(link, outcomes));
     }
 
-    /// Every saved pack that this node has heard of.
+    /// Every saved pack that this node has heard of. The layout tells of the first of each restored stream.
     pub fn known(&self) -> Cut {
-        let known = self.machine.lock().known();
+        let mut known = self.machine.lock().known();
+        known.extend(
+            self.peers.topology().layout().adopted.iter().map(|&(stream, _)| Position { stream, number: 1 }),
+        );
         self.losses.without_void(known)
     }
 

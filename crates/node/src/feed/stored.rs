@@ -37,7 +37,7 @@ impl Feeds {
                 {
                     // History is no news. Views that lack it fetch it, each at its own pace.
                     let first = passed_on.get(last.stream) + 1;
-                    let is_news = started.contains(&group) && last.number < first + FAR_BEHIND;
+                    let is_news = is_started && started.contains(&group) && last.number < first + FAR_BEHIND;
                     let parcels = if is_news { self.cut_new(first, last).await } else { Vec::new() };
                     let reached = parcels.last().map_or(last, |parcel| parcel.position);
                     batch.skipped.extend(parcels.is_empty().then_some(last));

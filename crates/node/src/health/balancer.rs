@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use ogv_core::api::Health;
 use ogv_core::{Code, NodeId, Result, SecretKey, ShardSet, fail};
@@ -106,6 +107,10 @@ impl Balancer {
         let answers =
             stream::iter(Vec::from_iter(present.members().map(ask))).buffer_unordered(ASKED_AT_ONCE);
         let (answers, mut loads, mut is_settled) = (answers.collect::<Vec<_>>().await, BTreeMap::new(), true);
+        // A leaf with an old layout may know no address that still works, and so never hear of this one.
+        let unsettled = answers.iter().filter(|(_, answer)| matches!(answer, Ok(None)));
+        join_all(Vec::from_iter(unsettled.map(|(node, _)| agreement.membership.level_layouts(*node, 0))))
+            .await;
         for (node, answer) in answers {
             match answer {
                 Ok(load) => {

@@ -48,7 +48,9 @@ impl Status {
         let health = match (self.views.any(), self.views.covering(own_shards), self.store.health()) {
             (Err(_), ..) => Health::Starting,
             (_, Err(_), Health::Ready) => Health::Recovering,
-            (.., Health::Ready) if !loss_alarms.is_empty() => Health::Recovering,
+            (.., Health::Ready) if !loss_alarms.is_empty() || self.store.is_copying_back() => {
+                Health::Recovering
+            }
             (.., of_store) => of_store,
         };
         let mut alarms = self.store.alarms();

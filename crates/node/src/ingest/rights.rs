@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use futures::stream::{self, StreamExt};
-use ogv_core::api::{NodeStatus, SetFacts};
+use ogv_core::api::{Health, NodeStatus, SetFacts};
 use ogv_core::{Body, Claimant, Code, Credited, Driver, Edit, EditId, Error, Kind, Level, OpId, Position};
 use ogv_core::{PublicKey, Raise, RepoPath, Result, Signed, Step, Token, error, fail};
 
@@ -48,6 +49,9 @@ impl Rights {
         };
         if !is_known() {
             Box::pin(self.keys.learn(live, is_known)).await?;
+            if live.view.catalog().features().reaches(signed.op.level()).is_err() {
+                Box::pin(self.check_level_is_unknown(signed.op.level())).await?;
+            }
         }
         let catalog = live.view.catalog();
         let found = if is_import { catalog.authorise_past(signed)? } else { catalog.authorise(signed)? };
@@ -107,6 +111,22 @@ impl Rights {
         }
         self.check_paths(signed, &author.grant.name, context).await?;
         self.check_credits(signed, context).await
+    }
+
+    /// A node tells its clients of a level once that is saved, which may be before it is acknowledged. So the refusal
+    /// is final only if no seat can have it.
+    async fn check_level_is_unknown(&self, level: Level) -> Result<()> {
+        let topology = self.peers.topology();
+        let seats = topology.layout().groups.iter().flat_map(|group| &group.seats);
+        let ask = |&seat| self.peers.call_within::<NodeStatus>(SUPPORT_WAIT, seat, &PeerCall::Status);
+        let is_below = |it: &NodeStatus| {
+            it.health == Health::Ready
+                && it.metrics.get("feature_level").is_none_or(|&own| own < level.0.into())
+        };
+        if !join_all(seats.map(ask)).await.iter().all(|answer| answer.as_ref().is_ok_and(is_below)) {
+            fail!(Behind, "this node has not heard that the repository has feature level {level}"; "try again");
+        }
+        Ok(())
     }
 
     /// A level is raised only once every node has said that it supports it.

@@ -192,8 +192,11 @@ impl Service {
         }
         token.packs.join(&latest.cut);
         token.cluster = self.peers.topology().layout().cluster;
-        if live.reach(&token.packs).await.is_ok() {
-            token = Token::clone(&live.snapshot(&token, false).await?.token);
+        match live.reach(&token.packs).await {
+            Ok(_) => token = Token::clone(&live.snapshot(&token, false).await?.token),
+            // Only the view finds out whether a pack rests on one that is given up.
+            Err(behind) if self.peers.topology().layout().losses().next().is_some() => return Err(behind),
+            Err(_) => {}
         }
         Ok(Response { token, reply: if latest.is_complete { Reply::Done } else { Reply::Incomplete } })
     }

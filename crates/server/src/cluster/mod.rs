@@ -50,7 +50,7 @@ impl ClusterDir {
     }
 
     pub fn open(path: &Path) -> Result<Self> {
-        if !Self::exists(path) {
+        if ![AUTHORITY, LAYOUT].iter().all(|name| path.join(name).is_file()) {
             fail!(
                 NotFound,
                 "{} holds no cluster; give one that `ogv cluster up` or `plan` made",
@@ -126,9 +126,21 @@ impl ClusterDir {
 
     /// Notes a layout that the cluster has accepted, and writes the folders of `hosts`, which it added or moved.
     pub fn adopt(&mut self, layout: SignedLayout, hosts: &[Host]) -> Result<()> {
-        layout.layout.check_follows(&self.layout.layout).context("the URL and the directory disagree")?;
+        layout.layout.check_follows(&self.layout.layout).with_context(|| {
+            let path = self.path.join(LAYOUT);
+            format!(
+                "the cluster's layout does not follow {}; if the cluster is right, copy a node's over it",
+                path.display()
+            )
+        })?;
         self.layout = layout;
         self.write_folders(hosts)?;
+        // A machine may be set up from its folder when no address of an older layout works any more.
+        for path in self.nodes().iter().map(|node| self.folder(&node.name).join(LAYOUT)) {
+            if files::read_layout(&path).is_ok_and(|old| old.layout.version < self.layout.layout.version) {
+                files::write_layout(&path, &self.layout)?;
+            }
+        }
         files::write_layout(&self.path.join(LAYOUT), &self.layout)
     }
 
@@ -178,6 +190,6 @@ impl ClusterDir {
             };
             files::write_toml(&config.folder.join(CONFIG), &config)?;
         }
-        files::sync_directory(&self.path.join(NODES))
+        Ok(())
     }
 }

@@ -274,18 +274,14 @@ impl Replica {
     fn may_fetch(&self, id: StreamId) -> bool {
         let stream = &self.streams[&id];
         let fetching = || self.busy.iter().filter(|other| self.streams[other].fetching.is_some());
-        // History may fill the queues of all streams only so far. A stream that is nearly level is never held up.
-        let has_room = || {
-            let queued: usize = self.busy.iter().map(|other| self.streams[other].queue_bytes).sum();
-            queued <= self.tuning.window_bytes
-                || self.on_offer(id) < stream.accepted() + BULK_PACKS && stream.queue.is_empty()
-        };
+        // History may fill the queues of all streams only so far. One whose writer is pushing is not held up by that.
+        let queued = || self.busy.iter().map(|other| self.streams[other].queue_bytes).sum::<usize>();
         stream.fetching.is_none()
             && stream.fetch_not_before <= self.now
             && stream.queue_bytes <= self.tuning.fetch_bytes * 2
             && self.on_offer(id) > stream.accepted()
             && fetching().nth(STREAMS_FETCHED_AT_ONCE - 1).is_none()
-            && has_room()
+            && (!stream.early.is_empty() || queued() <= self.tuning.fetch_bytes * 2)
     }
 
     fn fetch(&mut self, id: StreamId) {

@@ -42,6 +42,18 @@ impl Replica {
         }
     }
 
+    /// Whether a copy within reach had packs at its greeting that this seat has yet to get, or has not been greeted.
+    pub fn lacks_from_copies(&self, now: Duration, is_given_up: impl Fn(Position) -> bool) -> bool {
+        let lacks = |last: &Position| {
+            let next = Position { number: self.held(last.stream) + 1, ..*last };
+            next.number <= last.number && !is_given_up(next)
+        };
+        let mut copies = self.links.iter().filter(|link| !link.seated && link.is_reachable(now));
+        copies.any(|link| {
+            link.session.to_copy.as_ref().map_or(link.distance == Duration::MAX, |all| all.iter().any(lacks))
+        })
+    }
+
     pub fn fenced_since(&self) -> Option<Duration> {
         self.standing.successor.map(|(_, since)| since)
     }

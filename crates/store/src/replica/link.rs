@@ -29,6 +29,8 @@ pub struct Link {
     pub gathered: Vec<Record>,
     pub push_at: Duration,
     pub pushed_at: Duration,
+    /// The last own pack that was left for it to fetch.
+    pub last_unpushed: u64,
     pub called_at: Duration,
     pub answered_at: Duration,
     failed: bool,
@@ -72,6 +74,7 @@ impl Link {
             gathered: Vec::new(),
             push_at: now,
             pushed_at: now,
+            last_unpushed: 0,
             called_at: now,
             answered_at: now,
             failed: false,

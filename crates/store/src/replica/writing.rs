@@ -14,6 +14,8 @@ use crate::record::{Record, total_bytes};
 /// No more packs are sealed while one has waited this long for a majority.
 const STALL: Duration = Duration::from_secs(2);
 const UNSAVED_PACKS: usize = 4096;
+/// Nothing is pushed to a holder that has more than so many packs left to fetch.
+const FAR_BEHIND: u64 = 256;
 const GATHERING_SHARE: u32 = 8;
 /// Holders in one region are never made to wait, as they feed the views that writers read back from.
 const SHORTEST_GATHERING: Duration = Duration::from_millis(4);
@@ -116,7 +118,13 @@ impl Replica {
         if to.push_at <= self.now && !to.gathered.is_empty() {
             to.pushed_at = self.now;
             let records = std::mem::take(&mut to.gathered);
-            self.tell(link, Some(Push { stream: self.own.stream, records }));
+            let last = records.last().map_or(0, |record| record.number);
+            // It could only drop them, and would have to fetch them by the same link.
+            if !to.is_reachable(self.now) || to.holds(self.own.stream) + FAR_BEHIND < to.last_unpushed {
+                to.last_unpushed = last;
+            } else {
+                self.tell(link, Some(Push { stream: self.own.stream, records }));
+            }
         }
     }
 

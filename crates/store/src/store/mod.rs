@@ -282,6 +282,14 @@ impl Store {
         }
     }
 
+    /// Whether this node's seat is still getting packs back from a copy, as after all the seats have lost their disks.
+    pub fn is_copying_back(&self) -> bool {
+        let state = self.state.lock();
+        state
+            .seat()
+            .is_ok_and(|(_, it)| it.lacks_from_copies(self.started.elapsed(), |pack| state.is_given_up(pack)))
+    }
+
     pub fn alarms(&self) -> Vec<String> {
         let state = self.state.lock();
         let is_accepted = |pack: Position| state.is_given_up(pack);

@@ -270,9 +270,15 @@ async fn move_shards(client: &Client, wanted: &Layout, leaving: &[NodeId], cx: &
     await_ready(client, leaving, patience).await
 }
 
-/// The directory, brought up to the running cluster's layout.
+/// The directory, brought up to the running cluster's layout. Nodes that were put back from snapshots are brought up to
+/// the directory's instead, unless that would give up packs.
 async fn open(dir: &Path, cx: &Context) -> Result<(ClusterDir, Client)> {
     let (mut cluster, client) = (ClusterDir::open(dir)?, connect(Some(dir), cx).await?);
+    let (own, running) = (&cluster.layout.layout, &client.cluster().layout().layout);
+    if own.version > running.version && own.losses().eq(running.losses()) {
+        cluster.force(&cluster.layout).await?;
+        client.welcome().await?;
+    }
     cluster.adopt(SignedLayout::clone(&client.cluster().layout()), &[])?;
     Ok((cluster, client))
 }

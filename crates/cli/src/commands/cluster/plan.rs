@@ -37,6 +37,11 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let hosts = Host::read_all(&args.hosts)?;
     let cluster = args.first_run.found(&args.out, args.placement, hosts.clone(), false, cx).await?;
+    if !cluster.layout.layout.adopted.is_empty() {
+        output::hint(
+            "the restored data is in each folder's `data`: move it there if a node is to have another data directory",
+        );
+    }
     print_folders(&cluster, &hosts, cx)
 }
 

@@ -1,0 +1,35 @@
+# Input: a lone node's packs are put back from an older copy, and its view is newer. There is the alarm. The admin follows "When saved work is lost".
+# Right: each step of the manual works, and the backup that it advises has the work that survives.
+from oplab import *
+
+c = Cluster(*ONE)
+c.fill({"a": "survives\n"})
+c.admin("down")
+shutil.copytree(f"{c.data('east-1')}/packs", f"{ROOT}/old")
+c.up()
+c.fill({"b": "lost\n"})
+
+
+def saved_view():
+    return sorted(
+        (name, os.path.getmtime(f"{at}/{name}"))
+        for at, _, names in os.walk(f"{c.data('east-1')}/views")
+        for name in names
+    )
+
+
+before = saved_view()
+until(lambda: saved_view() != before, 12)  # The view is committed every 10 s.
+time.sleep(1)
+c.admin("down")
+if not CONTROL:
+    shutil.rmtree(f"{c.data('east-1')}/packs")
+    os.rename(f"{ROOT}/old", f"{c.data('east-1')}/packs")
+c.up()
+CONTROL or until(lambda: c.admin("accept-loss")[1].get("lost"), 30) or unset("there is no alarm")
+cli("cluster", "accept-loss", c.dir, "--yes")
+cli("bundle", "export", "whole.bundle", "--url", c.url())
+copy = Cluster(*ONE, "--restore", f"{ROOT}/whole.bundle", name="copy")
+verdict(
+    copy.tree() == {"a": "survives\n"} | ({"b": "lost\n"} if CONTROL else {}), f"the backup has {copy.tree()}"
+)

@@ -9,6 +9,8 @@ change.
 
 **Fix.** The copy notes each such file. The land is refused until it is changed or discarded, or its `.yours` is removed.
 
+**On the way.** A random run of two copies found that the note did not follow a later rename, so the refusal named a path that could not be discarded.
+
 **Cost.** The index's state has a new part at its end, written only while it is in use.
 
 **Test.** [`half-a-held-change-replaces-only-half.sh`](../checks/bugs/tests/copies/half-a-held-change-replaces-only-half.sh),

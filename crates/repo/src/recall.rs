@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::{Ack, Content, Target};
 use ogv_core::{
-    ConflictId, ConflictKind, EditId, Entry, FileId, FileView, Result, Wanted, WantedConflicts, fail,
+    Code, ConflictId, ConflictKind, EditId, Entry, FileId, FileView, Result, Wanted, WantedConflicts, fail,
 };
 use ogv_edit::{About, Draft};
 
@@ -104,6 +104,19 @@ impl Client {
                 .extend(sealed.stages.into_iter().flatten());
         }
         Ok(())
+    }
+
+    /// Whether a land is a claim that was never saved, and somebody has decided what it was to replace. It can be given
+    /// up, since nobody else would publish it.
+    pub async fn comes_too_late(&self, land: &Parcel, replaced: &HeldEdits) -> Result<bool> {
+        if replaced.is_empty() || land.sealed.claim().is_none() {
+            return Ok(false);
+        }
+        self.latest().await?;
+        match self.operation(land.op()).await {
+            Err(error) if error.code == Code::NotFound => Ok(self.still_held(replaced).await? != *replaced),
+            found => found.map(|_| false),
+        }
     }
 
     /// With whether all of `edits` are still held.

@@ -16,6 +16,8 @@ use crate::tree::{self, failed, join, split};
 use crate::withheld::Why;
 use crate::{MergeTool, STAGING, Skipped, WorkingCopy};
 
+/// Ends the name of a version that is set aside.
+pub const YOURS: &str = ".yours";
 /// The longest name that most disks hold, in bytes.
 const NAME_BYTES: usize = 255;
 /// Where a version that is set aside is written, until it is whole.
@@ -66,6 +68,7 @@ impl WorkingCopy {
                 true => from.clone(),
                 false => self.name_aside(
                     place.directories().find(|it| arrivals.contains(it)).as_ref().unwrap_or(&place),
+                    ".moved",
                 )?,
             };
             let tracked = self.index.get([place.clone()])?.remove(&place);
@@ -159,10 +162,10 @@ impl WorkingCopy {
         Ok(notes)
     }
 
-    /// A free name beside `path`.
-    pub(crate) fn name_aside(&self, path: &RepoPath) -> Result<RepoPath> {
+    /// A free name beside `path`, with this ending.
+    pub(crate) fn name_aside(&self, path: &RepoPath, ending: &str) -> Result<RepoPath> {
         let (directory, name) = split(path);
-        for suffix in [".yours".into()].into_iter().chain((2..).map(|number| format!(".yours-{number}"))) {
+        for suffix in [ending.into()].into_iter().chain((2..).map(|number| format!("{ending}-{number}"))) {
             let room = NAME_BYTES - suffix.len();
             let length =
                 str::from_utf8(name).map_or(name.len().min(room), |name| name.floor_char_boundary(room));
@@ -176,7 +179,7 @@ impl WorkingCopy {
 
     /// The same, which no land takes. A tracked file comes with its id, and the path that it has after the sync.
     fn place_aside(&mut self, tracked: Option<(FileId, &RepoPath)>, path: &RepoPath) -> Result<RepoPath> {
-        let (aside, mut state) = (self.name_aside(path)?, self.state.clone());
+        let (aside, mut state) = (self.name_aside(path, YOURS)?, self.state.clone());
         state.withheld.add([aside.clone()], Why::SetAside);
         state.recalled.give_way(tracked.map(|it| it.0), tracked.map_or(path, |it| it.1), Some(aside.clone()));
         self.commit(&Updates::new(), state).map(|()| aside)

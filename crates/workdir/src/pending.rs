@@ -141,7 +141,10 @@ impl WorkingCopy {
         let Some(pending) = self.pending()? else { return Ok(None) };
         client.observe(&pending.drafted_at)?;
         let parcel = pending.parcel.as_deref().map(Parcel::from_bytes).transpose()?;
-        if parcel.as_ref().is_some_and(Parcel::is_unsavable) {
+        let replaced = self.replaced_by(&pending.outcomes, pending.replaces_recalled);
+        if let Some(parcel) = &parcel
+            && (parcel.is_unsavable() || client.comes_too_late(parcel, &replaced).await?)
+        {
             return self.forget(&pending).map(|()| None);
         }
         Ok(self.deliver(client, &pending, parcel).await?.filter(|landed| landed.saved))

@@ -111,8 +111,10 @@ impl WorkingCopy {
                 Some(aside) if self.tree.has(aside)? => {
                     format!("take what you need from {aside:?}, and remove that")
                 }
-                Some(_) => continue,
-                None => "delete it again, or give that up with `ogv sync --discard`".into(),
+                None if self.tree.has(path)? => {
+                    "delete it again, or give that up with `ogv sync --discard`".into()
+                }
+                _ => continue,
             };
             let message = format!(
                 "nothing has landed, as this is only part of a held change of yours, and lacks {path:?}"
@@ -151,6 +153,10 @@ impl Recalled {
     /// Takes in the moves of a sync, each from and to.
     pub fn follow(&mut self, mut moves: Vec<(&RepoPath, &RepoPath)>) {
         moves.retain(|(from, _)| self.paths.remove(*from));
+        let yielded = Vec::from_iter(
+            moves.iter().filter_map(|(from, to)| Some(((*to).clone(), self.yielded.remove(*from)?))),
+        );
+        self.yielded.extend(yielded);
         self.paths.extend(moves.into_iter().map(|(_, to)| to.clone()));
     }
 

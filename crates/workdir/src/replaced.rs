@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::WorkingCopy;
 use crate::apply::Old;
+use crate::merging::YOURS;
 use crate::sealed::{damaged, seal, unseal};
 use crate::tree::{self, failed};
 use crate::withheld::Why;
@@ -85,7 +86,7 @@ impl WorkingCopy {
             let (name, path) = (each.inode.to_string().into_bytes(), &each.path);
             let Some(stat) = tree::stat(&directory, &name).map_err(failed("read", path))? else { continue };
             if size_and_time(&stat) != each.size_and_time {
-                let aside = self.name_aside(path)?;
+                let aside = self.name_aside(path, YOURS)?;
                 self.withhold([aside.clone()], Why::SetAside)?;
                 rest.extend((!self.tree.add(&directory, &name, &aside)?).then_some(each));
             } else if each.at.elapsed().is_ok_and(|age| age > KEPT_FOR) {

@@ -117,3 +117,19 @@ fn an_import_from_a_partial_clone_obeys_the_rules_above_its_part() {
     cluster.ogv.put("part/src/db.local", "private").ok(&["import", "part/src"]);
     assert_eq!(cluster.ogv.ok(&["ls"]), lines(".gitignore f src/f"));
 }
+
+#[test]
+fn a_held_delete_that_came_back_is_followed_through_a_rename() {
+    let (_cluster, ann, bob) = story(&[("f", "a"), ("g", "b")]);
+    ann.put("g", "ann").land();
+    fs::remove_file(bob.at("g")).unwrap();
+    bob.put("f", "bob").land();
+    bob.ok(&["sync", "--merge"]);
+    ann.ok(&["mv", "g", "h"]);
+    ann.land();
+    bob.ok(&["sync"]);
+    assert!(bob.error(&["land", "-m", "Half"])["message"].as_str().unwrap().contains("\"h\""));
+    fs::remove_file(bob.at("h")).unwrap();
+    assert_eq!(bob.land(), [""; 0]);
+    assert_eq!((bob.ok(&["ls"]), bob.open_conflicts().len()), (lines("f"), 0));
+}

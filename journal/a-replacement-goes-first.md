@@ -10,7 +10,7 @@ the tree and in no conflict.
 **Fix.** The replacement goes first. If neither needs a claim, the withdrawal travels in the same call and follows it. Otherwise it is made
 afterwards, from the edits that are still held, while the land is still on disk, so the next command finishes it.
 
-A kept claim that was never saved is given up if somebody has decided the held change meanwhile.
+A kept land that was never saved is [given up](a-kept-land-after-a-decision.md) if somebody has decided the held change meanwhile.
 
 **On the way.** At first the withdrawal always followed in a call of its own, and `no_cut_holds_both_attempts_at_an_edit` failed. Sending both
 together mended that. The test had pinned the bug too, by expecting a cut with neither attempt. It now expects exactly one at every cut.

@@ -7,7 +7,7 @@ change.
 
 **Cause.** A file that had given way no longer differed from the tree, so it did not count as left out.
 
-**Fix.** The copy notes each such file. The land is refused until it is changed or discarded, or its `.yours` is removed.
+**Fix.** The copy notes each such file. The land is refused until it is deleted again or discarded, or its `.yours` is removed.
 
 **On the way.** A random run of two copies found that the note did not follow a later rename, so the refusal named a path that could not be discarded.
 

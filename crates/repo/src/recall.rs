@@ -106,15 +106,14 @@ impl Client {
         Ok(())
     }
 
-    /// Whether a land is a claim that was never saved, and somebody has decided what it was to replace. It can be given
-    /// up, since nobody else would publish it.
+    /// Whether a kept land was never saved, and somebody has decided what it was to replace.
     pub async fn comes_too_late(&self, land: &Parcel, replaced: &HeldEdits) -> Result<bool> {
-        if replaced.is_empty() || land.sealed.claim().is_none() {
+        if replaced.is_empty() || self.at(self.latest().await?).still_held(replaced).await? == *replaced {
             return Ok(false);
         }
-        self.latest().await?;
+        self.everything().await?;
         match self.operation(land.op()).await {
-            Err(error) if error.code == Code::NotFound => Ok(self.still_held(replaced).await? != *replaced),
+            Err(error) if error.code == Code::NotFound => Ok(true),
             found => found.map(|_| false),
         }
     }

@@ -16,7 +16,7 @@ use crate::stamp::DiskTime;
 use crate::tree::{Local, split};
 use crate::upload::is_large;
 use crate::withheld::Why;
-use crate::{Skipped, WorkingCopy};
+use crate::{Skipped, WorkingCopy, moves};
 
 const SECRET: &str =
     "it looks like a secret, which history would keep for good; ignore it, or name it in `ogv land`";
@@ -53,6 +53,8 @@ pub struct Survey {
     skipped: Vec<Skipped>,
     /// New files that count only as the far end of a move that keeps their bytes.
     secrets: BTreeSet<RepoPath>,
+    /// The earlier versions of `.gitignore` files that have left their paths, if only the cluster had them.
+    pub(crate) fetched_rules: BTreeMap<Hash, Content>,
     /// What was asked for. Empty for everything.
     scopes: Vec<RepoPath>,
     even_ignored: bool,
@@ -115,9 +117,6 @@ impl WorkingCopy {
         if !(scopes.is_empty() || found.missing.is_empty() && found.new.is_empty() && moved.is_empty()) {
             found = self.scan(&Wanted { scopes: &[], ..wanted })?;
         }
-        if self.take_back_moves(&found.missing)? {
-            return self.survey(scopes, even_ignored);
-        }
         let missing_names = FxHashSet::from_iter(found.missing.iter().map(|(path, _)| split(path).1));
         let secrets = BTreeSet::from_iter(found.secrets.iter().map(|(path, _)| path.clone()));
         found.new.extend(found.secrets.into_iter().filter(|(path, _)| missing_names.contains(split(path).1)));
@@ -144,12 +143,16 @@ impl WorkingCopy {
         let new = found.new.into_iter().map(|(path, local)| Now::new(path, local, None));
         files.extend(new.map(|now| Change { was: None, now: Some(now) }));
         files.par_sort_by(|a, b| a.path().cmp(b.path()));
-        let may_hide_moves = !self.pair_moves(&mut files)?;
+        let may_hide_moves = !self.pair_moves(&mut files)? || !self.unknown_rules(&files).is_empty();
+        if self.take_back_moves(&files, !may_hide_moves)? {
+            return self.survey(scopes, even_ignored);
+        }
         Ok(Survey {
             files,
             may_hide_moves,
             skipped: found.skipped,
             secrets,
+            fetched_rules: BTreeMap::new(),
             scopes: scopes.to_vec(),
             even_ignored,
         })
@@ -157,14 +160,29 @@ impl WorkingCopy {
 
     /// The changes that were asked for. A move counts if either of its ends does.
     pub fn choose(&mut self, survey: Survey) -> Result<Changes> {
-        let Survey { mut files, mut skipped, secrets, scopes, even_ignored, .. } = survey;
-        self.withhold(self.moved_from_hiding(&files)?, Why::WasIgnored)?;
+        let Survey { mut files, mut skipped, secrets, scopes, even_ignored, fetched_rules, .. } = survey;
+        self.withhold(self.moved_from_hiding(&files, &fetched_rules)?, Why::WasIgnored)?;
         let wanted = Wanted { named: &scopes, even_ignored, withholds: true, ..Wanted::default() };
         // To be like a tracked file, as a template that has been filled in is, must not get a file into history.
         let is_private = |change: &Change| {
             secrets.contains(change.path()) && change.changes_bytes()
                 || wanted.withholding(&self.state.withheld, change.path()).is_some()
         };
+        let ends = files
+            .iter()
+            .filter(|it| !is_private(it))
+            .filter_map(|it| Some([&it.was.as_ref()?.entry.path, &it.now.as_ref()?.entry.path]));
+        let origins = moves::directories(&Vec::from_iter(ends.filter(|[from, to]| from != to)));
+        // One that went along with its directory has not been deleted either, so nothing of it lands until it is named.
+        files.retain(|change| {
+            let Some(was) = change.was.as_ref().filter(|_| change.is_guess() && is_private(change)) else {
+                return true;
+            };
+            let ((from, old), (to, new)) = (split(&was.entry.path), split(change.path()));
+            old != new
+                || !secrets.contains(change.path())
+                || !origins.get(&to).is_some_and(|it| it.contains(&from))
+        });
         let unpaired = files.iter_mut().filter(|change| change.is_guess() && is_private(change));
         let deleted = Vec::from_iter(unpaired.map(|change| Change { was: change.was.take(), now: None }));
         if !deleted.is_empty() {

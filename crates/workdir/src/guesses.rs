@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_client::Client;
-use ogv_core::{FileId, RepoPath, Result};
+use ogv_core::{FileId, Result};
 
 use crate::WorkingCopy;
 use crate::changes::Change;
-use crate::index::{Tracked, Updates};
+use crate::index::Updates;
 use crate::merging::{Merging, arrivals, clashes};
 use crate::stage::Candidate;
 
@@ -59,22 +59,27 @@ impl WorkingCopy {
         Ok(self.state.moves() != before)
     }
 
-    /// Forgets the moves of those `missing` files that are back where they came from. Returns whether there were any.
-    pub(crate) fn take_back_moves(&mut self, missing: &[(RepoPath, Tracked)]) -> Result<bool> {
-        let origin = |tracked: &Tracked| self.state.apart.get(&tracked.file)?.moved_from.clone();
-        let moved = Vec::from_iter(missing.iter().filter_map(|(place, it)| Some((place, *it, origin(it)?))));
+    /// Forgets the moves of the files that are back where they came from. Returns whether there were any.
+    pub(crate) fn take_back_moves(&mut self, changes: &[Change], are_all_paired: bool) -> Result<bool> {
+        let new = BTreeSet::from_iter(
+            changes.iter().filter(|it| are_all_paired && it.was.is_none()).map(Change::path),
+        );
+        let is_back = |change: &&Change| match (&change.was, &change.now) {
+            (Some(was), Some(now)) => change.is_guess() && now.entry.path == was.entry.path,
+            // However much it has changed, if it is like no other file.
+            (Some(was), None) => was.place != was.entry.path && new.contains(&was.entry.path),
+            (None, _) => false,
+        };
+        let back = Vec::from_iter(changes.iter().filter(is_back).flat_map(|change| &change.was));
         // A land that is not confirmed names the places that files had.
-        if moved.is_empty() || self.unconfirmed()?.is_some() {
+        if back.is_empty() || self.unconfirmed()?.is_some() {
             return Ok(false);
         }
-        let taken = self.index.get(moved.iter().map(|(.., origin)| origin.clone()))?;
         let (mut state, mut updates) = (self.state.clone(), Updates::new());
-        for (place, tracked, origin) in moved {
-            if !taken.contains_key(&origin) && self.tree.look(&origin)?.is_some() {
-                state.set_apart(tracked.file, Some(origin.clone())).moved_from = None;
-                updates.extend([(place.clone(), None), (origin, Some(tracked))]);
-            }
+        for was in back {
+            state.set_apart(was.tracked.file, Some(was.entry.path.clone())).moved_from = None;
+            updates.extend([(was.place.clone(), None), (was.entry.path.clone(), Some(was.tracked))]);
         }
-        if updates.is_empty() { Ok(false) } else { self.commit(&updates, state).map(|()| true) }
+        self.commit(&updates, state).map(|()| true)
     }
 }

@@ -271,9 +271,14 @@ impl WorkingCopy {
             let file = was.map(|was| was.tracked.file).unwrap_or_default();
             let mut tracked = Tracked { file, mode: *mode, hash: hash.unwrap_or_default(), stamp: None };
             if change.changes_bytes() {
+                // Further writes through a mapping need not change its times.
+                let has_writer = self.tree.has_writer(path)?;
                 let (local, read) = upload::read(client, &self.tree, path).await?;
-                let (mode, hash, stamp) =
-                    (self.tree.mode(local.mode, *mode), hash_of(&read), local.stamp.settled(began));
+                let (mode, hash, stamp) = (
+                    self.tree.mode(local.mode, *mode),
+                    hash_of(&read),
+                    local.stamp.settled(began).filter(|_| !has_writer),
+                );
                 client.inspect(|_| self.bases.keep(&hash, read.clone()));
                 (tracked, content) = (Tracked { file, mode, hash, stamp }, Some(read));
             }

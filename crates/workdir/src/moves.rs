@@ -135,9 +135,13 @@ impl WorkingCopy {
         bases.map_or(Ok(false), |bases| self.pair_alike(files, &sides, bases).map(|()| true))
     }
 
-    /// Pairs missing files with new ones that are much alike, for which it fetches the missing ones.
+    /// Pairs missing files with new ones that are much alike, for which it fetches the missing ones. It also
+    /// fetches the rules that have gone, which may have hidden some of the new files.
     pub async fn find_moves(&self, client: &Client, survey: &mut Survey) -> Result<()> {
         let files = &mut survey.files;
+        let rules = self.unknown_rules(files);
+        let fetched = rules.iter().map(|was| was.tracked.hash).zip(self.bases(Some(client), &rules).await?);
+        survey.fetched_rules.extend(fetched);
         if let Some(sides) = survey.may_hide_moves.then(|| comparable(&self.tree, files)).flatten() {
             let missing = Vec::from_iter(sides[0].iter().flat_map(|&at| &files[at].was));
             let bases = self.bases(Some(client), &missing).await?;

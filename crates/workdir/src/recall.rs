@@ -104,13 +104,17 @@ impl WorkingCopy {
             );
         }
         for (path, aside) in &self.state.recalled.yielded {
+            let is_changed =
+                |scope| changes.iter().flat_map(Change::entries).any(|it| it.path.is_within(scope));
+            let hash = |path| self.tree.hash(path).map(|found| found.map(|it| it.1));
             let hint = match aside {
-                _ if changes.iter().flat_map(Change::entries).any(|entry| entry.path.is_within(path)) => {
+                Some(aside) if is_changed(aside) || hash(aside)?.is_some() && hash(aside)? == hash(path)? => {
                     continue;
                 }
                 Some(aside) if self.tree.has(aside)? => {
                     format!("take what you need from {aside:?}, and remove that")
                 }
+                None if is_changed(path) => continue,
                 None if self.tree.has(path)? => {
                     "delete it again, or give that up with `ogv sync --discard`".into()
                 }

@@ -223,13 +223,16 @@ impl<'a> Scan<'a> {
         if tracked.stamp == Some(local.stamp) && local.mode == tracked.mode {
             return Ok(false);
         }
+        let stamp = self.index.and_then(|(_, began)| local.stamp.settled(began));
+        // Further writes through a mapping need not change its times.
+        let stamp = stamp.filter(|_| !tree::has_writer(handle, name));
         let hash =
             tree::reader(handle, name, local.mode).and_then(tree::hash).map_err(failed("read", path()))?;
         if (hash, local.mode) != (tracked.hash, tracked.mode) {
             self.found.lock().modified.push((path(), *tracked, local, hash));
             return Ok(false);
         }
-        tracked.stamp = self.index.and_then(|(_, began)| local.stamp.settled(began));
+        tracked.stamp = stamp;
         Ok(tracked.stamp.is_some())
     }
 

@@ -1,7 +1,7 @@
 //! `sync --tool`: has the user's command merge the files that clash.
 //!
 //! A merge may be an hour's work by hand. So the tool runs only for files that the sync will bring, and each result is
-//! kept in `.ogv/merged` until it is in its file. A sync that meets the same three versions takes it from there.
+//! kept in `.ogv/merged` until it is in its file. A sync that meets the same three versions of that file takes it from there.
 
 use std::fs;
 
@@ -38,8 +38,10 @@ impl WorkingCopy {
         for (candidate, verdict) in verdicts {
             let (Some(versions), Verdict::Step(step)) = (candidate.clash.take(), verdict) else { continue };
             let hashes = [&versions.base, &versions.ours, &versions.theirs].map(|it| Hash::of(it));
-            let (path, name) =
-                (candidate.path(), format!("{DIRECTORY}/{}", Hash::of(&codec::encode(&hashes)).short()));
+            let (path, name) = (
+                candidate.path(),
+                format!("{DIRECTORY}/{}", Hash::of(&codec::encode(&(step.file, hashes))).short()),
+            );
             let merged = match self.home.read(&name)? {
                 Some(merged) => merged.into(),
                 None => match tool(&path, &versions) {

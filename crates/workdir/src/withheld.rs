@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ogv_core::api::Content;
-use ogv_core::{RepoPath, Result};
+use ogv_core::{Hash, RepoPath, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::changes::Change;
+use crate::changes::{Change, Was};
 use crate::ignores::{self, Ignores};
 use crate::index::Updates;
 use crate::scan::{Found, Wanted};
@@ -114,7 +114,11 @@ impl WorkingCopy {
     }
 
     /// The new files that would still be hidden if no directory had moved, and no `.gitignore` had moved or gone.
-    pub(crate) fn moved_from_hiding(&self, changes: &[Change]) -> Result<Vec<RepoPath>> {
+    pub(crate) fn moved_from_hiding(
+        &self,
+        changes: &[Change],
+        fetched: &BTreeMap<Hash, Content>,
+    ) -> Result<Vec<RepoPath>> {
         let departed =
             changes.iter().filter(|it| it.was.as_ref().is_some_and(|was| it.has_left(&was.entry.path)));
         let departed =
@@ -126,7 +130,7 @@ impl WorkingCopy {
         if new.is_empty() || departed.is_empty() {
             return Ok(Vec::new());
         }
-        let lost_rules = self.lost_rules(&departed)?;
+        let lost_rules = self.lost_rules(&departed, fetched)?;
         let arrived = Vec::from_iter(
             departed.iter().filter_map(|(&from, it)| Some([from, &it.now.as_ref()?.entry.path])),
         );
@@ -161,15 +165,31 @@ impl WorkingCopy {
         Ok(hidden.into_iter().map(entry).collect())
     }
 
+    /// The `.gitignore` files that have left their paths, and whose earlier versions are not kept here.
+    pub(crate) fn unknown_rules<'c>(&self, changes: &'c [Change]) -> Vec<&'c Was> {
+        let left = changes.iter().filter_map(|it| it.was.as_ref().filter(|was| it.has_left(&was.entry.path)));
+        let mut rules = Vec::from_iter(left.filter(|was| split(&was.entry.path).1 == ignores::FILE));
+        if rules.is_empty() || changes.iter().all(|it| it.was.is_some() && !it.is_guess()) {
+            return Vec::new();
+        }
+        let kept = self.bases.find(rules.iter().map(|was| was.tracked.hash));
+        rules.retain(|was| !kept.contains_key(&was.tracked.hash));
+        rules
+    }
+
     /// The `.gitignore` files among those that have left their paths, as they were.
-    fn lost_rules(&self, departed: &BTreeMap<&RepoPath, &Change>) -> Result<Vec<(RepoPath, Bytes)>> {
+    fn lost_rules(
+        &self,
+        departed: &BTreeMap<&RepoPath, &Change>,
+        fetched: &BTreeMap<Hash, Content>,
+    ) -> Result<Vec<(RepoPath, Bytes)>> {
         let lost = departed.iter().filter(|(path, _)| split(path).1 == ignores::FILE);
         let lost = Vec::from_iter(
             lost.filter_map(|(&path, it)| Some((path, it.was.as_ref()?.tracked.hash, &it.now))),
         );
         let (kept, mut rules) = (self.bases.find(lost.iter().map(|it| it.1)), Vec::new());
         for (path, hash, now) in lost {
-            let bytes = match (kept.get(&hash), now) {
+            let bytes = match (kept.get(&hash).or(fetched.get(&hash)), now) {
                 (Some(Content::Text(text)), _) => Some(text.clone()),
                 (_, Some(now)) => self.tree.read(&now.entry.path)?.map(Bytes::from),
                 _ => None,

@@ -14,7 +14,7 @@ use ogv_edit::diff_lines;
 
 use super::branch::Branch;
 use super::parents::Imports;
-use super::trailers::{OWN_EMAIL, trailers};
+use super::trailers::{OP, OWN_EMAIL, trailers};
 use super::trees::{arrivals, changes_attributes};
 use super::{Export, Exported, Writer, signature};
 use crate::record::{self, Record};
@@ -228,18 +228,17 @@ impl Writer<'_> {
         groups: Vec<Group<'_>>,
         files: Option<Vec<CheckedOut>>,
     ) -> Result<()> {
-        let model = self.model(imports);
         let (mut tree, mut made) = (self.git().tree(self.tip)?, Vec::new());
         for group in groups {
             let next = match &files {
                 Some(files) => {
                     let own = BTreeSet::from_iter(group.changed.iter().map(|it| it.file));
                     let files = Vec::from_iter(files.iter().filter(|it| own.contains(&it.file)).cloned());
-                    self.trees.write_changes(exact, tree, model, &group.changed, &files).await?
+                    self.trees.write_changes(exact, tree, imports.base, &group.changed, &files).await?
                 }
                 None => {
                     self.trees
-                        .write_cut(exact, self.cut.as_ref().map(|cut| (tree, cut)), model, |_, _| ())
+                        .write_cut(exact, self.cut.as_ref().map(|cut| (tree, cut)), imports.base, |_, _| ())
                         .await?
                 }
             };
@@ -289,7 +288,7 @@ impl Writer<'_> {
         message.extend(
             authors.get(last.author).sponsor.iter().map(|sponsor| format!("Ogv-Sponsor: {sponsor}\n")),
         );
-        message.extend(group.ops.iter().map(|op| format!("Ogv-Op: {}\n", op.id)));
+        message.extend(group.ops.iter().map(|op| format!("{OP}{}\n", op.id)));
         Ok((signature(&author, record::email_of(last), last.stamp), message))
     }
 

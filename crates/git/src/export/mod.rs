@@ -11,15 +11,17 @@ mod trees;
 
 use std::path::Path;
 
+use futures::TryStreamExt;
 use gix::ObjectId;
 use gix::actor::Signature;
 use ogv_client::Client;
+use ogv_core::api::Filter;
 use ogv_core::{Result, Token};
 
 use self::branch::Branch;
 pub use self::follow::Mirror;
 use self::parents::Imports;
-use self::trailers::{OWN_EMAIL, exported_cut, trailers};
+use self::trailers::{LAST_OP, OWN_EMAIL, exported_cut, trailers};
 use self::trees::Trees;
 use crate::source::{Explain, Git};
 
@@ -83,18 +85,13 @@ impl<'a> Writer<'a> {
             exporter,
             tip: branch.tip,
             cut,
-            trees: Trees::new(&branch.git),
+            trees: Trees::new(&branch.git, branch.tip),
             commits: 0,
         })
     }
 
     fn git(&self) -> &'a Git {
         &self.branch.git
-    }
-
-    /// The commit that has what ogv does not carry. The repository may lack the last one that was imported.
-    fn model(&self, imports: &Imports) -> Option<ObjectId> {
-        imports.base.or(self.tip)
     }
 
     /// Adds one commit for all that the client's cut has beyond the tip.
@@ -107,9 +104,11 @@ impl<'a> Writer<'a> {
         let parents = imports.parents(self.branch, client.signer().repository, self.tip)?;
         let start =
             self.cut.as_ref().map(|cut| self.git().tree(self.tip).map(|tree| (tree, cut))).transpose()?;
-        let tree = self.trees.write_cut(client, start, self.model(imports), progress).await?;
+        let tree = self.trees.write_cut(client, start, imports.base, progress).await?;
         if parents != Vec::from_iter(self.tip) || parents.is_empty() || self.git().tree(self.tip)? != tree {
-            let message = format!("{}\n\n{}", self.message.trim_end(), trailers(client, tree, true));
+            let last = client.log(Filter::default()).try_next().await?;
+            let last = String::from_iter(last.map(|op| format!("{LAST_OP}{}\n", op.id)));
+            let message = format!("{}\n\n{last}{}", self.message.trim_end(), trailers(client, tree, true));
             self.commit(&self.exporter.clone(), &message, tree, parents)?;
         }
         self.cut = Some(client.token());

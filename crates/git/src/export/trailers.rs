@@ -15,6 +15,10 @@ pub const OWN_EMAIL: &str = "ogv@invalid";
 const TOKEN: &str = "Ogv-Token: ";
 /// Names a cut that has the commit's changes, and those of the next few commits.
 const WITHIN: &str = "Ogv-Within: ";
+/// Names an operation whose change a commit of a mirror has.
+pub const OP: &str = "Ogv-Op: ";
+/// Names the newest operation of a cut that is exported as one commit.
+pub const LAST_OP: &str = "Ogv-Last-Op: ";
 
 /// The trailers by which we know our own commit. One that was amended has another tree.
 fn seal(repository: OpId, tree: ObjectId) -> String {
@@ -34,6 +38,12 @@ pub fn trailers(exact: &Client, tree: ObjectId, is_whole: bool) -> String {
 fn named_cut(commit: &Commit, repository: OpId) -> Option<(Token, bool)> {
     let line = commit.message.rsplit_once(&seal(repository, commit.tree))?.1.lines().next()?;
     Some((line.strip_prefix(TOKEN).or(line.strip_prefix(WITHIN))?.parse().ok()?, line.starts_with(TOKEN)))
+}
+
+/// The operations that an export's trailers name. Unlike its token, they are the same in every cluster.
+pub fn operations_of(commit: &Commit) -> Vec<OpId> {
+    let trailers = commit.message.trim_end().lines().rev().take_while(|line| !line.is_empty());
+    trailers.filter_map(|line| line.strip_prefix(OP).or(line.strip_prefix(LAST_OP))?.parse().ok()).collect()
 }
 
 /// The exports from this repository among `tip` and its ancestors, oldest first, each with its cut.

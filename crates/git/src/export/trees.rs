@@ -25,6 +25,8 @@ const WRITERS: usize = 4;
 
 pub struct Trees<'a> {
     git: &'a Git,
+    /// The branch's, before this export.
+    tip: Option<ObjectId>,
     pub objects: Objects,
     /// How many files it has written.
     pub files: usize,
@@ -33,7 +35,7 @@ pub struct Trees<'a> {
 /// One tree that is being made from another.
 struct Making {
     start: ObjectId,
-    /// The tree of the last imported commit, or else of the branch.
+    /// The tree of the last imported commit.
     imported: ObjectId,
     attributes: Attributes,
     /// Those that `start` lacks.
@@ -56,8 +58,8 @@ pub fn arrivals(changed: &[Changed]) -> Vec<(FileId, Entry)> {
 }
 
 impl<'a> Trees<'a> {
-    pub fn new(git: &'a Git) -> Self {
-        Self { git, objects: Objects::of(&git.repo), files: 0 }
+    pub fn new(git: &'a Git, tip: Option<ObjectId>) -> Self {
+        Self { git, tip, objects: Objects::of(&git.repo), files: 0 }
     }
 
     /// The tree of the client's cut. Given an earlier cut with its tree, it reads only what has changed.
@@ -137,11 +139,11 @@ impl<'a> Trees<'a> {
             (path, kind, blob)
         });
         let tree = self.edit(making.start, making.removed, written.collect())?;
-        let is_imported = making.imported != self.git.tree(None)?;
-        let tree = if may_uncover && is_imported {
-            self.with_what_was_left_out(tree, making.imported)?
-        } else {
-            tree
+        // The repository may lack the last imported commit. The branch then has what ogv does not carry.
+        let (empty, models) = (self.git.tree(None)?, [making.imported, self.git.tree(self.tip)?]);
+        let tree = match models.into_iter().find(|model| may_uncover && *model != empty) {
+            Some(model) => self.with_what_was_left_out(tree, model)?,
+            None => tree,
         };
         // This also reads the new trees back, in case one was there already, and torn.
         self.git

@@ -10,7 +10,7 @@ use ogv_edit::{About, Draft, Sealed};
 use sha2::{Digest, Sha256};
 
 use super::blame::{Blame, Line, Text, has_lost, has_text, is_text, recall, trace};
-use super::combine::{Outcome, Snapshot, combine};
+use super::combine::{Outcome, Snapshot, combine, holds};
 use super::files::Known;
 use super::stretch::{Touched, path_of};
 use super::{DRAFT_BYTES, Importer, rival};
@@ -108,6 +108,7 @@ impl Importer<'_> {
         for Change { before, after } in changes {
             if let Some(path) = before.as_ref().map(path_of) {
                 wanted.extend(self.owner(&path).await?);
+                wanted.extend(after.as_ref().and_then(|_| self.files.occupant(&path)));
                 changed.insert(path);
             } else if let Some(new) = &after {
                 let path = &new.entry.path;
@@ -129,6 +130,19 @@ impl Importer<'_> {
         // A file goes where the side commits took it, or else stays, or else is the one that people put there, or
         // the one that was deleted there.
         let mut fates: BTreeMap<FileId, Option<Version>> = files.keys().map(|&file| (file, None)).collect();
+        // But Git may have made the move that people made, and like them have put another file in its place.
+        for (id, file) in files {
+            if let Some((before, own)) = file.before.as_ref().zip(file.start.view.entry.as_ref())
+                && own.path != before.entry.path
+                && file.exported.is_empty()
+                && changed.contains(&before.entry.path)
+                && let Some(new) = open.get(&own.path)
+                && self.git.find(self.tree, &own.path)?.is_none_or(|old| old.blob != new.blob)
+                && (new.blob == before.blob || holds(&file.start.view, &self.git.blob(new.blob)?))
+            {
+                fates.insert(*id, open.remove(&own.path));
+            }
+        }
         let claims: [fn(&Touched) -> Option<&RepoPath>; 4] = [
             |file| file.path.as_ref(),
             |file| Some(&file.before.as_ref()?.entry.path),
@@ -255,7 +269,11 @@ impl Importer<'_> {
         about: &About,
     ) -> Result<Option<(FileId, RepoPath)>> {
         self.outbox.settle().await?;
-        let mut draft = rival::draft(self.client, id, before, after).await?;
+        let export = match self.newest_export()? {
+            Some(cut) => Some(self.client.at(cut).cut().await?.0),
+            None => None,
+        };
+        let mut draft = rival::draft(self.client, id, export.as_ref(), before, after).await?;
         let path = after.as_ref().or(before.as_ref()).map(|(entry, _)| entry.path.clone());
         if draft.is_empty() {
             self.report.not_deleted.extend(path.filter(|_| after.is_none()));
@@ -302,6 +320,6 @@ impl Touched {
 
     /// The last version of it that Git is known to have had.
     fn in_git(&self) -> Option<&Version> {
-        self.exported.as_ref().map_or(self.before.as_ref(), |exported| exported.version.as_ref())
+        self.exported.last().map_or(self.before.as_ref(), |exported| exported.version.as_ref())
     }
 }

@@ -5,19 +5,23 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::try_join_all;
 use gix::ObjectId;
 use ogv_core::api::Target;
-use ogv_core::{Code, Result, Token, Wanted};
+use ogv_core::{Code, OpId, Result, Token, Wanted};
 use ogv_edit::{Grain, merge};
 
 use super::Importer;
 use super::combine::{Snapshot, pick};
+use super::owners::last_holder;
 use super::stretch::{Touched, path_of};
-use crate::export::trailers::{cut_of_export, exports_in};
+use crate::export::trailers::{cut_of_export, exports_in, operations_of};
+use crate::remote;
 use crate::source::{Change, Commit, Git, Version};
 
 /// One file in an export, and in the imported commit that the export was built on.
 pub(super) struct Exported {
+    pub commit: ObjectId,
     pub base: Option<Version>,
     pub version: Option<Version>,
     /// It is no export, but a side commit that an interrupted import has brought, and that people have built on.
@@ -25,8 +29,8 @@ pub(super) struct Exported {
 }
 
 impl Importer<'_> {
-    /// The cut at which this commit's files are, if it is an export from this repository.
-    pub(super) fn as_export(&mut self, commit: &Commit) -> Result<Option<Token>> {
+    /// Notes this commit if it is an export from this repository, whose changes are here. Returns whether so.
+    pub(super) async fn note_export(&mut self, commit: &Commit) -> Result<bool> {
         let repository = self.client.signer().repository;
         let is_listed = || {
             let exports = match &mut self.exports {
@@ -36,7 +40,25 @@ impl Importer<'_> {
             };
             Ok(exports.contains(&commit.id))
         };
-        Ok(cut_of_export(commit, repository, is_listed)?.and_then(|(cut, _)| self.cut_here(cut)))
+        let Some((cut, _)) = cut_of_export(commit, repository, is_listed)? else { return Ok(false) };
+        let cut = self.cut_here(cut);
+        // Operations that came in a bundle are in other packs.
+        if cut.is_none() && !self.has_all(operations_of(commit)).await? {
+            return Ok(false);
+        }
+        for (earlier, cut) in std::mem::take(&mut self.passed) {
+            let is_within = commit.parents.contains(&earlier) || self.git.is_ancestor(earlier, commit.id)?;
+            self.passed.extend((!is_within).then_some((earlier, cut)));
+        }
+        self.export = cut.clone().or(self.export.take());
+        self.passed.push((commit.id, cut));
+        Ok(true)
+    }
+
+    /// False if there are none.
+    async fn has_all(&self, ops: Vec<OpId>) -> Result<bool> {
+        let found = try_join_all(ops.iter().map(|&op| remote::has(self.client, op))).await?;
+        Ok(!found.is_empty() && !found.contains(&false))
     }
 
     /// A cluster that was restored from a backup has the same packs.
@@ -44,38 +66,60 @@ impl Importer<'_> {
         self.cut.covers(&cut.packs).then(|| Token { cluster: self.client.token().cluster, ..cut })
     }
 
-    /// Brings the files that an export has changed into the stretch.
-    pub(super) async fn absorb(&mut self, export: ObjectId, cut: Token) -> Result<()> {
+    /// Brings the files that an export has changed into the stretch. Without its cut, they are found by their paths.
+    pub(super) async fn absorb(&mut self, export: ObjectId, cut: Option<Token>) -> Result<()> {
         let base = self.last.map(|last| self.git.merge_base(last, export)).transpose()?.flatten();
         let changes = self.git.changes(self.git.tree(base)?, self.git.tree(Some(export))?)?.files;
+        let changes = if cut.is_some() { changes } else { self.git.with_moves(changes)? };
         let paths = changes.iter().flat_map(|change| &change.after).map(path_of);
         let reads = paths.map(|path| (Target::Path(path), Wanted { lines: Some(0..0), ..Wanted::default() }));
-        let mut views = self.client.at(cut).read_each(reads.collect()).await?.into_iter();
+        let reader = cut.clone().map_or(self.client.clone(), |cut| self.client.at(cut));
+        let mut views = reader.read_each(reads.collect()).await?.into_iter();
         self.find_owners(&changes).await?;
         let (mut left, mut arrived) = (Vec::new(), Vec::new());
         for Change { before, after } in changes {
-            if let Some(old) = before {
-                left.extend(self.owner(&old.entry.path).await?.map(|file| (file, old)));
-            }
-            match after.map(|new| (views.next().expect("each was read"), new)) {
-                Some((Ok(view), new)) => arrived.push((view.file, new)),
-                Some((Err(error), _)) if error.code != Code::NotFound => return Err(error),
-                _ => {}
-            }
+            let owner = match &before {
+                Some(old) => self.owner(&old.entry.path).await?,
+                None => None,
+            };
+            left.extend(owner.zip(before));
+            let Some(new) = after else { continue };
+            let file = match views.next().expect("each was read") {
+                _ if cut.is_none() && owner.is_some() => owner,
+                Ok(view) => Some(view.file),
+                Err(error) if error.code != Code::NotFound => return Err(error),
+                Err(_) if cut.is_none() => last_holder(self.client, &new.entry.path).await?,
+                Err(_) => None,
+            };
+            arrived.extend(file.map(|file| (file, new)));
         }
         self.touch(BTreeSet::from_iter(left.iter().chain(&arrived).map(|(file, _)| *file))).await?;
-        self.stretch.files.values_mut().for_each(|file| _ = file.exported.take_if(|it| !it.is_left_over));
+        let earlier =
+            self.stretch.files.values().flat_map(|file| &file.exported).filter(|it| !it.is_left_over);
+        for earlier in BTreeSet::from_iter(earlier.map(|it| it.commit)) {
+            if self.git.is_ancestor(earlier, export)? {
+                self.stretch
+                    .files
+                    .values_mut()
+                    .for_each(|file| file.exported.retain(|it| it.commit != earlier));
+            }
+        }
         for (id, old) in left {
             let file = self.stretch.files.get_mut(&id).expect("it was touched");
-            (file.path, file.is_diverged, file.exported) =
-                (None, true, Some(Exported { base: Some(old), version: None, is_left_over: false }));
+            (file.path, file.is_diverged) = (None, true);
+            file.exported.push(Exported {
+                commit: export,
+                base: Some(old),
+                version: None,
+                is_left_over: false,
+            });
         }
         for (id, new) in arrived {
             let file = self.stretch.files.get_mut(&id).expect("it was touched");
-            let base = file.exported.take().and_then(|it| it.base);
+            let base = file.exported.pop_if(|it| it.commit == export).and_then(|it| it.base);
             self.stretch.named.insert(path_of(&new), id);
-            (file.path, file.is_diverged, file.exported) =
-                (Some(path_of(&new)), true, Some(Exported { base, version: Some(new), is_left_over: false }));
+            (file.path, file.is_diverged) = (Some(path_of(&new)), true);
+            file.exported.push(Exported { commit: export, base, version: Some(new), is_left_over: false });
         }
         Ok(())
     }
@@ -83,16 +127,20 @@ impl Importer<'_> {
 
 impl Touched {
     pub fn is_left_over(&self) -> bool {
-        self.exported.as_ref().is_some_and(|it| it.is_left_over)
+        self.exported.iter().any(|it| it.is_left_over)
     }
 
-    /// The last version that both Git and ogv have had: the last exact commit's, with what an export has brought.
+    /// The last version that both Git and ogv have had: the last exact commit's, with what exports have brought.
     pub fn shared(&self, git: &Git) -> Result<Snapshot> {
-        let Some(Exported { base, version, .. }) = &self.exported else {
-            return git.snapshot(self.before.as_ref());
-        };
-        let [old, imported, exported] = [base, &self.before, version].map(|it| git.snapshot(it.as_ref()));
-        let (old, imported, exported) = (old?, imported?, exported?);
+        self.exported
+            .iter()
+            .try_fold(git.snapshot(self.before.as_ref())?, |shared, it| it.merged_with(git, shared))
+    }
+}
+
+impl Exported {
+    fn merged_with(&self, git: &Git, imported: Snapshot) -> Result<Snapshot> {
+        let (old, exported) = (git.snapshot(self.base.as_ref())?, git.snapshot(self.version.as_ref())?);
         let (Some(old), Some(imported), Some((entry, bytes))) = (old, imported, &exported) else {
             return Ok(exported);
         };

@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::{Credit, FileView, Piece, Result, Span, count_lines};
-use ogv_edit::{Change, Draft, diff, diff_lines, is_blob};
+use ogv_edit::{Change, Draft, diff, is_blob};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::blame::{Blame, Line, Text, trace};
+use super::blame::{Blame, Line, Text};
 
 type Lines<'a> = [(&'a [u8], Line)];
 
@@ -56,21 +56,6 @@ pub(super) fn change(draft: &mut Draft, view: &FileView, standing: &Text, target
     splice(draft, view, &new, differences(&old, &new))
 }
 
-/// Makes the file `after` by one hunk, which also covers all that differs between `before` and `after`, even where
-/// the file has `after`'s lines already.
-pub(super) fn restate(draft: &mut Draft, view: &FileView, before: &[u8], after: &Bytes) -> Result<()> {
-    let standing = Text { bytes: view.lines.text.clone(), blame: Blame::of_view(view) };
-    let target = Text { bytes: after.clone(), blame: Blame::of(&trace(after, &[&standing], Line::New)) };
-    let (old, new) = (standing.lines(), target.lines());
-    let changes = Vec::from_iter(differences(&old, &new).into_iter().chain(diff_lines(before, after)));
-    let head = changes.iter().map(|change| change.after.start).min();
-    let tail = changes.iter().map(|change| new.len() - change.after.end).min();
-    let whole = head
-        .zip(tail)
-        .map(|(head, tail)| Change { before: head..old.len() - tail, after: head..new.len() - tail });
-    splice(draft, view, &new, Vec::from_iter(whole))
-}
-
 /// The credits of an edit that writes all of `text`.
 pub(super) fn credits(text: &Text) -> Vec<Credit> {
     let count = if is_blob(&text.bytes, text.bytes.len() as u64) { 1 } else { count_lines(&text.bytes) };
@@ -101,7 +86,7 @@ fn differences(old: &Lines, new: &Lines) -> Vec<Change> {
     diff(old.iter().enumerate().map(key), (old.len()..).zip(new).map(key))
 }
 
-fn splice(draft: &mut Draft, view: &FileView, lines: &Lines, changes: Vec<Change>) -> Result<()> {
+pub(super) fn splice(draft: &mut Draft, view: &FileView, lines: &Lines, changes: Vec<Change>) -> Result<()> {
     let (mut credits, mut first) = (Vec::new(), 0);
     let mut piece = |run: &Lines| {
         let (line, count) = (&run[0].1, run.len() as u32);

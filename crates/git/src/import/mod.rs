@@ -19,6 +19,7 @@ mod rival;
 mod side;
 mod stretch;
 mod tags;
+mod transplant;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -103,8 +104,10 @@ struct Importer<'a> {
     tree: ObjectId,
     /// Of the last commit, or the last visit to one.
     number: u64,
-    /// An export that has been passed over, until the next commit that is imported.
-    export: Option<(ObjectId, Token)>,
+    /// The exports that have been passed over, until the next commit that is imported. None descends from another.
+    passed: Vec<(ObjectId, Option<Token>)>,
+    /// The cut of the newest export that this import has met.
+    export: Option<Token>,
     files: Files,
     stretch: Stretch,
     ancestry: Ancestry,
@@ -200,6 +203,7 @@ impl<'a> Importer<'a> {
             last,
             tree: git.tree(last)?,
             number: resumed.as_ref().map_or(0, |last| last.number),
+            passed: Vec::new(),
             export: None,
             files: Files::load(client, resumed.map(|last| last.token(client))).await?,
             stretch: Stretch::default(),
@@ -260,13 +264,12 @@ impl<'a> Importer<'a> {
     async fn commit(&mut self, step: &Step, is_last: bool) -> Result<()> {
         let commit = self.git.commit(step.commit)?;
         let changes = self.git.changes(self.git.tree(commit.parents.first().copied())?, commit.tree)?;
-        let exported = self.as_export(&commit)?.map(|cut| (commit.id, cut));
-        let is_passed_over = exported.is_some() && !is_last;
-        (self.number, self.export) = (self.number + 1, exported.or(self.export.take()));
+        let is_passed_over = self.note_export(&commit).await? && !is_last;
+        self.number += 1;
         if is_passed_over {
             self.pass_over(&commit, &changes.files).await?;
         } else {
-            if let Some((export, cut)) = self.export.take() {
+            for (export, cut) in std::mem::take(&mut self.passed) {
                 self.absorb(export, cut).await?;
             }
             self.begin_tracing(&commit, &changes.files).await?;

@@ -74,7 +74,7 @@ impl Importer<'_> {
         if open.is_empty() {
             return Ok(());
         }
-        let export = self.newest_export(commit)?.map(|cut| self.client.at(cut));
+        let export = self.earlier_export()?.map(|cut| self.client.at(cut));
         let exported = match &export {
             Some(export) => outlines(export, &open).await?,
             None => vec![None; open.len()],
@@ -91,8 +91,8 @@ impl Importer<'_> {
                 (None, _) => exported,
             };
             if let Some(file) = meant.filter(|file| Some(*file) != standing)
+                && let Some(file) = self.in_place_of(&then, file, standing, version).await?
                 && !self.is_elsewhere_in_git(file, path)?
-                && self.may_be_meant(&then, file, standing, version).await?
             {
                 self.files.reclaim(path.clone(), file);
             }
@@ -168,22 +168,29 @@ impl Importer<'_> {
         Ok(None)
     }
 
-    /// Not if its creation was held and has been decided, nor if both sides made the change that put `standing` there.
-    async fn may_be_meant(
+    /// The file that Git means, if that is not `standing`. It is `file`, unless a decision has made another of that
+    /// held new file, or both sides have made the change that put `standing` there.
+    async fn in_place_of(
         &self,
         then: &Client,
         file: FileId,
         standing: Option<FileId>,
         gits: &Version,
-    ) -> Result<bool> {
+    ) -> Result<Option<FileId>> {
         let (view, bytes) = match remote::view(self.client, file).await {
-            Err(error) if error.code == Code::NotFound => return Ok(false),
+            Err(error) if error.code == Code::NotFound => return Ok(None),
             view => (view?, self.git.blob(gits.blob)?),
         };
         Ok(match standing {
-            _ if view.gaps.is_empty() => view.open_conflicts > 0,
-            Some(standing) => holds(&view, &bytes) || !holds(&remote::view(then, standing).await?, &bytes),
-            None => true,
+            _ if view.gaps.is_empty() && view.open_conflicts == 0 => self.files.occupant(&gits.entry.path),
+            Some(standing)
+                if !view.gaps.is_empty()
+                    && !holds(&view, &bytes)
+                    && holds(&remote::view(then, standing).await?, &bytes) =>
+            {
+                None
+            }
+            _ => Some(file),
         })
     }
 
@@ -196,8 +203,14 @@ impl Importer<'_> {
             .map_or(Ok(false), |other| Ok(self.git.find(self.tree, other)?.is_some()))
     }
 
-    fn newest_export(&mut self, commit: ObjectId) -> Result<Option<Token>> {
-        if self.doubts.export.is_none() {
+    /// The cut of the newest export among the commits that have been imported or passed over.
+    pub(super) fn newest_export(&mut self) -> Result<Option<Token>> {
+        self.export.clone().map_or_else(|| self.earlier_export(), |cut| Ok(Some(cut)))
+    }
+
+    /// The same, of earlier imports.
+    fn earlier_export(&mut self) -> Result<Option<Token>> {
+        if let (None, Some((commit, _))) = (&self.doubts.export, self.doubts.resumed.clone()) {
             let exports = exports_in(self.git, self.client.signer().repository, commit)?;
             self.doubts.export = Some(exports.into_iter().rev().find_map(|(_, cut)| self.cut_here(cut)));
         }
@@ -221,7 +234,7 @@ fn within(path: &RepoPath) -> Filter {
 }
 
 /// Searches history for the file that was moved away from `path`, or deleted there.
-async fn last_holder(client: &Client, path: &RepoPath) -> Result<Option<FileId>> {
+pub(super) async fn last_holder(client: &Client, path: &RepoPath) -> Result<Option<FileId>> {
     let mut candidates = Vec::new();
     remote::scan(client, within(path), async |summary| {
         candidates.push((summary.vouched.is_some(), summary.position.number, summary.id));

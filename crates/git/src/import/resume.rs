@@ -88,7 +88,7 @@ impl Importer<'_> {
                     None => None,
                 };
                 if let Some(file) = owner.or_else(|| by_path.get(&after.as_ref()?.entry.path).copied()) {
-                    found.insert(file, Exported { base: before, version: after, is_left_over: true });
+                    found.insert(file, Exported { commit, base: before, version: after, is_left_over: true });
                 }
             }
             self.touch(found.keys().copied().collect()).await?;
@@ -96,7 +96,7 @@ impl Importer<'_> {
                 let file = self.stretch.files.get_mut(&id).expect("it was touched");
                 file.path = exported.version.as_ref().map(path_of);
                 self.stretch.named.extend(file.path.clone().map(|path| (path, id)));
-                (file.is_diverged, file.exported) = (true, Some(exported));
+                (file.is_diverged, file.exported) = (true, vec![exported]);
             }
         }
         Ok(())

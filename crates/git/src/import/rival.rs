@@ -4,34 +4,43 @@ use std::collections::BTreeSet;
 
 use ogv_client::Client;
 use ogv_core::api::Target;
-use ogv_core::{Body, Code, EditId, FileId, FileView, Level, Result, Signed, Step, Wanted, WantedConflicts};
+use ogv_core::{
+    Body, Code, Cut, EditId, FileId, FileView, Level, Result, Signed, Step, Wanted, WantedConflicts,
+};
 use ogv_edit::{About, Draft, Sealed, Signer, apply_signed};
 
 use super::blame::{has_text, is_text};
 use super::combine::{Outcome, Snapshot, combine, has_part};
-use super::lines;
+use super::transplant;
 use crate::{record, remote};
 
-/// How many of a file's newest views are all tried. Further back, the steps grow.
+/// How many of a file's newest views are all tried, and how many of those that imports have left. Further back, the
+/// steps grow.
 const RECENT: usize = 16;
 
 /// A draft that reduction will set against the edits that Git's author had not seen. It must travel as an
-/// operation of its own: any newer parent would lend it the depth to displace them.
+/// operation of its own: any newer parent would lend it the depth to displace them. `export` is the cut of the
+/// newest export that Git has.
 pub(super) async fn draft(
     client: &Client,
     file: FileId,
+    export: Option<&Cut>,
     before: &Snapshot,
     after: &Snapshot,
 ) -> Result<Draft> {
     let history = remote::history(client, file).await?;
     let packs = Vec::from_iter(history.chunk_by(|a, b| a.position == b.position));
-    let last_import = packs.iter().position(|pack| pack.iter().any(|op| op.vouched.is_some()));
+    // Git has had each of these versions, or what it brought to them.
+    let imports = (0..packs.len()).filter(|&age| packs[age].iter().any(|op| op.vouched.is_some()));
+    let exported = export.and_then(|cut| packs.iter().position(|pack| cut.contains(pack[0].position)));
+    let shared = BTreeSet::from_iter(imports.take(RECENT).chain(exported));
     let now = client
         .read(Target::File(file), Wanted { conflicts: WantedConflicts::Outline, ..Wanted::default() })
         .await?;
     let (mut draft, mut untouched, held) = (Draft::new(), None, held_imports(client, &now).await?);
+    let mut oldest = None;
     for (age, pack) in packs.iter().enumerate() {
-        if age > RECENT && !age.is_power_of_two() && age + 1 < packs.len() {
+        if age > RECENT && !age.is_power_of_two() && age + 1 < packs.len() && !shared.contains(&age) {
             continue;
         }
         let view = match remote::view(&client.at(remote::token_at(client, pack[0].position)), file).await {
@@ -42,11 +51,11 @@ pub(super) async fn draft(
         if view.gaps.is_empty() {
             continue;
         }
-        // People who had the change and went on from it need not be asked. But if an import has edited the
-        // file since, it may be Git that took the change out, and now brings it back.
+        // People who had the change and went on from it need not be asked. But a view may be older than
+        // the version that Git built on, and then it is Git that goes back to it.
         for view in with_held(&view, &held).iter().chain([&view]) {
             if let Some(outcome) = combine(view, before, after)
-                && (last_import.is_none_or(|last| age <= last) || !has_part(view, before, after))
+                && (shared.first().is_none_or(|last| age <= *last) || !has_part(view, before, after))
             {
                 outcome.draft(&mut draft, view)?;
                 return Ok(draft);
@@ -55,17 +64,31 @@ pub(super) async fn draft(
         let is_gits = view.entry.is_some() && view.sources.iter().all(|edit| edit.vouched.is_some());
         if untouched.is_none() && is_gits {
             untouched = Some(view);
+        } else if view.entry.is_some() && exported.is_none_or(|exported| age <= exported) {
+            oldest = Some(view);
         }
     }
-    // No view fits, as when the change builds on one that was dropped. Offer Git's version instead.
+    // No view fits, as when the change builds on one that people have decided.
     if now.gaps.is_empty() && before.is_some() {
-        // That takes the place of Git's earlier version of a new file, which is held too.
+        // Git's version of a new file takes the place of its earlier one, which is held too.
         draft.give_up(&now, file.0)?;
     }
-    match (untouched, before, after) {
-        (Some(view), Some((_, old)), Some((entry, new))) if has_text(&view) && is_text(new) => {
-            draft.restore(&view, entry.clone())?;
-            lines::restate(&mut draft, &view, old, new)?;
+    let may_wait = client.level() >= Level::FORMAT_2;
+    match (untouched.or(oldest.filter(|_| after.is_some())), before, after) {
+        (Some(view), Some((was, old)), Some((entry, new)))
+            if has_text(&view) && is_text(old) && is_text(new) =>
+        {
+            let present = with_held(&now, &held).unwrap_or(now);
+            let is_plain = was == entry && present.entry.is_some() && has_text(&present);
+            if let Some(text) = is_plain.then(|| transplant::beside(&present.lines.text, old, new)).flatten()
+            {
+                draft.write(&present, text)?;
+            } else {
+                if was != entry {
+                    draft.restore(&view, entry.clone())?;
+                }
+                transplant::onto(&mut draft, &view, &present, [old, new], may_wait)?;
+            }
         }
         (Some(view), Some(_), _) => Outcome::exactly(after).draft(&mut draft, &view)?,
         (.., Some((entry, bytes))) => draft.create(entry.clone(), bytes.clone())?,

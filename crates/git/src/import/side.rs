@@ -82,9 +82,7 @@ impl Importer<'_> {
 
     /// Returns the size of what it read. A file that only shares a path with the commit's is left alone.
     fn replay(&mut self, draft: &mut Draft, commit: &Commit, id: FileId, change: &Change) -> Result<usize> {
-        let Some(old) = change.before.as_ref().filter(|_| !self.stretch.files[&id].is_left_over()) else {
-            return Ok(0);
-        };
+        let Some(old) = &change.before else { return Ok(0) };
         let parent = self.blame_in(commit.parents[0], old)?;
         if !lines::is_related(&self.stretch.files[&id].known.blame, &parent)
             && is_text(&self.git.blob(old.blob)?)
@@ -92,12 +90,21 @@ impl Importer<'_> {
             return Ok(0);
         }
         let size = match &change.after {
-            Some(new) if new.blob != old.blob => self.replay_content(draft, id, parent, new)?,
+            Some(new) if new.blob != old.blob && !self.stretch.files[&id].is_left_over() => {
+                self.replay_content(draft, id, parent, new)?
+            }
             _ => 0,
         };
         let is_taken = change.after.as_ref().is_some_and(|new| !self.is_free(&new.entry.path));
         let file = self.stretch.files.get_mut(&id).expect("it was touched");
         let (Some(own), false) = (&file.known.view.entry, file.is_diverged) else {
+            // The merge will move it, and must know where Git has taken it.
+            if let Some(new) =
+                change.after.as_ref().filter(|new| file.is_diverged && new.entry.path != old.entry.path)
+            {
+                file.path = Some(path_of(new));
+                self.stretch.named.insert(path_of(new), id);
+            }
             return Ok(size);
         };
         let entry = change.after.as_ref().map(|Version { entry: new, .. }| Entry {

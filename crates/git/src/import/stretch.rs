@@ -37,8 +37,8 @@ pub(super) struct Touched {
     pub path: Option<RepoPath>,
     /// Whether people had made `start` differ from `before`.
     pub is_diverged: bool,
-    /// Set if an export that changed it is among the stretch's commits.
-    pub exported: Option<Exported>,
+    /// What the exports among the stretch's commits have done to it. None of them descends from another.
+    pub exported: Vec<Exported>,
     drafted: Option<Drafted>,
 }
 
@@ -51,7 +51,15 @@ struct Drafted {
 
 impl Touched {
     pub fn new(known: Known, before: Option<Version>, path: Option<RepoPath>) -> Self {
-        Self { start: known.clone(), known, before, path, is_diverged: false, exported: None, drafted: None }
+        Self {
+            start: known.clone(),
+            known,
+            before,
+            path,
+            is_diverged: false,
+            exported: Vec::new(),
+            drafted: None,
+        }
     }
 }
 

@@ -40,7 +40,9 @@ pub async fn run(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()>
         while let Some(stop) = stops.pop_front_if(|stop| sent.covers(stop.cut) || held > WAITING_BYTES) {
             sender.flush().await?;
             // If it is refused now, it is sent again in its turn.
-            sender.save(stop.tags.into_iter().filter(|tag| !barred.contains_key(&tag.op.author))).await;
+            sender
+                .save(stop.tags.into_iter().filter(|tag| !barred.contains_key(&tag.op.author)), Vec::new())
+                .await;
             later.append(&mut waiting);
             (waiting, held) = (std::mem::take(&mut later), 0);
         }
@@ -74,6 +76,7 @@ pub async fn run(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()>
             sender.add(signed).await?;
             bar.inc(1);
         }
+        sender.end_pack();
     }
     sender.flush().await?;
     if !sender.orphans.is_empty() {

@@ -17,6 +17,8 @@ pub struct Sender<'a> {
     client: &'a Client,
     batch: Vec<Signed>,
     bytes: usize,
+    /// The places in the batch after which a pack must end.
+    pack_ends: Vec<u32>,
     /// Tags whose names are taken.
     refused: HashSet<OpId>,
     /// The operations that follow from those.
@@ -28,8 +30,8 @@ impl<'a> Sender<'a> {
         if !client.welcome().await?.caller.grant.admin {
             fail!(Forbidden, "only an admin may bring in history"; "use an admin's key");
         }
-        let (batch, bytes, refused, orphans) = Default::default();
-        Ok(Self { client, batch, bytes, refused, orphans })
+        let (batch, bytes, pack_ends, refused, orphans) = Default::default();
+        Ok(Self { client, batch, bytes, pack_ends, refused, orphans })
     }
 
     /// Whether `op` was added, and cannot be saved.
@@ -54,8 +56,18 @@ impl<'a> Sender<'a> {
         if ends_batch { self.flush().await } else { Ok(()) }
     }
 
+    /// Call it at the end of each of the bundle's packs. A commit from Git keeps a cut of its own, against which the
+    /// next import of Git's history tells what people have done since.
+    pub fn end_pack(&mut self) {
+        if self.batch.last().is_some_and(|last| last.op.vouched.is_some()) {
+            self.pack_ends.push(self.batch.len() as u32 - 1);
+            self.pack_ends.dedup();
+        }
+    }
+
     pub async fn flush(&mut self) -> Result<()> {
-        let answers = self.save(self.batch.iter()).await;
+        let pack_ends = std::mem::take(&mut self.pack_ends);
+        let answers = self.save(self.batch.iter(), pack_ends).await;
         self.bytes = 0;
         for (Signed { id, op, .. }, answer) in self.batch.drain(..).zip(answers) {
             match answer {
@@ -72,10 +84,15 @@ impl<'a> Sender<'a> {
     }
 
     /// Sends these now, ahead of the batch.
-    pub async fn save(&self, operations: impl Iterator<Item = &Signed>) -> Vec<ogv_core::Result<()>> {
+    pub async fn save(
+        &self,
+        operations: impl Iterator<Item = &Signed>,
+        pack_ends: Vec<u32>,
+    ) -> Vec<ogv_core::Result<()>> {
         let ops =
             operations.map(|signed| Submission { op: signed.bytes.clone(), receipts: Vec::new() }).collect();
-        let answers = self.client.save(Saving { ops, if_stale: IfStale::Ignore, ..Saving::default() }).await;
+        let answers =
+            self.client.save(Saving { ops, if_stale: IfStale::Ignore, pack_ends, ..Saving::default() }).await;
         answers.into_iter().map(|answer| answer.map(drop)).collect()
     }
 }

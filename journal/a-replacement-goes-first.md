@@ -13,7 +13,7 @@ afterwards, from the edits that are still held, while the land is still on disk,
 A kept land that was never saved is [given up](a-kept-land-after-a-decision.md) if somebody has decided the held change meanwhile.
 
 **On the way.** At first the withdrawal always followed in a call of its own, and `no_cut_holds_both_attempts_at_an_edit` failed. Sending both
-together mended that. The test had pinned the bug too, by expecting a cut with neither attempt. It now expects exactly one at every cut.
+together mended that. The test had pinned the bug too, by expecting a cut with neither attempt. It now expects the first attempt and then the second, with no cut between.
 
 **Cost.** A few more reads in a land that replaces held work; not measured. With a claim, a conflict names both attempts until the withdrawal is
 saved. A decision in that moment can no longer refuse the land: it meets it as any other edit would.

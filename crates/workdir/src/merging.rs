@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{FileId, Mode, RepoPath, Result, fail};
+use ogv_core::{FileId, Mode, RepoPath, Result, fail, split_lines};
 use ogv_edit::has_markers;
 use rustix::fs::{self, AtFlags};
 
@@ -204,11 +204,21 @@ impl WorkingCopy {
     pub fn unmerged<'c>(&self, changes: &'c Changes) -> Result<Vec<&'c RepoPath>> {
         let mut paths = Vec::new();
         for change in changes.files.iter().filter(|change| change.changes_bytes()) {
-            let own = change.was.iter().flat_map(|was| self.state.marker_widths(was.tracked.file));
-            let widths = Vec::from_iter(own.chain(changes.lost_markers.iter().copied()));
-            if let Some(now) = change.now.as_ref().filter(|_| !widths.is_empty()) {
+            let own =
+                Vec::from_iter(change.was.iter().flat_map(|was| self.state.marker_widths(was.tracked.file)));
+            if let Some(now) =
+                change.now.as_ref().filter(|_| !own.is_empty() || !changes.lost_markers.is_empty())
+            {
                 let bytes = self.text(now)?.unwrap_or_default();
-                paths.extend(widths.iter().any(|&width| has_markers(&bytes, width)).then(|| change.path()));
+                // Another file may well have lines like markers, so there only our very own count.
+                let is_ours = |&width: &usize| {
+                    let ends = ["<".repeat(width) + " yours", ">".repeat(width) + " theirs"];
+                    split_lines(&bytes)
+                        .any(|line| ends.iter().any(|end| end.as_bytes() == line.trim_ascii_end()))
+                };
+                let is_marked = own.iter().any(|&width| has_markers(&bytes, width))
+                    || changes.lost_markers.iter().any(is_ours);
+                paths.extend(is_marked.then(|| change.path()));
             }
         }
         Ok(paths)

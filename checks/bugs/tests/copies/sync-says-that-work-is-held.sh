@@ -9,17 +9,16 @@ cd "$T/ada"; sed -i s/l5/ADA/ f; need ogv land -m ada
 cd "$T/bob"; sed -i s/l5/BOB/ f; need ogv land -m bob; said Held
 COPIES=$(seq 24); for n in $COPIES; do cp -a "$T/bob" "$T/copy$n"; done
 for n in $COPIES; do
-    (cd "$T/copy$n"; strace -f -o /dev/null -e trace=writev -e inject=writev:delay_enter=200000 "$OGV" sync --json --timeout 3 >"$T/said$n" 2>&1) &
+    (cd "$T/copy$n"; strace -f -o /dev/null -e trace=writev -e inject=writev:delay_enter=200000 "$OGV" sync --json --timeout 3 >"$T/said$n" 2>&1; echo $? >"$T/status$n") &
     sleep 0.1
 done
 [ "$CONTROL" = 1 ] || { need kill -STOP "$NODE"; sleep 3.4; kill -CONT "$NODE"; }
 wait
-replaced=0 silent=0
+silent=0
 for n in $COPIES; do
-    # One that has failed must have left the file, and must say so when it is run again.
-    if grep -q BOB "$T/copy$n/f"; then (cd "$T/copy$n"; ogv sync --json >"$T/said$n" 2>&1); fi
-    replaced=$((replaced + 1))
-    grep -q '"held":\["f"\]' "$T/said$n" || { silent=$((silent + 1)); cat "$T/said$n"; }
+    # One that has failed must have asked to be tried again, and must say so when it is.
+    status=$(cat "$T/status$n")
+    if [ "$status" = 75 ]; then (cd "$T/copy$n"; ogv sync --json >"$T/said$n" 2>&1); status=$?; fi
+    [ "$status" = 0 ] && grep -q '"held":\["f"\]' "$T/said$n" || { silent=$((silent + 1)); cat "$T/said$n"; }
 done
-need test $replaced -gt 0
-expect "$silent of $replaced did not say so" "0 of $replaced did not say so"
+expect "$silent did not say so" "0 did not say so"

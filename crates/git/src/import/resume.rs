@@ -1,6 +1,6 @@
 //! What an interrupted import has left: the side commits of a merge, without that merge.
 //!
-//! They are undone, so that the stretch can be made afresh. But people may have worked on a file since. That one stays
+//! They are undone, so that the stretch can be made afresh. But people may have worked on a file since, or taken its old path. That one stays
 //! as it is, and what Git does to it is measured from the side commit that it has.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use gix::ObjectId;
 use ogv_client::Client;
 use ogv_core::api::Target;
-use ogv_core::{Code, FileId, RepoPath, Result, Wanted, WantedConflicts};
+use ogv_core::{Code, Entry, FileId, FileView, RepoPath, Result, Wanted, WantedConflicts};
 use ogv_edit::{About, Draft};
 
 use super::Importer;
@@ -24,6 +24,28 @@ pub(super) const TAKE_BACK: &str = "Take back the part of a merge that an interr
 /// The files that stay, by the last side commit that each has, and with the path that this gave it.
 pub(super) type LeftOver = BTreeMap<ObjectId, BTreeMap<FileId, RepoPath>>;
 
+/// A file that side commits have changed.
+struct Left<'a> {
+    view: FileView,
+    /// The last of them.
+    last: &'a Record,
+    /// Where undoing them would put it, if they have changed its name.
+    old_path: Option<RepoPath>,
+}
+
+/// Takes out the files that cannot go back, as one that stays in the tree is in the way. `None` if there are none.
+fn blocked<'a>(files: &mut Vec<Left<'a>>, tree: &[(FileId, Entry)]) -> Option<Vec<Left<'a>>> {
+    let undone = BTreeSet::from_iter(files.iter().map(|it| it.view.file));
+    let staying = tree.iter().filter(|(file, _)| !undone.contains(file)).map(|(_, entry)| &entry.path);
+    let (paths, directories) =
+        (BTreeSet::from_iter(staying.clone()), BTreeSet::from_iter(staying.flat_map(RepoPath::directories)));
+    let is_taken = |path: &RepoPath| {
+        directories.contains(path) || path.directories().chain([path.clone()]).any(|it| paths.contains(&it))
+    };
+    Some(Vec::from_iter(files.extract_if(.., |it| it.old_path.as_ref().is_some_and(is_taken))))
+        .filter(|it| !it.is_empty())
+}
+
 /// The undo is recorded as part of the stretch, and is undone with it if the next attempt is cut short too.
 pub(super) async fn take_back(
     client: &Client,
@@ -35,6 +57,7 @@ pub(super) async fn take_back(
     let undone: ogv_edit::Undone = records.keys().map(|&op| (op, op)).collect();
     let files = unfinished.iter().flat_map(|record| &record.summary.files).map(|(file, _)| *file);
     let (client, mut draft, mut left_over) = (client.snapshot().await?, Draft::new(), LeftOver::new());
+    let (mut untouched, mut touched) = (Vec::new(), Vec::new());
     for file in BTreeSet::from_iter(files) {
         let wanted = Wanted {
             conflicts: WantedConflicts::Undoing(records.keys().copied().collect()),
@@ -51,12 +74,23 @@ pub(super) async fn take_back(
         let own = Vec::from_iter(own.take_while(|record| record.summary.message != TAKE_BACK));
         let Some((last, first)) = own.first().zip(own.last()) else { continue };
         let (before, _) = client.at(first.token(&client)).cut().await?;
-        if history.iter().all(|op| records.contains_key(&op.id) || before.contains(op.position)) {
-            draft.undo(&view, &undone, &Default::default())?;
-        } else {
-            let path = remote::view(&client.at(last.token(&client)), file).await?.last_entry.path;
-            left_over.entry(last.commit).or_default().insert(file, path);
+        let is_untouched =
+            history.iter().all(|op| records.contains_key(&op.id) || before.contains(op.position));
+        let mut undo = Draft::new();
+        undo.undo(&view, &undone, &Default::default())?;
+        let old_path = undo.edits().find_map(|edit| Some(edit.entry()?.path.clone()));
+        if is_untouched { &mut untouched } else { &mut touched }.push(Left { view, last, old_path });
+    }
+    if untouched.iter().any(|it| it.old_path.is_some()) {
+        let tree = remote::tree(&client).await?;
+        while let Some(blocked) = blocked(&mut untouched, &tree) {
+            touched.extend(blocked);
         }
+    }
+    untouched.iter().try_for_each(|it| draft.undo(&it.view, &undone, &Default::default()))?;
+    for Left { view, last, .. } in touched {
+        let path = remote::view(&client.at(last.token(&client)), view.file).await?.last_entry.path;
+        left_over.entry(last.commit).or_default().insert(view.file, path);
     }
     if let (Some(first), false) = (unfinished.first(), draft.is_empty()) {
         let about = About {

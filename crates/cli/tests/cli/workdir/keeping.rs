@@ -133,3 +133,14 @@ fn a_held_delete_that_came_back_is_followed_through_a_rename() {
     assert_eq!(bob.land(), [""; 0]);
     assert_eq!((bob.ok(&["ls"]), bob.open_conflicts().len()), (lines("f"), 0));
 }
+
+#[test]
+fn deleting_a_file_with_markers_holds_back_no_other_that_shows_some() {
+    let (_cluster, ann, bob) = story(&[("f", "a")]);
+    ann.put("f", "ann").land();
+    bob.put("f", "bob").ok(&["sync", "--merge"]);
+    fs::remove_file(bob.at("f")).unwrap();
+    bob.write("guide", "<<<<<<< HEAD\n");
+    bob.land();
+    assert_eq!(bob.ok(&["ls"]), "guide\n");
+}

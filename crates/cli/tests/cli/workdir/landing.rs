@@ -126,21 +126,23 @@ fn a_second_attempt_that_keeps_no_held_line_replaces_the_first() {
 }
 
 #[test]
-fn every_cut_holds_exactly_one_attempt_at_an_edit() {
+fn a_second_attempt_at_one_file_replaces_the_first_in_one_step() {
     let (cluster, ann, bob) = story(&[("f", "log")]);
     ann.put("f", "log x").land();
-    bob.put("f", "log y").land();
+    let attempt =
+        |words| bob.put("f", words).json(&["land", "-m", "Change"])["op"].as_str().unwrap().to_owned();
+    let old = attempt("log y");
     let first: ogv_core::Token = bob.json(&["digest"])["token"].as_str().unwrap().parse().unwrap();
-    bob.put("f", "log z").land();
+    let new = attempt("log z");
     with_client(&cluster, async |client| {
         let (last, mut token) = (client.cut().await.unwrap().0.iter().next().unwrap(), first.clone());
         let mut contenders = Vec::new();
         for number in first.packs.iter().next().unwrap().number..=last.number {
             token.packs.add(ogv_core::Position { number, ..last });
             let at = bob.json(&["conflicts", "--at", &token.to_string()]);
-            contenders.push(at["conflicts"][0]["contenders"].as_array().map_or(0, Vec::len));
+            contenders.push(strings(&at["conflicts"][0]["contenders"], "op").split_off(1));
         }
-        assert_eq!(contenders, [2, 2]);
+        assert_eq!(contenders, [[old], [new]]);
     });
 }
 

@@ -10,6 +10,7 @@ use ogv_core::{
 
 use crate::copies::{COPY_BYTES, Copied};
 use crate::hunks::FileDraft;
+use crate::reopen::{Copies, copies_in, original};
 use crate::split::{Link, Scale, Size, split};
 use crate::{About, Draft, Outgoing, Sealed, Signer};
 
@@ -134,7 +135,7 @@ impl Draft {
     }
 
     /// A draft of some of the edits that it opens again.
-    fn reopening(&self, edits: Vec<Edit>) -> Draft {
+    pub(crate) fn reopening(&self, edits: Vec<Edit>) -> Draft {
         Draft { created: edits, receipts: self.receipts.clone(), copied: self.copied.clone(), ..Draft::new() }
     }
 
@@ -213,7 +214,7 @@ impl Draft {
     /// An undo whose operations are not one change gives them all a label, so that it can be undone whole.
     fn marked<'a>(&self, about: &'a About, is_claimed: bool) -> Cow<'a, About> {
         let mut about = Cow::Borrowed(about);
-        if !self.reopened.is_empty() && (is_claimed || self.reopened.keys().any(Option::is_some)) {
+        if !self.reopened.is_empty() && (is_claimed || self.reopens_apart()) {
             let mark = self.mark(&about).short();
             about.to_mut().labels.insert(UNDO_LABEL.into(), mark);
         }
@@ -222,7 +223,7 @@ impl Draft {
 
     /// Signs what an undo opens again, where that cannot go in the undo's own operation. It is saved first.
     fn reopen(&mut self, signer: &Signer, about: &About, is_claimed: bool) -> Result<Vec<Vec<Outgoing>>> {
-        let (mut stages, mut waiting) = (Vec::new(), Vec::new());
+        let (mut stages, mut waiting, mut copies) = (Vec::new(), Vec::new(), Copies::new());
         for (change, mut edits) in std::mem::take(&mut self.reopened) {
             for edit in edits.iter_mut().filter(|_| about.level >= Level::FORMAT_2) {
                 if let Edit::Content { keeps, .. } | Edit::Name { keeps, .. } = edit {
@@ -233,11 +234,14 @@ impl Draft {
                 waiting.extend(edits);
                 continue;
             }
+            let originals = edits.iter().map(original).collect();
             let sealed = self.reopening(edits).seal(signer, about)?;
+            copies.extend(copies_in(&sealed, originals));
             let void = signer.sign(Body::Step { claim: sealed.op, step: Step::Void }, about)?;
             stages.extend(sealed.stages.into_iter().chain([vec![void]]));
         }
         waiting.iter_mut().for_each(|edit| edit.terms_mut().manner = Manner::Waits);
+        let waiting = self.sign_in_turn(waiting, copies, signer, about, &mut stages)?;
         if is_claimed && !waiting.is_empty() {
             stages.extend(self.reopening(waiting).seal_unstaged(signer, about)?.stages);
         } else {

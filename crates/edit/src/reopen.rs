@@ -5,12 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    Credit, Dropped, Edit, EditId, FileView, Hunk, OpId, Piece, Result, Signed, SourceIx, Span, Terms,
-    TrackKind, fail,
+    Credit, Dropped, Edit, EditId, FileView, Hunk, Manner, OpId, Piece, Result, Signed, Source, SourceIx,
+    Span, Terms, TrackKind, fail,
 };
 
 use crate::hunks::FileDraft;
-use crate::{Draft, Undone};
+use crate::{About, Draft, Outgoing, Sealed, Signer, Undone};
 
 /// The settled edits that an undo opens again: those that undone decisions settled, and the equal edits that were
 /// dropped in favour of undone ones. Only the undone operations that are `due` count.
@@ -55,9 +55,15 @@ impl Draft {
         let mut named = FileDraft::default();
         for (_, &(dropped, signed, edit)) in found.iter().filter(|(id, _)| !remade.contains(id)) {
             let dropper = undone.get(&view.source(dropped.by).edit.op).copied();
-            let change = dropper.filter(|_| signed.op.is_claimed()).map(|it| change_of(signed).unwrap_or(it));
-            if let Some(edit) = again(view, &mut named, dropped, edit) {
-                self.reopened.entry(change).or_default().push(edit);
+            let change = dropper
+                .filter(|_| signed.op.is_claimed())
+                .map(|it| change_of(signed, operations).unwrap_or(it));
+            // A file that never was is held again as another, and the work on it follows one edit at a time.
+            let follows = view.gaps.is_empty() && !matches!(edit, Edit::Create { .. });
+            if let Some(edit) = again(view, &mut named, dropped, edit)
+                .filter(|_| !follows || found.contains_key(&view.file.0))
+            {
+                self.reopened.entry(change.filter(|_| !follows)).or_default().push(edit);
             }
         }
         self.receipts.extend(named.receipts);
@@ -65,44 +71,203 @@ impl Draft {
     }
 }
 
-/// The change that a claim belongs to, unless it is in parts, which do not name theirs.
-fn change_of(signed: &Signed) -> Option<OpId> {
-    let claim = signed.op.claim()?;
-    let first = claim.first.map_or(signed.id, |age| age.first);
-    claim.lists.iter().all(|it| it.op == first).then_some(first)
+/// The change that a claim or a part belongs to. A part does not name its own, so a claim that lists it is needed.
+fn change_of(signed: &Signed, operations: &BTreeMap<OpId, Signed>) -> Option<OpId> {
+    let lists_it =
+        |it: &&Signed| it.op.claim().is_some_and(|claim| claim.lists.iter().any(|it| it.op == signed.id));
+    let head = signed.op.claim().map(|_| signed).or_else(|| operations.values().find(lists_it))?;
+    Some(head.op.claim()?.first.map_or(head.id, |age| age.first))
 }
 
-/// `None` for a drop, and for an edit of a file that never was.
+/// Whether `copy` is what an undo made of the settled edit `id`, directly or from another such copy.
+pub(crate) fn is_copy(copy: &Edit, id: EditId, settled: &Edit) -> bool {
+    let waits = copy.terms().manner == Manner::Waits || !copy.keeps().is_empty();
+    let is_its_text = |piece: &Piece| matches!(piece, Piece::Copy(lines) if lines.edit == id);
+    let spends = |edit: &Edit| Vec::from_iter(edit.hunks().iter().map(|hunk| hunk.spends.clone()));
+    // Format 1 names no original, and an edit that only removes lines copies none.
+    let is_bare = copy.terms().after.is_empty() && !copy.hunks().is_empty() && copy.pieces().next().is_none();
+    waits
+        && (copy.terms().after.iter().skip(1).any(|it| *it == id)
+            || copy.pieces().any(is_its_text) && copy.hunks().len() == settled.hunks().len()
+            || is_bare && settled.pieces().next().is_none() && spends(copy) == spends(settled))
+}
+
+/// The settled edit that an undo's copy stands for. It is named last, after the deepest edit and any earlier originals.
+pub(crate) fn original(copy: &Edit) -> Option<EditId> {
+    copy.terms().after.last().copied()
+}
+
+/// For each of some copies, how many others of its file go before it: those of other operations, and first those that
+/// it is built on.
+fn turns(copies: &[Edit]) -> Vec<usize> {
+    let places =
+        BTreeMap::from_iter(copies.iter().enumerate().filter_map(|(at, it)| Some((original(it)?, at))));
+    let makers = |at: usize| {
+        let named = if let Edit::Name { change: Some(change), .. } = &copies[at] {
+            Some(change.spends)
+        } else {
+            None
+        };
+        copies[at].hunks().iter().flat_map(|hunk| &hunk.spends).map(|span| span.edit).chain(named)
+    };
+    let (mut turns, mut of_file) = (vec![None; copies.len()], BTreeMap::<_, BTreeMap<OpId, usize>>::new());
+    let mut todo = Vec::from_iter((0..copies.len()).rev());
+    while let Some(&at) = todo.last() {
+        match makers(at).filter_map(|maker| places.get(&maker)).find(|&&base| turns[base].is_none()) {
+            Some(&base) => todo.push(base),
+            None => {
+                let ops =
+                    of_file.entry(copies[at].file(original(&copies[at]).unwrap_or_default())).or_default();
+                let next = ops.len();
+                turns[at] = Some(original(&copies[at]).map_or(0, |it| *ops.entry(it.op).or_insert(next)));
+                todo.pop();
+            }
+        }
+    }
+    turns.into_iter().flatten().collect()
+}
+
+impl Draft {
+    /// Whether some of what it holds again needs an operation of its own.
+    pub(crate) fn reopens_apart(&self) -> bool {
+        self.reopened
+            .iter()
+            .any(|(change, edits)| change.is_some() || turns(edits).iter().any(|&turn| turn > 0))
+    }
+
+    /// Gives the copies of different operations in one file an operation each, so that each has an id by which to keep
+    /// it, and a chain is a chain again. Signs all but the last turn, which it returns.
+    pub(crate) fn sign_in_turn(
+        &self,
+        copies: Vec<Edit>,
+        mut signed: Copies,
+        signer: &Signer,
+        about: &About,
+        stages: &mut Vec<Vec<Outgoing>>,
+    ) -> Result<Vec<Edit>> {
+        let mut in_turn = BTreeMap::<usize, Vec<Edit>>::new();
+        turns(&copies)
+            .into_iter()
+            .zip(copies)
+            .for_each(|(turn, copy)| in_turn.entry(turn).or_default().push(copy));
+        let mut last_stage = BTreeSet::new();
+        let is_stray = |edit: &Edit| !matches!(edit, Edit::Create { .. }) && edit.terms().after.len() == 1;
+        while let Some((_, mut edits)) = in_turn.pop_first() {
+            // The work on a file whose new id is not known cannot follow it.
+            edits.retain(|edit| !is_stray(edit) || signed.contains_key(&edit.file(EditId::default()).0));
+            edits.iter_mut().for_each(|edit| relink(edit, &signed));
+            if in_turn.is_empty() {
+                return Ok(edits);
+            }
+            if edits.is_empty() {
+                continue;
+            }
+            let originals = Vec::from_iter(edits.iter().map(original));
+            let sealed = self.reopening(edits).seal_unstaged(signer, about)?;
+            signed.extend(copies_in(&sealed, originals));
+            for stage in sealed.stages {
+                let parents = stage.iter().flat_map(|it| &it.signed.op.parents);
+                if last_stage.is_empty() || parents.into_iter().any(|parent| last_stage.contains(parent)) {
+                    stages.push(Vec::new());
+                    last_stage.clear();
+                }
+                last_stage.extend(stage.iter().map(|it| it.signed.id));
+                stages.last_mut().expect("one has been begun").extend(stage);
+            }
+        }
+        Ok(Vec::new())
+    }
+}
+
+/// Credits all the text of an edit to those who wrote it, for when that is written again in another file.
+fn credits(edit: &Edit, writer: &Source) -> Vec<Credit> {
+    let (mut earlier, mut credits, mut first) = (edit.terms().credits.iter().peekable(), Vec::new(), 0);
+    let own = |first, end| (first < end).then(|| Credit::new(first, writer, first, end - first));
+    let mut end = 0;
+    for piece in edit.pieces() {
+        end += piece.line_count();
+        if !matches!(piece, Piece::Copy(_)) {
+            while let Some(credit) = earlier.next_if(|credit| credit.first < end) {
+                credits.extend(own(first, credit.first).into_iter().chain([credit.clone()]));
+                first = credit.first + credit.lines.count;
+            }
+            credits.extend(own(first, end));
+        }
+        first = first.max(end);
+    }
+    credits
+}
+
+/// Has a copy build on the copies of what its original was built on.
+fn relink(copy: &mut Edit, copies: &Copies) {
+    let relink = |edit: &mut EditId| *edit = copies.get(edit).copied().unwrap_or(*edit);
+    match copy {
+        Edit::Create { .. } => {}
+        Edit::Content { file, hunks, .. } => {
+            // Lines can be copied only within one file.
+            let is_moved = copies.contains_key(file);
+            relink(file);
+            for Hunk { spends, lines } in hunks {
+                let copied = lines
+                    .iter_mut()
+                    .filter_map(|it| if let Piece::Copy(span) = it { Some(span) } else { None });
+                spends.iter_mut().chain(copied.filter(|_| is_moved)).for_each(|span| relink(&mut span.edit));
+            }
+        }
+        Edit::Name { file, change, .. } => {
+            relink(file);
+            change.iter_mut().flat_map(|it| it.seen.iter_mut().chain([&mut it.spends])).for_each(relink);
+        }
+    }
+}
+
+/// Each settled edit whose copy has been signed, with that copy.
+pub(crate) type Copies = BTreeMap<EditId, EditId>;
+
+/// Which edit of `sealed` stands for each of `originals`. One that had to be cut up has other gaps.
+pub(crate) fn copies_in(sealed: &Sealed, originals: Vec<Option<EditId>>) -> Copies {
+    let is_whole = sealed.edits().count() == originals.len();
+    let pairs = originals.into_iter().zip(sealed.edits()).filter(|_| is_whole);
+    pairs.filter_map(|(original, (copy, _))| Some((original?, copy))).collect()
+}
+
+/// `None` for a drop.
 fn again(view: &FileView, draft: &mut FileDraft, dropped: &Dropped, edit: &Edit) -> Option<Edit> {
     let (file, id, settles) = (view.file.0, draft.refer(view, dropped.source), Vec::new());
     // Format 1 cannot say that an edit waits. One that needs its rival can never apply, which is as good. Nor can
     // one that needs both a settled edit and what settled it.
     let keeps =
         [dropped.rival.unwrap_or(dropped.source), dropped.by].map(|kept| draft.refer(view, kept)).into();
+    let written_again =
+        || Terms { credits: credits(edit, view.source(dropped.source)), after: vec![id], ..Terms::default() };
+    let mut begin = |track| {
+        let mut terms = draft.begin(view, track);
+        // The copy of a copy stands for the first original too.
+        let earlier = edit.terms().after.get(1).filter(|_| edit.terms().manner == Manner::Waits);
+        terms.after.extend(earlier.into_iter().chain([&id]));
+        terms
+    };
     match edit {
-        Edit::Create { entry, content, terms } => {
-            let (mut credits, mut first) = (Vec::new(), 0);
-            let own = |first, end| {
-                (first < end).then(|| Credit::new(first, view.source(dropped.source), first, end - first))
-            };
-            for credit in &terms.credits {
-                credits.extend(own(first, credit.first).into_iter().chain([credit.clone()]));
-                first = credit.first + credit.lines.count;
-            }
-            credits.extend(own(first, content.as_ref().map_or(0, Piece::line_count)));
-            Some(Edit::Create {
-                entry: entry.clone(),
-                content: content.clone(),
-                terms: Terms { credits, ..Terms::default() },
-            })
+        Edit::Create { entry, content, .. } => {
+            Some(Edit::Create { entry: entry.clone(), content: content.clone(), terms: written_again() })
         }
-        _ if view.gaps.is_empty() => None,
+        Edit::Content { hunks, .. } if view.gaps.is_empty() => {
+            let (hunks, keeps) = (hunks.clone(), Vec::new());
+            (!hunks.is_empty()).then(|| Edit::Content { file, hunks, settles, keeps, terms: written_again() })
+        }
+        Edit::Name { change, .. } if view.gaps.is_empty() => Some(Edit::Name {
+            file,
+            change: Some(change.clone()?),
+            settles,
+            keeps: Vec::new(),
+            terms: written_again(),
+        }),
         Edit::Name { change, .. } => Some(Edit::Name {
             file,
             change: Some(change.clone()?),
             settles,
             keeps,
-            terms: draft.begin(view, TrackKind::Name),
+            terms: begin(TrackKind::Name),
         }),
         Edit::Content { hunks, .. } => {
             let mut next = 0;
@@ -119,7 +284,7 @@ fn again(view: &FileView, draft: &mut FileDraft, dropped: &Dropped, edit: &Edit)
                 spends: it.spends.clone(),
                 lines: it.lines.iter().map(&mut copy).collect(),
             });
-            let (hunks, terms) = (Vec::from_iter(hunks), draft.begin(view, TrackKind::Content));
+            let (hunks, terms) = (Vec::from_iter(hunks), begin(TrackKind::Content));
             (!hunks.is_empty()).then_some(Edit::Content { file, hunks, settles, keeps, terms })
         }
     }

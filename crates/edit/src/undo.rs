@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
-    ConflictKind, Edit, EditId, Entry, FileId, FileView, Manner, Mode, Named, OpId, Piece, Result, Signed,
-    Source, SourceIx, Trace, Traced, TrackKind, fail,
+    ConflictKind, Edit, EditId, Entry, Fate, FileId, FileView, Manner, Mode, Named, OpId, Piece, Result,
+    Signed, Source, SourceIx, Trace, Traced, TrackKind, fail,
 };
 
 use crate::contest::Contest;
 use crate::hunks::require_whole;
-use crate::reopen::reopened;
+use crate::reopen::{is_copy, reopened};
 use crate::restore::{Request, Restored, restore};
 use crate::voids::Voids;
 use crate::witnesses::disturbed;
@@ -49,8 +49,21 @@ pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iter
     // Their text may have been typed back.
     let texts =
         disturbed(view, |op| undone.contains_key(&op)).into_iter().map(|it| view.copyable(it.lines).edit);
-    let sources = sources.chain(texts).chain(held_among(view, undone)).chain(last_return(view));
-    sources.map(|source| view.source(source).edit.op)
+    let held =
+        view.conflicts.iter().flat_map(|it| &it.contenders).filter(|it| !it.in_tree).map(|it| it.source);
+    let sources = sources
+        .chain(texts)
+        .chain(held.filter(|_| settled(view, undone).next().is_some()))
+        .chain(held_among(view, undone))
+        .chain(last_return(view));
+    let originals = settled(view, undone).filter(|_| !view.conflicts.is_empty());
+    sources.map(|source| view.source(source).edit.op).chain(originals.map(|edit| edit.op))
+}
+
+/// The undone edits that a decision has settled.
+fn settled<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = EditId> {
+    let settled = view.fates.iter().filter(|(_, fate)| matches!(fate, Fate::Settled(_)));
+    settled.map(|(edit, _)| *edit).filter(|edit| undone.contains_key(&edit.op))
 }
 
 /// The traced edit that last restored the file.
@@ -148,6 +161,11 @@ impl Draft {
         };
         let held =
             Vec::from_iter(held.filter(|each| is_whole || !is_of_an_undo(&view.source(each.source).edit.op)));
+        let copies = contest
+            .all()
+            .map(|(each, _)| each)
+            .filter(|each| !each.claimed && undo.is_held_again(each.source));
+        let held = Vec::from_iter(held.into_iter().chain(copies));
         // It may have been in the tree when the file was deleted, and then the deleter never saw the lines it removed.
         let stays_deleted = view.entry.is_none() && !view.gaps.is_empty() && !undo.is_undone(view.named_by);
         if is_whole && stays_deleted && held.iter().any(|each| undo.removes_lines(each.source)) {
@@ -281,6 +299,15 @@ impl<'a> Undo<'a> {
 
     fn stands_undone(&self, source: SourceIx) -> bool {
         self.voids.undone_at(self.view.source(source).edit.op).is_some()
+    }
+
+    /// Whether a held edit is the copy that an earlier undo made of one of those that are taken back.
+    fn is_held_again(&self, source: SourceIx) -> bool {
+        let Some(copy) = self.signed(source).filter(|_| !self.is_undone(source)) else { return false };
+        settled(self.view, self.undone).any(|id| {
+            let original = self.operations.get(&id.op).and_then(|it| it.op.edits().get(id.index as usize));
+            original.is_some_and(|original| is_copy(copy, id, original))
+        })
     }
 
     fn removes_lines(&self, source: SourceIx) -> bool {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use ogv_core::api::{Filter, OpKind, Summary};
-use ogv_core::{Code, Edit, Fate, FileId, FileView, Kind, OpId, RepoPath, Result, Signed, fail};
-use ogv_edit::{Draft, Left, UNDO_LABEL, needs_operations};
+use ogv_core::{Body, Code, Edit, Fate, FileId, FileView, Kind, OpId, RepoPath, Result, Signed, fail};
+use ogv_edit::{Draft, Left, TARGETS_LABEL, UNDO_LABEL, needs_operations};
 use serde::Serialize;
 
 use crate::outcome::files_of;
@@ -217,6 +217,8 @@ impl Client {
         }
         let (mut draft, mut todo) = (Draft::new(), Vec::from_iter(chosen.files.keys().copied()));
         let (mut decisions, mut in_place, mut removed) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
+        // For each file that a decision deleted to make room for a chosen one, the chosen operations and that decision.
+        let mut displaced = BTreeMap::<FileId, ogv_edit::Undone>::new();
         while !todo.is_empty() {
             let files = todo.split_off(todo.len().saturating_sub(BATCH));
             let reads = files
@@ -225,12 +227,12 @@ impl Client {
             let views = client.within(client.traces(reads.collect()).await?, paths, since).await?;
             let fuller = client.with_histories(&views, &chosen.ops, &undos).await?;
             let needed = fuller.iter().flat_map(|(view, _)| needs_operations(view, &chosen.ops));
-            let operations = client.by_id(needed.collect()).await?;
+            let operations = client.with_claims(client.by_id(needed.collect()).await?).await?;
             for (view, earlier) in &fuller {
-                let took_lines = draft.undo_after(view, &chosen.ops, earlier, &operations)?;
-                draft
-                    .targets
-                    .insert(view.file, (chosen.files[&view.file].iter().copied().collect(), took_lines));
+                let undone = displaced.get(&view.file).unwrap_or(&chosen.ops);
+                let took_lines = draft.undo_after(view, undone, earlier, &operations)?;
+                let targets = chosen.files[&view.file].iter().filter(|op| undone.contains_key(op));
+                draft.targets.insert(view.file, (targets.copied().collect(), took_lines));
                 removed.insert(view.file, std::mem::take(&mut draft.account.removed));
                 in_place.extend(view.entry.is_some().then_some(view.file));
             }
@@ -243,19 +245,34 @@ impl Client {
                     todo.push(file);
                 }
             }
+            let reopeners =
+                views.iter().filter(|view| settler(view).is_some()).flat_map(|view| undos.ops_in(view.file));
+            let takers = views.iter().filter_map(|view| taker(view, &chosen)).chain(reopeners);
             let takers = BTreeSet::from_iter(
-                views.iter().filter_map(|view| taker(view, &chosen)).filter(|&it| decisions.insert(it)),
+                takers.filter(|&it| !chosen.ops.contains_key(&it) && decisions.insert(it)),
             );
             for signed in client.by_id(takers).await?.values() {
                 let credits = |edit: &Edit| {
                     edit.terms().credits.iter().any(|it| chosen.ops.contains_key(&it.lines.edit.op))
                 };
-                let carriers =
-                    Vec::from_iter(files_of(signed).zip(signed.op.edits()).filter(|(_, edit)| credits(edit)));
-                todo.extend(
-                    carriers.iter().map(|(file, _)| *file).filter(|file| !chosen.files.contains_key(file)),
-                );
-                carriers.into_iter().for_each(|(file, _)| _ = chosen.files.entry(file).or_default());
+                let makes_one =
+                    signed.op.edits().iter().any(|it| matches!(it, Edit::Create { .. }) && credits(it));
+                for (file, edit) in files_of(signed).zip(signed.op.edits()) {
+                    let deletes =
+                        matches!(edit, Edit::Name { change: Some(_), .. }) && edit.entry().is_none();
+                    if chosen.files.contains_key(&file) || !(credits(edit) || deletes && makes_one) {
+                        continue;
+                    }
+                    if deletes {
+                        let with = chosen.ops.clone().into_iter().chain([(signed.id, id_of(signed))]);
+                        displaced.insert(file, with.collect());
+                    }
+                    // The copy of a new file is followed, by its fate, to the decision that took it.
+                    let is_copy =
+                        matches!(edit, Edit::Create { .. }) && signed.op.labels.contains_key(TARGETS_LABEL);
+                    chosen.files.insert(file, Vec::from_iter((deletes || is_copy).then_some(signed.id)));
+                    todo.push(file);
+                }
             }
         }
         // A decision gave the path to another file, and undoing it sets the two against each other again.
@@ -320,6 +337,18 @@ impl Client {
                     .push((Left { path, line: None, reason: "another file has that path now".into() }, None));
             }
         }
+    }
+
+    /// Some operations, and for each part among them a claim that lists it.
+    async fn with_claims(&self, mut operations: BTreeMap<OpId, Signed>) -> Result<BTreeMap<OpId, Signed>> {
+        let is_part = |it: &&Signed| matches!(it.op.body, Body::Part(_));
+        let mut parts = BTreeSet::from_iter(operations.values().filter(is_part).map(|it| it.id));
+        while let Some(part) = parts.pop_first() {
+            let head = self.operation(self.whole_of(part).await?).await?;
+            crate::whole::parts_of(&head).iter().for_each(|listed| _ = parts.remove(listed));
+            operations.insert(head.id, head);
+        }
+        Ok(operations)
     }
 
     /// The files that are within `paths`, or have been at some time `since`. With no paths, all of them.

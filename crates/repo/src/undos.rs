@@ -43,6 +43,11 @@ impl Undos {
         chosen.flat_map(|(undo, op)| undo.targets.keys().map(move |&file| (file, op))).collect()
     }
 
+    /// The operations of those that took something back in a file.
+    pub fn ops_in(&self, file: FileId) -> impl Iterator<Item = OpId> {
+        self.of(file).flat_map(|undo| undo.ops.iter().copied())
+    }
+
     fn of(&self, file: FileId) -> impl Iterator<Item = &Saved> {
         self.by_file.get(&file).into_iter().flatten().map(|&index| &self.all[index])
     }

@@ -1,4 +1,3 @@
-# Known issue: If a held change that creates a file is dropped and that is undone, edits that were built on the file are not held again. Find them with `ogv log -p`. [lost work]
 """Input: regional placement, and a cut. Ada's change adds the file `new`, and after the heal it is held, as it has lost `x` to Bob.
 During the cut Cy has moved `new`, deleted it, or edited it. The change is kept; or, after the edit, dropped, undone and then kept.
 Wrong: `new` is back as Ada made it. Cy's move, delete or edit is nowhere, and no result that should says so.

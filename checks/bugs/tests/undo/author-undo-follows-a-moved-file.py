@@ -1,6 +1,5 @@
-# Known issue: `undo --author` misses a new file that was held again, kept and moved. Delete it by hand. [wrong answer]
 """B's held new file is dropped, held again by an undo, kept, and then moved. B is undone.
-Happens: the file stays with B's line, and the result does not say so. Right: it goes, or the result lists it."""
+Wrong: the file stays with B's line, and the result does not say so. Right: it goes, or the result lists it."""
 
 from story import *
 

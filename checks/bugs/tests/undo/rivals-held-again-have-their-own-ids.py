@@ -1,6 +1,5 @@
-# Known issue: An undo holds two rivals again under one id, so keeping that id drops one of them. Merge by hand. [wrong answer]
 """The stale edits of B and C are held, and dropped. That is undone, and each is then asked for by the id that it is listed under.
-Happens: both have the undo's id. Right: each has an id that keeps its own lines."""
+Wrong: both have the undo's id. Right: each has an id that keeps its own lines."""
 
 from story import *
 

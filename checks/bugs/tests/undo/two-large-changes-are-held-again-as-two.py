@@ -1,6 +1,5 @@
-# Known issue: An undo holds two changes of over 1 MiB again as one. Merge by hand to keep only one. [wrong answer]
 """B has two held changes, each over 1 MiB and so sent in parts. An undo of B drops both, and that undo is undone.
-Happens: they come back as one held change. Right: two, as before."""
+Wrong: they come back as one held change. Right: two, as before."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: Undoing an edit leaves the copy of it that an earlier undo has held again. Drop that copy. [wrong answer]
 """B's held edit is dropped, and an undo of that holds it again. Then B's edit is undone.
-Happens: its line is still held. Right: it is not, or the result says that it is left."""
+Wrong: its line is still held. Right: it is not, or the result says that it is left."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: Undoing a file that won a path leaves the path empty, in silence. Undo the decision instead. [wrong answer]
 # Input: Bob lands a new file. Ada's new file at that path is held. Cy keeps Ada's, which deletes Bob's. Then `ogv undo --author ada`.
-# Happens: the path is empty, no conflict is open, and the undo does not mention Bob's file.
+# Wrong: the path is empty, no conflict is open, and the undo does not mention Bob's file.
 # Right: Bob's text is back, as it is when the two contend for a line of one file; or the undo says what it left. CONTROL=1 has them contend for a line.
 . "$(dirname "$0")/../helpers/team.sh"
 up; people ada bob cy

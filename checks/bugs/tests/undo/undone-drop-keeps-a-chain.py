@@ -1,6 +1,5 @@
-# Known issue: Undoing a drop turns a chain of held edits into rivals. Keep only the last, and not all. [wrong answer]
 # Input: an agent's three held edits of one line, each built on the last (v0, v1, v2). They are dropped, the drop is undone, and all is kept.
-# Happens: the undo holds the three again as rivals of each other. Keeping all puts in v0 and v1 too, which their author had replaced.
+# Wrong: the undo holds the three again as rivals of each other. Keeping all puts in v0 and v1 too, which their author had replaced.
 # Right: the undo opens the conflict again as it was, so the file gets the rival's line and v2. It does without the drop and its undo.
 from stress import *
 

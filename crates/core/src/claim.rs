@@ -112,3 +112,8 @@ pub struct Held {
     /// Its operation is a parent.
     pub edit: EditId,
 }
+
+/// Stands for a claim together with the grant that drives it. It is the id of no operation.
+pub fn as_driven_by(claim: OpId, author: OpId) -> OpId {
+    OpId(blake3::keyed_hash(&author.0, &claim.0).into())
+}

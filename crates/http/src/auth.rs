@@ -21,7 +21,9 @@ use ring::digest::{SHA256, digest};
 
 use crate::batch::Batcher;
 use crate::body::{Room, Unread};
+use crate::contain::{contained, vital};
 use crate::error::Failure;
+use crate::sending::{HangUp, counted};
 
 /// Also how long a header can be used again, so no longer than clocks need.
 const CLOCK_SKEW: Duration = Duration::from_secs(30);
@@ -96,7 +98,12 @@ pub async fn admit(
         fail!(BadSignature, "the body does not have the SHA-256 that was signed; sign just what is sent");
     }
     head.extensions.insert(Client::from(client));
-    let mut response = next.run(Request::from_parts(head, bytes.into())).await;
+    let hang_up: HangUp = head.extensions.remove().expect("every request has a connection");
+    let is_write = head.uri.path() == "/v1/operations";
+    let mut response = contained(next.run(Request::from_parts(head, bytes.into()))).await?;
+    if !is_write {
+        response = counted(response, &guard.node.budget(), hang_up)?;
+    }
     if response.status().is_success() {
         response.extensions_mut().insert(Proved);
     } else if let Some(error) = revoked {
@@ -111,7 +118,7 @@ fn answer(
     request: api::Request,
 ) -> BoxFuture<'static, Result<api::Response>> {
     let is_write = matches!(request.call, Call::Save(_));
-    let answering = Box::pin(async move { node.answer(key, request).await });
+    let answering = Box::pin(vital(async move { node.answer(key, request).await }));
     match is_write {
         // In a task of its own, so that a caller who leaves interrupts nothing.
         true => Box::pin(async { tokio::spawn(answering).await.map_err(std::io::Error::from)? }),

@@ -114,7 +114,7 @@ pub async fn file(
 pub async fn raw(Caller(client): Caller, Params(which): Params<Which>) -> Result<Response, Failure> {
     let (view, token) = client.read_with_token(which.target()?, Wanted::default()).await?;
     let (size, body) = match &view.lines.blob {
-        Some(blob) => (blob.size, Body::from_stream(client.blob(blob))),
+        Some(blob) => (blob.size, Body::from_stream(client.with_retries().blob(blob))),
         None => (view.lines.text.len() as u64, Body::from(view.lines.text)),
     };
     let inert =

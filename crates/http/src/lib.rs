@@ -4,6 +4,7 @@ mod auth;
 mod batch;
 mod body;
 mod conflicts;
+mod contain;
 mod drafts;
 mod error;
 mod files;
@@ -15,6 +16,7 @@ mod outcomes;
 mod query;
 mod repository;
 mod search;
+mod sending;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -39,7 +41,9 @@ use utoipa_axum::routes;
 
 pub use auth::authorization;
 use auth::{Guard, Proved};
+pub use contain::is_contained;
 use error::Failure;
+use sending::HangUp;
 
 /// How long a connection is kept without a request by a granted key, and then for its last requests.
 const STRANGER_TIMES: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(60)];
@@ -72,8 +76,17 @@ impl Api {
 
     /// Serves HTTP/1.1 or HTTP/2 until the connection ends.
     pub async fn serve(&self, stream: Box<TlsStream>) {
+        let hang_up = HangUp::default();
+        tokio::select! {
+            () = self.converse(stream, &hang_up) => {}
+            () = hang_up.0.notified() => {}
+        }
+    }
+
+    async fn converse(&self, stream: Box<TlsStream>, hang_up: &HangUp) {
         let (router, proved) = (TowerToHyperService::new(self.0.clone()), Arc::new(AtomicBool::new(false)));
         let service = service_fn(|mut request: hyper::Request<_>| {
+            request.extensions_mut().insert(hang_up.clone());
             if proved.load(Relaxed) {
                 request.extensions_mut().insert(Proved);
             }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{Call, Listed, Target};
+use ogv_core::limits;
 use ogv_core::{DirectoryMove, Entry, FileId, FileView, Mode, RepoPath, Result, Wanted, count_lines, fail};
 use ogv_edit::{Draft, Left, is_binary, substituted};
 
@@ -91,6 +92,7 @@ impl Client {
                 Change::MoveDirectory { from, to } => directories.push((from, to)),
             }
         }
+        refuse_overlaps(directories.iter().map(|(from, _)| from))?;
         for (from, to) in directories {
             plan.draft.claiming.moves.push(DirectoryMove { from: from.clone(), to: to.clone() });
             for (view, path) in self.moving(&from, &to).await? {
@@ -202,6 +204,20 @@ impl Client {
         };
         let looks = Vec::from_iter(scopes.into_iter().map(look));
         stream::iter(looks).buffer_unordered(LOOKS).boxed().try_collect().await
+    }
+}
+
+/// Each directory is read whole, so this comes first.
+fn refuse_overlaps<'a>(moved: impl ExactSizeIterator<Item = &'a RepoPath> + Clone) -> Result<()> {
+    if moved.len() > limits::CLAIM_PATHS {
+        fail!(TooLarge, "a change moves at most {} directories", limits::CLAIM_PATHS; "split it");
+    }
+    let mut all = BTreeSet::new();
+    let repeated = moved.clone().find(|&path| !all.insert(path));
+    moved.clone().try_for_each(RepoPath::check)?;
+    match repeated.or_else(|| moved.into_iter().find(|path| path.directories().any(|it| all.contains(&it)))) {
+        Some(path) => fail!(Invalid, "{path:?} is moved twice"; "move it once"),
+        None => Ok(()),
     }
 }
 

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use globset::{GlobBuilder, GlobMatcher};
+use globset::{GlobBuilder, GlobSet};
 use ogv_core::api::{ConflictFilter, Notices, Subject, Target};
 use ogv_core::{Code, ConflictKind, EditId, Error, Fate, FileId, FileView, RepoPath, Result, TrackKind};
-use ogv_core::{Wanted, WantedConflicts};
+use ogv_core::{Wanted, WantedConflicts, fail};
 use ogv_edit::{
     Decision, Draft, Grain, Routine, Versions, is_routine_attempt, is_written_merge, lines_needed,
 };
@@ -22,6 +22,7 @@ use crate::{Client, Landed, Plan, Stream};
 const LABEL: (&str, &str) = ("resolved-by", "ogv");
 /// The files for which a session remembers where their conflicts were.
 const REMEMBERED: usize = 4096;
+const GLOB_BYTES: usize = 1024;
 
 /// Merges one file three ways, or gives `None` to leave the conflict open.
 pub type Tool = Arc<dyn Fn(RepoPath, Versions) -> BoxFuture<'static, Result<Option<Bytes>>> + Send + Sync>;
@@ -42,17 +43,21 @@ pub enum Remedy {
 /// A remedy for the paths that match a glob.
 #[derive(Clone)]
 pub struct Rule {
-    paths: GlobMatcher,
+    paths: GlobSet,
     remedy: Remedy,
 }
 
 impl Rule {
     /// A glob with no `/` matches a file's name in any directory; any other, its path from the root.
     pub fn new(glob: &str, remedy: Remedy) -> Result<Self> {
+        if glob.len() > GLOB_BYTES {
+            fail!(Invalid, "its glob has {} bytes, and the limit is {GLOB_BYTES}", glob.len());
+        }
         let rooted =
             if glob.contains('/') { glob.trim_start_matches('/').into() } else { format!("**/{glob}") };
-        match GlobBuilder::new(&rooted).literal_separator(true).build() {
-            Ok(glob) => Ok(Self { paths: glob.compile_matcher(), remedy }),
+        // A glob's own matcher panics on one that is too intricate, where a set gives an error.
+        match GlobBuilder::new(&rooted).literal_separator(true).build().and_then(|it| GlobSet::new([it])) {
+            Ok(paths) => Ok(Self { paths, remedy }),
             Err(cause) => Err(Error::new(Code::Invalid, format!("{glob:?} is not a glob: {}", cause.kind()))),
         }
     }

@@ -18,7 +18,7 @@ use crate::accept::next_socket;
 use crate::v1::Released;
 
 /// More wait in the kernel's queue.
-const HANDSHAKES: usize = 1024;
+const HANDSHAKES: u64 = 1024;
 const BACKLOG: u32 = 4096;
 /// More are closed at once. Other nodes do not count, so that clients cannot shut them out.
 const CLIENTS: u64 = 32_768;
@@ -38,10 +38,10 @@ pub async fn bind(address: &str) -> Result<TcpListener> {
 
 pub async fn serve(listener: TcpListener, acceptor: Acceptor, node: Arc<Node>, api: Api, released: Released) {
     let http = Arc::new((api, released));
-    // Half of the files are kept for the disk and for other nodes.
+    // Three eighths of the files are kept for the disk and for other nodes.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let clients = Arc::new(Semaphore::new(CLIENTS.min(files / 2) as usize));
-    let handshakes = Arc::new(Semaphore::new(HANDSHAKES));
+    let handshakes = Arc::new(Semaphore::new(HANDSHAKES.min(files / 8) as usize));
     let mut connections = JoinSet::new();
     while let Ok(handshake) = handshakes.clone().acquire_owned().await {
         let socket = next_socket(&listener).await;

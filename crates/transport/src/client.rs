@@ -126,6 +126,11 @@ impl Client {
         Client { retries: false, ..self.clone() }
     }
 
+    /// Retries until its timeout again, for work that must not be left half done.
+    pub fn with_retries(&self) -> Client {
+        Client { retries: true, ..self.clone() }
+    }
+
     /// Retries each request for this long.
     pub fn with_timeout(&self, timeout: Duration) -> Client {
         Client { timeout, ..self.clone() }

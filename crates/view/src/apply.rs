@@ -15,7 +15,7 @@ use crate::history::Work;
 use crate::sets::{Effect, Kind, Member};
 use crate::shards::Pass;
 use crate::slice::{ClaimOutline, Item, Piece, Slice, TrackPatch};
-use crate::storage::FileIx;
+use crate::storage::{FileIx, expanded_size};
 use crate::timeline::{Advance, Applied};
 
 /// A file that a batch changes, as it will be.
@@ -200,6 +200,7 @@ impl<'a> Batch<'a> {
         let compressed = compressed.unwrap_or_else(|| storage.compressor.compress_sent(&edits));
         let patch = Incoming { head, sent: edits, compressed };
         let Touched { file, .. } = self.touched(ix);
+        file.logged_bytes = file.logged_bytes.saturating_add(expanded_size(&patch.sent) as u32);
         let at = if is_staged {
             chains.park(file.track(ix, track), &patch)
         } else {

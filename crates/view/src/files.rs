@@ -32,6 +32,8 @@ pub struct File {
     pub place: Place,
     /// Whether a name edit other than its `Create` may change its path or mode.
     pub has_renames: bool,
+    /// About how much its patches hold, which bounds its size.
+    pub logged_bytes: u32,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]

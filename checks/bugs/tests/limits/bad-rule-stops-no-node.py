@@ -1,6 +1,5 @@
-# Known issue: One deeply nested or huge glob in `.ogvrules` aborts every node, also after a restart. Keep rules plain. [crash or hang]
 """Input: `.ogvrules` gets one line of 455 bytes, whose glob has 90 nested braces. Later two edits collide in another file.
-What happens: every node reads the rules when a conflict opens, panics in `Glob::compile_matcher`, and aborts. It does so again after each restart.
+The bug was: every node reads the rules when a conflict opens, panics in `Glob::compile_matcher`, and aborts. It does so again after each restart.
 Right: the line is skipped as "no rule", as other bad lines are, and the nodes stay up."""
 
 from guards import *

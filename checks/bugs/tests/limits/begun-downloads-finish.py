@@ -1,6 +1,5 @@
-# Known issue: Many large HTTP downloads at once are cut off part-way. Check their length, and run fewer. [broken promise, race]
 # Input: sixteen programs with one key download a file of 60 MiB from a node with `--memory-mib 1024`. There is no fault.
-# Happens: most get status 200 and part of the bytes, and then the connection is closed, because one chunk's read was refused as `overloaded` and is not tried again.
+# The bug was: most get status 200 and part of the bytes, and then the connection is closed, because one chunk's read was refused as `overloaded` and is not tried again.
 # Right: an overloaded node "delays or refuses retryably, and finishes what has begun": each gets the whole file, or a 429.
 import collections
 from concurrent.futures import ThreadPoolExecutor

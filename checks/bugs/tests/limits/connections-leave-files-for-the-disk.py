@@ -1,8 +1,7 @@
-# Known issue: With a limit of 1,024 open files, unfinished handshakes take those that the disk needs. Raise the limit. [broken promise, race]
 """A node may open 1,024 files. 1,100 clients have connected and have not finished their handshake, as after a
 burst on a slow network. A client that was there before then lands a small edit every second.
 
-What happens: sockets in their handshake count against no share of the limit, so they take every file. The node cannot
+The bug was: sockets in their handshake count against no share of the limit, so they take every file. The node cannot
 write its packs ("Too many open files"). If a commit of its view falls in that time, it sets the view aside and answers nothing until the sockets go.
 What is right (operating.md, "Monitoring"): clients get half of the files, and the node's own work goes on.
 """

@@ -1,6 +1,5 @@
-# Known issue: A full disk aborts a node that logs to it. Log to another disk. [crash or hang]
 # Input: `ogv serve DIR 2>>DIR.log`, with the log on the same disk as the data (as `ogv cluster up` has it). The disk fills. It needs mount namespaces.
-# Happens: the node aborts (SIGABRT) at the first log line that does not fit, so reads, status and backups stop.
+# The bug was: the node aborts (SIGABRT) at the first log line that does not fit, so reads, status and backups stop.
 # Right: operating.md: with a full disk the node refuses writes, and "Reads, status and backups go on". CONTROL=1 keeps the log on another disk.
 import os
 import sys

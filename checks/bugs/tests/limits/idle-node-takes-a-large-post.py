@@ -1,6 +1,5 @@
-# Known issue: An idle node with little memory calls a large HTTP post `overloaded` for ever. Give it more memory. [broken promise]
 # Input: an idle node with `--memory-mib 256` is posted a file of 14 MiB over HTTP. The stated limit is about 23 MiB.
-# Happens: every try waits 5 s and gets `overloaded`. The request waits for memory that it holds itself.
+# The bug was: every try waits 5 s and gets `overloaded`. The request waits for memory that it holds itself.
 # Right: it is saved ("what is larger than all of the room is let in when little else is"), or refused finally as `too_large`.
 import base64
 

@@ -1,8 +1,7 @@
-# Known issue: Many readers of text files of tens of MiB can exhaust a node's memory. Give it more, or split the files. [crash or hang, race]
 """A node with a limit of 2 GiB on its data has ten text files of 52 MiB (the limit for text is 64 MiB).
 After a restart, twenty clients each read the first five lines of one of them.
 
-What happens: the node loads eight or more files at once, whatever its memory limit, and aborts with
+The bug was: the node loads eight or more files at once, whatever its memory limit, and aborts with
 "memory allocation of ... bytes failed". It does so again after each start, for as long as the clients retry.
 With `--memory-mib 512` and no hard limit, the same reads take over 1,500 MiB.
 What is right (requests.md, "Overload"): the node keeps within its limit, and reads wait or are refused as `overloaded`.

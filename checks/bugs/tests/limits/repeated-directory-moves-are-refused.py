@@ -1,6 +1,5 @@
-# Known issue: Any key can pin a node with a draft that repeats a directory move. Grant keys only to programs that you trust. [crash or hang]
 """Input: a read-only key posts a draft of 150 KB that moves one directory of 2,000 files 5,000 times.
-What happens: `move_directories` has no limit, and each entry reads and keeps the whole directory before the repeat is noticed. There is no answer
+The bug was: `move_directories` has no limit, and each entry reads and keeps the whole directory before the repeat is noticed. There is no answer
 for half a minute, and the node's memory grows by hundreds of MiB. A body may hold a million entries.
 Right: `invalid` or `too_large` at once."""
 

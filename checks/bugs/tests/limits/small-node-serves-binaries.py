@@ -1,6 +1,5 @@
-# Known issue: An idle node with under 256 MiB refuses some calls for ever. Give it more memory. [crash or hang]
 # Input: an idle node with `--memory-mib 200`, which uses about 45 MiB. A binary of 100 KB lands. Then `cat`, `show` and `undo`.
-# Happens: each waits out its timeout and fails with `overloaded`, every time. The call holds 20 MiB, and waits for 20 more that it alone keeps out.
+# The bug was: each waits out its timeout and fails with `overloaded`, every time. The call holds 20 MiB, and waits for 20 more that it alone keeps out.
 # Right: an idle node answers, or refuses to start with a limit under which it cannot. With 256 MiB it answers.
 from stress import *
 

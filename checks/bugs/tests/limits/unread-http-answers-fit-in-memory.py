@@ -1,6 +1,5 @@
-# Known issue: HTTP clients that stall without reading their answers can exhaust a node's memory. Put a proxy with timeouts in front. [crash or hang]
 # Input: a node with a limit of 2 GiB on its data. HTTP clients, one after another, ask for one text file of 10 MB, and stall without reading it.
-# Happens: each answer stays in memory, outside the budget (`work_bytes` is 0), and no stalled connection is closed. The node aborts for lack of memory.
+# The bug was: each answer stays in memory, outside the budget (`work_bytes` is 0), and no stalled connection is closed. The node aborts for lack of memory.
 # Right: "every answer is counted until it has been sent", and further calls wait or are refused (requests.md). If the clients read, all is well.
 from stress import *
 

@@ -11,7 +11,7 @@ mod part;
 mod spill;
 
 use bytes::Bytes;
-use ogv_core::{Body, OpId, Pack, Result, Signed, Sums, codec, fail};
+use ogv_core::{Body, OpId, Pack, Result, Signed, Sums, as_driven_by, codec, fail};
 use rayon::prelude::*;
 
 use self::authors::{Authors, Unverified, verify};
@@ -32,6 +32,8 @@ enum Met {
     Itself(usize),
     /// With how many it must have, by what its child credits to it.
     Parent(usize),
+    /// As what the receipt of a claim names. Nodes of some releases took that for an operation, and saved its children.
+    Receipt,
 }
 
 /// The sums of `part` of the operations in `packs`, which come parents first, with any repeats.
@@ -108,7 +110,8 @@ impl Sorter {
         let credits = signed.op.edits().iter().flat_map(|edit| &edit.terms().credits).map(|it| it.lines.edit);
         let credited = credits.map(|edit| (edit.op, Met::Parent(edit.index as usize + 1)));
         let all = parents.chain(credited).chain([(signed.id, Met::Itself(signed.op.edits().len()))]);
-        for (id, met) in all.filter(|(id, _)| self.part.holds(&id.0)) {
+        let driven = signed.op.claim().map(|_| (as_driven_by(signed.id, signed.op.author), Met::Receipt));
+        for (id, met) in all.chain(driven).filter(|(id, _)| self.part.holds(&id.0)) {
             self.ids.push(&id.0, &codec::encode(&(turn, met)))?;
         }
         let is_staged = matches!(signed.op.body, Body::Staged(_));
@@ -134,13 +137,16 @@ impl Sorter {
 /// Counts an operation, which must have come before its children.
 fn count(sums: &mut Sums, id: &Key, meetings: Values) -> Result<()> {
     let (id, mut itself, mut as_parent, mut credited) = (OpId(*id), None, (u32::MAX, 0), 0);
+    let mut is_receipt = false;
     for meeting in meetings {
         match codec::decode::<(Turn, Met)>(&meeting?)? {
             (turn, Met::Itself(edits)) => itself = itself.into_iter().chain([(turn, edits)]).min(),
             (turn, Met::Parent(edits)) => (as_parent, credited) = (as_parent.min(turn), credited.max(edits)),
+            (_, Met::Receipt) => is_receipt = true,
         }
     }
     match itself {
+        None if is_receipt && credited == 0 => {}
         None => fail!(Corrupt, "the operations lack {id}, which one of them has as a parent"),
         Some((turn, _)) if turn > as_parent => {
             fail!(Corrupt, "the operation {id} comes after one of its children")

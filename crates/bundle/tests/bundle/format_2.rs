@@ -106,6 +106,20 @@ fn a_stored_bundle_of_every_kind_keeps_its_digests() {
 }
 
 #[test]
+fn a_parent_that_a_claims_receipt_once_proved_does_not_stop_a_replay() {
+    let mut history = History::at(Level::KNOWN);
+    let (own, first) = (history.genesis.id, history.add(claim(vec![create("a")], None, &[])).op);
+    let child = |driver| {
+        let parents = [ogv_core::as_driven_by(first, driver)];
+        Operation::new(own, own, 9, Body::Edits(vec![create("b")]), &parents).sign(&key(1)).unwrap()
+    };
+    history.ops.push(child(own));
+    assert_eq!(replayed(&history, Part::WHOLE).unwrap().finish().operations, history.ops.len() as u64 + 1);
+    history.ops.push(child(first));
+    assert_refused(&history, Code::Corrupt);
+}
+
+#[test]
 fn a_false_credit_is_refused() {
     for (index, line) in [(0, 1), (0, 2), (1, 0)] {
         let mut history = History::at(Level::FORMAT_2);

@@ -13,10 +13,12 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{Config, Server, node_named};
 
-/// Logs JSON lines to standard error, raises the limit on open files, and makes any panic end the process.
+/// Logs JSON lines to standard error, raises the limit on open files, and makes a panic in the node end the process.
 fn prepare_process() {
     let filter = EnvFilter::try_from_env("OGV_LOG").unwrap_or_else(|_| EnvFilter::new("warn,ogv=info"));
     tracing_subscriber::fmt()
+        // That would print a failed write to standard error too, and panic if the disk is full.
+        .log_internal_errors(false)
         .json()
         .flatten_event(true)
         .with_env_filter(filter)
@@ -27,7 +29,11 @@ fn prepare_process() {
 
     // A panic is a broken invariant, and the tasks that outlived it could serve a wrong tree.
     std::panic::set_hook(Box::new(|panic| {
-        tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::force_capture(), "stopping");
+        let backtrace = std::backtrace::Backtrace::force_capture();
+        if ogv_http::is_contained() {
+            return tracing::error!(%panic, %backtrace, "an HTTP request failed");
+        }
+        tracing::error!(%panic, %backtrace, "stopping");
         std::process::abort();
     }));
 }
@@ -60,7 +66,10 @@ pub async fn run_until_stopped(
     let announce = async {
         server.serving().await;
         tracing::info!("serving");
-        ready(&server)?;
+        // Its output may go to a full disk.
+        if let Err(cause) = ready(&server) {
+            tracing::warn!(%cause, "cannot announce the node's address");
+        }
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
             // It fails once this node is removed.

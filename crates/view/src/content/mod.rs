@@ -4,6 +4,7 @@
 
 mod cache;
 mod current;
+mod loads;
 mod versions;
 
 use std::convert::Infallible;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cache::{ByFile, Cached, Loaded, Tracked};
+use loads::{Loads, is_large};
 use ogv_core::{ConflictKind, Result, TrackKind};
 use ogv_reduce::{Archive, FileState, Image, ImageState, PathClaim, Track};
 use parking_lot::Mutex;
@@ -96,6 +98,7 @@ pub struct Contents {
     /// cache before then, and come back from a stash or a checkpoint that does not show it.
     contested: Mutex<FxHashSet<FileIx>>,
     cache_bytes: u64,
+    loads: Loads,
 }
 
 impl Contents {
@@ -122,6 +125,7 @@ impl Contents {
             tracks,
             contested: Mutex::default(),
             cache_bytes: bytes,
+            loads: Loads::new(bytes),
         }
     }
 
@@ -178,6 +182,11 @@ impl Contents {
         effort: Effort,
         ask: impl FnOnce(ImageState) -> Result<Option<T>>,
     ) -> Result<Option<Looked<'_, T>>> {
+        let _load = match (effort, self.files.get(ix)) {
+            (Effort::Quick, file) if is_large(&file) && !self.is_loaded(ix) => return Ok(None),
+            (Effort::Quick, _) => None,
+            (_, file) => self.loads.begin(&file),
+        };
         let cached = self.cached(ix, effort);
         let loaded = if effort == Effort::Quick {
             cached.loaded.try_lock_for(QUICK_WAIT)

@@ -48,6 +48,14 @@ pub fn uncompressed(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes
 }
 
+/// The size of what [`for_sending`] was given.
+pub fn expanded_size(sent: &[u8]) -> u64 {
+    match sent.split_last() {
+        Some((&ZSTD, body)) => get_frame_content_size(body).ok().flatten().unwrap_or(0),
+        _ => sent.len() as u64,
+    }
+}
+
 /// `None` unless it is shorter so.
 fn compressed(bytes: &[u8], shortest: usize, dictionary: Option<(u8, &CDict)>) -> Option<Vec<u8>> {
     let mut out = (bytes.len() >= shortest).then(|| Vec::with_capacity(compress_bound(bytes.len()) + 1))?;

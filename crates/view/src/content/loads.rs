@@ -1,0 +1,47 @@
+//! Bounds the memory that looks at large files take together, as such a file may not stay in the cache.
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::files::File;
+
+/// A smaller file is bounded well enough by the number of threads.
+const LARGE_BYTES: u32 = 4 << 20;
+/// Reducing a file takes about so many times its bytes.
+const OVERHEAD: u64 = 4;
+
+pub fn is_large(file: &File) -> bool {
+    file.logged_bytes > LARGE_BYTES
+}
+
+pub struct Loads {
+    room: u64,
+    /// Whoever holds it is the next to begin.
+    queue: Mutex<()>,
+    used: Mutex<u64>,
+    freed: Condvar,
+}
+
+pub struct Load<'a>(&'a Loads, u64);
+
+impl Loads {
+    pub fn new(room: u64) -> Self {
+        let (queue, used, freed) = Default::default();
+        Self { room, queue, used, freed }
+    }
+
+    /// Waits for room, if the file needs any. One that needs more than all of it goes alone.
+    pub fn begin(&self, file: &File) -> Option<Load<'_>> {
+        let bytes = is_large(file).then(|| self.room.min(OVERHEAD * u64::from(file.logged_bytes)))?;
+        let (_next, mut used) = (self.queue.lock(), self.used.lock());
+        self.freed.wait_while(&mut used, |used| *used + bytes > self.room);
+        *used += bytes;
+        Some(Load(self, bytes))
+    }
+}
+
+impl Drop for Load<'_> {
+    fn drop(&mut self) {
+        *self.0.used.lock() -= self.1;
+        self.0.freed.notify_one();
+    }
+}

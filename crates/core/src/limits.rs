@@ -26,6 +26,8 @@ pub const EDITS: usize = 65_536;
 pub const FILES_TIMES_PARENTS: usize = 1 << 18;
 /// Gaps spent plus lines copied by one operation.
 pub const SPANNED: u64 = 1 << 24;
+/// Copies of lines that one operation has copied already. Only for new operations, so a replay does not check it.
+pub const REPEATED_COPIES: u64 = 1 << 20;
 /// Edits, hunks, spans and pieces in one operation. Each takes far more memory than its few bytes.
 pub const ITEMS: usize = 1 << 20;
 pub const MESSAGE_BYTES: usize = 1 << 20;

@@ -2,16 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_client::{Change, Choice, Client, Grain, Plan, Seen, Undo, Wish as Step};
-use ogv_core::{Entry, Error, Mode, RepoPath, Result, Wanted, fail};
+use ogv_core::{Entry, Error, Mode, RepoPath, Result, Wanted, fail, limits};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use utoipa::ToSchema;
 
+use crate::contain::contained;
 use crate::error::Answer;
 use crate::json::Text;
 use crate::operations::Envelope;
@@ -19,6 +23,13 @@ use crate::outcomes::Outcome;
 use crate::query::{Caller, QUICK_BYTES, When, parse_body, target};
 
 const CHANGES: usize = 10_000;
+/// A draft is built in the node's memory, so these bound the files in the directories that it moves, and the text that it reads.
+const MOVED_FILES: usize = 100_000;
+const READ_BYTES: usize = 256 << 20;
+
+/// Drafts that may take long, or much memory, take turns.
+static SLOW_DRAFTS: Semaphore = Semaphore::const_new(4);
+const SLOW_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -188,8 +199,11 @@ pub async fn draft(Caller(client): Caller, body: Bytes) -> Answer<Drafted> {
     if is_quick {
         return Ok(Json(drafting.await?));
     }
-    let drafted = spawn_blocking(move || runtime.block_on(drafting)).await;
-    Ok(Json(drafted.map_err(|cause| Error::from(std::io::Error::from(cause)))??))
+    let Ok(turn) = timeout(SLOW_WAIT, SLOW_DRAFTS.acquire()).await else {
+        fail!(Overloaded, "this node is building too many large drafts"; "wait a moment and try again");
+    };
+    let drafted = spawn_blocking(move || (runtime.block_on(contained(drafting)), turn).0).await;
+    Ok(Json(drafted.map_err(|cause| Error::from(std::io::Error::from(cause)))???))
 }
 
 impl Wish {
@@ -253,7 +267,12 @@ impl Wish {
         let seen = edits.first().map(|first| first.at.parse()).transpose()?;
         let reads = stream::iter(Vec::from_iter(edits.into_iter().map(|change| change.read(client))));
         let (mut changes, mut files) = (Vec::new(), BTreeSet::new());
-        for (view, steps) in reads.buffered(16).try_collect::<Vec<_>>().await? {
+        let (mut reads, mut bytes) = (reads.buffered(16), 0);
+        while let Some((view, steps)) = reads.try_next().await? {
+            bytes += view.lines.text.len();
+            if bytes > READ_BYTES {
+                fail!(TooLarge, "a draft changes at most {READ_BYTES} bytes of text"; "split it, or use the Rust client");
+            }
             if !files.insert(view.file) {
                 fail!(Malformed, "{:?} is changed twice", view.last_entry.path; "make it one change");
             }
@@ -263,8 +282,16 @@ impl Wish {
             let entry = Entry { path: RepoPath(path.into_bytes()?), mode: mode.unwrap_or(Mode::File) };
             changes.push(Change::Create(entry, text.into_bytes()?));
         }
-        for DirectoryMove { path, to } in move_directories {
+        let (mut moved, mut directories) = (0, BTreeSet::new());
+        for DirectoryMove { path, to } in move_directories.into_iter().take(limits::CLAIM_PATHS + 1) {
             let [from, to] = [path.into_bytes()?, to.into_bytes()?].map(RepoPath::as_typed);
+            if directories.insert(from.clone()) {
+                let files = client.list(from.clone(), true).take(MOVED_FILES + 1);
+                moved = files.try_fold(moved, async |count, _| Ok(count + 1)).await?;
+            }
+            if moved > MOVED_FILES {
+                fail!(TooLarge, "a draft moves at most {MOVED_FILES} files"; "split it, or use `ogv mv`");
+            }
             changes.push(Change::MoveDirectory { from, to });
         }
         let mut plan = client.plan_as_of(seen, changes).await?;

@@ -1,36 +1,78 @@
 //! The time of day, for stamps and for keys that expire. Nothing that replicas must agree on reads it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use parking_lot::RwLock;
+use tokio::time::Instant;
 
 /// The machine's clock, in milliseconds since 1970.
 pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
 
+/// In milliseconds: a clock that is further out is corrected, and one that moves further at once has stepped.
+pub const TOLERATED: i64 = 50;
+
 /// The machine's clock, corrected if most other nodes disagree with it.
 pub struct Clock {
     wall: WallClock,
-    correction: AtomicI64,
+    born: Instant,
+    /// The last comparison, and how far the others were ahead.
+    compared: RwLock<Option<(Reading, i64)>>,
 }
+
+/// The machine's clock at some moment, less the age of the [`Clock`] then. Only a step changes it.
+#[derive(Clone, Copy)]
+pub struct Reading(i64);
 
 impl Clock {
     pub fn new(wall: WallClock) -> Self {
-        Self { wall, correction: AtomicI64::new(0) }
+        Self { wall, born: Instant::now(), compared: RwLock::default() }
     }
 
+    /// A step of the machine's clock counts only once that has been compared again.
     pub fn now(&self) -> u64 {
-        self.uncorrected().saturating_add_signed(self.correction())
+        let wall = self.uncorrected();
+        wall.saturating_add_signed(
+            self.compared.read().map_or(0, |(then, lead)| lead - self.step_since(then, wall)),
+        )
     }
 
     pub fn uncorrected(&self) -> u64 {
         (self.wall)()
     }
 
-    /// In milliseconds.
-    pub fn correction(&self) -> i64 {
-        self.correction.load(Relaxed)
+    pub fn has_stepped(&self) -> bool {
+        self.compared.read().is_some_and(|(then, _)| self.step_since(then, self.uncorrected()) != 0)
     }
 
-    pub fn correct_by(&self, millis: i64) {
-        self.correction.store(millis, Relaxed);
+    fn step_since(&self, then: Reading, wall: u64) -> i64 {
+        Some(self.reading_of(wall).0 - then.0).filter(|step| step.abs() > TOLERATED).unwrap_or(0)
     }
+
+    pub fn read(&self) -> Reading {
+        self.reading_of(self.uncorrected())
+    }
+
+    fn reading_of(&self, wall: u64) -> Reading {
+        Reading(wall as i64 - self.born.elapsed().as_millis() as i64)
+    }
+
+    /// Takes how far the others were ahead at a reading, in milliseconds, or `None` if there are too few to tell.
+    pub fn correct(&self, compared: Option<(Reading, i64)>) {
+        *self.compared.write() = compared;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn setting_a_wrong_clock_right_does_not_move_the_time() {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+    let wall = Arc::new(AtomicU64::new(4_600_000));
+    let clock = Clock::new(Arc::new({
+        let wall = wall.clone();
+        move || wall.load(Relaxed)
+    }));
+    clock.correct(Some((clock.read(), -3_600_000)));
+    wall.store(1_000_000, Relaxed);
+    assert!(clock.has_stepped() && clock.now() == 1_000_000);
+    clock.correct(Some((clock.read(), 0)));
+    assert!(!clock.has_stepped() && clock.now() == 1_000_000);
 }

@@ -35,6 +35,6 @@ pub use clock::WallClock;
 pub use cluster::{give_layout, layout_at};
 pub use feed::Tuning as FeedTuning;
 pub use health::Gauges;
-pub use ingest::node_grant;
+pub use ingest::{node_grant, node_grants};
 pub use node::{Config, Node};
 pub use tuning::Tuning;

@@ -16,7 +16,7 @@ use crate::cluster::{Agreement, Membership, Pace, Peers, Topology};
 use crate::duties::Duties;
 use crate::feed::Feeds;
 use crate::health::{Auditor, Balancer, Gauges, Status, keep_comparing_clocks};
-use crate::ingest::{Admission, Keys, Packer, Signer, node_key};
+use crate::ingest::{Admission, Keys, NodeKeys, Packer, Signer, node_key};
 use crate::query::Query;
 use crate::rpc::{Service, TicketKey};
 use crate::scheduler::Scheduler;
@@ -99,14 +99,14 @@ impl Node {
             fork(),
         );
         let signer = Arc::new(Signer {
-            key: node_key(&secret),
+            keys: Arc::new(NodeKeys::new(&secret)),
             repository: genesis.id,
             spare_grant: grant.into(),
             packer,
             clock: clock.clone(),
             vitals: vitals.clone(),
         });
-        let keys = Arc::new(Keys::new(feeds.clone(), clock.clone(), signer.key.public()));
+        let keys = Arc::new(Keys::new(feeds.clone(), clock.clone(), signer.keys.clone()));
         let admission =
             Admission::new(signer.clone(), keys.clone(), query.clone(), feeds.clone(), scheduler.clone());
         let duties = Duties::start(signer, query.clone(), feeds.clone(), scheduler.clone(), fork().r#gen())?;

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use futures::TryStreamExt;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use ogv_core::api::{Ack, Author, Call, KeyFacts, Query, Whose};
+use ogv_core::limits;
 use ogv_core::{Body, Code, Grant, Hash, Kind, Level, Limits, OpId, PublicKey, Result, SecretKey, fail};
 use ogv_edit::Outgoing;
-use ogv_transport::answer;
+use ogv_transport::{PARALLEL, answer};
 
 use crate::{Client, create_key, read_key};
 
@@ -55,14 +56,23 @@ impl Client {
 
     /// The grants that `who` fits as a name or as `SPONSOR/NAME`, or as the start of a key if it has so many digits.
     pub async fn keys_called(&self, who: &str, digits: usize) -> Result<Vec<KeyFacts>> {
+        if who.len() > 2 * limits::NAME_BYTES + 1 {
+            fail!(
+                TooLarge,
+                "that name has {} bytes, and none has more than {}",
+                who.len(),
+                limits::NAME_BYTES
+            );
+        }
         let is_key = who.len() >= digits && who.bytes().all(|byte| byte.is_ascii_hexdigit());
         let tails = who.match_indices('/').map(|(at, _)| &who[at + 1..]);
         let mut lists = Vec::from_iter(tails.chain([who]).map(|name| Whose::Named(name.into())));
         lists.extend(who.strip_suffix(EVERY_AGENT).map(|sponsor| Whose::AgentsOf(sponsor.into())));
         lists.extend(is_key.then(|| Whose::KeyStart(who.to_ascii_lowercase())));
-        let found = futures::future::try_join_all(lists.into_iter().map(|whose| self.keys(whose))).await?;
+        let asked = stream::iter(Vec::from_iter(lists.into_iter().map(|whose| self.keys(whose))));
+        let found = asked.buffered(PARALLEL).try_concat().boxed().await?;
         let fits = |it: &KeyFacts| is_named(&it.author, who) || is_key && key_starts_with(&it.author, who);
-        Ok(BTreeMap::from_iter(found.into_iter().flatten().filter(fits).map(|it| (it.author.id, it)))
+        Ok(BTreeMap::from_iter(found.into_iter().filter(fits).map(|it| (it.author.id, it)))
             .into_values()
             .collect())
     }
@@ -89,9 +99,27 @@ impl Client {
         self.signer().sign(Body::Revoke(key), &self.about(message))
     }
 
-    /// Stops all the agents of one person, and gives those that were still in force.
+    /// The name of the person whom `who` means.
+    pub async fn sponsor_named(&self, who: &str) -> Result<String> {
+        match self.who(who).await?.swap_remove(0) {
+            Author { grant: Grant { name, kind: Kind::Person, .. }, .. } => Ok(name),
+            _ => {
+                fail!(Invalid, "a sponsor is a person, and {who:?} is not"; "revoking an agent's own key also stops those that it has granted")
+            }
+        }
+    }
+
+    /// Stops all the agents of one person, and gives those that were still in force. If a region is out of reach, it
+    /// stops those that it knows of, and fails.
     pub async fn revoke_agents(&self, sponsor: &str) -> Result<Vec<Author>> {
-        let sponsor = self.who(sponsor).await?.swap_remove(0).grant.name;
+        let sponsor = self.sponsor_named(sponsor).await?;
+        let mut stopped = self.revoke_known_agents(sponsor.clone()).await?;
+        self.everything().await?;
+        stopped.extend(self.revoke_known_agents(sponsor).await?);
+        Ok(stopped)
+    }
+
+    async fn revoke_known_agents(&self, sponsor: String) -> Result<Vec<Author>> {
         let mut agents = self.keys(Whose::UnexpiredAgentsOf(sponsor, self.cluster().now())).await?;
         agents.retain(|it| !it.author.revoked);
         // An agent stops with whoever granted it, and that one can then grant no more.
@@ -197,7 +225,8 @@ impl Client {
         let material = [b"ogv own agent:", &self.signer().key.seed()[..], name.as_bytes()].concat();
         let key = SecretKey::from_seed(Hash::of(&material).0);
         let agent = match self.cluster().client(key.clone()).await {
-            Err(error) if error.code == Code::UnknownKey => {
+            // It expires with the person's key, and is renewed after that.
+            Err(error) if matches!(error.code, Code::UnknownKey | Code::Forbidden) => {
                 let grant = Grant { key: key.public(), name, kind: Kind::Agent, admin: false, vouch: false };
                 self.cluster().client_for(key, self.grant_within(grant, Limits::default()).await?.op)
             }

@@ -1,5 +1,7 @@
 //! Names for exact sets of operations: tags, operations and times.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
 use ogv_core::api::{Ack, Call, Tagged};
 use ogv_core::{Body, OpId, Position, Result, Signed, Tag, Token, fail};
@@ -10,6 +12,7 @@ use crate::{Client, reply, wrong_reply};
 
 /// A shorter start of an id is more likely a misspelt tag.
 const OP_DIGITS: usize = 6;
+const FIRST_NODE_WAIT: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Names the operations in this client's cut. Gives the tag's operation, and the token that it names.
@@ -18,7 +21,7 @@ impl Client {
         if name.parse::<Token>().is_ok() {
             fail!(Invalid, "that name is a token, so nothing could be read at the tag"; "choose another");
         }
-        let body = async {
+        let body = async || {
             if !self.live().tags_named(Some(name.into())).await?.is_empty() {
                 fail!(Invalid, "the tag {name:?} exists, and a tag never moves"; "choose another name");
             }
@@ -35,7 +38,14 @@ impl Client {
         {
             self.give_up(op);
         }
-        let signed = self.write_once(&request, body).await?;
+        // A node takes tags one at a time, so those of one region meet at its first, while that answers.
+        let first =
+            self.cluster().layout().layout.in_region(&self.region()).next().ok_or_else(wrong_reply)?;
+        let there = self.on_node(first).without_retries().with_timeout(FIRST_NODE_WAIT.min(self.timeout()));
+        let signed = match there.write_once(&request, body()).await {
+            Err(error) if error.retryable() => self.write_once(&request, body()).await?,
+            signed => signed?,
+        };
         let Body::Tag(tag) = signed.op.body else { return Err(wrong_reply()) };
         // It is saved, so nothing may fail now.
         let receipt = self.live().operations(&[signed.id]).await.map(|found| found[0].1).unwrap_or_default();

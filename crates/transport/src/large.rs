@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ogv_core::api::{Call, FileAnswer, Query, Reading, Target};
-use ogv_core::{Carried, Code, EditId, FileView, Result, SourceIx, Span, Token, Wanted};
+use ogv_core::{Carried, Code, EditId, FileView, Result, SourceIx, Span, Token, Wanted, fail, limits};
 use ogv_reduce::Picture;
 
 use crate::{Client, answer, wrong_reply};
 
 const FIRST_PIECES: u32 = 4;
+/// The most that a client within a node joins. Edits that copy lines can make a file of any size.
+const EMBEDDED_BYTES: usize = 2 * limits::CHAINED_TEXT_FILE_BYTES;
 
 impl Client {
     pub(crate) async fn read_in_ranges(&self, target: Target, wanted: Wanted) -> Result<(FileView, Token)> {
@@ -20,6 +22,12 @@ impl Client {
         while next < end {
             let past = end.min(next.saturating_add(step));
             match exact.read_range(Target::File(file), next..past, Wanted::default()).await {
+                Ok(piece)
+                    if self.answerer.is_some()
+                        && whole.text.len() + piece.lines.text.len() > EMBEDDED_BYTES =>
+                {
+                    fail!(TooLarge, "those lines have more than {EMBEDDED_BYTES} bytes"; "read the file in ranges")
+                }
                 Ok(piece) => {
                     whole.append(piece);
                     next = past;

@@ -1,12 +1,12 @@
 //! Questions about files that take several parts of the view.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ogv_core::api::{Changed, Content, FileAnswer, OPERATIONS_PER_CHANGE, Page, Reading, Target};
 use ogv_core::{
-    Edit, Entry, FileId, FileView, ImageUpdate, ImageVersion, OpId, Patch, Piece, RepoPath, Result, Role,
-    Step, TrackKind, Wanted, WantedConflicts, fail,
+    Edit, EditId, Entry, FileId, FileView, ImageUpdate, ImageVersion, OpId, Patch, Piece, RepoPath, Result,
+    Role, Step, TrackKind, Wanted, WantedConflicts, fail, limits,
 };
 use ogv_reduce::ImageState;
 
@@ -61,6 +61,21 @@ impl View {
         let path = self.namespace.named(ix, snapshot)?.last_path.clone();
         let was_within = path.is_within(scope) || self.namespace.was_within(ix, scope, snapshot)?;
         Ok((path, was_within))
+    }
+
+    /// Every edit on a file's name track, whether or not it is in the tree.
+    pub fn name_edits(&self, file: FileId) -> Result<BTreeMap<EditId, Edit>> {
+        let (Some(ix), mut found) = (self.files.read().find(file), BTreeMap::new()) else {
+            return Ok(BTreeMap::new());
+        };
+        let file = self.files.get(ix);
+        let id = file.track(ix, TrackKind::Name);
+        let mut decoder = self.chains.decoder(id);
+        for link in self.chains.links(id, file.names.tail, 0) {
+            let Patch { op, edits, .. } = decoder.patch(&link?)?;
+            found.extend(edits.into_iter().map(|(index, edit)| (EditId { op, index }, edit)));
+        }
+        Ok(found)
     }
 
     /// Reads a file at `snapshot`, or else as it is now, and says which cut that was.
@@ -127,6 +142,15 @@ impl View {
                     let head = update.is_some().then(|| Wanted { lines: Some(0..0), ..wanted.clone() });
                     let wanted = head.as_ref().unwrap_or(wanted);
                     if wanted.lines.is_none() && seen.state().content.text_size() > LARGEST_TEXT {
+                        return too_large(self.files.get(ix).id);
+                    }
+                    // A run has no more bytes than an operation.
+                    let most = LARGEST_TEXT + 2 * limits::OPERATION_BYTES as u64;
+                    if wanted
+                        .lines
+                        .as_ref()
+                        .is_some_and(|it| !it.is_empty() && seen.state().content.size_around(it) > most)
+                    {
                         return too_large(self.files.get(ix).id);
                     }
                     let view = seen.state().view(wanted)?;

@@ -1,6 +1,5 @@
-# Known issue: An agent that may grant can write under a colleague's name. Tell them apart by key. [security]
 """Input: the admin has the agents `fixer` and `lead`, and `lead` may grant. `lead` makes a key named `fixer`, and writes a line with it.
-What happens: blame gives the line to "fixer", agent of admin, just as it does the real one's. `undo --author fixer` takes the work of both.
+The bug was: blame gives the line to "fixer", agent of admin, just as it does the real one's. `undo --author fixer` takes the work of both.
 Right: the grant is refused, as one with a person's name is: an agent may not take the name of a key that it has not granted."""
 
 from guards import *

@@ -1,6 +1,5 @@
-# Known issue: A node saves both a `Publish` and a `Void` of one change if a program sends them in one call. Send one step at a time. [broken promise]
 """Input: a key saves a claim, and then posts its `Publish` and its `Void` together.
-What happens: both are saved. Sent one after the other, the second is refused.
+The bug was: both are saved. Sent one after the other, the second is refused.
 Right: at most one is saved."""
 
 from guards import *

@@ -1,6 +1,5 @@
-# Known issue: For 20 s after a node's clock steps, an expired key writes there and a good one is refused. Slew clocks. [security]
 # Input: the clock of one node of three is an hour ahead (it raises its alarm). The operator sets it right, as the manual says. Later it jumps ahead again.
-# Happens: after each step the node is an hour out for up to 20 s. An expired key reads and writes again; a good key gets the final `forbidden`; HTTP gets the final `bad_signature`; stamps are an hour out for good.
+# The bug was: after each step the node is an hour out for up to 20 s. An expired key reads and writes again; a good key gets the final `forbidden`; HTTP gets the final `bad_signature`; stamps are an hour out for good.
 # Right: a node with a wrong clock "goes by the clocks of the others", and setting it right does no harm.
 from storelab import *
 

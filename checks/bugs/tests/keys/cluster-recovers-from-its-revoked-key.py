@@ -1,7 +1,6 @@
-# Known issue: If the nodes' own key is revoked, no stale edit can ever be saved. Do not revoke `cluster`. [crash or hang]
 """Input: an admin runs `ogv key revoke cluster`, on the entry that `key list` shows for the nodes, and then does what
 the alarm says: `ogv cluster upgrade`.
-Happens: the revocation is taken. From then on no stale edit can be saved, no HTTP change to several files can land, and
+The bug was: the revocation is taken. From then on no stale edit can be saved, no HTTP change to several files can land, and
 a dead client's claim is never voided. `cluster upgrade` reports success and mends nothing, as the key is fixed for the cluster.
 Right: the revocation is refused, or `cluster upgrade` repairs it."""
 

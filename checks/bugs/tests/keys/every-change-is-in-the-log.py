@@ -1,6 +1,5 @@
-# Known issue: A forged change can be missing from `ogv log`. Audit with `ogv diff`. [security]
 """Input: an agent saves an empty `Part`. It then publishes a claim that removes the admin's line, and names that part as its `first` attempt.
-What happens: the line is gone, with no conflict, and `ogv log`, `log --author` and `log --from` list nothing by the agent. Only `log PATH` does.
+The bug was: the line is gone, with no conflict, and `ogv log`, `log --author` and `log --from` list nothing by the agent. Only `log PATH` does.
 Right: the claim is refused, since `first` is no first attempt; or the log lists it."""
 
 from guards import *

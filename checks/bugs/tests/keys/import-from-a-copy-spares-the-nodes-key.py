@@ -1,6 +1,5 @@
-# Known issue: A `bundle import` from an upgraded copy revokes the nodes' own key. Do not import back from a restored copy. [crash or hang]
 # Input: a copy is restored and gets `cluster upgrade`, as the manual says. Work is done there, and brought back to the first cluster with `bundle import`.
-# Happens: the import exits 0, and has revoked the first cluster's own node key. No stale edit can be saved there again. The alarm says to run `cluster upgrade`, which exits 0 and mends nothing.
+# The bug was: the import exits 0, and has revoked the first cluster's own node key. No stale edit can be saved there again. The alarm says to run `cluster upgrade`, which exits 0 and mends nothing.
 # Right: the first cluster goes on working, or the import is refused before it saves anything.
 from oplab import *
 

@@ -1,6 +1,5 @@
-# Known issue: After a restore and a `bundle import`, the old cluster's secret can read the new one. Check `ogv key list`. [security]
 # Input: a cluster is restored from a backup that was taken before the first held edit, and `cluster upgrade` is run. A later backup of the old cluster is then imported.
-# Happens: that brings the grant of the old cluster's node key, which nothing revokes. `key list` shows two node keys in force, and the old cluster's secret reads the new repository.
+# The bug was: that brings the grant of the old cluster's node key, which nothing revokes. `key list` shows two node keys in force, and the old cluster's secret reads the new repository.
 # Right: after a restore and an upgrade the old cluster's key never works, as when the later backup is the one restored.
 import tomllib
 

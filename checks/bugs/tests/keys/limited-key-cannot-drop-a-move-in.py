@@ -1,6 +1,5 @@
-# Known issue: With a forged operation, a limited key can undo a move into its paths. Do not rely on path limits against hostile programs. [security]
 """Input: the admin moves `ci/job` to `docs/job`. A key that may write only `docs` publishes a claim that rewrites the file, and drops that move.
-What happens: both are admitted. The file is back at `ci/job` with the key's text, and no conflict is open.
+The bug was: both are admitted. The file is back at `ci/job` with the key's text, and no conflict is open.
 Right: refused with `forbidden`, as `ogv undo` of the move is: a limited key gives no file a path outside its own."""
 
 from guards import *

@@ -1,7 +1,6 @@
-# Known issue: With a forged operation, a limited key can edit a file that has left its paths. Do not rely on path limits against hostile programs. [security]
 """Input: a key that may write only `docs` saves edits of files there as a `Part`, a `Staged` operation and a pending claim, which change nothing yet.
 The admin moves the files to `ci`. The key then claims and publishes those edits.
-What happens: paths are checked only when the edits are saved, so all three files under `ci` get the key's text. A part can wait for any time.
+The bug was: paths are checked only when the edits are saved, so all three files under `ci` get the key's text. A part can wait for any time.
 Right: refused with `forbidden`, as a plain edit is: the limit binds once the move has reached the node."""
 
 from guards import *

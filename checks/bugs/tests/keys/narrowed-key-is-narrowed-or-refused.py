@@ -1,6 +1,5 @@
-# Known issue: A key that is granted again as read-only still writes. Revoke it, and make a new one. [security]
 # Input: an admin narrows an agent's key with `key grant PUBLIC_KEY --read-only`, and widens another's with `key grant PUBLIC_KEY --write docs src`.
-# Happens: both print "Granted", and `key list` shows the new limits beside the old. Neither has any effect: the first key lands a change, and the second is refused in src.
+# The bug was: both print "Granted", and `key list` shows the new limits beside the old. Neither has any effect: the first key lands a change, and the second is refused in src.
 # Right: "a key is granted with limits: enforced from its first use". Or the grant is refused, and says that the key must be revoked.
 from oplab import *
 

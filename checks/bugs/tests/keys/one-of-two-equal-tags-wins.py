@@ -1,6 +1,5 @@
-# Known issue: Two tags of one name at once both succeed, and the name is unreadable for good. Tag from one job. [wrong answer, race]
 # Input: one node, no fault. Two jobs run `ogv tag NAME --at CUT` at once, with different cuts.
-# Happens: both exit 0 and print their tag. From then on nobody can read at that name, and it cannot be used again.
+# The bug was: both exit 0 and print their tag. From then on nobody can read at that name, and it cannot be used again.
 # Right: one is refused, and the name reads as the other was told (concepts.md allows a clash only between two regions). CONTROL=1 runs them in turn.
 from single import *
 

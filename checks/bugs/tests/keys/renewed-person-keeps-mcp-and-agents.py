@@ -1,6 +1,5 @@
-# Known issue: After a person's key is renewed, it cannot use MCP or renew its agents. Make a new key. [broken promise]
 # Input: a person's key has --expires. She uses `ogv mcp` and grants an agent. Her key expires, and an admin renews it as docs/commands.md says.
-# Happens: every call of `ogv mcp` fails with 'the key of "ada-mcp" has expired', for good. Renewing her agent is refused: "someone else has granted the key".
+# The bug was: every call of `ogv mcp` fails with 'the key of "ada-mcp" has expired', for good. Renewing her agent is refused: "someone else has granted the key".
 # Right: `ogv mcp` works again, and she can renew the agent that she granted.
 from oplab import *
 

@@ -1,6 +1,5 @@
-# Known issue: In a `regional` cut, `key revoke --sponsor` misses agents and exits with 0. Run it again after the heal. [security]
 # Input: `regional` placement, and west is cut off. Ada grants an agent in west. An admin in east runs `ogv key revoke --sponsor ada`. Heal.
-# Happens: exit status 0, with only the usual warning of an incomplete read. After the heal that agent still writes, and `key list` shows it in force.
+# The bug was: exit status 0, with only the usual warning of an incomplete read. After the heal that agent still writes, and `key list` shows it in force.
 # Right: it fails retryably, as `undo --sponsor` does, or the agent is stopped (commands.md: "stop them, for good"). CONTROL=1 heals first.
 from scene import *
 

@@ -1,6 +1,5 @@
-# Known issue: `key revoke --sponsor` of an agent stops nobody, and exits with 0. Revoke its workers by name. [security]
 # Input: a lead agent with `--can-grant` grants a worker. Someone runs `key revoke --sponsor lead`.
-# Happens: it exits 0 with "Revoked 0 agents of lead", and the worker goes on writing. `key list --sponsor lead` is empty.
+# The bug was: it exits 0 with "Revoked 0 agents of lead", and the worker goes on writing. `key list --sponsor lead` is empty.
 # Right: the worker is stopped, or the command fails and says that a sponsor is a person.
 from oplab import *
 

@@ -1,6 +1,5 @@
-# Known issue: Revoking the founder of a new cluster stops stale edits from being saved. Run `ogv cluster upgrade`. [broken promise]
 # Input: in a new cluster the founder grants a second admin, who revokes the founder's key. Later an agent lands a stale edit. No fault.
-# Happens: "not confirmed", however often it is sent, with an alarm, until an admin runs `cluster upgrade`. The nodes' own grant was signed by the founder and never saved.
+# The bug was: "not confirmed", however often it is sent, with an alarm, until an admin runs `cluster upgrade`. The nodes' own grant was signed by the founder and never saved.
 # Right: the edit is held, as it is when the founder's key stays (CONTROL=1). Revoking a key stops only it and its agents.
 from scene import *
 

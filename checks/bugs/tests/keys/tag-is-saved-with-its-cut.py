@@ -1,6 +1,5 @@
-# Known issue: A lagging node saves a tag before its cut, so a backup can lack what was tagged. Back up once the lag is gone. [wrong answer, race]
 # Input: three sound nodes, and links to the west of 2 MB/s. Ada lands 30 MB of text and an edit. Someone in the west runs `ogv tag v1`, and then takes a backup of the state just after the tag.
-# Happens: the tag's pack rests only on what the west had. The cut of the tag's operation lacks work that the tag names, for good. Its backup restores a repository that lists v1 and can never read it.
+# The bug was: the tag's pack rests only on what the west had. The cut of the tag's operation lacks work that the tag names, for good. Its backup restores a repository that lists v1 and can never read it.
 # Right: every cut that has a tag has all of its operations, so the tag "survives backup and restore".
 import base64
 

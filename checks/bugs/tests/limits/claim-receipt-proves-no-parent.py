@@ -1,7 +1,6 @@
-# Known issue: A forged operation can name a parent that does not exist, after which no backup restores. Keep older backups. [lost work]
 """Input: a key that may write only `docs` saves a claim. Its receipt is sealed for BLAKE3(key = its grant, the claim's id).
 It then sends an empty operation that has that hash as a parent, with that receipt.
-What happens: admission believes the receipt, and saves an operation whose parent does not exist. From then on `verify` fails,
+The bug was: admission believes the receipt, and saves an operation whose parent does not exist. From then on `verify` fails,
 and every backup that is exported is refused by `replay` and by `--restore`. History is never erased, so that is for good.
 Right: the operation is refused with `missing_parents`, and backups can be restored."""
 

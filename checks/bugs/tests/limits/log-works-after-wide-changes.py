@@ -1,6 +1,5 @@
-# Known issue: After wide changes to long paths, `log` and `undo --author` fail with `too_large`. Undo by operation. [broken promise]
 # Input: 16,000 files with paths of 500 bytes (the limit is 4,096), and ten changes to all of them.
-# Happens: `ogv log -n 1` and `ogv undo --author` fail with the final error `too_large`, "ask for less". A page is sized before its paths are filled in.
+# The bug was: `ogv log -n 1` and `ogv undo --author` fail with the final error `too_large`, "ask for less". A page is sized before its paths are filled in.
 # Right: the log comes in pages that fit. With paths of 50 bytes it does.
 from stress import *
 

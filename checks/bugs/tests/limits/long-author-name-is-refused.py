@@ -1,6 +1,5 @@
-# Known issue: Any key can abort a node with a very long author name. Grant keys only to programs that you trust. [crash or hang]
 """Input: a read-only key posts a draft of 100 KB: an undo whose `author` is 100,000 slashes.
-What happens: the node makes one query for each tail of the name, all at once. That is 5 GB of tails, and copies of them. It aborts within 6 GiB.
+The bug was: the node makes one query for each tail of the name, all at once. That is 5 GB of tails, and copies of them. It aborts within 6 GiB.
 `GET /v1/log?author=` does the same.
 Right: `not_found` or `too_large` at once."""
 

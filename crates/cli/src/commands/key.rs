@@ -167,7 +167,7 @@ async fn revoke_agents(client: &Client, sponsor: &str, cx: &Context) -> Result<(
 
 async fn list(client: &Client, sponsor: Option<String>, cx: &Context) -> Result<()> {
     let whose = match sponsor {
-        Some(sponsor) => Whose::AgentsOf(client.who(&sponsor).await?.swap_remove(0).grant.name),
+        Some(sponsor) => Whose::AgentsOf(client.sponsor_named(&sponsor).await?),
         None => Whose::All,
     };
     let (mut keys, now) = (client.keys(whose).await?, client.cluster().now());

@@ -75,12 +75,13 @@ impl Duties {
 
     /// A client that signs under `grant`. It can read without one.
     fn client(&self, live: &LiveView, grant: OpId) -> Client {
-        let (peers, key) = (self.peers.clone(), self.signer.key.public());
+        let secret = self.signer.key_of(live, grant);
+        let (peers, key) = (self.peers.clone(), secret.public());
         self.clients.hear(News { level: live.view.catalog().features().level().0.into(), ..News::default() });
         let answer = move |request: Request| {
             let peers = peers.clone();
             async move { peers.call(peers.me, &PeerCall::Answer { key, request, hops: 2 }).await }
         };
-        self.clients.client_as(self.signer.key.clone(), grant, answer).into()
+        self.clients.client_as(secret, grant, answer).into()
     }
 }

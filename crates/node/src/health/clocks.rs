@@ -8,7 +8,7 @@ use ogv_core::NodeId;
 use ogv_core::api::NodeStatus;
 use tokio::time::{Instant, sleep};
 
-use crate::clock::Clock;
+use crate::clock::{Clock, TOLERATED};
 use crate::cluster::{PeerCall, Peers};
 use crate::vitals::Vitals;
 
@@ -19,8 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// Between two comparisons, and after one that too few nodes answered.
 const PERIOD: Duration = Duration::from_secs(20);
 const RETRY: Duration = Duration::from_secs(1);
-/// In milliseconds: a clock that is further out is corrected, and one that is this far out raises an alarm too.
-const TOLERATED: i64 = 50;
+/// In milliseconds: a clock that is this far out raises an alarm.
 const ALARMING: i64 = 2000;
 
 pub async fn keep_comparing_clocks(clock: Arc<Clock>, peers: Arc<Peers>, vitals: Arc<Vitals>) {
@@ -28,11 +27,15 @@ pub async fn keep_comparing_clocks(clock: Arc<Clock>, peers: Arc<Peers>, vitals:
     loop {
         let topology = peers.topology();
         let witnesses = Vec::from_iter(topology.nearest.iter().filter(|&&id| id != peers.me).take(WITNESSES));
+        if witnesses.len() < 2 {
+            clock.correct(None);
+        }
+        let reading = clock.read();
         let leads = join_all(witnesses.iter().map(|&&id| lead_of(id, &clock, &peers))).await;
         let leads = Vec::from_iter(leads.into_iter().flatten());
         let is_enough = leads.len() >= witnesses.len().min(2);
         if let Some(lead) = median_lead(leads) {
-            clock.correct_by(if lead.abs() > TOLERATED { lead } else { 0 });
+            clock.correct(Some((reading, if lead.abs() > TOLERATED { lead } else { 0 })));
             if lead.abs() > ALARMING {
                 let (seconds, way) =
                     ((lead.abs() + 500) / 1000, if lead < 0 { "ahead of" } else { "behind" });
@@ -41,7 +44,11 @@ pub async fn keep_comparing_clocks(clock: Arc<Clock>, peers: Arc<Peers>, vitals:
                 ));
             }
         }
-        sleep(if is_enough { PERIOD } else { retry }).await;
+        let due = Instant::now() + if is_enough { PERIOD } else { retry };
+        sleep(RETRY).await;
+        while Instant::now() < due && !(is_enough && clock.has_stepped()) {
+            sleep(RETRY).await;
+        }
         retry = PERIOD.min(2 * retry);
     }
 }

@@ -8,9 +8,10 @@ use ogv_core::api::{Ack, IfStale, Reply, Response, Saved, Saving, Submission};
 use ogv_core::{
     Body, Code, Cut, Driver, Error, OpId, Placement, Position, PublicKey, Purpose, Receipt, ReceiptKey,
 };
-use ogv_core::{Result, Signed, Step, Token, fail, limits};
+use ogv_core::{Result, Signed, Step, Token, as_driven_by, fail, limits};
 use ogv_net::Need;
 use ogv_view::Standing;
+use tokio::sync::{Mutex, MutexGuard};
 
 use crate::cluster::Peers;
 use crate::feed::{Entrant, Feeds, Wait};
@@ -38,6 +39,10 @@ pub struct Admission {
     scheduler: Arc<Scheduler>,
     repository: OpId,
     receipts: ReceiptKey,
+    /// Seals the receipts of claims, which also say who drives them. So none can pass for that of an operation.
+    claim_receipts: ReceiptKey,
+    /// Held from the check of a tag's name until the view has the tag.
+    tagging: Mutex<()>,
     vitals: Arc<Vitals>,
 }
 
@@ -82,6 +87,8 @@ impl Admission {
             rights: Rights { keys, query: query.clone(), peers: peers.clone() },
             repository: signer.repository,
             receipts: query.receipts,
+            claim_receipts: ReceiptKey(blake3::derive_key("ogv 2 claim receipts", &query.receipts.0)),
+            tagging: Mutex::default(),
             checker: Checker { signer, query: query.clone(), feeds: feeds.clone() },
             packer,
             query,
@@ -115,7 +122,7 @@ impl Admission {
         let bytes: usize = saving.ops.iter().map(|it| it.op.len()).sum();
         let _room = match bytes {
             ..=INLINE_BYTES => None,
-            _ => Some(self.scheduler.room(Need::Part, DECODED_RATIO * bytes).await?),
+            _ => Some(self.scheduler.room(Need::Decoded, DECODED_RATIO * bytes).await?),
         };
         let mut decoded = Vec::with_capacity(saving.ops.len());
         for Submission { op, .. } in &saving.ops {
@@ -125,6 +132,9 @@ impl Admission {
         let ops = decoded.iter().flatten().map(|signed| (signed.id, signed.clone())).collect();
         let is_checked = saving.checked_ms_ago.is_some_and(|age| age <= FRESH_CHECK_MS);
         let batch = Batch { live, ops, token, if_stale: saving.if_stale, is_checked };
+
+        let has_tag = batch.ops.values().any(|it| matches!(it.op.body, Body::Tag(_)));
+        let tagging = if has_tag { Some(Box::pin(self.begin_tagging(live)).await) } else { None };
 
         let mut candidates = Vec::with_capacity(decoded.len());
         for (signed, submission) in decoded.iter().zip(&saving.ops) {
@@ -156,6 +166,9 @@ impl Admission {
             outcomes.iter().filter_map(|it| if let Ok(Saved::Acked(ack)) = it { Some(ack) } else { None });
         let mut token = Token { cluster: topology.layout().cluster, packs: token.packs.clone() };
         token.packs.extend(saved.clone().map(|ack| ack.receipt.position));
+        if tagging.is_some() {
+            live.reach(&token.packs).await.ok();
+        }
         self.vitals.acknowledged.add(saved.clone().count());
         self.vitals.refused.add(outcomes.len() - saved.count());
         let is_saved = |it: &Posted| {
@@ -163,6 +176,13 @@ impl Admission {
         };
         posted.retain(is_saved);
         Ok((Response { token, reply: Reply::Save(outcomes) }, posted))
+    }
+
+    /// Waits for the tags that are being saved here, and learns of those that other nodes have saved.
+    async fn begin_tagging(&self, live: &LiveView) -> MutexGuard<'_, ()> {
+        let turn = self.tagging.lock().await;
+        live.reach(&self.feeds.latest(Wait::Briefly).await.cut).await.ok();
+        turn
     }
 
     /// The claims in `batch` that are for a node to drive.
@@ -198,20 +218,20 @@ impl Admission {
                 Some(receipt) if self.receipts.accepts(parent, receipt) => {
                     parents.needs.add(receipt.position)
                 }
-                Some(receipt) if self.receipts.accepts(as_driven_by(parent, op.author), receipt) => {
+                Some(receipt) if self.claim_receipts.accepts(as_driven_by(parent, op.author), receipt) => {
                     drives |= matches!(op.body, Body::Step { claim, step: Step::Publish | Step::Renew } if claim == parent);
                     parents.needs.add(receipt.position);
                 }
                 _ => parents.missing.push(parent),
             }
         }
-        // The packs that these name may be another cluster's.
-        if let Body::Tag(tag) = &op.body {
-            parents.needs.join(&tag.cut.meet(&batch.live.view.cut()));
-        }
-        match is_import {
-            true => parents.needs.join(&op.rests_on.meet(&batch.live.view.cut())),
-            false => parents.needs.join(&op.rests_on),
+        let tagged = if let Body::Tag(tag) = &op.body { Some(&tag.cut) } else { None };
+        for cut in tagged.into_iter().chain([&op.rests_on]) {
+            match is_import {
+                // The packs that it names may be another cluster's.
+                true => parents.needs.join(&cut.meet(&batch.live.view.cut())),
+                false => parents.needs.join(cut),
+            }
         }
         parents.earlier = self.packer.take_known(&mut parents.missing);
         Ok(Candidate { signed, key, parents, drives, finding: None })
@@ -247,8 +267,7 @@ impl Admission {
         let ops = Vec::from_iter(candidates.iter().map(|it| &*it.signed));
         let mut findings = self.checker.check(&ops, batch.if_stale, batch.is_checked, context).await;
         for (candidate, finding) in candidates.iter().zip(&mut findings) {
-            if !candidate.drives
-                && Rights::must_look(live, &candidate.signed)
+            if Rights::must_look(live, &candidate.signed, candidate.drives)
                 && let Err(error) = Box::pin(self.rights.of_body(&candidate.signed, context)).await
             {
                 *finding = Err(error);
@@ -278,6 +297,12 @@ impl Admission {
             None => Box::pin(self.vet(batch, &[&candidate])).await.remove(0)?,
         };
         let Candidate { signed, key, parents: Parents { mut needs, earlier, .. }, .. } = candidate;
+        if let Body::Revoke(revoked) = signed.op.body
+            && batch.live.view.catalog().author(self.repository).is_some_and(|it| it.grant.key == revoked)
+        {
+            // The first admin has signed the nodes' grant, which would be refused afterwards.
+            Box::pin(self.checker.signer.save_spare_grant(batch.live)).await?;
+        }
         let riders = match finding {
             Finding::Current => Vec::new(),
             Finding::Stale(files) => return Ok(Saved::Stale(files)),
@@ -323,7 +348,7 @@ impl Admission {
         let receipt = match &signed.op.body {
             Body::Staged(_) => Receipt::unsealed(position),
             Body::Claim(claim) if claim.driver == Driver::Author => {
-                self.receipts.issue(as_driven_by(signed.id, signed.op.author), position)
+                self.claim_receipts.issue(as_driven_by(signed.id, signed.op.author), position)
             }
             _ => self.receipts.issue(signed.id, position),
         };
@@ -377,9 +402,4 @@ fn decode(bytes: bytes::Bytes, repository: OpId) -> Result<Arc<Signed>> {
 fn is_refused(outcome: &Result<Saved>) -> bool {
     use Code::*;
     matches!(outcome, Err(Error { code: RevokedKey | Forbidden | Invalid | UnsupportedVersion, .. }))
-}
-
-/// What the receipt for a claim names in place of its id, so that it also says who drives the claim.
-fn as_driven_by(claim: OpId, author: OpId) -> OpId {
-    OpId(blake3::keyed_hash(&author.0, &claim.0).into())
 }

@@ -2,26 +2,27 @@
 
 use std::sync::Arc;
 
-use ogv_core::{Code, OpId, PublicKey, Result, fail};
+use ogv_core::{Body, Code, OpId, Operation, PublicKey, Result, fail};
 use ogv_view::Catalog;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use crate::clock::Clock;
 use crate::feed::{Feeds, Wait};
+use crate::ingest::NodeKeys;
 use crate::views::LiveView;
 
 pub struct Keys {
     feeds: Arc<Feeds>,
     clock: Arc<Clock>,
-    /// The nodes' key, which may read before it has a grant.
-    own: PublicKey,
+    /// The nodes' keys, which may read without a grant.
+    own: Arc<NodeKeys>,
     /// When the node last set out to learn of new grants, and whether it heard of all.
     asked: Mutex<Option<(Instant, bool)>>,
 }
 
 impl Keys {
-    pub fn new(feeds: Arc<Feeds>, clock: Arc<Clock>, own: PublicKey) -> Self {
+    pub fn new(feeds: Arc<Feeds>, clock: Arc<Clock>, own: Arc<NodeKeys>) -> Self {
         Self { feeds, clock, own, asked: Mutex::default() }
     }
 
@@ -32,10 +33,10 @@ impl Keys {
             let caller = catalog.caller(key);
             // A damaged view is rebuilt, and the caller goes elsewhere.
             catalog.check().or_else(|damage| live.watch(Err(damage)))?;
-            caller.and_then(|grant| self.check_expiry(&catalog, grant).map(|()| grant))
+            caller.and_then(|grant| self.check_in_force(&catalog, grant).map(|()| grant))
         };
         match caller() {
-            Err(_) if key == self.own => Ok(OpId::default()),
+            Err(_) if self.own.has(key, &live.view.catalog()) => Ok(OpId::default()),
             Err(error) if error.code == Code::UnknownKey => {
                 Box::pin(self.learn(live, || live.view.catalog().caller(key).is_ok())).await?;
                 caller()
@@ -44,12 +45,23 @@ impl Keys {
         }
     }
 
-    pub fn check_expiry(&self, catalog: &Catalog, grant: OpId) -> Result<()> {
-        match catalog.limits(grant).expires {
-            Some(end) if self.clock.now() >= end => {
-                fail!(Forbidden, "the key of {:?} has expired", catalog.name(grant).unwrap_or_default(); "ask for a new one")
+    /// What the catalog alone cannot tell: the time, and which cluster this is.
+    pub fn check_in_force(&self, catalog: &Catalog, grant: OpId) -> Result<()> {
+        if catalog.limits(grant).has_expired(self.clock.now()) {
+            fail!(Forbidden, "the key of {:?} has expired", catalog.name(grant).unwrap_or_default(); "ask for it to be renewed")
+        } else if catalog.node_key(grant).is_some_and(|key| !self.own.has(key, catalog)) {
+            fail!(RevokedKey, "the key is that of another cluster's nodes")
+        }
+        Ok(())
+    }
+
+    /// Refuses a grant that would not do what it says, and a revocation that would stop the nodes' own work.
+    pub fn check_change(&self, catalog: &Catalog, op: &Operation) -> Result<()> {
+        match op.body {
+            Body::Revoke(key) if key == self.own.current(catalog).public() => {
+                fail!(Invalid, "that is the key of this cluster's nodes, which they need to hold stale edits")
             }
-            _ => Ok(()),
+            _ => catalog.check_grant(op, self.clock.now()),
         }
     }
 

@@ -1,9 +1,12 @@
 //! An operation's way in. `admit` takes it through `parents`, `rights` and `staleness`, and `packer` seals it.
 
 mod admit;
+mod copies;
 mod keys;
+mod node_keys;
 mod packer;
 mod parents;
+mod paths;
 mod rights;
 mod signer;
 mod staleness;
@@ -12,5 +15,6 @@ mod tuning;
 
 pub use admit::{Admission, Posted};
 pub use keys::Keys;
+pub use node_keys::{NodeKeys, node_grant, node_grants, node_key};
 pub use packer::Packer;
-pub use signer::{Signer, node_grant, node_key};
+pub use signer::Signer;

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use ogv_core::api::{Health, NodeStatus, SetFacts};
-use ogv_core::{Body, Claimant, Code, Credited, Driver, Edit, EditId, Error, Kind, Level, OpId, Position};
-use ogv_core::{PublicKey, Raise, RepoPath, Result, Signed, Step, Token, error, fail};
+use ogv_core::{Age, Body, Claimant, Code, Credited, Driver, Error, Kind, Level, OpId, Position};
+use ogv_core::{PublicKey, Raise, Result, Signed, Step, Token, error, fail};
 
 use crate::cluster::{PeerCall, Peers};
+use crate::ingest::copies::check_copies;
 use crate::ingest::keys::Keys;
+use crate::ingest::paths::PathCheck;
 use crate::ingest::tuning::SUPPORT_WAIT;
 use crate::query::Query;
 use crate::views::LiveView;
@@ -59,19 +61,17 @@ impl Rights {
             return catalog.features().reaches(signed.op.level()).map(|()| found);
         }
         catalog.features().admits(&signed.op)?;
-        self.keys.check_expiry(&catalog, signed.op.author)?;
-        if let Some(new) = signed.op.grant().filter(|new| new.kind == Kind::Agent)
-            && catalog.is_persons(&new.name)
-        {
-            fail!(Forbidden, "{:?} is a person's name, so an agent cannot take it", new.name; "choose another");
-        }
+        check_copies(&signed.op)?;
+        self.keys.check_in_force(&catalog, signed.op.author)?;
+        self.keys.check_change(&catalog, &signed.op)?;
         Ok(found)
     }
 
-    /// Whether [`Rights::of_body`] has anything to do.
-    pub fn must_look(live: &LiveView, signed: &Signed) -> bool {
+    /// Whether [`Rights::of_body`] has anything to do. A receipt may have shown that its author `drives` its claim.
+    pub fn must_look(live: &LiveView, signed: &Signed, drives: bool) -> bool {
         let names_others = match &signed.op.body {
-            Body::Level(_) | Body::Step { .. } => true,
+            Body::Level(_) | Body::Tag(_) => true,
+            Body::Step { .. } => !drives,
             Body::Claim(claim) => claim.first.is_some() || !claim.lists.is_empty(),
             _ => false,
         };
@@ -98,6 +98,13 @@ impl Rights {
                     self.check_void(*claim, drives, context).await?;
                 }
             }
+            Body::Tag(tag) => {
+                let is_rival =
+                    |it: &Arc<Signed>| matches!(&it.op.body, Body::Tag(other) if other.name == tag.name);
+                if !context.is_import && context.beside.range(..signed.id).any(|(_, it)| is_rival(it)) {
+                    fail!(Invalid, "the call has another tag {:?}, and a tag never moves", tag.name; "choose another name");
+                }
+            }
             Body::Claim(claim) => {
                 let mut earlier = Vec::from_iter(
                     claim.lists.iter().map(|it| it.op).chain(claim.first.map(|age| age.first)),
@@ -105,6 +112,9 @@ impl Rights {
                 earlier.dedup();
                 for op in earlier {
                     author.grant.permits_listing(author.id, &self.claimant(op, context).await?)?;
+                }
+                if let Some(age) = claim.first.filter(|_| !context.is_import) {
+                    self.check_first(age, context).await?;
                 }
             }
             _ => {}
@@ -151,7 +161,9 @@ impl Rights {
     /// Only a claim's driver may end it at once. Nodes void an idle claim within seconds, and anyone else waits for that.
     async fn check_void(&self, claim: OpId, drives: bool, context: Context<'_>) -> Result<()> {
         let facts = self.set(claim, context).await?;
-        let steps = Vec::from_iter(facts.iter().flat_map(|facts| &facts.steps).map(|(step, _)| *step));
+        let mut steps = Vec::from_iter(facts.iter().flat_map(|facts| &facts.steps).map(|(step, _)| *step));
+        let publish = Body::Step { claim, step: Step::Publish };
+        steps.extend(context.beside.values().any(|it| it.op.body == publish).then_some(Step::Publish));
         if steps.iter().any(|step| matches!(step, Step::Void | Step::Withdraw)) {
             Ok(())
         } else if steps.contains(&Step::Publish) {
@@ -163,47 +175,40 @@ impl Rights {
         }
     }
 
-    /// A key that is limited to paths changes only files that are under them now.
+    /// The log lists a change by its first attempt. So a later one must name a true first, of a change that has not landed.
+    async fn check_first(&self, age: Age, context: Context<'_>) -> Result<()> {
+        let facts = self.set(age.first, context).await?;
+        let own = match (&facts, context.beside.get(&age.first)) {
+            (Some(facts), _) => facts.age,
+            (None, Some(first)) => first.op.claim().map(|claim| claim.age(first.op.stamp, first.id)),
+            (None, None) => fail!(Behind, "the claim's first attempt is still being saved"; "try again"),
+        };
+        if own != Some(age) {
+            fail!(
+                Malformed,
+                "the operation {} is not the first attempt of a change with that stamp",
+                age.first
+            );
+        }
+        let mut attempts = Vec::from_iter(facts.clone());
+        for &later in facts.iter().flat_map(|it| &it.claims).filter(|&&it| it != age.first) {
+            attempts.extend(self.set(later, context).await?.filter(|it| it.age == Some(age)));
+        }
+        let has_landed =
+            |it: &SetFacts| !it.steps.is_empty() && it.steps.iter().all(|it| it.0 == Step::Publish);
+        if attempts.iter().any(has_landed) {
+            fail!(Invalid, "the change {} has landed, so it takes no further attempt", age.first; "make a new change");
+        }
+        Ok(())
+    }
+
     async fn check_paths(&self, signed: &Signed, name: &str, context: Context<'_>) -> Result<()> {
-        let view = &context.live.view;
-        let limits = view.catalog().limits(signed.op.author);
+        let limits = context.live.view.catalog().limits(signed.op.author);
         if limits.write.is_none() || context.is_import {
             return Ok(());
         }
-        // Others' new files would follow such a move, even if the claim moves no file.
-        let mut moved =
-            signed.op.claim().into_iter().flat_map(|claim| &claim.moves).flat_map(|it| [&it.from, &it.to]);
-        if let Some(path) = moved.find(|path| !limits.may_write(path)) {
-            return Err(limits.refusal(name, path));
-        }
-        if let Body::Publish(parts) = &signed.op.body {
-            for part in parts {
-                if self.claimant(*part, context).await?.author != signed.op.author {
-                    fail!(Forbidden, "the key of {name:?} may publish only its own parts");
-                }
-            }
-        }
-        let now = view.now()?;
-        for (index, edit) in
-            (0..).zip(signed.op.edits()).filter(|(_, edit)| !matches!(edit, Edit::Create { .. }))
-        {
-            let file = edit.file(EditId { op: signed.id, index });
-            let created = context
-                .beside
-                .get(&file.0.op)
-                .and_then(|it| it.op.edits().get(file.0.index as usize)?.entry());
-            let path = match (view.whereabouts(file, &RepoPath::default(), &now), created) {
-                (Ok((path, _)), _) if !path.0.is_empty() => path,
-                (_, Some(entry)) => entry.path.clone(),
-                _ => {
-                    fail!(Behind, "this node does not know the path of a file that the operation changes"; "try again")
-                }
-            };
-            if !limits.may_write(&path) {
-                return Err(limits.refusal(name, &path));
-            }
-        }
-        Ok(())
+        let now = context.live.snapshot(context.token, false).await?;
+        PathCheck { query: &self.query, context, name, limits, now }.of(signed).await
     }
 
     async fn check_credits(&self, signed: &Arc<Signed>, context: Context<'_>) -> Result<()> {

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ogv_core::{Body, Cut, Format, Grant, Kind, OpId, Operation, Position, Result, SecretKey, Signed, error};
+use ogv_core::{Body, Cut, Format, Kind, OpId, Operation, Position, Result, SecretKey, Signed, error};
 use tokio::sync::Mutex;
 use tokio::time::{Duration, timeout};
 
 use crate::clock::Clock;
 use crate::feed::Entrant;
+use crate::ingest::NodeKeys;
 use crate::ingest::packer::Packer;
 use crate::views::LiveView;
 use crate::vitals::Vitals;
@@ -16,24 +17,8 @@ use crate::vitals::Vitals;
 /// An upgrade grants the nodes their key just after it has raised the level.
 const GRANT_TAKES: Duration = Duration::from_secs(2);
 
-/// The key of the nodes that share `secret`.
-pub fn node_key(secret: &[u8; 32]) -> SecretKey {
-    SecretKey::from_seed(blake3::derive_key("ogv 2 node key", secret))
-}
-
-/// What an admin must grant before that key can sign anything.
-pub fn node_grant(secret: &[u8; 32]) -> Grant {
-    Grant {
-        key: node_key(secret).public(),
-        name: "cluster".into(),
-        kind: Kind::Node,
-        admin: false,
-        vouch: false,
-    }
-}
-
 pub struct Signer {
-    pub key: SecretKey,
+    pub keys: Arc<NodeKeys>,
     pub repository: OpId,
     /// A grant that an admin signed ahead. It is saved when it is first needed, so starting a cluster changes no digest.
     pub spare_grant: Mutex<Option<Bytes>>,
@@ -48,7 +33,7 @@ impl Signer {
         let catalog = live.view.catalog();
         let is_in_force =
             |id: &&OpId| catalog.author(**id).is_some_and(|it| it.grant.kind == Kind::Node && !it.revoked);
-        catalog.of_key(self.key.public()).iter().filter(is_in_force).min().copied()
+        catalog.of_key(self.keys.current(&catalog).public()).iter().filter(is_in_force).min().copied()
     }
 
     /// The grant to sign under, which `live` then has.
@@ -64,23 +49,36 @@ impl Signer {
         })
     }
 
-    async fn save_spare_grant(&self, live: &LiveView) -> Result<()> {
+    /// Saves the grant that was signed ahead, if it is still wanted and its signer may still make it.
+    pub async fn save_spare_grant(&self, live: &LiveView) -> Result<()> {
         let spare = self.spare_grant.lock().await;
-        let Some(bytes) = spare.clone().filter(|_| live.view.catalog().of_key(self.key.public()).is_empty())
-        else {
-            return Ok(());
+        let Some(signed) = spare.clone().map(Signed::decode).transpose()? else { return Ok(()) };
+        let is_wanted = {
+            let catalog = live.view.catalog();
+            let key = self.keys.current(&catalog).public();
+            signed.op.grant().is_some_and(|grant| grant.key == key)
+                && catalog.of_key(key).is_empty()
+                && catalog.features().admits(&signed.op).is_ok()
+                && catalog.authorise(&signed).is_ok()
         };
-        let signed = Signed::decode(bytes)?;
-        if live.view.catalog().authorise(&signed).is_ok() {
+        if is_wanted {
             self.save(live, signed, Cut::default()).await?;
         }
         Ok(())
     }
 
+    /// The key of one of the nodes' grants. For any other id, it is their current key.
+    pub fn key_of(&self, live: &LiveView, grant: OpId) -> SecretKey {
+        let catalog = live.view.catalog();
+        let current = self.keys.current(&catalog);
+        catalog.author(grant).and_then(|it| self.keys.secret_of(it.grant.key)).unwrap_or(current)
+    }
+
     /// Signs `body`, and says where its grant is stored.
     pub async fn sign(&self, live: &LiveView, body: Body, others: &[OpId]) -> Result<(Signed, Position)> {
         let op = Operation::new(self.repository, self.grant(live).await?, self.clock.now(), body, others);
-        let signed = Operation { format: Format::Two, ..op }.sign(&self.key)?;
+        let key = self.key_of(live, op.author);
+        let signed = Operation { format: Format::Two, ..op }.sign(&key)?;
         let (_, granted_at) = live.view.catalog().authorise(&signed)?;
         Ok((signed, granted_at))
     }

@@ -52,6 +52,8 @@ impl Query {
         if items.len() < found.len() {
             next = Some(found[items.len() - 1]);
         }
+        let cursors =
+            BTreeMap::from_iter(items.iter().zip(&found).map(|(it, at)| ((it.id, it.position), *at)));
         items.retain(|item| passes(item, &filter));
         // A late retry of an operation is stored again, and only its first copy counts.
         let located = self.locate_all(&Vec::from_iter(items.iter().map(|item| item.id)), token).await?;
@@ -60,28 +62,31 @@ impl Query {
             .into_iter()
             .zip(located)
             .filter(|(item, at)| item.position == at.position && seen.insert(item.id));
-        let items =
+        let (items, is_full) =
             self.with_paths(live, firsts.map(|(item, _)| item).collect(), filter.scope, snapshot).await?;
+        let next = items.last().filter(|_| is_full).map(|last| cursors[&(last.id, last.position)]).or(next);
         Ok(LogPage { items, next })
     }
 
     /// Fills in the paths of the files, and keeps the operations that change one which is or was within `scope`.
+    /// Says whether it stopped because they fill an answer.
     async fn with_paths(
         &self,
         live: &LiveView,
         items: Vec<Summary>,
         scope: RepoPath,
         snapshot: &Snapshot,
-    ) -> Result<Vec<Summary>> {
+    ) -> Result<(Vec<Summary>, bool)> {
         let snapshot = snapshot.clone();
         let name = move |view: &_| {
-            let mut kept = Vec::new();
+            let mut kept = Filling::new(summary_bytes);
             for mut item in items {
-                kept.extend(
-                    (name_files(view, &mut item, &scope, &snapshot)? || scope.0.is_empty()).then_some(item),
-                );
+                if (name_files(view, &mut item, &scope, &snapshot)? || scope.0.is_empty()) && !kept.add(item)
+                {
+                    return Ok((kept.items, true));
+                }
             }
-            Ok(kept)
+            Ok((kept.items, false))
         };
         live.slowly(name).await
     }
@@ -183,8 +188,7 @@ impl Query {
     ) -> Result<Vec<Summary>> {
         let (ops, located): (Vec<OpId>, Vec<Located>) = found.iter().map(|&(op, at, _)| (op, at)).unzip();
         let items = self.ask_stores(&ops, &located, PeerCall::Summarise, summary_bytes).await?;
-        let named = self.with_paths(owner, items, RepoPath::default(), snapshot).await?;
-        crate::query::bounds::up_to_answer_size(named.into_iter().map(Ok), summary_bytes)
+        Ok(self.with_paths(owner, items, RepoPath::default(), snapshot).await?.0)
     }
 
     pub async fn file_log(

@@ -56,6 +56,7 @@ impl Service {
             let only_waits = |chain: &Chain| chain.calls.iter().all(|call| call.aim().1 == Pace::Poll);
             let gone = matches!(&taken, Ok((Frame::Chain(_, chain), _)) if only_waits(chain)).then(|| caller.gone());
             async move {
+                let is_read = taken.as_ref().is_ok_and(|(frame, _)| only_reads(frame));
                 let answer = match taken {
                     Ok((Frame::Chain(envelope, chain), _permit)) => {
                         tokio::select! {
@@ -70,7 +71,10 @@ impl Service {
                     Err(error) => reply::<()>(Err(error)),
                 };
                 service.vitals.client_bytes_sent.add(answer.len());
-                service.scheduler.count(answer)
+                match is_read {
+                    true => service.scheduler.hold(answer).unwrap_or_else(|error| reply::<()>(Err(error))),
+                    false => service.scheduler.count(answer),
+                }
             }
         })
         .await;
@@ -206,6 +210,14 @@ impl Service {
     fn is_plain_read(&self, request: &Request) -> bool {
         let live = quick_shard(&request.call).and_then(|shard| self.views.serving(shard).ok());
         request.call.is_new_work() && live.is_some_and(|live| live.view.cut().covers(&request.token.packs))
+    }
+}
+
+fn only_reads(frame: &Frame) -> bool {
+    match frame {
+        Frame::Hello { .. } => false,
+        Frame::Request { request, .. } => request.call.submissions().is_none(),
+        Frame::Chain(_, chain) => chain.calls.iter().all(|call| call.submissions().is_none()),
     }
 }
 

@@ -120,6 +120,14 @@ impl Scheduler {
         }
     }
 
+    /// The same for the answer to a read, which is given up if it is large and there is no room.
+    pub fn hold(&self, answer: Bytes) -> Result<Bytes> {
+        match answer.len() {
+            ..REFUSED_ANSWER_BYTES => Ok(self.count(answer)),
+            bytes => Ok(self.budget.for_answer(bytes)?.attach(answer)),
+        }
+    }
+
     /// How long new work must have waited.
     pub fn delay(&self) -> Duration {
         self.delay.level()

@@ -13,6 +13,8 @@ pub const SWEEP_WORK_BYTES: usize = 20 << 20;
 pub const ROOM_WAIT: Duration = Duration::from_secs(5);
 /// An answer of this size is counted until it has been sent.
 pub const COUNTED_ANSWER_BYTES: usize = 16 << 10;
+/// One of this size is refused if there is no room for it.
+pub const REFUSED_ANSWER_BYTES: usize = 1 << 20;
 /// A request that has no more than this left of its admission delay waits here, which costs less than coming again.
 pub const LONGEST_HOLD: Duration = Duration::from_millis(40);
 /// While requests come, the wait for a thread is measured this often.

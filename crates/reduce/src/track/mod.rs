@@ -250,6 +250,21 @@ impl Track {
         self.text().map(|text| text.len() as u64).sum()
     }
 
+    /// No less than the bytes of these lines, and more by the rest of the runs at their ends.
+    pub fn size_around(&self, lines: &core::ops::Range<u32>) -> u64 {
+        let (mut next, mut size) = (0, 0);
+        for run in self.line_runs() {
+            if next >= u64::from(lines.end) {
+                break;
+            }
+            next += u64::from(run.count);
+            if next > u64::from(lines.start) {
+                size += self.pool.bytes(run.at, run.count).len() as u64;
+            }
+        }
+        size
+    }
+
     pub fn content(&self) -> Content {
         self.blob()
             .map_or_else(|| Content::Text(self.text().collect::<Vec<_>>().concat().into()), Content::Blob)

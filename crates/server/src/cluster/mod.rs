@@ -106,8 +106,8 @@ impl ClusterDir {
     }
 
     /// What an admin grants the nodes, so that they can sign their own work.
-    pub fn node_grant(&self) -> Grant {
-        ogv_node::node_grant(&self.root.secret.0)
+    pub fn node_grants(&self) -> impl Iterator<Item = Grant> {
+        ogv_node::node_grants(&self.root.secret.0)
     }
 
     /// The nodes that an interrupted change has left with no folder, or on this machine, has never started.

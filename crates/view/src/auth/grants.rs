@@ -25,6 +25,12 @@ pub struct Granted {
     pub position: Position,
 }
 
+impl Granted {
+    pub fn rights(&self) -> (&Grant, &Limits) {
+        (&self.grant, &self.limits)
+    }
+}
+
 /// What is known of a key.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Holder {
@@ -40,6 +46,8 @@ pub enum List<'a> {
     Named(&'a str),
     PeopleNamed(&'a str),
     AgentsOf(&'a str),
+    /// Not of grants: each [`granter`] who has given an agent of this sponsor this name.
+    Givers(&'a str, &'a str),
 }
 
 impl List<'_> {
@@ -50,9 +58,17 @@ impl List<'_> {
             List::Named(name) => (b'n', name),
             List::PeopleNamed(name) => (b'p', name),
             List::AgentsOf(name) => (b's', name),
+            List::Givers(sponsor, name) => {
+                return Key::Listed(b'g', hashed(&format!("{sponsor}\n{name}")), op);
+            }
         };
         Key::Listed(kind, hashed(name), op)
     }
+}
+
+/// Stands for all keys of one name.
+pub fn granter(name: &str) -> OpId {
+    OpId(Hash::of(name.as_bytes()).0)
 }
 
 fn hashed(name: &str) -> [u8; 16] {
@@ -136,6 +152,9 @@ impl Grants {
         if let Some(sponsor) = &sponsor {
             let end = granted.limits.expires.unwrap_or(u64::MAX);
             self.rows.put(Key::Lasting(hashed(&sponsor.grant.name), end, id), &());
+            if let Some(by) = self.get(granted.by) {
+                self.rows.put(List::Givers(&sponsor.grant.name, name).key(granter(&by.grant.name)), &());
+            }
         }
         self.change_holder(*key, |holder| holder.grants.push(id));
         self.rows.put(Key::Grant(id), &granted);
@@ -152,6 +171,10 @@ impl Grants {
         change(&mut holder);
         self.rows.put(Key::Holder(key), &holder);
         self.holders.remove(&key);
+    }
+
+    pub fn has(&self, list: List, id: OpId) -> bool {
+        self.noted(self.rows.get::<()>(list.key(id))).is_some()
     }
 
     /// Up to `count` of a list's grants, by ascending id.

@@ -1,6 +1,7 @@
 //! Who may sign what, and the tags and the feature level. Every view has them all.
 
 mod grants;
+mod renewal;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +14,8 @@ use ogv_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use self::grants::{Granted, Grants, List};
+use self::grants::{Granted, Grants};
+use self::renewal::covers;
 use crate::storage::{Key, Rows};
 use crate::timeline::Snapshot;
 
@@ -109,9 +111,13 @@ impl Catalog {
         self.grants.get(id).map_or_else(nothing, |granted| granted.limits.clone())
     }
 
-    /// Whether some person has this name, revoked or not.
-    pub fn is_persons(&self, name: &str) -> bool {
-        !self.grants.listed(List::PeopleNamed(name), None, 1).is_empty()
+    pub fn is_revoked(&self, key: PublicKey) -> bool {
+        self.grants.holder(key).is_some_and(|holder| holder.is_revoked)
+    }
+
+    /// The key of a grant, if it is that of some cluster's nodes.
+    pub fn node_key(&self, id: OpId) -> Option<PublicKey> {
+        self.grants.get(id).filter(|it| it.grant.kind == Kind::Node).map(|it| it.grant.key)
     }
 
     /// The grants of this key, revoked or not.
@@ -150,10 +156,16 @@ impl Catalog {
             .iter()
             .flat_map(|holder| &holder.grants)
             .filter_map(|&id| Some((self.grants.get(id)?, id)));
-        let best = granted.filter(|(it, _)| !self.grants.is_revoked(it)).min_by_key(|(it, id)| {
+        let mut working = Vec::from_iter(granted.filter(|(it, _)| !self.grants.is_revoked(it)));
+        working.sort_by_key(|(it, id)| {
             let end = Reverse(it.limits.expires.unwrap_or(u64::MAX));
             (end, !it.grant.admin, it.grant.kind == Kind::Agent, it.stamp, *id)
         });
+        let is_wider = |one: &Granted, other: &Granted| {
+            covers(one.rights(), other.rights()) && !covers(other.rights(), one.rights())
+        };
+        let best =
+            working.into_iter().reduce(|best, next| if is_wider(&next.0, &best.0) { next } else { best });
         self.check()?;
         match best {
             Some((_, id)) => Ok(id),
@@ -200,7 +212,7 @@ impl Catalog {
             |key| Vec::from_iter(self.of_key(key).into_iter().filter_map(|id| self.grants.get(id)));
         match &signed.op.body {
             Body::Grant(new) | Body::LimitedGrant(new, _)
-                if !admin && grants_of(new.key).iter().any(|other| other.by != id) =>
+                if !admin && grants_of(new.key).iter().any(|other| !self.is_granted_by(other, *key)) =>
             {
                 fail!(Forbidden, "someone else has granted the key {} already; make a new key", new.key)
             }
@@ -225,6 +237,11 @@ impl Catalog {
             _ => {}
         }
         Ok((*key, author.position))
+    }
+
+    /// A renewed key has several grants, and is still one granter.
+    fn is_granted_by(&self, granted: &Granted, key: PublicKey) -> bool {
+        self.grants.get(granted.by).is_some_and(|by| by.grant.key == key)
     }
 
     fn tag_is_taken(&self, name: &str, by_other_than: OpId) -> bool {

@@ -3,7 +3,7 @@
 //! They get other positions there, so a tag's cut means nothing. Instead its operations go first, and the tag
 //! straight after them: readers find its cut just before the tag's own pack.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::io::Write;
 use std::iter::successors;
 use std::path::PathBuf;
@@ -79,6 +79,7 @@ pub async fn run(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()>
         sender.end_pack();
     }
     sender.flush().await?;
+    revoke_foreign_nodes(client).await?;
     if !sender.orphans.is_empty() {
         fail!(
             Invalid,
@@ -97,6 +98,20 @@ pub async fn run(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()>
         }
     }
     cx.print(&json!({"sent": sent, "token": token}), |out| Ok(writeln!(out, "Sent {sent} operations.")?))
+}
+
+/// A bundle may bring the grant of the nodes that it came from. Nodes refuse to revoke their own key.
+async fn revoke_foreign_nodes(client: &Client) -> Result<()> {
+    let mut nodes = client.all_called("cluster").await?;
+    nodes.retain(|it| it.grant.kind == Kind::Node && !it.revoked);
+    let keys = BTreeSet::from_iter(nodes.iter().map(|it| it.grant.key));
+    for &key in keys.iter().filter(|_| keys.len() > 1) {
+        match client.revoke(key).await {
+            Err(refusal) if matches!(refusal.code, Code::Invalid | Code::Forbidden) => {}
+            revoked => drop(revoked?),
+        }
+    }
+    Ok(())
 }
 
 struct Found {

@@ -96,9 +96,12 @@ async fn await_level(client: &Client, level: Level, patience: Duration) -> Resul
     Ok(())
 }
 
-/// Grants this cluster's key unless it has been, and revokes that of any cluster from which the repository came.
+/// Grants this cluster's key unless it has been, or the next if it is revoked,
+/// and revokes that of any cluster from which the repository came.
 async fn grant_only(client: &Client, cluster: &ClusterDir) -> Result<bool> {
-    let (grant, authors) = (cluster.node_grant(), client.all_authors().await?);
+    let authors = client.all_authors().await?;
+    let is_revoked = |key| authors.iter().any(|it| it.grant.key == key && it.revoked);
+    let grant = cluster.node_grants().find(|it| !is_revoked(it.key)).expect("they never end");
     for other in
         authors.iter().filter(|it| it.grant.kind == Kind::Node && !it.revoked && it.grant.key != grant.key)
     {

@@ -1,7 +1,6 @@
-# Known issue: Forged edits that copy millions of lines make a restore run out of memory. Keep older backups. [lost work]
 """Input: a key that may write only `docs` creates a file of a million empty lines, and sends 20 edits of about 260 bytes. Each copies those lines 16 times.
 They are marked `Waits`, so they never enter the tree. The backup has 1 MB.
-What happens: the plain replay spells out every copied line, at 36 bytes each, which is 0.6 GB for each edit. Within 3 GiB, `verify` and `--restore` abort.
+The bug was: the plain replay spells out every copied line, at 36 bytes each, which is 0.6 GB for each edit. Within 3 GiB, `verify` and `--restore` abort.
 More edits exhaust any machine, and nothing can be erased from history.
 Right: the edits are refused, or the backup is restored within that memory."""
 

@@ -1,7 +1,6 @@
-# Known issue: Forged edits that copy much text make a read abort the node. Revoke the key that sent them. [crash or hang]
 """Input: a key that may write only `docs` creates a file of 4 MiB, and sends 100 edits of about 260 bytes, each of which inserts 16 copies of it.
 Then anyone reads the file, with `GET /v1/file?start=0` or `GET /v1/raw`.
-What happens: the view refuses that much, so the HTTP handler reads ranges and joins them, with no limit. The node aborts: the file has 6.7 GB, and the node 6 GiB.
+The bug was: the view refuses that much, so the HTTP handler reads ranges and joins them, with no limit. The node aborts: the file has 6.7 GB, and the node 6 GiB.
 Right: `too_large`, or a stream, and the node stays up."""
 
 from guards import *

@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use ogv_client::Client;
-use ogv_core::api::{Submission, Target};
+use ogv_core::api::{IfStale, Saving, Submission, Target};
 use ogv_core::*;
 use ogv_http::authorization;
 use serde_json::{Value, json};
@@ -239,17 +239,22 @@ async fn tags_are_listed_whatever_their_size_and_a_shared_name_means_none() {
         admin.signer().sign(Body::Tag(tag), &admin.about("")).unwrap().submission()
     };
     admin.tag("v1").await.unwrap();
-    // In one batch neither knows of the other, as in two regions.
-    admin
-        .submit(vec![tag("twice", &Cut::default(), b"a"), tag("twice", &Cut::default(), b"b")])
-        .await
-        .unwrap();
+    // Only an import takes two tags of one name at once, as two regions may, or a tag of a cut that is not here.
+    let import = async |ops| {
+        let saved = admin.save(Saving { ops, if_stale: IfStale::Ignore, ..Saving::default() }).await;
+        saved.into_iter().for_each(|it| drop(it.unwrap()));
+    };
+    let twice = |name| vec![tag(name, &Cut::default(), b"a"), tag(name, &Cut::default(), b"b")];
+    assert_eq!(admin.submit_each(twice("once")).await.iter().flatten().count(), 1);
+    import(twice("twice")).await;
     assert_eq!(admin.at_named("twice").await.err().unwrap().code, Code::Ambiguous);
 
     let wide =
         Cut::from_iter((0..400_000).map(|stream| Position { stream: StreamId(stream), number: u64::MAX }));
-    admin.submit(Vec::from_iter((0..10).map(|n| tag(&format!("wide {n}"), &wide, b"")))).await.unwrap();
-    assert_eq!(admin.tags().await.unwrap().len(), 13);
+    for n in 0..10 {
+        import(vec![tag(&format!("wide {n}"), &wide, b"")]).await;
+    }
+    assert_eq!(admin.tags().await.unwrap().len(), 14);
     admin.at_named("v1").await.unwrap().digest().await.unwrap();
     assert_eq!(admin.at_named("wide 0").await.err().unwrap().code, Code::NotFound);
 }

@@ -1,4 +1,3 @@
-# Known issue: `decide` refuses a listed contender's id if it was built on a dropped change. Keep it by its author. [wrong answer]
 # Input: Bob's held change to two files is dropped. He rewords one of its lines and lands, which is held. He keeps the contender by the id that `ogv conflicts` prints.
 # What happens: the list shows the id of the dropped change, with the message of the new one, and `decide --keep` says that it "is no contender".
 # Right: the id that is listed can be kept.

@@ -1,6 +1,6 @@
 //! Planning and signing for a caller whose reads, or whose sending, are apart in time from the call.
 
-use ogv_core::{Result, Token};
+use ogv_core::{FileId, Result, Token};
 
 use crate::{Change, Client, Parcel, Plan};
 
@@ -13,9 +13,18 @@ impl Client {
     }
 
     /// As [`Client::sign`], having read the repository's rules, so that an entry in a list cannot hold the whole change.
-    pub async fn sign_under_rules(&self, plan: Plan, message: &str) -> Result<Parcel> {
+    pub async fn sign_under_rules(&self, mut plan: Plan, message: &str) -> Result<Parcel> {
         if plan.draft.edits().nth(1).is_some() {
-            Box::pin(self.rules()).await?;
+            let rules = Box::pin(self.rules()).await?;
+            // Once its caller has signed this, nobody can make a stale entry again. So that is done now.
+            if self.session.is_proxy && plan.decides.is_empty() && !plan.is_undo {
+                let draft = &plan.draft;
+                let is_entry = |&file: &FileId| {
+                    draft.only_inserts(file) && draft.path_of(file).is_some_and(|path| rules.keeps_all(path))
+                };
+                let entries = Vec::from_iter(draft.files().filter(is_entry));
+                Box::pin(self.remake(&mut plan, &entries)).await?;
+            }
         }
         self.sign(plan, message)
     }

@@ -49,6 +49,7 @@ impl Draft {
                 None => fail!(Invalid, "the undo needs the operation {}", id.op.short()),
             };
         }
+        found.retain(|_, (.., edit)| first_original(edit).is_none_or(|it| !undone.contains_key(&it.op)));
         // A later attempt at a change has taken the place of these.
         let claimed = found.values().filter(|(_, signed, _)| signed.op.is_claimed());
         let remade = BTreeSet::from_iter(claimed.flat_map(|(.., edit)| edit.settles()));
@@ -82,14 +83,28 @@ fn change_of(signed: &Signed, operations: &BTreeMap<OpId, Signed>) -> Option<OpI
 /// Whether `copy` is what an undo made of the settled edit `id`, directly or from another such copy.
 pub(crate) fn is_copy(copy: &Edit, id: EditId, settled: &Edit) -> bool {
     let waits = copy.terms().manner == Manner::Waits || !copy.keeps().is_empty();
-    let is_its_text = |piece: &Piece| matches!(piece, Piece::Copy(lines) if lines.edit == id);
-    let spends = |edit: &Edit| Vec::from_iter(edit.hunks().iter().map(|hunk| hunk.spends.clone()));
-    // Format 1 names no original, and an edit that only removes lines copies none.
-    let is_bare = copy.terms().after.is_empty() && !copy.hunks().is_empty() && copy.pieces().next().is_none();
-    waits
-        && (copy.terms().after.iter().skip(1).any(|it| *it == id)
-            || copy.pieces().any(is_its_text) && copy.hunks().len() == settled.hunks().len()
-            || is_bare && settled.pieces().next().is_none() && spends(copy) == spends(settled))
+    let after = &copy.terms().after;
+    // In format 1, and from version 0.2, a copy names no original.
+    let is_alike = !copy.hunks().is_empty() && copy.hunks() == copied(id, settled.hunks());
+    waits && if after.len() > 1 { after[1..].contains(&id) } else { is_alike }
+}
+
+/// The hunks of the edit `id`, with copies in place of its text.
+fn copied(id: EditId, hunks: &[Hunk]) -> Vec<Hunk> {
+    let mut next = 0;
+    let mut copy = |piece: &Piece| {
+        let (start, count) = (next, piece.line_count());
+        next += count;
+        if let Piece::Copy(_) = piece { piece.clone() } else { Piece::Copy(Span { edit: id, start, count }) }
+    };
+    let hunk =
+        |it: &Hunk| Hunk { spends: it.spends.clone(), lines: it.lines.iter().map(&mut copy).collect() };
+    hunks.iter().map(hunk).collect()
+}
+
+/// If this is an undo's copy, the edit that it and any copies between stand for.
+fn first_original(edit: &Edit) -> Option<&EditId> {
+    edit.terms().after.get(1).filter(|_| edit.terms().manner == Manner::Waits)
 }
 
 /// The settled edit that an undo's copy stands for. It is named last, after the deepest edit and any earlier originals.
@@ -243,8 +258,7 @@ fn again(view: &FileView, draft: &mut FileDraft, dropped: &Dropped, edit: &Edit)
     let mut begin = |track| {
         let mut terms = draft.begin(view, track);
         // The copy of a copy stands for the first original too.
-        let earlier = edit.terms().after.get(1).filter(|_| edit.terms().manner == Manner::Waits);
-        terms.after.extend(earlier.into_iter().chain([&id]));
+        terms.after.extend(first_original(edit).into_iter().chain([&id]));
         terms
     };
     match edit {
@@ -270,21 +284,7 @@ fn again(view: &FileView, draft: &mut FileDraft, dropped: &Dropped, edit: &Edit)
             terms: begin(TrackKind::Name),
         }),
         Edit::Content { hunks, .. } => {
-            let mut next = 0;
-            let mut copy = |piece: &Piece| {
-                let (start, count) = (next, piece.line_count());
-                next += count;
-                if let Piece::Copy(_) = piece {
-                    piece.clone()
-                } else {
-                    Piece::Copy(Span { edit: id, start, count })
-                }
-            };
-            let hunks = hunks.iter().map(|it| Hunk {
-                spends: it.spends.clone(),
-                lines: it.lines.iter().map(&mut copy).collect(),
-            });
-            let (hunks, terms) = (Vec::from_iter(hunks), begin(TrackKind::Content));
+            let (hunks, terms) = (copied(id, hunks), begin(TrackKind::Content));
             (!hunks.is_empty()).then_some(Edit::Content { file, hunks, settles, keeps, terms })
         }
     }

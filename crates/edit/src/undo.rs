@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::{
     ConflictKind, Edit, EditId, Entry, Fate, FileId, FileView, Manner, Mode, Named, OpId, Piece, Result,
-    Signed, Source, SourceIx, Trace, Traced, TrackKind, fail,
+    Signed, Source, SourceIx, Span, Trace, Traced, TrackKind, fail,
 };
 
 use crate::contest::Contest;
@@ -56,14 +56,14 @@ pub fn needs_operations<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iter
         .chain(held.filter(|_| settled(view, undone).next().is_some()))
         .chain(held_among(view, undone))
         .chain(last_return(view));
-    let originals = settled(view, undone).filter(|_| !view.conflicts.is_empty());
+    let originals = settled(view, undone).flat_map(|(edit, by)| [edit, by]);
     sources.map(|source| view.source(source).edit.op).chain(originals.map(|edit| edit.op))
 }
 
-/// The undone edits that a decision has settled.
-fn settled<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = EditId> {
-    let settled = view.fates.iter().filter(|(_, fate)| matches!(fate, Fate::Settled(_)));
-    settled.map(|(edit, _)| *edit).filter(|edit| undone.contains_key(&edit.op))
+/// The undone edits that a decision has settled, each with that decision.
+fn settled<'a>(view: &'a FileView, undone: &'a Undone) -> impl Iterator<Item = (EditId, EditId)> {
+    let chosen = view.fates.iter().filter(|(edit, _)| undone.contains_key(&edit.op));
+    chosen.filter_map(|(edit, fate)| if let Fate::Settled(by) = fate { Some((*edit, *by)) } else { None })
 }
 
 /// The traced edit that last restored the file.
@@ -198,6 +198,7 @@ impl Draft {
             let reason = "what its decision chose and dropped stays so, as that was decided again".into();
             left.push((undo.left(None, reason), Some(view.source(by).clone())));
         }
+        left.extend(undo.left_by_drops().map(|it| (it, None)));
         let (entry, delete) = undo.name(&mut left);
         exposed.retain(|_| view.entry.is_some());
         exposed.extend(undo.closed_edits());
@@ -293,7 +294,10 @@ impl<'a> Undo<'a> {
     }
 
     fn signed(&self, source: SourceIx) -> Option<&'a Edit> {
-        let EditId { op, index } = self.view.source(source).edit;
+        self.edit(self.view.source(source).edit)
+    }
+
+    fn edit(&self, EditId { op, index }: EditId) -> Option<&'a Edit> {
         self.operations.get(&op)?.op.edits().get(index as usize)
     }
 
@@ -304,10 +308,34 @@ impl<'a> Undo<'a> {
     /// Whether a held edit is the copy that an earlier undo made of one of those that are taken back.
     fn is_held_again(&self, source: SourceIx) -> bool {
         let Some(copy) = self.signed(source).filter(|_| !self.is_undone(source)) else { return false };
-        settled(self.view, self.undone).any(|id| {
-            let original = self.operations.get(&id.op).and_then(|it| it.op.edits().get(id.index as usize));
-            original.is_some_and(|original| is_copy(copy, id, original))
-        })
+        settled(self.view, self.undone)
+            .any(|(id, _)| self.edit(id).is_some_and(|original| is_copy(copy, id, original)))
+    }
+
+    /// What stays of the undone edits that a decision settled without changing a line. The trace lacks those.
+    fn left_by_drops(&self) -> impl Iterator<Item = Left> {
+        settled(self.view, self.undone).filter(|(_, by)| !self.undone.contains_key(&by.op)).filter_map(
+            |(id, by)| {
+                let (edit, drop) = (self.edit(id)?, self.edit(by).filter(|it| it.hunks().is_empty())?);
+                let deciders =
+                    self.operations[&by.op].op.edits().iter().filter(|it| matches!(it, Edit::Content { .. }));
+                let is_settled = |maker: &EditId| deciders.clone().any(|it| it.settles().contains(maker));
+                let strikes = |span: &Span| {
+                    span.count > 1 && is_settled(&span.edit) && !self.undone.contains_key(&span.edit.op)
+                };
+                let reason = if !drop.is_on(TrackKind::Content) {
+                    None
+                } else if edit.settles().iter().any(|it| !self.undone.contains_key(&it.op)) {
+                    Some("what its decision chose and dropped stays so, as that was decided again")
+                } else {
+                    let mut spans = edit.hunks().iter().flat_map(|hunk| &hunk.spends);
+                    spans
+                        .any(strikes)
+                        .then_some("a line that it removed stays out, as that was held and has been dropped")
+                };
+                Some(self.left(None, reason?.into()))
+            },
+        )
     }
 
     fn removes_lines(&self, source: SourceIx) -> bool {
@@ -374,11 +402,14 @@ impl<'a> Undo<'a> {
             (&self.operations.get(op)?.op.parents, !self.signed(restorer)?.terms().after.is_empty());
         let is_new = |it: &Source| !parents.contains(&it.edit.op) && it.edit.op != *op;
         let mut makers = delete.unseen.iter().copied().filter(|&it| is_new(self.view.source(it)));
-        // Format 1 has only the clocks to go by. So has a line that lies between the gaps of undone edits.
+        // Format 1 has only the clocks to go by.
         let is_later = |&it: &SourceIx| !self.is_undone(it) && self.view.source(it).stamp > *stamp;
-        let mut writers = self.view.lines.origins.iter().map(|run| run.edit);
         let maker = makers.clone().find(|it| names_them && !self.is_undone(*it) || is_later(it));
-        maker.or_else(|| makers.next().and(writers.find(|it| is_later(it) && is_new(self.view.source(*it)))))
+        // Undone edits hide the gaps of one that the delete has not seen. If the restore named none such, it is later.
+        let is_surely_later = self.signed(restorer)?.terms().after.len() == 1;
+        let writers = self.view.lines.origins.iter().map(|run| run.edit).filter(|&it| !self.is_undone(it));
+        let writers = writers.filter(|it| is_new(self.view.source(*it)) && (is_surely_later || is_later(it)));
+        maker.or_else(|| makers.next().and(writers.max_by_key(|&it| self.view.source(it).stamp)))
     }
 
     /// The edits of a deleted file whose conflict an undone change closed, by deleting the file again.

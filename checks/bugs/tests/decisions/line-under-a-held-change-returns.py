@@ -1,7 +1,6 @@
-# Known issue: Undoing a held change that was merged by hand leaves out a line that it had removed from another held edit. Check the file. [wrong answer]
 """B's edit is held. C's change to two files is built on it, removes its line `b`, and is held too. A merge by hand of C's change
 closes both conflicts, and then C's change is undone.
-Happens: `b` is nowhere, and the result does not say so. Right: it is in the tree or in a conflict, or the result lists it as left."""
+Wrong: `b` is nowhere, and the result does not say so. Right: it is in the tree or in a conflict, or the result lists it as left."""
 
 from story import *
 

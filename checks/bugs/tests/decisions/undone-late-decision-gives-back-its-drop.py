@@ -1,6 +1,5 @@
-# Known issue: Undoing a decision that was held and then kept leaves what it dropped out, in silence. Check the file. [wrong answer]
 """C's merge by hand leaves out B's held line `b`. It comes late and is held. D keeps it, which by then changes no line. C's merge is undone.
-Happens: `b` stays dropped, and the answer does not say so. Right: `b` is held again, or the answer names the file and what stays."""
+Wrong: `b` stays dropped, and the answer does not say so. Right: `b` is held again, or the answer names the file and what stays."""
 
 from story import *
 

@@ -1,6 +1,5 @@
-# Known issue: After a clock is set back, undoing the author who restored a file deletes others' lines in it. Use `--dry-run` first. [wrong answer]
 """E restores a deleted file while the cluster's clock is 20 s ahead. It is set right, and B adds a line. E adds lines on both sides of it, and is undone by author.
-Happens: the file is deleted again, and B's line is only in a conflict. Right: the file stays with B's line, as when the clocks agree.
+Wrong: the file is deleted again, and B's line is only in a conflict. Right: the file stays with B's line, as when the clocks agree.
 Needs `faketime`."""
 
 from story import *

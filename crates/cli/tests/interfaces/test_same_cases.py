@@ -234,14 +234,14 @@ def test_undo_lists_what_it_had_to_leave(story):
 @every_writer
 def test_undo_by_a_name_that_two_sponsors_use_is_refused(story, cluster):
     name = f"fixer-{story.scope}"
-    for sponsor, path, text in [("ada", story.f, "top"), ("grace", story.g, "one")]:
+    for sponsor, path, text in [("ada", story.f, "top"), ("gwen", story.g, "one")]:
         key = cluster.directory / f"{sponsor}-{name}.key"
         cluster.run("key", "new", key, "--name", name, "--agent", key=cluster.key(sponsor, agent=False))
         fixer = Python(cluster, key)
         fixer.read(path)
         fixer.land({path: fixer.files[path].text.replace(text, "fixed")})
     assert refusal(story.me.undo, author=name) == "ambiguous"
-    story.me.undo(author=f"grace/{name}")
+    story.me.undo(author=f"gwen/{name}")
     assert (story.credited(story.f).split()[0], story.credited(story.g)) == (f"fixed@{name}", "one two")
 
 

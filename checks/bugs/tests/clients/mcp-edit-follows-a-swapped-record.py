@@ -8,7 +8,8 @@ def user(name, admin="false"):
     return f"[[user]]\nname = {name}\nshell = bash\nadmin = {admin}\n\n"
 
 
-HEAD = "title = a\n#\n#\n"
+# A swap also claims the repeated lines around its records, so these differ.
+HEAD = "title = a\n# Who may\n# log in\n"
 repo = up()
 bob = agent(repo, "bob")
 create(repo, {"users.toml": HEAD + user("alice") + user("bob") + user("carol")})

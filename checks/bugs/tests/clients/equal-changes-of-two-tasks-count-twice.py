@@ -2,48 +2,9 @@
 # Wrong: when they sign within one millisecond they make the very same operation. Both are told that it landed, with no conflict,
 # and the counter rises by one.
 # Right: it rises by two, or an `equal` conflict is open.
-import atexit
-import json
-import os
-import shutil
-import subprocess
-import sys
-import tempfile
-
-OGV, T = os.environ.get("OGV", "ogv"), tempfile.mkdtemp()
-os.environ["OGV_HOME"] = f"{T}/home"
-os.environ.pop("OGV_KEY", None)
-atexit.register(
-    lambda: (subprocess.run([OGV, "cluster", "down", f"{T}/c"], capture_output=True), shutil.rmtree(T))
-)
-
-
-def need(holds, what):
-    if not holds:
-        print("could not set the scene:", what)
-        sys.exit(2)
-
-
-def cli(*args):
-    done = subprocess.run([OGV, *args], capture_output=True, cwd=T)
-    need(done.returncode == 0, done)
-    return done.stdout
-
-
-def start(files):
-    os.environ["OGV_URL"] = json.loads(
-        cli("cluster", "up", f"{T}/c", "--nodes", "1", "--regions", "1", "--json")
-    )["nodes"][0]["url"]
-    os.mkdir(f"{T}/base")
-    for path, data in files.items():
-        with open(f"{T}/base/{path}", "wb") as file:
-            file.write(data)
-    cli("import", f"{T}/base")
-
-
 import asyncio
 
-import ogv
+from imported import *
 
 
 async def main():

@@ -3,18 +3,7 @@
 # version 0.2 he lands an edit of b.txt with `--if-unchanged`. It needs $OGV_OLD.
 # Without the fix: "Landed", though his copy never had Ada's change to a.txt.
 # Right: exit status 1, as in a copy that version 0.2 synced.
-set -u
-OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"
-ogv() { command "$OGV" "$@"; }
-trap 'cd /; ogv cluster down "$T/c" >/dev/null 2>&1; rm -rf "$T"' EXIT
-need() { "$@" >"$T/out" 2>&1 || { cat "$T/out"; echo "could not set the scene: $*"; exit 2; }; }
-said() { grep -q "$1" "$T/out" || { cat "$T/out"; echo "could not set the scene: expected '$1'"; exit 2; }; }
-up() { need "${1:-ogv}" cluster up "$T/c" --nodes 1 --regions 1 --json; export OGV_URL=$(grep -o 'https://[^"]*' "$T/out" | sed -n 1p); }
-people() { for w in "$@"; do need ogv key new "$T/$w.key" --name "$w"; need ogv clone "$OGV_URL" "$T/$w" --key "$T/$w.key"; done; }
-lines() { seq -f "$1%g" 1 "${2:-9}"; }
-tree() { (cd "$T"; ogv cat "$1" 2>/dev/null | paste -sd' '); }
-first_conflict() { ogv conflicts "$@" 2>/dev/null | awk '/^Conflict/ { print $2; exit }'; }
-expect() { echo "right: $2"; echo "got:   $1"; [ "$1" = "$2" ]; exit; }
+. "$(dirname "$0")/../helpers/team.sh"
 
 old() { "$OGV_OLD" "$@"; }
 up old; mkdir base; lines a > base/a.txt; lines b > base/b.txt; need old import base

@@ -2,18 +2,7 @@
 # his second. His land is refused, so he runs `sync --merge` and lands, as it tells him to.
 # Without the fix: that sync reports a clean merge, and his line is then in the file twice.
 # Right: it is there once, or the sync marks a clash.
-set -u
-OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"
-ogv() { command "$OGV" "$@"; }
-trap 'cd /; ogv cluster down "$T/c" >/dev/null 2>&1; rm -rf "$T"' EXIT
-need() { "$@" >"$T/out" 2>&1 || { cat "$T/out"; echo "could not set the scene: $*"; exit 2; }; }
-said() { grep -q "$1" "$T/out" || { cat "$T/out"; echo "could not set the scene: expected '$1'"; exit 2; }; }
-up() { need "${1:-ogv}" cluster up "$T/c" --nodes 1 --regions 1 --json; export OGV_URL=$(grep -o 'https://[^"]*' "$T/out" | sed -n 1p); }
-people() { for w in "$@"; do need ogv key new "$T/$w.key" --name "$w"; need ogv clone "$OGV_URL" "$T/$w" --key "$T/$w.key"; done; }
-lines() { seq -f "$1%g" 1 "${2:-9}"; }
-tree() { (cd "$T"; ogv cat "$1" 2>/dev/null | paste -sd' '); }
-first_conflict() { ogv conflicts "$@" 2>/dev/null | awk '/^Conflict/ { print $2; exit }'; }
-expect() { echo "right: $2"; echo "got:   $1"; [ "$1" = "$2" ]; exit; }
+. "$(dirname "$0")/../helpers/team.sh"
 
 up; mkdir base; lines a 4 > base/a.txt; need ogv import base; people ada bob
 cd "$T/ada"; sed -i s/a2/ADA/ a.txt; need ogv land -m Ada

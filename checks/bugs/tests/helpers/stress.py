@@ -22,15 +22,15 @@ def cli(*args, check=True, **options):
 
 
 class Node:
-    def __init__(self, name, url, monitor):
-        self.name, self.url, self.monitor = name, url, monitor
+    def __init__(self, name, url, port, monitor):
+        self.name, self.url, self.port, self.monitor = name, url, port, monitor
         self.folder, self.log, self.process = CLUSTER / "nodes" / name, ROOT / f"{name}.log", None
         atexit.register(self.kill)
 
-    def start(self, *options, memory=6 << 30):
+    def start(self, *options, memory=6 << 30, limits=()):
         def limit():
-            resource.setrlimit(resource.RLIMIT_DATA, (memory, memory))
-            resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+            for kind, most in {resource.RLIMIT_DATA: memory, resource.RLIMIT_CORE: 0, **dict(limits)}.items():
+                resource.setrlimit(kind, (most, most))
 
         with open(self.log, "a") as log:
             command = [OGV, "node", self.folder, *map(str, options)]
@@ -73,7 +73,7 @@ def plan(regions, *options):
     for it in sockets:
         it.close()
     pin = json.dumps(answer).split("https://")[1].split("@")[0]
-    return [Node(name, f"https://{pin}@127.0.0.1:{port}", monitor) for name, _, port, monitor in rows]
+    return [Node(name, f"https://{pin}@127.0.0.1:{port}", port, monitor) for name, _, port, monitor in rows]
 
 
 def status():

@@ -6,12 +6,15 @@ write its packs ("Too many open files"). If a commit of its view falls in that t
 What is right (operating.md, "Monitoring"): clients get half of the files, and the node's own work goes on.
 """
 
+import os
 import resource
 import socket
 import time
 
 import ogv
-from nodes import plan, ready, status, verdict
+from stress import plan, ready, status, verdict
+
+os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 (node,) = plan({"east": 1})

@@ -7,11 +7,14 @@ With `--memory-mib 512` and no hard limit, the same reads take over 1,500 MiB.
 What is right (requests.md, "Overload"): the node keeps within its limit, and reads wait or are refused as `overloaded`.
 """
 
+import os
 import resource
 from concurrent.futures import ThreadPoolExecutor
 
 import ogv
-from nodes import plan, ready, verdict
+from stress import plan, ready, verdict
+
+os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
 
 FILES, LIMITS = 10, {resource.RLIMIT_DATA: 2 << 30}
 

@@ -8,6 +8,7 @@ What is right (python.md, "Waiting"): each changed file comes with the `ops` tha
 
 import atexit
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -15,7 +16,9 @@ import threading
 import time
 
 import ogv
-from nodes import ROOT, plan, ready, verdict
+from stress import ROOT, plan, ready, verdict
+
+os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
 
 WRITER = """
 import json, os, sys, threading, time, ogv

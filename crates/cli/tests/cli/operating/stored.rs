@@ -2,7 +2,9 @@
 //!
 //! Each has a served repository, its bundle, its digests, and a working copy with a held edit and a local one.
 //! The second is at level 4. It also has a limited key, a held change, a moved directory, an entry in a list, an undo,
-//! and a claim that lists what it read. Their keys and certificates were made for them, and guard nothing.
+//! and a claim that lists what it read. The third was written by release 0.2.0, which was killed before it could send
+//! a land on top of a held change, and again before it could send an undo. Their keys and certificates were made for
+//! them, and guard nothing.
 
 use std::process::Command;
 
@@ -15,9 +17,9 @@ use crate::harness::Ogv;
 
 const SERVE: [&str; 4] = ["serve", "repo", "--listen", "127.0.0.1:0"];
 
-fn unpack(version: u8) -> (TempDir, Ogv) {
+fn unpack(name: &str) -> (TempDir, Ogv) {
     let dir = tempfile::tempdir().unwrap();
-    let archive = format!("{}/tests/cli/operating/stored-v{version}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let archive = format!("{}/tests/cli/operating/stored-{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     assert!(Command::new("tar").args(["-xzf", &archive]).current_dir(&dir).status().unwrap().success());
     let ogv = Ogv::new(dir.path());
     (dir, ogv)
@@ -25,7 +27,7 @@ fn unpack(version: u8) -> (TempDir, Ogv) {
 
 #[test]
 fn a_data_directory_a_bundle_and_a_working_copy_of_version_1_open() {
-    let (_dir, ogv) = unpack(1);
+    let (_dir, ogv) = unpack("v1");
     let digests: Value = serde_json::from_str(&ogv.read("digests.json")).unwrap();
     let mut node = Process::start(&ogv, &SERVE);
     let ogv = ogv.with("OGV_URL", node.url());
@@ -42,7 +44,7 @@ fn a_data_directory_a_bundle_and_a_working_copy_of_version_1_open() {
 
 #[test]
 fn a_repository_at_level_4_its_bundle_a_limited_key_and_a_working_copy_of_version_2_open() {
-    let (_dir, ogv) = unpack(2);
+    let (_dir, ogv) = unpack("v2");
     let digests: Value = serde_json::from_str(&ogv.read("digests.json")).unwrap();
     let mut node = Process::start(&ogv, &SERVE);
     let url = node.url();
@@ -69,8 +71,34 @@ fn a_repository_at_level_4_its_bundle_a_limited_key_and_a_working_copy_of_versio
 }
 
 #[test]
+fn what_version_2_had_signed_and_not_sent_lands_once() {
+    let (_dir, ogv) = unpack("v2-unconfirmed");
+    let digests: Value = serde_json::from_str(&ogv.read("digests.json")).unwrap();
+    let mut node = Process::start(&ogv, &SERVE);
+    let ogv = ogv.with("OGV_URL", node.url());
+    assert_eq!(ogv.json(&["verify", "--at", digests["token"].as_str().unwrap()]), digests);
+    assert_eq!(without_token(ogv.json(&["replay", "backup.bundle"])), without_token(digests));
+
+    let work = ogv.cd("work");
+    work.ok(&["sync"]);
+    let conflicts = ogv.json(&["conflicts"]);
+    let [conflict] = &conflicts["conflicts"].as_array().unwrap()[..] else { panic!("{conflicts}") };
+    let held = conflict["contenders"].as_array().unwrap().iter().filter(|each| each["in_tree"] == false);
+    let [held] = Vec::from_iter(held)[..] else { panic!("{conflict}") };
+    assert_eq!(held["message"], "Not confirmed");
+
+    ogv.ok(&["decide", conflict["id"].as_str().unwrap(), "--keep", held["op"].as_str().unwrap()]);
+    work.ok(&["sync"]);
+    assert_eq!(
+        ["a", "b", "c", "d", "new"].map(|path| work.read(path)),
+        ["UNO\n2\n3\n4\nFIVE\n", "B\n", "c\n", "local\n", "new\n"]
+    );
+    assert_eq!(ogv.json(&["log", "c"])["operations"].as_array().unwrap().len(), 3);
+}
+
+#[test]
 fn a_data_directory_or_working_copy_of_a_later_version_is_refused() {
-    let (_dir, ogv) = unpack(1);
+    let (_dir, ogv) = unpack("v1");
     let (owner, settings) = ("repo/nodes/main/data/owner.toml", "work/.ogv/settings.json");
     ogv.write(owner, ogv.read(owner).replace("format = 1", "format = 2"));
     ogv.write(settings, ogv.read(settings).replace(r#""format": 1"#, r#""format": 3"#));

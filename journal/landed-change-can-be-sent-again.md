@@ -7,7 +7,7 @@ that its change was held.
 
 **Cause.** The driver read before and after saving, which such a key may not.
 
-**Fix.** Once the claim is acknowledged, the result is `saved`, with no read-back. It is `held` if this driver was the first, since no `Publish` can follow.
+**Fix.** Once the claim is acknowledged, the result is `saved`, with no read-back. It is `held`, [since it may be](revoked-sender-is-not-told-landed.md).
 
 **Test.** `checks/bugs/tests/whole/landed-change-can-be-sent-again.py`.
 

@@ -27,8 +27,6 @@ pub(crate) type Previous = Option<(Ack, BTreeSet<FileId>)>;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Manner<'a> {
     pub if_stale: IfStale,
-    /// Its edits were made just now, from the files as they are.
-    pub is_checked: bool,
     /// It has not been sent before.
     pub is_new: bool,
     /// What can make its stale files again.
@@ -69,7 +67,7 @@ impl Client {
     }
 
     async fn keep_landing(&self, mut plan: Plan, message: &str, request: Option<Hash>) -> Result<Landed> {
-        let (mut tries, mut is_checked) = (0, false);
+        let mut tries = 0;
         // The level may have been raised since the last answer, and decides whether a change lands whole.
         if self.level() < Level::CLAIMS {
             self.live().without_retries().call(Call::Authors { grants: Vec::new() }).await.ok();
@@ -81,14 +79,13 @@ impl Client {
             let is_claimed = plan.draft.is_claimed(self.level());
             let may_refuse =
                 plan.is_routine || !plan.decides.is_empty() || tries < TRIES && plan.can_be_remade();
-            let refuses =
-                may_refuse && !is_checked && plan.draft.tolerant.is_empty() && !(is_wide && is_claimed);
+            let refuses = may_refuse && plan.draft.tolerant.is_empty() && !(is_wide && is_claimed);
             let kept =
                 (refuses || is_claimed && may_refuse || !plan.decides.is_empty()).then(|| plan.clone());
             self.spare_occupants(&mut plan).await?;
             let change = Unconfirmed { parcel: Arc::new(self.sign(plan, message)?), request };
             let if_stale = if refuses { IfStale::Refuse } else { IfStale::Hold };
-            let manner = Manner { if_stale, is_checked, is_new: true, plan: kept.as_ref() };
+            let manner = Manner { if_stale, is_new: true, plan: kept.as_ref() };
             let (in_flight, Parcel { sealed, notes }) = (self.in_flight(change.clone()), &*change.parcel);
             let stale = match in_flight.answered(self.send_change(sealed, notes, manner).await)? {
                 Sent::Landed(landed) if notes.entries.is_some() && !notes.is_decision => {
@@ -106,8 +103,10 @@ impl Client {
             } else if plan.is_routine || plan.draft.claiming.read.is_some() {
                 return self.unsaved(&stale).await;
             } else if self.remake(&mut plan, &stale).await? {
-                // A list takes any entry, so a second check could only delay it.
-                is_checked = plan.remake.is_none() && !is_claimed;
+                // A node keeps an entry that is held, so a second refusal could only delay it.
+                if plan.remake.is_none() && !is_claimed {
+                    tries = TRIES;
+                }
             } else {
                 tries = TRIES;
             }
@@ -221,7 +220,6 @@ impl Client {
         let receipts = client.save_stages(earlier).await?;
         let saving = Saving {
             ops: last.iter().map(|outgoing| with_receipts(outgoing, &receipts)).collect(),
-            checked_ms_ago: manner.is_checked.then_some(0),
             if_stale: manner.if_stale,
             ..Saving::default()
         };

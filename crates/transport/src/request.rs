@@ -137,6 +137,7 @@ impl Client {
             Trial::Asked => !link_to(node).is_silent(),
             Trial::Failed => false,
         };
+        let is_regional = routes.layout.layout.placement == Placement::Regional;
         hedges.earn();
         let attempt = |rank: usize| {
             let (node, sent) = (nodes[rank], Instant::now());
@@ -157,6 +158,12 @@ impl Client {
             let approach = Approach { waited_ms, has_choice: retry.rounds == 0 && rank + 1 < nodes.len() };
             let avoid = avoid.or((rank > 0).then(|| nodes[0])).filter(|&avoid| avoid != node);
             let call = async move {
+                // Both sides of a cut would save it, and the other would never hear what became of it.
+                let is_in_hand = |it: (&NodeId, &Trial)| matches!(it.1, Trial::Asked) && may_answer(it);
+                let is_bound = is_regional && plan.bytes_saved.is_some() && !is_home(node);
+                while is_bound && nodes.iter().zip(&*trials.lock()).any(is_in_hand) {
+                    sleep(WATCH).await;
+                }
                 let attempt = Attempt { approach, is_repeat: false, avoid };
                 let answers = self.attempt(peer, plan, attempt, chain, retry).await?;
                 if plan.pace == Pace::Quick {
@@ -168,7 +175,7 @@ impl Client {
                 while is_incomplete && !is_home(node) && nodes.iter().zip(&*trials.lock()).any(may_answer) {
                     sleep(WATCH).await;
                 }
-                if routes.layout.layout.placement == Placement::Regional {
+                if is_regional {
                     Box::pin(self.keep_to_one_side(routes, node, chain)).await?;
                 }
                 Ok(answers)

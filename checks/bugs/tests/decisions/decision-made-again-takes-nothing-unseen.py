@@ -2,6 +2,7 @@
 C adds a line next to the contested one, so that D's decision has to be made again. D keeps B's change, as it was listed.
 Wrong: the decision also takes the second edit, which D never saw, and closes its conflict.
 Right: a contender that came later stays open, or nothing is saved. CONTROL=1 leaves out C's line."""
+
 from story import *
 
 A, B, C, D, E = start()

@@ -1,6 +1,7 @@
 """Input: A and B both append after `close`. B is held. C then adds `flush` and a blank line above `close`, and rewrites A's lines. B is kept.
 Wrong: `close` is gone, though the tree, B's side and A's side all had it, and nobody removed it.
 Right: `close` is there once. CONTROL=1: C adds no blank line (`_`), so its diff does not take A's for it."""
+
 from story import *
 
 A, B, C, D = start("ABCD")

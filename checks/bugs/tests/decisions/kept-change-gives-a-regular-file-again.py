@@ -2,6 +2,7 @@
 Wrong: both are still links, and B's bytes are their targets. One is a binary of 70 KB.
 Right: conflicts.md: "its type goes with its lines. Keeping the other side gives a regular file again."
 CONTROL=1: B lands each file by itself."""
+
 from story import *
 
 A, B, C, D, E = start()

@@ -2,6 +2,7 @@
 each edit another line of `new`, and both land. After the heal Ada's change has lost `x`, and is held. Someone keeps it.
 Wrong: `new` comes back with only one of the two edits. The other is in no file and no conflict, and the result does not name it.
 Right: both are in the file or in an open conflict. CONTROL=1: only Cy edits it."""
+
 from clusterlab import *
 
 c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
@@ -23,6 +24,10 @@ if not until(lambda: "new" not in tree(ada), 30):
     unset(f"it was not voided: {listed(ada)}")
 [conflict] = ada.conflicts()
 kept = ada.decide(conflict, keep=next(it.op for it in conflict.contenders if not it.in_tree))
-text = tree(ada).get("new", "") + "".join(side.text or "" for it in ada.conflicts() for each in it.contenders for side in each.sides)
+text = tree(ada).get("new", "") + "".join(
+    side.text or "" for it in ada.conflicts() for each in it.contenders for side in each.sides
+)
 lost = [name for name in editors if name not in text.split()]
-verdict(not lost, f"lost {lost}: {tree(ada)}, conflicts {listed(ada)}, dropped {kept.dropped}, left {kept.left}")
+verdict(
+    not lost, f"lost {lost}: {tree(ada)}, conflicts {listed(ada)}, dropped {kept.dropped}, left {kept.left}"
+)

@@ -2,6 +2,7 @@
 case it renames `src` back to `lib`. In the other it starts a new `lib`, with a file whose name `src` has too. C keeps B's change.
 Wrong: every path under `lib` is rewritten to `src`. So the rename back is dropped in silence, and the new file replaces `src/a`.
 Right: keeping the change gives the paths that B gave. CONTROL=1: `src` never had another name."""
+
 from story import *
 
 A, B, C, D, E = start()
@@ -15,7 +16,10 @@ for case in ("back", "new"):
         A.land(ogv.move_directory(lib, src))
     seen = read(notes)
     A.put(seen, "ann")
-    B.land(ogv.move_directory(src, lib) if case == "back" else ogv.create(f"{lib}/a", "new\n"), seen.write("bob\n"))
+    B.land(
+        ogv.move_directory(src, lib) if case == "back" else ogv.create(f"{lib}/a", "new\n"),
+        seen.write("bob\n"),
+    )
     decided = C.run("decide", only_conflict("held_change").id, "--keep", "B", "--at", admin().latest())
     got = {it.path: it.text.strip() for it in admin().checkout(case)}
     meant = {f"{lib}/a": "kept"} if case == "back" else {f"{lib}/a": "new", f"{src}/a": "kept"}

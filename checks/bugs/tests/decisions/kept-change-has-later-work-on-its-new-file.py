@@ -2,6 +2,7 @@
 During the cut Cy has moved `new`, deleted it, or edited it. The change is kept; or, after the edit, dropped, undone and then kept.
 Wrong: `new` is back as Ada made it. Cy's move, delete or edit is nowhere, and no result that should says so.
 Right: Cy's work is in the tree or in an open conflict. CONTROL=1: Bob does not touch `x`, so nothing is voided."""
+
 from clusterlab import *
 
 CONTROL = os.environ.get("CONTROL")
@@ -15,14 +16,25 @@ ada.latest()
 c.admin("cut", "west")
 time.sleep(5.5)  # Each side gives up on the other.
 for case in cases:
-    bob.land(*(bob.read(f"{case}/{path}").write("bob\n") for path in ("wy" if CONTROL else "xy")), message="bob")
-    cy.observe(ada.land(ada.read(f"{case}/x").write("ada\n"), ogv.create(f"{case}/new", "1\n2\n"), message="ada").token)
+    bob.land(
+        *(bob.read(f"{case}/{path}").write("bob\n") for path in ("wy" if CONTROL else "xy")), message="bob"
+    )
+    cy.observe(
+        ada.land(
+            ada.read(f"{case}/x").write("ada\n"), ogv.create(f"{case}/new", "1\n2\n"), message="ada"
+        ).token
+    )
     new = cy.read(f"{case}/new")
-    edit = {"move": new.move(f"{case}/moved"), "delete": new.delete(), "undo": new.splice(0, 1, "cy\n")}[case[:-1]]
+    edit = {"move": new.move(f"{case}/moved"), "delete": new.delete(), "undo": new.splice(0, 1, "cy\n")}[
+        case[:-1]
+    ]
     if cy.land(edit, message="cy").held:
         unset("Cy's work was held")
 c.admin("heal")
-is_voided = lambda case: CONTROL or any(it.kind == "held_change" and it.contenders[0].author == "bob" for it in ada.conflicts(case))
+is_voided = lambda case: (
+    CONTROL
+    or any(it.kind == "held_change" and it.contenders[0].author == "bob" for it in ada.conflicts(case))
+)
 if not until(lambda: all(tree(ada)[f"{case}/y"] == "bob\n" and is_voided(case) for case in cases), 30):
     unset(f"not all were voided: {listed(ada)}")
 lost = []

@@ -3,6 +3,7 @@ Both land. After the heal they have lost `x` and `y` to Bob, and are held. Both 
 Wrong: the first decision makes `new` anew, as another file, which the second does not find. If the second moved it, the
 tree has the file twice. If it only edited it, the decision is itself held, and the line does not come back.
 Right: the tree is as Ada had it, or a decision is refused. CONTROL=1: Bob does not touch `y`, and the first is only kept."""
+
 from clusterlab import *
 
 CONTROL = os.environ.get("CONTROL")
@@ -15,7 +16,9 @@ ada.latest()
 c.admin("cut", "west")
 time.sleep(5.5)  # Each side gives up on the other.
 for case in cases:
-    bob.land(*(bob.read(f"{case}/{path}").write("bob\n") for path in ("xw" if CONTROL else "xy")), message="bob")
+    bob.land(
+        *(bob.read(f"{case}/{path}").write("bob\n") for path in ("xw" if CONTROL else "xy")), message="bob"
+    )
     ada.land(ada.read(f"{case}/x").write("ada\n"), ogv.create(f"{case}/new", "one\ntwo\n"), message="first")
     new = ada.read(f"{case}/new")
     edits = [new.append("second\n"), *([new.move(f"{case}/moved")] if case == "move" and not CONTROL else [])]

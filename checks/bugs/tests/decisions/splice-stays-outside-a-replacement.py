@@ -1,6 +1,7 @@
 """Input: one change inserts a function before `def get` with `splice`, and replaces "def get():" by "@admin_only\\ndef get():".
 Wrong: it lands with the spliced function inside the replacement, so the decorator is on the new function, and not on `get`.
 Right: the splice, then the replacement whole (or a refusal). CONTROL=1 makes the replacement with a second splice."""
+
 from story import *
 
 start("")

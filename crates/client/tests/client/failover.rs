@@ -17,6 +17,8 @@ enum Mood {
     Well,
     Frozen,
     Slow,
+    /// It answers pings, and calls only after five seconds.
+    Stalled,
     Refusing(Code),
     /// It has an admission delay of a second.
     Overloaded,
@@ -36,12 +38,16 @@ struct Script {
 
 impl Script {
     async fn start() -> (Script, Client) {
+        Self::placed(Placement::Global).await
+    }
+
+    async fn placed(placement: Placement) -> (Script, Client) {
         let key = SecretKey::from_seed([1; 32]);
         let genesis = Operation::genesis(key.public(), "ada", 1, 2).sign(&key).unwrap();
         let grant = genesis.op.grant().unwrap().clone();
         let nodes = (0..6).map(|n| (n.to_string(), format!("r{}", n % 3), n.to_string()));
         let script = Script {
-            layout: Layout::plan(ClusterId(7), genesis.bytes, Placement::Global, nodes).sign(&key),
+            layout: Layout::plan(ClusterId(7), genesis.bytes, placement, nodes).sign(&key),
             admin: Author { id: genesis.id, grant, sponsor: None, revoked: false },
             moods: Arc::new(Mutex::new([Mood::Well; 6])),
             heard: Arc::default(),
@@ -87,6 +93,7 @@ impl Script {
             }
             Mood::Well | Mood::Overloaded => sleep(Duration::from_millis(1)).await,
             Mood::Slow => sleep(Duration::from_millis(500)).await,
+            Mood::Stalled => sleep(Duration::from_secs(5)).await,
             Mood::CutOff(until) => {
                 tokio::time::sleep_until(until).await;
                 let token = Token { cluster: ClusterId(node as u64), ..request.token };
@@ -167,6 +174,17 @@ async fn the_other_side_of_a_cut_is_believed_only_when_no_node_at_home_can_answe
         script.moods.lock()[home] = Mood::Refusing(Code::Behind);
     }
     assert_ne!(client.call(Call::Latest).await.unwrap().token.cluster.0 % 3, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_regional_placement_a_write_leaves_home_only_when_no_node_there_has_it_in_hand() {
+    let (script, client) = Script::placed(Placement::Regional).await;
+    let sealed = client.seal(new_file("a"), "").unwrap();
+    for (mood, goes_abroad) in [(Mood::Stalled, false), (Mood::Refusing(Code::NoMajority), true)] {
+        [1, 4].into_iter().for_each(|home| script.moods.lock()[home] = mood);
+        client.send(&sealed).await.unwrap();
+        assert_eq!(script.asked().iter().any(|node| node % 3 != 1), goes_abroad);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::duties::Duties;
 use crate::duties::tuning::{CUT_OFF, MENDED_AT_ONCE, ROUND, SWEEP, SWEEPS};
+use crate::feed::Wait;
 use crate::views::LiveView;
 
 /// The files in which a change may be split. Each stays until it has been looked at.
@@ -53,6 +54,9 @@ impl Duties {
                 sweeps -= usize::from(self.sweep().await.is_ok());
                 swept_at = Instant::now();
             }
+            if self.splits.0.lock().is_empty() || self.catch_up().await.is_err() {
+                continue;
+            }
             let files = std::mem::take(&mut *self.splits.0.lock());
             let mend = async |file| {
                 if let Err(error) = self.void_split(file).await {
@@ -65,6 +69,13 @@ impl Duties {
                 .count()
                 .await;
         }
+    }
+
+    /// A `Void` is for good, and a change may seem to lose while only part of its side's work has come.
+    async fn catch_up(&self) -> Result<()> {
+        let latest = self.feeds.latest(Wait::WhileAlive).await;
+        latest.require_complete()?;
+        self.views.any()?.reach(&latest.cut).await.map(drop)
     }
 
     async fn sweep(&self) -> Result<()> {

@@ -51,15 +51,16 @@ impl Feeds {
     pub(super) async fn ask_seats(&self) -> Result<Cut> {
         let topology = self.peers.topology();
         let mut groups = Vec::from_iter(topology.layout().groups.iter().filter(|group| !group.retired));
-        // What the other side of a cut has is out of this region's reach.
-        let is_near = |group: &&Group| topology.is_near(group.seats[0]);
-        if topology.layout().placement == Placement::Regional && groups.iter().any(is_near) {
-            groups.retain(is_near);
-        }
         let first = usize::from(self.peers.me.0) % groups.len();
         groups.rotate_left(first);
+        let is_regional = topology.layout().placement == Placement::Regional;
         groups.sort_by_cached_key(|group| {
-            group.seats.iter().filter(|&&seat| self.peers.has_stopped(seat)).count()
+            let stopped = group.seats.iter().filter(|&&seat| self.peers.has_stopped(seat)).count();
+            (
+                group.seats.len() - stopped < group.majority(),
+                is_regional && !topology.is_near(group.seats[0]),
+                stopped,
+            )
         });
         hedged(0..groups.len().min(GROUPS_ASKED), FAR_ANSWER / 2, |index| self.ask_group(groups[index])).await
     }

@@ -71,6 +71,8 @@ struct Batch<'a> {
     token: &'a Token,
     if_stale: IfStale,
     is_checked: bool,
+    /// Its sender has said when it last checked, and so can take a refusal of its `Publish`. Older clients cannot.
+    has_tested: bool,
 }
 
 impl Admission {
@@ -131,7 +133,14 @@ impl Admission {
         }
         let ops = decoded.iter().flatten().map(|signed| (signed.id, signed.clone())).collect();
         let is_checked = saving.checked_ms_ago.is_some_and(|age| age <= FRESH_CHECK_MS);
-        let batch = Batch { live, ops, token, if_stale: saving.if_stale, is_checked };
+        let batch = Batch {
+            live,
+            ops,
+            token,
+            if_stale: saving.if_stale,
+            is_checked,
+            has_tested: saving.checked_ms_ago.is_some(),
+        };
 
         let has_tag = batch.ops.values().any(|it| matches!(it.op.body, Body::Tag(_)));
         let tagging = if has_tag { Some(Box::pin(self.begin_tagging(live)).await) } else { None };
@@ -272,7 +281,7 @@ impl Admission {
             {
                 *finding = Err(error);
             } else if let Body::Step { claim, step: Step::Publish } = candidate.signed.op.body
-                && !context.is_import
+                && batch.has_tested
             {
                 *finding = Box::pin(self.checker.check_condition(claim, context)).await;
             }

@@ -176,8 +176,7 @@ impl Client {
         if known.is_none() && self.is_unsaved(signed.id).await? {
             driver.rights = Rights::All;
         }
-        let (reads, is_first_driver, mut is_saved) =
-            (read_back.prepare(self), driver.rights == Rights::All, false);
+        let (reads, mut is_saved) = (read_back.prepare(self), false);
         lease.start_again(signed.id);
         let driving = async {
             let (acks, replies) = match self.save_and(saving, driver.look_calls()).await? {
@@ -191,12 +190,12 @@ impl Client {
         let end = match lease.keep(self, driving).await {
             Ok(Ok(end)) => end,
             Ok(Err(stale)) => return Ok(Sent::Stale(stale)),
-            // The key can take no step and read nothing. Unless it has published the change before, a node holds that.
+            // The key can take no step and read nothing. A node holds the change, unless it was published before.
             Err(error) if is_saved && has_key_stopped(&error) => {
                 let landed = Landed {
                     op: sealed.op,
                     saved: true,
-                    held: is_first_driver,
+                    held: true,
                     token: self.token(),
                     ..Landed::default()
                 };
@@ -305,7 +304,9 @@ impl Driver<'_> {
         let deadline = Instant::now().checked_add(self.client.timeout());
         for number in 1.. {
             verdict = self.wait_for_rivals(verdict, deadline).await?;
+            // With an older rival pending, the younger have not been waited for, so this verdict must stand.
             if self.is_overtaken()
+                && verdict.rivals.iter().all(|(age, _)| *age > self.age)
                 && !self.is_lost(&verdict.obstacles)
                 && verdict.steps.iter().all(|(step, _)| *step == Step::Renew)
             {
@@ -517,9 +518,10 @@ impl Driver<'_> {
     ) -> Result<Result<Option<Result<Reply>>, Vec<FileId>>> {
         let has_moved = obstacles.iter().any(|(_, it)| matches!(it, Hindrance::Moved(_)));
         let labels = has_moved.then(|| (MOVED_LABEL.into(), "true".into())).into_iter().collect();
-        let saving = Saving::from(vec![
-            self.client.sign_labelled_step(self.lease.claim(), step, None, labels)?.submission(),
-        ]);
+        let ops = vec![self.client.sign_labelled_step(self.lease.claim(), step, None, labels)?.submission()];
+        // To say how old its test of the condition is asks the node for another.
+        let checked_ms_ago = self.is_conditional.then(|| self.sent.elapsed().as_millis() as u32);
+        let saving = Saving { ops, checked_ms_ago, ..Saving::default() };
         Ok(self.client.save_and(saving, Vec::from_iter(then)).await?.map(|(acks, mut replies)| {
             self.rights = Rights::Publish;
             *self.client.session.previous.lock() = acks.last().map(|&ack| (ack, BTreeSet::new()));

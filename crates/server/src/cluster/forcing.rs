@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use ogv_core::{Code, NodeId, SignedLayout};
+use ogv_core::{Code, NodeId, SignedLayout, fail};
 use ogv_net::{Link, Network, Tls};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -14,12 +14,14 @@ use super::ClusterDir;
 const PATIENCE: Duration = Duration::from_secs(5);
 
 impl ClusterDir {
-    /// Takes on the newest layout that any running node has.
+    /// Takes on the newest layout that any running node has. This directory may have missed some changes.
     pub async fn learn_layout(&mut self) -> Result<()> {
         let answers =
             self.call_all(|link, node| async move { ogv_node::layout_at(&link, node).await }).await?;
-        let layouts = answers.into_iter().flatten().chain([self.layout.clone()]);
-        let newest = layouts.max_by_key(|it| it.layout.version).expect("this directory has one");
+        let Some(theirs) = answers.into_iter().flatten().max_by_key(|it| it.layout.version) else {
+            fail!(Unavailable, "no node answers, so the present layout is unknown"; "start the nodes that are left");
+        };
+        let newest = std::cmp::max_by_key(self.layout.clone(), theirs, |it| it.layout.version);
         self.adopt(newest, &[])
     }
 

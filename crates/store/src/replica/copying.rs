@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ogv_core::{NodeId, Position, StreamId};
 
-use super::{Output, Replica, Ticket};
+use super::{Output, Replica, Ticket, needed};
 use crate::catalog::Kept;
 use crate::message::Push;
 use crate::record::{Mark, Record, total_bytes};
@@ -25,6 +25,8 @@ const SYNC_BYTES: usize = 1 << 20;
 /// A stream with less than this queued is taken to have caught up, even while it is fetched.
 const LIVE_BYTES: usize = 64 << 10;
 const STREAMS_FETCHED_AT_ONCE: usize = 8;
+/// A pack that is given up is copied if it can be, as its holder may be waiting for a vote on it.
+const TRIES_IF_GIVEN_UP: u32 = 16;
 const REPLIES_OWED: usize = 4096;
 
 #[derive(Default)]
@@ -268,6 +270,12 @@ impl Replica {
     /// The last pack of a stream that we could get and should hold.
     fn on_offer(&self, id: StreamId) -> u64 {
         let held = self.links.iter().map(|link| link.holds(id)).max().unwrap_or(0);
+        let is_hopeless = self.streams[&id].failed_fetches > TRIES_IF_GIVEN_UP;
+        let held = if is_hopeless {
+            needed(&self.given_up, Position { stream: id, number: held }).number
+        } else {
+            held
+        };
         if self.is_seated() { held } else { held.min(self.streams[&id].saved) }
     }
 

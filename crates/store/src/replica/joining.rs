@@ -5,8 +5,8 @@ use std::time::Duration;
 use ogv_core::api::Health;
 use ogv_core::{Position, StreamId};
 
-use super::Replica;
 use super::link::Link;
+use super::{Replica, needed};
 use crate::message::Incarnation;
 use crate::record::Mark;
 
@@ -43,11 +43,8 @@ impl Replica {
     }
 
     /// Whether a copy within reach had packs at its greeting that this seat has yet to get, or has not been greeted.
-    pub fn lacks_from_copies(&self, now: Duration, is_given_up: impl Fn(Position) -> bool) -> bool {
-        let lacks = |last: &Position| {
-            let next = Position { number: self.held(last.stream) + 1, ..*last };
-            next.number <= last.number && !is_given_up(next)
-        };
+    pub fn lacks_from_copies(&self, now: Duration) -> bool {
+        let lacks = |&last: &Position| self.held(last.stream) < needed(&self.given_up, last).number;
         let mut copies = self.links.iter().filter(|link| !link.seated && link.is_reachable(now));
         copies.any(|link| {
             link.session.to_copy.as_ref().map_or(link.distance == Duration::MAX, |all| all.iter().any(lacks))
@@ -114,7 +111,8 @@ impl Replica {
         }
         for to_copy in self.links.iter_mut().filter_map(|link| link.session.to_copy.as_mut()) {
             let held = |stream| self.streams.get(&stream).map_or(0, |stream| stream.end.packs);
-            while to_copy.pop_if(|last| last.number <= held(last.stream)).is_some() {}
+            while to_copy.pop_if(|last| needed(&self.given_up, *last).number <= held(last.stream)).is_some() {
+            }
         }
         let seats = || self.links.iter().filter(|link| link.seated);
         let copied = 1 + seats().filter(|link| link.is_caught_up_with()).count();
@@ -128,7 +126,12 @@ impl Replica {
             self.settle_all();
             self.report_to_all_now();
         }
-        while self.standing.unconfirmed.last().is_some_and(|last| last.number <= self.voted(last.stream)) {
+        while self
+            .standing
+            .unconfirmed
+            .last()
+            .is_some_and(|&last| needed(&self.given_up, last).number <= self.voted(last.stream))
+        {
             self.standing.unconfirmed.pop();
         }
         if self.standing.voting && self.standing.unconfirmed.is_empty() {

@@ -138,6 +138,8 @@ pub struct Replica {
     as_of: Option<Duration>,
     /// When the answer to a fetch was last seen to be on its way.
     arrived_at: Option<Duration>,
+    /// The first pack of each accepted loss. Peers may claim it and be unable to give it.
+    given_up: Vec<Position>,
     own: Own,
     tuning: Tuning,
     now: Duration,
@@ -175,6 +177,7 @@ impl Replica {
             undecided: BTreeSet::new(),
             as_of: None,
             arrived_at: None,
+            given_up: Vec::new(),
             own: Own::new(stream),
             tuning,
             now,
@@ -200,6 +203,10 @@ impl Replica {
             self.links.push(Link::new(node, holder, holder < self.seats, self.now));
         }
         self.incarnations.resize(self.links.len() + 1, Incarnation::default());
+    }
+
+    pub fn set_losses(&mut self, firsts: Vec<Position>) {
+        self.given_up = firsts;
     }
 
     pub fn step(&mut self, now: Duration, input: Input) -> Vec<Output> {
@@ -396,4 +403,13 @@ impl Replica {
             self.settle(id, 0);
         }
     }
+}
+
+/// `last`, or the last pack of its stream that is not `given_up`.
+fn needed(given_up: &[Position], last: Position) -> Position {
+    let ends = given_up
+        .iter()
+        .filter(|first| first.stream == last.stream)
+        .map(|first| first.number.saturating_sub(1));
+    Position { number: ends.fold(last.number, u64::min), ..last }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use ogv_core::Position;
 use ogv_core::api::Health;
 
-use super::{Output, Replica};
+use super::{Output, Replica, needed};
 use crate::message::Word;
 
 /// Answers that are kept until their packs have come. A holder that is further behind skips some.
@@ -67,7 +67,8 @@ impl Replica {
     }
 
     pub(super) fn review_witnesses(&mut self) {
-        let is_here = |pack: &Position| self.streams[&pack.stream].announced >= pack.number;
+        let is_here =
+            |pack: &Position| self.streams[&pack.stream].announced >= needed(&self.given_up, *pack).number;
         let mut moved = false;
         for witness in self.links.iter_mut().map(|link| &mut link.witness) {
             while let Some((at, word, _)) = witness.awaited.pop_front_if(|it| it.2.iter().all(is_here)) {

@@ -256,19 +256,23 @@ impl Store {
         let held =
             (0..).zip(&layout.groups).filter(|(_, it)| it.holders().any(|id| id == self.stream.writer()));
         for (index, group) in held {
-            replicas.entry(index).and_modify(|replica| replica.set_group(group)).or_insert_with(|| {
-                let in_group =
-                    |stream: &StreamId, _: &mut Kept| layout.group_of(*stream) == Some(index.into());
-                let start = Start {
-                    group,
-                    stream: self.stream,
-                    random: *random,
-                    incarnations: catalog.incarnations.remove(&index).unwrap_or_default(),
-                    streams: catalog.streams.extract_if(.., in_group).collect(),
-                    tuning: self.tuning,
-                };
-                Replica::new(self.started.elapsed(), start)
-            });
+            replicas
+                .entry(index)
+                .and_modify(|replica| replica.set_group(group))
+                .or_insert_with(|| {
+                    let in_group =
+                        |stream: &StreamId, _: &mut Kept| layout.group_of(*stream) == Some(index.into());
+                    let start = Start {
+                        group,
+                        stream: self.stream,
+                        random: *random,
+                        incarnations: catalog.incarnations.remove(&index).unwrap_or_default(),
+                        streams: catalog.streams.extract_if(.., in_group).collect(),
+                        tuning: self.tuning,
+                    };
+                    Replica::new(self.started.elapsed(), start)
+                })
+                .set_losses(layout.losses().collect());
         }
     }
 
@@ -285,9 +289,7 @@ impl Store {
     /// Whether this node's seat is still getting packs back from a copy, as after all the seats have lost their disks.
     pub fn is_copying_back(&self) -> bool {
         let state = self.state.lock();
-        state
-            .seat()
-            .is_ok_and(|(_, it)| it.lacks_from_copies(self.started.elapsed(), |pack| state.is_given_up(pack)))
+        state.seat().is_ok_and(|(_, it)| it.lacks_from_copies(self.started.elapsed()))
     }
 
     pub fn alarms(&self) -> Vec<String> {

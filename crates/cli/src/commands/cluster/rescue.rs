@@ -9,7 +9,7 @@ use std::ops::Range;
 use anyhow::Result;
 use ogv_client::Client;
 use ogv_core::api::{Call, Reply};
-use ogv_core::{Code, Cut, OpId, Pack, Position, Signed, StreamId, fail};
+use ogv_core::{Body, Code, Cut, OpId, Pack, Position, Signed, StreamId, fail};
 
 use crate::commands::bundle::Sender;
 
@@ -25,39 +25,87 @@ pub async fn run(client: &Client) -> Result<Rescue> {
     let Reply::Cut(held) = client.call(Call::Stranded).await?.reply else {
         fail!(Malformed, "the node gave a wrong reply")
     };
-    let ((cut, _), mut sender) = (client.cut().await?, Sender::new(client).await?);
-    let (mut sent, mut rescue) = (HashSet::new(), Rescue::default());
+    let ((cut, _), sender) = (client.cut().await?, Sender::new(client).await?);
+    let (sent, left, unreadable_tags) = Default::default();
+    let mut rescuer = Rescuer { client, cut: &cut, sender, sent, left, unreadable_tags };
     loop {
-        let (before, mut packs) = (sent.len(), Stranded::between(&cut, &held));
-        rescue.left.clear();
+        let (before, mut packs) = (rescuer.sent.len(), Stranded::between(&cut, &held));
+        rescuer.left.clear();
         while let Some(pack) = packs.next(client).await? {
-            for signed in pack.ops.into_iter().map(Signed::decode) {
-                let signed = signed?;
-                if sent.contains(&signed.id) || is_saved(client, signed.id).await? {
-                    continue;
-                }
-                let mut has_parents = true;
-                for &parent in signed.op.parents.iter().chain([&signed.op.author]) {
-                    has_parents = has_parents
-                        && (sent.contains(&parent)
-                            || !rescue.left.contains_key(&parent) && is_saved(client, parent).await?);
-                }
-                let (id, about) = (signed.id, (signed.op.author, signed.op.message.clone()));
-                if has_parents {
-                    sender.add(signed).await?;
-                }
-                if has_parents && !sender.has_left_out(&id) {
-                    sent.insert(id);
-                } else {
-                    rescue.left.insert(id, about);
-                }
+            rescuer.take(pack).await?;
+        }
+        rescuer.sender.flush().await?;
+        // What a damaged pack rested on is unknown, so a child may have come before its parent.
+        if rescuer.sent.len() == before || rescuer.left.is_empty() {
+            return Ok(Rescue { sent: rescuer.sent.len(), left: rescuer.left });
+        }
+    }
+}
+
+struct Rescuer<'a> {
+    client: &'a Client,
+    /// What is not given up.
+    cut: &'a Cut,
+    sender: Sender<'a>,
+    sent: HashSet<OpId>,
+    left: BTreeMap<OpId, (OpId, String)>,
+    /// They name packs that are given up. One would only take its name for good, so it is saved only for a child.
+    unreadable_tags: BTreeMap<OpId, Signed>,
+}
+
+impl Rescuer<'_> {
+    async fn take(&mut self, pack: Pack) -> Result<()> {
+        let ops = pack.ops.into_iter().map(Signed::decode).collect::<Result<Vec<_>, _>>()?;
+        // A stale edit would displace other work without its `Hold`, which is in the same pack.
+        let mut unheld = HashSet::new();
+        for hold in ops.iter().filter(|it| matches!(it.op.body, Body::Hold(_))) {
+            if !self.exists(hold.op.author).await? {
+                unheld.extend(hold.op.parents.iter().copied());
             }
         }
-        sender.flush().await?;
-        // What a damaged pack rested on is unknown, so a child may have come before its parent.
-        if sent.len() == before || rescue.left.is_empty() {
-            return Ok(Rescue { sent: sent.len(), ..rescue });
+        for signed in ops {
+            if self.sent.contains(&signed.id) || is_saved(self.client, signed.id).await? {
+                continue;
+            }
+            self.left.insert(signed.id, (signed.op.author, signed.op.message.clone()));
+            if unheld.contains(&signed.id) || !self.has_parents(&signed).await? {
+                continue;
+            }
+            if matches!(&signed.op.body, Body::Tag(tag) if !self.cut.covers(&tag.cut)) {
+                self.unreadable_tags.insert(signed.id, signed);
+            } else {
+                self.send(signed).await?;
+            }
         }
+        Ok(())
+    }
+
+    async fn has_parents(&self, signed: &Signed) -> Result<bool> {
+        for &parent in signed.op.parents.iter().chain([&signed.op.author]) {
+            if !self.unreadable_tags.contains_key(&parent) && !self.exists(parent).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn exists(&self, op: OpId) -> Result<bool> {
+        Ok(self.sent.contains(&op) || !self.left.contains_key(&op) && is_saved(self.client, op).await?)
+    }
+
+    async fn send(&mut self, signed: Signed) -> Result<()> {
+        for parent in &signed.op.parents {
+            if let Some(tag) = self.unreadable_tags.remove(parent) {
+                Box::pin(self.send(tag)).await?;
+            }
+        }
+        let id = signed.id;
+        self.sender.add(signed).await?;
+        if !self.sender.has_left_out(&id) {
+            self.sent.insert(id);
+            self.left.remove(&id);
+        }
+        Ok(())
     }
 }
 

@@ -1,0 +1,13 @@
+# The winner of a cut is not voided
+
+Area: Whole changes
+
+**Found by** a tester of the core. After a `regional` heal with a backlog, the changes of both sides were voided.
+
+**Cause.** A node judged at whatever its view had, and a change can seem to lose while only part of its side's work has come.
+
+**Fix.** It judges only once its view has reached a complete `latest`.
+
+**Test.** `checks/bugs/tests/whole/winner-of-a-cut-is-not-voided.py`.
+
+**Cost.** A change stays split until every region is back. If each of two changes loses one file to the other, both are still held.

@@ -3,7 +3,7 @@
 Input: an agent's working copy lands two files. The claim is saved, the answer is lost, and a node voids the claim. The
 agent's key is revoked (or expires). The stored change is sent again by another process.
 Without the fix: the result is `saved`, and not `held`, although none of the change is in the tree.
-What is right: `held: false` means in the tree. An outcome that cannot be read is `held`, "since it may be" (docs/rust-client.md).
+What is right: `held: false` means in the tree. An outcome that cannot be read is `held` in Rust, "since it may be", and `None` in Python.
 """
 
 import ogv
@@ -33,6 +33,6 @@ except ogv.Error as error:
 admin.latest()
 tree = {each.path: each.text for each in admin.checkout()}
 verdict(
-    landed.held or "2" in tree["a"],
+    landed.held is not False or "2" in tree["a"],
     f"saved={landed.saved} held={landed.held} read_back={landed.read_back}; the tree is {tree}",
 )

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use ogv_core::api::{Answer, Call, Query, Reply};
-use ogv_core::{Body, Code, OpId, Placement, Position, Result, Step, Token, fail};
+use ogv_core::{Body, Code, Cut, OpId, Placement, Position, Result, Step, Token, fail};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
@@ -27,6 +27,24 @@ struct Watch {
     /// Its pack, and whether that is history. `None` until that has been asked.
     origin: Option<(Position, bool)>,
     is_awaited: bool,
+}
+
+/// The packs that may be older than an accepted loss. The `Publish` of a claim in one may be waiting to be saved again,
+/// so that claim is treated as history.
+#[derive(Default)]
+struct Doubted {
+    packs: Cut,
+    /// When the view was opened, and how many losses there were.
+    noted_for: Option<(Instant, usize)>,
+}
+
+impl Doubted {
+    fn review(&mut self, live: &LiveView, losses: usize) {
+        let now = Some((live.began, losses));
+        if losses > 0 && self.noted_for != now {
+            *self = Self { packs: Cut::clone(&live.view.cut()), noted_for: now };
+        }
+    }
 }
 
 impl Duties {
@@ -64,14 +82,17 @@ impl Duties {
     }
 
     pub(super) async fn keep_voiding(self: Arc<Self>) {
-        let mut watched = Watched::new();
+        let (mut watched, mut doubted) = (Watched::new(), Doubted::default());
         loop {
             sleep(ROUND).await;
             for claim in std::mem::take(&mut *self.awaited.lock()) {
                 watched.entry(claim).and_modify(|it| it.is_awaited = true);
             }
             let voided = match self.views.any() {
-                Ok(live) => self.void_idle(&live, &mut watched).await,
+                Ok(live) => {
+                    doubted.review(&live, self.peers.topology().layout().losses().count());
+                    self.void_idle(&live, &mut watched, &doubted.packs).await
+                }
                 Err(error) => Err(error),
             };
             // Drivers could not be heard either, so each gets its full time again.
@@ -81,13 +102,14 @@ impl Duties {
         }
     }
 
-    async fn void_idle(&self, live: &LiveView, watched: &mut Watched) -> Result<()> {
+    async fn void_idle(&self, live: &LiveView, watched: &mut Watched, doubted: &Cut) -> Result<()> {
         let topology = self.peers.topology();
         let own = &topology.layout().node(self.peers.me).region;
         let turn = topology.layout().regions().iter().position(|region| region == own).unwrap_or(0);
         let (patience, began) = (IDLE + REGION_TURN * turn as u32 + self.scheduler.delay(), Instant::now());
         let is_idle = |it: &Watch, patience| {
-            let is_left_alone = !it.is_awaited && it.origin.is_some_and(|(_, is_history)| is_history);
+            let is_left_alone = !it.is_awaited
+                && it.origin.is_some_and(|(pack, is_history)| is_history || doubted.contains(pack));
             began.saturating_duration_since(it.since) >= patience && !is_left_alone
         };
         watch(live, watched);

@@ -1,0 +1,74 @@
+"""Input: a change to two files lands. Between its claim and its `Publish`, another node saves a pack, which is later damaged on every
+disk. `accept-loss --yes` is interrupted after its vote, and is run again a few seconds later, as its help says.
+Without the fix: meanwhile the nodes see a claim with no `Publish`, and void it. The second run says that it has saved the `Publish` again
+and given up nothing, but the landed change, which needs nothing that was lost, is out of the tree.
+Right: it is in the tree."""
+
+import queue
+
+from storelab import *
+
+DELAY = 0.15
+cluster = Cluster()
+start, _, port = cluster.url().rpartition(":")
+listener = socket.create_server(("127.0.0.1", 0))
+
+
+def thread(work, *args):
+    (started := threading.Thread(target=work, args=args, daemon=True)).start()
+    return started
+
+
+def carry(source, sink):
+    on_the_way = queue.Queue()
+
+    def deliver():
+        while (item := on_the_way.get())[1]:
+            time.sleep(max(0, item[0] - time.monotonic()))
+            sink.sendall(item[1])
+
+    thread(deliver)
+    try:
+        while data := source.recv(1 << 16):
+            on_the_way.put((time.monotonic() + DELAY, data))
+    except OSError:
+        pass
+
+
+def relay():
+    while True:
+        near, far = listener.accept()[0], socket.create_connection(("127.0.0.1", int(port)))
+        for end in (near, far):
+            end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        thread(carry, near, far), thread(carry, far, near)
+
+
+thread(relay)
+ann = ogv.connect(f"{start}:{listener.getsockname()[1]}", key=cluster.key("ann"))
+bob, east = cluster.client("bob", "west-1"), ogv.connect(cluster.url())
+east.land(ogv.create("a", "old\n"), ogv.create("b", "old\n"), message="start")
+ann.latest()
+edits, before, logs = [ann.read(it).write("new\n") for it in "ab"], bob.latest(), cluster.logs("east-1")
+landing = thread(lambda: say("held:", ann.land(*edits, message="two files").held))
+until(lambda: bob.latest() != before, 10, 0.005)
+bob.land(ogv.create("x", os.urandom(1000).hex()), message="to be damaged")
+east.latest()
+east.land(ogv.create("y", "y\n"), message="has seen that")
+bob.at(bob.latest()).read("a").text == "old\n" or unset("it was published too soon")
+landing.join()
+(log,) = set(cluster.logs("east-1")) - set(logs)
+time.sleep(12)  # The views commit.
+cluster.kill(*cluster.names)
+for node in cluster.names:
+    flip(log.replace("east-1", node), 500)
+cluster.start(*cluster.names)
+until(lambda: cluster.admin("accept-loss", "--timeout", "4")[1].get("lost"), 60) or unset("no loss")
+if not CONTROL:
+    first = spawn(OGV, "cluster", "accept-loss", cluster.dir, "--yes")
+    until(lambda: cluster.metrics("east-1")["layout_version"] > 1, 30, 0.001) or unset("no vote")
+    first.kill()
+    until(lambda: cluster.metrics("east-1").get("voided_claims_total"), 8)
+say(cluster.admin("accept-loss", "--yes"))
+repo = ogv.connect(cluster.url())
+tree = {it.path: it.text for it in repo.at(repo.latest()).checkout()}
+verdict(tree["a"] == "new\n", tree, [it.kind for it in repo.conflicts()])

@@ -235,20 +235,23 @@ impl<'a> Ledger<'a> {
         tally
     }
 
-    /// The edits that only do again what a void edit did, as the undo of an undo does that lists no targets.
+    /// The edits that only do again what void edits did, as the undo of an undo does that lists no targets.
     fn repeats(&self, voids: &Voids) -> FxHashSet<EditId> {
-        let by_id = FxHashMap::from_iter(self.steps.iter().map(|step| (step.id, step)));
-        let repeats = |step: &&Step| {
-            let Some(original) = step.new_lines().next().and_then(|id| by_id.get(&id.0)) else {
-                return false;
-            };
-            voids.undone_at(original.id.op).is_some_and(|at| at > step.at)
-                && !step.is_decision()
+        let (mut removed, mut repeats) = (FxHashSet::<&LineId>::default(), FxHashSet::default());
+        for step in &self.steps {
+            let is_void = |id: &LineId| voids.undone_at(id.0.op).is_some_and(|at| at > step.at);
+            if voids.undone_at(step.id.op).is_some() {
+                removed.extend(step.old());
+            } else if !step.is_decision()
                 && !voids.is_undo(step.id.op)
-                && step.new_lines().all(|id| id.0 == original.id)
-                && FxHashSet::from_iter(step.old()).is_subset(&original.old().collect())
-        };
-        self.steps.iter().filter(repeats).map(|step| step.id).collect()
+                && step.new_lines().next().is_some()
+                && step.new_lines().all(is_void)
+                && step.old().all(|id| removed.contains(id))
+            {
+                repeats.insert(step.id);
+            }
+        }
+        repeats
     }
 
     /// Counts an edit that stays, with the held edits that it took.

@@ -106,18 +106,18 @@ impl Draft {
         undone: &Undone,
         operations: &BTreeMap<OpId, Signed>,
     ) -> Result<()> {
-        self.undo_after(view, undone, &[], operations).map(drop)
+        self.undo_after(view, undone, &[], operations)
     }
 
     /// As [`Draft::undo`], where the file has had other undos. The view traces those too, with their targets and
-    /// the file's [witnesses](crate::witnesses). Returns whether lines were taken back, as they are unless it ends deleted.
+    /// the file's [witnesses](crate::witnesses). If [`Draft::targets`] has the file, this completes that entry.
     pub fn undo_after(
         &mut self,
         view: &FileView,
         undone: &Undone,
         earlier: &[Earlier],
         operations: &BTreeMap<OpId, Signed>,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         if needs_lines(view) {
             require_whole(view)?;
         }
@@ -137,7 +137,9 @@ impl Draft {
         // An undo with no edit of the file has only its stamp to show which came first.
         self.not_before = earlier.iter().map(|it| it.stamp.saturating_add(1)).fold(self.not_before, u64::max);
         // A file that was never in the tree has only held edits.
-        let took_lines = !view.gaps.is_empty() && self.undo_applied(&undo)?;
+        if !view.gaps.is_empty() {
+            self.undo_applied(&undo)?;
+        }
         // What stands undone has opened its conflicts again already, unless this drops what that holds.
         let drops = held_among(view, undone).next().is_some();
         let (before, is_dropped) = (Voids::of_all(earlier, &BTreeSet::new()), |op: &OpId| {
@@ -176,7 +178,7 @@ impl Draft {
         self.file(view).is_claimed |=
             held.iter().any(|it| !it.builds_on.is_empty() || !it.settles.is_empty());
         self.drop_all(view, &held, &[]);
-        Ok(took_lines)
+        Ok(())
     }
 
     /// Gives up moving a file, and keeps the rest of what it does to it. Returns whether the two can be parted.
@@ -186,9 +188,13 @@ impl Draft {
         true
     }
 
-    fn undo_applied(&mut self, undo: &Undo) -> Result<bool> {
+    fn undo_applied(&mut self, undo: &Undo) -> Result<()> {
         let Undo { view, trace, earlier, operations, .. } = *undo;
-        let (targets, copiers, held_again) = (&undo.targets, &undo.copiers, undo.held_again());
+        let mut left_of_names = Vec::new();
+        let (entry, delete) = undo.name(&mut left_of_names);
+        let postponed = if entry.is_some() { undo.postponed() } else { BTreeSet::new() };
+        let (targets, copiers, held_again) =
+            (&(&undo.targets | &postponed), &undo.copiers, undo.held_again());
         let request =
             Request { view, trace, targets, earlier, copiers, operations, held_again: held_again.as_ref() };
         let Restored { mut rewrite, mut left, is_emptied, brings_back: restores, beside_spared: mut exposed } =
@@ -199,12 +205,12 @@ impl Draft {
             left.push((undo.left(None, reason), Some(view.source(by).clone())));
         }
         left.extend(undo.left_by_drops().map(|it| (it, None)));
-        let (entry, delete) = undo.name(&mut left);
+        left.extend(left_of_names);
         exposed.retain(|_| view.entry.is_some());
         exposed.extend(undo.closed_edits());
         // A file goes with its creator's lines, and so does one that a decision made of them.
-        let is_orphan = undo.stands_undone(0) || view.carried.iter().any(|it| it.by == 0);
-        let is_theirs = undo.is_undone(0) || !rewrite.is_empty() && is_orphan;
+
+        let is_theirs = undo.is_undone(0) || !rewrite.is_empty() && view.carried.iter().any(|it| it.by == 0);
         let goes = is_theirs && is_emptied;
         // One change cannot both bring lines back and delete their file, and they must not be lost with it.
         let is_contested = delete.is_some_and(|delete| !delete.unseen.is_empty());
@@ -284,7 +290,10 @@ impl Draft {
             }
         }
         self.account.left.extend(left);
-        Ok(took_lines)
+        if let Some(listed) = self.targets.get_mut(&view.file).filter(|_| took_lines) {
+            *listed = (&listed.0 | &postponed, true);
+        }
+        Ok(())
     }
 }
 
@@ -358,6 +367,16 @@ impl<'a> Undo<'a> {
             }
         }
         writers
+    }
+
+    /// An undo that deletes a file cannot change its lines too. These are the targets of those that have deleted
+    /// this one, whose lines are taken back when it returns.
+    fn postponed(&self) -> BTreeSet<OpId> {
+        let deletes = self.trace.names.rsplit(|named| !named.deletes).next().unwrap_or_default();
+        let standing = deletes.iter().filter(|named| !self.stands_undone(named.source));
+        let deleters = BTreeSet::from_iter(standing.map(|named| self.view.source(named.source).edit.op));
+        let undos = self.earlier.iter().filter(|undo| !undo.took_lines && !undo.ops.is_disjoint(&deleters));
+        undos.flat_map(|undo| &undo.targets).copied().collect()
     }
 
     /// The name edits that are passed over: the undone ones, the decisions that only took those, and each earlier

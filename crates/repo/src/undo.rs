@@ -230,9 +230,9 @@ impl Client {
             let operations = client.with_claims(client.by_id(needed.collect()).await?).await?;
             for (view, earlier) in &fuller {
                 let undone = displaced.get(&view.file).unwrap_or(&chosen.ops);
-                let took_lines = draft.undo_after(view, undone, earlier, &operations)?;
                 let targets = chosen.files[&view.file].iter().filter(|op| undone.contains_key(op));
-                draft.targets.insert(view.file, (targets.copied().collect(), took_lines));
+                draft.targets.insert(view.file, (targets.copied().collect(), false));
+                draft.undo_after(view, undone, earlier, &operations)?;
                 removed.insert(view.file, std::mem::take(&mut draft.account.removed));
                 in_place.extend(view.entry.is_some().then_some(view.file));
             }

@@ -82,11 +82,11 @@ fn change_of(signed: &Signed, operations: &BTreeMap<OpId, Signed>) -> Option<OpI
 
 /// Whether `copy` is what an undo made of the settled edit `id`, directly or from another such copy.
 pub(crate) fn is_copy(copy: &Edit, id: EditId, settled: &Edit) -> bool {
-    let waits = copy.terms().manner == Manner::Waits || !copy.keeps().is_empty();
+    let waits = |edit: &Edit| edit.terms().manner == Manner::Waits || !edit.keeps().is_empty();
     let after = &copy.terms().after;
-    // In format 1, and from version 0.2, a copy names no original.
-    let is_alike = !copy.hunks().is_empty() && copy.hunks() == copied(id, settled.hunks());
-    waits && if after.len() > 1 { after[1..].contains(&id) } else { is_alike }
+    // In format 1, and from version 0.2, a copy names no original, and two copies of one edit are alike.
+    let is_alike = !waits(settled) && !copy.hunks().is_empty() && copy.hunks() == copied(id, settled.hunks());
+    waits(copy) && if after.len() > 1 { after[1..].contains(&id) } else { is_alike }
 }
 
 /// The hunks of the edit `id`, with copies in place of its text.

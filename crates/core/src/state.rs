@@ -289,7 +289,7 @@ pub enum Proposal {
 pub struct Side {
     /// The lines that stand in this stretch now. Replacing them by `lines` takes this side.
     pub at: Range<u32>,
-    /// The stretch as it was before the contest.
+    /// The stretch as it was before the contest, with the hunks of settled edits that the contender is built on.
     pub base: Lines,
     /// The stretch with this contender's change, and those of the held edits that it is built on.
     pub lines: Lines,

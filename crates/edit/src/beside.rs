@@ -5,17 +5,21 @@ use std::collections::BTreeSet;
 use ogv_core::{ConflictId, FileView, Result};
 
 use crate::contest::{Contest, find_conflict, sides};
-use crate::diff_lines;
 use crate::draft::has_lines;
 use crate::hunks::{FileDraft, require_whole};
 use crate::predict::items;
+use crate::{diff_lines, held_name};
 
 /// The gaps of the tree's file that `merged` would spend, outside the held contenders' stretches.
 pub fn changes_beside(view: &FileView, conflict: ConflictId, merged: &[u8]) -> Result<Vec<usize>> {
     require_whole(view)?;
     let (conflict, contest) = (find_conflict(view, conflict)?, Contest::new(view, &FileDraft::default()));
     let carried = contest.carried(&Vec::from_iter(&conflict.contenders));
-    if view.gaps.is_empty() || !has_lines(view, merged) || carried.iter().all(|each| sides(each).is_empty()) {
+    let deletes = matches!(held_name(view, conflict.id), Some((_, None)));
+    if view.gaps.is_empty()
+        || !has_lines(view, merged)
+        || !deletes && carried.iter().all(|each| sides(each).is_empty())
+    {
         return Ok(Vec::new());
     }
     let mut is_contested = vec![false; view.total_lines as usize + 1];

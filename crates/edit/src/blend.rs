@@ -8,12 +8,13 @@ use ogv_core::{Contender, EditId, Error, FileView, Proposal, Result, Side, error
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::contest::{copied_lines, ends, require_sides, sides};
+use crate::decide::lines_by;
 use crate::hunks::require_whole;
 use crate::line::{Line, LineId, ids, is_opaque, is_same_text, lines_of, own_lines};
 use crate::merge::{merge_identified, overlay};
 use crate::pool::Pool;
 use crate::rewrite::Rewrite;
-use crate::swaps::{claimed_lines, disturbs_a_move};
+use crate::swaps::Doubts;
 use crate::version::{Version, versions_of};
 use crate::{Change, Grain, diff_lines};
 
@@ -172,28 +173,29 @@ impl<'a> Blend<'a> {
         if edits.iter().any(|edit| copied_lines(view, edit).next().is_some()) {
             // A line that it brings back may stand anywhere by now.
             require_whole(view)?;
-            theirs.extend(
-                edits
-                    .iter()
-                    .flat_map(|edit| sides(edit))
-                    .flat_map(|it| own_lines(view, it))
-                    .filter_map(|it| it.id()),
-            );
+            let lines_of = |edit: &'a Contender| lines_by(view, edit).filter_map(|line| line.id());
+            // What the decision that won has placed too, and is gone, somebody has removed since.
+            let placed = FxHashSet::from_iter(rivals.iter().flat_map(|rival| lines_of(rival)));
+            for edit in edits {
+                theirs.extend(
+                    lines_of(edit)
+                        .filter(|id| edit.settles.is_empty() || edit.claimed || !placed.contains(id)),
+                );
+            }
         }
         if ends.iter().flat_map(|end| sides(end)).any(|side| is_opaque(&view.lines) || is_opaque(&side.lines))
         {
             return Err(clash("the file is binary or large"));
         }
         let versions = versions_of(view, &ends, |_| true)?;
-        let claimed =
-            [rivals, edits].map(|edits| claimed_lines(view, if grain.is_some() { edits } else { &[] }));
+        let doubts = [rivals, edits].map(|edits| Doubts::of(view, if grain.is_some() { edits } else { &[] }));
         for (at, cluster) in clusters(versions) {
             let now = self.rewrite.now(&at)?;
             // Any other line is from an edit that it was built on, and that a decision has dropped.
             let is_open = |id: LineId| self.settled.contains(&id.0) || theirs.contains(&id);
             let lines = match grain {
                 Some(grain) => {
-                    let merged = merge_cluster(now, &at, &cluster, is_open, &claimed, grain);
+                    let merged = merge_cluster(now, &at, &cluster, is_open, &doubts, grain);
                     let mut merged = merged.ok_or_else(|| clash("their changes overlap"))?;
                     ids(now).for_each(|id| _ = self.present.remove(&id));
                     merged.retain(|line| line.id().is_none_or(|id| self.present.insert(id)));
@@ -371,7 +373,7 @@ fn merge_cluster<'a>(
     at: &Range<u32>,
     cluster: &[Version<'a>],
     is_open: impl Fn(LineId) -> bool,
-    [ours_claim, theirs_claim]: &[FxHashSet<LineId>; 2],
+    [of_the_tree, of_the_held]: &[Doubts; 2],
     grain: Grain,
 ) -> Option<Vec<Line<'a>>> {
     let mut merged = now.to_vec();
@@ -381,8 +383,8 @@ fn merge_cluster<'a>(
         let known: FxHashSet<LineId> = ids(&base).chain(ids(now)).collect();
         if version.is_torn
             || !ids(&theirs).all(|id| known.contains(&id) || is_open(id))
-            || disturbs_a_move(&base, &merged, ours_claim, &theirs)
-            || disturbs_a_move(&base, &theirs, theirs_claim, &merged)
+            || of_the_tree.are_about(&base, &merged, &theirs)
+            || of_the_held.are_about(&base, &theirs, &merged)
         {
             return None;
         }

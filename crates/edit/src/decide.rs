@@ -88,23 +88,21 @@ pub fn edits_to_merge(view: &FileView, conflict: ConflictId) -> Result<Vec<Vec<E
     Ok(families(view, &ends(&edits)).into_iter().map(ids).collect())
 }
 
-/// What keeping a held edit takes, of the `held` ones: itself, and what its author had built before on the same held
-/// edits, unless they contend. That is the file as its author had it. None of them is built on another.
-pub fn kept_with<'a>(view: &'a FileView, held: &[&'a Contender], kept: &'a Contender) -> Vec<&'a Contender> {
-    let own = view.source(kept.source);
-    let is_earlier = |each: &&Contender| {
-        let source = view.source(each.source);
-        (source.author, &source.vouched) == (own.author, &own.vouched)
-            && source.stamp <= own.stamp
-            && each.source != kept.source
-            && !each.builds_on.is_empty()
-            && !sides(each).is_empty()
-    };
-    let earlier = ends(&Vec::from_iter([kept].into_iter().chain(held.iter().copied().filter(is_earlier))));
-    let has_it = |family: &Vec<&Contender>| family.iter().any(|each| each.source == kept.source);
-    let family = families(view, &earlier).into_iter().find(has_it).unwrap_or_default();
-    let agrees = || versions_of(view, &family, |_| true).is_ok_and(|all| all.iter().all(|it| !it.is_torn));
-    if family.len() > 1 && agrees() { family } else { vec![kept] }
+/// What keeping a held edit takes, of the `held` ones: itself, and the earlier ones that its working copy had in the
+/// file, which it keeps. None of them is built on another.
+pub fn kept_with<'a>(view: &FileView, held: &[&'a Contender], kept: &'a Contender) -> Vec<&'a Contender> {
+    let (author, keeps) = (view.source(kept.source).author, BTreeSet::from_iter(&kept.keeps));
+    let mut taken =
+        Vec::from_iter(held.iter().copied().filter(|each| !sides(each).is_empty() && !each.in_tree));
+    let by_source = BTreeMap::from_iter(taken.iter().map(|each| (each.source, *each)));
+    taken.retain(|each| keeps.contains(&each.source) && view.source(each.source).author == author);
+    taken.push(kept);
+    let (mut under, mut todo) = (BTreeSet::new(), taken.clone());
+    while let Some(each) = todo.pop() {
+        todo.extend(each.builds_on.iter().filter(|it| under.insert(**it)).filter_map(|it| by_source.get(it)));
+    }
+    taken.retain(|each| !under.contains(&each.source));
+    taken
 }
 
 /// The lines that a view must hold for its original edits to be combined.

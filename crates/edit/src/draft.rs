@@ -9,7 +9,6 @@ use ogv_core::{
     Result, SourceIx, Span, TrackKind, fail, limits, split_lines,
 };
 
-use crate::contest::in_tree;
 use crate::copies::Copied;
 use crate::hunks::{FileDraft, require_lines, require_whole};
 use crate::line::{Line, ending, finished, is_same_text, lines_of};
@@ -237,15 +236,21 @@ impl Draft {
 
     /// Keeps the change to a file's lines out of the tree until a decision, if it is built on edits that are
     /// held in `now`. Its depth would otherwise displace their rivals, just because the loser edited twice.
+    /// It also keeps the held edits there that `view`, which it was made from, has. Keeping it then takes them too.
     /// `now` is a later view of the file, with its conflicts in outline at least.
-    pub fn wait_with_held(&mut self, now: &FileView) {
+    pub fn wait_with_held(&mut self, view: &FileView, now: &FileView) {
         let Some(file) = self.changed.get_mut(&now.file) else { return };
         let spans = file.edits.iter().flat_map(Edit::hunks).flat_map(|hunk| &hunk.spends);
         let makers = BTreeSet::from_iter(spans.map(|span| span.edit));
         let is_under = |each: &Contender| !each.in_tree && makers.contains(&now.source(each.source).edit);
         let on_lines = now.conflicts.iter().filter(|it| it.kind.track() == Some(TrackKind::Content));
-        let rivals = on_lines.filter(|conflict| conflict.contenders.iter().any(is_under)).flat_map(in_tree);
-        file.keep(now, &BTreeSet::from_iter(rivals.map(|rival| rival.source)));
+        let met = on_lines
+            .filter(|conflict| conflict.contenders.iter().any(is_under))
+            .flat_map(|it| &it.contenders);
+        let had = BTreeSet::from_iter(view.gaps.iter().map(|run| view.source(run.edit).edit));
+        let kept =
+            met.filter(|each| each.in_tree || !is_under(each) && had.contains(&now.source(each.source).edit));
+        file.keep(now, &BTreeSet::from_iter(kept.map(|each| each.source)));
     }
 
     /// Keeps its edits of one file out of the tree until a decision, as they are known to be contested.

@@ -63,6 +63,10 @@ pub(crate) fn merge_identified<'a>(
         let [old, mine, yours] = sides.map(|lines| FxHashSet::from_iter(ids(lines)));
         // Changes that only touch clash for a line that both may have written, and their text cannot settle that.
         old.iter().find(|id| !mine.contains(id) && !yours.contains(id))?;
+        // Nor can it place a line that a decision has given to both.
+        if mine.iter().any(|id| yours.contains(id) && !old.contains(id)) {
+            return None;
+        }
         let is_plain =
             |lines: &&[Line]| FxHashSet::from_iter(lines.iter().map(|it| &it.text)).len() == lines.len();
         match sides.iter().all(is_plain) {

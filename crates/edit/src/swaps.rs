@@ -3,6 +3,7 @@
 //! When two like records change places, the shortest diff changes only their names. An edit to the rest of one
 //! would then land in the other, with no conflict. So an edit also spends the gaps of what moved with each name.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use ogv_core::{Contender, FileView, split_lines};
@@ -59,31 +60,51 @@ fn moved_among(old: &[&[u8]], new: &[&[u8]], changes: &[Change]) -> Vec<Range<us
     lines.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[0] + run.len()).collect()
 }
 
-/// The lines that some edits have copied onto themselves, to contend with any change to them.
-pub(crate) fn claimed_lines(view: &FileView, edits: &[&Contender]) -> FxHashSet<LineId> {
-    let mut claimed = FxHashSet::default();
-    for side in edits.iter().filter(|each| each.settles.is_empty()).flat_map(|each| sides(each)) {
-        let base = FxHashSet::from_iter(lines_of(view, &side.base));
-        claimed.extend(own_lines(view, side).iter().filter(|line| base.contains(line)).filter_map(Line::id));
-    }
-    claimed
+/// What some edits have done that leaves in doubt which record a line is in.
+#[derive(Default)]
+pub(crate) struct Doubts<'a> {
+    /// The lines that they have copied onto themselves, to contend with any change to them.
+    claimed: FxHashSet<LineId>,
+    removed: FxHashSet<LineId>,
+    /// The text of each line that they have added or removed. Their diff may have taken an equal line for it.
+    texts: FxHashSet<Cow<'a, [u8]>>,
 }
 
-/// Whether `other` changes a record of `base` that `mover` may have moved: by what it has `claimed`, or by its text.
-pub(crate) fn disturbs_a_move(
-    base: &[Line],
-    mover: &[Line],
-    claimed: &FxHashSet<LineId>,
-    other: &[Line],
-) -> bool {
-    let [old, new] = [base, mover].map(|lines| Vec::from_iter(lines.iter().map(|line| &line.text[..])));
-    let moved = moved_among(&old, &new, &diff(base.iter(), mover.iter()));
-    let moved = FxHashSet::from_iter(moved.into_iter().flat_map(|run| ids(&base[run])));
-    diff(base.iter(), other.iter()).into_iter().any(|Change { before, .. }| {
-        let reach = usize::from(before.is_empty());
-        let touched = &base[before.start.saturating_sub(reach)..(before.end + reach).min(base.len())];
-        ids(touched).any(|id| moved.contains(&id) || claimed.contains(&id))
-    })
+impl<'a> Doubts<'a> {
+    pub fn of(view: &'a FileView, edits: &[&'a Contender]) -> Self {
+        let mut doubts = Self::default();
+        for side in edits.iter().filter(|each| each.settles.is_empty()).flat_map(|each| sides(each)) {
+            let [base, lines] =
+                [&side.base, &side.lines].map(|lines| FxHashSet::from_iter(lines_of(view, lines)));
+            doubts
+                .claimed
+                .extend(own_lines(view, side).iter().filter(|it| base.contains(it)).filter_map(Line::id));
+            doubts.removed.extend(base.difference(&lines).filter_map(Line::id));
+            let changed = base.symmetric_difference(&lines).map(|line| line.text.clone());
+            doubts.texts.extend(changed.filter(|text| text.iter().any(u8::is_ascii_alphanumeric)));
+        }
+        doubts
+    }
+
+    /// Whether `other` changes a line of `base` that may be in another record in `own`, which has these edits.
+    pub fn are_about(&self, base: &[Line], own: &[Line], other: &[Line]) -> bool {
+        let [old, new] = [base, own].map(|lines| Vec::from_iter(lines.iter().map(|line| &line.text[..])));
+        let moved = moved_among(&old, &new, &diff(base.iter(), own.iter()));
+        let moved = FxHashSet::from_iter(moved.into_iter().flat_map(|run| ids(&base[run])));
+        let is_in_doubt = |line: &Line| {
+            line.id().is_some_and(|id| {
+                moved.contains(&id)
+                    || self.claimed.contains(&id)
+                    || self.texts.contains(&line.text[..]) && !self.removed.contains(&id)
+            })
+        };
+        diff(base.iter(), other.iter()).into_iter().any(|Change { before, .. }| {
+            let reach = usize::from(before.is_empty());
+            base[before.start.saturating_sub(reach)..(before.end + reach).min(base.len())]
+                .iter()
+                .any(is_in_doubt)
+        })
+    }
 }
 
 /// Adds a hunk that copies each of those runs of the view's lines onto itself, but for the lines that

@@ -9,7 +9,7 @@ use std::ops::Range;
 use ogv_core::{Contender, EditId, FileView, Result, Side, SourceIx};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::contest::{contenders, copied_lines, require_sides};
+use crate::contest::{contenders, copied_lines, ends, require_sides, sides};
 use crate::line::{Line, LineId, ids, line_ids, lines_of};
 
 /// A side, or the sides that a family has in one place, ready to be compared.
@@ -19,7 +19,7 @@ pub(crate) struct Version<'a> {
     pub lines: Vec<Line<'a>>,
     /// False for a lost decision. What that removed, it chose against, and nobody else has.
     pub removes: bool,
-    /// Two of a family wrote in one place, and `lines` has the blocks of both.
+    /// Two of a family have changed one place, and `lines` has the blocks of both.
     pub is_torn: bool,
 }
 
@@ -124,6 +124,7 @@ fn joined<'a>(
 ) -> Result<Vec<Version<'a>>> {
     let (written, mut gone) =
         (FxHashSet::from_iter(versions.iter().flat_map(|it| ids(&it.lines))), FxHashSet::default());
+    let (mut removers, mut contested) = (FxHashMap::default(), FxHashSet::default());
     for Branch { end, under } in family {
         let sides = Vec::from_iter(require_sides(end)?.iter().map(|side| Version::of(view, side)));
         let writers = FxHashSet::<EditId>::from_iter(under.iter().map(|&source| view.source(source).edit));
@@ -132,7 +133,21 @@ fn joined<'a>(
         let had = written.iter().copied().filter(|id| writers.contains(&id.0));
         let had = had.chain(copied).chain(sides.iter().flat_map(|side| ids(&side.base)));
         let has = FxHashSet::from_iter(sides.iter().flat_map(|side| ids(&side.lines)));
-        gone.extend(had.filter(|id| !has.contains(id)));
+        let mut shared_with = BTreeMap::new();
+        for id in had.filter(|id| !has.contains(id)) {
+            gone.insert(id);
+            // Two forks contend if each has removed a line that the last edits under both of them had.
+            let (first, theirs) = *removers.entry(id).or_insert((end.source, under));
+            let shared = shared_with.entry(first).or_insert_with(|| {
+                let shared = under.intersection(theirs).filter(|_| first != end.source);
+                let last = ends(&Vec::from_iter(shared.filter_map(|source| known.get(source).copied())));
+                let lines = |it: &Contender| {
+                    self::sides(it).iter().flat_map(|side| line_ids(view, &side.lines)).collect()
+                };
+                last.into_iter().map(lines).reduce(|a: FxHashSet<LineId>, b| &a & &b).unwrap_or_default()
+            });
+            contested.extend(shared.contains(&id).then_some(id));
+        }
     }
     versions.sort_by_key(|version| (version.at.start, version.at.end));
     let mut places: Vec<(Range<u32>, Vec<Version>)> = Vec::new();
@@ -148,7 +163,8 @@ fn joined<'a>(
     let join = |(at, same): (Range<u32>, Vec<Version<'a>>)| {
         let (base, _) = weave(same.iter().map(|it| &it.base[..]), &FxHashSet::default());
         let (lines, is_torn) = weave(same.iter().map(|it| &it.lines[..]), &gone);
-        Version { at, base, lines, removes: true, is_torn }
+        // A line that both have removed is in neither's version, so its place is not known.
+        Version { at, base, lines, removes: true, is_torn: is_torn || !contested.is_empty() }
     };
     Ok(places.into_iter().map(join).collect())
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::Target;
 use ogv_core::{Cut, EditId, FileId, FileView, RepoPath, Result, Token, Wanted, fail};
-use ogv_edit::{Decision, changes_beside, first_disturbed};
+use ogv_edit::{Decision, changes_beside, first_disturbed, held_name};
 
 use crate::reading::{Reading, open};
 use crate::{Client, Seen};
@@ -46,6 +46,8 @@ impl Client {
             }
             let mut packs = match starts.get(&view.file) {
                 Some(start) => start.clone(),
+                // A held delete shows the whole file, and has no version of its own to start from.
+                None if matches!(held_name(view, reading.id), Some((_, None))) => continue,
                 None => self.oldest_start(reading, view).await?,
             };
             packs.add(view.source(0).receipt.position);

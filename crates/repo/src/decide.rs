@@ -112,9 +112,11 @@ impl Client {
                     items(&it.lines.origins).map(|(writer, number)| (it.source(writer).edit, number)),
                 )
             };
-            if let Some(heir) =
-                heirs.iter().find(|heir| heir.in_tree && !lines(heir).is_disjoint(&lines(view)))
-            {
+            if let Some(heir) = heirs.iter().find(|heir| {
+                heir.in_tree
+                    && heir.last_entry.path != view.last_entry.path
+                    && !lines(heir).is_disjoint(&lines(view))
+            }) {
                 fail!(
                     Ambiguous,
                     "this would restore {:?}, whose lines are in {:?} now", view.last_entry.path, heir.last_entry.path;
@@ -349,10 +351,10 @@ impl Client {
         );
         // So does the last of a chain that forks.
         let held = Vec::from_iter(named.iter().flat_map(|(_, each)| *each).filter(|each| !each.in_tree));
-        if let Some(last @ (_, Some(each))) = ends.iter().copied().max_by_key(|(source, _)| source.stamp)
-            && !is_change
-            && kept_with(&reading.view, &held, each).len() == ends.len()
-        {
+        let takes_all = |each: &ogv_core::Contender| {
+            each.keeps.len() + 1 >= ends.len() && kept_with(&reading.view, &held, each).len() == ends.len()
+        };
+        if let Some(last) = ends.iter().copied().find(|(_, each)| !is_change && each.is_some_and(takes_all)) {
             ends = vec![last];
         }
         // One operation may be here as a change and as the drops that go with it.

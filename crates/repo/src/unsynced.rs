@@ -375,7 +375,7 @@ impl Local<'_> {
             Some((entry, _)) => draft.restore(&view, entry)?,
             None => draft.delete(&view)?,
         }
-        now.inspect(|contested| draft.wait_with_held(contested));
+        now.inspect(|contested| draft.wait_with_held(&view, contested));
         Ok(footing)
     }
 

@@ -91,10 +91,9 @@ fn a_held_block_that_its_author_went_on_changing_is_taken_as_they_last_had_it() 
             panic!("seed {seed}")
         };
         assert_eq!(versions(&view, group).unwrap().theirs, format!("head\n{block}tail\n"), "seed {seed}");
-        let rival = if seed % 2 == 0 { "" } else { "rival\n" };
-        story.try_decide("C", &story.latest(), last, (seed % 2 == 1).then_some(Decision::All)).unwrap();
+        story.decide("C", &story.latest(), last, Decision::All);
         let now = String::from_utf8(story.bytes("f")).unwrap();
-        assert_eq!(now, format!("head\n{rival}{block}tail\n"), "seed {seed}");
+        assert_eq!(now, format!("head\nrival\n{block}tail\n"), "seed {seed}");
         assert!(story.conflicts().is_empty() && !story.blame("f").contains("@C"), "seed {seed}");
     }
 }

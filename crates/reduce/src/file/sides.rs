@@ -41,7 +41,7 @@ impl Reader<'_> {
                 (shape.hunks.iter().map(|hunk| 0..hunk.lines).collect(), shape.origins(0..NONE).collect());
             vec![Stretch { at: 0..total as u32, base: Vec::new(), lines, own }]
         } else {
-            match self.carry_out(hunks, budget)? {
+            match self.carry_out(edit, hunks, budget)? {
                 Some([base, side]) => divide(&base, &side, edit, shape),
                 None if budget.spend(0, 0) => return Ok(Proposal::Malformed),
                 None => return Ok(Proposal::Omitted),
@@ -105,7 +105,12 @@ impl Reader<'_> {
     }
 
     /// The file at the base, and with these hunks. `None` if they contradict what they are built on.
-    fn carry_out(&mut self, hunks: Vec<HunkRef>, budget: &mut Budget) -> Result<Option<[Runs; 2]>> {
+    fn carry_out(
+        &mut self,
+        edit: Ref,
+        hunks: Vec<HunkRef>,
+        budget: &mut Budget,
+    ) -> Result<Option<[Runs; 2]>> {
         let (mut roots, edits) = (Vec::new(), Set::from_iter(hunks.iter().map(|&(edit, _)| edit)));
         for &(each, index) in &hunks {
             let shape = &self.record(each)?.shape;
@@ -115,15 +120,26 @@ impl Reader<'_> {
                 );
             }
         }
-        let Some(base) = base_of(self, &roots, budget)? else { return Ok(None) };
+        let Some(mut base) = base_of(self, &roots, budget)? else { return Ok(None) };
         let (mut side, mut new) = (base.clone(), Vec::new());
+        let mut open = Set::default();
         for (each, index) in hunks {
-            let shape = &self.record(each)?.shape;
+            let record = self.record(each)?;
+            let shape = &record.shape;
             let hunk = &shape.hunks[index as usize];
             new.clear();
             shape.lay_out(hunk.gaps(each), &mut new);
             let spends = if each == CREATE { &[NO_FILE] } else { shape.spends_of(hunk) };
             if !budget.spend(new.len(), 0) || side.replace(spends, &new).is_none() {
+                return Ok(None);
+            }
+            // What has been decided is no part of this contest. Its lines may stand in the file by now.
+            if record.settled_by.is_none()
+                || each == edit
+                || spends.iter().any(|span| open.contains(&span.edit))
+            {
+                open.insert(each);
+            } else if base.replace(spends, &new).is_none() {
                 return Ok(None);
             }
         }

@@ -1,6 +1,7 @@
 """Input: B's block `p q r` is held. From that file, B's key makes one edit that turns q into BAD, and later another that deletes q. The later one is kept.
 Wrong: its side shows `p r`, but the file gets `p BAD r`, and nothing is said.
 Right: `p r`. CONTROL=1: the first of the two edits is C's."""
+
 from story import *
 
 A, B, C, D = start("ABCD")

@@ -11,10 +11,12 @@ cli("cluster", "upgrade", c.dir)
 ada, bob = c.client("ada"), c.client("bob", "west-1")
 editors = {name: c.client(name) for name in (["cy"] if os.environ.get("CONTROL") else ["cy", "di"])}
 ada.latest()
+x = ada.read("x")  # A later read could have news of Bob's edit, and so give hers the greater depth.
 c.admin("cut", "west")
-time.sleep(5.5)  # Each side gives up on the other.
+time.sleep(7)  # Each side gives up on the other.
 bob.land(*(bob.read(path).write("bob\n") for path in "xy"), message="bob")
-landed = ada.land(ada.read("x").write("ada\n"), ogv.create("new", "1\n2\n3\n4\n5\n"), message="ada")
+time.sleep(0.5)  # The earlier stamp wins at the heal.
+landed = ada.land(x.write("ada\n"), ogv.create("new", "1\n2\n3\n4\n5\n"), message="ada")
 for line, (name, repo) in enumerate(editors.items()):
     repo.observe(landed.token)
     if (landed := repo.land(repo.read("new").splice(3 * line, 3 * line + 1, f"{name}\n"), message=name)).held:

@@ -13,16 +13,18 @@ c.fill({f"{case}/{path}": "old\n" for case in cases for path in "wxy"})
 cli("cluster", "upgrade", c.dir)
 ada, cy, bob = c.client("ada"), c.client("cy"), c.client("bob", "west-1")
 ada.latest()
+# A later read could have news of Bob's edit, and so give hers the greater depth.
+old = {file.path: file for file in ada.read_many([f"{case}/{path}" for case in cases for path in "xy"])}
 c.admin("cut", "west")
-time.sleep(5.5)  # Each side gives up on the other.
+time.sleep(7)  # Each side gives up on the other.
 for case in cases:
     bob.land(
         *(bob.read(f"{case}/{path}").write("bob\n") for path in ("wy" if CONTROL else "xy")), message="bob"
     )
+time.sleep(0.5)  # The earlier stamp wins at the heal.
+for case in cases:
     cy.observe(
-        ada.land(
-            ada.read(f"{case}/x").write("ada\n"), ogv.create(f"{case}/new", "1\n2\n"), message="ada"
-        ).token
+        ada.land(old[f"{case}/x"].write("ada\n"), ogv.create(f"{case}/new", "1\n2\n"), message="ada").token
     )
     new = cy.read(f"{case}/new")
     edit = {"move": new.move(f"{case}/moved"), "delete": new.delete(), "undo": new.splice(0, 1, "cy\n")}[

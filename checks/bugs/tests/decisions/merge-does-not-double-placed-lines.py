@@ -2,6 +2,7 @@
 The first is kept with --all. Then `ogv resolve f=words --once` merges the second. (PY=1: Python's `merge=True`.)
 Wrong: x and y are in the file twice, and the conflict is closed.
 Right: each is there once. CONTROL=1 closes the second conflict with --all."""
+
 from story import *
 
 A, B, C = start("ABC")

@@ -1,6 +1,7 @@
 """Input: in one write A swaps the YAML records of ann and bob, and turns bob off. B, unsynced, makes bob an admin, and is held. `ogv resolve f=lines --once` runs.
 Wrong: the conflict is closed, and ann is the admin.
 Right: bob is, or the conflict stays open. CONTROL=1: A only swaps."""
+
 from story import *
 
 A, B, C = start("ABC")

@@ -13,16 +13,19 @@ c.fill({f"{case}/{path}": "old\n" for case in cases for path in "wxy"})
 cli("cluster", "upgrade", c.dir)
 ada, bob = c.client("ada"), c.client("bob", "west-1")
 ada.latest()
+# A later read could have news of Bob's edit, and so give hers the greater depth.
+old = {file.path: file for file in ada.read_many([f"{case}/{path}" for case in cases for path in "xy"])}
 c.admin("cut", "west")
-time.sleep(5.5)  # Each side gives up on the other.
+time.sleep(7)  # Each side gives up on the other.
 for case in cases:
     bob.land(
         *(bob.read(f"{case}/{path}").write("bob\n") for path in ("xw" if CONTROL else "xy")), message="bob"
     )
-    ada.land(ada.read(f"{case}/x").write("ada\n"), ogv.create(f"{case}/new", "one\ntwo\n"), message="first")
+    time.sleep(0.5)  # The earlier stamp wins at the heal.
+    ada.land(old[f"{case}/x"].write("ada\n"), ogv.create(f"{case}/new", "one\ntwo\n"), message="first")
     new = ada.read(f"{case}/new")
     edits = [new.append("second\n"), *([new.move(f"{case}/moved")] if case == "move" and not CONTROL else [])]
-    if ada.land(ada.read(f"{case}/y").write("ada\n"), *edits, message="second").held:
+    if ada.land(old[f"{case}/y"].write("ada\n"), *edits, message="second").held:
         unset("the second change was held")
 c.admin("heal")
 if not until(lambda: [kind for kind, _ in listed(ada)] == ["held_change"] * (2 if CONTROL else 4), 30):

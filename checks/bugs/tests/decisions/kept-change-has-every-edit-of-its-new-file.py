@@ -13,7 +13,9 @@ editors = {name: c.client(name) for name in (["cy"] if os.environ.get("CONTROL")
 ada.latest()
 x = ada.read("x")  # A later read could have news of Bob's edit, and so give hers the greater depth.
 c.admin("cut", "west")
-time.sleep(7)  # Each side gives up on the other.
+time.sleep(5.5)
+for side, repo in (("east", ada), ("west", bob)):  # Each side's first change may still wait for the other.
+    repo.land(*(ogv.create(f"{side}/{n}", "") for n in "12"), message="first")
 bob.land(*(bob.read(path).write("bob\n") for path in "xy"), message="bob")
 time.sleep(0.5)  # The earlier stamp wins at the heal.
 landed = ada.land(x.write("ada\n"), ogv.create("new", "1\n2\n3\n4\n5\n"), message="ada")

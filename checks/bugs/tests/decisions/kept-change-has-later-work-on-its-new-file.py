@@ -16,7 +16,9 @@ ada.latest()
 # A later read could have news of Bob's edit, and so give hers the greater depth.
 old = {file.path: file for file in ada.read_many([f"{case}/{path}" for case in cases for path in "xy"])}
 c.admin("cut", "west")
-time.sleep(7)  # Each side gives up on the other.
+time.sleep(5.5)
+for side, repo in (("east", ada), ("west", bob)):  # Each side's first change may still wait for the other.
+    repo.land(*(ogv.create(f"{side}/{n}", "") for n in "12"), message="first")
 for case in cases:
     bob.land(
         *(bob.read(f"{case}/{path}").write("bob\n") for path in ("wy" if CONTROL else "xy")), message="bob"

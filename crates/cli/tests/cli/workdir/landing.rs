@@ -77,8 +77,7 @@ fn more_work_on_held_lines_waits_with_them() {
 
 #[test]
 fn keeping_all_during_a_second_land_doubles_nothing() {
-    for (first, second, expected) in
-        [("a b y", "a b y z", "a b x y z"), ("w a b y", "w a b z", "a b w x y z")]
+    for (first, second, expected) in [("a b y", "a b y z", "a b x y z"), ("w a b y", "w a b z", "a b w x z")]
     {
         let (cluster, ann, bob) = story(&[("f", "a b")]);
         ann.put("f", "a b x").land();

@@ -81,7 +81,10 @@ impl<'a> Case<'a> {
         match held_name(view, self.id) {
             Some((_, Some(entry))) => self.holders(view, entry).map(Implied::Holder).collect(),
             Some((delete, None)) => {
-                self.unseen(view, delete).into_iter().map(|it| Implied::Edit(view, it)).collect()
+                // Sources are numbered as a read happens to meet them.
+                let mut unseen = Vec::from_iter(self.unseen(view, delete));
+                unseen.sort_by_key(|&it| view.source(it).edit);
+                unseen.into_iter().map(|it| Implied::Edit(view, it)).collect()
             }
             None if view.entry.is_none()
                 && !is_new

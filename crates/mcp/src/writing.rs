@@ -2,8 +2,8 @@
 
 use futures::TryStreamExt;
 use ogv_client::reader::{Intended, Intent, Reader, Remarks, Step, Verdict};
-use ogv_client::{Client, Landed, Lost, Plan, Seen, Undo};
-use ogv_core::{Hash, Result, codec, fail};
+use ogv_client::{Change, Client, Landed, Lost, Plan, Seen, Undo, Wish};
+use ogv_core::{Entry, Hash, Result, codec, fail};
 use rmcp::model::RequestId;
 use serde::Serialize;
 
@@ -175,8 +175,17 @@ async fn prepare(client: &Client, memory: &mut Memory, request: Request) -> Resu
     let reader = &mut memory.reader;
     Ok(match request {
         Request::Change { steps, each_file, if_unchanged, dry_run } => {
+            let named = steps.iter().flat_map(|step| step.move_to.iter().chain([&step.path]));
+            let directories = Vec::from_iter(named.filter(|it| it.ends_with('/')).map(|it| path(it)));
             let steps = steps.into_iter().map(args::Step::parse).collect::<Result<_>>()?;
             let mut intended = reader.plan(client, steps).await?;
+            for change in &intended.changes {
+                if let Change::Create(Entry { path, .. }, _) | Change::To(_, Wish::Move(path)) = change
+                    && directories.contains(path)
+                {
+                    fail!(Invalid, "\"{}/\" names a directory", one_line(path); "give the file's whole path");
+                }
+            }
             let mut plan =
                 client.plan_as_of(memory.oriented.clone(), std::mem::take(&mut intended.changes)).await?;
             plan.each_file = each_file;

@@ -17,6 +17,8 @@ use crate::{Authors, Client, Seen, Sight, Stream, wrong_reply};
 /// The most conflicts in one page. A listing starts with fewer, as its reader may want only some.
 const PAGE: u32 = 1000;
 const FIRST_PAGE: u32 = 200;
+/// A list does not fetch all the files of a change that it knows to have more than this.
+const OUTLINED_FILES: usize = 10_000;
 /// A change that has been landing for less than this, in milliseconds, is nobody's business yet.
 const LANDING: u64 = 2000;
 
@@ -87,8 +89,10 @@ impl Client {
         limit: u32,
         skips_closed: bool,
     ) -> Result<ConflictPage> {
-        let (Listing { scope, author }, pending_before) =
-            (listing.clone(), self.cluster().now().saturating_sub(LANDING));
+        // An exact answer must not depend on when it is asked for.
+        let is_exact = self.is_exact() && !skips_closed;
+        let pending_before = if is_exact { u64::MAX } else { self.cluster().now().saturating_sub(LANDING) };
+        let Listing { scope, author } = listing.clone();
         let filter = ConflictFilter { scope, author, ids: None, pending_before, skips_closed };
         let (page, token) =
             self.open_conflict_page(filter, after.map(str::parse).transpose()?, limit).await?;
@@ -97,7 +101,12 @@ impl Client {
             .await?;
         let mut conflicts = Vec::with_capacity(page.items.len());
         for OpenConflict { id, files, file_count } in &page.items {
-            conflicts.push(self.outline(*id, &Vec::from_iter(files), *file_count as usize, &token).await?);
+            let (files, count) = (Vec::from_iter(files), *file_count as usize);
+            let is_all = listing.scope.0.is_empty() && listing.author.is_none() && files.len() == count;
+            conflicts.push(match is_all {
+                true => self.outline(*id, &files, count, &token).await?,
+                false => self.outline_from_some(*id, &files, count, &token).await?,
+            });
         }
         let next = page.items.last().filter(|_| page.more).map(|last| last.id.to_string());
         Ok(ConflictPage { conflicts, next, token })
@@ -120,6 +129,32 @@ impl Client {
                 Ok((exact.read_all(reads).await?, exact.token()))
             }
         }
+    }
+
+    /// From some of the views that have a conflict at `token`, which is in `count` files or more. A held change is
+    /// decided whole, so it is told with all of its files.
+    pub(crate) async fn outline_from_some(
+        &self,
+        id: ConflictId,
+        files: &[&FileView],
+        count: usize,
+        token: &Token,
+    ) -> Result<Conflict> {
+        let is_a_change = |view: &&FileView| view.conflict(id).is_some_and(|it| it.change.is_some());
+        if count <= OUTLINED_FILES && files.iter().any(is_a_change) {
+            let filter = ConflictFilter {
+                ids: Some(id..=id),
+                pending_before: u64::MAX,
+                skips_closed: true,
+                ..ConflictFilter::default()
+            };
+            if let Some(all) = self.at(token.clone()).open_conflict_page(filter, None, 1).await?.0.items.pop()
+                && all.files.len() >= files.len()
+            {
+                return self.outline(id, &Vec::from_iter(&all.files), all.file_count as usize, token).await;
+            }
+        }
+        self.outline(id, files, count, token).await
     }
 
     /// From the views that have a conflict at `token`, of `count` files in all.

@@ -121,7 +121,7 @@ impl Client {
             view.conflicts.iter().for_each(|it| opened.entry(it.id).or_default().push(view))
         });
         for (id, files) in opened {
-            let conflict = self.outline(id, &files, files.len(), &shown).await?;
+            let conflict = self.outline_from_some(id, &files, files.len(), &shown).await?;
             update.notices.extend(contested(&conflict, author));
             update.opened.push(conflict);
         }

@@ -1,6 +1,5 @@
-# Known issue: The order of a conflict's contenders at one token can change. Name them by id. [broken promise]
 # Input: Ann and Cy edit a file, and Dan's older delete of it is held. The conflict is read at one token, before and after a later edit of the file.
-# Happens: the two answers list the contenders in different orders. Two nodes that are asked at different moments differ in the same way.
+# Wrong: the two answers list the contenders in different orders. Two nodes that are asked at different moments differ in the same way.
 # Right: one answer at one token, as when no later edit lands (CONTROL=1). concepts.md: "the answer is the same on any node, at any time".
 from replicas import *
 

@@ -1,8 +1,7 @@
-# Known issue: The conflicts at one token change for a few seconds if a change was landing then. [broken promise]
 """One question about one exact cut has two answers.
 
 Input: a token is taken between a two-file change's claim and its `Publish`. Conflicts are listed at it, and again 3 s later.
-What happens: the first list is empty, and the second has a `pending_change`, for a change that landed without a conflict.
+Wrong: the first list is empty, and the second has a `pending_change`, for a change that landed without a conflict.
 The listing compares the claim's stamp with the present time, also at an exact cut.
 What is right: docs/concepts.md says of `--at` that "the answer is the same on any node, at any time".
 """

@@ -1,8 +1,7 @@
-# Known issue: A list of conflicts misdescribes a held change that is filtered, or has over 64 files. Read it by its id. [wrong answer]
 """A list of conflicts describes a held change from only the files that passed its filter, and from only 64 of those.
 
 Input: Bob's change to 70 files is held whole, as Ann has changed the last of them.
-What happens: the whole list names an uncontested file, and not Ann, as the contest. Listed by the contested path, the same conflict is
+Wrong: the whole list names an uncontested file, and not Ann, as the contest. Listed by the contested path, the same conflict is
 a plain `content` conflict of 1 file, though a decision on it lands or drops all 70.
 Right: both agree with /v1/conflict?id= about kind, files, paths and contenders.
 """

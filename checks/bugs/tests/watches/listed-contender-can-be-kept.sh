@@ -1,5 +1,5 @@
 # Input: Bob's held change to two files is dropped. He rewords one of its lines and lands, which is held. He keeps the contender by the id that `ogv conflicts` prints.
-# What happens: the list shows the id of the dropped change, with the message of the new one, and `decide --keep` says that it "is no contender".
+# Wrong: the list shows the id of the dropped change, with the message of the new one, and `decide --keep` says that it "is no contender".
 # Right: the id that is listed can be kept.
 set -u
 OGV=${OGV:-ogv}; T=$(mktemp -d); export OGV_HOME=$T/home; unset OGV_KEY; cd "$T"

@@ -123,7 +123,7 @@ fn joined(earlier: Option<Landed>, landed: Option<Landed>) -> Option<Landed> {
         earlier.op.short(),
         if earlier.held { ", and is held" } else { "" }
     ));
-    Some(with_files_of(landed, earlier))
+    Some(with_files_of(Landed { held: landed.held || earlier.held, ..landed }, earlier))
 }
 
 fn with_apart(landed: Landed, apart: Landed) -> Landed {

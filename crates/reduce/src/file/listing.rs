@@ -8,6 +8,7 @@ use ogv_core::{ConflictId, EditId, FileView, Result, Source, Wanted, WantedConfl
 use super::FileState;
 use super::reader::{Reader, Sources};
 use crate::track::Lookup;
+use crate::track::ledger::Status;
 use crate::{Archive, Track};
 
 /// The conflict of a file that lies between its tracks, or between it and another file.
@@ -70,6 +71,12 @@ impl Track {
     ) -> impl Iterator<Item = Result<Source>> {
         let waiting = self.ledger.conflicts.get(&id).into_iter().flat_map(|open| open.waiting.values());
         waiting.map(|&edit| Ok(self.records.header(edit, archive)?.source.clone()))
+    }
+
+    /// Whether an edit is open only until a pending claim that lists it has ended.
+    pub fn is_pending(&self, edit: EditId, archive: &dyn Archive) -> Result<bool> {
+        let entry = self.records.find(edit, archive)?.and_then(|edit| self.ledger.entry(edit));
+        Ok(entry.is_some_and(|entry| matches!(entry.status, Status::Open(_, true))))
     }
 
     /// The applied edits that are in the way of one that waits.

@@ -44,7 +44,10 @@ fn update_for(seen: &Seen, changes: Changes) -> Result<Update> {
     let party = |kind, edit: Source, id: Option<ConflictId>| {
         let (track, archive) = seen.track(kind);
         let outline = id.map(|id| track.outline(id, archive)).transpose()?.flatten();
-        let open = id.zip(outline).filter(|(_, outline)| outline.kind != ConflictKind::PendingChange);
+        // An edit goes on waiting while a claim that is built on it is pending.
+        let is_pending = outline.as_ref().is_some_and(|it| it.kind == ConflictKind::PendingChange)
+            && track.is_pending(edit.edit, archive)?;
+        let open = id.zip(outline).filter(|_| !is_pending);
         Ok((
             (Some(kind), edit.edit),
             open.map(|(id, outline)| Party {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use cache::{ByFile, Cached, Loaded, Tracked};
 use loads::{Loads, is_large};
-use ogv_core::{ConflictKind, Result, TrackKind};
+use ogv_core::{Result, Source, TrackKind};
 use ogv_reduce::{Archive, FileState, Image, ImageState, PathClaim, Track};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -383,9 +383,9 @@ fn is_calm(
 ) -> Result<bool> {
     let mut counted = if counts_pending { image.open_conflicts() } else { image.tracked_conflicts() };
     for id in names.conflict_ids().take(2) {
-        let is_pending =
-            names.outline(id, names_archive)?.is_some_and(|it| it.kind == ConflictKind::PendingChange);
-        counted += u32::from(counts_pending || !is_pending);
+        let is_pending = |edit: Result<Source>| names.is_pending(edit?.edit, names_archive);
+        let other = names.waiting_in(id, names_archive).map(is_pending).find(|it| *it != Ok(true));
+        counted += u32::from(other.transpose()?.is_some() || counts_pending);
     }
     Ok(counted == 0 && rival.is_none() && names.has_path() && names.conflict_ids().nth(2).is_none())
 }

@@ -16,7 +16,8 @@ use crate::{ALL, check, feed, open, past, seeds, token_of};
 
 /// Feeds two views that share the shards, through restarts, moves and uneven upkeep, and looks at them at some cuts.
 async fn at_cuts(usual_seeds: u64, look: impl Fn(&[Arc<View>; 2], &World, &(Token, Cut), &mut StdRng)) {
-    for seed in 0..seeds(usual_seeds) {
+    // The others have shown faults.
+    for seed in (0..seeds(usual_seeds)).chain([20, 59, 700_007]) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let (world, mut disk, mut plan) = (World::new(random, 140), MemoryDisk::new(seed), Plan::new());
@@ -281,9 +282,10 @@ fn an_author_who_follows_the_notices_knows_which_of_their_edits_are_open() {
     }
 }
 
-/// The edits of an author that wait in the model, in conflicts other than pending claims.
-fn waiting(model: &Repository, author: OpId) -> BTreeSet<(EditId, ConflictId)> {
-    let open = open_in(model).into_iter().filter(|(it, _)| it.kind != ConflictKind::PendingChange);
+/// The edits of an author that wait in the model, if wanted also where a claim is pending.
+fn waiting(model: &Repository, author: OpId, with_pending: bool) -> BTreeSet<(EditId, ConflictId)> {
+    let open =
+        open_in(model).into_iter().filter(|(it, _)| with_pending || it.kind != ConflictKind::PendingChange);
     let edits = open.flat_map(|(conflict, view)| {
         let held = conflict.contenders.into_iter().filter(|it| !it.in_tree);
         held.map(move |it| (view.source(it.source).clone(), conflict.id))
@@ -303,17 +305,22 @@ async fn what_has_happened_since_a_cut_leads_from_the_models_conflicts_then_to_t
                 notices.extend(view.happened(&Subject::Author(author), file, cuts.each_ref()).unwrap());
             }
         }
-        let [then, now] = [cut, &views[0].cut()].map(|cut| waiting(&world.repository(cut), author));
+        let [[then, perhaps_then], [now, perhaps_now]] = [cut, &views[0].cut()].map(|cut| {
+            [false, true].map(|with_pending| waiting(&world.repository(cut), author, with_pending))
+        });
         let own = || notices.iter().filter(|it| it.edit.author == author);
         let opened =
             own().filter_map(|it| if let Fate::Open(id) = it.fate { Some((it.edit.edit, id)) } else { None });
         let closed = own().filter_map(|it| Some((it.edit.edit, it.before?)));
         let (opened, closed) = (BTreeSet::from_iter(opened), BTreeSet::from_iter(closed));
         assert_eq!(
-            [&(&now - &then) - &opened, &(&then - &now) - &closed],
+            [&(&now - &perhaps_then) - &opened, &(&then - &perhaps_now) - &closed],
             [BTreeSet::new(), BTreeSet::new()]
         );
-        assert!(opened.iter().all(|(edit, _)| now.iter().any(|it| it.0 == *edit)), "{notices:?}");
+        assert!(
+            opened.is_subset(&perhaps_now)
+                && closed.iter().all(|it| perhaps_then.contains(it) || opened.contains(it))
+        );
     })
     .await;
 }

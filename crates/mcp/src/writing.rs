@@ -1,6 +1,5 @@
 //! Changes, decisions and undo: from the agent's words to an operation, and from its outcome back to words.
 
-use futures::TryStreamExt;
 use ogv_client::reader::{Intended, Intent, Reader, Remarks, Step, Verdict};
 use ogv_client::{Change, Client, Landed, Lost, Plan, Seen, Undo, Wish};
 use ogv_core::{Entry, Hash, Result, codec, fail};
@@ -135,7 +134,7 @@ async fn since(client: &Client, reader: &Reader, lost: &Sent, request: &Request)
     match request {
         Request::Change { .. } => {
             for path in &lost.paths {
-                if client.changed(lost.token.clone(), path.clone()).try_next().await?.is_some() {
+                if !client.update_since(lost.token.clone(), &path.clone().into()).await?.changed.is_empty() {
                     return Ok((true, lost.paths.iter().any(|path| reader.knows(path))));
                 }
             }

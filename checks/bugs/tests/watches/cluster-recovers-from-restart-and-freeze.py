@@ -1,8 +1,7 @@
-# Known issue: With thousands of watchers, a restart and then a freeze slow the cluster for as long as the load lasts. Stop the clients. [crash or hang, race]
 # Runs alone: it measures a load.
 """Input: three regions under `ogv bench` with 2,500 clients, at about a third of the load that holds. One node of
 west and one of north are killed and restarted. 15 s later one node of east is frozen for 8 s.
-What happens: east's watchers fail over to a restarted node, which has no notices from before its start. Each then lists
+Wrong: east's watchers fail over to a restarted node, which has no notices from before its start. Each then lists
 its conflicts exactly at the cut where its watch began, on every node. The rate falls, and the p99 rises for good.
 Right: from 25 s after the thaw, the rate is that offered and the p99 is near that from before the faults.
 

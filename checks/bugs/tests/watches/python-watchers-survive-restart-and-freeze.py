@@ -1,8 +1,7 @@
-# Known issue: With thousands of watchers, a restart and then a freeze slow the cluster for as long as the load lasts. Stop the clients. [crash or hang, race]
 # Runs alone: it measures a load.
 """Input: that of the script that it runs, but `ogv bench` has its usual number of clients, and one Python process in east has 1,250 more agents
 that only wait in `watch(mine=True)`.
-What happens: as there, and worse. `next_update` does not use the stream that the benchmark's clients use, so a fix to that
+Wrong: as there, and worse. `next_update` does not use the stream that the benchmark's clients use, so a fix to that
 stream alone passes there and fails here. HTTP's `/v1/watch?mine=true` calls the same function.
 Right: as there. Needs the `ogv` package, built from the same source.
 """

@@ -192,6 +192,7 @@ impl Version {
         let blob = |version: &Self| version.view.lines.blob.as_ref().map(|blob| blob.hash);
         let mut undone =
             BTreeSet::from_iter(others.iter().any(|it| !it.is_past() && blob(it) != blob(self)).then_some(0));
+        let mut doubtful = BTreeSet::new();
         if !older.is_empty() {
             let written = self.view.authors(&self.view.lines).zip(split_lines(&self.view.lines.text));
             let (mut own, mut foreign) = (BTreeSet::new(), BTreeSet::new());
@@ -206,14 +207,16 @@ impl Version {
                 let may_write =
                     may_write && split_lines(meant).all(|line| had.contains(line) || !foreign.contains(line));
                 for unseen in diff_lines(old, &self.known) {
-                    let loses = removed
-                        .range(unseen.after.clone())
-                        .any(|&line| foreign.contains(lines[line]) || may_write && own.contains(lines[line]));
+                    let loses = |those: &BTreeSet<_>| {
+                        removed.range(unseen.after.clone()).any(|&line| those.contains(lines[line]))
+                    };
                     let reverts = touches(&made, &unseen.after) && !touches(&from_old, &unseen.before);
-                    undone.extend((loses || reverts).then_some(unseen.after.start));
+                    undone.extend((loses(&foreign) || reverts).then_some(unseen.after.start));
+                    doubtful.extend((may_write && loses(&own)).then_some(unseen.after.start));
                 }
             }
         }
+        let undone = if undone.is_empty() { doubtful } else { undone };
         if undone.is_empty() {
             return Ok(());
         }

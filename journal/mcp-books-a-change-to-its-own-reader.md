@@ -10,4 +10,6 @@ Found by a tester of working copies. B edited with no version. A's `write` with 
 
 **Test.** `checks/bugs/tests/clients/mcp-version-spares-another-conversation.py`.
 
+**On the way.** The first fix guarded only against taking the change back, and refused a writer whom the existing tests showed to be the only possible one.
+
 **Cost.** None.

@@ -55,8 +55,8 @@ pub struct Intended {
 /// What is meant to become of one file.
 struct Meant {
     base: Option<Version>,
-    /// Whether the change named that version.
-    is_named: bool,
+    /// Unless the change is surely by that version's holder: what the holder knows otherwise.
+    past: Option<Version>,
     /// `None` if it is deleted.
     path: Option<RepoPath>,
     text: Bytes,
@@ -139,12 +139,10 @@ impl Reader {
     /// Call this before the changes are sent. Until [`Reader::landed`], their files must be read again.
     pub fn sending(&mut self, plan: &Intended) {
         plan.paths.iter().for_each(|path| self.forget(path));
-        for (base, is_named) in
-            plan.files.iter().filter_map(|file| Some((file.base.as_ref()?, file.is_named)))
-        {
+        for (base, past) in plan.files.iter().filter_map(|file| Some((file.base.as_ref()?, &file.past))) {
             if let Some(versions) = self.files.get_mut(&base.view.file) {
                 versions.all.retain(|it| it.name != base.name);
-                versions.all.extend((!is_named).then(|| base.past()));
+                versions.all.extend(past.clone());
                 versions.has_default = false;
             }
         }
@@ -173,7 +171,7 @@ impl Reader {
             Some(async move { (client.read(target, Wanted::default()).await, meant) })
         });
         let mut reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(PARALLEL);
-        while let Some((view, Meant { base, is_named, text, replaced, .. })) = reads.next().await {
+        while let Some((view, Meant { base, past, text, replaced, .. })) = reads.next().await {
             let Ok(view) = view else { continue };
             let path = view.last_entry.path.clone();
             let lines = new_lines_with(&replaced, &text, &view.lines.text);
@@ -192,7 +190,7 @@ impl Reader {
             let own = edits
                 .map(|&(edit, fate)| if let Fate::Settled(by) = fate { by.op } else { edit.op })
                 .collect();
-            self.put(versions, Version::written(base.as_ref(), is_named, view, known, &own));
+            self.put(versions, Version::written(base.as_ref(), past.is_none(), view, known, &own));
         }
         remarks
     }
@@ -206,7 +204,7 @@ impl Intended {
 
     fn create(&mut self, path: RepoPath, text: Bytes) {
         self.changes.push(Change::Create(Entry { path: path.clone(), mode: Mode::File }, text.clone()));
-        self.files.push(Meant { base: None, is_named: false, path: Some(path), text, replaced: Vec::new() });
+        self.files.push(Meant { base: None, past: None, path: Some(path), text, replaced: Vec::new() });
     }
 
     fn change(
@@ -245,9 +243,13 @@ impl Intended {
             self.changes.push(Change::To(base.view.clone(), Wish::Write(text)));
         }
         let text = meant.unwrap_or(base.known.clone());
+        let whole = wishes.iter().any(|wish| matches!(wish, Wish::Write(_))).then_some(&text[..]);
+        let has_rival = !is_named && base.has_rival(others, whole, agent);
+        // Only a whole text shows that its author has read the file.
+        let past = (has_rival || !is_named && whole.is_none()).then(|| base.past(has_rival));
         let mut file = Meant {
             base: Some(base.clone()),
-            is_named,
+            past,
             path: Some(base.path().clone()),
             text,
             replaced: Vec::new(),

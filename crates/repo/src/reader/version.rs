@@ -49,9 +49,34 @@ impl Version {
         Self { name: new_name(), view, known: Bytes::new(), unread: Some(0), unsure: Some(0), unseen, holder }
     }
 
-    /// What its holder still knows, if a change that names no version is not the holder's.
-    pub fn past(&self) -> Self {
-        Self { name: new_name(), holder: Holder::Past, ..self.clone() }
+    /// What its holder still knows, if a change that names no version is not the holder's. That is likely enough to
+    /// guard the change's lines if the file has `other_readers`.
+    pub fn past(&self, other_readers: bool) -> Self {
+        Self {
+            name: new_name(),
+            holder: if other_readers { self.holder } else { Holder::Past },
+            ..self.clone()
+        }
+    }
+
+    /// Whether another reader than this one's holder may have asked for a change, which gives a `whole` new text or not.
+    pub fn has_rival(&self, others: &[Self], whole: Option<&[u8]>, agent: OpId) -> bool {
+        let mut readers = others.iter().filter(|it| it.name != self.name && !it.is_past());
+        let Some(meant) = whole else { return readers.next().is_some() };
+        let foreign = self.lines_by(|by| by.author != agent);
+        readers.any(|reader| reader.may_write(meant, &foreign))
+    }
+
+    /// Whoever has written one of the `foreign` lines that this lacks has read more than this.
+    fn may_write(&self, meant: &[u8], foreign: &BTreeSet<&[u8]>) -> bool {
+        let had = BTreeSet::from_iter(split_lines(&self.known));
+        let is_informed = split_lines(meant).any(|line| !had.contains(line) && foreign.contains(line));
+        !self.is_past() && self.unread.is_none() && !is_informed
+    }
+
+    fn lines_by(&self, is_meant: impl Fn(&Source) -> bool) -> BTreeSet<&[u8]> {
+        let written = self.view.authors(&self.view.lines).zip(split_lines(&self.view.lines.text));
+        written.filter(|(by, _)| is_meant(by)).map(|(_, line)| line).collect()
     }
 
     pub fn is_past(&self) -> bool {
@@ -90,10 +115,10 @@ impl Version {
     }
 
     /// What the holder of `before`, or a file's creator, knows once its change has made the text `meant`,
-    /// by the operations `own`. Unless the change `is_named`, it may have been someone else's.
+    /// by the operations `own`. Unless it `is_theirs` for sure, it may have been someone else's.
     pub fn written(
         before: Option<&Self>,
-        is_named: bool,
+        is_theirs: bool,
         view: FileView,
         meant: Bytes,
         own: &BTreeSet<OpId>,
@@ -107,7 +132,7 @@ impl Version {
             None => Unseen::default().carried(&FileView { gaps: Vec::new(), ..view.clone() }, &view, is_own),
         };
         let holder = before.map_or(Holder::Creator, |it| it.holder);
-        let unsure = if is_named { unsure } else { Some(0) };
+        let unsure = if is_theirs { unsure } else { Some(0) };
         Self { name, view: Arc::new(view), known: meant, unread, unsure, unseen, holder }
     }
 
@@ -186,26 +211,20 @@ impl Version {
         agent: OpId,
         is_known: impl Fn(&Source) -> bool,
     ) -> Result<()> {
-        let may_write = |it: &Self| !it.is_past() && it.unread.is_none();
-        let older = others.iter().filter(|it| it.known != self.known).map(|it| (&it.known, may_write(it)));
-        let older = BTreeSet::from_iter(older);
+        let older = Vec::from_iter(others.iter().filter(|it| it.known != self.known));
         let blob = |version: &Self| version.view.lines.blob.as_ref().map(|blob| blob.hash);
         let mut undone =
             BTreeSet::from_iter(others.iter().any(|it| !it.is_past() && blob(it) != blob(self)).then_some(0));
         let mut doubtful = BTreeSet::new();
         if !older.is_empty() {
-            let written = self.view.authors(&self.view.lines).zip(split_lines(&self.view.lines.text));
-            let (mut own, mut foreign) = (BTreeSet::new(), BTreeSet::new());
-            for (by, line) in written.filter(|(by, _)| !is_known(by)) {
-                if by.author == agent { &mut own } else { &mut foreign }.insert(line);
-            }
+            let [own, foreign] =
+                [true, false].map(|own| self.lines_by(|by| !is_known(by) && (by.author == agent) == own));
             let (lines, made) = (Vec::from_iter(split_lines(&self.known)), diff_lines(&self.known, meant));
             let removed = BTreeSet::from_iter(made.iter().flat_map(|it| it.before.clone()));
+            let older =
+                BTreeSet::from_iter(older.iter().map(|it| (&it.known, it.may_write(meant, &foreign))));
             for (old, may_write) in older {
-                let (from_old, had) = (diff_lines(old, meant), BTreeSet::from_iter(split_lines(old)));
-                // Whoever has written someone else's later line has read more than that.
-                let may_write =
-                    may_write && split_lines(meant).all(|line| had.contains(line) || !foreign.contains(line));
+                let from_old = diff_lines(old, meant);
                 for unseen in diff_lines(old, &self.known) {
                     let loses = |those: &BTreeSet<_>| {
                         removed.range(unseen.after.clone()).any(|&line| those.contains(lines[line]))

@@ -10,6 +10,8 @@ Found by a tester of working copies. B edited with no version. A's `write` with 
 
 **Test.** `checks/bugs/tests/clients/mcp-version-spares-another-conversation.py`.
 
-**On the way.** The first fix guarded only against taking the change back, and refused a writer whom the existing tests showed to be the only possible one.
+**On the way.** The first fix doubted every change with no version. A tester showed that it refused a lone conversation after one read
+(`mcp-writes-again-after-one-read.py`), so it now does so only if the file has another reader. It also guarded only against taking the change back,
+and not against replacing it (`mcp-write-keeps-another-conversations-block.py`).
 
 **Cost.** None.

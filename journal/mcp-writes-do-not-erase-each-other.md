@@ -12,4 +12,7 @@ on.
 
 **Test.** `checks/bugs/tests/clients/mcp-conversations-do-not-overwrite.py`.
 
+**On the way.** A tester showed that a write could still bring back what the other had deleted, if it also changed that place. That is refused now
+(`mcp-write-keeps-another-conversations-deletion.py`).
+
 **Cost.** A single conversation that gives no versions is refused in those cases too, as the server cannot tell it from two.

@@ -11,4 +11,7 @@ keeps that type.
 
 **Test.** `checks/bugs/tests/watches/log-lists-all-paths-of-a-change.py`.
 
+**On the way.** A tester showed that a released client then hid such a change from the log of a path. Nodes now use the new kind only in the whole log
+(`log-of-a-path-has-a-large-change.py`). In the log of a path, an entry may still have only the files of its own operation.
+
 **Cost.** The log fetches the parts of such a change. Not measured.

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::TryStreamExt;
-use ogv_core::api::{Changed, FileChanges, Filter, OpKind, Subject, Summary, Target};
+use futures::{TryStreamExt, future};
+use ogv_core::api::{Changed, FileChanges, Filter, OpKind, SetFacts, Subject, Summary, Target};
 use ogv_core::{
-    Code, ConflictKind, Fate, FileId, FileView, OpId, RepoPath, Result, Shard, Wanted, WantedConflicts,
+    Code, ConflictKind, Fate, FileId, FileView, OpId, RepoPath, Result, Shard, Step, Wanted, WantedConflicts,
 };
 
 use crate::report::Credit;
@@ -54,15 +54,16 @@ impl Client {
             then.with_fates(&older, |_| WantedConflicts::None),
             self.credits(edited.values().flatten().copied().collect(), &log),
         )?;
+        let unpublished = self.unpublished(&edited, &views).await?;
         for FileChanges { changed, .. } in changes {
             let (all, view) = (&edited[&changed.file], views.get(&changed.file));
-            // An edit that is held, or still landing, has changed nothing. Nor has one that was in the tree before.
-            let is_out = |fate: &Fate| matches!(fate, Fate::Open(_) | Fate::Pending(_) | Fate::Withdrawn);
+            // An edit that is held, settled or still landing has changed nothing. Nor has one that was in the tree before.
+            let is_out = |fate: &Fate| !matches!(fate, Fate::Applied | Fate::Quiet(_));
             let applied = |view: &FileView| those(view, |fate| *fate == Fate::Applied);
             let mut idle = view.map(|view| &those(view, is_out) - &applied(view)).unwrap_or_default();
             let had = earlier.get(&changed.file).map(applied).unwrap_or_default();
             let taken_back = &idle & &had;
-            idle.extend(had);
+            idle.extend(had.into_iter().chain(all & &unpublished));
             let ops = &(all - &idle) | &taken_back;
             if ops.is_empty() && !self.differs_from(&then, &changed).await? {
                 continue;
@@ -108,6 +109,28 @@ impl Client {
         let found =
             views.into_iter().filter(|view| !view.as_ref().is_err_and(|it| it.code == Code::NotFound));
         found.map(|view| view.map(|view| (view.file, view))).collect()
+    }
+
+    /// The claims that do not count, among those that only list edits of a file and so have no fate there.
+    async fn unpublished(
+        &self,
+        edited: &ByFile,
+        views: &BTreeMap<FileId, FileView>,
+    ) -> Result<BTreeSet<OpId>> {
+        let listing =
+            views.values().filter_map(|view| Some(edited.get(&view.file)? - &those(view, |_| true)));
+        let listing = Vec::from_iter(BTreeSet::from_iter(listing.flatten()));
+        let sets = future::try_join_all(Vec::from_iter(listing.iter().map(|&op| self.set(op)))).await?;
+        let is_unpublished = |set: &SetFacts| {
+            set.age.is_some()
+                && (set.steps.is_empty() || set.steps.iter().any(|(step, _)| *step != Step::Publish))
+        };
+        Ok(listing
+            .into_iter()
+            .zip(sets)
+            .filter(|(_, set)| set.iter().any(is_unpublished))
+            .map(|it| it.0)
+            .collect())
     }
 
     /// Each under the id that its landing gave, though it may be a part or a later attempt.

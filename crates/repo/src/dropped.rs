@@ -1,76 +1,161 @@
 //! Tells the edits that a decision has taken from those that it has dropped. To reduction, both are settled.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use ogv_core::{Edit, EditId, Fate, FileId, OpId, Piece, Result};
+use ogv_core::api::Target;
+use ogv_core::{Edit, EditId, Fate, FileId, Hunk, OpId, Piece, Result, Signed, Span, Wanted};
 use ogv_edit::Why;
 
 use crate::outcome::files_of;
+use crate::undos::Undos;
 use crate::{Client, Outcome, Standing};
 
-/// An edit of a decision, with its file.
-type Made<'a> = (FileId, &'a Edit);
+/// Some operations.
+type Known = BTreeMap<OpId, Signed>;
+
+fn edit_of(known: &Known, id: EditId) -> Option<&Edit> {
+    known.get(&id.op)?.op.edits().get(id.index as usize)
+}
+
+struct Decision {
+    /// Its edits, each with its file.
+    made: Vec<(FileId, Edit)>,
+    /// The operations whose edits it keeps in the files in question.
+    kept: Known,
+}
 
 impl Client {
     /// Says why in each of `files` where a decision has dropped an edit of the operations `own`.
     pub(crate) async fn note_dropped(&self, files: &mut [Outcome], own: &BTreeSet<OpId>) -> Result<()> {
         let settled = |file: &Outcome| {
             let fates = file.view.fates.iter().filter(|_| file.fate == Standing::Settled);
-            Vec::from_iter(fates.filter_map(|&(edit, fate)| match fate {
-                Fate::Settled(by) if !own.contains(&by.op) => Some((edit, by.op)),
-                _ => None,
-            }))
+            Vec::from_iter(
+                fates.copied().filter(|it| matches!(it.1, Fate::Settled(by) if !own.contains(&by.op))),
+            )
         };
-        let all = Vec::from_iter(files.iter().flat_map(settled));
-        let (edited, mut decisions) =
-            (self.by_id(all.iter().map(|it| it.0.op).collect()).await?, BTreeMap::new());
-        for by in BTreeSet::from_iter(all.iter().map(|it| it.1)) {
-            decisions.insert(by, self.change_of(by).await?.operations);
-        }
-        let made = BTreeMap::from_iter(decisions.iter().map(|(by, operations)| {
-            (by, Vec::from_iter(operations.iter().flat_map(|it| files_of(it).zip(it.op.edits()))))
-        }));
-        for file in files {
-            let is_dropped = |&(id, by): &(EditId, OpId)| {
-                let edit = edited[&id.op].op.edits().get(id.index as usize);
-                edit.is_some_and(|edit| !takes(&made[&by], file.view.file, edit, own))
-            };
-            file.why = file.why.or(settled(file).iter().any(is_dropped).then_some(Why::Dropped));
+        let edited = self.by_id(files.iter().flat_map(settled).map(|(edit, _)| edit.op).collect()).await?;
+        let Some(first) = edited.values().map(|signed| signed.op.stamp).min() else { return Ok(()) };
+        let (undos, mut decisions) = (self.undos_since(first).await?, BTreeMap::new());
+        let asked = BTreeSet::from_iter(files.iter().map(|file| file.view.file));
+        for outcome in files {
+            for (id, fate) in settled(outcome) {
+                let (file, Some(edit)) = (outcome.view.file, edit_of(&edited, id)) else { continue };
+                let (copy, fate) = self.held_again(file, edit, own, &undos).await?.unwrap_or((id, fate));
+                let Fate::Settled(by) = fate else {
+                    outcome.why = Some(Why::Contested);
+                    continue;
+                };
+                let decision = match decisions.entry(by.op) {
+                    Entry::Occupied(known) => known.into_mut(),
+                    Entry::Vacant(unknown) => unknown.insert(self.decision_in(by.op, &asked).await?),
+                };
+                if !decision.takes(file, edit, &(own | &[copy.op].into())) {
+                    outcome.why = Some(Why::Dropped);
+                }
+            }
         }
         Ok(())
     }
+
+    async fn decision_in(&self, op: OpId, files: &BTreeSet<FileId>) -> Result<Decision> {
+        let operations = self.change_of(op).await?.operations;
+        let made =
+            Vec::from_iter(operations.iter().flat_map(|it| files_of(it).zip(it.op.edits().iter().cloned())));
+        let kept = made.iter().filter(|(file, _)| files.contains(file)).flat_map(|(_, edit)| edit.keeps());
+        Ok(Decision { kept: self.by_id(kept.map(|edit| edit.op).collect()).await?, made })
+    }
+
+    /// The last copy of `edit` that the undo of a decision has put back in a conflict, and what has become of that.
+    async fn held_again(
+        &self,
+        file: FileId,
+        edit: &Edit,
+        own: &BTreeSet<OpId>,
+        undos: &Undos,
+    ) -> Result<Option<(EditId, Fate)>> {
+        let undoing = self.by_id(undos.ops_in(file).collect()).await?;
+        if undoing.is_empty() {
+            return Ok(None);
+        }
+        let wanted =
+            Wanted { lines: Some(0..0), fates: undoing.keys().copied().collect(), ..Wanted::default() };
+        let is_a_copy = |made: &Edit| match edit.pieces().next() {
+            Some(_) => quotes(made, edit, own),
+            None => {
+                made.pieces().next().is_none()
+                    && made.hunks().len() == edit.hunks().len()
+                    && name_of(made) == name_of(edit)
+            }
+        };
+        let fates = self.read(Target::File(file), wanted).await?.fates.into_iter();
+        let held = fates.filter(|(_, fate)| matches!(fate, Fate::Open(_) | Fate::Settled(_)));
+        let copies = held.filter(|&(id, _)| edit_of(&undoing, id).is_some_and(is_a_copy));
+        Ok(copies.max_by_key(|(id, _)| undoing[&id.op].op.stamp))
+    }
 }
 
-/// Whether a decision does what `edit` did, or records a merge of its own in its place.
-fn takes(decision: &[Made], file: FileId, edit: &Edit, own: &BTreeSet<OpId>) -> bool {
-    let mut here = decision.iter().filter(|(of, _)| *of == file).map(|(_, made)| *made);
-    match edit {
-        Edit::Name { change: None, .. } => true,
-        Edit::Name { change: Some(change), .. } => {
-            here.any(|made| matches!(made, Edit::Name { change: Some(it), .. } if it.entry == change.entry))
+/// What an edit calls its file, if it says: `Some(None)` for a delete.
+fn name_of(edit: &Edit) -> Option<Option<&ogv_core::Entry>> {
+    if let Edit::Name { change: Some(change), .. } = edit { Some(change.entry.as_ref()) } else { None }
+}
+
+/// Whether one hunk only removes lines, and all that another does.
+fn removes_all_of(hunk: &Hunk, other: &Hunk) -> bool {
+    let holds = |outer: &Span, inner: &Span| {
+        outer.edit == inner.edit
+            && outer.start <= inner.start
+            && inner.start + inner.count <= outer.start + outer.count
+    };
+    hunk.lines.is_empty()
+        && other.spends.iter().all(|inner| hunk.spends.iter().any(|outer| holds(outer, inner)))
+}
+
+impl Decision {
+    /// Whether the tree has what `edit` did after this, or a merge of its own in that place.
+    fn takes(&self, file: FileId, edit: &Edit, own: &BTreeSet<OpId>) -> bool {
+        let here = Vec::from_iter(self.made.iter().filter(|(of, _)| *of == file).map(|(_, made)| made));
+        let kept = here.iter().flat_map(|made| made.keeps()).filter_map(|&id| edit_of(&self.kept, id));
+        let kept = Vec::from_iter(kept);
+        match edit {
+            Edit::Name { change: None, .. } => true,
+            Edit::Name { .. } => here.iter().chain(&kept).any(|made| name_of(made) == name_of(edit)),
+            Edit::Content { hunks, .. } if edit.pieces().next().is_none() => {
+                let is_gone = |hunk| kept.iter().flat_map(|it| it.hunks()).any(|it| removes_all_of(it, hunk));
+                // With hunks of its own, it has taken this edit unless it has taken another's lines.
+                let others = here
+                    .iter()
+                    .flat_map(|made| made.settles())
+                    .map(|it| it.op)
+                    .filter(|op| !own.contains(op));
+                let others = BTreeSet::from_iter(others);
+                hunks.iter().all(is_gone)
+                    || here.iter().any(|made| !made.hunks().is_empty())
+                        && here.iter().all(|made| quoted(made).is_disjoint(&others))
+            }
+            // Lines may go to another file: one that has the path, or is made anew.
+            _ => self.made.iter().any(|(of, made)| {
+                let is_in_its_place =
+                    *of == file || matches!(edit, Edit::Create { .. }) || matches!(made, Edit::Create { .. });
+                let is_remade =
+                    edit.pieces().next().is_none() && made.entry().is_some() && made.entry() == edit.entry();
+                is_remade || is_in_its_place && (quotes(made, edit, own) || writes_anew(made))
+            }),
         }
-        Edit::Content { hunks, .. } if hunks.is_empty() => true,
-        Edit::Content { .. } if edit.pieces().next().is_none() => here.any(|made| !made.hunks().is_empty()),
-        // Lines may go to another file: one that has the path, or is made anew.
-        _ => decision.iter().any(|&(of, made)| {
-            let is_in_its_place =
-                of == file || matches!(edit, Edit::Create { .. }) || matches!(made, Edit::Create { .. });
-            let is_remade =
-                edit.pieces().next().is_none() && made.entry().is_some() && made.entry() == edit.entry();
-            is_remade || is_in_its_place && (quotes(made, edit, own) || writes_anew(made))
-        }),
     }
+}
+
+/// The operations whose lines an edit copies or credits.
+fn quoted(edit: &Edit) -> BTreeSet<OpId> {
+    let copied =
+        edit.pieces().filter_map(|it| if let Piece::Copy(span) = it { Some(span.edit.op) } else { None });
+    copied.chain(edit.terms().credits.iter().map(|credit| credit.lines.edit.op)).collect()
 }
 
 /// Whether `made` has lines of the operations `own`, or lines that `edit` had copied.
 fn quotes(made: &Edit, edit: &Edit, own: &BTreeSet<OpId>) -> bool {
-    let copies = |edit: &Edit| {
-        let copied =
-            edit.pieces().filter_map(|it| if let Piece::Copy(span) = it { Some(span.edit.op) } else { None });
-        BTreeSet::from_iter(copied.chain(edit.terms().credits.iter().map(|credit| credit.lines.edit.op)))
-    };
-    let (quoted, only_copies) = (copies(made), !writes_anew(edit));
-    !quoted.is_disjoint(own) || only_copies && !quoted.is_disjoint(&copies(edit))
+    let (theirs, only_copies) = (quoted(made), !writes_anew(edit));
+    !theirs.is_disjoint(own) || only_copies && !theirs.is_disjoint(&quoted(edit))
 }
 
 fn writes_anew(edit: &Edit) -> bool {

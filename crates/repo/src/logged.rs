@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use ogv_core::api::{By, Filter, LogFilter, OpKind, Summary, Target};
-use ogv_core::{FileId, OpId, RepoPath, Result, Token};
+use ogv_core::{FileId, OpId, RepoPath, Result, Token, fail};
 
 use crate::log::no_lines;
 use crate::outcome::files_of;
@@ -88,18 +88,17 @@ impl Client {
         }
         let scope = (!scope.0.is_empty()).then_some(scope);
         // Where the log is in order of stamps, only the operations with the same one are walked past again.
+        let mut last_stamp = None;
         if let Some(op) = after.filter(|_| since.is_none())
             && (!grants.is_empty() || self.file_at(scope.as_ref()).await?.is_none())
         {
             let (stamp, all) = (self.operation(op).await?.op.stamp, stamps.unwrap_or(0..u64::MAX));
+            last_stamp = Some(stamp);
             stamps = Some(all.start..all.end.min(stamp.saturating_add(1)));
         }
         // A large change is listed as what publishes it or, within a path, as its parts.
-        let (mut skipping, is_scoped) = (after, scope.is_some());
-        let is_carrier = move |op: &Summary| match is_scoped {
-            true => op.kind == OpKind::Publish && op.files.is_empty(),
-            false => op.kind == OpKind::Staged,
-        };
+        let (carrier, within) =
+            (if scope.is_some() { OpKind::Publish } else { OpKind::Staged }, scope.clone());
         let log = match since {
             Some(since) => self.log_since(since, Filter { author, labels, stamps, scope }),
             None if grants.is_empty() => self.log(Filter { author, labels, stamps, scope }),
@@ -108,18 +107,28 @@ impl Client {
                 self.indexed(LogFilter { by, labels, stamps, scope: scope.unwrap_or_default() })
             }
         };
-        let mut is_wanted = move |op: &Summary| {
-            if skipping.is_some() {
-                skipping.take_if(|last| *last == op.id);
-                return false;
-            }
-            (with_carriers || !is_carrier(op) && !op.kind.is_step())
+        let log = match after {
+            Some(op) => going_on(log, op, last_stamp).await?,
+            None => log,
+        };
+        let is_wanted = move |op: &Summary| {
+            (with_carriers || op.kind != carrier && !op.kind.is_step())
                 && (grants.is_empty() || grants.contains(&op.author))
         };
         let credited = log.try_filter(move |op| future::ready(is_wanted(op))).and_then(move |op| {
-            let client = self.clone();
+            // A file's own log has a claim that lists it in a part.
+            let is_elsewhere =
+                within.as_ref().is_some_and(|scope| !op.files.iter().any(|it| it.1.is_within(scope)));
+            let (client, has_parts) =
+                (self.clone(), op.kind == OpKind::Publish || is_elsewhere && op.kind == OpKind::Edits);
             async move {
-                client.credited(if with_carriers { op } else { client.with_files_of_parts(op).await? }).await
+                client
+                    .credited(if has_parts && !with_carriers {
+                        client.with_files_of_parts(op).await?
+                    } else {
+                        op
+                    })
+                    .await
             }
         });
         Ok(credited.boxed())
@@ -127,9 +136,6 @@ impl Client {
 
     /// A change whose parts are few is told as if it were one operation.
     async fn with_files_of_parts(&self, mut summary: Summary) -> Result<Summary> {
-        if summary.kind != OpKind::Publish {
-            return Ok(summary);
-        }
         let head = self.operation(summary.id).await?;
         let listed =
             head.op.claim().iter().flat_map(|claim| &claim.lists).map(|it| u64::from(it.count)).sum::<u64>();
@@ -150,5 +156,22 @@ impl Client {
         let Summary { id, author, vouched, parents, stamp, message, labels, kind, files, .. } = summary;
         let credit = Credit::new(id, self.authors([author]).await?.get(author), vouched.as_deref(), stamp);
         Ok(Logged { credit, kind, message, labels, parents, files })
+    }
+}
+
+/// What comes after `op` in a log. If the log is in order of stamps and starts at its `stamp`, it need not be in it.
+async fn going_on(mut log: Stream<Summary>, op: OpId, stamp: Option<u64>) -> Result<Stream<Summary>> {
+    while let Some(next) = log.try_next().await? {
+        if next.id == op {
+            return Ok(log);
+        } else if stamp.is_some_and(|stamp| next.stamp < stamp) {
+            return Ok(stream::iter([Ok(next)]).chain(log).boxed());
+        }
+    }
+    match stamp {
+        Some(_) => Ok(stream::empty().boxed()),
+        None => {
+            fail!(Invalid, "operation {} is not in this log", op.short(); "go on after one that it has listed")
+        }
     }
 }

@@ -295,7 +295,7 @@ impl Client {
             landed.files.push(outcome);
         }
         Box::pin(self.note_dropped(&mut landed.files, &own)).await?;
-        landed.held |= landed.is_dropped();
+        landed.held |= landed.files.iter().any(|file| file.why.is_some());
         self.check_rules(&mut landed).await;
         Ok(landed)
     }

@@ -123,7 +123,17 @@ pub(super) fn name_files(
         (*path, is_within) = view.whereabouts(*file, scope, snapshot)?;
         any_within |= is_within;
     }
+    if !scope.0.is_empty() {
+        as_edits(summary);
+    }
     Ok(any_within)
+}
+
+/// The log of a path has the parts of a change, and not what publishes them. A claim with edits of its own is both.
+pub(super) fn as_edits(summary: &mut Summary) {
+    if summary.kind == OpKind::Publish && !summary.files.is_empty() {
+        summary.kind = OpKind::Edits;
+    }
 }
 
 /// Without paths, which only a view knows.

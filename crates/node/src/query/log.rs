@@ -10,7 +10,7 @@ use crate::cluster::Ask;
 use crate::cluster::{PeerCall, SLOW_HEDGE_DELAY, all_of};
 use crate::query::Query;
 use crate::query::bounds::{Filling, in_order, page};
-use crate::query::history::{name_files, summary, summary_bytes};
+use crate::query::history::{as_edits, name_files, summary, summary_bytes};
 use crate::query::operations::OPERATIONS_PER_CALL;
 use crate::views::LiveView;
 
@@ -188,7 +188,9 @@ impl Query {
     ) -> Result<Vec<Summary>> {
         let (ops, located): (Vec<OpId>, Vec<Located>) = found.iter().map(|&(op, at, _)| (op, at)).unzip();
         let items = self.ask_stores(&ops, &located, PeerCall::Summarise, summary_bytes).await?;
-        Ok(self.with_paths(owner, items, RepoPath::default(), snapshot).await?.0)
+        let mut named = self.with_paths(owner, items, RepoPath::default(), snapshot).await?.0;
+        named.iter_mut().for_each(as_edits);
+        Ok(named)
     }
 
     pub async fn file_log(

@@ -90,7 +90,7 @@ impl Reader {
         versions.all.push(version);
         versions.has_default = true;
         while versions.all.len() > VERSIONS {
-            versions.all.remove(versions.all.iter().skip(1).position(Version::is_past).unwrap_or(0) + 1);
+            versions.all.remove(1);
         }
         let weight = Version::weight(&versions.all);
         self.files.insert(file, versions, weight);

@@ -244,9 +244,7 @@ impl Intended {
         }
         let text = meant.unwrap_or(base.known.clone());
         let whole = wishes.iter().any(|wish| matches!(wish, Wish::Write(_))).then_some(&text[..]);
-        let has_rival = !is_named && base.has_rival(others, whole, agent);
-        // Only a whole text shows that its author has read the file.
-        let past = (has_rival || !is_named && whole.is_none()).then(|| base.past(has_rival));
+        let past = (!is_named && base.has_rival(others, whole, agent)).then(|| base.past());
         let mut file = Meant {
             base: Some(base.clone()),
             past,

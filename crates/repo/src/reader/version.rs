@@ -33,8 +33,6 @@ enum Holder {
     Reader,
     /// One that has made the file. Nobody has read it, so any other takes its path for free.
     Creator,
-    /// A change that named no version has been made against this. It has a holder only if that was another's.
-    Past,
 }
 
 fn new_name() -> String {
@@ -49,19 +47,14 @@ impl Version {
         Self { name: new_name(), view, known: Bytes::new(), unread: Some(0), unsure: Some(0), unseen, holder }
     }
 
-    /// What its holder still knows, if a change that names no version is not the holder's. That is likely enough to
-    /// guard the change's lines if the file has `other_readers`.
-    pub fn past(&self, other_readers: bool) -> Self {
-        Self {
-            name: new_name(),
-            holder: if other_readers { self.holder } else { Holder::Past },
-            ..self.clone()
-        }
+    /// What its holder still knows, if a change that names no version is another's.
+    pub fn past(&self) -> Self {
+        Self { name: new_name(), ..self.clone() }
     }
 
     /// Whether another reader than this one's holder may have asked for a change, which gives a `whole` new text or not.
     pub fn has_rival(&self, others: &[Self], whole: Option<&[u8]>, agent: OpId) -> bool {
-        let mut readers = others.iter().filter(|it| it.name != self.name && !it.is_past());
+        let mut readers = others.iter().filter(|it| it.name != self.name);
         let Some(meant) = whole else { return readers.next().is_some() };
         let foreign = self.lines_by(|by| by.author != agent);
         readers.any(|reader| reader.may_write(meant, &foreign))
@@ -71,16 +64,12 @@ impl Version {
     fn may_write(&self, meant: &[u8], foreign: &BTreeSet<&[u8]>) -> bool {
         let had = BTreeSet::from_iter(split_lines(&self.known));
         let is_informed = split_lines(meant).any(|line| !had.contains(line) && foreign.contains(line));
-        !self.is_past() && self.unread.is_none() && !is_informed
+        self.unread.is_none() && !is_informed
     }
 
     fn lines_by(&self, is_meant: impl Fn(&Source) -> bool) -> BTreeSet<&[u8]> {
         let written = self.view.authors(&self.view.lines).zip(split_lines(&self.view.lines.text));
         written.filter(|(by, _)| is_meant(by)).map(|(_, line)| line).collect()
-    }
-
-    pub fn is_past(&self) -> bool {
-        self.holder == Holder::Past
     }
 
     /// Whether a whole new text that names no version may come from one who takes the path for free.
@@ -213,8 +202,7 @@ impl Version {
     ) -> Result<()> {
         let older = Vec::from_iter(others.iter().filter(|it| it.known != self.known));
         let blob = |version: &Self| version.view.lines.blob.as_ref().map(|blob| blob.hash);
-        let mut undone =
-            BTreeSet::from_iter(others.iter().any(|it| !it.is_past() && blob(it) != blob(self)).then_some(0));
+        let mut undone = BTreeSet::from_iter(others.iter().any(|it| blob(it) != blob(self)).then_some(0));
         let mut doubtful = BTreeSet::new();
         if !older.is_empty() {
             let [own, foreign] =
@@ -225,11 +213,17 @@ impl Version {
                 BTreeSet::from_iter(older.iter().map(|it| (&it.known, it.may_write(meant, &foreign))));
             for (old, may_write) in older {
                 let from_old = diff_lines(old, meant);
+                let is_kept = |line: usize| {
+                    let next = from_old.get(from_old.partition_point(|it| it.before.end <= line));
+                    next.is_none_or(|it| !it.before.contains(&line))
+                };
                 for unseen in diff_lines(old, &self.known) {
                     let loses = |those: &BTreeSet<_>| {
                         removed.range(unseen.after.clone()).any(|&line| those.contains(lines[line]))
                     };
-                    let reverts = touches(&made, &unseen.after) && !touches(&from_old, &unseen.before);
+                    let restores = unseen.before.clone().any(is_kept);
+                    let reverts =
+                        touches(&made, &unseen.after) && (restores || !touches(&from_old, &unseen.before));
                     undone.extend((loses(&foreign) || reverts).then_some(unseen.after.start));
                     doubtful.extend((may_write && loses(&own)).then_some(unseen.after.start));
                 }

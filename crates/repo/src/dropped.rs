@@ -41,6 +41,10 @@ impl Client {
         for outcome in files {
             for (id, fate) in settled(outcome) {
                 let (file, Some(edit)) = (outcome.view.file, edit_of(&edited, id)) else { continue };
+                // The file has the name that was asked for, whoever gave it that.
+                if name_of(edit) == Some(outcome.view.entry.as_ref()) {
+                    continue;
+                }
                 let (copy, fate) = self.held_again(file, edit, own, &undos).await?.unwrap_or((id, fate));
                 let Fate::Settled(by) = fate else {
                     outcome.why = Some(Why::Contested);

@@ -55,7 +55,7 @@ pub use markers::{has_markers, merge_with_markers};
 pub use merge::{Grain, merge};
 pub use moves::{Sketch, likeliest_sources, pair_moves};
 pub use parts::{Claiming, UNDO_LABEL};
-pub use routine::{Routine, is_routine_attempt};
+pub use routine::{Routine, is_routine_attempt, removes_lines};
 pub use seal::{About, Outgoing, Sealed, Signer};
 pub use split::outgrows_an_edit;
 pub use targets::{TARGETS_LABEL, TargetPage, Targets, UNDO_KIND};

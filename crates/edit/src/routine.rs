@@ -1,9 +1,14 @@
 //! What a bot may decide, with nobody looking.
 
-use ogv_core::{Cause, Conflict, ConflictKind, Contender, FileView, Proposal, Result, TrackKind};
+use std::collections::BTreeSet;
 
-use crate::contest::{Contest, in_tree, is_written_merge, only_adds, with_sides};
+use ogv_core::{
+    Cause, Conflict, ConflictKind, Contender, Edit, FileView, Proposal, Result, SourceIx, TrackKind,
+};
+
+use crate::contest::{Contest, in_tree, is_written_merge, only_adds, sides, with_sides};
 use crate::decide::Treatment;
+use crate::line::{ids, own_lines};
 use crate::{Draft, Grain};
 
 /// Which held edits a bot settles, and how.
@@ -23,6 +28,15 @@ pub fn is_routine_attempt(view: &FileView, contender: &Contender) -> bool {
     !contender.settles.is_empty() && only_adds(view, contender) && !is_written_merge(view, contender)
 }
 
+/// Whether the contender, which is `edit`, takes out more lines than it puts back. Its sides do not show that of
+/// lines which came from a held edit under it.
+pub fn removes_lines(view: &FileView, contender: &Contender, edit: &Edit) -> bool {
+    let own = view.source(contender.source).edit;
+    let gaps = edit.hunks().iter().flat_map(|hunk| &hunk.spends).map(|span| span.count as usize);
+    let put_back = |side| ids(&own_lines(view, side)).filter(|id| id.0 != own).count();
+    gaps.sum::<usize>() > edit.hunks().len() + sides(contender).iter().map(put_back).sum::<usize>()
+}
+
 /// An edit that is built on a stale attempt at a change waits under that change, even once a later attempt has landed.
 fn is_over_lines(conflict: &Conflict) -> bool {
     let is_built_on_it = |each: &Contender| each.in_tree || !each.claimed && !each.builds_on.is_empty();
@@ -34,6 +48,17 @@ impl Draft {
     /// Settles what it safely can of one conflict, and leaves the rest open. Fails with `Code::Ambiguous` where
     /// edits cannot be merged, and then adds nothing.
     pub fn resolve(&mut self, view: &FileView, conflict: &Conflict, routine: Routine) -> Result<()> {
+        self.resolve_sparing(view, conflict, routine, &BTreeSet::new())
+    }
+
+    /// As [`Draft::resolve`], but it leaves the `spared` edits open, with all that is built on them.
+    pub fn resolve_sparing(
+        &mut self,
+        view: &FileView,
+        conflict: &Conflict,
+        routine: Routine,
+        spared: &BTreeSet<SourceIx>,
+    ) -> Result<()> {
         if !is_over_lines(conflict) || view.entry.is_none() {
             return Ok(());
         }
@@ -41,6 +66,7 @@ impl Draft {
         let held =
             Vec::from_iter(conflict.contenders.iter().filter(|each| !each.in_tree && contest.is_open(each)));
         let is_plain = |each: &Contender| match (&each.proposal, routine) {
+            _ if spared.contains(&each.source) => false,
             (_, Routine::Once) => each.cause == Cause::Equal,
             // Its sides come with those of an edit that is built on it.
             (Proposal::Omitted, _) => true,

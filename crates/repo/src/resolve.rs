@@ -9,9 +9,10 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use globset::{GlobBuilder, GlobSet};
 use ogv_core::api::{ConflictFilter, Notices, Subject, Target};
 use ogv_core::{Code, ConflictKind, EditId, Error, Fate, FileId, FileView, RepoPath, Result, TrackKind};
-use ogv_core::{Wanted, WantedConflicts, fail};
+use ogv_core::{SourceIx, Wanted, WantedConflicts, fail};
 use ogv_edit::{
     Decision, Draft, Grain, Routine, Versions, is_routine_attempt, is_written_merge, lines_needed,
+    removes_lines,
 };
 use ogv_transport::PARALLEL;
 
@@ -187,13 +188,16 @@ impl Client {
         let view = self.read_contested(file, means.iter().any(|it| matches!(it, Means::Tool(_)))).await?;
         let mut draft = Draft::new();
         draft.give_up_all(&view, self.lost_by_bots(&view).await?);
+        let keeps_insertions = means.iter().any(|it| matches!(it, Means::Routine(Routine::Insertions)));
+        let spared =
+            if keeps_insertions { self.removers_of_held_lines(&view).await? } else { BTreeSet::new() };
         // One that cannot be merged stays open, and one that touches another's lines waits a round.
         let mut tasks = Vec::new();
         means.iter().for_each(|means| tasks.extend(view.conflicts.iter().map(|conflict| (means, conflict))));
         tasks.retain(|(_, conflict)| !self.is_about_to_be_voided(conflict));
         for (means, conflict) in tasks {
             match means {
-                Means::Routine(routine) => _ = draft.resolve(&view, conflict, *routine),
+                Means::Routine(routine) => _ = draft.resolve_sparing(&view, conflict, *routine, &spared),
                 // A tool's answer is the whole file, so there is room for one in a round.
                 Means::Tool(tool)
                     if draft.is_empty()
@@ -235,6 +239,18 @@ impl Client {
             }
             from = needed.start.saturating_sub(view.total_lines - needed.start).min(from.saturating_sub(1));
         }
+    }
+
+    /// Held edits that replace or delete lines of another held edit. Only their operations tell them from insertions.
+    async fn removers_of_held_lines(&self, view: &FileView) -> Result<BTreeSet<SourceIx>> {
+        let all = view.conflicts.iter().flat_map(|it| it.contenders.iter().chain(&it.behind));
+        let built = all.filter(|each| !each.in_tree && each.settles.is_empty() && !each.builds_on.is_empty());
+        let mut built = Vec::from_iter(built.map(|each| (each, view.source(each.source).edit)));
+        let operations = self.by_id(BTreeSet::from_iter(built.iter().map(|(_, edit)| edit.op))).await?;
+        built.retain(|(each, edit)| {
+            removes_lines(view, each, &operations[&edit.op].op.edits()[edit.index as usize])
+        });
+        Ok(built.into_iter().map(|(each, _)| each.source).collect())
     }
 
     /// Held decisions that a rule would not drop by itself, and that hold nothing but a bot's own work.

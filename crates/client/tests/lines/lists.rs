@@ -56,3 +56,20 @@ fn an_entry_that_a_node_had_to_keep_is_read_back_with_its_lines() {
         assert_eq!(ogv_core::split_lines(&landed.files[0].view.lines.text).count(), 3);
     })
 }
+
+#[test]
+fn an_edit_of_an_entry_that_a_node_has_kept_is_no_new_entry() {
+    run(async |world| {
+        let [log, _] = world.start_with([("log", "start"), (".ogvrules", "log=all")]).await;
+        world.land('A', [splice(&log, 1..1, "a")]).await;
+        let entry = world.by('B').sign(world.plan('B', [splice(&log, 1..1, "b")]).await, "").unwrap();
+        let with_entry = entry.applied_to(&log).unwrap().into();
+        let edit =
+            world.by('B').sign(world.plan('B', [splice(&with_entry, 1..2, "edited")]).await, "").unwrap();
+        world.by('B').deliver(&entry).await.unwrap();
+        world.by('B').wait_for(entry.op()).await.unwrap();
+        assert!(world.by('B').deliver(&edit).await.unwrap().held);
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert_eq!(world.writers("log").await.len(), 3, "{}", world.blame("log").await);
+    })
+}

@@ -147,6 +147,23 @@ impl Client {
         Ok(())
     }
 
+    /// Has an undo record that it moves a directory back, if it takes all that is there now.
+    pub(crate) async fn move_back(&self, moved: &DirectoryMove, draft: &mut Draft) -> Result<()> {
+        let DirectoryMove { from: to, to: from } = moved.clone();
+        let returns = draft.edits().filter(|edit| edit.entry().is_some_and(|it| it.path.is_within(&to)));
+        let returns = BTreeSet::from_iter(returns.map(|edit| edit.file(Default::default())));
+        if returns.is_empty() || from.0.is_empty() || to.is_within(&from) {
+            return Ok(());
+        }
+        let listed: Vec<Listed> = self.snapshot().await?.list(from.clone(), true).try_collect().await?;
+        if !listed.is_empty()
+            && listed.iter().filter_map(|it| it.file).all(|(file, _)| returns.contains(&file))
+        {
+            draft.claiming.moves.push(DirectoryMove { from, to });
+        }
+        Ok(())
+    }
+
     /// Each file under a directory, without its lines, and its new path.
     async fn moving(&self, from: &RepoPath, to: &RepoPath) -> Result<Vec<(FileView, RepoPath)>> {
         from.check().and(to.check())?;

@@ -117,7 +117,12 @@ impl Client {
         let change = self.change_of(op).await?;
         let with = async |mut chosen: Chosen| {
             change.operations.iter().for_each(|signed| chosen.add(signed, change.id));
-            self.undoing(chosen, paths, &change.id.short()).await
+            let mut plan = self.undoing(chosen, paths, &change.id.short()).await?;
+            let claim = change.operations.iter().find_map(|signed| signed.op.claim());
+            for moved in claim.iter().flat_map(|claim| &claim.moves) {
+                self.move_back(moved, &mut plan.draft).await?;
+            }
+            Result::<Plan>::Ok(plan)
         };
         if let Some(first) = change.operations.first()
             && let Some(mark) = first.op.labels.get(UNDO_LABEL)

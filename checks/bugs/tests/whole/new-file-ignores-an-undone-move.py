@@ -1,6 +1,5 @@
-# Known issue: A new file follows a directory move that was undone. Move it back by hand. [wrong answer]
 # Input: Bob moves src to lib, and undoes that. An MCP agent that listed the tree before reads src/a.py, and writes src/mcp.py. Python creates src/python.py beside an older read.
-# Happens: both land in lib/, which had ceased to exist, with the remark that their directory "has been moved". It is at src.
+# Wrong: both land in lib/, which had ceased to exist, with the remark that their directory "has been moved". It is at src.
 # Right: they are in src, "where that directory is now" (mcp.md), as when Bob moves it back by hand (CONTROL=1).
 from desk import *
 

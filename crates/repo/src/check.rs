@@ -30,6 +30,7 @@ impl Client {
 
     /// The same, with the plan that this is true of, as what is stale is made again. A decision that comes too late has none.
     pub async fn foresee(&self, mut plan: Plan) -> Result<(Landed, Option<Plan>)> {
+        plan.claim_if_lone();
         if let Some(basis) = &plan.draft.claiming.read
             && let changed @ [_, ..] = &self.changed_within(basis).await?[..]
         {
@@ -81,7 +82,7 @@ impl Client {
             client.occupants(paths.iter().cloned().collect(), &renames.map(file_of).collect(), 1).await?;
         let taken = BTreeSet::from_iter(occupants.into_iter().map(|(_, path)| path));
         let above = BTreeSet::from_iter(taken.iter().flat_map(RepoPath::directories));
-        let moved = match plan.seen.clone().filter(|_| self.level() >= Level::CLAIMS && !plan.each_file) {
+        let moved = match plan.seen.clone().filter(|_| self.level() >= Level::CLAIMS) {
             Some(seen) => client.moved(paths, seen).await?,
             None => Vec::new(),
         };
@@ -164,6 +165,7 @@ impl Client {
 
     /// A new file whose directory has moved away since its author looked must be held, and only a claim's look sees that.
     pub(crate) async fn claim_if_moved(&self, plan: &mut Plan) -> Result<()> {
+        plan.claim_if_lone();
         if let Some(seen) = plan.seen.clone().filter(|_| !plan.draft.is_claimed(self.level())) {
             let paths = plan.draft.edits().filter_map(|edit| Some(edit.entry()?.path.clone()));
             let paths = Vec::from_iter(paths.filter(|path| path.directories().next().is_some()));

@@ -119,6 +119,8 @@ impl Client {
     /// Signs a plan as it is, for a caller that keeps the bytes and gives them to [`Client::deliver`].
     /// If it is stale by then, it is held.
     pub fn sign(&self, plan: impl Into<Plan>, message: &str) -> Result<Parcel> {
+        let mut plan = plan.into();
+        plan.claim_if_lone();
         let Plan {
             mut draft,
             summary,
@@ -132,7 +134,7 @@ impl Client {
             windows,
             seen,
             ..
-        } = plan.into();
+        } = plan;
         let mut about = self.about(if message.is_empty() { &summary } else { message });
         about.stamp = about.stamp.max(draft.not_before);
         about.nonce = Some(self.cluster().nonce());

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use ogv_core::api::Submission;
-use ogv_core::{FileId, FileView, OpId, Result, Token, codec, fail};
+use ogv_core::{Edit, FileId, FileView, OpId, Result, Token, codec, fail};
 use ogv_edit::{Account, Draft, Sealed};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,15 @@ impl Plan {
     /// Whether landing it would change nothing.
     pub fn is_empty(&self) -> bool {
         self.draft.is_empty() && self.staged.is_empty()
+    }
+
+    /// A change to one file goes alone in any case. So it has no need to give up its claim, which keeps its name and
+    /// its lines together, and keeps it from splitting another change.
+    pub(crate) fn claim_if_lone(&mut self) {
+        let created = self.draft.edits().filter(|edit| matches!(edit, Edit::Create { .. }));
+        if self.each_file && self.staged.is_empty() && self.draft.files().count() + created.count() == 1 {
+            (self.each_file, self.draft.claiming.each_file) = (false, false);
+        }
     }
 }
 

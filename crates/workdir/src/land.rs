@@ -11,6 +11,7 @@ use crate::changes::{Change, Changes, Now, hash_of};
 use crate::index::Tracked;
 use crate::pending::{Outcome, Pending};
 use crate::stamp::DiskTime;
+use crate::strays::take_strays;
 use crate::upload::{self, unsent};
 use crate::{Progress, Skipped, WorkingCopy};
 
@@ -89,14 +90,15 @@ impl WorkingCopy {
         recalled: Option<&Recall>,
         progress: Progress<'_>,
     ) -> Result<Result<Landing, Recall>> {
-        let Changes { files, skipped, .. } = self.changes_to_land(client, how).await?;
+        let Changes { mut files, skipped, .. } = self.changes_to_land(client, how).await?;
         if how.each_file && files.is_empty() && recalled.is_none() {
             return Ok(Err(Recall::Changes));
         }
         // A change that takes held work back, as the delete of a held new file does, is no change once that is recalled.
         let replaces_recalled = self.replaces_recalled(&files, matches!(recalled, Some(Recall::Of(_))))?;
         let mut landing = Landing { skipped, ..Landing::default() };
-        let mut land = self.succession(how);
+        let seen = self.moves_seen(client, &files).await?;
+        let mut land = self.succession(how, &seen);
         land.leaves_claims_out = how.each_file && files.len() > 1 && !how.dry_run;
         if let Some(paths) = how.if_unchanged.filter(|_| !files.is_empty()) {
             if client.level() < Level::READ_CLAIMS {
@@ -116,7 +118,12 @@ impl WorkingCopy {
             client.latest().await?;
         }
         let (current, moves) = (client.token(), self.moved_directories(&files, how.scopes)?);
+        let added = files.iter().filter(|it| it.was.is_none()).map(|it| it.path().clone()).collect();
+        // Only a claim can be held for missing a move.
+        let strays =
+            if land.leaves_claims_out { take_strays(client, &mut files, &seen).await? } else { Vec::new() };
         let (outcomes, mut left_out) = self.draft(client, how, &mut land, &current, &files, progress).await?;
+        left_out.extend(&strays);
         if !land.on_held_change.is_empty() {
             return Ok(Err(Recall::Of(land.on_held_change)));
         }
@@ -147,7 +154,7 @@ impl WorkingCopy {
         }
         while let Some(change) = left_out.pop_front() {
             let landed =
-                self.land_alone(client, how, change, replaces_recalled && left_out.is_empty()).await?;
+                self.land_alone(client, how, change, &seen, replaces_recalled && left_out.is_empty()).await?;
             match landing.landed {
                 Some(_) => landing.apart.extend(landed),
                 None => landing.landed = landed,
@@ -158,15 +165,14 @@ impl WorkingCopy {
             self.trim_withheld().ok();
         }
         self.tidy_bases();
-        let added = files.iter().filter(|it| it.was.is_none()).map(|it| it.path().clone()).collect();
         let missed =
             self.state.missed.paths.iter().filter(|_| landing.landed.as_ref().is_some_and(|it| !it.held));
         Ok(Ok(Landing { added, missed: missed.cloned().collect(), ..landing }))
     }
 
-    fn succession(&self, how: &Land<'_>) -> Succession {
+    fn succession(&self, how: &Land<'_>, seen: &Token) -> Succession {
         let mut land = Succession { previous: self.state.previous, ..Succession::new(how.each_file) };
-        land.plan.seen = Some(self.state.moved_at.as_ref().unwrap_or(&self.state.token).clone());
+        land.plan.seen = Some(seen.clone());
         land
     }
 
@@ -175,9 +181,10 @@ impl WorkingCopy {
         client: &Client,
         how: &Land<'_>,
         change: &Change,
+        seen: &Token,
         replaces_recalled: bool,
     ) -> Result<Option<Landed>> {
-        let (mut land, current) = (self.succession(how), client.token());
+        let (mut land, current) = (self.succession(how, seen), client.token());
         let alone = std::slice::from_ref(change);
         let (outcomes, _) = self.draft(client, how, &mut land, &current, alone, &|_, _| {}).await?;
         if !land.on_held_change.is_empty() {

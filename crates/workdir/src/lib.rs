@@ -34,6 +34,7 @@ mod secrets;
 mod stage;
 mod stamp;
 mod state;
+mod strays;
 mod sync;
 mod together;
 mod tool;

@@ -1,7 +1,6 @@
-# Known issue: A delete with `each_file` can split someone's change that is landing. Delete without it. [wrong answer, race]
 """Input: default (global) placement, no fault. Ada lands a change to `a` and `b` in east. Between its look and its Publish, Bob
 deletes `a` in west with each_file, which is not claimed.
-Happens: both are told that they have landed. `a` is gone with Ada's edit, and her edit of `b` stays.
+Wrong: both are told that they have landed. `a` is gone with Ada's edit, and her edit of `b` stays.
 Right: Whole. Her change is in the tree whole or not at all."""
 
 import threading

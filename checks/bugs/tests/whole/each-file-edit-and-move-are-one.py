@@ -1,6 +1,5 @@
-# Known issue: With `each_file`, an edit and a move of one file can apply by half. Land them without it. [wrong answer]
 # Input: with each_file=True, Ada edits and moves one file. Bob has just changed the same line. Her held edit is then dropped.
-# Happens: the file's fate is `held`, yet it has moved, with Bob's text. The conflict shows no move, and the file stays moved after the drop.
+# Wrong: the file's fate is `held`, yet it has moved, with Bob's text. The conflict shows no move, and the file stays moved after the drop.
 # Right: "Each file applies or is held alone" (python.md): the file has all of her change or none. CONTROL=1 leaves out each_file.
 from desk import *
 

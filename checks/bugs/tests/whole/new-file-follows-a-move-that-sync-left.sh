@@ -1,6 +1,5 @@
-# Known issue: A new file stays behind in a moved directory if your sync left that move out. Move it by hand. [broken promise]
 # Input: Ada moves src to lib and edits a file. Bob's sync leaves all of that, as he has edited the same line, so he still has src. He adds src/new.txt and lands it.
-# Happens: "Landed". The file stays alone in src, in no conflict.
+# Wrong: "Landed". The file stays alone in src, in no conflict.
 # Right: it follows the directory, or is held.
 . "$(dirname "$0")/../helpers/team.sh"
 

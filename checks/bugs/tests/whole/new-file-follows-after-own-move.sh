@@ -1,6 +1,5 @@
-# Known issue: A new file stays behind in a moved directory if you landed another move since your sync. Sync first. [broken promise]
 # Input: Ada moves src to lib. Bob, who has not synced, moves docs to manual and lands. Then he adds src/new.txt and lands.
-# Happens: "Landed". The file stays alone in src, in no conflict.
+# Wrong: "Landed". The file stays alone in src, in no conflict.
 # Right: it follows the directory, or is held.
 . "$(dirname "$0")/../helpers/team.sh"
 

@@ -1,6 +1,5 @@
-# Known issue: With `--each-file`, a new file stays behind in a moved directory. Sync first. [broken promise]
 # Input: Ada moves src to lib. Bob, who has not synced, adds src/new.txt and lands with --each-file.
-# Happens: "Landed". The file stays alone in src, in no conflict.
+# Wrong: "Landed". The file stays alone in src, in no conflict.
 # Right: it follows the directory, or is held.
 . "$(dirname "$0")/../helpers/team.sh"
 

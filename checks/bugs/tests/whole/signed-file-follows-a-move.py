@@ -1,6 +1,5 @@
-# Known issue: A new file in a signed change stays behind if its directory moves before it is sent. Move it by hand. [wrong answer]
 """Bob signs a change that adds `src/new.py`, alone or with an edit of `src/app.py`. Ann moves `src` to `lib`. A second later Bob sends his change.
-Got: it lands, with no conflict and nothing in `left`. The tree has `src/new.py` alone in the old directory, and the edited file in `lib`.
+Wrong: it lands, with no conflict and nothing in `left`. The tree has `src/new.py` alone in the old directory, and the edited file in `lib`.
 Right: docs/conflicts.md says that a file added to the old directory by someone who had not seen the move is held. Following the move is right too."""
 
 import sys

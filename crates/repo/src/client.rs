@@ -16,6 +16,7 @@ use crate::Options;
 use crate::claim::Claims;
 use crate::land::Previous;
 use crate::outbox::Outbox;
+use crate::renewal::Signers;
 use crate::rules::KnownRules;
 
 /// Reads see at least all that this client has read or written. Clones, and the variants made by
@@ -31,7 +32,7 @@ pub struct Client {
 
 pub(crate) struct Session {
     cluster: Cluster,
-    signer: Signer,
+    pub(crate) signers: Arc<Signers>,
     pub(crate) previous: Arc<Mutex<Previous>>,
     pub(crate) outbox: Outbox,
     pub(crate) claims: Arc<Claims>,
@@ -61,8 +62,10 @@ impl Client {
     fn signing_as(calls: ogv_transport::Client, author: OpId, is_proxy: bool) -> Self {
         let cluster = Cluster(calls.cluster().clone());
         let signer = Signer { repository: cluster.repository(), author, key: calls.key().clone() };
+        let signers = Arc::new(Signers::new(signer));
         let (previous, outbox, claims, rules, lists) = Default::default();
-        let session = Arc::new(Session { cluster, signer, previous, outbox, claims, rules, lists, is_proxy });
+        let session =
+            Arc::new(Session { cluster, signers, previous, outbox, claims, rules, lists, is_proxy });
         Self { calls, session, labels: Arc::default(), outbox: None }
     }
 
@@ -72,7 +75,7 @@ impl Client {
         let shared = &*self.session;
         let session = Arc::new(Session {
             cluster: shared.cluster.clone(),
-            signer: shared.signer.clone(),
+            signers: shared.signers.clone(),
             previous: shared.previous.clone(),
             outbox: Outbox::default(),
             claims: shared.claims.clone(),
@@ -112,7 +115,7 @@ impl Client {
 
     /// What signs this client's operations.
     pub fn signer(&self) -> &Signer {
-        &self.session.signer
+        &self.session.signers.last().first
     }
 
     /// The same session, with its calls aimed otherwise.

@@ -83,11 +83,20 @@ impl Client {
             let kept =
                 (refuses || is_claimed && may_refuse || !plan.decides.is_empty()).then(|| plan.clone());
             self.spare_occupants(&mut plan).await?;
+            let (grant, unsigned) = (self.signer().author, plan.clone());
             let change = Unconfirmed { parcel: Arc::new(self.sign(plan, message)?), request };
             let if_stale = if refuses { IfStale::Refuse } else { IfStale::Hold };
             let manner = Manner { if_stale, is_new: true, plan: kept.as_ref() };
             let (in_flight, Parcel { sealed, notes }) = (self.in_flight(change.clone()), &*change.parcel);
-            let stale = match in_flight.answered(self.send_change(sealed, notes, manner).await)? {
+            let sent = in_flight.answered(self.send_change(sealed, notes, manner).await);
+            if let Err(refusal) = &sent
+                && self.is_renewed(grant, refusal).await
+                && self.is_nowhere(sealed.op).await
+            {
+                plan = unsigned;
+                continue;
+            }
+            let stale = match sent? {
                 Sent::Landed(landed) if notes.entries.is_some() && !notes.is_decision => {
                     return Ok(self.once_listed(*landed, notes).await);
                 }
@@ -290,8 +299,13 @@ impl Client {
     }
 
     pub(crate) async fn write(&self, body: Body) -> Result<Ack> {
-        let outgoing = self.signer().sign(body, &self.about(""))?;
-        Ok(self.submit(vec![outgoing.submission()]).await?[0])
+        loop {
+            let outgoing = self.signer().sign(body.clone(), &self.about(""))?;
+            match self.submit(vec![outgoing.submission()]).await {
+                Err(refusal) if self.is_renewed(outgoing.signed.op.author, &refusal).await => {}
+                acks => return Ok(acks?[0]),
+            }
+        }
     }
 }
 

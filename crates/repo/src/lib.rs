@@ -34,6 +34,7 @@ mod presenting;
 pub mod reader;
 mod reading;
 mod recall;
+mod renewal;
 pub mod report;
 mod reporter;
 mod resolve;

@@ -82,7 +82,7 @@ impl Client {
 
     /// A file name for this client's cluster and key.
     pub(crate) fn owner(&self) -> String {
-        format!("{:016x}-{}", self.cluster().layout().layout.cluster.0, self.signer().author)
+        format!("{:016x}-{}", self.cluster().layout().layout.cluster.0, self.session.signers.first.author)
     }
 
     /// Lands what `plan` gives. If the same `request` was sent before and never confirmed, it sends that
@@ -105,8 +105,15 @@ impl Client {
         signed: impl Future<Output = Result<Sealed>>,
     ) -> Result<Landed> {
         let request = Some(name_of(request));
-        let landing =
-            async { self.send_kept(Unconfirmed { parcel: Arc::new(signed.await?.into()), request }).await };
+        let landing = async {
+            let grant = self.signer().author;
+            let sent = self.send_kept(Unconfirmed { parcel: Arc::new(signed.await?.into()), request }).await;
+            if let Err(refusal) = &sent {
+                // So that a repeat works.
+                self.is_renewed(grant, refusal).await;
+            }
+            sent
+        };
         self.unless_sent(request, landing).await
     }
 

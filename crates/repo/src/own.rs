@@ -84,10 +84,13 @@ impl Client {
         mut notices: Vec<api::Notice>,
     ) -> Result<Update> {
         notices.retain(|notice| notice.path.is_within(scope));
+        let named =
+            notices.iter().flat_map(|it| it.holder.map(|it| it.1).into_iter().chain([it.edit.author]));
+        let own = self.of_same_key(author, named.collect()).await?;
         let deciders = notices.iter().filter_map(|it| Some(it.decision.as_ref()?.0.author));
         let (authors, mut reads) = (self.authors(Vec::from_iter(deciders)).await?, BTreeMap::new());
         for api::Notice { file, path, edit, before, fate, holder, decision } in notices {
-            let (op, is_own) = (edit.edit.op, edit.author == author);
+            let (op, is_own) = (edit.edit.op, own.contains(&edit.author));
             let by = decision.map(|decision| Credit::of(&decision.0, &authors));
             let mut tell = |op, happened, conflict, by| {
                 update.notices.push(Notice { op, path: path.clone(), happened, conflict, by })
@@ -99,7 +102,7 @@ impl Client {
                         tell(op, Happened::Held, Some(id), None);
                     }
                 }
-                (None, _, Some((lines, writer))) if writer == author => {
+                (None, _, Some((lines, writer))) if own.contains(&writer) => {
                     tell(lines.op, Happened::Removed, None, by)
                 }
                 (None, _, None) if is_own => {
@@ -122,7 +125,10 @@ impl Client {
         });
         for (id, files) in opened {
             let conflict = self.outline_from_some(id, &files, files.len(), &shown).await?;
-            update.notices.extend(contested(&conflict, author));
+            let own = self
+                .of_same_key(author, conflict.contenders.iter().map(|it| it.credit.grant).collect())
+                .await?;
+            update.notices.extend(contested(&conflict, own));
             update.opened.push(conflict);
         }
         update.notices = self.by_change(update.notices).await?;
@@ -154,14 +160,14 @@ impl Client {
 }
 
 /// The author's edits that are in the tree in a conflict.
-fn contested(conflict: &Conflict, author: OpId) -> impl Iterator<Item = Notice> {
-    conflict.contenders.iter().filter(move |each| each.in_tree && each.credit.grant == author).map(|each| {
-        Notice {
+fn contested(conflict: &Conflict, own: BTreeSet<OpId>) -> impl Iterator<Item = Notice> {
+    conflict.contenders.iter().filter(move |each| each.in_tree && own.contains(&each.credit.grant)).map(
+        |each| Notice {
             op: each.credit.op,
             path: conflict.path.clone(),
             happened: Happened::Contested,
             conflict: Some(conflict.id),
             by: None,
-        }
-    })
+        },
+    )
 }

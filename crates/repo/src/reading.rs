@@ -153,7 +153,10 @@ impl Client {
                 Wanted { lines: (is_wide && !needs_lines).then_some(0..0), conflicts, ..Wanted::default() },
             )
         };
-        let mut views = self.read_all(needs_lines.into_iter().map(&read).collect()).await?;
+        let mut views = self.read_each(needs_lines.into_iter().map(&read).collect()).await?;
+        // An edit may name what is no file. Reduction passes over it.
+        views.retain(|view| !view.as_ref().is_err_and(|error| error.code == ogv_core::Code::NotFound));
+        let mut views = views.into_iter().collect::<Result<Vec<_>>>()?;
         views.retain(|view| view.conflict(id).is_some());
         views.push(reading.view.clone());
         let moved = self.moved_paths(&views, reading).await?;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ogv_core::api::{Call, Content, Listed, Target};
-use ogv_core::{Blob, Body, Code, Entry, FileId, Hash, Lines, RepoPath, Result, Shard, Wanted, fail};
+use ogv_core::{Blob, Body, Code, Entry, Error, FileId, Hash, Lines, RepoPath, Result, Shard, Wanted, fail};
 
 use crate::calls::{PARALLEL, in_order};
 use crate::{Client, Stream, reply, start, wrong_reply};
@@ -37,12 +37,14 @@ impl Client {
     }
 
     /// A blob's chunks in order, fetched in parallel. The last is given only if all have the blob's hash.
+    /// `Corrupt` means that the blob itself is false, and never that a node is damaged.
     pub fn blob(&self, blob: &Blob) -> Stream<Bytes> {
         let (client, size, hash) = (self.clone(), blob.size, blob.hash);
         let chunks = stream::iter(blob.chunks.clone()).map(move |id| {
             let client = client.clone();
             start(async move {
-                match client.operation(id).await?.op.body {
+                let not_the_blobs = |cause: Error| Error { code: if cause.code == Code::Corrupt { Code::Io } else { cause.code }, ..cause };
+                match client.operation(id).await.map_err(not_the_blobs)?.op.body {
                     Body::Chunk(bytes) => Ok(bytes),
                     _ => {
                         fail!(Corrupt, "a file names {id} as a chunk, which it is not"; "write the file again")

@@ -208,6 +208,27 @@ impl View {
 
     /// Some of the open conflicts, by ascending id. It is quickest once no file [is behind](View::files_behind).
     pub fn conflicts(&self, listing: &Listing, snapshot: &Snapshot) -> Result<Page<OpenConflict>> {
+        let Some(author) = listing.filter.author else { return self.conflicts_by_grant(listing, snapshot) };
+        let (grants, mut items, mut ends) = (self.catalog().of_same_key(author), Vec::new(), Vec::new());
+        for grant in grants {
+            let filter = ConflictFilter { author: Some(grant), ..listing.filter.clone() };
+            let page = self.conflicts_by_grant(&Listing { filter, ..listing.clone() }, snapshot)?;
+            ends.extend(page.items.last().filter(|_| page.more).map(|last| last.id));
+            items.extend(page.items);
+        }
+        items.retain(|it| ends.iter().all(|end| it.id <= *end));
+        items.sort_by_key(|it| (it.id, std::cmp::Reverse(it.file_count)));
+        items.dedup_by_key(|it| it.id);
+        let page = Page::of(items, listing.limit);
+        Ok(Page { more: page.more || !ends.is_empty(), ..page })
+    }
+
+    /// The grants whose edits a subject means. A scope names none.
+    fn grants_of(&self, subject: &Subject) -> Vec<OpId> {
+        if let Subject::Author(author) = subject { self.catalog().of_same_key(*author) } else { Vec::new() }
+    }
+
+    fn conflicts_by_grant(&self, listing: &Listing, snapshot: &Snapshot) -> Result<Page<OpenConflict>> {
         let Listing { filter, is_exact, .. } = listing;
         let pending = match filter.pending_before {
             0 => conflicts::Pending::Claims(Vec::new()),
@@ -225,13 +246,19 @@ impl View {
         after: Option<FileId>,
         cuts: [&Snapshot; 2],
     ) -> Result<Vec<FileId>> {
-        let files = self.files.by_id(self.conflicts.files_with_news(subject, cuts)?, after).into_iter();
+        let files = self.conflicts.files_with_news(subject, &self.grants_of(subject), cuts)?;
+        let files = self.files.by_id(files, after).into_iter();
         Ok(files.map(|(file, _)| file).filter(|&file| shards.contains(Shard::of_file(file))).collect())
     }
 
     /// What has happened to the subject's edits of one file, from the first cut to the second.
     pub fn happened(&self, subject: &Subject, file: FileId, cuts: [&Snapshot; 2]) -> Result<Vec<Notice>> {
-        self.conflicts.happened(subject, self.find_served(&Target::File(file), cuts[1])?, cuts)
+        self.conflicts.happened(
+            subject,
+            &self.grants_of(subject),
+            self.find_served(&Target::File(file), cuts[1])?,
+            cuts,
+        )
     }
 
     /// The conflict of each claim that is pending now and may pass `filter`, with each of its files.
@@ -269,7 +296,8 @@ impl View {
 
     /// What has happened to the subject's edits in the files of `shards`.
     pub fn notices(&self, from: From, subject: &Subject, shards: ShardSet) -> Heard {
-        self.conflicts.notices.lock().after(from, subject, shards)
+        let grants = self.grants_of(subject);
+        self.conflicts.notices.lock().after(from, subject, &grants, shards)
     }
 
     /// How many changed files wait for [`View::materialise`].
@@ -280,7 +308,8 @@ impl View {
     /// Reduces up to `most` of the changed files that have waited longest, and saves checkpoints of them. It gives
     /// the authors who have new notices. No other answer depends on it: it only keeps reads and lists short.
     pub fn materialise(&self, most: usize) -> Result<Vec<OpId>> {
-        let authors = self.conflicts.materialise(most)?;
+        let grants = std::collections::BTreeSet::from_iter(self.conflicts.materialise(most)?);
+        let authors = grants.into_iter().flat_map(|grant| self.catalog().of_same_key(grant)).collect();
         self.storage.make_room().map(|()| authors)
     }
 

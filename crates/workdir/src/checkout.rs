@@ -289,6 +289,7 @@ fn outcome(bases: &Bases, each: &CheckedOut, stamp: io::Result<Stamp>) -> Result
 pub fn excuse(cause: io::Error, path: &RepoPath) -> Result<String> {
     match Errno::from_io_error(&cause) {
         _ if cause.kind() == ErrorKind::AlreadyExists => Ok(IN_THE_WAY.into()),
+        _ if cause.kind() == ErrorKind::InvalidData => Ok(cause.to_string()),
         Some(
             Errno::INVAL | Errno::ILSEQ | Errno::NAMETOOLONG | Errno::NOENT | Errno::PERM | Errno::NOSYS,
         ) => Ok(format!("this disk cannot hold such a name or link ({cause})")),
@@ -296,7 +297,7 @@ pub fn excuse(cause: io::Error, path: &RepoPath) -> Result<String> {
     }
 }
 
-/// The outer error is the network's, and the inner the disk's.
+/// The outer error is the network's, and the inner is the disk's, or says that the blob is false.
 pub async fn write_blob(
     client: &Client,
     parent: &OwnedFd,
@@ -311,8 +312,14 @@ pub async fn write_blob(
         Err(cause) => return Ok(Err(cause)),
     };
     let mut chunks = client.blob(blob);
-    while let Some(chunk) = chunks.try_next().await? {
-        file.write_all(&chunk)?;
+    while let Some(chunk) = chunks.next().await {
+        match chunk {
+            Err(cause) if cause.code == Code::Corrupt => {
+                rustix::fs::unlinkat(parent, name, rustix::fs::AtFlags::empty()).map_err(io::Error::from)?;
+                return Ok(Err(io::Error::new(ErrorKind::InvalidData, cause.to_string())));
+            }
+            chunk => file.write_all(&chunk?)?,
+        }
         flush::prepare(&file);
     }
     Ok(rustix::fs::fstat(file).map(|stat| Stamp::of(&stat)).map_err(Into::into))

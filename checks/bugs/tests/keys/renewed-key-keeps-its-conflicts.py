@@ -1,6 +1,5 @@
-# Known issue: After a key is renewed, `--mine` and `status` miss its held edits. List all conflicts. [wrong answer]
 # Input: an agent's key has --expires. It lands two edits: one is held, and one is in the tree. The key expires, and is renewed as docs/commands.md says. Then a rival contests the second edit.
-# Happens: `status` and `conflicts --mine` list nothing, and `watch --mine` is silent, though both conflicts are open and name its edits.
+# The bug was: `status` and `conflicts --mine` list nothing, and `watch --mine` is silent, though both conflicts are open and name its edits.
 # Right: they are the same key's edits, so all three tell of them.
 from oplab import *
 

@@ -1,6 +1,5 @@
-# Known issue: A running client stays expired after its key is renewed. Connect again. [broken promise]
 # Input: a Python agent is connected with a key that expires. Before it does, an admin grants its public half again for an hour.
-# Happens: the agent goes on reading, but each write gets the final error "the key has expired; ask for a new one", as it still signs under the old grant.
+# The bug was: the agent goes on reading, but each write gets the final error "the key has expired; ask for a new one", as it still signs under the old grant.
 # Right: the write lands, as it does from a new connection. CONTROL=1 connects again after the renewal.
 import ogv
 from single import *

@@ -1,6 +1,5 @@
-# Known issue: One forged binary stops every clone, sync and mirror. Delete that file. [crash or hang]
 """Input: a key that may write only `docs` creates `docs/x` as a blob whose hash is not that of its chunks.
-What happens: every `clone` and `sync` fails and brings nothing, with an error that does not name the file. Once the file is found and deleted they work again,
+The bug was: every `clone` and `sync` fails and brings nothing, with an error that does not name the file. Once the file is found and deleted they work again,
 but `git export --follow` still stops at that point of history, each time that it is started.
 Right: the operation is refused; or that one file is skipped and named, and the mirror gets past it once it is gone."""
 

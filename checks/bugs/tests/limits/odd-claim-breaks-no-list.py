@@ -1,6 +1,5 @@
-# Known issue: One forged held change breaks everyone's list of conflicts. List them by path. [crash or hang]
 """Input: a claim creates a file, and also has an empty edit whose `file` is an edit but no `Create`. Reduction ignores that one. The claim is voided.
-What happens: `ogv conflicts` and `GET /v1/conflicts` fail for the whole repository with "there is no file with the id", and the conflict cannot be decided.
+The bug was: `ogv conflicts` and `GET /v1/conflicts` fail for the whole repository with "there is no file with the id", and the conflict cannot be decided.
 That lasts until someone finds that claim and undoes it.
 Right: the claim is refused; or the list works, and the conflict can be dropped."""
 

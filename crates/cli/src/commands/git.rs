@@ -216,12 +216,16 @@ async fn keep_up(cx: &Context, to: Export<'_>, cut: &ReadArgs) -> Result<()> {
 }
 
 fn print_exported(cx: &Context, branch: &str, done: &Exported) -> Result<()> {
+    for path in &done.false_blobs {
+        warn(&format!("{path:?} is left out, as its bytes lack the size and hash that its author gave"));
+    }
     let value = json!({
         "commit": done.commit.to_string(),
         "branch": branch,
         "token": done.token.to_string(),
         "new": done.commits > 0,
         "commits": done.commits,
+        "false_blobs": Vec::from_iter(done.false_blobs.iter().map(ToString::to_string)),
     });
     cx.print(&value, |out| {
         let (commit, branch) = (out.palette.paint(style::ID, done.commit), Safe::new(branch));

@@ -120,11 +120,13 @@ async fn fates(client: Client, synced: Token, scopes: &[RepoPath]) -> Result<Fat
     let (conflicts, mut removed): (Vec<Conflict>, _) =
         futures::try_join!(listing.try_collect(), removals_since(&client, synced))?;
     let is_wanted = |path: &RepoPath| scopes.is_empty() || scopes.iter().any(|scope| path.is_within(scope));
+    let grants = conflicts.iter().flat_map(|it| &it.contenders).map(|it| it.credit.grant);
+    let mine = client.of_same_key(me, grants.collect()).await?;
     let with_own = |conflict: Conflict| {
         let own = conflict
             .contenders
             .iter()
-            .filter(|it| it.credit.grant == me)
+            .filter(|it| mine.contains(&it.credit.grant))
             .min_by_key(|it| it.in_tree)?
             .clone();
         conflict.paths.iter().any(is_wanted).then_some((conflict, own))

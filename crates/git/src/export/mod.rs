@@ -41,6 +41,8 @@ pub struct Exported {
     pub token: Token,
     /// How many files were read from the cluster.
     pub files: usize,
+    /// The files that some commit lacks, as their bytes are not what their authors said.
+    pub false_blobs: Vec<ogv_core::RepoPath>,
 }
 
 /// Exports the client's cut as one commit. `progress` is told how many files are written, of how many.
@@ -138,7 +140,13 @@ impl<'a> Writer<'a> {
             self.trees.objects.flush()?;
             self.branch.advance(commit, self.exporter.to_ref(&mut Default::default()))?;
         }
-        Ok(Exported { commit, commits: self.commits, token, files: self.trees.files })
+        Ok(Exported {
+            commit,
+            commits: self.commits,
+            token,
+            files: self.trees.files,
+            false_blobs: self.trees.false_blobs.iter().cloned().collect(),
+        })
     }
 }
 

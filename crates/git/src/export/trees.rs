@@ -1,6 +1,6 @@
 //! Writes ogv's files as Git's trees.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Write};
 
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use gix::objs::Kind;
 use gix::objs::tree::EntryKind;
 use ogv_client::{CheckedOut, Client};
 use ogv_core::api::{Changed, Content};
-use ogv_core::{Blob, Entry, FileId, Mode, RepoPath, Result, Token, fail};
+use ogv_core::{Blob, Code, Entry, FileId, Mode, RepoPath, Result, Token, fail};
 use rayon::prelude::*;
 
 use super::attributes::{self, Attributes, Rule};
@@ -30,6 +30,8 @@ pub struct Trees<'a> {
     pub objects: Objects,
     /// How many files it has written.
     pub files: usize,
+    /// The files that it has left out, as their bytes are not what their authors said.
+    pub false_blobs: BTreeSet<RepoPath>,
 }
 
 /// One tree that is being made from another.
@@ -59,7 +61,7 @@ pub fn arrivals(changed: &[Changed]) -> Vec<(FileId, Entry)> {
 
 impl<'a> Trees<'a> {
     pub fn new(git: &'a Git, tip: Option<ObjectId>) -> Self {
-        Self { git, tip, objects: Objects::of(&git.repo), files: 0 }
+        Self { git, tip, objects: Objects::of(&git.repo), files: 0, false_blobs: BTreeSet::new() }
     }
 
     /// The tree of the client's cut. Given an earlier cut with its tree, it reads only what has changed.
@@ -193,7 +195,12 @@ impl<'a> Trees<'a> {
         Ok(editor.write().explain(failed)?.detach())
     }
 
-    async fn write_blobs(&self, client: &Client, making: &mut Making, files: &[CheckedOut]) -> Result<()> {
+    async fn write_blobs(
+        &mut self,
+        client: &Client,
+        making: &mut Making,
+        files: &[CheckedOut],
+    ) -> Result<()> {
         let read = |path: &RepoPath| match self
             .git
             .find(making.start, path)?
@@ -212,8 +219,13 @@ impl<'a> Trees<'a> {
             match content {
                 Content::Text(text) => texts.push((entry, rule, text)),
                 Content::Blob(blob) => {
-                    let id = self.write_large(client, making.imported, entry, &rule, blob).await?;
-                    making.written.push((entry.clone(), id));
+                    match self.write_large(client, making.imported, entry, &rule, blob).await {
+                        Err(cause) if cause.code == Code::Corrupt => {
+                            making.removed.push(entry.path.clone());
+                            self.false_blobs.insert(entry.path.clone());
+                        }
+                        id => making.written.push((entry.clone(), id?)),
+                    }
                 }
             }
         }

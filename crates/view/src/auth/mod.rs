@@ -125,6 +125,11 @@ impl Catalog {
         self.grants.holder(key).map_or(Vec::new(), |holder| holder.grants.clone())
     }
 
+    /// This grant and the others of its key. A key that is renewed keeps its edits.
+    pub fn of_same_key(&self, id: OpId) -> Vec<OpId> {
+        self.grants.get(id).map_or_else(|| vec![id], |granted| self.of_key(granted.grant.key))
+    }
+
     pub fn author(&self, id: OpId) -> Option<Author> {
         let granted = self.grants.get(id)?;
         let sponsor = self.grants.sponsors(&granted).last().map(|sponsor| sponsor.grant.name.clone());

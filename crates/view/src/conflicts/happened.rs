@@ -67,12 +67,21 @@ fn parties(seen: &Seen) -> Result<BTreeMap<Seat, Party>> {
 
 impl Conflicts {
     /// The subject's files whose conflicts may have changed between two cuts, with repeats.
-    pub fn files_with_news(&self, subject: &Subject, [since, now]: [&Snapshot; 2]) -> Result<Vec<FileIx>> {
+    pub fn files_with_news(
+        &self,
+        subject: &Subject,
+        grants: &[OpId],
+        [since, now]: [&Snapshot; 2],
+    ) -> Result<Vec<FileIx>> {
         let both =
             Snapshot { lower: since.lower.min(now.lower), upper: since.upper.max(now.upper), ..now.clone() };
         let unsure = self.index.lock().unsure_at(&both);
         let scope = match subject {
-            Subject::Author(author) => return self.concerning(*author, &BTreeSet::from_iter(unsure)),
+            Subject::Author(_) => {
+                let files = BTreeSet::from_iter(unsure);
+                let each = grants.iter().map(|&grant| self.concerning(grant, &files));
+                return Ok(each.collect::<Result<Vec<_>>>()?.concat());
+            }
             Subject::Scope(scope) => scope,
         };
         let mut within = Vec::new();
@@ -96,13 +105,14 @@ impl Conflicts {
     pub fn happened(
         &self,
         subject: &Subject,
+        grants: &[OpId],
         ix: FileIx,
         [since, now]: [&Snapshot; 2],
     ) -> Result<Vec<Notice>> {
         if self.has_only_moved(ix, [since, now])? {
             return Ok(Vec::new());
         }
-        let is_meant = |author| !matches!(subject, Subject::Author(meant) if *meant != author);
+        let is_meant = |author| matches!(subject, Subject::Scope(_)) || grants.contains(&author);
         let (seen, then) = (self.contents.visit(ix, now)?, self.contents.visit_conflicted(ix, since, false)?);
         let (mut before, after) =
             (then.as_ref().map(parties).transpose()?.unwrap_or_default(), parties(&seen)?);

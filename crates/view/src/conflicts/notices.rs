@@ -79,7 +79,7 @@ impl Notices {
         self.forgotten = self.forgotten.max(tick);
     }
 
-    pub fn after(&self, from: From, subject: &Subject, shards: ShardSet) -> Heard {
+    pub fn after(&self, from: From, subject: &Subject, grants: &[OpId], shards: ShardSet) -> Heard {
         let (start, mut is_complete) = match from {
             From::Number(number) => (number, true),
             From::Beyond(snapshot) => {
@@ -90,13 +90,17 @@ impl Notices {
         let kept = |number: u64| self.kept.get(number.checked_sub(self.first)? as usize);
         let mut numbers = Vec::new();
         match subject {
-            Subject::Author(author) => {
-                let before = |it: &Kept| it.previous[usize::from(it.notice.edit.author != *author)];
-                let theirs =
-                    std::iter::successors(self.last_by_author.get(author).copied(), |&it| before(kept(it)?));
-                numbers.extend(theirs.take_while(|&number| number >= start));
-                is_complete &= numbers.last().is_none_or(|&oldest| oldest >= self.first);
-                numbers.reverse();
+            Subject::Author(_) => {
+                for grant in grants {
+                    let before = |it: &Kept| it.previous[usize::from(it.notice.edit.author != *grant)];
+                    let theirs = std::iter::successors(self.last_by_author.get(grant).copied(), |&it| {
+                        before(kept(it)?)
+                    });
+                    numbers.extend(theirs.take_while(|&number| number >= start));
+                }
+                numbers.sort_unstable();
+                numbers.dedup();
+                is_complete &= numbers.first().is_none_or(|&oldest| oldest >= self.first);
             }
             Subject::Scope(scope) => {
                 let is_within =

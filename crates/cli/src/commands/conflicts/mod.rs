@@ -58,7 +58,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         if cx.json {
             described.push(as_json(&conflict));
         } else {
-            text::write(&mut out, &conflict, me, args.full)?;
+            text::write(&mut out, &conflict, client.own_in(&conflict).await?, args.full)?;
         }
     }
     cx.sightings(client)?.note(&shown);

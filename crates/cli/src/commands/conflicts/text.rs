@@ -1,6 +1,7 @@
 //! A conflict, for a person to read. A few contenders are each shown as a diff, and a crowd as a table.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::io::Write;
 
 use anstyle::Style;
@@ -22,11 +23,11 @@ const WIDTH: usize = 200;
 struct Page<'a> {
     out: &'a mut Out,
     conflict: &'a Conflict,
-    me: OpId,
+    me: BTreeSet<OpId>,
     full: bool,
 }
 
-pub fn write(out: &mut Out, conflict: &Conflict, me: OpId, full: bool) -> Result<()> {
+pub fn write(out: &mut Out, conflict: &Conflict, me: BTreeSet<OpId>, full: bool) -> Result<()> {
     let id = out.palette.paint(style::ID.bold(), conflict.id.short());
     let paths = Vec::from_iter(conflict.paths.iter().map(|path| Safe::new(&path.0).to_string()));
     let paths = out.palette.paint(style::BOLD, paths.join(", "));
@@ -34,10 +35,11 @@ pub fn write(out: &mut Out, conflict: &Conflict, me: OpId, full: bool) -> Result
     if conflict.files as usize > conflict.paths.len() {
         writeln!(out, "The change is held whole, and has {} files.", conflict.files)?;
     }
-    let mut page = Page { out, conflict, me, full };
+    let mut page = Page { out, conflict, me: me.clone(), full };
     let crowded = !full && conflict.contenders.len() > IN_DETAIL;
     let mut contenders = Vec::from_iter(&conflict.contenders);
-    contenders.sort_by_key(|each| (!each.in_tree, crowded && each.credit.grant != me, each.credit.stamp));
+    contenders
+        .sort_by_key(|each| (!each.in_tree, crowded && !me.contains(&each.credit.grant), each.credit.stamp));
     let (detailed, rest) = contenders.split_at(if crowded { 2 } else { contenders.len() });
     detailed.iter().try_for_each(|contender| page.detail(contender))?;
     page.table(rest)?;
@@ -57,7 +59,7 @@ impl Page<'_> {
             false => (style::BAD, "held"),
         };
         let (place, op) = (palette.paint(colour, place), palette.paint(style::ID, credit.op.short()));
-        let you = if credit.grant == self.me { " (you)" } else { "" };
+        let you = if self.me.contains(&credit.grant) { " (you)" } else { "" };
         Ok(write!(self.out, "  {place:7} {op} {}{you}", palette.paint(style::NAME, Who(credit)))?)
     }
 
@@ -152,7 +154,7 @@ impl Page<'_> {
         }
         let mut rows = Vec::from_iter(alike.into_values());
         rows.sort_by_key(|row| {
-            (contenders[row[0]].credit.grant != self.me, std::cmp::Reverse(row.len()), row[0])
+            (!self.me.contains(&contenders[row[0]].credit.grant), std::cmp::Reverse(row.len()), row[0])
         });
         if !rows.is_empty() {
             writeln!(self.out)?;

@@ -1,4 +1,4 @@
-//! Large answers count in the node's budget until they are sent, and a client that stops taking one is cut off.
+//! Large answers count in the node's budget until they are sent, and a client that stops taking one is cut off if room is short.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,10 +31,10 @@ pub fn counted(mut response: Response, budget: &Arc<Budget>, hang_up: HangUp) ->
     }
     let lease = budget.for_answer(bytes)?;
     response.headers_mut().extend(size.map(|size| (CONTENT_LENGTH, size.into())));
-    Ok(response.map(|body| watched(body, lease, hang_up)))
+    Ok(response.map(|body| watched(body, lease, budget.clone(), hang_up)))
 }
 
-fn watched(body: Body, lease: Lease, hang_up: HangUp) -> Body {
+fn watched(body: Body, lease: Lease, budget: Arc<Budget>, hang_up: HangUp) -> Body {
     let (pieces, mut taken) = mpsc::channel(1);
     tokio::spawn(async move {
         let split = |data: Bytes| {
@@ -48,11 +48,16 @@ fn watched(body: Body, lease: Lease, hang_up: HangUp) -> Body {
         let (_lease, mut rest) =
             (lease, body.into_data_stream().map_ok(split).map_ok(stream::iter).try_flatten());
         while let Some(piece) = rest.next().await {
-            match timeout(STALL, pieces.send(piece)).await {
-                Ok(Ok(())) => {}
-                Ok(Err(_)) => return,
-                Err(_) => return hang_up.0.notify_one(),
-            }
+            // The kernel's buffers can hide a slow reader's progress for minutes, so only a want of room ends one.
+            let place = loop {
+                match timeout(STALL, pieces.reserve()).await {
+                    Ok(Ok(place)) => break place,
+                    Ok(Err(_)) => return,
+                    Err(_) if budget.used() >= budget.room() / 2 => return hang_up.0.notify_one(),
+                    Err(_) => {}
+                }
+            };
+            place.send(piece);
         }
     });
     Body::from_stream(stream::poll_fn(move |cx| taken.poll_recv(cx)))

@@ -72,10 +72,25 @@ impl Client {
     /// The same client with an empty outbox of its own, for one of many callers that share a key. It neither
     /// sends their unconfirmed changes nor waits for them.
     pub fn apart(&self) -> Client {
+        Client { outbox: None, ..self.apart_with(self.session.signers.clone()) }
+    }
+
+    /// The client that goes on with a claim. Only the grant that made it may, and this key may have another by now.
+    pub(crate) fn as_author_of(&self, claim: &ogv_core::Signed) -> Client {
+        let (signer, author) = (self.signer(), claim.op.author);
+        let is_own =
+            || signer.key.public().verifies(ogv_core::Purpose::Operation, &claim.id.0, &claim.signature);
+        if author == signer.author || !is_own() {
+            return self.clone();
+        }
+        self.apart_with(Arc::new(Signers::new(Signer { author, ..signer.clone() })))
+    }
+
+    fn apart_with(&self, signers: Arc<Signers>) -> Client {
         let shared = &*self.session;
         let session = Arc::new(Session {
             cluster: shared.cluster.clone(),
-            signers: shared.signers.clone(),
+            signers,
             previous: shared.previous.clone(),
             outbox: Outbox::default(),
             claims: shared.claims.clone(),
@@ -83,7 +98,7 @@ impl Client {
             lists: Mutex::default(),
             is_proxy: shared.is_proxy,
         });
-        Client { session, outbox: None, ..self.clone() }
+        Client { session, ..self.clone() }
     }
 
     /// A client whose [`Client::sign`] makes the operations of another grant, for its holder to sign again and

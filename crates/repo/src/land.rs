@@ -226,7 +226,7 @@ impl Client {
     }
 
     async fn send_change(&self, sealed: &Sealed, notes: &Notes, manner: Manner<'_>) -> Result<Sent> {
-        let client = self.live();
+        let client = sealed.claim().map_or_else(|| self.live(), |claim| self.live().as_author_of(claim));
         let (last, earlier) = sealed.stages.split_last().ok_or_else(wrong_reply)?;
         let receipts = client.save_stages(earlier).await?;
         let saving = Saving {

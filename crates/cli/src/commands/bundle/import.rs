@@ -28,6 +28,7 @@ pub async fn run(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()>
         fail!(WrongRepository, "the bundle is of another repository; make a new one of it with --restore");
     }
     let mut sender = Sender::new(client).await?;
+    let own_nodes = node_keys(client).await?;
     let (present, _) = client.cut().await?;
     let is_new =
         |pack: &ogv_core::Result<Pack>| !pack.as_ref().is_ok_and(|pack| present.contains(pack.position));
@@ -79,7 +80,7 @@ pub async fn run(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()>
         sender.end_pack();
     }
     sender.flush().await?;
-    revoke_foreign_nodes(client).await?;
+    revoke_foreign_nodes(client, &own_nodes).await?;
     if !sender.orphans.is_empty() {
         fail!(
             Invalid,
@@ -100,12 +101,15 @@ pub async fn run(client: &Client, files: &[PathBuf], cx: &Context) -> Result<()>
     cx.print(&json!({"sent": sent, "token": token}), |out| Ok(writeln!(out, "Sent {sent} operations.")?))
 }
 
-/// A bundle may bring the grant of the nodes that it came from. Nodes refuse to revoke their own key.
-async fn revoke_foreign_nodes(client: &Client) -> Result<()> {
-    let mut nodes = client.all_called("cluster").await?;
-    nodes.retain(|it| it.grant.kind == Kind::Node && !it.revoked);
-    let keys = BTreeSet::from_iter(nodes.iter().map(|it| it.grant.key));
-    for &key in keys.iter().filter(|_| keys.len() > 1) {
+/// Those that are in force.
+async fn node_keys(client: &Client) -> Result<BTreeSet<PublicKey>> {
+    let nodes = client.all_called("cluster").await?.into_iter();
+    Ok(nodes.filter(|it| it.grant.kind == Kind::Node && !it.revoked).map(|it| it.grant.key).collect())
+}
+
+/// A bundle may bring the grant of the nodes that it came from. `own` are those that were in force before it.
+async fn revoke_foreign_nodes(client: &Client, own: &BTreeSet<PublicKey>) -> Result<()> {
+    for &key in node_keys(client).await?.difference(own).filter(|_| !own.is_empty()) {
         match client.revoke(key).await {
             Err(refusal) if matches!(refusal.code, Code::Invalid | Code::Forbidden) => {}
             revoked => drop(revoked?),

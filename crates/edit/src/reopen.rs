@@ -117,18 +117,18 @@ pub(crate) fn original(copy: &Edit) -> Option<EditId> {
 fn turns(copies: &[Edit]) -> Vec<usize> {
     let places =
         BTreeMap::from_iter(copies.iter().enumerate().filter_map(|(at, it)| Some((original(it)?, at))));
-    let makers = |at: usize| {
+    let bases = |at: usize| {
         let named = if let Edit::Name { change: Some(change), .. } = &copies[at] {
             Some(change.spends)
         } else {
             None
         };
-        copies[at].hunks().iter().flat_map(|hunk| &hunk.spends).map(|span| span.edit).chain(named)
+        makers(copies[at].hunks()).into_iter().chain(named)
     };
     let (mut turns, mut of_file) = (vec![None; copies.len()], BTreeMap::<_, BTreeMap<OpId, usize>>::new());
     let mut todo = Vec::from_iter((0..copies.len()).rev());
     while let Some(&at) = todo.last() {
-        match makers(at).filter_map(|maker| places.get(&maker)).find(|&&base| turns[base].is_none()) {
+        match bases(at).filter_map(|maker| places.get(&maker)).find(|&&base| turns[base].is_none()) {
             Some(&base) => todo.push(base),
             None => {
                 let ops =
@@ -215,12 +215,19 @@ fn credits(edit: &Edit, writer: &Source) -> Vec<Credit> {
 
 /// Has a copy build on the copies of what its original was built on.
 fn relink(copy: &mut Edit, copies: &Copies) {
-    let relink = |edit: &mut EditId| *edit = copies.get(edit).copied().unwrap_or(*edit);
+    let relink = |edit: &mut EditId| *edit = copies.get(edit).map_or(*edit, |(copy, _)| *copy);
     match copy {
         Edit::Create { .. } => {}
         Edit::Content { file, hunks, .. } => {
             // Lines can be copied only within one file.
             let is_moved = copies.contains_key(file);
+            // The gaps of a copy do not join those of an edit that is built on its original.
+            let (bases, others): (Vec<_>, Vec<_>) =
+                makers(hunks).into_iter().partition(|it| copies.contains_key(it));
+            let is_below = |base: &EditId| others.iter().all(|it| it == file || copies[base].1.contains(it));
+            if !is_moved && !matches!(&bases[..], [base] if is_below(base)) {
+                return;
+            }
             relink(file);
             for Hunk { spends, lines } in hunks {
                 let copied = lines
@@ -236,14 +243,18 @@ fn relink(copy: &mut Edit, copies: &Copies) {
     }
 }
 
-/// Each settled edit whose copy has been signed, with that copy.
-pub(crate) type Copies = BTreeMap<EditId, EditId>;
+fn makers(hunks: &[Hunk]) -> BTreeSet<EditId> {
+    hunks.iter().flat_map(|hunk| &hunk.spends).map(|span| span.edit).collect()
+}
+
+/// Each settled edit whose copy has been signed, with that copy and what it is built on.
+pub(crate) type Copies = BTreeMap<EditId, (EditId, BTreeSet<EditId>)>;
 
 /// Which edit of `sealed` stands for each of `originals`. One that had to be cut up has other gaps.
 pub(crate) fn copies_in(sealed: &Sealed, originals: Vec<Option<EditId>>) -> Copies {
     let is_whole = sealed.edits().count() == originals.len();
     let pairs = originals.into_iter().zip(sealed.edits()).filter(|_| is_whole);
-    pairs.filter_map(|(original, (copy, _))| Some((original?, copy))).collect()
+    pairs.filter_map(|(original, (id, copy))| Some((original?, (id, makers(copy.hunks()))))).collect()
 }
 
 /// `None` for a drop.

@@ -16,7 +16,7 @@ use crate::stamp::DiskTime;
 use crate::tree::{Local, split};
 use crate::upload::is_large;
 use crate::withheld::Why;
-use crate::{Skipped, WorkingCopy, moves};
+use crate::{Skipped, WorkingCopy};
 
 const SECRET: &str =
     "it looks like a secret, which history would keep for good; ignore it, or name it in `ogv land`";
@@ -168,20 +168,14 @@ impl WorkingCopy {
             secrets.contains(change.path()) && change.changes_bytes()
                 || wanted.withholding(&self.state.withheld, change.path()).is_some()
         };
-        let ends = files
-            .iter()
-            .filter(|it| !is_private(it))
-            .filter_map(|it| Some([&it.was.as_ref()?.entry.path, &it.now.as_ref()?.entry.path]));
-        let origins = moves::directories(&Vec::from_iter(ends.filter(|[from, to]| from != to)));
-        // One that went along with its directory has not been deleted either, so nothing of it lands until it is named.
+        // One that has kept its name has not been deleted either, so nothing of it lands until it is named.
         files.retain(|change| {
             let Some(was) = change.was.as_ref().filter(|_| change.is_guess() && is_private(change)) else {
                 return true;
             };
-            let ((from, old), (to, new)) = (split(&was.entry.path), split(change.path()));
-            old != new
+            split(&was.entry.path).1 != split(change.path()).1
                 || !secrets.contains(change.path())
-                || !origins.get(&to).is_some_and(|it| it.contains(&from))
+                || scopes.contains(&was.entry.path)
         });
         let unpaired = files.iter_mut().filter(|change| change.is_guess() && is_private(change));
         let deleted = Vec::from_iter(unpaired.map(|change| Change { was: change.was.take(), now: None }));

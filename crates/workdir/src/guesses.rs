@@ -64,10 +64,22 @@ impl WorkingCopy {
         let new = BTreeSet::from_iter(
             changes.iter().filter(|it| are_all_paired && it.was.is_none()).map(Change::path),
         );
+        // The survey leaves out what is ignored or a secret, but no rule hides a tracked file.
+        let lost = changes.iter().filter(|it| it.now.is_none()).flat_map(|it| &it.was);
+        let origins =
+            Vec::from_iter(lost.filter(|was| was.place != was.entry.path).map(|was| &was.entry.path));
+        let (tracked, mut hidden) = (self.index.get(origins.iter().copied().cloned())?, BTreeSet::new());
+        let listed = BTreeSet::from_iter(changes.iter().flat_map(|it| &it.now).map(|now| &now.entry.path));
+        for origin in origins.into_iter().filter(|it| !listed.contains(it) && !tracked.contains_key(*it)) {
+            hidden.extend(self.tree.look(origin)?.map(|_| origin));
+        }
         let is_back = |change: &&Change| match (&change.was, &change.now) {
             (Some(was), Some(now)) => change.is_guess() && now.entry.path == was.entry.path,
             // However much it has changed, if it is like no other file.
-            (Some(was), None) => was.place != was.entry.path && new.contains(&was.entry.path),
+            (Some(was), None) => {
+                was.place != was.entry.path
+                    && (new.contains(&was.entry.path) || hidden.contains(&was.entry.path))
+            }
             (None, _) => false,
         };
         let back = Vec::from_iter(changes.iter().filter(is_back).flat_map(|change| &change.was));

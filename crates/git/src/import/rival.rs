@@ -64,7 +64,10 @@ pub(super) async fn draft(
         let is_gits = view.entry.is_some() && view.sources.iter().all(|edit| edit.vouched.is_some());
         if untouched.is_none() && is_gits {
             untouched = Some(view);
-        } else if view.entry.is_some() && exported.is_none_or(|exported| age <= exported) {
+        } else if view.entry.is_some()
+            && (exported.is_some() || view.source(0).vouched.is_some())
+            && exported.is_none_or(|exported| age <= exported)
+        {
             oldest = Some(view);
         }
     }
@@ -79,15 +82,18 @@ pub(super) async fn draft(
             if has_text(&view) && is_text(old) && is_text(new) =>
         {
             let present = with_held(&now, &held).unwrap_or(now);
+            let known = transplant::known_to_git(&present, export);
             let is_plain = was == entry && present.entry.is_some() && has_text(&present);
-            if let Some(text) = is_plain.then(|| transplant::beside(&present.lines.text, old, new)).flatten()
+            if let Some(text) = is_plain
+                .then(|| transplant::beside([&present.lines.text, &known], &view.lines.text, old, new))
+                .flatten()
             {
                 draft.write(&present, text)?;
             } else {
                 if was != entry {
                     draft.restore(&view, entry.clone())?;
                 }
-                transplant::onto(&mut draft, &view, &present, [old, new], may_wait)?;
+                transplant::onto(&mut draft, &view, (&present, &known), [old, new], may_wait)?;
             }
         }
         (Some(view), Some(_), _) => Outcome::exactly(after).draft(&mut draft, &view)?,

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use ogv_core::{FileView, Result, split_lines};
+use ogv_core::{Cut, FileView, Result, Source, split_lines};
 use ogv_edit::{Change, Draft, diff_lines};
 
 use super::blame::{Blame, Line, Text};
@@ -11,6 +11,10 @@ use super::lines;
 
 /// For each line of `before`, its place in `other`, if that still has it.
 fn places(before: &[u8], other: &[u8]) -> Vec<Option<usize>> {
+    // A last line is the same line once another follows it.
+    let finished =
+        |text: &[u8]| [text, if text.is_empty() || text.ends_with(b"\n") { b"" } else { b"\n" }].concat();
+    let (before, other) = (&finished(before), &finished(other));
     let (mut places, mut next) = (Vec::new(), 0);
     for Change { before, after } in diff_lines(before, other) {
         places.extend((next..after.start).map(Some));
@@ -21,22 +25,44 @@ fn places(before: &[u8], other: &[u8]) -> Vec<Option<usize>> {
     places
 }
 
-/// `text` with the change, if that only removes lines which it has, and adds others next to one.
-pub(super) fn beside(text: &[u8], before: &[u8], after: &[u8]) -> Option<Vec<u8>> {
-    let (places, [own, new]) =
-        (places(before, text), [text, after].map(|it| Vec::from_iter(split_lines(it))));
+/// The file's text with a NUL in place of each line that Git has never had, so that no line of Git's is taken for it.
+pub(super) fn known_to_git(view: &FileView, export: Option<&Cut>) -> Vec<u8> {
+    let is_known = |writer: &Source| {
+        writer.vouched.is_some() || export.is_some_and(|cut| cut.contains(writer.receipt.position))
+    };
+    let lines = split_lines(&view.lines.text).zip(view.authors(&view.lines));
+    lines.flat_map(|(line, writer)| if is_known(writer) { line } else { b"\0\n" }).copied().collect()
+}
+
+/// `text` with the change, if that only removes lines which it has, and adds others next to one. Some may be gone
+/// if `view`, the old version that [`onto`] would edit, lacks others that are still there.
+pub(super) fn beside([text, known]: [&[u8]; 2], view: &[u8], before: &[u8], after: &[u8]) -> Option<Vec<u8>> {
+    let (in_view, places, [own, new]) = (
+        places(before, view),
+        places(before, known),
+        [text, after].map(|it| Vec::from_iter(split_lines(it))),
+    );
+    let changes = diff_lines(before, after);
+    let mut removed = changes.iter().flat_map(|change| change.before.clone());
+    let is_whole = removed.clone().all(|line| places[line].is_some());
+    (is_whole || removed.any(|line| places[line].is_some() && in_view[line].is_none())).then_some(())?;
     let (mut lines, mut done) = (Vec::new(), 0);
-    for Change { before: Range { start, end }, after } in diff_lines(before, after) {
-        let at = match start.checked_sub(1) {
-            _ if start < end => places[start],
-            None => Some(0),
-            Some(above) => {
+    for Change { before: Range { start, end }, after } in changes {
+        let present = Vec::from_iter((start..end).filter_map(|line| Some((line, places[line]?))));
+        let at = match (present.first(), start.checked_sub(1)) {
+            (Some((_, at)), _) => Some(*at),
+            (None, _) if after.is_empty() => continue,
+            (None, None) => Some(0),
+            (None, Some(above)) => {
                 places[above].map(|at| at + 1).or(places.get(end).copied().unwrap_or(Some(own.len())))
             }
         }?;
-        (start..end).zip(at..).all(|(line, place)| places[line] == Some(place)).then_some(())?;
         lines.extend(own.get(done..at)?.iter().chain(&new[after]));
-        done = at + end - start;
+        // What others have put between two of its lines stays, unless it has taken the place of a third.
+        for pair in present.windows(2).filter(|pair| pair[0].0 + 1 == pair[1].0) {
+            lines.extend(&own[pair[0].1 + 1..pair[1].1]);
+        }
+        done = present.last().map_or(at, |(_, place)| place + 1);
     }
     lines.extend(&own[done..]);
     let mut text = Vec::new();
@@ -52,23 +78,26 @@ pub(super) fn beside(text: &[u8], before: &[u8], after: &[u8]) -> Option<Vec<u8>
 pub(super) fn onto(
     draft: &mut Draft,
     view: &FileView,
-    present: &FileView,
+    (present, known): (&FileView, &[u8]),
     [before, after]: [&[u8]; 2],
     may_copy: bool,
 ) -> Result<()> {
     let standing = Text { bytes: present.lines.text.clone(), blame: Blame::of_view(present) };
     let (standing, new) = (standing.lines(), Vec::from_iter(split_lines(after)));
     let (in_view, in_after) = (places(before, &view.lines.text), places(before, after));
-    let (in_present, from) = (places(before, &present.lines.text), places(after, before));
+    let (in_present, from) = (places(before, known), places(after, before));
     // The lines that all three have part the stretches.
     let fixed = (0..in_view.len()).filter_map(|line| Some((line, in_view[line]?, in_after[line]?)));
     let end = (in_view.len(), view.total_lines as usize, new.len());
     let (mut lines, mut changes, mut start) = (Vec::new(), Vec::new(), (0, 0, 0));
     for stop in fixed.chain([end]) {
         if in_after[start.0..stop.0].contains(&None) || from[start.2..stop.2].contains(&None) {
+            // Where it would also make the removals of a dropped change, it must have that change's lines too.
+            let redoes = stop.1 - start.1 > in_view[start.0..stop.0].iter().flatten().count();
             let first = lines.len();
             lines.extend((start.2..stop.2).filter_map(|at| {
                 match from[at] {
+                    Some(old) if redoes && in_present[old].is_none() => Some((new[at], Line::Lost)),
                     Some(old) => in_present[old].map(|place| {
                         (new[at], if may_copy { standing[place].1.clone() } else { Line::Lost })
                     }),

@@ -10,4 +10,4 @@ Area: Backups
 
 **Test.** `checks/bugs/tests/backups/saved-again-edit-keeps-its-hold.py`.
 
-**Cost.** Such an edit comes back only with that grant, from a backup.
+**Cost.** Such an edit, and all that follows it, comes back only with that grant. The nodes [save their first one again](rescue-keeps-work-after-a-held-edit.md).

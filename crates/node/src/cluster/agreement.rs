@@ -106,7 +106,8 @@ impl Agreement {
         fail!(
             NoMajority,
             "too few seats agreed to the new layout, though it may still be chosen";
-            "it takes most seats of most replica groups, each upgraded and caught up with its whole group; \
+            "it takes most seats of most replica groups (with regional placement, in most regions), \
+             each upgraded and caught up with its whole group; \
              if a seat is gone for good, give its place away with `ogv cluster replace --force`"
         )
     }

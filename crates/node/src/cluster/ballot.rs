@@ -77,9 +77,11 @@ pub fn is_quorum(layout: &Layout, agree: impl Fn(NodeId) -> bool) -> bool {
         let own = layout.groups.iter().filter(|group| layout.node(group.seats[0]).region == region);
         Vec::from_iter(own.map(has_majority))
     };
-    are_most(
-        layout.regions().into_iter().map(votes_in).filter(|votes| !votes.is_empty()).map(are_most).collect(),
-    )
+    let mut regions =
+        Vec::from_iter(layout.regions().into_iter().map(votes_in).filter(|votes| !votes.is_empty()));
+    // The region with the most groups breaks a tie.
+    regions.sort_by_key(|votes| std::cmp::Reverse(votes.len()));
+    are_most(regions.into_iter().map(are_most).collect())
 }
 
 /// Half will do if they include the first.

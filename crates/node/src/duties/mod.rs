@@ -25,7 +25,7 @@ use crate::scheduler::Scheduler;
 use crate::views::{LiveView, Views};
 
 pub struct Duties {
-    signer: Arc<Signer>,
+    pub signer: Arc<Signer>,
     query: Arc<Query>,
     views: Arc<Views>,
     peers: Arc<Peers>,

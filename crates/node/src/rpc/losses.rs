@@ -43,7 +43,9 @@ impl Service {
         }
         let reply = match &request.call {
             Call::StrandedPacks { stream, packs } => {
-                Reply::Packs(self.stranded_packs(*stream, packs.clone()).await?)
+                let packs = self.stranded_packs(*stream, packs.clone()).await?;
+                self.duties.signer.save_spare_grant_for(live, &packs).await?;
+                Reply::Packs(packs)
             }
             _ => Reply::Cut(self.stranded(live).await?),
         };

@@ -159,11 +159,15 @@ pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
         cluster.learn_layout().await?;
     }
     let id = node_named(&cluster.layout.layout, &args.node)?;
-    // A monitor on the old machine's own host is of no use on another.
+    // Only a wildcard or the standard loopback is of use on another machine.
     let host_of = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
     let (old_host, new_host) = (host_of(&cluster.layout.layout.node(id).address), host_of(&args.address));
     let kept = Config::load(&cluster.folder(&args.node)).ok().and_then(|old| old.monitor);
-    let kept = kept.filter(|monitor| old_host == new_host || host_of(monitor) != old_host);
+    let fits_any = |host: Option<String>| {
+        host != old_host
+            && matches!(host.as_deref(), Some("0.0.0.0" | "[::]" | "127.0.0.1" | "[::1]" | "localhost"))
+    };
+    let kept = kept.filter(|monitor| old_host == new_host || fits_any(host_of(monitor)));
     let region = &cluster.layout.layout.node(id).region;
     let hosts = [Host::reachable(&args.node, region, &args.address, args.monitor.or(kept).as_deref())?];
     let edit = |layout: &mut Layout| {

@@ -10,4 +10,6 @@ Found by a tester of agents' connectors. An HTTP draft of a decision foresaw no 
 
 **Test.** `checks/bugs/tests/clients/http-foreseen-is-of-the-draft.py`.
 
-**Cost.** None. A decision that goes stale between the draft and its post is still held.
+**On the way.** The history check's agents took every draft to have operations, and crashed. They now skip a decision that comes too late, and judge all else as before.
+
+**Cost.** An HTTP program must expect a draft of a decision with no operations. A decision that goes stale between the draft and its post is still held.

@@ -148,7 +148,8 @@ class Agent:
             replaced.append(claim(file["place"]["path"]))
         wish = {"change": [{**place, "decide": {"conflict": conflict["id"], **choice}}]}
         result = {"base": file["token"], "adds": [], "removes": replaced, "decides": next(iter(choice))}
-        self.land(self.draft(next(self._marks), wish, {file["file"]: result}), [file["file"]])
+        if operations := self.draft(next(self._marks), wish, {file["file"]: result}):
+            self.land(operations, [file["file"]])
 
     def write_ledger(self, publish: bool | None = None) -> None:
         """Gives every file of this client's ledger the same mark. Some staged changes are never published."""
@@ -170,7 +171,11 @@ class Agent:
 
     def draft(self, mark: str, wish: Json, effects: Json) -> list[Json]:
         wish = {"message": mark, "labels": {"run": self.project.root}, **wish}
-        return record_draft(self.api, mark, self.ask("drafts", {"after": self.token}, wish), effects)
+        drafted = self.ask("drafts", {"after": self.token}, wish)
+        # Only a decision can come too late, and then there is nothing to send.
+        if not drafted["operations"] and any("decides" in result for result in effects.values()):
+            return []
+        return record_draft(self.api, mark, drafted, effects)
 
     def land(self, operations: list[Json], read_back: list[str]) -> bool:
         rng, urls = self.rng, self.api.target.urls

@@ -124,8 +124,441 @@ Each of these pages says who found a bug, how it showed, its cause, its fix and 
 
 <!-- Made by `python3 -m checks.indexes`. -->
 
+### Working copies
+
+- [A copy after `chmod -R`](a-copy-after-chmod.md)
+- [A deleted rule whose text is not at hand](a-deleted-rule-with-no-base.md)
+- [A discard of nothing changes no later sync](a-discard-of-nothing.md)
+- [A discard tells of an earlier land](a-discard-tells-of-an-earlier-land.md)
+- [A `.gitignore` that is set aside](a-gitignore-that-is-set-aside.md)
+- [A guessed move stays a guess](a-guessed-move-stays-a-guess.md)
+- [A held delete that others make too](a-held-delete-that-others-make-too.md)
+- [A kept land after a decision](a-kept-land-after-a-decision.md)
+- [A land of part of a directory](a-land-of-part-of-a-directory.md)
+- [A land on a full disk](a-land-on-a-full-disk.md)
+- [A link in place of a directory](a-link-over-a-directory.md)
+- [A merge tool and two files that clash alike](a-merge-tool-and-twin-files.md)
+- [A mistyped token is not kept](a-mistyped-token-is-not-kept.md)
+- [A move onto a path that the tree has filled](a-move-onto-a-taken-path.md)
+- [A move that is taken back](a-move-that-is-taken-back.md)
+- [A plain move whose base is not at hand](a-move-with-no-base.md)
+- [A moved file is no `.yours`](a-moved-file-is-no-yours.md)
+- [A new file at the old path of a move](a-new-file-at-the-old-path.md)
+- [A path that a partial clone begins to follow](a-path-that-a-clone-begins-to-follow.md)
+- [A plain move of a file that others deleted](a-plain-move-of-a-deleted-file.md)
+- [A plain move of large text](a-plain-move-of-large-text.md)
+- [A refused land withdraws nothing](a-refused-land-withdraws-nothing.md)
+- [A replacement is saved before held work is withdrawn](a-replacement-goes-first.md)
+- [A rule that both sides delete](a-rule-that-both-sides-delete.md)
+- [A secret is no move of its template](a-secret-is-no-move.md)
+- [A sync says that it took held work out](a-sync-says-what-is-held.md)
+- [A tracked `.env` that moves with its directory](a-tracked-secret-that-moves.md)
+- [A visit to a tag keeps unlanded edits](a-visit-to-a-tag-keeps-edits.md)
+- [A whole `.yours` file](a-whole-yours-file.md)
+- [A write through a mapping](a-write-through-a-mapping.md)
+- [Another user's open file](another-users-open-file.md)
+- [Backups of ignored files](backups-of-ignored-files.md)
+- [Changing a new file that has been decided](changing-a-decided-new-file.md)
+- [Changing a held new file](changing-a-held-new-file.md)
+- [The delete of a secret lands when its directory is named](delete-of-a-secret-lands-or-is-named.md)
+- [Empty files are no evidence of a move](empty-files-are-no-evidence.md)
+- [Going back past your own land](going-back-past-your-own-land.md)
+- [Half of a held change](half-of-a-held-change.md)
+- [Held work stays while its `.yours` does](held-work-stays-while-its-yours-does.md)
+- [`--if-unchanged` after a sync that was cut short](if-unchanged-after-a-cut-short-sync.md)
+- [`--if-unchanged` and a move into its path](if-unchanged-and-a-move-into-its-path.md)
+- [Large text in a land of each file](large-text-in-a-land-of-each-file.md)
+- [Markers of a second merge](markers-of-a-second-merge.md)
+- [Markers under another name](markers-under-another-name.md)
+- [Merges made by hand are kept](merges-made-by-hand-are-kept.md)
+- [Merging with a decision on your own lines](merging-with-a-decision-on-your-own-lines.md)
+- [A changed secret that has moved outlives the next land](moved-secret-outlives-a-second-land.md)
+- [A working copy's new file does not stay behind in a moved directory](new-file-is-held-by-an-unseen-move.md)
+- [New files get their own ids](new-files-get-their-own-ids.md)
+- [Recalled edits follow a rename](recalled-edits-follow-a-rename.md)
+- [Rules outside a partial clone](rules-outside-a-partial-clone.md)
+- [Setting aside a file with a long name](setting-aside-a-long-name.md)
+- [Credentials with spaces around the sign](settings-with-spaces.md)
+- [The token of the files](the-token-of-the-files.md)
+- [A tracked file that a rule hides stays when it is moved back](tracked-ignored-file-moved-back-stays.md)
+- [Withheld files follow their directory](withheld-files-follow-their-directory.md)
+
+### Git
+
+- [A broken tag](a-broken-tag.md)
+- [A cherry-pick of an export](a-cherry-pick-of-an-export.md)
+- [A commit on top of a held one](a-commit-on-a-held-commit.md)
+- [A killed export's lock](a-killed-exports-lock.md)
+- [A late copy of a commit](a-late-copy-of-a-commit.md)
+- [A link from Git is held whole](a-link-from-git-is-held-whole.md)
+- [A move that both sides made](a-move-that-both-sides-made.md)
+- [A name that Git takes for `.git`](a-name-that-git-takes-for-its-own.md)
+- [A rename on a side branch](a-rename-on-a-side-branch.md)
+- [Git's revert on a busy file](a-revert-on-a-busy-file.md)
+- [A tag that Git has moved](a-tag-that-git-has-moved.md)
+- [An import after a decided clash](an-import-after-a-decided-clash.md)
+- [An interrupted merge and a path that is used again](an-interrupted-merge-and-a-reused-path.md)
+- [An interrupted merge under people's work](an-interrupted-merge-under-peoples-work.md)
+- [Git's revert spares what others wrote inside its block](bot-spares-lines-inside-a-block-that-git-reverts.md)
+- [Git's edit of its dropped file is held with all of that file](edit-of-a-dropped-file-is-held-whole.md)
+- [Git's edit of dropped lines spares another's equal ones](edit-of-dropped-lines-spares-equal-ones.md)
+- [Exports after `bundle import`](exports-after-a-bundle.md)
+- [Exports of two branches](exports-of-two-branches.md)
+- [`git import` after `bundle import`](git-import-after-a-bundle.md)
+- [Git's delete of a file that an export converted](gits-delete-of-a-converted-file.md)
+- [Git's edit of a new file that was kept](gits-edit-of-a-kept-new-file.md)
+- [Git's file at a path that a claim took](gits-file-at-a-claimed-path.md)
+- [An import repeats no line that lacked its newline](import-repeats-no-unfinished-line.md)
+- [Keeping Git's delete removes Git's lines](kept-delete-removes-gits-lines.md)
+- [New rules for files that are exported already](new-rules-for-exported-files.md)
+- [Git's edit of a busy file that was made in ogv](one-line-of-a-busy-file.md)
+- [Git's revert of a kept block is held](revert-of-a-kept-block-is-held.md)
+- [Submodules without the last import](submodules-without-the-last-import.md)
+- [`text=auto` in an export](text-auto.md)
+- [The file that Git's path means](the-file-that-gits-path-means.md)
+- [The mirror gives each claim to its author](the-mirror-and-claims.md)
+
+### Decisions
+
+- [A change over a large directory can be kept](a-change-over-a-large-directory-can-be-kept.md)
+- [Keeping in a crowded conflict spares the lines beside it](a-crowded-keep-spares-lines-beside.md)
+- [A decision does not double a file that was joined to another](a-decision-does-not-double-a-joined-file.md)
+- [A decision that is made again takes nothing unseen](a-decision-made-again-takes-nothing-unseen.md)
+- [A drop between an undo's steps loses nothing](a-drop-between-an-undos-steps-loses-nothing.md)
+- [A held change names each author](a-held-change-names-each-author.md)
+- [A chain that is kept is not called dropped](a-kept-chain-is-not-called-dropped.md)
+- [A kept change gives a regular file again](a-kept-change-gives-a-regular-file-again.md)
+- [A kept change has every edit of its new file](a-kept-change-has-every-edit-of-its-new-file.md)
+- [A kept change has the paths that its author gave](a-kept-change-has-its-own-paths.md)
+- [A kept change has a later move or delete of its new file](a-kept-change-has-later-names-of-its-new-file.md)
+- [A kept decision names what it drops](a-kept-decision-names-what-it-drops.md)
+- [A list needs no final newline](a-list-needs-no-final-newline.md)
+- [A merge by words keeps equal lines](a-merge-by-words-keeps-equal-lines.md)
+- [A merge does not double lines that a decision has placed](a-merge-does-not-double-placed-lines.md)
+- [A merge does not put an edit in a record that a diff mistook](a-merge-follows-a-swap-with-an-edit.md)
+- [A merge does not put an edit in a swapped record](a-merge-follows-swapped-records.md)
+- [A merge keeps a newer edit beside it](a-merge-keeps-a-newer-edit-beside-it.md)
+- [A merge leaves equal changes open](a-merge-leaves-equal-changes-open.md)
+- [A merge spares the rival's other hunks](a-merge-spares-the-rivals-other-hunks.md)
+- [A merge tells equal lines apart](a-merge-tells-equal-lines-apart.md)
+- [A merge tool gets each held edit once](a-merge-tool-gets-each-edit-once.md)
+- [A merged file keeps work that its author never saw](a-merged-file-keeps-unseen-work.md)
+- [A replace beside a splice keeps the order](a-replace-beside-a-splice-keeps-the-order.md)
+- [A typed merge looks in the contested file](a-replace-looks-in-the-contested-file.md)
+- [A second kept change finds the file that the first made](a-second-kept-change-finds-the-new-file.md)
+- [A side says who deleted its lines](a-side-says-who-deleted-its-lines.md)
+- [A side that is kept again has its lines](a-side-that-is-kept-again-has-its-lines.md)
+- [A side that is kept again is kept whole](a-side-that-is-kept-again-is-kept-whole.md)
+- [A splice beside a replace hits its own record](a-splice-beside-a-replace-hits-its-record.md)
+- [A splice stays outside a replacement](a-splice-stays-outside-a-replacement.md)
+- [A CRLF file that ends in a carriage return takes appends](a-trimmed-crlf-file-takes-appends.md)
+- [A typed merge keeps a held deletion beside it](a-typed-merge-keeps-a-deletion-beside-it.md)
+- [A typed merge takes no line from elsewhere](a-typed-merge-takes-no-line-from-elsewhere.md)
+- [A concurrent edit beside a replace hits its own record](an-edit-beside-a-replace-hits-its-record.md)
+- [An edit survives a swap on a partial read](an-edit-survives-a-swap-on-a-partial-read.md)
+- [An edit survives a swap that also changes a field](an-edit-survives-a-swap-with-a-change.md)
+- [A list entry that is built on a remade one lands](an-entry-on-a-remade-one-lands.md)
+- [An undo keeps a line that two authors added](an-undo-keeps-a-line-that-both-added.md)
+- [A side that has been undone offers no lines](an-undone-side-offers-no-lines.md)
+- [Each held new file has its own conflict](each-held-new-file-has-its-own-conflict.md)
+- [Each merged file of a working copy is checked](each-merged-file-of-a-copy-is-checked.md)
+- [An edit of a list's entry is not taken for a new entry](edited-list-entry-is-not-doubled.md)
+- [Keep-all leaves out a line that its author deleted](keep-all-leaves-a-deleted-line-out.md)
+- [Keep-all of a second change removes the line that it deleted](keep-all-of-a-second-change-removes-its-line.md)
+- [Keep-all takes a held move of many files](keep-all-takes-a-wide-move.md)
+- [Keeping a copy's last land gives its file](keeping-a-copys-last-land-gives-its-file.md)
+- [Keeping an edit leaves a rival fork out](keeping-leaves-a-rival-fork-out.md)
+- [Keeping spares a line that all sides have](keeping-spares-a-line-that-all-sides-have.md)
+- [Keeping a change spares a delete or move that it never showed](keeping-spares-an-unseen-delete-or-move.md)
+- [List entries land when notices overflow](list-entries-land-when-notices-overflow.md)
+- [Merged files keep the edits that landed since the look](merged-files-keep-edits-since-the-look.md)
+- [Two authors who each drop their own edit leave a side](two-drops-leave-a-side.md)
+
+### Large text
+
+- [A change that is held in a large file can be decided](a-change-held-in-a-large-file-can-be-decided.md)
+- [A conflict that is larger than one frame can be decided](a-conflict-over-one-frame-can-be-decided.md)
+- [A kept change keeps its move of a large file](a-kept-change-keeps-its-move-of-a-large-file.md)
+- [A large edit that is kept is not called dropped](a-kept-large-edit-is-not-called-dropped.md)
+- [A large held edit can be kept](a-large-held-edit-can-be-kept.md)
+- [An import takes text of many lines](an-import-takes-text-of-many-lines.md)
+- [A large undo at level 0 saves nothing malformed](an-undo-at-level-0-is-well-formed.md)
+- [An undo on a hot file is well formed](an-undo-on-a-hot-file-is-well-formed.md)
+- [Edits of a large file can be undone](edits-of-a-large-file-can-be-undone.md)
+- [Keeping a side removes all the parts of its rival](keeping-removes-all-parts-of-a-rival.md)
+- [Nodes name the same authors in a large file](nodes-name-the-same-authors-in-a-large-file.md)
+- [Imported text of many lines is searched, or named](text-of-many-lines-is-searched.md)
+
+### Undo
+
+- [A saved undo is not reported as too large](a-saved-undo-is-not-too-large.md)
+- [An undo by author follows a new file that was held again and moved](author-undo-follows-a-moved-file.md)
+- [An undo does not join a binary to text](binary-is-not-joined-to-text.md)
+- [A chain that two decisions dropped is held again whole](chain-across-two-drops-is-held-again.md)
+- [A delete can be undone after its restore was](delete-is-undone-after-its-restore-was.md)
+- [Deleted neighbours come back in their order](deleted-neighbours-return-in-order.md)
+- [An undo restores a final newline](final-newline-is-restored.md)
+- [At level 0, undoing a drop does not displace the winner](level-0-undo-of-a-drop-spares-the-winner.md)
+- [A line stays for a second decision that wants it](line-stays-for-a-second-decision.md)
+- [A line stays when both its remover and the decision that restored it are undone](line-stays-when-its-remover-is-undone.md)
+- [A line that a kept rival also removed stays out](line-that-a-kept-rival-removed-stays-out.md)
+- [What a merge removed by itself stays out](line-that-a-merge-removed-stays-out.md)
+- [Undoing a held change says that a held line which it removed stays out](line-under-a-held-change-returns.md)
+- [A moved line outlives an older client's undo and redo](moved-line-outlives-an-older-clients-redo.md)
+- [A new file does not follow a directory move that was undone](new-file-ignores-an-undone-move.md)
+- [Undoing the newest edit first keeps the order of lines](newest-first-keeps-the-order.md)
+- [An undo keeps the order of lines where the final newline is missing](order-holds-with-no-final-newline.md)
+- [An undo by path follows a file that has moved since](path-undo-follows-a-moved-file.md)
+- [A restored file has the edits that stand](restored-file-has-the-edits-that-stand.md)
+- [An undo's result names the lines that it removes at a wanted path](result-names-lines-removed-at-a-wanted-path.md)
+- [Rivals that are held again have their own ids](rivals-held-again-have-their-own-ids.md)
+- [A second undo spares a later decision](second-undo-spares-a-later-decision.md)
+- [A second undo spares a later delete](second-undo-spares-a-later-delete.md)
+- [A second undo spares a later move](second-undo-spares-a-later-move.md)
+- [A taken path does not stop the undo of a file's lines](taken-old-path-does-not-stop-lines.md)
+- [Two large changes are held again as two](two-large-changes-are-held-again-as-two.md)
+- [Text that was typed back is not doubled](typed-back-lines-are-not-doubled.md)
+- [Undoing an edit drops the copy that an earlier undo holds](undo-drops-the-copy-that-was-held-again.md)
+- [Undoing a line does not delete its file](undo-of-a-line-leaves-an-empty-file.md)
+- [Undoing a file that won a path brings back the one that lost it](undo-of-a-paths-winner-is-not-silent.md)
+- [Undoing a restore spares others' lines, whatever the clocks say](undo-of-a-restore-spares-others-lines.md)
+- [Undo works once old clients are refused](undo-works-once-old-clients-are-refused.md)
+- [Undoing a drop holds a chain of edits again as a chain](undone-drop-keeps-a-chain.md)
+- [Undoing a late decision that was kept says what stays](undone-late-decision-gives-back-its-drop.md)
+- [Lines that were undone stay out](undone-lines-stay-out.md)
+- [Undoing a drop holds the work on a new file again](work-on-a-new-file-is-held-again.md)
+
+### Clients
+
+- [A change in flight is left to its own program](a-change-in-flight-is-left-to-its-program.md)
+- [A dropped change is not reported as in the tree](a-dropped-change-is-held.md)
+- [A dry run sees a taken path and a moved directory](a-dry-run-sees-taken-paths.md)
+- [A failed command names what it has landed](a-failure-names-what-it-landed.md)
+- [A file's token is not newer than its text](a-files-token-is-not-newer-than-its-text.md)
+- [A move is not lost beside a write](a-move-is-not-lost-beside-a-write.md)
+- [An asynchronous watch delivers however often it is polled](a-polled-watch-delivers.md)
+- [Renaming a word finds it beside any punctuation](a-rename-finds-every-word.md)
+- [A repeat is answered after other calls have confirmed it](a-repeat-is-answered-after-other-calls.md)
+- [A stranger at one address does not stop a client](a-stranger-at-one-address.md)
+- [An edit of a file that waits for its path is held](an-edit-of-a-file-without-a-path-is-held.md)
+- [An unconfirmed request does not answer a different one](an-old-request-does-not-answer-a-new-one.md)
+- [An outcome that could not be read is not called landed](an-unknown-outcome-is-not-landed.md)
+- [Building on a change keeps the bytes of a large file](building-on-a-large-file.md)
+- [Two equal changes in one millisecond are two](equal-changes-have-different-ids.md)
+- [A draft's `foreseen` is true of its operations](foreseen-is-of-the-drafted-operations.md)
+- [Forked workers make different keys](forked-workers-make-different-keys.md)
+- [An entry in a list holds no change that is drafted over HTTP](http-list-entry-holds-nothing.md)
+- [MCP does not book a change to another conversation's version](mcp-books-a-change-to-its-own-reader.md)
+- [MCP does not merge an edit into an equal one that it never showed](mcp-counts-equal-edits-twice.md)
+- [An MCP decision drops only what was shown](mcp-decides-only-what-it-showed.md)
+- [An MCP decision does not keep a line that its content leaves out](mcp-decides-with-the-given-content.md)
+- [MCP does not edit another record after an unseen swap](mcp-edits-the-record-that-was-shown.md)
+- [MCP keeps a deletion at the edge of a page](mcp-keeps-a-deletion-at-a-pages-edge.md)
+- [MCP keeps encodings in decisions and renames](mcp-keeps-encodings.md)
+- [MCP notes a cancellation before the next call](mcp-notes-cancellations-in-order.md)
+- [Pages of conflicts skip none that are open](mcp-pages-of-conflicts.md)
+- [Pages of paths go on after any name](mcp-pages-of-paths.md)
+- [MCP tells a new call from the repeat of a cancelled one](mcp-tells-a-new-call-from-a-repeat.md)
+- [An MCP `write` after a move of its directory makes a new file](mcp-write-after-moving-a-directory.md)
+- [An MCP `write` does not follow a move unasked](mcp-write-at-a-path-that-a-file-has-left.md)
+- [MCP conversations do not erase each other's writes](mcp-writes-do-not-erase-each-other.md)
+- [`/v1/outcome` answers at the cut that it is given](outcome-at-a-cut.md)
+- [Replacing everywhere lists only the places that it missed](replace-everywhere-lists-only-misses.md)
+- [`resolve --once` finishes behind a closed pipe](resolve-finishes-behind-a-closed-pipe.md)
+- [A wait keeps to its timeouts](wait-keeps-to-its-timeout.md)
+
+### Crashes and limits
+
+- [A conflict beside much later text can be read](a-conflict-beside-much-text-can-be-read.md)
+- [A hot file's conflict fits the client's memory](a-hot-conflict-fits-the-clients-memory.md)
+- [A hot file's conflict fits the node's memory](a-hot-conflict-fits-the-nodes-memory.md)
+- [Edits that multiply lines are refused](backup-with-many-copies-restores.md)
+- [A bad rule stops no node](bad-rule-stops-no-node.md)
+- [Downloads that have begun finish](begun-downloads-finish.md)
+- [A claim's receipt proves no parent](claim-receipt-proves-no-parent.md)
+- [Connections leave files for the disk](connections-leave-files-for-the-disk.md)
+- [A false blob stops only its file](false-blob-stops-only-its-file.md)
+- [A full log disk stops no node](full-log-disk-stops-no-node.md)
+- [An idle node takes a large post](idle-node-takes-a-large-post.md)
+- [The log works after wide changes](log-works-after-wide-changes.md)
+- [A long author name is refused](long-author-name-is-refused.md)
+- [An odd claim breaks no list](odd-claim-breaks-no-list.md)
+- [A read of copied text stops no node](read-of-copied-text-stops-no-node.md)
+- [Readers of large files fit in memory](readers-of-large-files-fit-in-memory.md)
+- [Repeated directory moves are refused](repeated-directory-moves-are-refused.md)
+- [A slow download finishes](slow-download-finishes.md)
+- [A small node serves binaries](small-node-serves-binaries.md)
+- [Unread answers fit in memory](unread-http-answers-fit-in-memory.md)
+
+### Keys
+
+- [An agent cannot take a colleague's name](agent-cannot-take-a-colleagues-name.md)
+- [A claim is not published and voided in one call](claim-is-not-published-and-voided-at-once.md)
+- [A clock's step does not change which keys work](clock-step-does-not-change-expiry.md)
+- [A cluster recovers from the revocation of its nodes' key](cluster-recovers-from-its-revoked-key.md)
+- [Every change is in the log](every-change-is-in-the-log.md)
+- [An import from a restored copy can be mended](import-from-a-copy-spares-the-nodes-key.md)
+- [An import leaves the old cluster's key out](import-leaves-the-old-clusters-key-out.md)
+- [A limited key cannot drop a move into its paths](limited-key-cannot-drop-a-move-in.md)
+- [A limited key cannot evict a file above its path](limited-key-cannot-evict-a-file-above.md)
+- [A limited key cannot publish after a move out of its paths](limited-key-cannot-publish-after-a-move-out.md)
+- [A key that is granted again is widened, or the grant is refused](narrowed-key-is-narrowed-or-refused.md)
+- [One of two equal tags wins](one-of-two-equal-tags-wins.md)
+- [A renewed key keeps its conflicts](renewed-key-keeps-its-conflicts.md)
+- [A renewed person keeps MCP and her agents](renewed-person-keeps-mcp-and-agents.md)
+- [Revoking a sponsor's agents in a cut is no success](revoke-sponsor-in-a-cut-is-no-success.md)
+- [A sponsor is a person](revoke-sponsor-stops-an-agents-workers.md)
+- [Revoking the founder stops no edit](revoking-the-founder-stops-no-edit.md)
+- [A running client sees its renewal](running-client-sees-its-renewal.md)
+- [A tag is saved with its cut](tag-is-saved-with-its-cut.md)
+- [A widened key keeps its conflicts](widened-key-keeps-its-conflicts.md)
+- [A widened key publishes its unconfirmed land](widened-key-publishes-its-unconfirmed-land.md)
+
+### Backups
+
+- [Accepting a loss spares packs that have turned up](accept-loss-spares-found-packs.md)
+- [Accepting a loss spares later sound work](accept-loss-spares-later-sound-work.md)
+- [Adding nodes keeps the settings of the others](add-keeps-the-data-setting.md)
+- [The authority and the layout are enough](authority-and-layout-are-enough.md)
+- [A working copy recovers after an old disk](copy-recovers-after-an-old-disk.md)
+- [A damaged pack does not stop the start](damaged-pack-does-not-stop-the-start.md)
+- [The directory works after snapshots](directory-works-after-snapshots.md)
+- [An empty disk starts after accepted damage](empty-disk-starts-after-accepted-damage.md)
+- [An export at a leaf spares the backup](export-at-a-leaf-spares-the-backup.md)
+- [An export follows a link](export-follows-a-link.md)
+- [A lost pack stops exports](export-with-lost-packs-spares-the-backup.md)
+- [A forced replace needs a node](forced-replace-needs-a-node.md)
+- [A forced replace reaches the last seat](forced-replace-reaches-the-last-seat.md)
+- [A tag that is given up frees its name](given-up-tag-frees-its-name.md)
+- [Health is bad when nothing can be saved](health-is-bad-when-nothing-saves.md)
+- [An import brings many revocations](import-brings-many-revocations.md)
+- [An import by a person spoils nothing](import-by-a-person-spoils-nothing.md)
+- [An import does not decide lists again](import-does-not-decide-lists-again.md)
+- [An import passes a raise of the level](import-passes-a-raise-of-the-level.md)
+- [An import passes the old cluster's holds](import-passes-the-old-clusters-hold.md)
+- [A landed change waits for its rescue](landed-change-waits-for-its-rescue.md)
+- [A late disk spoils no token](late-disk-spoils-no-token.md)
+- [A leaf writes after a loss is accepted](leaf-writes-after-accept-loss.md)
+- [A lone node misses its newest log](lone-node-misses-its-newest-log.md)
+- [New parent directories are synced](new-parent-directories-are-synced.md)
+- [No work is taken under a damage alarm](no-work-is-taken-under-a-damage-alarm.md)
+- [A repaired pack raises an alarm](repaired-pack-raises-an-alarm.md)
+- [A repeated import keeps landed changes](repeated-import-keeps-landed-changes.md)
+- [A seat can be replaced after another has restarted](replace-works-after-a-restart.md)
+- [A replaced node drops the old machine's monitor](replaced-node-drops-the-old-machines-monitor.md)
+- [A rescue keeps a void](rescue-keeps-a-void.md)
+- [A rescue keeps the work after a held edit](rescue-keeps-work-after-a-held-edit.md)
+- [A restore and an import keep a change that was landing](restore-and-import-keep-a-landing-change.md)
+- [A restore decides no old conflict](restore-decides-no-old-conflict.md)
+- [A restored cluster misses its data](restored-cluster-misses-its-data.md)
+- [An edit that is saved again keeps its hold](saved-again-edit-keeps-its-hold.md)
+- [A stopped import keeps revocations](stopped-import-keeps-revocations.md)
+- [Surviving work is backed up after a loss](surviving-work-is-backed-up-after-a-loss.md)
+- [Following a restore keeps an unconfirmed land](sync-restored-keeps-an-unconfirmed-land.md)
+- [Upgrading a copy spares the original](upgrade-of-a-copy-spares-the-original.md)
+- [Writes stop when every copy is damaged](writes-stop-when-every-copy-is-damaged.md)
+
 ### The feed and the layout
 
 - [A client stays on its own side of a cut](a-client-stays-on-its-side-of-a-cut.md)
+- [A regional write stays at home](a-regional-write-stays-at-home.md)
+- [Adding nodes does not stop claims](add-does-not-stop-claims.md)
+- [Binary files land when old clients are refused](binary-files-land-when-old-clients-are-refused.md)
+- [Copying back fits in memory](copying-back-fits-in-memory.md)
+- [Edits go on while a node's own group is down](edits-go-on-while-the-own-group-is-down.md)
+- [A full group can be retired](full-group-can-be-retired.md)
+- [A full node checks stale edits after an add](full-node-checks-stale-edits-after-add.md)
+- [A full node follows a retire](full-node-follows-a-retire.md)
+- [A full node refuses revoked keys after an add](full-node-refuses-revoked-keys-after-add.md)
+- [An idle client lands whole after an upgrade](idle-client-lands-whole-after-upgrade.md)
+- [A large region can be replaced](large-region-can-be-replaced.md)
+- [A leaf with an old layout starts](leaf-with-an-old-layout-starts.md)
+- [A node that restarts in a cut serves](node-restarted-in-a-cut-serves.md)
+- [A region catches up on a slow link](region-catches-up-on-a-slow-link.md)
+- [A retired hub knows saved parents](retired-hub-knows-saved-parents.md)
+- [The smaller of two regions can be replaced](smaller-of-two-regions-can-be-replaced.md)
+- [A stand-in serves in a cut](stand-in-serves-in-a-cut.md)
+- [A level that a client was told of is admitted](told-level-is-admitted.md)
+- [A view in a cut retries a near holder](view-in-a-cut-retries-a-near-holder.md)
+- [A view is rebuilt from many streams](view-is-rebuilt-from-many-streams.md)
+- [Wiped seats are not ready while they copy](wiped-seats-are-not-ready-while-they-copy.md)
+
+### Whole changes
+
+- [An older client is not refused at its Publish](an-older-client-is-not-refused-at-its-publish.md)
+- [A change is whole after a missed notice](change-is-whole-after-a-missed-notice.md)
+- [A change is whole after losing a path](change-is-whole-after-losing-a-path.md)
+- [A change that is built on a voided one is whole](change-on-a-voided-one-is-whole.md)
+- [A cut-off claim blocks nothing](cut-off-claim-blocks-nothing.md)
+- [A dead claim blocks nothing in a cut](dead-claim-blocks-nothing-in-a-cut.md)
+- [A lone delete with `each_file` splits no change](each-file-delete-splits-no-change.md)
+- [A lone file's edit and move are one, with `each_file` too](each-file-edit-and-move-are-one.md)
+- [A failed condition leaves no conflict](failed-condition-leaves-no-conflict.md)
+- [A condition holds across a cut](if-unchanged-holds-across-a-cut.md)
+- [A condition sees a last-moment edit](if-unchanged-sees-a-last-moment-edit.md)
+- [A new directory spares an edited file](imported-directory-spares-an-edited-file.md)
+- [A landed change can be sent again](landed-change-can-be-sent-again.md)
+- [A late void spares a landed change](late-void-spares-a-landed-change.md)
+- [A paused wide change displaces nothing](paused-wide-change-displaces-nothing.md)
+- [A list entry that is made again is checked](remade-list-entry-is-checked.md)
+- [A revoked sender is not told that its change has landed](revoked-sender-is-not-told-landed.md)
+- [Rival decisions leave a change whole](rival-decisions-leave-a-change-whole.md)
+- [A saved change gets no final error](saved-change-gets-no-final-error.md)
+- [A send after a cancel lands](send-after-a-cancel-lands.md)
+- [A signed change's new file does not stay behind in a moved directory](signed-file-is-held-by-a-later-move.md)
+- [A slow claim waits for a younger rival](slow-claim-waits-for-a-younger-rival.md)
+- [Stale edits are held after a freeze](stale-edits-are-held-after-a-freeze.md)
+- [Stale edits are held behind a backlog](stale-edits-are-held-behind-a-backlog.md)
+- [Two senders both hear that a change has landed](two-senders-both-hear-landed.md)
+- [The winner of a cut is not voided](winner-of-a-cut-is-not-voided.md)
+
+### Watches and history
+
+- [A list has a change that has just been voided](a-list-has-every-open-change.md)
+- [A list tells of a held change with all its files](a-list-tells-a-held-change-whole.md)
+- [A listed contender can be kept by its id](a-listed-contender-can-be-kept.md)
+- [The log of a directory at a tag stays as it is](a-log-at-a-tag-stays.md)
+- [A name is found in any case beside a pattern](a-name-beside-a-pattern.md)
+- [A quiet HTTP watch gives the token of its last look](a-quiet-watch-gives-a-new-token.md)
+- [A retry does not show as new](a-retry-is-not-new.md)
+- [A time names no later work](a-time-has-no-later-work.md)
+- [A time has the commits that were rebased](a-time-has-rebased-commits.md)
+- [An exact list of conflicts stays the same](an-exact-list-stays-the-same.md)
+- [The start of an id is not taken for an age](an-id-is-not-taken-for-an-age.md)
+- [Contenders have one order at one token](contenders-have-one-order.md)
+- [A watch that has ended holds nothing](ended-watches-hold-nothing.md)
+- [`find` goes by letters, and not by bytes](find-goes-by-letters.md)
+- [`grep` searches up to a very long line](grep-searches-up-to-a-long-line.md)
+- [`--mine` has each conflict that names an edit of yours](mine-has-edits-in-the-tree.md)
+- [The pages of a log are the whole log](pages-of-a-log-are-the-whole-log.md)
+- [Python's watchers catch up without bringing the cluster down](python-watchers-catch-up-cheaply.md)
+- [An author hears of removed lines, however much they have written since](removals-are-told-after-a-wide-change.md)
+- [Replicas list the same conflicts at a past token](replicas-list-the-same-past-conflicts.md)
+- [A sync does not trace all that its author has written](sync-after-many-rewrites.md)
+- [The log has all the paths of a change in parts](the-log-has-all-paths-of-a-change.md)
+- [A watch goes on after more notices than one answer holds](watch-goes-on-after-many-notices.md)
+- [A watch has the files of a change that was voided](watch-has-a-voided-change.md)
+- [A watch has each conflict that has opened](watch-has-each-new-conflict.md)
+- [A watch has every operation of a busy file](watch-has-every-operation-of-a-busy-file.md)
+- [A watch is right about a change that was still landing](watch-is-right-about-landing-changes.md)
+- [A watch names a change as its landing did](watch-names-a-change-by-its-id.md)
+- [A node that catches up tells of the decisions that it missed](watch-tells-of-a-decision-after-catch-up.md)
+- [A watch tells of a removal that was decided at once](watch-tells-of-a-quick-removal.md)
+- [A watch tells of an edit that was displaced and dropped unseen](watch-tells-of-displaced-and-dropped.md)
+- [A watch tells of every held edit in a crowded conflict](watch-tells-of-every-held-edit.md)
+- [Watchers catch up without bringing the cluster down](watchers-catch-up-cheaply.md)
+
+### The web page
+
+- [A merge against a held delete starts with the file](merge-against-a-delete-starts-with-the-file.md)
+- [The page asks again, and takes paths as they are typed](page-asks-again.md)
+- [The page in an outage](page-in-an-outage.md)
+- [The page says what a decision did](page-says-what-a-decision-did.md)
+- [The page's words match the conflict](page-words-match-the-conflict.md)
+- [A typed merge stays in the page](typed-merge-stays-in-the-page.md)
+
+### Checks
+
+- [Python's tests end, and may be expected to fail](python-tests-end.md)
 
 <!-- End of what it made. -->

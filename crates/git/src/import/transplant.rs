@@ -48,9 +48,9 @@ pub(super) fn beside([text, known]: [&[u8]; 2], view: &[u8], before: &[u8], afte
     (is_whole || removed.any(|line| places[line].is_some() && in_view[line].is_none())).then_some(())?;
     let (mut lines, mut done) = (Vec::new(), 0);
     for Change { before: Range { start, end }, after } in changes {
-        let present = Vec::from_iter((start..end).filter_map(|line| Some((line, places[line]?))));
+        let present = Vec::from_iter(places[start..end].iter().flatten().copied());
         let at = match (present.first(), start.checked_sub(1)) {
-            (Some((_, at)), _) => Some(*at),
+            (Some(at), _) => Some(*at),
             (None, _) if after.is_empty() => continue,
             (None, None) => Some(0),
             (None, Some(above)) => {
@@ -58,11 +58,11 @@ pub(super) fn beside([text, known]: [&[u8]; 2], view: &[u8], before: &[u8], afte
             }
         }?;
         lines.extend(own.get(done..at)?.iter().chain(&new[after]));
-        // What others have put between two of its lines stays, unless it has taken the place of a third.
-        for pair in present.windows(2).filter(|pair| pair[0].0 + 1 == pair[1].0) {
-            lines.extend(&own[pair[0].1 + 1..pair[1].1]);
+        // What others have put between two of its lines stays.
+        for pair in present.windows(2) {
+            lines.extend(&own[pair[0] + 1..pair[1]]);
         }
-        done = present.last().map_or(at, |(_, place)| place + 1);
+        done = present.last().map_or(at, |place| place + 1);
     }
     lines.extend(&own[done..]);
     let mut text = Vec::new();

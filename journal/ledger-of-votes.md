@@ -44,3 +44,7 @@ The first version failed 17 of 48 runs of the account of lines, each of 250 hist
 An undo takes a cut, searches the log, and saves a chunk before its edits: three more round trips. It reads the lists of the undos since its target, and
 reads a file up to three more times if others have worked at the same lines. The search asks every shard, so an undo now waits while any has no view.
 A tester measured 95 ms for an undo after 900 others in one file within the hour, against 4 ms in version 0.2, once, on a crowded machine.
+
+The ledger ends the faults that take two or three steps, but it has not lowered the account's rate. On fresh seeds, after the fixes that came with it,
+6 of 48 runs failed in about 210,000 steps, three of them at level 0. Version 0.2 was recorded at once in 700,000 at the newest level. The stories have ten
+steps or more, and some come from other fixes or open bugs.

@@ -10,6 +10,6 @@ Found by a tester, on the way to other bugs. B's edit was dropped and held again
 
 **Test.** `checks/bugs/tests/undo/undo-drops-the-copy-that-was-held-again.py`.
 
-**On the way.** Nothing failed. The copy of a change to several files is still left, since dropping it in one file would split it.
+**On the way.** At first an undo's own copy counted as an original, and the account of lines lost the line of a later copy. The copy of a change to several files is still left, since dropping it in one file would split it.
 
 **Cost.** Where a target is settled and the file has conflicts, one fetch of operations. The time was not measured.

@@ -84,9 +84,10 @@ fn change_of(signed: &Signed, operations: &BTreeMap<OpId, Signed>) -> Option<OpI
 pub(crate) fn is_copy(copy: &Edit, id: EditId, settled: &Edit) -> bool {
     let waits = |edit: &Edit| edit.terms().manner == Manner::Waits || !edit.keeps().is_empty();
     let after = &copy.terms().after;
-    // In format 1, and from version 0.2, a copy names no original, and two copies of one edit are alike.
-    let is_alike = !waits(settled) && !copy.hunks().is_empty() && copy.hunks() == copied(id, settled.hunks());
-    waits(copy) && if after.len() > 1 { after[1..].contains(&id) } else { is_alike }
+    // In format 1, and from version 0.2, a copy names no original.
+    let is_alike = !copy.hunks().is_empty() && copy.hunks() == copied(id, settled.hunks());
+    // A copy stands for its original, and is nobody's work of its own.
+    waits(copy) && !waits(settled) && if after.len() > 1 { after[1..].contains(&id) } else { is_alike }
 }
 
 /// The hunks of the edit `id`, with copies in place of its text.

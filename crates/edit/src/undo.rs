@@ -369,11 +369,12 @@ impl<'a> Undo<'a> {
         writers
     }
 
-    /// An undo that deletes a file cannot change its lines too. These are the targets of those that have deleted
-    /// this one, whose lines are taken back when it returns.
+    /// An undo that deletes a file cannot change its lines too. These are the targets of the one that has deleted
+    /// this file, whose lines are taken back when it returns.
     fn postponed(&self) -> BTreeSet<OpId> {
         let deletes = self.trace.names.rsplit(|named| !named.deletes).next().unwrap_or_default();
-        let standing = deletes.iter().filter(|named| !self.stands_undone(named.source));
+        // Deleting it again only closes a conflict.
+        let standing = deletes.iter().take(1).filter(|named| !self.stands_undone(named.source));
         let deleters = BTreeSet::from_iter(standing.map(|named| self.view.source(named.source).edit.op));
         let undos = self.earlier.iter().filter(|undo| !undo.took_lines && !undo.ops.is_disjoint(&deleters));
         undos.flat_map(|undo| &undo.targets).copied().collect()

@@ -24,6 +24,8 @@ pub struct Plan {
     /// The message, unless another is given.
     pub summary: String,
     /// Lets each file apply or be held alone.
+    // Off, as half of a change can break the tree. It spares the other files when one is contested, and one call; the
+    // time was not measured. Use it for edits that do not depend on each other. See `journal/driving-a-claim.md`.
     pub each_file: bool,
     /// What to do, in place of being held, about a file that has changed since it was read.
     pub remake: Option<Remake>,

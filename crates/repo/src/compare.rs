@@ -89,7 +89,7 @@ impl Client {
             view.conflicts.iter().filter(is_news).for_each(|it| opened.entry(it.id).or_default().push(view));
         }
         for (id, files) in opened {
-            update.opened.push(self.outline_from_some(id, &files, files.len(), &update.token).await?);
+            update.opened.push(self.outline_from_some(id, &files, files.len(), &update.token, true).await?);
         }
         Ok(())
     }

@@ -105,7 +105,7 @@ impl Client {
             let is_all = listing.scope.0.is_empty() && listing.author.is_none() && files.len() == count;
             conflicts.push(match is_all {
                 true => self.outline(*id, &files, count, &token).await?,
-                false => self.outline_from_some(*id, &files, count, &token).await?,
+                false => self.outline_from_some(*id, &files, count, &token, skips_closed).await?,
             });
         }
         let next = page.items.last().filter(|_| page.more).map(|last| last.id.to_string());
@@ -132,20 +132,21 @@ impl Client {
     }
 
     /// From some of the views that have a conflict at `token`, which is in `count` files or more. A held change is
-    /// decided whole, so it is told with all of its files.
+    /// decided whole, so it is told with all of its files. With `skips_closed`, one that has been decided since may lack some.
     pub(crate) async fn outline_from_some(
         &self,
         id: ConflictId,
         files: &[&FileView],
         count: usize,
         token: &Token,
+        skips_closed: bool,
     ) -> Result<Conflict> {
         let is_a_change = |view: &&FileView| view.conflict(id).is_some_and(|it| it.change.is_some());
         if count <= OUTLINED_FILES && files.iter().any(is_a_change) {
             let filter = ConflictFilter {
                 ids: Some(id..=id),
                 pending_before: u64::MAX,
-                skips_closed: true,
+                skips_closed,
                 ..ConflictFilter::default()
             };
             if let Some(all) = self.at(token.clone()).open_conflict_page(filter, None, 1).await?.0.items.pop()

@@ -124,7 +124,7 @@ impl Client {
             view.conflicts.iter().for_each(|it| opened.entry(it.id).or_default().push(view))
         });
         for (id, files) in opened {
-            let conflict = self.outline_from_some(id, &files, files.len(), &shown).await?;
+            let conflict = self.outline_from_some(id, &files, files.len(), &shown, true).await?;
             let own = self
                 .of_same_key(author, conflict.contenders.iter().map(|it| it.credit.grant).collect())
                 .await?;

@@ -7,7 +7,7 @@ use std::ops::Range;
 use ogv_core::{Contender, EditId, Error, FileView, Proposal, Result, Side, error, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::contest::{copied_lines, ends, require_sides, sides};
+use crate::contest::{copied_lines, ends, is_decision, require_sides, sides};
 use crate::decide::lines_by;
 use crate::hunks::require_whole;
 use crate::line::{Line, LineId, ids, is_opaque, is_same_text, lines_of, own_lines};
@@ -177,10 +177,8 @@ impl<'a> Blend<'a> {
             // What the decision that won has placed too, and is gone, somebody has removed since.
             let placed = FxHashSet::from_iter(rivals.iter().flat_map(|rival| lines_of(rival)));
             for edit in edits {
-                theirs.extend(
-                    lines_of(edit)
-                        .filter(|id| edit.settles.is_empty() || edit.claimed || !placed.contains(id)),
-                );
+                let is_decision = is_decision(view, edit);
+                theirs.extend(lines_of(edit).filter(|id| !is_decision || !placed.contains(id)));
             }
         }
         if ends.iter().flat_map(|end| sides(end)).any(|side| is_opaque(&view.lines) || is_opaque(&side.lines))

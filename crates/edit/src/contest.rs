@@ -161,6 +161,24 @@ pub(crate) fn find_conflict(view: &FileView, id: ConflictId) -> Result<&Conflict
     }
 }
 
+/// Whether a held edit is a decision. A later attempt at a change settles edits too, but only its own earlier ones.
+pub(crate) fn is_decision(view: &FileView, edit: &Contender) -> bool {
+    if edit.settles.is_empty() || !edit.claimed {
+        return !edit.settles.is_empty();
+    }
+    let mut lists = view.conflicts.iter().flat_map(|conflict| [&conflict.contenders, &conflict.behind]);
+    let beside = lists.find(|list| list.iter().any(|each| each.source == edit.source));
+    let is_its_own = |each: &&Contender| {
+        each.claimed
+            && each.track == edit.track
+            && view.source(each.source).author == view.source(edit.source).author
+    };
+    edit.settles.iter().any(|(subject, _)| {
+        let earlier = beside.into_iter().flatten().filter(is_its_own).find(|each| each.source == *subject);
+        earlier.is_none()
+    })
+}
+
 /// Whether this is a held decision with lines that its decider wrote, which no original has.
 pub fn is_written_merge(view: &FileView, contender: &Contender) -> bool {
     !contender.in_tree && !contender.settles.is_empty() && writes(view, contender)

@@ -12,7 +12,8 @@ use rustc_hash::FxHashSet;
 
 use crate::blend::Blend;
 use crate::contest::{
-    Contest, chosen_by, contenders, copied_lines, ends, find_conflict, has_hunks, in_tree, sides, with_sides,
+    Contest, chosen_by, contenders, copied_lines, ends, find_conflict, has_hunks, in_tree, is_decision,
+    sides, with_sides,
 };
 use crate::draft::has_lines;
 use crate::hunks::require_whole;
@@ -323,7 +324,7 @@ impl Draft {
             self.account.drop(view, &settled, &present);
         } else if matches!(treatment, Treatment::Take(_)) {
             // A lost merge that is taken settles what it had left out, too.
-            let merges = carried.iter().filter(|each| !each.claimed).flat_map(|each| &each.settles);
+            let merges = carried.iter().filter(|each| is_decision(view, each)).flat_map(|each| &each.settles);
             let subjects = BTreeSet::from_iter(merges.map(|(subject, _)| *subject));
             settled.retain(|each| subjects.contains(&each.source));
             self.account.drop(view, &settled, &present);
@@ -468,11 +469,10 @@ impl Draft {
 /// Those of `edits` whose lines are to be combined. An attempt adds only what no open subject has, and a later
 /// attempt at a change takes the place of an earlier one.
 fn with_text<'a>(view: &FileView, edits: &[&'a Contender], revives: bool) -> Vec<&'a Contender> {
-    let remade = edits.iter().filter(|each| each.claimed).flat_map(|each| &each.settles);
+    let remade = edits.iter().filter(|each| !is_decision(view, each)).flat_map(|each| &each.settles);
     let remade = BTreeSet::from_iter(remade.map(|(subject, _)| *subject));
     let adds = |each: &Contender| {
-        each.settles.is_empty()
-            || each.claimed
+        !is_decision(view, each)
             || is_written_merge(view, each)
             || revives && each.settles.iter().any(|(_, open)| !open)
     };

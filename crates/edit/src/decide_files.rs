@@ -326,7 +326,7 @@ impl Draft {
             (Some(treatment), _) => treatment,
             _ if current.is_empty() => return if name.is_some() { self.fit_link(view) } else { Ok(()) },
             (_, Decision::All) if has_rivals(view, conflict) => {
-                Treatment::Combine { grain: None, revives: false }
+                Treatment::Combine { grain: None, revives: true }
             }
             (_, Decision::Merge(grain)) if has_rivals(view, conflict) => {
                 Treatment::Combine { grain: Some(*grain), revives: false }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use ogv_core::{Contender, EditId, FileView, Result, Side, SourceIx};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::contest::{contenders, copied_lines, ends, require_sides, sides};
+use crate::contest::{contenders, copied_lines, ends, is_decision, require_sides, sides};
 use crate::line::{Line, LineId, ids, line_ids, lines_of};
 
 /// A side, or the sides that a family has in one place, ready to be compared.
@@ -57,15 +57,11 @@ struct Branch<'a> {
 
 type BySource<'a> = BTreeMap<SourceIx, &'a Contender>;
 
-fn removes(edit: &Contender) -> bool {
-    edit.settles.is_empty() || edit.claimed
-}
-
-fn branches<'a>(known: &BySource, ends: &[&'a Contender]) -> Vec<Vec<Branch<'a>>> {
+fn branches<'a>(view: &FileView, known: &BySource, ends: &[&'a Contender]) -> Vec<Vec<Branch<'a>>> {
     let (mut families, mut family_of) = (Vec::<Vec<Branch>>::new(), BTreeMap::new());
     for &end in ends {
         let (mut under, mut todo) =
-            (BTreeSet::new(), Vec::from_iter(end.builds_on.iter().filter(|_| removes(end))));
+            (BTreeSet::new(), Vec::from_iter(end.builds_on.iter().filter(|_| !is_decision(view, end))));
         while let Some(&source) = todo.pop() {
             if under.insert(source) {
                 todo.extend(known.get(&source).into_iter().flat_map(|each| &each.builds_on));
@@ -94,7 +90,7 @@ fn by_source(view: &FileView) -> BySource<'_> {
 
 /// Groups edits of which none is built on another, in the order in which each family first comes.
 pub(crate) fn families<'a>(view: &FileView, ends: &[&'a Contender]) -> Vec<Vec<&'a Contender>> {
-    let families = branches(&by_source(view), ends).into_iter();
+    let families = branches(view, &by_source(view), ends).into_iter();
     families.map(|family| family.into_iter().map(|branch| branch.end).collect()).collect()
 }
 
@@ -105,11 +101,12 @@ pub(crate) fn versions_of<'a>(
     wanted: impl Fn(&Side) -> bool,
 ) -> Result<Vec<Version<'a>>> {
     let (known, mut all) = (if ends.len() > 1 { by_source(view) } else { BySource::new() }, Vec::new());
-    for family in branches(&known, ends) {
+    for family in branches(view, &known, ends) {
         let mut versions = Vec::new();
         for Branch { end, .. } in &family {
             let sides = require_sides(end)?.iter().filter(|side| wanted(side));
-            versions.extend(sides.map(|side| Version { removes: removes(end), ..Version::of(view, side) }));
+            let removes = !is_decision(view, end);
+            versions.extend(sides.map(|side| Version { removes, ..Version::of(view, side) }));
         }
         all.extend(if family.len() > 1 { joined(view, &known, &family, versions)? } else { versions });
     }

@@ -2,7 +2,7 @@
 
 Input: a change to two files is held. One decision keeps all, and another, which keeps only the change, comes too late.
 Someone then keeps all of that conflict.
-Right: the line that only the late decision would have removed stays.
+Right: the line that only the late decision would have removed stays, beside all the lines that it shows.
 """
 
 from story import *
@@ -16,4 +16,4 @@ D.decide("--all")
 scene(text("g") == "1 b c 3")
 C.post(late)
 D.decide("--all")
-verdict(blame("g") == "1 b@B c@A 3" and blame("f") == "1 2 3 a@A" and not conflicts())
+verdict(blame("g") == "1 b@B c@A 2 3" and blame("f") == "1 2 3 a@A" and not conflicts())

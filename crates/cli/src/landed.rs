@@ -66,6 +66,7 @@ impl Context {
             writeln!(out, "{}; nothing was saved", if landed.held { "Would be held" } else { "Would land" })?;
             let applied = by_path(landed).filter(|file| !file.is_held());
             rows(out, applied.map(|file| format!("{}: would change", Safe::new(&file.path.0))))?;
+            rows(out, landed.conflicts.iter().map(|id| format!("would open conflict {} again", id.short())))?;
             write_details(out, landed, "would ")
         })
     }

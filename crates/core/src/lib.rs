@@ -10,6 +10,7 @@ mod deal;
 mod digest;
 mod edit;
 mod error;
+pub mod filing;
 mod grant;
 mod id;
 mod image;

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ogv_core::{
-    Blob, Contender, Edit, Entry, FileId, FileView, Hash, Manner, Mode, OpId, Piece, Receipt, RepoPath,
-    Result, SourceIx, Span, TrackKind, fail, limits, split_lines,
+    Blob, ConflictId, Contender, Edit, Entry, FileId, FileView, Hash, Manner, Mode, OpId, Piece, Receipt,
+    RepoPath, Result, SourceIx, Span, TrackKind, fail, limits, split_lines,
 };
 
 use crate::copies::Copied;
@@ -33,6 +33,8 @@ pub struct Draft {
     pub(crate) copied: Copied,
     /// Of an undo, what it takes back.
     pub targets: Targets,
+    /// Of an undo, the conflicts that it opens again, by the ids that they had.
+    pub reopens: BTreeSet<ConflictId>,
     /// Files that may end up in a conflict over their path or their deletion, because the draft means them to.
     pub tolerant: BTreeSet<FileId>,
     /// The least stamp that it should be signed with.

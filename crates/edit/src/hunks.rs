@@ -123,6 +123,15 @@ impl FileDraft {
         Ok(makers)
     }
 
+    /// Changes the lines of a file that it deletes. The delete is signed last, so that it can have seen this edit.
+    pub fn replace_before_deleting(&mut self, view: &FileView, replacements: Vec<Replacement>) -> Result<()> {
+        let delete = Vec::from_iter(self.edits.extract_if(.., |edit| edit.is_on(TrackKind::Name)));
+        self.replace(view, replacements, &[])?;
+        self.edits.extend(delete);
+        (self.keeps_name, self.insertions) = Default::default();
+        Ok(())
+    }
+
     /// Has a claim make the file firm.
     pub fn keep_name(&mut self, view: &FileView) {
         if !view.firm && view.in_tree {
@@ -214,6 +223,15 @@ impl FileDraft {
             terms,
         });
         Ok(())
+    }
+
+    /// Makes its delete one that has seen this edit too.
+    pub fn see(&mut self, maker: EditId) {
+        for edit in &mut self.edits {
+            if let Edit::Name { change: Some(rename), .. } = edit {
+                rename.seen.insert(rename.seen.partition_point(|seen| *seen < maker), maker);
+            }
+        }
     }
 
     /// Makes its delete one that has not seen these makers, so that their lines contend with it.

@@ -169,31 +169,41 @@ impl<'a> Ledger<'a> {
         for step in self.steps.iter().flat_map(|step| step.taken.iter().chain([step])) {
             moments.entry(step.id.op).or_insert((step.at, 0));
         }
+        // For each step, the lowest stamp from there on.
+        let stamps = self.steps.iter().rev().map(|step| self.view.source(step.edit.source).stamp);
+        let mut lowest = Vec::from_iter(stamps.scan(u64::MAX, |lowest, stamp| {
+            *lowest = stamp.min(*lowest);
+            Some(*lowest)
+        }));
+        lowest.reverse();
+        let applied = FxHashMap::from_iter(self.steps.iter().rev().map(|step| (step.id.op, step.at)));
         let moment_of = |undo: &Earlier| {
-            let own = self.steps.iter().find(|step| undo.ops.contains(&step.id.op)).map(|step| step.at);
-            let is_before = |step: &&Step| {
-                self.view.source(step.edit.source).stamp <= undo.stamp
-                    || step.taken.iter().chain([*step]).any(|it| undo.targets.contains(&it.id.op))
-            };
-            let between = || self.steps.iter().rfind(is_before).map_or(0, |step| step.at + 1);
-            own.map_or_else(|| (between(), undo.stamp), |at| (at, 0))
+            let own = undo.ops.iter().filter_map(|op| applied.get(op)).min().map(|&at| (at, 0));
+            let after_targets = undo.targets.iter().filter_map(|op| moments.get(op)).map(|(at, _)| at + 1);
+            let by_stamp = 2 * lowest.partition_point(|&stamp| stamp <= undo.stamp);
+            own.unwrap_or_else(|| (after_targets.fold(by_stamp, Moment::max), undo.stamp))
         };
         let mut undos =
             Vec::from_iter(earlier.iter().filter(|it| it.took_lines).map(|it| (moment_of(it), it)));
         for (at, undo) in &undos {
             undo.ops.iter().for_each(|&op| _ = moments.entry(op).or_insert(*at));
         }
-        // The file as it was at any moment already shows the undos before that. So only later ones matter.
-        let first = |ops: &BTreeSet<OpId>| ops.iter().filter_map(|op| moments.get(op)).min().copied();
-        let mut start = first(targets).unwrap_or((NOW, 0));
         undos.sort_by_key(|(at, _)| std::cmp::Reverse(*at));
-        undos.retain(|&(at, undo)| {
-            let is_later = at > start;
-            start = first(&undo.targets).filter(|_| is_later).map_or(start, |at| at.min(start));
-            is_later
-        });
-        let undos = Vec::from_iter(undos.into_iter().map(|((at, _), undo)| (at, undo)));
-        [Voids::of(&undos, &BTreeSet::new()), Voids::of(&undos, targets)]
+        let first = |ops: &BTreeSet<OpId>| ops.iter().filter_map(|op| moments.get(op)).min().copied();
+        [&BTreeSet::new(), targets].map(|undone| {
+            // The file as it was at any moment already shows the undos before that. So the count need only go back to
+            // the first edit that is void now, and was not then.
+            let (all, mut start) = (Voids::of_all(earlier, undone), first(targets).unwrap_or((NOW, 0)));
+            let mut later = Vec::new();
+            for &(at, undo) in undos.iter() {
+                if at >= start {
+                    let stands = undo.ops.iter().all(|&op| all.undone_at(op).is_none());
+                    start = first(&undo.targets).filter(|_| stands).map_or(start, |at| at.min(start));
+                    later.push((at.0, undo));
+                }
+            }
+            Voids::of(&later, undone).since(start.0)
+        })
     }
 
     pub fn count(&self, voids: &Voids) -> Tally<'_> {
@@ -207,7 +217,7 @@ impl<'a> Ledger<'a> {
             }
         }
         let repeats = self.repeats(voids);
-        for step in self.steps.iter().rev() {
+        for step in self.steps.iter().rev().take_while(|step| step.at >= voids.since) {
             // A line that is not as this edit left it has been changed by an edit that the trace lacks.
             for Net { old, new, kept } in &step.hunks {
                 let left_in = new.iter().chain(kept.iter().map(|(id, _)| id));
@@ -301,7 +311,7 @@ impl<'a> Ledger<'a> {
                 tally.cast(id, is_for, Some(step.edit.source), step.at);
             }
         }
-        let struck = FxHashSet::from_iter(taken.iter().flat_map(|(_, hunk)| &hunk.old));
+        let mut struck = FxHashSet::<&LineId>::default();
         for (each, hunk) in taken {
             for id in hunk
                 .new
@@ -311,6 +321,7 @@ impl<'a> Ledger<'a> {
             {
                 tally.cast(*id, false, Some(step.edit.source), step.at);
             }
+            struck.extend(&hunk.old);
             if void_edits.contains(&each.id) {
                 void(tally, each, hunk, step);
                 continue;

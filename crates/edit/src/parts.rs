@@ -145,13 +145,22 @@ impl Draft {
             fail!(Invalid, "there is nothing to land"; "change a file first");
         }
         let is_claimed = self.is_claimed(about.level);
-        let (mut about, mut stages) = (Cow::Borrowed(about), Vec::new());
+        let (mut about, mut stages) = (self.marked(about, is_claimed), Vec::new());
         if !self.targets.is_empty() {
-            stages.push(self.list_targets(signer, about.to_mut())?);
+            stages.extend(self.list_targets(signer, about.to_mut())?);
         }
-        let about = &*self.marked(&about, is_claimed);
+        let about = &*about;
         stages.extend(self.reopen(signer, about, is_claimed)?);
         let Claiming { by_node, first, mut listed, moves, read, .. } = std::mem::take(&mut self.claiming);
+        if let Some(first) = self.take_edits_of_deleted() {
+            // Nothing can build on a staged part.
+            let first = first.seal_as(signer, about, if is_claimed { Kind::Claimed } else { Kind::Alone })?;
+            for (id, edit) in first.edits() {
+                listed.extend(is_claimed.then_some(id));
+                self.changed.entry(edit.file(id)).or_default().see(id);
+            }
+            stages.extend(first.stages);
+        }
         let (mut parts, receipts) = self.parts(signer, about.level, is_claimed, &mut stages)?;
         let own = parts.pop_if(|last| !last.continues && (is_claimed || listed.is_empty()));
         let own = match own {
@@ -181,6 +190,17 @@ impl Draft {
         let op = last.signed.id;
         stages.push(vec![last]);
         Ok(Sealed { op, stages })
+    }
+
+    /// Takes out its changes to the lines of files that it deletes, as each delete must name those.
+    fn take_edits_of_deleted(&mut self) -> Option<Draft> {
+        let mut first = Draft::new();
+        for (&id, file) in self.changed.iter_mut().filter(|(_, file)| file.edits_and_deletes()) {
+            let own = first.changed.entry(id).or_default();
+            own.edits.extend(file.edits.extract_if(.., |edit| !edit.hunks().is_empty()));
+            (own.receipts, own.copied) = (file.receipts.clone(), file.copied.clone());
+        }
+        (!first.is_empty()).then_some(first)
     }
 
     /// Signs the draft as parts of a change that is too large to hold in memory. The edits of all its drafts go
@@ -214,7 +234,9 @@ impl Draft {
     /// An undo whose operations are not one change gives them all a label, so that it can be undone whole.
     fn marked<'a>(&self, about: &'a About, is_claimed: bool) -> Cow<'a, About> {
         let mut about = Cow::Borrowed(about);
-        if !self.reopened.is_empty() && (is_claimed || self.reopens_apart()) {
+        if !self.reopened.is_empty() && (is_claimed || self.reopens_apart())
+            || !is_claimed && self.changed.values().any(FileDraft::edits_and_deletes)
+        {
             let mark = self.mark(&about).short();
             about.to_mut().labels.insert(UNDO_LABEL.into(), mark);
         }
@@ -400,6 +422,10 @@ impl Draft {
 }
 
 impl FileDraft {
+    fn edits_and_deletes(&self) -> bool {
+        self.entry() == Some(&None) && self.edits.iter().any(|edit| !edit.hunks().is_empty())
+    }
+
     fn fit_for_claim(&mut self) {
         let manner = if self.is_loose { Manner::Loose } else { Manner::Plain };
         self.edits.iter_mut().for_each(|edit| edit.terms_mut().manner = manner);

@@ -4,9 +4,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ogv_core::filing::{Tag, change_id, conflict_id, waiting_file_id};
 use ogv_core::{
-    Credit, Dropped, Edit, EditId, FileView, Hunk, Manner, OpId, Piece, Result, Signed, Source, SourceIx,
-    Span, Terms, TrackKind, fail,
+    Age, ConflictId, Credit, Dropped, Edit, EditId, FileView, Hunk, Manner, OpId, Piece, Result, Signed,
+    Source, SourceIx, Span, Terms, TrackKind, fail,
 };
 
 use crate::hunks::FileDraft;
@@ -58,12 +59,14 @@ impl Draft {
             let dropper = undone.get(&view.source(dropped.by).edit.op).copied();
             let change = dropper
                 .filter(|_| signed.op.is_claimed())
-                .map(|it| change_of(signed, operations).unwrap_or(it));
+                .map(|it| change_of(signed, operations).map_or(it, |age| age.first));
             // A file that never was is held again as another, and the work on it follows one edit at a time.
             let follows = view.gaps.is_empty() && !matches!(edit, Edit::Create { .. });
             if let Some(edit) = again(view, &mut named, dropped, edit)
                 .filter(|_| !follows || found.contains_key(&view.file.0))
             {
+                let is_settled = |maker: &EditId| found.contains_key(maker);
+                self.reopens.extend(conflict_of(view, dropped, signed, &edit, operations, is_settled));
                 self.reopened.entry(change.filter(|_| !follows)).or_default().push(edit);
             }
         }
@@ -73,11 +76,48 @@ impl Draft {
 }
 
 /// The change that a claim or a part belongs to. A part does not name its own, so a claim that lists it is needed.
-fn change_of(signed: &Signed, operations: &BTreeMap<OpId, Signed>) -> Option<OpId> {
+fn change_of(signed: &Signed, operations: &BTreeMap<OpId, Signed>) -> Option<Age> {
     let lists_it =
         |it: &&Signed| it.op.claim().is_some_and(|claim| claim.lists.iter().any(|it| it.op == signed.id));
-    let head = signed.op.claim().map(|_| signed).or_else(|| operations.values().find(lists_it))?;
-    Some(head.op.claim()?.first.map_or(head.id, |age| age.first))
+    signed.age().or_else(|| operations.values().find(lists_it)?.age())
+}
+
+/// The conflict that the original of `copy` waited in, unless it only waited with another settled edit.
+fn conflict_of(
+    view: &FileView,
+    dropped: &Dropped,
+    signed: &Signed,
+    copy: &Edit,
+    operations: &BTreeMap<OpId, Signed>,
+    is_settled: impl Fn(&EditId) -> bool,
+) -> Option<ConflictId> {
+    let spans = match copy {
+        _ if signed.op.is_claimed() => return change_of(signed, operations).map(change_id),
+        Edit::Create { .. } => {
+            return Some(waiting_file_id(Age { stamp: signed.op.stamp, first: signed.id }, view.file));
+        }
+        Edit::Name { change, .. } => {
+            Vec::from_iter(change.iter().map(|it| Span { edit: it.spends, start: 0, count: 1 }))
+        }
+        Edit::Content { hunks, .. } => hunks.iter().flat_map(|hunk| hunk.spends.clone()).collect(),
+    };
+    let name_slot = [Span { edit: view.named_by, start: 0, count: 1 }];
+    let (tag, live) = if copy.is_on(TrackKind::Name) {
+        (Tag::Name, &name_slot[..])
+    } else {
+        (Tag::Content, &view.gaps[..])
+    };
+    let live =
+        BTreeMap::from_iter(live.iter().map(|run| ((view.source(run.edit).edit, run.start), run.count)));
+    let is_live = |gap: &(EditId, u32)| {
+        let before = live.range((gap.0, 0)..=*gap).next_back();
+        before.is_some_and(|((_, start), count)| gap.1 < start + count)
+    };
+    let (settled, applied): (Vec<&Span>, Vec<_>) = spans.iter().partition(|span| is_settled(&span.edit));
+    let gaps = applied.iter().flat_map(|it| (it.start..it.start + it.count).map(|gap| (it.edit, gap)));
+    let right = settled.is_empty().then(|| (view.source(dropped.source).edit, u32::MAX));
+    let (maker, slot) = gaps.filter(|gap| !is_live(gap)).min().or(right)?;
+    Some(conflict_id(view.file, tag, maker, slot))
 }
 
 /// Whether `copy` is what an undo made of the settled edit `id`, directly or from another such copy.
@@ -87,7 +127,10 @@ pub(crate) fn is_copy(copy: &Edit, id: EditId, settled: &Edit) -> bool {
     // In format 1, and from version 0.2, a copy names no original.
     let is_alike = !copy.hunks().is_empty() && copy.hunks() == copied(id, settled.hunks());
     // A copy stands for its original, and is nobody's work of its own.
-    waits(copy) && !waits(settled) && if after.len() > 1 { after[1..].contains(&id) } else { is_alike }
+    let quotes = settled.pieces().all(|piece| matches!(piece, Piece::Copy(_)))
+        && (settled.pieces().next().is_some() || settled.keeps().len() == 2);
+    let is_a_copy = waits(settled) && (first_original(settled).is_some() || quotes);
+    waits(copy) && !is_a_copy && if after.len() > 1 { after[1..].contains(&id) } else { is_alike }
 }
 
 /// The hunks of the edit `id`, with copies in place of its text.

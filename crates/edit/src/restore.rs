@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use ogv_core::{EditId, FileView, Gone, OpId, Piece, Signed, Source, SourceIx, Trace, split_lines};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::blend::OTHER_PLACES;
 use crate::ledger::{Ledger, Net, Tally, Void};
 use crate::line::{Line, LineId, ids, is_same_text, join, run_of};
 use crate::rewrite::Rewrite;
@@ -35,8 +34,6 @@ pub(crate) struct Request<'a> {
     pub earlier: &'a [Earlier],
     pub copiers: &'a BTreeSet<SourceIx>,
     pub operations: &'a BTreeMap<OpId, Signed>,
-    /// If this takes back the undo of a decision, the writers of the lines which that undo holds.
-    pub held_again: Option<&'a BTreeSet<EditId>>,
 }
 
 /// The edit that made each of the file's gaps.
@@ -130,7 +127,7 @@ pub(crate) fn restore(request: Request) -> Restored {
         work.left.insert((Some(at as u32), reason, None));
     }
 
-    let (makers, Restoring { ghosts, stays, coming, left, .. }) = (gap_makers(view), work);
+    let (makers, Restoring { ghosts, ghosts_of, stays, coming, left, .. }) = (gap_makers(view), work);
     for at in (0..stays.len() as u32).filter(|&at| !stays[at as usize]) {
         rewrite.put(at..at + 1, Vec::new());
     }
@@ -139,9 +136,9 @@ pub(crate) fn restore(request: Request) -> Restored {
         rewrite.spend(at as u32..at as u32 + 1);
     }
     for (line, gone) in coming.iter().map(|&at| &ghosts[at]) {
-        // The decision may have given the line a second place, and another undo may be putting it in the first.
-        if request.held_again.zip(line.id()).is_some_and(|(held, (writer, _))| !held.contains(&writer)) {
-            rewrite.spend(gone.at.saturating_sub(OTHER_PLACES)..view.total_lines.min(gone.at + OTHER_PLACES));
+        // Another undo may be putting the line in another place that it has had.
+        for &other in line.id().iter().flat_map(|id| &ghosts_of[id]) {
+            rewrite.spend(ghosts[other].1.at..ghosts[other].1.at);
         }
         rewrite.put(gone.at..gone.at, vec![line.clone()]);
     }

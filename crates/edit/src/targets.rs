@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::Ack;
-use ogv_core::{Body, FileId, Hash, OpId, Result, Signed, codec};
+use ogv_core::{Body, FileId, Hash, OpId, Result, Signed, codec, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::{About, Draft, Outgoing, Signer};
@@ -49,8 +49,8 @@ impl TargetPage {
 }
 
 impl Draft {
-    /// Signs the list of its targets, if it has any, and has `about` name that.
-    pub(crate) fn list_targets(&self, signer: &Signer, about: &mut About) -> Result<Vec<Outgoing>> {
+    /// Signs the list of its targets, if it has any, and has `about` name that. Gives the stages to save first.
+    pub(crate) fn list_targets(&self, signer: &Signer, about: &mut About) -> Result<Vec<Vec<Outgoing>>> {
         let rows = self.targets.iter().flat_map(|(&file, &(ref ops, took_lines))| {
             let is_edited = self.changed.get(&file).is_some_and(|it| !it.edits.is_empty());
             ops.iter().map(move |&op| Target { file, op, is_edited, took_lines })
@@ -62,12 +62,18 @@ impl Draft {
                 TargetPage { mark, next: pages.last().map(|it| it.signed.id), targets: targets.into() };
             pages.push(signer.chunk(codec::append(&page, vec![FORMAT]).into())?);
         }
-        if let Some(first) = pages.last() {
-            about.labels.insert(UNDO_KIND.0.into(), UNDO_KIND.1.into());
-            about.labels.insert(TARGETS_LABEL.into(), first.signed.id.to_string());
-            about.after.extend(pages.iter().map(|it| Ack { op: it.signed.id, receipt: Default::default() }));
+        let Some(first) = pages.last() else { return Ok(Vec::new()) };
+        let labels =
+            [UNDO_KIND, (TARGETS_LABEL, &first.signed.id.to_string())].map(|it| (it.0.into(), it.1.into()));
+        about.after.extend(pages.iter().map(|it| Ack { op: it.signed.id, receipt: Default::default() }));
+        if about.labels.len() + labels.len() <= limits::LABELS {
+            about.labels.extend(labels);
+            return Ok(vec![pages]);
         }
-        Ok(pages)
+        // With no room for them, an operation that changes nothing has the labels. It shares the undo's stamp.
+        let carrier =
+            signer.sign(Body::Edits(Vec::new()), &About { labels: labels.into(), ..about.clone() })?;
+        Ok(vec![pages, vec![carrier]])
     }
 
     /// What the operations of one undo have in common with no other.

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ogv_core::filing::{Tag, conflict_id};
 use ogv_core::{
-    ConflictKind, Edit, EditId, Entry, Fate, FileId, FileView, Manner, Mode, Named, OpId, Piece, Result,
-    Signed, Source, SourceIx, Span, Trace, Traced, TrackKind, fail,
+    ConflictKind, Edit, EditId, Entry, Fate, FileId, FileView, Manner, Mode, Named, OpId, Result, Signed,
+    Source, SourceIx, Span, Trace, Traced, TrackKind, fail,
 };
 
 use crate::contest::Contest;
@@ -193,10 +194,8 @@ impl Draft {
         let mut left_of_names = Vec::new();
         let (entry, delete) = undo.name(&mut left_of_names);
         let postponed = if entry.is_some() { undo.postponed() } else { BTreeSet::new() };
-        let (targets, copiers, held_again) =
-            (&(&undo.targets | &postponed), &undo.copiers, undo.held_again());
-        let request =
-            Request { view, trace, targets, earlier, copiers, operations, held_again: held_again.as_ref() };
+        let (targets, copiers) = (&(&undo.targets | &postponed), &undo.copiers);
+        let request = Request { view, trace, targets, earlier, copiers, operations };
         let Restored { mut rewrite, mut left, is_emptied, brings_back: restores, beside_spared: mut exposed } =
             restore(request);
         let lost = trace.edits.iter().filter(|edit| !edit.settles.is_empty() && undo.is_undone(edit.source));
@@ -231,12 +230,17 @@ impl Draft {
         match entry {
             Some(mut entry) => {
                 let removed = Vec::from_iter(rewrite.removed()?.into_iter().cloned());
-                let becomes_link = !rewrite.is_empty() || view.last_entry.mode != Mode::Symlink;
-                if entry.mode == Mode::Symlink && becomes_link && !rewrite.leaves_a_target() {
+                let was_link = view.last_entry.mode == Mode::Symlink;
+                // With nobody else's work in it since, it is just what it was, even if no link could hold that.
+                let is_as_left = view.gaps.iter().all(|run| undo.is_undone(run.edit));
+                let becomes_link = !rewrite.is_empty() || !was_link;
+                if entry.mode == Mode::Symlink && becomes_link && !is_as_left && !rewrite.leaves_a_target() {
                     entry.mode = Mode::File;
+                    let reason = "it is a regular file, as it has lines that a link cannot hold";
+                    left.push((undo.left(None, reason.into()), None));
                 }
                 // Lines that someone adds meanwhile must contend with this, or they would be in the link's target.
-                if entry.mode == Mode::Symlink && view.last_entry.mode != Mode::Symlink {
+                if was_link != (entry.mode == Mode::Symlink) {
                     rewrite.spend(0..view.total_lines);
                 }
                 match rewrite.replacements(self.file(view)) {
@@ -262,6 +266,12 @@ impl Draft {
                     edited.flat_map(|it| &it.contenders).filter(|each| !each.in_tree).map(|each| each.source);
                 let (own, others): (Vec<_>, Vec<_>) = editors.partition(|&each| undo.is_undone(each));
                 exposed.retain(|maker| !goes && !unseen.contains(maker));
+                let standing = rewrite.standing.clone();
+                // Whoever restores the file would otherwise restore what is undone, too.
+                let is_uncontested = unseen.is_empty() && exposed.is_empty();
+                let changes_lines = !rewrite.is_empty() && !goes;
+                let replacements = (changes_lines && view.entry.is_some() && is_uncontested)
+                    .then(|| rewrite.replacements(self.file(view)).ok());
                 if view.entry.is_some()
                     || !own.is_empty()
                     || !is_last && !unseen.is_empty()
@@ -272,7 +282,14 @@ impl Draft {
                     self.file(view).name(view, None, &[])?;
                     self.file(view).unsee(view, &unseen);
                     self.tolerant.extend((!unseen.is_empty()).then_some(view.file));
-                    self.account.remove(view, if view.entry.is_some() { &rewrite.standing } else { &[] });
+                    let closed = delete.filter(|_| !unseen.is_empty()).map(|it| view.source(it.source).edit);
+                    self.reopens
+                        .extend(closed.map(|it| conflict_id(view.file, Tag::DeletedAndEdited, it, 0)));
+                    self.account.remove(view, if view.entry.is_some() { &standing } else { &[] });
+                }
+                if let Some(replacements) = replacements.flatten() {
+                    self.file(view).replace_before_deleting(view, replacements)?;
+                    took_lines = true;
                 }
                 // What came with the file's return may go with it again.
                 let returns = undo.trace.names.windows(2).filter(|pair| pair[0].deletes && !pair[1].deletes);
@@ -281,7 +298,7 @@ impl Draft {
                     trace.edits.iter().filter(|it| !it.hunks.is_empty() && undo.is_undone(it.source));
                 let is_more = edits.any(|edit| !returned.contains(&view.source(edit.source).edit.op))
                     || restores && view.entry.is_none();
-                if is_more && !rewrite.is_empty() && !goes {
+                if is_more && changes_lines {
                     left = vec![(
                         undo.left(None, "the file has been deleted".into()),
                         delete.map(|delete| view.source(delete.source).clone()),
@@ -352,25 +369,8 @@ impl<'a> Undo<'a> {
         hunks.iter().any(|hunk| hunk.spends.iter().map(|span| span.count).sum::<u32>() > 1)
     }
 
-    /// If this takes back the undo of a decision, the writers of the lines which that undo holds.
-    fn held_again(&self) -> Option<BTreeSet<EditId>> {
-        let mut writers = None;
-        for edit in held_among(self.view, self.undone).filter_map(|source| self.signed(source)) {
-            if let Edit::Content { hunks, keeps, terms, .. } = edit
-                && (terms.manner == Manner::Waits || !keeps.is_empty())
-            {
-                let copied = hunks.iter().flat_map(|hunk| &hunk.lines).filter_map(|piece| match piece {
-                    Piece::Copy(span) => Some(span.edit),
-                    _ => None,
-                });
-                writers.get_or_insert_with(BTreeSet::new).extend(copied);
-            }
-        }
-        writers
-    }
-
-    /// An undo that deletes a file cannot change its lines too. These are the targets of the one that has deleted
-    /// this file, whose lines are taken back when it returns.
+    /// An undo that deletes a file may leave its lines as they are. These are the targets of such a one that has
+    /// deleted this file, whose lines are taken back when it returns.
     fn postponed(&self) -> BTreeSet<OpId> {
         let deletes = self.trace.names.rsplit(|named| !named.deletes).next().unwrap_or_default();
         // Deleting it again only closes a conflict.

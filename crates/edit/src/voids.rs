@@ -25,6 +25,8 @@ pub(crate) struct Voids {
     /// Each operation that stands undone, and when it was last taken back.
     undone: FxHashMap<OpId, Moment>,
     undos: FxHashSet<OpId>,
+    /// Nothing before this is counted.
+    pub since: Moment,
 }
 
 impl Voids {
@@ -55,12 +57,16 @@ impl Voids {
                 ready.extend((namers[index] == 0).then_some(index));
             }
         }
-        Self { undone, undos: owner.into_keys().copied().collect() }
+        Self { undone, undos: owner.into_keys().copied().collect(), since: 0 }
     }
 
     /// What all of some undos leave void, whenever they were.
     pub fn of_all(undos: &[Earlier], targets: &BTreeSet<OpId>) -> Self {
         Self::of(&Vec::from_iter(undos.iter().map(|undo| (0, undo))), targets)
+    }
+
+    pub fn since(self, since: Moment) -> Self {
+        Self { since, ..self }
     }
 
     pub fn undone_at(&self, op: OpId) -> Option<Moment> {

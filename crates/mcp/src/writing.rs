@@ -86,7 +86,13 @@ impl Agent {
         if dry_run {
             let foreseen = client.dry_run(plan).await?;
             let (verdict, files) = (if foreseen.held { "be held" } else { "land" }, files(&foreseen));
-            return Ok(format!("Nothing was saved. It would {verdict}, in {files}.{}", details(&foreseen)));
+            let opens = foreseen
+                .conflicts
+                .iter()
+                .take(LISTED)
+                .map(|id| format!("\nIt would open conflict {} again.", id.short()));
+            let details = details(&foreseen) + &String::from_iter(opens);
+            return Ok(format!("Nothing was saved. It would {verdict}, in {files}.{details}"));
         }
         let has_condition = plan.draft.claiming.read.is_some();
         let reorients = !plan.draft.claiming.moves.is_empty() || !plan.draft.account.left.is_empty();

@@ -68,7 +68,8 @@ impl Client {
         for file in files.iter_mut().filter(|file| held && is_whole && !file.is_held()) {
             (file.fate, file.why) = (Standing::Held, Some(Why::WithChange));
         }
-        Ok((Landed { held, files, ..self.accounted(&plan.draft.account).await? }, Some(plan)))
+        let conflicts = plan.draft.reopens.iter().copied().collect();
+        Ok((Landed { held, files, conflicts, ..self.accounted(&plan.draft.account).await? }, Some(plan)))
     }
 
     /// The files of a plan that cannot have the paths which it gives them.

@@ -4,12 +4,14 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ogv_core::api::Target;
-use ogv_core::{Edit, EditId, Fate, FileId, Hunk, OpId, Piece, Result, Signed, Span, Wanted};
+use ogv_core::{
+    Edit, EditId, Fate, FileId, Hunk, OpId, Piece, Result, Signed, Span, Wanted, WantedConflicts,
+};
 use ogv_edit::Why;
 
 use crate::outcome::files_of;
 use crate::undos::Undos;
-use crate::{Client, Outcome, Standing};
+use crate::{Client, Landed, Outcome, Standing};
 
 /// Some operations.
 type Known = BTreeMap<OpId, Signed>;
@@ -27,7 +29,12 @@ struct Decision {
 
 impl Client {
     /// Says why in each of `files` where a decision has dropped an edit of the operations `own`.
-    pub(crate) async fn note_dropped(&self, files: &mut [Outcome], own: &BTreeSet<OpId>) -> Result<()> {
+    /// Gives the copies of those edits that an undo holds again.
+    pub(crate) async fn note_dropped(
+        &self,
+        files: &mut [Outcome],
+        own: &BTreeSet<OpId>,
+    ) -> Result<Vec<(FileId, EditId)>> {
         let settled = |file: &Outcome| {
             let fates = file.view.fates.iter().filter(|_| file.fate == Standing::Settled);
             Vec::from_iter(
@@ -35,8 +42,8 @@ impl Client {
             )
         };
         let edited = self.by_id(files.iter().flat_map(settled).map(|(edit, _)| edit.op).collect()).await?;
-        let Some(first) = edited.values().map(|signed| signed.op.stamp).min() else { return Ok(()) };
-        let (undos, mut decisions) = (self.undos_since(first).await?, BTreeMap::new());
+        let Some(first) = edited.values().map(|signed| signed.op.stamp).min() else { return Ok(Vec::new()) };
+        let (undos, mut decisions, mut open) = (self.undos_since(first).await?, BTreeMap::new(), Vec::new());
         let asked = BTreeSet::from_iter(files.iter().map(|file| file.view.file));
         for outcome in files {
             for (id, fate) in settled(outcome) {
@@ -48,6 +55,7 @@ impl Client {
                 let (copy, fate) = self.held_again(file, edit, own, &undos).await?.unwrap_or((id, fate));
                 let Fate::Settled(by) = fate else {
                     outcome.why = Some(Why::Contested);
+                    open.push((file, copy));
                     continue;
                 };
                 let decision = match decisions.entry(by.op) {
@@ -57,6 +65,25 @@ impl Client {
                 if !decision.takes(file, edit, &(own | &[copy.op].into())) {
                     outcome.why = Some(Why::Dropped);
                 }
+            }
+        }
+        Ok(open)
+    }
+
+    /// Adds to a result the conflicts in which these edits wait.
+    pub(crate) async fn note_conflicts(&self, landed: &mut Landed, edits: &[(FileId, EditId)]) -> Result<()> {
+        let read = |&(file, edit): &(FileId, EditId)| {
+            let (fates, conflicts) = (vec![edit.op], WantedConflicts::Own(vec![edit.op]));
+            (Target::File(file), Wanted { lines: Some(0..0), fates, conflicts })
+        };
+        let (views, cut) = self.read_at_one_cut(edits.iter().map(read).collect()).await?;
+        for (view, (_, edit)) in views.iter().zip(edits) {
+            if let Some(&(_, Fate::Open(id))) = view.fates.iter().find(|it| it.0 == *edit)
+                && !landed.conflicts.contains(&id)
+            {
+                landed.conflicts.push(id);
+                landed.met.push(self.outline_from_some(id, &[view], 1, &cut, true).await?);
+                landed.token = self.token();
             }
         }
         Ok(())

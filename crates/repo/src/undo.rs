@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use ogv_core::api::{Filter, OpKind, Summary};
+use ogv_core::filing::{Tag, conflict_id};
 use ogv_core::{Body, Code, Edit, Fate, FileId, FileView, Kind, OpId, RepoPath, Result, Signed, fail};
-use ogv_edit::{Draft, Left, TARGETS_LABEL, UNDO_LABEL, needs_operations};
+use ogv_edit::{Draft, Left, UNDO_LABEL, needs_operations};
 use serde::Serialize;
 
 use crate::outcome::files_of;
@@ -224,6 +225,8 @@ impl Client {
         let (mut decisions, mut in_place, mut removed) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
         // For each file that a decision deleted to make room for a chosen one, the chosen operations and that decision.
         let mut displaced = BTreeMap::<FileId, ogv_edit::Undone>::new();
+        // The edit that had named each file before the chosen operations, with its stamp.
+        let mut namings = BTreeMap::new();
         while !todo.is_empty() {
             let files = todo.split_off(todo.len().saturating_sub(BATCH));
             let reads = files
@@ -239,6 +242,9 @@ impl Client {
                 draft.targets.insert(view.file, (targets.copied().collect(), false));
                 draft.undo_after(view, undone, earlier, &operations)?;
                 removed.insert(view.file, std::mem::take(&mut draft.account.removed));
+                let named =
+                    view.trace.iter().flat_map(|trace| trace.names.first()).map(|it| view.source(it.source));
+                namings.extend(named.map(|source| (view.file, (source.stamp, source.edit))));
                 in_place.extend(view.entry.is_some().then_some(view.file));
             }
             // An undo holds a dropped new file again as another file, with its lines credited to their writer.
@@ -273,8 +279,7 @@ impl Client {
                         displaced.insert(file, with.collect());
                     }
                     // The copy of a new file is followed, by its fate, to the decision that took it.
-                    let is_copy =
-                        matches!(edit, Edit::Create { .. }) && signed.op.labels.contains_key(TARGETS_LABEL);
+                    let is_copy = matches!(edit, Edit::Create { .. }) && undos.has(signed.id);
                     chosen.files.insert(file, Vec::from_iter((deletes || is_copy).then_some(signed.id)));
                     todo.push(file);
                 }
@@ -282,11 +287,15 @@ impl Client {
         }
         // A decision gave the path to another file, and undoing it sets the two against each other again.
         let restored = draft.edits().filter(|edit| matches!(edit, Edit::Name { .. }));
-        let restored = restored
-            .filter_map(|edit| Some((edit.file(Default::default()), chosen.named.get(&edit.entry()?.path)?)));
-        let contending =
-            Vec::from_iter(restored.filter(|(file, named)| named.iter().any(|it| it != file)).map(|it| it.0));
-        draft.tolerant.extend(contending);
+        let contending = Vec::from_iter(restored.filter_map(|edit| {
+            let (file, named) = (edit.file(Default::default()), chosen.named.get(&edit.entry()?.path)?);
+            Some([file, *named.iter().find(|it| **it != file)?])
+        }));
+        for pair in contending {
+            draft.tolerant.insert(pair[0]);
+            let later = pair.into_iter().filter_map(|file| Some((namings.get(&file)?, file))).max();
+            draft.reopens.extend(later.map(|((_, edit), file)| conflict_id(file, Tag::PathTaken, *edit, 0)));
+        }
         client.leave_the_blocked(&mut draft, &in_place).await?;
         removed.retain(|&file, _| draft.changes(file));
         draft.account.removed = removed.into_values().flatten().collect();

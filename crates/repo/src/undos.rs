@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
-use ogv_core::api::{LogFilter, Summary, Target};
+use ogv_core::api::{By, LogFilter, OpKind, Summary, Target};
 use ogv_core::{Code, Fate, FileId, FileView, OpId, Result, SourceIx, Wanted, WantedConflicts};
-use ogv_edit::{Earlier, TARGETS_LABEL, TargetPage, UNDO_KIND, Undone, needs_lines, witnesses};
+use ogv_edit::{Earlier, TARGETS_LABEL, TargetPage, UNDO_KIND, Undone, needs_lines, reversals, witnesses};
 
 use crate::Client;
 
@@ -43,6 +43,10 @@ impl Undos {
         chosen.flat_map(|(undo, op)| undo.targets.keys().map(move |&file| (file, op))).collect()
     }
 
+    pub fn has(&self, op: OpId) -> bool {
+        self.all.iter().any(|undo| undo.ops.contains(&op))
+    }
+
     /// The operations of those that took something back in a file.
     pub fn ops_in(&self, file: FileId) -> impl Iterator<Item = OpId> {
         self.of(file).flat_map(|undo| undo.ops.iter().copied())
@@ -61,14 +65,31 @@ impl Client {
             LogFilter { labels, stamps: Some(stamp.saturating_sub(SKEW)..u64::MAX), ..LogFilter::default() };
         let (mut found, mut parents) = (BTreeMap::<_, Saved>::new(), BTreeSet::new());
         let mut log = self.indexed(filter);
-        while let Some(Summary { id, author, stamp, labels, parents: own, .. }) = log.try_next().await? {
+        let mut carried = BTreeSet::new();
+        while let Some(Summary { id, author, stamp, labels, parents: own, kind, files, .. }) =
+            log.try_next().await?
+        {
             let Some(page) = labels.get(TARGETS_LABEL).and_then(|page| page.parse::<OpId>().ok()) else {
                 continue;
             };
+            let is_carrier = kind == OpKind::Edits && files.is_empty();
+            carried.extend(is_carrier.then_some((author, page, stamp)));
             let undo = found.entry((author, page)).or_default();
-            undo.ops.insert(id);
+            undo.ops.extend((!is_carrier).then_some(id));
             undo.stamp = stamp;
             parents.extend(own.into_iter().map(|parent| (author, page, parent)));
+        }
+        // An undo with no room for the labels has them on an operation of their own.
+        for (author, page, stamp) in carried {
+            let by = Some(By { grants: vec![author], vouched: None });
+            let filter =
+                LogFilter { by, stamps: Some(stamp..stamp.saturating_add(1)), ..LogFilter::default() };
+            let (mut log, undo) = (self.indexed(filter), found.entry((author, page)).or_default());
+            while let Some(Summary { id, parents, labels, .. }) = log.try_next().await? {
+                if parents.contains(&page) && !labels.contains_key(TARGETS_LABEL) {
+                    undo.ops.extend(self.change_of(id).await?.operations.iter().map(|it| it.id));
+                }
+            }
         }
         // Anyone can set a label, but a parent is sure to exist.
         let is_parent =
@@ -88,6 +109,7 @@ impl Client {
                 next.extend(page.next.map(|page| (key, page)).filter(is_parent));
             }
         }
+        found.retain(|_, undo| !undo.ops.is_empty());
         let mut undos = Undos { all: found.into_values().collect(), ..Undos::default() };
         for (index, undo) in undos.all.iter().enumerate() {
             undo.targets.keys().for_each(|&file| undos.by_file.entry(file).or_default().push(index));
@@ -171,6 +193,14 @@ impl Client {
             });
             let earlier = earlier.collect();
             fuller.push((view, earlier));
+        }
+        let reversals =
+            Vec::from_iter(fuller.iter().map(|(view, earlier): &(_, Vec<_>)| reversals(view, earlier)));
+        let signed = self.by_id(reversals.iter().flat_map(|it| it.keys().copied()).collect()).await?;
+        for ((_, earlier), reversals) in fuller.iter_mut().zip(reversals) {
+            for (op, undo) in reversals {
+                earlier.extend(earlier[undo].undone_by(&signed[&op]));
+            }
         }
         Ok(fuller)
     }

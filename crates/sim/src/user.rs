@@ -285,10 +285,7 @@ impl User {
         let fates =
             landed.files.iter().flat_map(|file| file.view.fates.iter().map(|it| (file.view.file, it)));
         ensure!(
-            !landed.conflicts.is_empty()
-                || !landed.read_back
-                || !landed.files.iter().any(|file| file.is_held())
-                    && (!landed.held || fates.clone().any(|(_, (_, fate))| matches!(fate, Fate::Settled(_)))),
+            !landed.held || !landed.read_back || landed.is_dropped() || !landed.conflicts.is_empty(),
             "Nothing dropped: {:?} is held, and its author is told of no conflict",
             landed.op
         );

@@ -1,4 +1,3 @@
-# Known issue: Once a client of version 0.2 or older has undone the undo of a deletion or a move, that cannot be undone again. Undo the older client's change instead. [wrong answer]
 # Input: A deletes a line. B undoes that. C, with an older client, takes the undo back. B undoes A's edit again.
 # Happens: "nothing is left to undo", as C's change lists no target and so looks like a deletion of its own.
 # Right: the line is back. CONTROL=1 gives C this build.

@@ -1,4 +1,3 @@
-# Known issue: A line that was undone and dropped returns when its deleted file is restored. Check the file. [wrong answer]
 # Input: Ann deletes a file. Bob's stale edit of line 2 is held. Cy keeps it, undoes that decision, and drops it. Then Dan's stale edit of line 5 is kept.
 # Happens: the restored file has Bob's line, which was undone and dropped, and lacks line 2. The undo listed nothing under `left`.
 # Right: 1 2 3 4 dan 6, as when Bob's edit is dropped without having been kept first (CONTROL=1).

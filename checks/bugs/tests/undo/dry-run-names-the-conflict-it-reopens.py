@@ -1,4 +1,3 @@
-# Known issue: `undo --dry-run` of a decision does not say that it will open the conflict again. [wrong answer]
 """C drops B's held edit. That decision is undone, first with `--dry-run`.
 Happens: only the real undo lists a conflict. Right: both do."""
 

@@ -1,4 +1,3 @@
-# Known issue: A change that an undo has put back in a conflict is reported as held, with no conflict named. Look in `ogv conflicts`. [wrong answer]
 # Bob's edit is held and dropped, and the drop is undone. He sends his signed change again.
 # Wrong: `held`, as "someone else changed the same lines", with `conflicts=[]` while one is open. Right: it names that one. CONTROL=1: no drop or undo.
 from desk import *

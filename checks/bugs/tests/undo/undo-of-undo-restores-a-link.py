@@ -1,4 +1,3 @@
-# Known issue: Undoing an undo does not restore a link that crossed an edit. Land the link again. [wrong answer]
 """A makes `f` a link, while B, who has not seen that, adds a line to it. A is undone, and that undo is undone at once.
 Happens: `f` stays a regular file. Right: undoing an undo gives the same tree as before."""
 

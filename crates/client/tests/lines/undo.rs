@@ -323,3 +323,59 @@ fn undoing_an_undo_by_its_author_leaves_held_what_cannot_go_back_in() {
         assert_eq!(held_text(&world.only_conflict().await), "b\n");
     })
 }
+
+#[test]
+fn an_undo_with_no_room_for_labels_is_known_to_later_ones() {
+    run_in_both_formats(async |world| {
+        let [f] = world.start_with([("f", "1 2")]).await;
+        world.land('A', [put(&f, "1 a 2")]).await;
+        let remover = world.land('B', [put(&world.read("f").await, "1 2 b")]).await;
+        let labels = (0..limits::LABELS).map(|number| (format!("key{number}"), "value".into()));
+        let busy = world.by('C').with_labels(labels.collect());
+        world.land('D', [put(&world.read("f").await, "d 1 2 b")]).await;
+        world.land('A', [put(&world.read("f").await, "d 1 2 b a2")]).await;
+        world.now().await;
+        busy.undo(
+            ogv_client::Undone::Passing(api::Filter { author: Some("A".into()), ..Default::default() }),
+            "",
+        )
+        .await
+        .unwrap();
+        world.undo(remover.op).await;
+        assert_eq!(world.blame("f").await, "d@D 1 2");
+    })
+}
+
+#[test]
+fn a_file_that_an_undo_deletes_again_lacks_the_undone_lines() {
+    run_in_both_formats(async |world| {
+        let [f] = world.start_with([("f", "1 2 3")]).await;
+        world.land('A', [put(&f, "1 a 3")]).await;
+        let held = world.land('B', [put(&f, "1 b 3")]).await;
+        let delete = world.land('C', [to(&world.read("f").await, Wish::Delete)]).await;
+        world.undo(world.decide('D', keep("B")).await.op).await;
+        world.undo(held.op).await;
+        world.undo(delete.op).await;
+        assert_eq!(world.blame("f").await, "1 a@A 3");
+    })
+}
+
+#[test]
+fn what_an_undo_holds_again_is_its_authors_and_a_dry_run_names_the_conflict() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
+        world.land('A', [put(&f, "a")]).await;
+        for changes in [vec![put(&f, "b")], vec![put(&f, "b"), put(&g, "b")]] {
+            let held = world.land('B', changes).await;
+            let undo =
+                Undo { op: Some(world.decide('C', Choice::Drop).await.op.to_string()), ..Undo::default() };
+            let plan = world.by('C').plan_undo(&undo).await.unwrap();
+            assert_eq!(world.by('C').dry_run(plan.clone()).await.unwrap().conflicts, held.conflicts);
+            world.by('C').land(plan, "").await.unwrap();
+            let conflict = world.only_conflict().await;
+            assert_eq!(conflict.contenders.last().unwrap().credit.author, "B");
+            assert_eq!(world.by('B').outcome(held.op).await.unwrap().conflicts, [conflict.id]);
+            world.decide('C', Choice::Drop).await;
+        }
+    })
+}

@@ -162,22 +162,37 @@ fn a_move_is_taken_back_and_a_later_mode_stays() {
 
 #[test]
 fn two_undos_do_not_restore_one_line_in_two_places() {
+    for is_moved in [false, true] {
+        check(&[("f", "p gone q r s")], |s| {
+            let first = s.write("A", &[], "f", "p q r s");
+            s.sync();
+            let back = s.act("A", &[], |draft, seen| {
+                let (now, at) = (read(seen, "f"), if is_moved { 4 } else { 1 });
+                let gone = Piece::Copy(Span { edit: now.file.0, start: 1, count: 1 });
+                draft.splice_pieces(&now, [(at..at, vec![gone])]).unwrap();
+            });
+            let second = s.write("A", &[back], "f", "p q r s");
+            let seen = s.all.clone();
+            let rivals = [("B", vec![first, back, second]), ("C", vec![second])].map(|(author, undone)| {
+                let draft = undoing(s, &seen, &undone);
+                s.send(author, draft, &[])
+            });
+            assert_eq!(s.blame("f").matches("gone").count(), 1);
+            if s.level >= Level::FORMAT_2 {
+                s.expect_conflict(&rivals);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_second_removal_stands_whatever_becomes_of_the_first() {
     check(&[("f", "p gone q")], |s| {
         let first = s.write("A", &[], "f", "p q");
         let back = undo(s, &[first]).unwrap();
         s.write("A", &[back], "f", "p gone a q");
-        let second = s.write("A", &[], "f", "p a q");
-        let seen = s.all.clone();
-        // The second removal stands, whatever becomes of the first.
-        assert!(undoing(s, &seen, &[first]).is_empty());
-        let rivals = [("B", vec![first, back, second]), ("C", vec![second])].map(|(author, undone)| {
-            let draft = undoing(s, &seen, &undone);
-            s.send(author, draft, &[])
-        });
-        assert_eq!(s.blame("f").matches("gone").count(), 1);
-        if s.level >= Level::FORMAT_2 {
-            s.expect_conflict(&rivals);
-        }
+        s.write("A", &[], "f", "p a q");
+        assert_eq!(undo(s, &[first]), None);
     });
 }
 

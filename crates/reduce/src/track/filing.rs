@@ -2,48 +2,13 @@
 
 use alloc::vec::Vec;
 
-use ogv_core::{Age, Cause, ConflictId, EditId, FileId, Result, Span, TrackKind};
+use ogv_core::filing::{Tag, change_id, conflict_id, waiting_file_id};
+use ogv_core::{Cause, Result, Span, TrackKind};
 
 use super::ledger::{Entry, Filing, Place, Status};
 use super::record::{Class, RIGHT, Record, Ref, Shape, Standing, overlap};
 use super::work::Work;
 use super::{Filed, Lookup};
-
-/// What the id of a conflict within one file says of its kind.
-#[derive(Clone, Copy)]
-pub enum Tag {
-    Content = 0,
-    Name = 1,
-    DeletedAndEdited = 2,
-    PathTaken = 3,
-    WaitingFile = 5,
-}
-
-pub fn conflict_id(file: FileId, tag: Tag, edit: EditId, slot: u32) -> ConflictId {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(b"ogv1 id:").update(&[tag as u8]);
-    for id in [file.0, edit] {
-        hasher.update(&id.op.0).update(&id.index.to_le_bytes());
-    }
-    let slot = if slot == RIGHT { u32::MAX } else { slot };
-    ConflictId(hasher.update(&slot.to_le_bytes()).finalize().into())
-}
-
-/// The id of the conflict in which a pending or held change waits, in every file that it has.
-pub fn change_id(age: Age) -> ConflictId {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(b"ogv1 id:").update(&[4]).update(&age.stamp.to_le_bytes()).update(&age.first.0);
-    ConflictId(hasher.finalize().into())
-}
-
-/// The id by which the conflict of a new file that waits is reported. Each file of its operation waits alone, and
-/// so must be decided alone. The digests know them all by [`change_id`].
-pub fn waiting_file_id(age: Age, file: FileId) -> ConflictId {
-    match file.0.index {
-        0 => change_id(age),
-        _ => conflict_id(file, Tag::WaitingFile, file.0, 0),
-    }
-}
 
 impl Work<'_> {
     /// Brings one edit's entry up to date, and touches those that hang on it.
@@ -113,7 +78,8 @@ impl Work<'_> {
             Filed::Under(slot) => {
                 let (maker, records) = (self.load(slot.edit)?, &self.track.records);
                 let tag = if records.kind == TrackKind::Content { Tag::Content } else { Tag::Name };
-                let id = conflict_id(records.file, tag, maker.id(), slot.start);
+                let number = if slot.start == RIGHT { u32::MAX } else { slot.start };
+                let id = conflict_id(records.file, tag, maker.id(), number);
                 let place = Place::Slot(slot, maker.spenders(slot).next().map(|(_, by)| by));
                 (None, Some(Filing { id, place }))
             }

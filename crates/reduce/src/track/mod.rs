@@ -23,9 +23,9 @@ use ogv_core::{Age, Blob, FileId, OpId, Patch, Receipt, RepoPath, Result, Span, 
 use serde::{Deserialize, Serialize};
 
 pub use changes::{ConflictChange, ConflictOutline};
-pub use filing::change_id;
-pub(crate) use filing::{Tag, conflict_id, waiting_file_id};
 use ledger::Ledger;
+pub use ogv_core::filing::change_id;
+pub(crate) use ogv_core::filing::{Tag, conflict_id, waiting_file_id};
 use pool::Pool;
 use record::{CREATE, RIGHT, Record, Ref, right_of};
 use records::Records;

@@ -3,7 +3,7 @@
 use alloc::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use alloc::{sync::Arc, vec::Vec};
 
-use ogv_core::{Edit, EditId, Patch, Receipt, Result, Role, Span, TrackKind};
+use ogv_core::{Edit, EditId, Patch, Receipt, Result, Role, Source, Span, TrackKind};
 
 use super::ledger::Entry;
 use super::record::{CREATE, Class, Header, Hunk, Rank, Record, Ref, Shape, Standing};
@@ -110,8 +110,14 @@ impl<'a> Work<'a> {
                 }
             }
             let decides = shape.as_ref().is_some_and(|shape| !shape.settles.is_empty());
+            let mut source = source_of(patch, *index, receipt);
+            if let Some(shape) = shape.as_ref().filter(|_| class.waits() || class.is_in_claim())
+                && let Some(original) = self.original_of(edit, shape)?
+            {
+                (source.author, source.vouched) = (original.author, original.vouched);
+            }
             let header = Header {
-                source: source_of(patch, *index, receipt),
+                source,
                 depth,
                 class,
                 goes_first: decides && (class == Class::Old || kind == TrackKind::Name),
@@ -134,6 +140,35 @@ impl<'a> Work<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The edit that an undo has signed again as this one, whose author it is told as. The copy names it last in `after`.
+    /// Anyone can do that, so it must also make that edit's change, in the same lines.
+    fn original_of(&mut self, edit: &Edit, copy: &Shape) -> Result<Option<Source>> {
+        let [_, .., named] = edit.terms().after[..] else { return Ok(None) };
+        let Some(original) = self.track.records.find(named, self.archive)? else { return Ok(None) };
+        let original = self.load(original)?;
+        let does = |it: &Shape| {
+            let hunks = it.hunks.iter().map(|hunk| (hunk.spends.clone(), hunk.lines));
+            (Vec::from_iter(hunks), it.name.as_ref().map(|name| name.live_entry().cloned()))
+        };
+        if copy.hunks.is_empty()
+            || !copy.settles.is_empty()
+            || copy.pieces != original.shape.pieces
+            || does(copy) != does(&original.shape)
+        {
+            return Ok(None);
+        }
+        // In a chain it builds on the copy of what the original was built on.
+        for (own, theirs) in copy.spends.iter().zip(&original.shape.spends) {
+            let makers = [self.load(own.edit)?, self.load(theirs.edit)?];
+            let [one, other] = makers.each_ref().map(|it| (it.header.source.author, &it.shape.pieces));
+            let is_alike = own.edit == theirs.edit || makers[0].header.class != Class::Plain && one == other;
+            if !is_alike || (own.start, own.count) != (theirs.start, theirs.count) {
+                return Ok(None);
+            }
+        }
+        Ok(Some(original.header.source.clone()))
     }
 
     /// Lets a well-formed edit take part, which is not in the tree and not barred.

@@ -1,15 +1,8 @@
 # Input: a planned cluster whose nodes run from DIR/nodes, with `data` set in each node.toml. A line is added to the hosts file, which is given to `cluster add`. Later all nodes restart.
 # Without the fix: `add` takes the old lines as done already, but writes their node.toml anew, without `data` or any other setting. The nodes start on empty folders, and are `ready` with no alarm and no files.
 # Right: `add` leaves the folders of nodes that it did not add as they are.
-import socket
 
 from oplab import *
-
-
-def address():
-    with socket.socket() as free:
-        free.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{free.getsockname()[1]}"
 
 
 def start(name):

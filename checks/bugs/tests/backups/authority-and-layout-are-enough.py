@@ -1,16 +1,8 @@
 # Input: the admin keeps what operating.md says is needed "to add or replace machines", `authority.toml` and `layout`, and runs `cluster replace`.
 # Without the fix: "holds no cluster; give one that `ogv cluster up` or `plan` made".
 # Right: it works, and writes the node's folder.
-import socket
 
 from oplab import *
-
-
-def address():
-    with socket.socket() as free:
-        free.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{free.getsockname()[1]}"
-
 
 names = ["east-1", "west-1", "north-1"]
 put(f"{ROOT}/hosts", "".join(f"{name} {name[:-2]} {address()}\n" for name in names))

@@ -2,15 +2,8 @@
 #   The cluster is ready. Later one machine is lost, and the admin runs `cluster replace`.
 # Without the fix: "the URL and the directory disagree: a new layout must be no older", for good. So say `add` and `remove`. No way on is named.
 # Right: the machine can be replaced.
-import socket
 
 from oplab import *
-
-
-def address():
-    with socket.socket() as free:
-        free.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{free.getsockname()[1]}"
 
 
 def start_all():

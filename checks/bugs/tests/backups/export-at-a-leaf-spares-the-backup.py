@@ -27,12 +27,17 @@ cluster.start(*east)
 CONTROL or until(
     lambda: all(cluster.metrics(node).get("alarms") for node in east[:3] + west[:3]), 30
 ) or unset("no alarm came")
+# A leaf that is still behind would refuse for that reason.
+is_settled = lambda node: cluster.health(node) == "ready" or cluster.metrics(node).get("alarms")
+until(lambda: all(map(is_settled, east[3:])), 60) or unset([cluster.metrics(node) for node in east[3:]])
 time.sleep(10)
 say("alarms on:", sorted(cluster.alarms()))
 statuses = {command[0]: run(*command, *at)[0] for command in (("bundle", "export", backup), ("verify",))}
+# A new file has no earlier backup to be compared with.
+statuses["new"] = run("bundle", "export", "new.bundle", *at)[0]
 complete = {node: Http(cluster, "ada", node)("latest").get("complete") for node in east}
 kept = cli("replay", backup)["operations"]
 verdict(
-    kept == good,
+    kept == good and (CONTROL or (set(statuses.values()) == {75} and not any(complete.values()))),
     f"the backup had {good} operations, and now has {kept}; exit statuses: {statuses}; `latest` is complete: {complete}",
 )

@@ -1,15 +1,8 @@
 # Input: two machines of three are gone with their addresses. The third has every operation, and has been restarted. The admin follows "Several disks of one group": `cluster replace --force` for each.
 # Without the fix: the command must first connect as a client, and the last seat serves none until it hears from another seat. It exits 75 for ever, and blames a dead address. `bundle export` cannot save the data either.
 # Right: the forced change is made, and the cluster comes back with its files, as it does if the third node has kept running.
-import socket
 
 from oplab import *
-
-
-def address():
-    with socket.socket() as free:
-        free.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{free.getsockname()[1]}"
 
 
 def start(name):

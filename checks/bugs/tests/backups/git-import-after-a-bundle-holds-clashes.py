@@ -4,26 +4,7 @@
 # Right: both are held in conflicts, as they are in the original cluster.
 from oplab import *
 
-
-def git(*args):
-    done = subprocess.run(
-        ["git", "-c", "user.name=Grace", "-c", "user.email=g@example.net", *args],
-        cwd=f"{ROOT}/g",
-        capture_output=True,
-        text=True,
-    )
-    done.returncode and unset(done.stderr)
-    return done.stdout.strip()
-
-
-def commit(path, text):
-    put(f"{ROOT}/g/{path}", text)
-    git("add", "-A"), git("commit", "-m", path)
-    return git("rev-parse", "HEAD")
-
-
-os.makedirs(f"{ROOT}/g")
-git("init", "-b", "main")
+git(".", "init", "-b", "main", "g")
 c = Cluster(*ONE)
 commit("a", "1\n2\n3\n4\n5\n6\n")
 commit("gone", "old\n")

@@ -4,26 +4,7 @@
 # Right: "exports that Git has merged are not imported again, ... and work that was undone in ogv meanwhile stays undone".
 from oplab import *
 
-
-def git(*args):
-    done = subprocess.run(
-        ["git", "-c", "user.name=Grace", "-c", "user.email=g@example.net", *args],
-        cwd=f"{ROOT}/g",
-        capture_output=True,
-        text=True,
-    )
-    done.returncode and unset(done.stderr)
-    return done.stdout.strip()
-
-
-def commit(path, text):
-    put(f"{ROOT}/g/{path}", text)
-    git("add", "-A"), git("commit", "-m", path)
-    return git("rev-parse", "HEAD")
-
-
-os.makedirs(f"{ROOT}/g")
-git("init", "-b", "main")
+git(".", "init", "-b", "main", "g")
 c = Cluster(*ONE)
 commit("a", "one\n")
 cli("git", "import", "g", "--url", c.url())
@@ -31,7 +12,7 @@ ada = c.client("ada")
 cli("bundle", "export", "1.bundle", "--url", c.url())
 landed = ada.land(ada.read("a").append("a mistake\n"), message="oops")
 cli("git", "export", "g", "--url", c.url())
-git("merge", "ogv")
+git("g", "merge", "ogv")
 commit("b", "unrelated\n")
 ada.undo(landed.op)
 cli("bundle", "export", "2.bundle", "--url", c.url())

@@ -4,47 +4,11 @@ Without the fix: meanwhile the nodes see a claim with no `Publish`, and void it.
 and given up nothing, but the landed change, which needs nothing that was lost, is out of the tree.
 Right: it is in the tree."""
 
-import queue
-
 from storelab import *
+from wires import delayed, thread
 
-DELAY = 0.15
 cluster = Cluster()
-start, _, port = cluster.url().rpartition(":")
-listener = socket.create_server(("127.0.0.1", 0))
-
-
-def thread(work, *args):
-    (started := threading.Thread(target=work, args=args, daemon=True)).start()
-    return started
-
-
-def carry(source, sink):
-    on_the_way = queue.Queue()
-
-    def deliver():
-        while (item := on_the_way.get())[1]:
-            time.sleep(max(0, item[0] - time.monotonic()))
-            sink.sendall(item[1])
-
-    thread(deliver)
-    try:
-        while data := source.recv(1 << 16):
-            on_the_way.put((time.monotonic() + DELAY, data))
-    except OSError:
-        pass
-
-
-def relay():
-    while True:
-        near, far = listener.accept()[0], socket.create_connection(("127.0.0.1", int(port)))
-        for end in (near, far):
-            end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        thread(carry, near, far), thread(carry, far, near)
-
-
-thread(relay)
-ann = ogv.connect(f"{start}:{listener.getsockname()[1]}", key=cluster.key("ann"))
+ann = ogv.connect(delayed(cluster.url(), 0.15), key=cluster.key("ann"))
 bob, east = cluster.client("bob", "west-1"), ogv.connect(cluster.url())
 east.land(ogv.create("a", "old\n"), ogv.create("b", "old\n"), message="start")
 ann.latest()

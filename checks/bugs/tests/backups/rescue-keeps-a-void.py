@@ -2,36 +2,10 @@
 # came late, and Ada has since landed an edit of g. The admin runs `accept-loss --yes`, twice.
 # Without the fix: the claim and its `Publish` are saved again without the `Void`. The held change enters the tree, in part or over Ada's edit.
 # Right: g and h are as they were. CONTROL=1 has the grant in a sound pack.
-from storelab import *
+from lostgrant import *
 from wires import Relay
 
-server = Served()
-server.start()
-for name in ("ada", "bob"):
-    until(lambda: not run("key", "new", f"{ROOT}/{name}.key", "--name", name, "--url", server.url)[0], 10)
-who = lambda name: ogv.connect(server.url, key=f"{ROOT}/{name}.key")
-logs = lambda: set(glob.glob(f"{server.dir}/**/packs/*.log", recursive=True))
-
-
-def race(path):
-    ada, bob = who("ada"), who("bob")
-    stale = bob.sign(bob.read(path).write("bob, stale\n"), message="stale")
-    time.sleep(1.1)
-    ada.land(ada.read(path).write("ada, landed\n"), message="first")
-    bob.send(stale).held or unset("it was not held")
-
-
-for path in "fgh":
-    who("ada").land(ogv.create(path, "old\n"), message="add")
-CONTROL and race("f")  # The grant is then in a sound pack.
-server.kill()
-before = logs()
-server.start()
-who("ada").land(ogv.create("x", os.urandom(1000).hex()), message="to be damaged")
-CONTROL or race("f")
-server.kill()
-(log,) = logs() - before
-server.start()
+log = start("fgh")
 os.environ["OGV_URL"] = server.url
 relay, ada = Relay(), who("ada")
 bob = ogv.connect(relay.url, key=f"{ROOT}/bob.key", timeout=2)
@@ -54,14 +28,6 @@ ada.land(ada.read("g").write("ada, landed\n"), message="later").held and unset("
 tree = lambda repo: {it.path: it.text for it in repo.at(repo.latest()).checkout() if it.path in "gh"}
 before_loss = tree(ada)
 say(before_loss, kinds(ada))
-time.sleep(11)  # The view commits.
-server.kill()
-flip(log, 500)
-server.start()
-until(lambda: server.admin("accept-loss")[1].get("lost"), 30) or unset("no loss was listed")
-for _ in range(2):
-    status, answer = server.admin("accept-loss", "--yes")
-    say(status, answer)
-status and unset("it did not finish")
+lose(log)
 ada = who("ada")
 verdict(until(lambda: tree(ada) == before_loss, 10), tree(ada), kinds(ada))

@@ -4,16 +4,8 @@
 #   `bundle export` replaces the only backup with an empty one.
 # Right: the layout lists the restored streams, so the nodes know that packs are missing. They refuse to start or raise the
 #   alarm about lost packs (or use the restored data). The backup keeps its operations.
-import socket
 
 from oplab import *
-
-
-def address():
-    with socket.socket() as free:
-        free.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{free.getsockname()[1]}"
-
 
 c = Cluster(*ONE)
 c.fill({"a": "saved\n"})

@@ -12,7 +12,7 @@ import subprocess
 import time
 
 import ogv
-from record import CLUSTER, OGV, ROOT, agent, cli, up, verdict
+from scene import CLUSTER, OGV, ROOT, agent, cli, up, verdict
 
 url = up("--round-trips", "600,600,600")["east"]
 pids = [node["pid"] for node in cli("cluster", "up", CLUSTER)["nodes"]]

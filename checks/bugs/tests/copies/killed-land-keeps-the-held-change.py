@@ -9,7 +9,7 @@ import subprocess
 import time
 
 import ogv
-from record import OGV, ROOT, agent, cli, up, verdict
+from scene import OGV, ROOT, agent, cli, up, verdict
 
 urls = up("--round-trips", "300,300,300")
 ada, _ = agent("ada", urls["east"]), agent("bob", urls["east"])

@@ -6,7 +6,7 @@ What is right: a decision never doubles a line. Only the held line is added, or 
 """
 
 import ogv
-from record import agent, up, verdict
+from scene import agent, up, verdict
 
 url = up("--nodes", "1", "--regions", "1")["east"]
 ada, bob, cy = (agent(name, url) for name in ("ada", "bob", "cy"))

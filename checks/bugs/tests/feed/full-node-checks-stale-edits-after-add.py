@@ -11,33 +11,13 @@ ada, bob = cluster.client("ada"), Http(cluster, "bob", "west-1")
 start = ada.land(*(ogv.create(path, "old\n") for path in paths), message="start").token
 time.sleep(3)
 posts = [bob.draft(change=[{"path": path, "at": start, "text": "bob\n"}]) for path in paths]
-if not CONTROL:
-    fill_disk(cluster, "west-1")
-cluster.add("east-3", "west-3", "north-3")
-cluster.wait_ready() or unset("the new nodes did not start")
-newcomer = Http(cluster, "ada", "east-3")
-"error" not in newcomer(
-    "operations", {"operations": newcomer.draft(create=[{"path": "other", "text": "text\n"}])}
-) or unset("the new group takes no writes")
-time.sleep(2)
+grow_beside_a_full_disk(cluster)
 for path in paths:
     not ada.land(ada.read(path).write("ada\n"), message="edit").held or unset("Ada's edit is held")
 time.sleep(10)
 say("west-1 is", cluster.health("west-1"), "at layout", cluster.metrics("west-1")["layout_version"])
 answers = [bob("operations", {"operations": post, "outcome": True}) for post in posts]
-say(
-    "Bob is told:",
-    [
-        it["error"]["code"]
-        if "error" in it
-        else "saved"
-        if "outcome" not in it
-        else "held"
-        if it["outcome"]["held"]
-        else "landed"
-        for it in answers
-    ],
-)
+say("Bob is told:", list(map(told, answers)))
 ada.latest()
 displaced = [path for path in paths if ada.read(path).text != "ada\n"]
 verdict(

@@ -10,15 +10,7 @@ cluster.wait_ready() or unset("the cluster did not start")
 ada, eve = cluster.client("ada"), Http(cluster, "eve", "west-1")
 time.sleep(3)
 posts = [eve.draft(create=[{"path": f"eve{n}", "text": "text\n"}]) for n in range(3)]
-if not CONTROL:
-    fill_disk(cluster, "west-1")
-cluster.add("east-3", "west-3", "north-3")
-cluster.wait_ready() or unset("the new nodes did not start")
-newcomer = Http(cluster, "ada", "east-3")
-"error" not in newcomer(
-    "operations", {"operations": newcomer.draft(create=[{"path": "other", "text": "text\n"}])}
-) or unset("the new group takes no writes")
-time.sleep(2)
+grow_beside_a_full_disk(cluster)
 cli("key", "revoke", "eve", "--url", cluster.url())
 time.sleep(10)
 Http(cluster, "eve", "west-2")("latest").get("error", {}).get("code") == "revoked_key" or unset(

@@ -1,15 +1,8 @@
 # Input: `regional` placement on 6, 3 and 3 machines. The region of six is destroyed. The admin follows "A region, with regional placement".
 # Without the fix: `cluster replace` fails with no_majority, for ever: that region has two of the four groups, and group 0.
 # Right: the change is made ("losing one region of three blocks no change, with either placement": replication.md).
-import socket
 
 from oplab import *
-
-
-def address():
-    with socket.socket() as free:
-        free.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{free.getsockname()[1]}"
 
 
 def all_ready():

@@ -3,15 +3,8 @@
 # Without the fix: that folder still has the first layout, so the leaf dials only dead addresses. The others reach it (status shows
 #   it), but nobody gives it the layout. It is `starting` for ever, and its shards are never moved, as it answers.
 # Right: it becomes ready.
-import socket
 
 from oplab import *
-
-
-def address():
-    with socket.socket() as free:
-        free.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{free.getsockname()[1]}"
 
 
 def install(name):

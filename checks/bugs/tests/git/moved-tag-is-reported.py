@@ -5,23 +5,14 @@ from office import *
 
 up()
 put("g/f", "1\n")
-
-
-def git(*args):
-    identity = ["-c", "user.name=w", "-c", "user.email=w@example.invalid"]
-    return subprocess.run(
-        ["git", "-C", f"{ROOT}/g", *identity, *args], check=True, capture_output=True, text=True
-    ).stdout.strip()
-
-
-git("init")
-git("add", ".")
-git("commit", "-m", "one")
-git("tag", "nightly")
+git("g", "init")
+git("g", "add", ".")
+git("g", "commit", "-m", "one")
+git("g", "tag", "nightly")
 cli("git", "import", f"{ROOT}/g", "--tags")
 put("g/f", "1\n2\n")
-git("commit", "-am", "two")
-git("tag", "-f", "nightly")
+git("g", "commit", "-am", "two")
+git("g", "tag", "-f", "nightly")
 result = cli("git", "import", f"{ROOT}/g", "--tags")
 verdict(
     "nightly" in json.dumps(result["not_tagged"]),

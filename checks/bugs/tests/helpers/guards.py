@@ -10,38 +10,21 @@ from lab import *
 from signing import NO_ANSWER, Caller, target
 
 
-def run(*args, who=None, cwd=None, limit=60, prefix=()):
+def run(*args, limit=60, **options):
     """Runs ogv, and gives (status, output, errors). The status is None if it ran past the limit."""
-    command = [*prefix, OGV, *args, *(["--key", f"{ROOT}/{who}.key"] if who else [])]
     try:
-        done = subprocess.run(command, capture_output=True, cwd=cwd, timeout=limit, stdin=subprocess.DEVNULL)
+        done = execute(*args, timeout=limit, text=False, **options)
     except subprocess.TimeoutExpired:
         return None, "", f"no end after {limit} s"
     return done.returncode, done.stdout.decode(errors="replace"), done.stderr.decode(errors="replace")
-
-
-def cli(*args, **more):
-    status, output, errors = run("--json", *args, **more)
-    assert status == 0, (args, status, output[:500], errors[:500])
-    return json.loads(output or "null")
-
-
-def put(path, text):
-    os.makedirs(os.path.dirname(f"{ROOT}/{path}"), exist_ok=True)
-    with open(f"{ROOT}/{path}", "wb") as file:
-        file.write(raw(text))
 
 
 class Cluster:
     """`ogv cluster up`, with at most 6 GiB of data for each node."""
 
     def __init__(self, nodes=1, name="c", options=()):
-        self.dir, self.first = (
-            f"{ROOT}/{name}",
-            ["--name", "admin", "--nodes", str(nodes), "--regions", str(nodes), *options],
-        )
-        atexit.register(self.down)
-        self.nodes = cli("cluster", "up", self.dir, *self.first, prefix=self.CAP)["nodes"]
+        self.dir = f"{ROOT}/{name}"
+        self.nodes = cluster_up(self.dir, "--nodes", nodes, "--regions", nodes, *options, prefix=self.CAP)
         self.url = os.environ["OGV_URL"] = self.nodes[0]["url"]
         self.ca = glob.glob(f"{self.dir}/**/ca.pem", recursive=True)[0]
         self.admin = Key(self, glob.glob(f"{ROOT}/home/**/key*.json", recursive=True)[0])
@@ -56,8 +39,7 @@ class Cluster:
         run("cluster", "down", self.dir)
 
     def key(self, name, *options, by=None):
-        cli("key", "new", f"{ROOT}/{name}.key", "--name", name, *options, who=by)
-        return Key(self, f"{ROOT}/{name}.key")
+        return Key(self, str(new_key(name, *options, who=by)))
 
     def living(self):
         """How many nodes answer."""

@@ -9,14 +9,13 @@ def need(holds, what):
 
 
 def cli(*args):
-    done = subprocess.run([OGV, *args], capture_output=True, cwd=ROOT)
+    done = execute(*args, text=False)
     need(done.returncode == 0, done)
     return done.stdout
 
 
 def start(files):
-    atexit.register(run, "cluster", "down", "c")
-    os.environ["OGV_URL"] = run("cluster", "up", "c", "--nodes", "1", "--regions", "1")[1]["nodes"][0]["url"]
+    os.environ["OGV_URL"] = cluster_up("c", *ONE, name=None)[0]["url"]
     (ROOT / "base").mkdir()
     for path, data in files.items():
         (ROOT / "base" / path).write_bytes(data)

@@ -1,10 +1,14 @@
-"""What every script needs: the builds, a folder of its own, child processes, and ways to end."""
+"""What every script needs, each in one way: to start a cluster, run `ogv`, wait, and give a verdict.
+
+The other modules build on these, for the scenes of one kind of script.
+"""
 
 import atexit
 import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -19,6 +23,7 @@ OGV, OLD = shutil.which(os.environ.get("OGV", "ogv")), os.environ.get("OGV_OLD",
 CONTROL = os.environ.get("CONTROL") == "1"
 ROOT = Path(tempfile.mkdtemp(prefix="case-")).resolve()
 CHILDREN = []
+ONE = ("--nodes", "1", "--regions", "1")
 
 os.environ["OGV_HOME"] = str(ROOT / "home")
 for name in ("OGV_URL", "OGV_KEY", "OGV_LABELS", "OGV_TIMEOUT"):
@@ -67,17 +72,22 @@ def spawn(*command, **options):
     return child
 
 
-def run(*args, binary=None, cwd=None, env=None, timeout=150):
-    """The exit status of a command, and its JSON: the answer or the error."""
-    done = subprocess.run(
-        [binary or OGV, "--json", *map(str, args)],
+def execute(*args, binary=None, who=None, prefix=(), cwd=None, env=None, timeout=150, text=True, **more):
+    """Runs `ogv` to its end, as the admin or with the key of `who`, and gives the `CompletedProcess`."""
+    return subprocess.run(
+        list(map(str, [*prefix, binary or OGV, *args, *(["--key", ROOT / f"{who}.key"] if who else [])])),
         capture_output=True,
-        text=True,
-        errors="replace",
+        errors="replace" if text else None,
         cwd=cwd or ROOT,
         env=os.environ | (env or {}),
         timeout=timeout,
+        **more,
     )
+
+
+def run(*args, **options):
+    """The exit status of a command, and its JSON: the answer or the error."""
+    done = execute("--json", *args, **options)
     for text in (done.stdout, (done.stderr.strip().splitlines() or [""])[-1]):
         try:
             return done.returncode, json.loads(text)
@@ -86,12 +96,102 @@ def run(*args, binary=None, cwd=None, env=None, timeout=150):
     return done.returncode, done.stdout + done.stderr
 
 
-def cli(*args, **options):
-    """The answer of a command that must succeed."""
+def cli(*args, check=True, **options):
+    """The answer of a command that must succeed. Without `check` it may be an error, or else is None."""
     status, answer = run(*args, **options)
-    if status:
-        unset(f"ogv {' '.join(map(str, args))}: {answer}")
-    return answer
+    if status and check:
+        unset(f"ogv {' '.join(map(str, args))[:1000]}: {answer}")
+    return None if answer == "" or (status and isinstance(answer, str)) else answer
+
+
+def cluster_up(folder, *options, name="admin", **how):
+    """Makes a cluster, whose admin has that name, or starts those of its nodes that are not running. Gives all nodes."""
+    if not (ROOT / folder).exists():
+        atexit.register(run, "cluster", "down", ROOT / folder)
+        options += () if "--restore" in options or not name else ("--name", name)
+    return cli("cluster", "up", ROOT / folder, *options, **how)["nodes"]
+
+
+def cluster_plan(folder, hosts, *options, **how):
+    """Plans a cluster, and starts nothing. A host is a name such as `east-1`, and its ports. Gives the pin of its URLs."""
+    put("hosts", host_lines(hosts))
+    planned = cli("cluster", "plan", ROOT / "hosts", "--out", folder, "--name", "admin", *options, **how)
+    return json.dumps(planned).split("https://")[1].split("@")[0]
+
+
+def host_lines(hosts):
+    row = lambda name, *ports: [name, name.split("-")[0], *(f"127.0.0.1:{port}" for port in ports)]
+    return "".join(" ".join(row(*host)) + "\n" for host in hosts)
+
+
+def kill_nodes(*nodes):
+    """Kills nodes that `cluster_up` gave, and waits until they have let go of their ports and files."""
+
+    def is_gone(node):
+        try:
+            threads = list(Path(f"/proc/{node['pid']}/task").iterdir())
+            return len(threads) == 1 and ") Z " in (threads[0] / "stat").read_text()
+        except OSError:
+            return True
+
+    for node in nodes:
+        os.kill(node["pid"], signal.SIGKILL)
+    until(lambda: all(map(is_gone, nodes)), 60, 0.02) or unset("a killed node did not end")
+
+
+def health(folder):
+    """What `cluster status` says of each node, by name. Empty if none answers."""
+    nodes = (cli("cluster", "status", folder, check=False) or {}).get("nodes", [])
+    return {node["name"]: node for node in nodes}
+
+
+def becomes_ready(folder, seconds):
+    is_ready = lambda: {node["health"] for node in health(folder).values()} == {"ready"}
+    return until(is_ready, seconds, 0.2)
+
+
+def own_ports():
+    """Ports below those that the system hands out. Listening on a block's first keeps other scripts out of it."""
+    for first in range(29000, 32000, 200):
+        with socket.socket() as guard:
+            try:
+                guard.bind(("127.0.0.1", first))
+                guard.listen()
+            except OSError:
+                continue
+            yield from range(first + 1, first + 200)
+
+
+PORTS = own_ports()
+
+
+def free_ports(count):
+    return [next(PORTS) for _ in range(count)]
+
+
+def address():
+    return f"127.0.0.1:{next(PORTS)}"
+
+
+def new_key(name, *options, **how):
+    """Grants a key, and gives its file."""
+    cli("key", "new", ROOT / f"{name}.key", "--name", name, *options, **how)
+    return ROOT / f"{name}.key"
+
+
+def put(path, content):
+    """Writes text or bytes to a file, whose path may start from `ROOT`."""
+    (ROOT / path).parent.mkdir(parents=True, exist_ok=True)
+    (ROOT / path).write_bytes(content.encode() if isinstance(content, str) else content)
+
+
+def numbers(count):
+    return "".join(f"<{n}>\n" for n in range(count))
+
+
+def git(repo, *args):
+    command = ["git", "-C", repo, "-c", "user.name=Gil", "-c", "user.email=gil@example.org", *args]
+    return subprocess.run(command, cwd=ROOT, capture_output=True, text=True, check=True).stdout.strip()
 
 
 def small_file_system(folder, size):

@@ -4,22 +4,8 @@ import desk
 from lab import *
 
 
-def cli(*args, who=None, cwd=None, check=True):
-    done = subprocess.run(
-        [OGV, "--json", *args, *(["--key", f"{ROOT}/{who}.key"] if who else [])],
-        capture_output=True,
-        text=True,
-        cwd=cwd,
-    )
-    assert done.returncode == 0 or not check, done
-    return json.loads(done.stdout or "null")
-
-
 def up(*options):
-    nodes = cli(
-        "cluster", "up", f"{ROOT}/c", "--name", "admin", *(options or ("--nodes", "1", "--regions", "1"))
-    )["nodes"]
-    atexit.register(run, "cluster", "down", f"{ROOT}/c")
+    nodes = cluster_up("c", *(options or ONE))
     os.environ["OGV_URL"] = nodes[0]["url"]
     return nodes
 
@@ -28,8 +14,7 @@ class Who:
     """A client that always sees everyone's acknowledged work."""
 
     def __init__(self, name, url=None):
-        cli("key", "new", f"{ROOT}/{name}.key", "--name", name, "--agent")
-        self.name, self.repo = name, ogv.connect(url or os.environ["OGV_URL"], key=f"{ROOT}/{name}.key")
+        self.name, self.repo = name, ogv.connect(url or os.environ["OGV_URL"], key=new_key(name, "--agent"))
 
     def __getattr__(self, call):
         time.sleep(0.003)
@@ -56,13 +41,6 @@ def show(who, under, title=""):
     return files, conflicts
 
 
-def put(path, text):
-    path = os.path.join(ROOT, path)
-    os.makedirs(os.path.dirname(path), exist_ok=True)
-    with open(path, "w") as file:
-        file.write(text)
-
-
 def start(files, *people):
     """A repository with those files, and a key and a working copy for each person."""
     up()
@@ -70,7 +48,7 @@ def start(files, *people):
         put(f"base/{path}", text)
     cli("import", f"{ROOT}/base")
     for name in people:
-        cli("key", "new", f"{ROOT}/{name}.key", "--name", name)
+        new_key(name)
         cli("clone", os.environ["OGV_URL"], f"{ROOT}/{name}", who=name)
 
 
@@ -89,10 +67,6 @@ def tree():
 
 def conflicts():
     return cli("conflicts")["conflicts"]
-
-
-def numbers(count):
-    return "".join(f"<{n}>\n" for n in range(count))
 
 
 class Mcp(desk.Mcp):

@@ -8,7 +8,7 @@ class Cluster(clusterlab.Cluster):
     key = clusterlab.Cluster.known_key
 
     def __init__(self, *options, **how):
-        super().__init__(*(options or ("--nodes", "1", "--regions", "1")), **how)
+        super().__init__(*(options or ONE), **how)
 
     def up(self, *options, **how):
         super().up("--timeout", "60", *options, **how)

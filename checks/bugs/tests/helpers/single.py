@@ -10,43 +10,11 @@ os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
 os.environ.pop("XDG_CONFIG_HOME", None)
 
 
-def run(*args, cwd=None, timeout=150, **more):
-    return subprocess.run(
-        [OGV, *map(str, args)],
-        cwd=cwd or ROOT,
-        capture_output=True,
-        text=True,
-        errors="replace",
-        timeout=timeout,
-        **more,
-    )
-
-
-def cli(*args, check=True, **more):
-    done = run("--json", *args, **more)
-    assert done.returncode == 0 or not check, done
-    return json.loads(done.stdout or "null")
-
-
-def free_ports(count):
-    """From $OGV_PORTS (such as 28000-28999) if that is set."""
-    first, last = map(int, os.environ.get("OGV_PORTS", "20000-29999").split("-"))
-    ports, start = [], int.from_bytes(os.urandom(2))
-    for step in range(last - first + 1):
-        port = first + (start + step) % (last - first + 1)
-        try:
-            socket.create_server(("127.0.0.1", port)).close()
-            ports.append(port)
-        except OSError:
-            continue
-        if len(ports) == count:
-            return ports
+run, key = execute, new_key
 
 
 def start(command, **more):
-    process = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, **more)
-    atexit.register(lambda: (process.kill(), process.wait()))
-    return process
+    return spawn(*command, stdin=subprocess.DEVNULL, **more)
 
 
 def serve(name="repo", *options, port=None, before=(), default=True, **more):
@@ -67,16 +35,9 @@ def serve(name="repo", *options, port=None, before=(), default=True, **more):
 
 def plan(regions=("east", "west", "north"), *options):
     """Plans one node in each region, and gives (folder, port, url) for each."""
-    ports = free_ports(len(regions))
-    (ROOT / "hosts").write_text(
-        "".join(f"{it}-1 {it} 127.0.0.1:{port}\n" for it, port in zip(regions, ports))
-    )
-    answer = cli("cluster", "plan", ROOT / "hosts", "--out", ROOT / "cluster", "--name", "admin", *options)
-    pin = json.dumps(answer).split("https://")[1].split("@")[0]
-    return [
-        (ROOT / "cluster/nodes" / f"{it}-1", port, f"https://{pin}@127.0.0.1:{port}")
-        for it, port in zip(regions, ports)
-    ]
+    hosts = [(f"{region}-1", *free_ports(1)) for region in regions]
+    pin = cluster_plan(ROOT / "cluster", hosts, *options)
+    return [(ROOT / "cluster/nodes" / name, port, f"https://{pin}@127.0.0.1:{port}") for name, port in hosts]
 
 
 def node(folder, *options, **more):
@@ -85,14 +46,12 @@ def node(folder, *options, **more):
 
 
 def ready():
-    nodes = lambda: (cli("cluster", "status", ROOT / "cluster", check=False) or {}).get("nodes", [])
-    return until(lambda: (all_ := nodes()) and all(it["health"] == "ready" for it in all_), 40)
+    return becomes_ready(ROOT / "cluster", 40)
 
 
 def write(top, files):
     for path, content in files.items():
-        (top / path).parent.mkdir(parents=True, exist_ok=True)
-        (top / path).write_bytes(content if isinstance(content, bytes) else content.encode())
+        put(top / path, content)
 
 
 def fill(files):
@@ -103,11 +62,6 @@ def fill(files):
 def clone(name, *options):
     cli("clone", os.environ["OGV_URL"], ROOT / name, *options)
     return ROOT / name
-
-
-def key(name, *options):
-    cli("key", "new", ROOT / f"{name}.key", "--name", name, *options)
-    return ROOT / f"{name}.key"
 
 
 class Http(Caller):

@@ -1,6 +1,7 @@
 """Throw-away clusters of real node processes, with optional proxies between them."""
 
 import asyncio
+import contextlib
 import glob
 import hashlib
 import socket
@@ -18,25 +19,6 @@ BEGAN = time.time()
 
 def say(*words):
     print(f"[{time.time() - BEGAN:5.1f}]", *words, flush=True)
-
-
-def own_ports():
-    """A block of ports below those that the system hands out. Listening on its first keeps other scripts out of it."""
-    for first in range(29000, 32000, 200):
-        with socket.socket() as guard:
-            try:
-                guard.bind(("127.0.0.1", first))
-                guard.listen()
-            except OSError:
-                continue
-            yield from range(first + 1, first + 200)
-
-
-PORTS = own_ports()
-
-
-def free_ports(count):
-    return [next(PORTS) for _ in range(count)]
 
 
 class Cluster:
@@ -65,29 +47,8 @@ class Cluster:
         self.port = {name: next(ports) for name in self.names}
         self.monitor = {name: next(ports) for name in self.names}
         self.listen = {name: next(ports) for name in self.names} if proxied else self.port
-        with open(f"{ROOT}/hosts", "w") as hosts:
-            for name in self.names:
-                print(
-                    name,
-                    name.split("-")[0],
-                    f"127.0.0.1:{self.port[name]}",
-                    f"127.0.0.1:{self.monitor[name]}",
-                    file=hosts,
-                )
-        cli(
-            "cluster",
-            "plan",
-            f"{ROOT}/hosts",
-            "--out",
-            self.dir,
-            "--placement",
-            placement,
-            "--name",
-            "admin",
-            binary=binary,
-        )
-        with open(f"{self.dir}/ca.pem") as file:
-            self.pin = hashlib.sha256(ssl.PEM_cert_to_DER_cert(file.read())).hexdigest()[:32]
+        hosts = [(name, self.port[name], self.monitor[name]) for name in self.names]
+        self.pin = cluster_plan(self.dir, hosts, "--placement", placement, binary=binary)
         self.wires = Wires(self) if proxied else None
         if start:
             self.start(*self.names)
@@ -95,17 +56,9 @@ class Cluster:
 
     def add(self, *names):
         """`ogv cluster add`, and starts the new machines."""
-        ports = iter(free_ports(2 * len(names)))
-        with open(f"{ROOT}/more", "w") as hosts:
-            for name in names:
-                self.port[name], self.monitor[name] = next(ports), next(ports)
-                print(
-                    name,
-                    name.split("-")[0],
-                    f"127.0.0.1:{self.port[name]}",
-                    f"127.0.0.1:{self.monitor[name]}",
-                    file=hosts,
-                )
+        for name in names:
+            self.port[name], self.monitor[name] = free_ports(2)
+        put("more", host_lines((name, self.port[name], self.monitor[name]) for name in names))
         cli("cluster", "add", self.dir, f"{ROOT}/more")
         self.names += names
         self.start(*names)
@@ -197,7 +150,7 @@ class Cluster:
 
     def key(self, name, *options):
         if not os.path.exists(f"{ROOT}/{name}.key"):
-            cli("key", "new", f"{ROOT}/{name}.key", "--name", name, "--url", self.url(), *options)
+            new_key(name, "--url", self.url(), *options)
         return f"{ROOT}/{name}.key"
 
     def client(self, name, node="east-1", **options):
@@ -218,6 +171,11 @@ class Cluster:
             *(f"-P{path}" for path in paths),
             stderr=subprocess.DEVNULL,
         )
+        states = lambda: [
+            it.read_text() for it in Path(f"/proc/{self.process[node].pid}/task").glob("*/status")
+        ]
+        with contextlib.suppress(OSError):  # The fault may end a thread, or the node.
+            until(lambda: not any("TracerPid:\t0\n" in state for state in states()), 30, 0.02)
         time.sleep(0.5)
         return tracer
 
@@ -372,3 +330,21 @@ class Served:
 
     def admin(self, command, *args):
         return run("cluster", command, self.dir, *args, "--timeout", "5")
+
+
+def told(answer):
+    """In a word, what a post of operations was told."""
+    if "error" in answer:
+        return answer["error"]["code"]
+    return "saved" if "outcome" not in answer else "held" if answer["outcome"]["held"] else "landed"
+
+
+def grow_beside_a_full_disk(cluster):
+    """Fills the small disk of west-1, unless CONTROL=1, and adds a replica group."""
+    CONTROL or fill_disk(cluster, "west-1")
+    cluster.add("east-3", "west-3", "north-3")
+    cluster.wait_ready() or unset("the new nodes did not start")
+    newcomer = Http(cluster, "ada", "east-3")
+    post = {"operations": newcomer.draft(create=[{"path": "other", "text": "text\n"}])}
+    "error" not in newcomer("operations", post) or unset("the new group takes no writes")
+    time.sleep(2)

@@ -3,22 +3,14 @@
 import resource
 import socket
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 from lab import *
 from signing import Caller, target
 
 CLUSTER = ROOT / "cluster"
 
-
-def run(*args, timeout=150, cwd=None):
-    command = [OGV, *map(str, args)]
-    return subprocess.run(command, capture_output=True, text=True, errors="replace", timeout=timeout, cwd=cwd)
-
-
-def cli(*args, check=True, **options):
-    done = run("--json", *args, **options)
-    assert done.returncode == 0 or not check, (args, done.returncode, done.stdout[:500], done.stderr[:500])
-    return json.loads(done.stdout or "null")
+run = execute
 
 
 class Node:
@@ -59,40 +51,22 @@ class Node:
 
 def plan(regions, *options):
     """Plans a cluster with so many nodes in each region, and starts none."""
-    places = [
-        (f"{region}-{n + 1}", region)
+    hosts = [
+        (f"{region}-{n + 1}", *free_ports(2))
         for n in range(max(regions.values()))
         for region in regions
         if n < regions[region]
     ]
-    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(2 * len(places))]
-    ports = [it.getsockname()[1] for it in sockets]
-    rows = [(*place, ports[2 * n], ports[2 * n + 1]) for n, place in enumerate(places)]
-    (ROOT / "hosts").write_text("".join("{} {} 127.0.0.1:{} 127.0.0.1:{}\n".format(*row) for row in rows))
-    answer = cli("cluster", "plan", ROOT / "hosts", "--out", CLUSTER, "--name", "admin", *options)
-    for it in sockets:
-        it.close()
-    pin = json.dumps(answer).split("https://")[1].split("@")[0]
-    return [Node(name, f"https://{pin}@127.0.0.1:{port}", port, monitor) for name, _, port, monitor in rows]
+    pin = cluster_plan(CLUSTER, hosts, *options)
+    return [Node(name, f"https://{pin}@127.0.0.1:{port}", port, monitor) for name, port, monitor in hosts]
 
 
 def status():
-    return {
-        node["name"]: node for node in (cli("cluster", "status", CLUSTER, check=False) or {}).get("nodes", [])
-    }
-
-
-def until(condition, seconds):
-    end = time.time() + seconds
-    while not (met := condition()) and time.time() < end:
-        time.sleep(0.3)
-    return met
+    return health(CLUSTER)
 
 
 def ready(seconds=30):
-    return until(
-        lambda: (nodes := status()) and all(it["health"] == "ready" for it in nodes.values()), seconds
-    )
+    return becomes_ready(CLUSTER, seconds)
 
 
 def up(regions=None, *options, **limits):
@@ -128,3 +102,20 @@ class Http(Caller):
         if "error" in draft:
             return draft
         return self.call("operations", {"operations": self.signed(draft["operations"]), "outcome": True})
+
+
+def hot_conflict(later):
+    """The file `hot` gets 3,000 held appends by the key `late`, and then so many that land."""
+    repo = ogv.connect()
+    repo.land(ogv.create("hot", "start\n"), message="Add")
+    stale = repo.read("hot")
+    repo.land(stale.append("first\n"), message="Append")
+    time.sleep(1)
+    late = agent(repo, "late")
+    with ThreadPoolExecutor(8) as pool:
+        assert all(
+            pool.map(lambda n: late.land(stale.append(f"held {n}\n"), message="Append").held, range(3000))
+        )
+    for n in range(later):
+        assert not repo.land(repo.read("hot", n + 1).append(f"{n}\n"), message="Append").held
+    return repo

@@ -1,21 +1,10 @@
 # Input: agents append to one small file. 3,000 stale appends are held in one conflict, and 8,000 more appends land after them.
 # Wrong: `ogv conflicts` (as Python's `conflict`) aborts for lack of memory, with 3 GiB for a file of 60 KB: each contender lists every later append.
 # Right: the conflict is shown, in memory that does not grow with contenders times later edits.
-from concurrent.futures import ThreadPoolExecutor
-
 from stress import *
 
 up()
-repo = ogv.connect()
-repo.land(ogv.create("hot", "start\n"), message="Add")
-stale = repo.read("hot")
-repo.land(stale.append("first\n"), message="Append")
-time.sleep(1)
-late = agent(repo, "late")
-with ThreadPoolExecutor(8) as pool:
-    assert all(pool.map(lambda n: late.land(stale.append(f"held {n}\n"), message="Append").held, range(3000)))
-for n in range(80 if CONTROL else 8000):
-    assert not repo.land(repo.read("hot", n + 1).append(f"{n}\n"), message="Append").held
+hot_conflict(80 if CONTROL else 8000)
 limit = lambda: [
     resource.setrlimit(resource.RLIMIT_DATA, (3 << 30,) * 2),
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0)),

@@ -1,21 +1,10 @@
 # Input: 3,000 stale appends are held in one conflict of a small file, and 8,000 appends land after them. One `GET /v1/conflict`.
 # Wrong: the node, which has a limit of 4 GiB on its data, aborts for lack of memory. The file has 60 KB.
 # Right: the node keeps to its budget, and answers or refuses.
-from concurrent.futures import ThreadPoolExecutor
-
 from stress import *
 
 (node,) = up(memory=4 << 30)
-repo = ogv.connect()
-repo.land(ogv.create("hot", "start\n"), message="Add")
-stale = repo.read("hot")
-repo.land(stale.append("first\n"), message="Append")
-time.sleep(1)
-late = agent(repo, "late")
-with ThreadPoolExecutor(8) as pool:
-    assert all(pool.map(lambda n: late.land(stale.append(f"held {n}\n"), message="Append").held, range(3000)))
-for n in range(80 if CONTROL else 8000):
-    assert not repo.land(repo.read("hot", n + 1).append(f"{n}\n"), message="Append").held
+repo = hot_conflict(80 if CONTROL else 8000)
 try:
     got = sorted(Http(node, ROOT / "late.key").call("conflict", id=repo.conflicts()[0].id))
 except OSError as error:

@@ -8,37 +8,18 @@ Right: a watch that has ended holds nothing, and the edit lands. Needs the `ogv`
 """
 
 import asyncio
-import json
-import os
-import shutil
-import subprocess
-import sys
-import tempfile
-import time
 
-import ogv
+from lab import *
 
-OGV, root = os.environ["OGV"], tempfile.mkdtemp(prefix="polls")
 MIB, AGENTS, SECONDS = os.environ.get("MIB", "1024"), 100, 25
-os.environ["OGV_HOME"] = f"{root}/home"
-for name in ("OGV_URL", "OGV_KEY"):
-    os.environ.pop(name, None)
-
-
-def cli(*args):
-    done = subprocess.run([OGV, "--json", *args], capture_output=True, text=True)
-    if done.returncode != 0:
-        print("could not set the scene:", done.stdout, done.stderr)
-        sys.exit(2)
-    return json.loads(done.stdout or "null")
 
 
 async def main(url):
     repo = await ogv.connect_async(url)
     await repo.land(ogv.create("a", "1\n"), message="Start")
     for number in range(AGENTS):
-        await repo.new_key(f"{root}/{number}.key", name=f"agent{number}")
-    agents = [await repo.with_key(f"{root}/{number}.key") for number in range(AGENTS)]
+        await repo.new_key(f"{ROOT}/{number}.key", name=f"agent{number}")
+    agents = [await repo.with_key(f"{ROOT}/{number}.key") for number in range(AGENTS)]
     end, slowest, errors = time.time() + SECONDS, 0, set()
 
     async def look(agent):
@@ -62,19 +43,12 @@ async def main(url):
     return slowest, errors
 
 
-try:
-    url = cli("cluster", "up", f"{root}/c", "--nodes", "1", "--regions", "1")["nodes"][0]["url"]
-    cli("cluster", "down", f"{root}/c")
-    config = next(
-        os.path.join(at, "node.toml") for at, _, names in os.walk(f"{root}/c") if "node.toml" in names
-    )
-    text = open(config).read()
-    open(config, "w").write(f"memory_mib = {MIB}\n{text}")
-    cli("cluster", "up", f"{root}/c")
-    slowest, errors = asyncio.run(main(url))
-finally:
-    subprocess.run([OGV, "cluster", "down", f"{root}/c"], capture_output=True)
-    shutil.rmtree(root)
+url = cluster_up("c", "--nodes", "1", "--regions", "1")[0]["url"]
+cli("cluster", "down", f"{ROOT}/c")
+config = next(os.path.join(at, "node.toml") for at, _, names in os.walk(f"{ROOT}/c") if "node.toml" in names)
+text = open(config).read()
+open(config, "w").write(f"memory_mib = {MIB}\n{text}")
+cli("cluster", "up", f"{ROOT}/c")
+slowest, errors = asyncio.run(main(url))
 is_right = not errors and slowest < 0.7
-print(f"{'ok' if is_right else 'VIOLATION'}: the slowest read took {slowest:.2f} s; errors: {sorted(errors)}")
-sys.exit(not is_right)
+verdict(is_right, f"the slowest read took {slowest:.2f} s; errors: {sorted(errors)}")

@@ -7,29 +7,7 @@ Right: it says so for each (docs/conflicts.md: "If a decision removes your lines
 Needs the `ogv` package.
 """
 
-import json
-import os
-import shutil
-import signal
-import subprocess
-import sys
-import tempfile
-import time
-
-import ogv
-
-OGV, root, watches = os.environ["OGV"], tempfile.mkdtemp(prefix="removed"), []
-os.environ["OGV_HOME"] = f"{root}/home"
-for name in ("OGV_URL", "OGV_KEY"):
-    os.environ.pop(name, None)
-
-
-def cli(*args):
-    done = subprocess.run([OGV, "--json", *args], capture_output=True, text=True)
-    if done.returncode != 0:
-        print("could not set the scene:", done.stdout, done.stderr)
-        sys.exit(2)
-    return json.loads(done.stdout or "null")
+from lab import *
 
 
 def untold(paths, is_restarted):
@@ -38,10 +16,10 @@ def untold(paths, is_restarted):
     a.latest()
     for path in paths:
         a.land(a.read(path).write("by A\n"), message="A")
-    command = [OGV, "--json", "watch", "--mine", "--key", f"{root}/a.key", "--url", west["url"]]
-    watches.append(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True))
+    command = [OGV, "--json", "watch", "--mine", "--key", f"{ROOT}/a.key", "--url", west["url"]]
+    watch = spawn(*command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
     time.sleep(1)
-    paused = watches[-1].pid if is_restarted else west["pid"]
+    paused = watch.pid if is_restarted else west["pid"]
     os.kill(paused, signal.SIGSTOP)
     for file in stale:
         held = b.land(file.write("by B\n"), message="B")
@@ -49,29 +27,23 @@ def untold(paths, is_restarted):
         b.decide(b.conflicts(file.path)[0], keep=held.op)
         assert b.read(file.path).text == "by B\n"
     if is_restarted:
-        cli("cluster", "down", f"{root}/c")
-        cli("cluster", "up", f"{root}/c")
+        cli("cluster", "down", f"{ROOT}/c")
+        cli("cluster", "up", f"{ROOT}/c")
     os.kill(paused, signal.SIGCONT)
     time.sleep(8)
-    watches[-1].kill()
-    notices = [notice for line in watches[-1].stdout for notice in json.loads(line).get("notices", [])]
+    watch.kill()
+    notices = [notice for line in watch.stdout for notice in json.loads(line).get("notices", [])]
     return len(set(paths) - {notice["path"] for notice in notices if notice["happened"] == "removed"})
 
 
-try:
-    east, west, _ = cli("cluster", "up", f"{root}/c")["nodes"]
-    os.environ["OGV_URL"] = east["url"]
-    cli("key", "new", f"{root}/a.key", "--name", "A", "--agent")
-    a, b = ogv.connect(key=f"{root}/a.key"), ogv.connect()
-    frozen = untold([f"a{number}" for number in range(5)], False)
-    restarted = untold([f"b{number}" for number in range(5)], True)
-finally:
-    for watch in watches:
-        watch.kill()
-    subprocess.run([OGV, "cluster", "down", f"{root}/c"], capture_output=True)
-    shutil.rmtree(root)
-verdict = "VIOLATION" if frozen or restarted else "ok"
-print(
-    f"{verdict}: A was not told of {frozen} of 5 removals during a freeze, nor of {restarted} of 5 before a restart"
+east, west, _ = cluster_up("c")
+os.environ["OGV_URL"] = east["url"]
+cli("key", "new", f"{ROOT}/a.key", "--name", "A", "--agent")
+a, b = ogv.connect(key=f"{ROOT}/a.key"), ogv.connect()
+frozen = untold([f"a{number}" for number in range(5)], False)
+restarted = untold([f"b{number}" for number in range(5)], True)
+is_right = not (frozen or restarted)
+verdict(
+    is_right,
+    f"A was not told of {frozen} of 5 removals during a freeze, nor of {restarted} of 5 before a restart",
 )
-sys.exit(bool(frozen or restarted))

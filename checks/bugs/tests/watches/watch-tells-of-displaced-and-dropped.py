@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import ogv
-from record import CLUSTER, agent, cli, up, verdict
+from scene import CLUSTER, agent, cli, up, verdict
 
 urls = up("--nodes", "9", "--placement", "regional", "--round-trips", "400,400,400")
 ada, bob = agent("ada", urls["east"]), agent("bob", urls["west"])

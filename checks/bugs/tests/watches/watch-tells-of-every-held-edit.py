@@ -5,7 +5,7 @@ What is right: each held edit has a notice, however the watch is called.
 """
 
 import ogv
-from record import agent, up, verdict
+from scene import agent, up, verdict
 
 url = up("--nodes", "9")["east"]
 ada, bob = agent("ada", url), agent("bob", url)

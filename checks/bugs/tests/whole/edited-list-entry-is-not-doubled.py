@@ -12,7 +12,11 @@ from clusterlab import *
 
 c = Cluster("--nodes", "9", "--placement", "regional", "--round-trips", "60,100,150")
 boss = c.fill({".ogvrules": "OTHER=all\n" if CONTROL else "LIST=all\n", "LIST": "a\nb\nc\n"})
-agents = {f"{region}{n}": c.client(f"{region}{n}", f"{region}-1") for region in ("east", "west", "north") for n in range(2)}
+agents = {
+    f"{region}{n}": c.client(f"{region}{n}", f"{region}-1")
+    for region in ("east", "west", "north")
+    for n in range(2)
+}
 
 
 def work(name, repo, end):
@@ -36,7 +40,9 @@ def doubled():
 
 for round in range(5):
     end = time.time() + 6
-    threads = [threading.Thread(target=work, args=(f"{name}.{round}", it, end)) for name, it in agents.items()]
+    threads = [
+        threading.Thread(target=work, args=(f"{name}.{round}", it, end)) for name, it in agents.items()
+    ]
     [it.start() for it in threads], [it.join() for it in threads]
     if not until(lambda: not doubled(), 5):
         verdict(False, f"doubled: {doubled()}")

@@ -7,7 +7,7 @@ What is right: at most one is in the tree. The other is refused (retryably, if t
 import time
 
 import ogv
-from record import CLUSTER, agent, cli, up, verdict
+from scene import CLUSTER, agent, cli, up, verdict
 
 urls = up("--nodes", "9", "--placement", "regional")
 ada, bob = agent("ada", urls["east"], timeout=20), agent("bob", urls["west"], timeout=20)

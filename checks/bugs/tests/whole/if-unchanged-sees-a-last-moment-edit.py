@@ -7,52 +7,14 @@ read between her one look and her `Publish`. No tree ever has her change beside 
 What is right: her change is not saved, as docs/working-copies.md says of `--if-unchanged`.
 """
 
-import queue
-import socket
-import threading
 import time
 
 import office
 from office import Who, ogv
+from wires import delayed, thread
 
-DELAY = 0.15
 url = office.up()[0]["url"]
-start, _, port = url.rpartition(":")
-listener = socket.create_server(("127.0.0.1", 0))
-
-
-def thread(work, *args):
-    (started := threading.Thread(target=work, args=args, daemon=True)).start()
-    return started
-
-
-def carry(source, sink):
-    on_the_way = queue.Queue()
-
-    def deliver():
-        while (item := on_the_way.get())[1]:
-            time.sleep(max(0, item[0] - time.monotonic()))
-            sink.sendall(item[1])
-
-    thread(deliver)
-    try:
-        while data := source.recv(1 << 16):
-            on_the_way.put((time.monotonic() + DELAY, data))
-    except OSError:
-        pass
-
-
-def relay():
-    while True:
-        near, far = listener.accept()[0], socket.create_connection(("127.0.0.1", int(port)))
-        for end in (near, far):
-            end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        thread(carry, near, far), thread(carry, far, near)
-
-
-thread(relay)
-bob = Who("bob").repo
-ann = Who("ann", f"{start}:{listener.getsockname()[1]}").repo
+bob, ann = Who("bob").repo, Who("ann", delayed(url, 0.15)).repo
 wrong = staged = 0
 for number in range(5):
     api, caller = f"{number}/api", f"{number}/caller"

@@ -1,6 +1,6 @@
 # Input: three sound nodes, and links to the west of 2 MB/s. Ada lands 40 MB of text, and then edits some files. Six seconds later Bob posts to the west edits of the same lines, which he signed before hers.
 # Without the fix: word from the group queues behind the backlog, so the stale check leaves the group out and compares with the west's old view, for as long as the backlog lasts. Bob's edits are saved with no Hold, and push Ada's out of the tree.
-# Right: Bob's stale edits are held, or refused retryably, and Ada's stay.
+# Right: Bob's stale edits are held, perhaps after retryable refusals, and Ada's stay.
 import base64
 from concurrent.futures import ThreadPoolExecutor
 
@@ -28,23 +28,24 @@ say(
     int(cluster.metrics("west-1")["lag_packs"]),
     "packs behind",
 )
+
+
+def insist(post):
+    """A refusal shows nothing, so it is sent again until it is saved, at the latest when the backlog is gone."""
+    answers = []
+    until(
+        lambda: (
+            answers.append(told(bob("operations", {"operations": post, "outcome": True})))
+            or answers[-1] in ("saved", "held", "landed")
+        ),
+        240,
+    ) or unset(f"Bob is only told {set(answers)}")
+    return list(dict.fromkeys(answers))
+
+
 with ThreadPoolExecutor(len(posts)) as pool:
-    answers = list(pool.map(lambda post: bob("operations", {"operations": post, "outcome": True}), posts))
-say(
-    "Bob is told:",
-    [
-        it["error"]["code"]
-        if "error" in it
-        else "saved"
-        if "outcome" not in it
-        else "held"
-        if it["outcome"]["held"]
-        else "landed"
-        for it in answers
-    ],
-)
+    say("Bob is told:", list(pool.map(insist, posts)))
 cluster.wires.rate = {}
-time.sleep(3)
 ada.latest()
 displaced = [path for path in paths if ada.read(path).text != "ada\n"]
 verdict(

@@ -11,7 +11,7 @@ import sys
 import time
 
 import ogv
-from record import CLUSTER, ROOT, agent, cli, up, verdict
+from scene import CLUSTER, ROOT, agent, cli, up, verdict
 
 urls = up("--round-trips", "100,100,100")
 ada, bob = agent("ada", urls["west"]), agent("bob", urls["east"])

@@ -10,6 +10,7 @@ Area: Backups
 
 **Test.** `checks/bugs/tests/backups/export-at-a-leaf-spares-the-backup.py`.
 
-On a crowded machine the script can pass without the fix, as the leaves are still behind. `an_export_never_replaces_a_backup_that_has_more` tests the guard by itself.
+At first the script could pass without the fix: the leaves could still be behind, and the guard alone kept the backup. It now waits for the leaves, and also requires
+that `verify` and an export to a new file are refused, and that no `latest` is complete. It fails on 0.2.0. `an_export_never_replaces_a_backup_that_has_more` tests the guard by itself.
 
 **Cost.** While a loss lasts, each node that finds it calls every other once a second.

@@ -10,6 +10,7 @@ Area: Whole changes
 
 **Test.** `checks/bugs/tests/whole/stale-edits-are-held-behind-a-backlog.py`.
 
-On a crowded machine the script can pass without the fix, as every post is refused anyway.
+At first the script could pass without the fix, as every post was refused for lack of a majority. It now sends each until it is saved, and failed on 0.2.0 in both of two runs.
+To block the link one way, in place of the backlog, showed nothing: 0.2.0 refuses those posts too.
 
 **Cost.** Such a node refuses edits, retryably, until it has caught up.

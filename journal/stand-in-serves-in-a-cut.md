@@ -8,9 +8,10 @@ Area: The feed and the layout
 
 **Fix.** A fetch asks every stand-in, and a view fetches what its waiting packs rest on.
 
-**Test.** `checks/bugs/tests/feed/stand-in-serves-in-a-cut.sh`.
+**Test.** `a_stand_in_gets_a_pack_from_a_later_one_in_a_cut` in `crates/sim/src/stories/feeds.rs`.
 
-The seed no longer fails, but any change to the nodes' messages would have that effect, so it is weak evidence. [A restart in a cut](node-restarted-in-a-cut-serves.md)
+It fails with either half of the fix taken out.
+The first test replayed the seed that had failed. Any change to the nodes' messages makes a seed play another run, so that passed by chance, and was replaced. [A restart in a cut](node-restarted-in-a-cut-serves.md)
 tests the same fetches on real processes.
 
 **Cost.** Up to three more calls for a fetch that fails.

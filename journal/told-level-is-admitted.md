@@ -8,8 +8,9 @@ Area: The feed and the layout
 
 **Fix.** The refusal is final only if every seat is ready and below that level.
 
-**Test.** `checks/bugs/tests/feed/told-level-is-admitted.sh`.
+**Test.** `a_higher_level_is_refused_for_good_only_if_every_seat_is_below_it` in `crates/sim/src/stories/levels.rs`.
 
-The seed no longer fails, but any change to the nodes' messages would have that effect, so it is weak evidence.
+It holds the node to the rule, and does not stage the race. It fails with the fix taken out.
+The first test replayed the seed that had failed. Any change to the nodes' messages makes a seed play another run, so that passed by chance, and was replaced.
 
 **Cost.** One call to each seat, for an operation above the node's level.

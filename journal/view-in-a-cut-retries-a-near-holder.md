@@ -8,8 +8,9 @@ Area: The feed and the layout
 
 **Fix.** A fetch starts again once all that it still waits for have been silent for a second.
 
-**Test.** `checks/bugs/tests/feed/view-in-a-cut-retries-a-near-holder.sh`.
+**Test.** `a_view_in_a_cut_soon_asks_a_near_holder_again` in `crates/sim/src/stories/feeds.rs`.
 
-The seed no longer fails, but any change to the nodes' messages would have that effect, so it is weak evidence.
+With the fix taken out the view waits up to 4.5 s for a holder that is back, and with it 0.3 s.
+The first test replayed the seed that had failed. Any change to the nodes' messages makes a seed play another run, so that passed by chance, and was replaced.
 
 **Cost.** None.

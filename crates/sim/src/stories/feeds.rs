@@ -13,6 +13,10 @@ fn with_hubs(hubs: usize, nodes: usize, step: Option<Time>) -> (World, Vec<Clien
 }
 
 impl World {
+    fn has(&self, node: NodeId, saved: &Token) -> bool {
+        self.status(node).unwrap().cut.covers(&saved.packs)
+    }
+
     /// A leaf of region r0, its hub, and a client that calls only the leaf.
     fn leaf(&self, admin: &Client) -> (NodeId, NodeId, Client) {
         let hubs = self.layout().hubs("r0");
@@ -123,4 +127,60 @@ fn calls_that_are_answered_on_both_sides_of_a_cut_at_once_leave_the_client_worki
     let began = world.now;
     world.create(0, &client, "next");
     assert!(world.now - began < 5000);
+}
+
+/// Cuts off r0 just after one of its views has had a pack of r1 that another has missed. The first then saves a pack that
+/// rests on it, which is all that tells the second of it. Gives the token of r1's pack.
+fn cut_with_a_view_behind(
+    world: &mut World,
+    clients: &[Client],
+    [copy, behind, ahead]: [NodeId; 3],
+) -> Token {
+    let others = Vec::from_iter(world.layout().ids().filter(|&id| id != behind));
+    others.iter().for_each(|&other| world.separate(behind, other));
+    let far = world.create(1, &clients[1], "far");
+    assert!(world.run_until(20_000, |world| world.has(ahead, &far)));
+    if world.process(copy).is_some() {
+        world.kill(copy).unwrap();
+    }
+    world.network.blocked.clear();
+    world.cut_off("r0");
+    let (client, rests_on) = (clients[0].on_node(ahead), far.packs.clone());
+    client.observe(&far).unwrap();
+    world.wait(0, async move {
+        let near = creating("near").seal(client.signer(), &About { rests_on, ..client.about("") })?;
+        Ok(client.send(&near).await?)
+    });
+    assert!(!world.has(behind, &far));
+    far
+}
+
+/// Two regions that write apart, with r0's copy of r1's packs, and its first and second stand-in.
+fn with_stand_ins() -> (World, Vec<Client>, [NodeId; 3]) {
+    let (world, clients) = cluster(6, 2, Placement::Regional, |_| {});
+    let copy = world.layout().groups[1].copies[0];
+    let others = Vec::from_iter(world.layout().in_region("r0").filter(|&id| id != copy));
+    (world, clients, [copy, others[0], others[1]])
+}
+
+#[test]
+fn a_stand_in_gets_a_pack_from_a_later_one_in_a_cut() {
+    let (mut world, clients, nodes @ [copy, behind, _]) = with_stand_ins();
+    world.kill(copy).unwrap();
+    world.run_for(6000);
+    let far = cut_with_a_view_behind(&mut world, &clients, nodes);
+    assert!(world.run_until(5000, |world| world.has(behind, &far)));
+}
+
+#[test]
+fn a_view_in_a_cut_soon_asks_a_near_holder_again() {
+    for pause in [3000, 4000, 5000, 6000, 8000] {
+        let (mut world, clients, nodes @ [copy, behind, ahead]) = with_stand_ins();
+        let far = cut_with_a_view_behind(&mut world, &clients, nodes);
+        world.kill(ahead).unwrap();
+        world.run_for(pause);
+        assert!(!world.has(behind, &far));
+        world.start(copy).unwrap();
+        assert!(world.run_until(2000, |world| world.has(behind, &far)), "after {pause} ms");
+    }
 }

@@ -1,11 +1,13 @@
 //! What a node says of the feature level while it has no view that knows.
 
 use ogv_client::{Client, Options};
-use ogv_core::{Level, NodeId, Placement};
+use ogv_core::api::Submission;
+use ogv_core::{Body, Level, NodeId, Operation, Placement};
 use ogv_disk::Disk;
 
 use super::cluster;
 use crate::scenario::{found_at, raise_level};
+use crate::world::World;
 
 #[test]
 fn a_node_that_is_catching_up_tells_a_new_client_the_level_that_was_raised() {
@@ -27,4 +29,28 @@ fn a_node_that_is_catching_up_tells_a_new_client_the_level_that_was_raised() {
         Ok(Client::connect(network, &[address], key, options).await?.level())
     });
     assert_eq!((level, world.metric(0, "feature_level")), (Level::SUPPORTED, 0.0));
+}
+
+/// A node tells its clients of a level before that is acknowledged, so a majority may not have heard of it.
+#[test]
+fn a_higher_level_is_refused_for_good_only_if_every_seat_is_below_it() {
+    let (mut world, clients) =
+        cluster(3, 3, Placement::Global, |world| found_at(world, Level::FORMAT_1, 0).unwrap());
+    let refusal = |world: &mut World| {
+        let client = clients[0].on_node(NodeId(0)).without_retries();
+        let op = Operation::new(
+            client.cluster().repository(),
+            client.signer().author,
+            0,
+            Body::Chunk("text".into()),
+            &[],
+        );
+        let op = op.at_level(Level::FORMAT_2).sign(&client.signer().key).unwrap().bytes;
+        let sent = vec![Submission { op, receipts: Vec::new() }];
+        world.wait(0, async move { Ok(client.submit_each(sent).await.remove(0).unwrap_err()) })
+    };
+    assert!(!refusal(&mut world).retryable());
+    world.kill(NodeId(2)).unwrap();
+    let error = refusal(&mut world);
+    assert!(error.retryable(), "{error}");
 }

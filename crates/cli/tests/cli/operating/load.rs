@@ -1,10 +1,12 @@
 //! Writers that run beside a test, and remember what they were promised.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use ogv_client::Client;
-use ogv_core::OpId;
+use ogv_core::api::Target;
+use ogv_core::{FileView, OpId};
 use ogv_edit::Draft;
 use tokio::task::JoinHandle;
 
@@ -14,15 +16,24 @@ use crate::harness::{Cluster, eventually};
 const WRITERS: usize = 6;
 
 /// Each writer appends to its own file, and every fifth time also rewrites a line that all of them share.
+/// Every third time it then appends to a pair of files of its own, as a whole change.
 pub struct Load {
     stopping: Arc<AtomicBool>,
-    writers: Vec<(Arc<AtomicUsize>, JoinHandle<Vec<OpId>>)>,
+    writers: Vec<(Arc<AtomicUsize>, JoinHandle<Written>)>,
+}
+
+#[derive(Default)]
+struct Written {
+    own: Vec<OpId>,
+    /// How many changes to the pair were acknowledged. Each appends its number.
+    pairs: usize,
 }
 
 impl Load {
     pub fn start(cluster: &Cluster) -> Self {
         let (admin, stopping) = (client(&cluster.ogv), Arc::new(AtomicBool::new(false)));
-        for path in (0..WRITERS).map(|number| format!("own/{number}")).chain(["shared".into()]) {
+        let paths = (0..WRITERS).flat_map(|number| pair(number).into_iter().chain([format!("own/{number}")]));
+        for path in paths.chain(["shared".into()]) {
             wait(admin.land(creating(&path, "start\n"), "")).unwrap();
         }
         let regions = admin.cluster().layout().layout.regions();
@@ -61,10 +72,11 @@ impl Load {
         for node in 0..cluster.nodes.len().min(3) {
             let reader = client(&cluster.at(node));
             wait(reader.latest()).unwrap();
-            for (number, ops) in landed.iter().enumerate() {
+            for (number, Written { own: ops, pairs }) in landed.iter().enumerate() {
                 let view = wait(reader.read_path(&*format!("own/{number}"))).unwrap();
                 let written = Vec::from_iter(view.authors(&view.lines).skip(1).map(|source| source.edit.op));
                 assert_eq!((&written, view.open_conflicts), (ops, 0), "writer {number} at node {node}");
+                wait(check_pair(&reader, number, *pairs));
             }
         }
         digests
@@ -78,17 +90,12 @@ impl Drop for Load {
 }
 
 /// Retryable errors are retried. Any other, or a read that lacks the writer's own edits, fails the test.
-async fn write(
-    client: Client,
-    number: usize,
-    count: Arc<AtomicUsize>,
-    stopping: Arc<AtomicBool>,
-) -> Vec<OpId> {
-    let (path, mut landed) = (format!("own/{number}"), Vec::new());
+async fn write(client: Client, number: usize, count: Arc<AtomicUsize>, stopping: Arc<AtomicBool>) -> Written {
+    let (path, mut written) = (format!("own/{number}"), Written::default());
     while !stopping.load(Relaxed) {
         let own = persist(|| client.read_path(&*path)).await;
         let (end, mut draft) = (own.total_lines, Draft::new());
-        assert_eq!(end as usize, landed.len() + 1, "writer {number} does not see its own edits");
+        assert_eq!(end as usize, written.own.len() + 1, "writer {number} does not see its own edits");
         draft.splice(&own, end..end, format!("{end}\n")).unwrap();
         if end % 5 == 0 {
             let shared = persist(|| client.read_path("shared")).await;
@@ -98,12 +105,46 @@ async fn write(
         let mut plan = ogv_client::Plan::from(draft);
         plan.each_file = true;
         let sealed = client.seal(plan, "").unwrap();
-        landed.push(persist(|| client.land_sealed(&sealed)).await.op);
-        count.store(landed.len(), Relaxed);
+        written.own.push(persist(|| client.land_sealed(&sealed)).await.op);
+        if end % 3 == 0 {
+            let mut draft = Draft::new();
+            for view in read_pair(&client, number).await {
+                draft
+                    .splice(&view, view.total_lines..view.total_lines, format!("{}\n", written.pairs))
+                    .unwrap();
+            }
+            let sealed = client.seal(ogv_client::Plan::from(draft), "").unwrap();
+            persist(|| client.land_sealed(&sealed)).await;
+            written.pairs += 1;
+        }
+        count.store(written.own.len(), Relaxed);
         // Leaves the cores to the nodes and the other tests.
         tokio::time::sleep(std::time::Duration::from_millis(10)).await;
     }
-    landed
+    written
+}
+
+fn pair(number: usize) -> [String; 2] {
+    ["left", "right"].map(|side| format!("pair/{number}/{side}"))
+}
+
+/// Both files at one cut, which must have each change whole or not at all.
+async fn read_pair(client: &Client, number: usize) -> [FileView; 2] {
+    let (exact, [left, right]) = (persist(|| client.snapshot()).await, pair(number));
+    let views = [persist(|| exact.read_path(&*left)).await, persist(|| exact.read_path(&*right)).await];
+    assert_eq!(views[0].lines.text, views[1].lines.text, "a cut has half of a change of writer {number}");
+    views
+}
+
+/// A fault may void a claim. So each change is either in the tree or held in a conflict, and only once.
+async fn check_pair(client: &Client, number: usize, count: usize) {
+    for view in read_pair(client, number).await {
+        let in_tree = Vec::from_iter(view.authors(&view.lines).skip(1).map(|source| source.edit.op));
+        let mut found = BTreeSet::from_iter(in_tree.iter().copied());
+        assert_eq!(found.len(), in_tree.len(), "a change of writer {number} is there twice");
+        found.extend(client.conflicts(Target::File(view.file), None).await.unwrap().operations.into_keys());
+        assert_eq!(found.len(), count, "the changes of writer {number}");
+    }
 }
 
 async fn persist<T, F: Future<Output = ogv_core::Result<T>>>(attempt: impl Fn() -> F) -> T {

@@ -82,6 +82,8 @@ pub struct Logged {
     /// `edits`, `decision`, `staged`, `publish`, `grant`, `revoke`, `tag` or `genesis`.
     #[schema(value_type = String)]
     kind: OpKind,
+    /// It came too late or its condition failed, so it has changed nothing and is in no conflict.
+    withdrawn: bool,
 }
 
 /// Operations, newest first.
@@ -97,7 +99,7 @@ pub async fn log(
     let search =
         conditions.search(&client, scope.path(), paging.cursor(|cursor| cursor.parse().ok())?).await?;
     let (exact, limit) = (client.snapshot().await?, paging.limit() as usize);
-    let logged = |ogv_client::Logged { credit, kind, message, labels, parents, files }| {
+    let logged = |ogv_client::Logged { credit, kind, message, labels, parents, files, withdrawn }| {
         let (op, vouched) =
             (credit.op.to_string(), credit.vouched_by.as_ref().map(|_| credit.author.clone()));
         let (signer, parents, files) =
@@ -105,6 +107,7 @@ pub async fn log(
         Logged {
             summary: Summary { op, signer, vouched, parents, stamp: credit.stamp, message, labels, files },
             kind,
+            withdrawn,
         }
     };
     let mut items: Vec<Logged> =

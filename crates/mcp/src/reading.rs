@@ -177,6 +177,7 @@ impl Agent {
                 time.map_or(String::new(), |time| time.strftime("%FT%RZ").to_string()),
                 page::who(&op.credit),
                 if is_plain { String::new() } else { word(op.kind) },
+                if op.withdrawn { "withdrawn".into() } else { String::new() },
                 page::subject(&op.message),
                 page::some(op.labels.iter().map(|(key, value)| one_line(format!("{key}={value}")))),
                 page::some(op.files.iter().map(|(_, path)| one_line(path))),

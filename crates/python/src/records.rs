@@ -118,7 +118,7 @@ pub fn matches(py: Python<'_>, found: Found) -> Made {
 pub fn operation(py: Python<'_>, op: Logged) -> Made {
     let paths = Vec::from_iter(op.files.iter().map(|(_, path)| Text::from(path)));
     let parents = Vec::from_iter(op.parents.iter().map(OpId::to_string));
-    record!(py, Operation: credit(py, &op.credit)?, word(json!(op.kind)), op.message, op.labels, paths, parents)
+    record!(py, Operation: credit(py, &op.credit)?, word(json!(op.kind)), op.message, op.labels, paths, parents, op.withdrawn)
 }
 
 /// `blames` are those of the first files, if they were asked for.

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ogv_core::api::{By, Filter, LogFilter, OpKind, Summary, Target};
-use ogv_core::{FileId, OpId, RepoPath, Result, Token, fail};
+use ogv_core::api::{By, Filter, LogFilter, OpKind, SetFacts, Summary, Target};
+use ogv_core::{FileId, Level, OpId, RepoPath, Result, Step, Token, fail};
 
 use crate::log::no_lines;
 use crate::outcome::files_of;
@@ -16,6 +16,8 @@ use crate::{Client, Stream};
 /// The entry of a change has all its files if it has at most so many parts, with so many edits.
 const LISTED_PARTS: usize = 16;
 const LISTED_EDITS: u64 = 10_000;
+/// The entries that are looked up at once.
+const AHEAD: usize = 32;
 
 /// Which operations to list. One is listed if it meets every condition given.
 #[derive(Clone, Debug, Default)]
@@ -51,6 +53,8 @@ pub struct Logged {
     pub parents: Vec<OpId>,
     /// Each with its path, or the last that it had. A very large change has the kind `Publish`, and only some or none.
     pub files: Vec<(FileId, RepoPath)>,
+    /// It came too late or its condition failed, so it has changed nothing and is in no conflict.
+    pub withdrawn: bool,
 }
 
 impl Search {
@@ -115,23 +119,40 @@ impl Client {
             (with_carriers || op.kind != carrier && !op.kind.is_step())
                 && (grants.is_empty() || grants.contains(&op.author))
         };
-        let credited = log.try_filter(move |op| future::ready(is_wanted(op))).and_then(move |op| {
+        let credited = log.try_filter(move |op| future::ready(is_wanted(op))).map_ok(move |op| {
             // A file's own log has a claim that lists it in a part.
             let is_elsewhere =
                 within.as_ref().is_some_and(|scope| !op.files.iter().any(|it| it.1.is_within(scope)));
             let (client, has_parts) =
                 (self.clone(), op.kind == OpKind::Publish || is_elsewhere && op.kind == OpKind::Edits);
             async move {
-                client
-                    .credited(if has_parts && !with_carriers {
-                        client.with_files_of_parts(op).await?
-                    } else {
-                        op
-                    })
-                    .await
+                let op = if has_parts && !with_carriers { client.with_files_of_parts(op).await? } else { op };
+                let may_be_claimed =
+                    matches!(op.kind, OpKind::Edits | OpKind::Decision | OpKind::Staged | OpKind::Publish);
+                let withdrawn = may_be_claimed && client.is_withdrawn(op.id).await?;
+                Ok(Logged { withdrawn, ..client.credited(op).await? })
             }
         });
-        Ok(credited.boxed())
+        Ok(credited.try_buffered(AHEAD).boxed())
+    }
+
+    /// Whether `op` is a claim or a part of a change, and every attempt at that change has been withdrawn.
+    pub async fn is_withdrawn(&self, op: OpId) -> Result<bool> {
+        if self.level() < Level::CLAIMS {
+            return Ok(false);
+        }
+        let Some(own) = self.set(op).await? else { return Ok(false) };
+        let is_withdrawn = |claim: &SetFacts| {
+            let has = |step| claim.steps.iter().any(|(each, _)| *each == step);
+            has(Step::Withdraw) && !has(Step::Publish)
+        };
+        // A part has no age, and ends as the claims do that list it.
+        let may_be = if own.age.is_some() { is_withdrawn(&own) } else { !own.claims.is_empty() };
+        if !may_be {
+            return Ok(false);
+        }
+        let others = own.claims.iter().filter(|claim| **claim != op).map(|&claim| self.set(claim));
+        Ok(future::try_join_all(others).await?.iter().flatten().all(is_withdrawn))
     }
 
     /// A change whose parts are few is told as if it were one operation.
@@ -151,11 +172,11 @@ impl Client {
         Ok(Summary { kind: if decides { OpKind::Decision } else { OpKind::Edits }, ..summary })
     }
 
-    /// Looks up the author of one entry of [`Client::log`].
+    /// Looks up the author of one entry of [`Client::log`], but not whether it was withdrawn.
     pub async fn credited(&self, summary: Summary) -> Result<Logged> {
         let Summary { id, author, vouched, parents, stamp, message, labels, kind, files, .. } = summary;
         let credit = Credit::new(id, self.authors([author]).await?.get(author), vouched.as_deref(), stamp);
-        Ok(Logged { credit, kind, message, labels, parents, files })
+        Ok(Logged { credit, kind, message, labels, parents, files, withdrawn: false })
     }
 }
 

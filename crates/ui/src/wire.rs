@@ -4,9 +4,9 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use ogv_client::report::Credit;
-use ogv_client::{Authors, Client, Logged};
-use ogv_core::api::{Author, OpKind};
-use ogv_core::{Code, Error, FileId, Kind, Lines, RepoPath, Result, Source, Step};
+use ogv_client::{Authors, Logged};
+use ogv_core::api::Author;
+use ogv_core::{Code, Error, FileId, Kind, Lines, RepoPath, Result, Source};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -119,18 +119,12 @@ impl Who {
 }
 
 /// An operation as a row of a list.
-pub async fn row(
-    client: &Client,
-    Logged { credit, kind, message, parents, files, .. }: &Logged,
-) -> Result<Value> {
-    let may_be_a_claim = matches!(kind, OpKind::Decision | OpKind::Edits);
-    let set = if may_be_a_claim { client.set(credit.op).await? } else { None };
-    let has = |step| set.iter().flat_map(|set| &set.steps).any(|(each, _)| *each == step);
-    Ok(json!({
-        "withdrawn": has(Step::Withdraw) && !has(Step::Publish),
+pub fn row(Logged { credit, kind, message, parents, files, withdrawn, .. }: &Logged) -> Value {
+    json!({
+        "withdrawn": withdrawn,
         "id": credit.op, "kind": kind, "stamp": credit.stamp, "who": Who::from(credit),
         "subject": line(message.lines().next().unwrap_or_default().as_bytes()),
         "parents": parents[..parents.len().min(PARENTS_IN_ROW)], "parent_count": parents.len(),
         "first": files.first().map(|(file, path)| (Path::of(path), file.to_string())), "files": files.len(),
-    }))
+    })
 }

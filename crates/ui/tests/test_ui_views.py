@@ -80,6 +80,27 @@ def test_activity_and_history_show_new_operations(page, cluster, copy, scope):
     expect(page.locator(".graph path:not(.stub)")).to_have_count(6)
 
 
+def test_activity_marks_a_change_that_is_withdrawn_after_it_was_shown(page, cluster, copy, scope):
+    def while_landing(route):
+        update = route.fetch().json()
+        new = [row["id"] for row in update["rows"]]
+        rows = [row | {"withdrawn": False} for row in update["rows"]]
+        ends = [end for end in update.get("withdrawn", ()) if end[0] not in new]
+        route.fulfill(json=update | {"rows": rows, "withdrawn": ends})
+
+    expect(page.locator(".feed .op").first).to_be_visible()
+    page.route("**/api/activity", while_landing)
+    late, other = ogv.connect(cluster.url, key=cluster.key("late")), copy("other")
+    tested = {"if_unchanged": late.latest(), "within": [scope]}
+    other.land({"first": b"1\n"})
+    assert not late.land(ogv.create(f"{scope}/late", ""), message="Untested", **tested).saved
+    row = page.locator(".feed .op", has_text="Untested")
+    expect(row).to_be_visible()
+    other.land({"second": b"2\n"})
+    expect(row.locator(".tag")).to_have_text("withdrawn")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_the_regions_digests_are_compared_on_request(page, cluster):
     page.locator("header").get_by_role("link", name="Cluster").click()
     expect(page.locator(".nodes .tag")).to_have_text(["ready"] * 3)

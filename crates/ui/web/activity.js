@@ -57,12 +57,14 @@ export function activity(main, { signal }) {
 
   let [cut, rows, buckets] = [null, [], []];
   poll(1000, signal, async () => {
-    const update = await call("activity", { since: cut }, signal).catch((error) => (fill(state, "not live"), Promise.reject(error)));
+    const update = await call("activity", { since: cut, shown: rows.map((row) => row.id) }, signal).catch((error) => (fill(state, "not live"), Promise.reject(error)));
     const began = cut ? Date.now() : update.rows.at(-1)?.stamp;
     cut = update.cut;
     const known = new Set(rows.map((row) => row.id));
     // An import of old commits must not push out what has just been done.
     rows = [...update.rows.filter((row) => !known.has(row.id)), ...rows].sort((a, b) => b.stamp - a.stamp).slice(0, ROWS);
+    const ends = new Map(update.withdrawn);
+    for (const row of rows) row.withdrawn = ends.get(row.id) ?? row.withdrawn;
     if (update.files.length) buckets = [...buckets, { ...update, began }].slice(-BUCKETS);
 
     // Rows hold still under the pointer or the keyboard, so that they can be chosen.

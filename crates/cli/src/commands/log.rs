@@ -134,10 +134,12 @@ async fn explained(
     Ok((op, edits))
 }
 
-fn as_json(Logged { credit, kind, message, labels, parents, files }: &Logged) -> Value {
+fn as_json(Logged { credit, kind, message, labels, parents, files, withdrawn }: &Logged) -> Value {
     let paths = Vec::from_iter(files.iter().map(|(_, path)| path.to_string()));
-    Who(credit)
-        .json(json!({"type": kind, "message": message, "labels": labels, "parents": parents, "paths": paths}))
+    Who(credit).json(json!({
+        "type": kind, "message": message, "labels": labels, "parents": parents, "paths": paths,
+        "withdrawn": withdrawn,
+    }))
 }
 
 fn write(out: &mut Out, summary: &Logged, oneline: bool) -> Result<()> {
@@ -146,6 +148,9 @@ fn write(out: &mut Out, summary: &Logged, oneline: bool) -> Result<()> {
     write!(out, "{op} {time} {}", palette.paint(style::NAME, Who(credit)))?;
     if !matches!(summary.kind, OpKind::Edits | OpKind::Staged | OpKind::Publish) {
         write!(out, " [{}]", json!(summary.kind).as_str().unwrap_or_default())?;
+    }
+    if summary.withdrawn {
+        write!(out, " [withdrawn]")?;
     }
     if oneline {
         return Ok(writeln!(out, " {}", describe::subject(&summary.message))?);

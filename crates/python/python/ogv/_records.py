@@ -131,6 +131,8 @@ class Operation(Credit):
     labels: dict[str, str]
     paths: list[str]
     parents: list[str]
+    withdrawn: bool = False
+    """It came too late or its condition failed, so it has changed nothing and is in no conflict."""
 
 
 @dataclass(slots=True)

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use ogv_client::{Client, Logged, Search, wrong_reply};
 use ogv_core::api::{Call, Filter, OpKind, Reply};
-use ogv_core::{Cut, Result, Token};
+use ogv_core::{Cut, OpId, Result, Token};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -24,6 +24,9 @@ const BULK_FILES: usize = 32;
 #[derive(Deserialize)]
 pub struct Since {
     since: Option<String>,
+    /// The rows that the page has. A change can be withdrawn after it was first seen.
+    #[serde(default)]
+    shown: Vec<OpId>,
 }
 
 /// What was seen most: each with how often, and with how many operations those sightings stand for.
@@ -39,11 +42,12 @@ fn rank<K: Ord>(sightings: impl Iterator<Item = (K, f64)>) -> Vec<(K, (u32, f64)
     ranked
 }
 
-pub async fn activity(session: Shared, Json(Since { since }): Json<Since>) -> Answer {
+pub async fn activity(session: Shared, Json(Since { since, shown }): Json<Since>) -> Answer {
     let (cut, token) = session.client.cut().await?;
     let client = session.client.at(token.clone());
-    let sample: Vec<(Logged, f64)> = match since {
-        Some(since) => newest(&client, &since.parse::<Token>()?.packs, &cut).await?,
+    let since = since.map(|since| since.parse::<Token>()).transpose()?;
+    let sample: Vec<(Logged, f64)> = match &since {
+        Some(since) => newest(&client, &since.packs, &cut).await?,
         None => client.search_log(Search::default()).take(ROWS).map_ok(|op| (op, 1.0)).try_collect().await?,
     };
     let edits = || sample.iter().filter(|(op, _)| (1..=BULK_FILES).contains(&op.files.len()));
@@ -56,11 +60,19 @@ pub async fn activity(session: Shared, Json(Since { since }): Json<Since>) -> An
     let files =
         Vec::from_iter(files.into_iter().map(|(file, tally)| (file.to_string(), tally, &paths[&file])));
     let sampled = sample.iter().any(|(_, weight)| *weight > 1.0);
-    let rows = try_join_all(sample.iter().take(ROWS).map(|(op, _)| wire::row(&session.client, op))).await?;
+    let new = sample.iter().take(ROWS).map(|(op, _)| op);
+    let rows = Vec::from_iter(new.clone().map(wire::row));
+    let withdrawn = match since {
+        Some(since) if since.packs != cut => {
+            let listed = new.map(|op| op.credit.op).chain(shown.into_iter().take(ROWS));
+            try_join_all(listed.map(async |op| Result::<_>::Ok((op, client.is_withdrawn(op).await?)))).await?
+        }
+        _ => Vec::new(),
+    };
     Ok(Json(json!({
         "cut": Token { packs: cut, ..token }.to_string(), "sampled": sampled,
         "exact": !sampled && files.len().max(busy.len()) < RANKED,
-        "rows": rows, "files": files, "authors": busy,
+        "rows": rows, "withdrawn": withdrawn, "files": files, "authors": busy,
     })))
 }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use axum::Json;
 use futures::TryStreamExt;
-use futures::future::try_join_all;
 use ogv_client::{Logged, Search, Stream};
 use ogv_core::fail;
 use parking_lot::Mutex;
@@ -62,7 +61,7 @@ pub async fn history(session: Shared, Aimed(client): Aimed, Json(query): Json<Qu
             None => cursor = None,
         }
     }
-    let rows = try_join_all(found.iter().map(|op| wire::row(&client, op))).await?;
+    let rows = Vec::from_iter(found.iter().map(wire::row));
     if let Some(cursor) = cursor {
         let mut logs = session.logs.lock();
         logs.push_back((cursor, log));

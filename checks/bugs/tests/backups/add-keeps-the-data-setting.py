@@ -4,13 +4,6 @@
 
 from oplab import *
 
-
-def start(name):
-    return spawn(
-        OGV, "node", f"{ROOT}/cluster/nodes/{name}", stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
-    )
-
-
 hosts = "".join(f"{region}-1 {region} {address()}\n" for region in ("east", "west", "north"))
 put(f"{ROOT}/hosts", hosts)
 urls = {node["name"]: node["url"] for node in cli("cluster", "plan", "hosts", "--name", "admin")["nodes"]}
@@ -18,7 +11,7 @@ at = ("--url", urls["east-1"], "--timeout", "20")
 for name in urls:
     config = f"{ROOT}/cluster/nodes/{name}/node.toml"
     put(config, get(config).replace('data = "data"', f'data = "{ROOT}/disk-{name}"'))
-nodes = [start(name) for name in urls]
+nodes = [start_node(name) for name in urls]
 put(f"{ROOT}/seed/a", "saved\n")
 cli("import", "seed", *at)
 time.sleep(1)
@@ -26,7 +19,7 @@ put(f"{ROOT}/hosts", ("" if CONTROL else hosts) + f"east-2 east {address()}\n")
 cli("cluster", "add", "cluster", "hosts")
 for node in nodes:
     node.kill(), node.wait()
-[start(name) for name in [*urls, "east-2"]]
+[start_node(name) for name in [*urls, "east-2"]]
 time.sleep(10)
 files = [file["path"] for file in cli("ls", *at)["files"]]
 states = [(node["health"], node["alarms"]) for node in cli("cluster", "status", "cluster")["nodes"]]

@@ -6,15 +6,7 @@ from oplab import *
 
 
 def start(name):
-    return spawn(
-        OGV,
-        "node",
-        f"{ROOT}/cluster/nodes/{name}",
-        "--data",
-        f"{ROOT}/disk-{name}",
-        stdout=subprocess.DEVNULL,
-        stderr=subprocess.DEVNULL,
-    )
+    return start_node(name, "--data", f"{ROOT}/disk-{name}")
 
 
 put(f"{ROOT}/hosts", "".join(f"{region}-1 {region} {address()}\n" for region in ("east", "west", "north")))

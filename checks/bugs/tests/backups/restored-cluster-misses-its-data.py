@@ -18,17 +18,7 @@ nodes = []
 for name in urls:
     if CONTROL:
         os.rename(f"{ROOT}/cluster/nodes/{name}/data", f"{ROOT}/disk-{name}")
-    nodes.append(
-        spawn(
-            OGV,
-            "node",
-            f"{ROOT}/cluster/nodes/{name}",
-            "--data",
-            f"{ROOT}/disk-{name}",
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL,
-        )
-    )
+    nodes.append(start_node(name, "--data", f"{ROOT}/disk-{name}"))
 
 
 def states():

@@ -8,23 +8,21 @@ def user(name, admin="false"):
     return f"[[user]]\nname = {name}\nshell = bash\nadmin = {admin}\n\n"
 
 
-# A swap also claims the repeated lines around its records, so these differ.
-HEAD = "title = a\n# Who may\n# log in\n"
 repo = up()
-bob = agent(repo, "bob")
-create(repo, {"users.toml": HEAD + user("alice") + user("bob") + user("carol")})
-mcp = Mcp()
-mcp("read", path="users.toml")
-bob.latest()
-assert not bob.land(
-    bob.read("users.toml").write(HEAD + user("carol") + user("bob") + user("alice")), message="Reorder"
-).held
-if not CONTROL:
-    assert mcp("edit", path="users.toml", old="title = a", new="title = b", message="Title").startswith(
-        "Landed"
+bob, mcp, wrong = agent(repo, "bob"), Mcp(), []
+# A swap also claims the repeated lines around its records. Beside those, the edit of the title may be held.
+for path, head in {"apart": "title = a\n# Who may\n# log in\n", "beside": "title = a\n#\n#\n"}.items():
+    create(repo, {path: head + user("alice") + user("bob") + user("carol")})
+    mcp("read", path=path)
+    bob.latest()
+    swap = bob.read(path).write(head + user("carol") + user("bob") + user("alice"))
+    assert not bob.land(swap, message="Reorder").held
+    if not CONTROL:
+        answer = mcp("edit", path=path, old="title = a", new="title = b", message="Title")
+        assert answer.startswith("Landed" if path == "apart" else ("Landed", "Held")), answer
+    answer = mcp(
+        "edit", path=path, old=user("alice"), new=user("alice", "true"), message="Make alice an admin"
     )
-answer = mcp(
-    "edit", path="users.toml", old=user("alice"), new=user("alice", "true"), message="Make alice an admin"
-)
-text = tree(repo)["users.toml"]
-verdict(user("carol", "true") not in text, repr(answer[:40]), repr(text))
+    if user("carol", "true") in (text := tree(repo)[path]):
+        wrong.append((path, answer[:40], text))
+verdict(not wrong, *wrong)

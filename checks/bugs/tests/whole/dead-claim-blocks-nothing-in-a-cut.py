@@ -17,17 +17,7 @@ c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
 c.fill({name: "old\n" for name in "ab"})
 cli("cluster", "upgrade", c.dir)
 bob = c.client("bob", timeout=12)
-client = spawn(
-    sys.executable,
-    "-c",
-    CLIENT,
-    c.url(),
-    c.key("ada"),
-    stdin=subprocess.PIPE,
-    stdout=subprocess.PIPE,
-    text=True,
-)
-client.stdout.readline()
+client = c.program(CLIENT, "ada")
 c.admin("cut", "west")
 print(file=client.stdin, flush=True)
 time.sleep(1)  # Its look waits 5 s for the other region.

@@ -22,17 +22,7 @@ except ogv.Error as error:
 c = Cluster("--nodes", "6", "--round-trips", "100,100,100")
 c.fill({f"f{n}": "old\n" for n in range(70)})
 bob = c.client("bob")
-client = spawn(
-    sys.executable,
-    "-c",
-    CLIENT,
-    c.url(),
-    c.key("ada"),
-    stdin=subprocess.PIPE,
-    stdout=subprocess.PIPE,
-    text=True,
-)
-client.stdout.readline()
+client = c.program(CLIENT, "ada")
 bob.land(bob.read("f0").write("bob\n"), message="makes the first attempt stale")
 print(file=client.stdin, flush=True)
 if client.stdout.readline().strip() != "remade":

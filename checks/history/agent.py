@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import Any
 
 from .access import Api
+from .formats import files_of
 from .project import CONTESTED, Project, claim, effect, lines_of, splice
 from .record import Json
 
@@ -131,11 +132,13 @@ class Agent:
         if not file["open_conflicts"]:
             return
         place = {"file": file["file"], "at": file["token"]}
-        # The workshop's authors decide whole changes, which may reach into other files.
-        conflicts = [it for it in self.ask("sides", place)["items"] if not it["kind"].endswith("_change")]
+        conflicts = [it for it in self.ask("sides", place)["items"] if it["kind"] != "pending_change"]
         if not conflicts:
             return
         conflict = self.rng.choice(conflicts)
+        if conflict["kind"] == "held_change":
+            self.decide_change(conflict["id"], file)
+            return
         kept: list[Json]
         if kind == "journal":
             choice, kept = {"all": True}, []
@@ -148,8 +151,38 @@ class Agent:
             replaced.append(claim(file["place"]["path"]))
         wish = {"change": [{**place, "decide": {"conflict": conflict["id"], **choice}}]}
         result = {"base": file["token"], "adds": [], "removes": replaced, "decides": next(iter(choice))}
-        if operations := self.draft(next(self._marks), wish, {file["file"]: result}):
-            self.land(operations, [file["file"]])
+        self._decide(conflict["kind"], wish, {file["file"]: result})
+
+    def decide_change(self, identity: str, file: Json) -> None:
+        """Keeps or drops a held change that was met in one of its files, and may have others."""
+        at = file["token"]
+        conflict = self.ask("conflict", {"id": identity, "at": at})
+        kept = self.rng.choice([None, *(it for it in conflict["contenders"] if not it["in_tree"])])
+        choice = {"keep": kept["edit"]} if kept else {"drop": True}
+        ids = self.project.ids | ({file["place"]["path"]: file["file"]} if file["place"] else {})
+        paths = {side["path"] for contender in conflict["contenders"] for side in contender["sides"]}
+        effects: Json = {
+            each: {"base": at, "adds": [], "removes": [], "decides": next(iter(choice))}
+            for each in {file["file"], *(ids[path] for path in paths)}
+        }
+        for side in replaced_by_keeping(conflict, kept) if kept else ():
+            effects[ids[side["path"]]]["removes"] += side["now"].splitlines(keepends=True)
+        if kept and kept["proposes"] == "name":
+            effects[file["file"]]["removes"].append(claim(file["place"]["path"]))
+        wish = {"change": [{"at": at, "decide": {"conflict": identity, **choice}}]}
+        self._decide("held_change", wish, effects)
+
+    def _decide(self, kind: str, wish: Json, shown: Json) -> None:
+        """`shown` has what the decision means for each file of the conflict. It need not touch them all."""
+        mark = next(self._marks)
+        drafted = self._ask_for_draft(mark, wish)
+        some = next(iter(shown.values()))
+        self.api.target.recorder.add(
+            "decision", client=self.api.name, kind=kind, files=list(shown), base=some["base"], draft=drafted
+        )
+        if touched := {file for envelope in drafted["operations"] for file in files_of(envelope["bytes"])}:
+            effects = {file: shown.get(file, some | {"removes": []}) for file in sorted(touched)}
+            self.land(record_draft(self.api, mark, drafted, effects), list(effects))
 
     def write_ledger(self, publish: bool | None = None) -> None:
         """Gives every file of this client's ledger the same mark. Some staged changes are never published."""
@@ -170,12 +203,11 @@ class Agent:
         return self.draft(mark, *creation(mark, sizes))
 
     def draft(self, mark: str, wish: Json, effects: Json) -> list[Json]:
+        return record_draft(self.api, mark, self._ask_for_draft(mark, wish), effects)
+
+    def _ask_for_draft(self, mark: str, wish: Json) -> Any:
         wish = {"message": mark, "labels": {"run": self.project.root}, **wish}
-        drafted = self.ask("drafts", {"after": self.token}, wish)
-        # Only a decision can come too late, and then there is nothing to send.
-        if not drafted["operations"] and any("decides" in result for result in effects.values()):
-            return []
-        return record_draft(self.api, mark, drafted, effects)
+        return self.ask("drafts", {"after": self.token}, wish)
 
     def land(self, operations: list[Json], read_back: list[str]) -> bool:
         rng, urls = self.rng, self.api.target.urls

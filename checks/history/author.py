@@ -137,7 +137,9 @@ class Author:
                 # The tree's lines, then the held ones that are new, then one of the decider's own.
                 # A line that it copied from another file of the change would be its own.
                 here = shown(conflict, only=conflict.path)["contenders"]
-                held = (it for each in here for it in each["lines"] if it not in each["around"])
+                # What a side in the tree has lost since is not held, and to paste it would write it anew.
+                waiting = [each for each in here if not each["in_tree"]]
+                held = (it for each in waiting for it in each["lines"] if it not in each["around"])
                 adds, merged = self._new(mark, 0, 1), dict.fromkeys([*seen["text"], *held])
                 choice = {"content": text_for(conflict.path, [*merged, *adds], True)}
             case _:

@@ -7,6 +7,7 @@ from collections import defaultdict
 from typing import Any
 
 from ..second.second.decoding import decode
+from ..second.second.operations import Change
 from .access import Api, GaveUp, Shell
 from .formats import SIGNATURE_BYTES, bundle_packs, parents_of
 from .load import Load
@@ -17,7 +18,7 @@ FATES_AT_ONCE = 50
 PAGE = 100
 REPEATED_READS = 200
 STEPS = ("publish", "void", "withdraw", "renew")
-LONGEST_SEQUEL = 2000
+LONGEST_OF_THE_WORKSHOP = 20_000
 
 
 class Ending:
@@ -109,11 +110,14 @@ class Ending:
     def _describe(self, encoded: bytes, known: set[str]) -> Json:
         """A `sequel` is a step of a claim, a later attempt or a hold, with the operations that it follows."""
         is_ours = self.root.encode() in encoded
-        if not is_ours and len(encoded) > LONGEST_SEQUEL:
+        if not is_ours and len(encoded) > LONGEST_OF_THE_WORKSHOP:
             # Other users' operations need only be told apart, to be counted.
             return {"op": hashlib.sha256(encoded[:-SIGNATURE_BYTES]).hexdigest()[:20]}
         op = decode(encoded)
         described: Json = {"op": op.id.hex(), "is_claim": bool(op.claim)}
+        hunks = (hunk for edit in op.edits if isinstance(edit, Change) for hunk in edit.hunks)
+        if spent := {span.edit.op.hex() for hunk in hunks for span in hunk.spends}:
+            described["builds_on"] = sorted(spent)
         if op.step:
             described["sequel"] = STEPS[op.step[1]], [op.step[0].hex()]
         elif op.claim and op.claim.first:

@@ -8,6 +8,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from ..second.second.decoding import decode
+from ..second.second.operations import Change
+
 Position = tuple[int, int]
 """A stream, and a pack's number in it."""
 
@@ -48,6 +51,12 @@ def parents_of(operation: bytes) -> list[str]:
         reader.blob()  # The name that is vouched for.
     parents = [grant, *(reader.blob() for _ in range(reader.varint()))]
     return [parent.hex() for parent in parents if parent != genesis]
+
+
+def files_of(drafted: str) -> set[str]:
+    """The files that an operation changes, from the `bytes` of its draft."""
+    edits = decode(base64.b64decode(drafted) + bytes(SIGNATURE_BYTES)).edits
+    return {f"{edit.file.op.hex()}.{edit.file.place}" for edit in edits if isinstance(edit, Change)}
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,6 @@
 """A record, indexed for the checks."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -77,6 +78,31 @@ class History:
             for file in files[operation["op"]] if kind != "renew" else ():
                 found[file][operation["op"]] = kind, followed[0]
         return {file: (list(ops.values()), Subset(self.cuts, list(ops))) for file, ops in found.items()}
+
+    @cached_property
+    def voided_late(self) -> set[str]:
+        """The changes with a claim that was both published and voided, and all that is built on those."""
+        sequels = [(op["op"], *op["sequel"]) for op in self.operations if "sequel" in op]
+        steps = {(followed[0], kind) for _, kind, followed in sequels}
+        first = {op: followed[0] for op, kind, followed in sequels if kind == "attempt"}
+        crossed = (op for op, step in steps if step in ("void", "withdraw") and (op, "publish") in steps)
+        found = {first.get(op, op) for op in crossed}
+        for op in self.operations:  # A bundle has parents first.
+            if found.intersection(first.get(parent, parent) for parent in op.get("builds_on", ())):
+                found.add(first.get(op["op"], op["op"]))
+        return found
+
+    @cached_property
+    def _times_apart(self) -> list[Json]:
+        if not any(survey["placement"] == "regional" for survey in self.events("survey")):
+            return []
+        if not self.events("calm"):
+            return [{"start": 0, "end": math.inf}]
+        return [recovery for recovery in self.events("recovery") if recovery["split"]]
+
+    def wrote_apart(self, start: float, end: float) -> bool:
+        """Whether regions may have written without hearing of each other at some time between these."""
+        return any(time["start"] < end and start < time["end"] for time in self._times_apart)
 
     def events(self, kind: str) -> list[Json]:
         return self._by_type[kind]

@@ -32,15 +32,21 @@ def distinct(history: History) -> Iterator[Reading]:
             yield reading
 
 
-def same_files(history: History) -> Found:
+def repeated_readings(history: History) -> Iterator[tuple[Reading, Reading, str]]:
+    """Each part of a reading, with the first reading that told that part of the same edits."""
     first: dict[object, Reading] = {}
     for reading in history.readings:
         state = reading.file, history.state(reading.file, reading.cut)
         for part in ("lines", "credits", "name", "open_conflicts"):
-            if (value := getattr(reading, part)) is not None:
-                other = first.setdefault((state, part), reading)
-                if getattr(other, part) != value:
-                    yield violation(f"the same edits gave different {part}", other.event, reading.event)
+            other = reading if getattr(reading, part) is None else first.setdefault((state, part), reading)
+            if other is not reading:
+                yield other, reading, part
+
+
+def same_files(history: History) -> Found:
+    for other, reading, part in repeated_readings(history):
+        if getattr(other, part) != getattr(reading, part):
+            yield violation(f"the same edits gave different {part}", other.event, reading.event)
 
 
 def true_authors(history: History) -> Found:
@@ -89,16 +95,22 @@ def uncontested_edits_apply(history: History) -> Found:
             yield violation(f"with no conflict, these are missing or extra: {sorted(wrong)}", reading.event)
 
 
-def atomic(history: History) -> Found:
+def ledger_readings(history: History) -> Iterator[tuple[Reading, Reading]]:
+    """Each reading of a ledger's file, with the first of that ledger at the same cut."""
     ledger_of = {
         file: name.rpartition("/")[0] for name, file in history.first_names.items() if "/ledger/" in name
     }
     first: dict[object, Reading] = {}
-    for reading in history.readings:
-        if reading.file in ledger_of:
-            other = first.setdefault((ledger_of[reading.file], frozenset(reading.cut.items())), reading)
-            if list(map(mark_of, reading.lines)) != list(map(mark_of, other.lines)):
-                yield violation("one cut shows part of a change to several files", other.event, reading.event)
+    for reading in filter(lambda reading: reading.file in ledger_of, history.readings):
+        other = first.setdefault((ledger_of[reading.file], frozenset(reading.cut.items())), reading)
+        if other is not reading:
+            yield other, reading
+
+
+def atomic(history: History) -> Found:
+    for other, reading in ledger_readings(history):
+        if list(map(mark_of, reading.lines)) != list(map(mark_of, other.lines)):
+            yield violation("one cut shows part of a change to several files", other.event, reading.event)
 
 
 def fates_in(events: Iterable[Json]) -> dict[str, list[Json]]:
@@ -110,12 +122,27 @@ def fates_in(events: Iterable[Json]) -> dict[str, list[Json]]:
     return fates
 
 
+def read_back(history: History) -> list[Json]:
+    return [it for it in history.calls("file") if it["client"] != "auditor" and "fates" in it["query"]]
+
+
 def own_edit_has_a_fate(history: History) -> Found:
-    for event in history.calls("file"):
-        if event["client"] != "auditor" and (op := event["query"].get("fates")):
-            fates = [fate["fate"] for fate in fates_in([event])[op]]
-            if not fates or ("open" in fates and not event["answer"]["open_conflicts"]):
-                yield violation(f"{op} was acknowledged, and is neither applied nor in a conflict", event)
+    for event in read_back(history):
+        op = event["query"]["fates"]
+        fates = [fate["fate"] for fate in fates_in([event])[op]]
+        if not fates or ("open" in fates and not event["answer"]["open_conflicts"]):
+            yield violation(f"{op} was acknowledged, and is neither applied nor in a conflict", event)
+
+
+def decisions_are_drafted(history: History) -> Found:
+    """Only a decision that comes too late gets no operations, so one of its files must have changed."""
+    for event in history.events("decision"):
+        if not event["draft"]["operations"]:
+            cuts = [
+                history.cuts.of(token) or {} for token in (event["base"], event["draft"]["foreseen"]["token"])
+            ]
+            if all(len({history.state(file, cut) for cut in cuts}) == 1 for file in event["files"]):
+                yield violation("a decision was called too late, though none of its files had changed", event)
 
 
 def nothing_dropped(history: History) -> Found:

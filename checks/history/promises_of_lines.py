@@ -41,7 +41,7 @@ class Account:
         for act in self.acts.values():
             self.by_era[act["era"]].append(act)
             self.undos[act.get("undoes", "")].append(act)
-            for line in self.removable(act) | self.removable_with_undos(act):
+            for line in self.removable(act):
                 self.removers[line].append(act)
 
     def removable(self, act: Json) -> set[str]:
@@ -74,23 +74,6 @@ class Account:
         if act["how"] != "content" or conflict["kind"] != "content":
             return lines
         return lines - set(conflict["text"]) - {it for each in conflict["contenders"] for it in each["lines"]}
-
-    def removable_with_undos(self, act: Json) -> set[str]:
-        """An undo has two contenders: its removal, if that is held, and its copy of what the undone decision had settled.
-
-        To take the first is to remove what it is shown to remove. To drop the second is to choose against its lines,
-        although they may stand in the tree until the removal.
-        """
-        lines = set[str]()
-        for place, each in enumerate(act["shown"]["contenders"] if act["kind"] == "decide" else ()):
-            if not each["in_tree"] and self.acts.get(each["mark"], act)["kind"] == "undo":
-                is_dropped = act["how"] == "drop" or (act["how"] == "keep" and place != act["kept"])
-                undone = self.acts[self.acts[each["mark"]]["undoes"]]
-                taken = {line for it in undone.get("shown", {}).get("contenders", ()) for line in it["lines"]}
-                lines |= (
-                    set(each["lines"]) if is_dropped else taken & set(each["around"]) - set(each["lines"])
-                )
-        return lines
 
     def brought(self, act: Json) -> set[str]:
         """What undoing it may remove. The lines that a decision took in go back to a conflict instead."""
@@ -194,24 +177,20 @@ def equal_edits_are_counted(history: History) -> Found:
                 yield violation(f"{path} is {lines[0][0]!r}, which is not the count of its increments", scene)
 
 
-def halves(history: History) -> Iterator[tuple[Json, Json]]:
-    """Each change to several files that some scene has part of, with the first such scene."""
-    books, reported = account(history), set[str]()
+def whole_changes(history: History) -> Iterator[tuple[Json, Json, set[bool]]]:
+    """Each change to several files with each scene, and whether its lines are in that tree."""
+    books = account(history)
     for scene in history.events("scene"):
         present = in_tree(scene)
         for act in books.by_era[scene["era"]]:
-            lines = [line for line in written(act) if not books.may_be_gone(line, scene)]
-            is_whole = act["kind"] == "edit" and act["whole"] and len(act["adds"]) > 1
-            if is_whole and len({line in present for line in lines}) > 1 and act["mark"] not in reported:
-                reported.add(act["mark"])
-                yield act, scene
+            if act["kind"] == "edit" and act["whole"] and len(act["adds"]) > 1:
+                lines = [line for line in written(act) if not books.may_be_gone(line, scene)]
+                if len(lines) > 1 and act["start"] < scene["end"]:
+                    yield act, scene, {line in present for line in lines}
 
 
-def has_exceptions(history: History) -> bool:
-    """Whether the rule's exceptions can have come up: in regions that write apart, or by a Void in flight."""
-    steps = {(op["sequel"][1][0], op["sequel"][0]) for op in history.operations if "sequel" in op}
-    is_crossed = any((claim, "publish") in steps for claim, step in steps if step in ("void", "withdraw"))
-    return is_crossed or any(survey["placement"] == "regional" for survey in history.events("survey"))
+def halves(history: History) -> Iterator[tuple[Json, Json]]:
+    return ((act, scene) for act, scene, found in whole_changes(history) if len(found) > 1)
 
 
 def is_split_by_a_decision(history: History, act: Json, scene: Json) -> bool:
@@ -226,33 +205,62 @@ def is_split_by_a_decision(history: History, act: Json, scene: Json) -> bool:
 
 
 def changes_land_whole(history: History) -> Found:
+    """A change that a heal or a late void has split must be in a conflict, and whole again at the end."""
+    reported = set[str]()
     for act, scene in halves(history):
-        is_excepted = has_exceptions(history) and act["mark"] in in_conflicts(scene)[0]
-        if not is_excepted and not is_split_by_a_decision(history, act, scene):
+        met_exception = act.get("op") in history.voided_late or history.wrote_apart(
+            act["start"], scene["end"]
+        )
+        is_being_held = met_exception and not scene["final"] and act["mark"] in in_conflicts(scene)[0]
+        if not (is_being_held or is_split_by_a_decision(history, act, scene) or act["mark"] in reported):
+            reported.add(act["mark"])
             yield violation("one cut has part of a change to several files", act, scene)
 
 
+def seen_in_the_tree(history: History) -> Iterator[tuple[Json, Json, Json]]:
+    """Each landed edit and scene, with the last scene before that which had it."""
+    scenes: dict[str, list[tuple[Json, set[str], set[str]]]] = defaultdict(list)
+    for scene in filter(lambda scene: scene["complete"], history.events("scene")):
+        scenes[scene["era"]].append((scene, in_tree(scene), in_conflicts(scene)[0]))
+    for act in account(history).acts.values():
+        if act.get("applied") and act["kind"] in ("edit", "append") and act["op"] not in history.voided_late:
+            had: list[Json] = []
+            for scene, tree, waiting in scenes[act["era"]]:
+                last = next((it for it in reversed(had) if it["end"] < scene["start"]), None)
+                if last and not history.wrote_apart(last["start"], scene["end"]):
+                    yield act, last, scene
+                had += [scene] * (written(act) <= tree and act["mark"] not in waiting)
+
+
+def rivals_had_ended(history: History, act: Json, scene: Json) -> bool:
+    """Whether all that was sent until 2 s after an edit landed had been answered before a scene."""
+    rivals = (it for it in account(history).by_era[act["era"]] if it["start"] < act["end"] + LATE_S)
+    return all(rival["end"] < scene["start"] for rival in rivals)
+
+
 def had_to_stay(history: History) -> Iterator[tuple[Json, Json, Json]]:
-    """Each edit, with a scene that had it once all its rivals had ended, and every later scene."""
-    books = account(history)
-    scenes: dict[str, list[Json]] = defaultdict(list)
-    for scene in history.events("scene"):
-        scenes[scene["era"]] += [scene] * scene["complete"]
-    for era, acts in books.by_era.items():
-        trees = [(scene, in_tree(scene)) for scene in scenes[era]]
-        for act in (act for act in acts if act.get("applied") and act["kind"] in ("edit", "append")):
-            quiet = max(other["end"] for other in acts if other["start"] < act["end"] + LATE_S)
-            had = (scene for scene, tree in trees if scene["start"] > quiet and written(act) <= tree)
-            if first := next(had, None):
-                yield from ((act, first, scene) for scene in scenes[era] if scene["start"] > first["end"])
+    """Those of `seen_in_the_tree` that no rival can have displaced by landing within 2 s of them."""
+    for act, last, scene in seen_in_the_tree(history):
+        if last["start"] > act["end"] + LATE_S or rivals_had_ended(history, act, last):
+            yield act, last, scene
+
+
+def had_no_rival_in_flight(history: History) -> Iterator[tuple[Json, Json, Json]]:
+    return (case for case in seen_in_the_tree(history) if rivals_had_ended(history, *case[:2]))
+
+
+def displaced(cases: Iterator[tuple[Json, Json, Json]], how: str) -> Found:
+    reported = set[str]()
+    for act, last, scene in cases:
+        if act["mark"] not in reported and act["mark"] in in_conflicts(scene)[0]:
+            reported.add(act["mark"])
+            yield violation(f"it was displaced by an edit that {how} 2 s or more after it", act, last, scene)
 
 
 def landed_edits_stay(history: History) -> Found:
-    reported = set[str]()
-    for act, first, scene in had_to_stay(history):
-        is_waiting = act["mark"] in in_conflicts(scene)[0]
-        if is_waiting and not has_exceptions(history) and act["mark"] not in reported:
-            reported.add(act["mark"])
-            yield violation(
-                "it was displaced by an edit that began 2 s or more after it landed", act, first, scene
-            )
+    return displaced(had_to_stay(history), "landed")
+
+
+def later_edits_displace_nothing(history: History) -> Found:
+    """The part of `landed_edits_stay` that does not depend on how long a rival was under way."""
+    return displaced(had_no_rival_in_flight(history), "was sent")

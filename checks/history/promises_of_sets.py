@@ -58,17 +58,21 @@ def needs_majority(history: History) -> Found:
             yield violation(f"{op} was acknowledged without a majority", event, fault)
 
 
+def failures(history: History) -> list[Json]:
+    calls = [event for event in history.events("call") if event["status"] not in (0, 200)]
+    return calls + [event for event in history.events("command") if event["status"] and not event["killed"]]
+
+
 def errors_are_retryable(history: History) -> Found:
-    for event in history.events("call"):
-        if event["status"] in (0, 200):
+    for event in failures(history):
+        if event["type"] == "command":
+            if event["status"] != TRY_AGAIN:
+                yield violation(f"a sound command exited with {event['status']}", event)
             continue
         error, query = event["answer"]["error"], event["query"]
         may_lag = error["code"] == "not_found" and "after" not in query and "at" not in query
         if not (error["retryable"] and event["status"] in (429, 503)) and not may_lag:
             yield violation(f"a sound request got {error['code']}: {error['message']}", event)
-    for event in history.events("command"):
-        if event["status"] not in (0, TRY_AGAIN) and not event["killed"]:
-            yield violation(f"a sound command exited with {event['status']}", event)
 
 
 def lands_once(history: History) -> Found:
@@ -192,19 +196,18 @@ def agree(one: Any, other: Any) -> bool:
     return bool(one == other)
 
 
-def lasting(answer: Json) -> Json:
-    """Whether a pending claim is listed depends on how long ago it was made."""
-    items = [item for item in answer.get("items", ()) if item.get("kind") != "pending_change"]
-    return {**answer, "token": "", "items": items}
+def without_pending(answer: Json) -> Json:
+    items = [item for item in answer["items"] if item["kind"] != "pending_change"]
+    return {**answer, "items": items}
 
 
-def reads_repeat(history: History) -> Found:
-    """The same question about the same cut has one answer, on any node at any time."""
+def repeated_reads(history: History) -> Iterator[tuple[Json, Json]]:
+    """Each answer, with an earlier one to the same question about the same cut."""
     first: dict[object, Json] = {}
     upgrades = [fault["start"] for fault in history.events("fault") if fault["kind"] == "upgrade"]
-    is_same = agree if upgrades else operator.eq
-    calls = history.calls("file", "sides", "list", "conflicts", "log", "digest")
-    for event, cut in history.with_cuts(calls):
+    calls = history.calls("file", "sides", "list", "conflict", "conflicts", "log", "digest")
+    # Exact reads come first, so that each of them is compared with another exact one.
+    for event, cut in history.with_cuts(sorted(calls, key=lambda event: "at" not in event["query"])):
         question = frozenset(item for item in event["query"].items() if item[0] not in ("at", "after"))
         # Version 0.1 orders a file's log otherwise. While it runs, either version may answer at an upgraded node.
         if (
@@ -216,7 +219,19 @@ def reads_repeat(history: History) -> Found:
             continue
         is_old_log = event["call"] == "log" and bool(upgrades) and event["end"] <= upgrades[0]
         other = first.setdefault((event["call"], question, frozenset(cut.items()), is_old_log), event)
-        if not is_same(lasting(event["answer"]), lasting(other["answer"])):
+        if other is not event:
+            yield other, event
+
+
+def reads_repeat(history: History) -> Found:
+    """The same question about the same cut has one answer, on any node at any time."""
+    is_same = agree if any(fault["kind"] == "upgrade" for fault in history.events("fault")) else operator.eq
+    for other, event in repeated_reads(history):
+        answers = [{**each["answer"], "token": ""} for each in (other, event)]
+        if event["call"] == "conflicts" and "at" not in event["query"]:
+            # A list that is not exact leaves out the changes that have been landing for under 2 s.
+            answers = [without_pending(answer) for answer in answers]
+        if not is_same(*answers):
             yield violation(f"two answers to {event['call']} differ at one cut", other, event)
 
 

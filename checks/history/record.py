@@ -9,6 +9,7 @@
 | `trespass` | The same as `call`, for a request that must be refused. `preparation` is that key's before then. |
 | `probe`    | Whether a node served a client while a fault held |
 | `change`   | What a client meant by an operation, written before it is sent |
+| `decision` | The draft that an agent got for a decision on some files, which has no operations if it came too late |
 | `checkout` | A file as a working copy had it after a sync |
 | `act`      | What an author in the workshop meant by a change, was shown, and was told |
 | `scene`    | The files and conflicts of one of the workshop's eras, at one cut |

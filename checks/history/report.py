@@ -10,63 +10,65 @@ from . import promises_of_sets as sets
 from .model import History, Violation
 from .record import Json
 
-CHECKS: list[Callable[[History], Iterator[Violation]]] = [
-    sets.converges,
-    sets.errors_are_retryable,
-    sets.saved,
-    sets.tokens_last,
-    sets.needs_majority,
-    sets.lands_once,
-    sets.nothing_invented,
-    sets.ancestors_first,
-    sets.never_older,
-    sets.exactly_at,
-    sets.fresh_unless_cut,
-    sets.fresh_or_warned,
-    sets.whole_or_refused,
-    sets.reads_repeat,
-    sets.same_digests,
-    sets.sound_disks_stay_sound,
-    sets.status_names_every_node,
-    sets.serves_through_faults,
-    sets.outsiders_stay_out,
-    sets.tags_and_keys_last,
-    files.same_files,
-    files.true_authors,
-    files.applied_once,
-    files.uncontested_edits_apply,
-    files.atomic,
-    files.own_edit_has_a_fate,
-    files.nothing_dropped,
-    files.listings_are_whole,
-    lines.lines_are_there_once,
-    lines.lines_keep_their_writers,
-    lines.no_line_is_lost,
-    lines.undoing_a_decision_returns_its_lines,
-    lines.undoing_an_undo_restores,
-    lines.equal_edits_are_counted,
-    lines.changes_land_whole,
-    lines.landed_edits_stay,
-]
-CASES: dict[str, Callable[[History], Iterable[object]]] = {
-    "needs_majority": sets.sent_without_majority,
-    "fresh_unless_cut": sets.owed_freshness,
-    "fresh_or_warned": sets.called_complete,
-    "whole_or_refused": sets.owed_everything,
-    "no_line_is_lost": lambda history: history.events("scene"),
-    "undoing_a_decision_returns_its_lines": lines.undone_decisions,
-    "undoing_an_undo_restores": lambda history: history.events("undoing"),
-    "landed_edits_stay": lines.had_to_stay,
-    "serves_through_faults": lambda history: history.events("probe"),
-    "outsiders_stay_out": lambda history: [event for event in history.events("trespass") if event["status"]],
+Check = Callable[[History], Iterator[Violation]]
+Cases = Callable[[History], Iterable[object]]
+
+
+def events(kind: str, where: Callable[[Json], object] = bool) -> Cases:
+    return lambda history: filter(where, history.events(kind))
+
+
+def answers(*calls: str) -> Cases:
+    return lambda history: history.calls(*calls)
+
+
+CHECKS: dict[Check, Cases] = {
+    sets.converges: lambda history: history.final_calls("digest"),
+    sets.errors_are_retryable: sets.failures,
+    sets.saved: lambda history: history.acknowledgements,
+    sets.tokens_last: lambda history: history.answered,
+    sets.needs_majority: sets.sent_without_majority,
+    sets.lands_once: lambda history: history.logged,
+    sets.nothing_invented: lambda history: (op for op in history.operations if "stray" in op),
+    sets.ancestors_first: lambda history: (op for op in history.operations if op.get("parents")),
+    sets.never_older: lambda history: history.answered,
+    sets.exactly_at: lambda history: (it for it in history.answered if "at" in it.get("query", ())),
+    sets.fresh_unless_cut: sets.owed_freshness,
+    sets.fresh_or_warned: sets.called_complete,
+    sets.whole_or_refused: sets.owed_everything,
+    sets.reads_repeat: sets.repeated_reads,
+    sets.same_digests: answers("digest"),
+    sets.sound_disks_stay_sound: lambda history: history.events("survey") + history.calls("status"),
+    sets.status_names_every_node: answers("welcome"),
+    sets.serves_through_faults: events("probe"),
+    sets.outsiders_stay_out: events("trespass", lambda event: event["status"]),
+    sets.tags_and_keys_last: lambda history: history.commands("tag", "key"),
+    files.same_files: files.repeated_readings,
+    files.true_authors: lambda history: history.readings,
+    files.applied_once: lambda history: history.readings,
+    files.uncontested_edits_apply: lambda history: (it for it in history.readings if it.open_conflicts == 0),
+    files.atomic: files.ledger_readings,
+    files.own_edit_has_a_fate: files.read_back,
+    files.decisions_are_drafted: events("decision"),
+    files.nothing_dropped: lambda history: history.final_calls("file"),
+    files.listings_are_whole: answers("list", "changes", "log"),
+    lines.lines_are_there_once: events("scene"),
+    lines.lines_keep_their_writers: events("scene"),
+    lines.no_line_is_lost: events("scene", lambda scene: scene["complete"]),
+    lines.undoing_a_decision_returns_its_lines: lines.undone_decisions,
+    lines.undoing_an_undo_restores: events("undoing"),
+    lines.equal_edits_are_counted: events("act", lambda act: act["kind"] == "increment" and act["saved"]),
+    lines.changes_land_whole: lines.whole_changes,
+    lines.landed_edits_stay: lines.had_to_stay,
+    lines.later_edits_displace_nothing: lines.had_no_rival_in_flight,
 }
-"""What there was to judge, for the checks that a run can leave with nothing."""
+"""Each check, with what it has to judge in a record. With nothing to judge, it is idle."""
 SHOWN = 3
 
 
 def violations(history: History) -> dict[str, list[Violation]]:
     # All but the first two need the final bundle.
-    checks = CHECKS if history.has_ending else CHECKS[:2]
+    checks = list(CHECKS)[: None if history.has_ending else 2]
     return {check.__name__: list(check(history)) for check in checks}
 
 
@@ -93,8 +95,10 @@ def coverage(history: History) -> Json:
             it["counts"].get("landed", 0) for it in history.events("bench") if it["counts"]
         ),
         "acts": dict(Counter(act.get("how", act["kind"]) for act in history.events("act") if act["saved"])),
+        "decisions over HTTP": dict(Counter(it["kind"] for it in history.events("decision"))),
         "refusals": dict(Counter(refusal["code"] for refusal in history.events("refusal"))),
-        "changes seen in part": sum(1 for _ in lines.halves(history)),
+        "changes seen in part": len({act["mark"] for act, _ in lines.halves(history)}),
+        "changes voided late": len(history.voided_late),
         "longest admission delay": max((node["toll_seconds"] for node in nodes), default=0),
         "audits": max((node["audits_total"] for node in nodes), default=0),
         "nodes fed by a hub": len({node["name"] for node in nodes if node["relayed_slices_total"]}),
@@ -107,9 +111,10 @@ def report(history: History) -> bool:
     for name, value in coverage(history).items():
         print(f"{name}: {value}")
     found = violations(history)
-    for name, broken in found.items():
-        cases = sum(1 for _ in CASES[name](history)) if name in CASES else None
-        verdict = "BROKEN" if broken else "idle" if cases == 0 else "ok"
+    for check, judged in CHECKS.items():
+        broken = found.get(name := check.__name__, [])
+        cases = sum(1 for _ in judged(history)) if name in found else 0
+        verdict = "BROKEN" if broken else "ok" if cases else "idle"
         print(
             f"{verdict:6} {name}" + f" ({len(broken)})" * bool(broken) + f", on {cases} cases" * bool(cases)
         )

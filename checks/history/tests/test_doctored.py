@@ -8,7 +8,7 @@ import pytest
 from ..ending import Ending
 from ..model import History
 from ..record import load
-from ..report import CHECKS, violations
+from ..report import CHECKS, report, violations
 from ..runs import Shape, local_cluster
 from ..survey import survey
 from ..workshop import connect
@@ -64,6 +64,7 @@ def sound(plan):
 def lie(check):
     def register(doctor):
         LIES.append(pytest.param(check, doctor, id=doctor.__name__))
+        return doctor
 
     return register
 
@@ -186,6 +187,12 @@ def another_node_lists_other_conflicts(history, events):
     again["answer"]["items"][0]["contenders"].reverse()
 
 
+@lie("reads_repeat")
+def an_exact_list_gains_a_pending_change(history, events):
+    events.append(again := copy.deepcopy(history.final_calls("conflicts")[0]))
+    again["answer"]["items"].append({"id": "late", "kind": "pending_change", "contenders": []})
+
+
 @lie("same_digests")
 def one_region_has_other_authors(history, events):
     history.final_calls("digest")[1]["answer"]["attribution"] = "0" * 64
@@ -284,6 +291,12 @@ def one_file_of_a_change_lags(history, events):
 @lie("own_edit_has_a_fate")
 def a_client_does_not_see_its_edit(history, events):
     next(e for e in history.calls("file") if "fates" in e["query"])["answer"]["fates"] = []
+
+
+@lie("decisions_are_drafted")
+def a_decision_is_called_late_for_no_reason(history, events):
+    decision = history.events("decision")[0]
+    decision["draft"] |= {"operations": [], "foreseen": {"token": decision["base"]}}
 
 
 @lie("nothing_dropped")
@@ -398,10 +411,45 @@ def one_file_of_a_change_is_held(history, events):
     hold(history, act(history, "edit"))
 
 
-@lie("landed_edits_stay")
+@lie("later_edits_displace_nothing")
 def a_stale_author_pushes_out_an_old_edit(history, events):
     take_out(history, act(history, "append")["adds"][0])
     hold(history, act(history, "append"))
+
+
+@lie("landed_edits_stay")
+def an_edit_that_has_stalled_pushes_out_an_old_one(history, events):
+    append = act(history, "append")
+    append["start"], append["end"] = append["start"] - 3, append["end"] - 3
+    events.append(append | {"mark": "stalled", "adds": [], "end": history.events("scene")[-1]["start"]})
+    a_stale_author_pushes_out_an_old_edit(history, events)
+
+
+def beside_other_exceptions(history):
+    """The placement is regional, though nothing is cut off, and some other claim is both published and voided."""
+    history.events("survey")[0]["placement"] = "regional"
+    history.events("pack")[-1]["ops"] += [{"op": it, "sequel": [it, ["other"]]} for it in ("publish", "void")]
+
+
+@lie("landed_edits_stay")
+def an_edit_is_pushed_out_beside_other_exceptions(history, events):
+    beside_other_exceptions(history)
+    a_stale_author_pushes_out_an_old_edit(history, events)
+
+
+@lie("changes_land_whole")
+def a_change_is_split_beside_other_exceptions(history, events):
+    beside_other_exceptions(history)
+    take_out(history, act(history, "edit")["adds"][0])
+    hold(history, act(history, "edit"))
+    history.events("scene")[-1]["final"] = False
+
+
+def test_a_check_that_judged_nothing_is_not_called_ok(sound, capsys):
+    assert report(History([event for event in sound if event["type"] not in ("scene", "act", "undoing")]))
+    verdicts = {line.split()[1].rstrip(","): line.split()[0] for line in capsys.readouterr().out.splitlines()}
+    of_lines = {verdicts[it.__name__] for it in CHECKS if it.__module__.endswith("of_lines")}
+    assert (of_lines, verdicts["saved"]) == ({"idle"}, "ok")
 
 
 def test_the_sound_record_passes(sound):

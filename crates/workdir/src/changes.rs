@@ -168,13 +168,15 @@ impl WorkingCopy {
             secrets.contains(change.path()) && change.changes_bytes()
                 || wanted.withholding(&self.state.withheld, change.path()).is_some()
         };
-        // One that has kept its name has not been deleted either, so nothing of it lands until just one end is named.
+        // One that has kept its name has not been deleted either, so nothing of it lands until it is named, or just
+        // its old end is covered.
         files.retain(|change| {
             let Some(was) = change.was.as_ref().filter(|_| change.is_guess() && is_private(change)) else {
                 return true;
             };
             split(&was.entry.path).1 != split(change.path()).1
                 || !secrets.contains(change.path())
+                || scopes.contains(&was.entry.path)
                 || scopes.iter().any(|it| was.entry.path.is_within(it))
                     && !scopes.iter().any(|it| change.path().is_within(it))
         });

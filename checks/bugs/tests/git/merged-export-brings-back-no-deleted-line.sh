@@ -1,4 +1,3 @@
-# Known issue: If Git resolves a conflict while it merges an export, the import applies Git's earlier changes to that file again, so a deleted line can return. Check the file after the import. [wrong answer]
 # Git merges an export, and resolves a conflict at line 2. Right: a line far from it, which Ada deleted since its import, stays deleted. CONTROL=1: no clash at line 2.
 . "$(dirname "$0")/../helpers/team.sh"
 up; mkdir git; need g init -b main; lines l > git/f; commit; need ogv git import git; people ada

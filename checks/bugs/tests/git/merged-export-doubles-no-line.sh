@@ -1,4 +1,3 @@
-# Known issue: If Git and ogv each keep both sides of a clash, in different orders, importing Git's merge doubles a line. Check the file after the import. [wrong answer]
 # Both sides add a line at one place, and both keep both: ogv with --all, Git as it merges the export. Right: each line once. CONTROL=1: Git puts them in ogv's order.
 . "$(dirname "$0")/../helpers/team.sh"
 up; mkdir git; need g init -b main; lines l > git/f; commit; need ogv git import git; people ada

@@ -1,4 +1,3 @@
-# Known issue: If Git renames a new file that was dropped in favour of another at its path, the import moves that other file. Move it back, and add Git's by hand. [wrong answer]
 # Ada and Git both create a, and Git's is dropped. Git renames its own to b. Right: Ada's file stays at a. CONTROL=1 leaves the first conflict open.
 . "$(dirname "$0")/../helpers/team.sh"
 up; mkdir git; need g init -b main; lines k > git/k; commit; need ogv git import git; people ada

@@ -64,17 +64,19 @@ pub(super) fn combine(view: &FileView, before: &Snapshot, after: &Snapshot) -> O
         Some(_) => return None,
         None => {
             let ours = &view.lines.text;
-            // Git stores with LF what `.gitattributes` has checked out with CRLF.
-            let is_converted = ours.contains(&b'\n')
-                && ours.lines_with_terminator().all(|it| !it.ends_with(b"\n") || it.ends_with(b"\r\n"));
-            let [base, theirs] = match is_converted && !base.contains(&b'\r') && !theirs.contains(&b'\r') {
-                true => [base, theirs].map(|text| text.replace("\n", "\r\n").into()),
-                false => [base.clone(), theirs.clone()],
-            };
+            let [base, theirs] = converted_like(ours, [base, theirs]);
             Some(merge(&base, ours, &theirs, Grain::Apart)?.into())
         }
     };
     Some(Outcome { entry, content })
+}
+
+/// Git's versions with the line endings of `ours`. It stores with LF what `.gitattributes` has checked out with CRLF.
+pub(super) fn converted_like(ours: &[u8], gits: [&Bytes; 2]) -> [Bytes; 2] {
+    let is_converted = ours.contains(&b'\n')
+        && ours.lines_with_terminator().all(|it| !it.ends_with(b"\n") || it.ends_with(b"\r\n"))
+        && gits.iter().all(|text| !text.contains(&b'\r'));
+    gits.map(|text| if is_converted { text.replace("\n", "\r\n").into() } else { text.clone() })
 }
 
 /// Whether a view that [`combine`]s with Git's change already has some of that change.

@@ -273,24 +273,30 @@ impl Importer<'_> {
             Some(cut) => Some(self.client.at(cut).cut().await?.0),
             None => None,
         };
-        let mut draft = rival::draft(self.client, id, export.as_ref(), before, after).await?;
+        let mut drafts = rival::drafts(self.client, id, export.as_ref(), before, after).await?;
+        drafts.retain(|draft| !draft.is_empty());
         let path = after.as_ref().or(before.as_ref()).map(|(entry, _)| entry.path.clone());
-        if draft.is_empty() {
+        if drafts.is_empty() {
             self.report.not_deleted.extend(path.filter(|_| after.is_none()));
             return Ok(None);
         }
         self.report.clashes.extend(path);
-        let waits = !draft.edits().any(|edit| matches!(edit, Edit::Create { .. }));
-        if waits {
-            draft.wait(id);
+        let mut successor = None;
+        for mut draft in drafts {
+            let waits = !draft.edits().any(|edit| matches!(edit, Edit::Create { .. }));
+            if waits {
+                draft.wait(id);
+            }
+            // What cannot be made to wait must not win by Git's date, which may be older than the edits that it meets.
+            let waits = waits && about.level >= Level::FORMAT_2;
+            let about = About {
+                stamp: if waits { about.stamp } else { self.client.cluster().now() },
+                ..about.clone()
+            };
+            let sealed = rival::seal(draft, &self.outbox.signer, &about)?;
+            successor = successor.or(sealed.created().next().map(|(path, file)| (file, path.clone())));
+            self.outbox.beside(sealed).await?;
         }
-        // What cannot be made to wait must not win by Git's date, which may be older than the edits that it meets.
-        let waits = waits && about.level >= Level::FORMAT_2;
-        let about =
-            About { stamp: if waits { about.stamp } else { self.client.cluster().now() }, ..about.clone() };
-        let sealed = rival::seal(draft, &self.outbox.signer, &about)?;
-        let successor = sealed.created().next().map(|(path, file)| (file, path.clone()));
-        self.outbox.beside(sealed).await?;
         Ok(successor)
     }
 

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use gix::ObjectId;
 use ogv_core::api::Target;
-use ogv_core::{Code, OpId, Result, Token, Wanted};
-use ogv_edit::{Grain, merge};
+use ogv_core::{Code, OpId, Result, Token, Wanted, split_lines};
+use ogv_edit::{Grain, diff_lines, is_binary, merge};
 
 use super::Importer;
 use super::combine::{Snapshot, pick};
@@ -132,22 +132,55 @@ impl Touched {
 
     /// The last version that both Git and ogv have had: the last exact commit's, with what exports have brought.
     pub fn shared(&self, git: &Git) -> Result<Snapshot> {
-        self.exported
-            .iter()
-            .try_fold(git.snapshot(self.before.as_ref())?, |shared, it| it.merged_with(git, shared))
+        let (imported, standing) = (git.snapshot(self.before.as_ref())?, &self.start.view.lines.text);
+        self.exported.iter().try_fold(imported, |shared, it| it.merged_with(git, shared, standing))
     }
 }
 
 impl Exported {
-    fn merged_with(&self, git: &Git, imported: Snapshot) -> Result<Snapshot> {
+    fn merged_with(&self, git: &Git, imported: Snapshot, standing: &[u8]) -> Result<Snapshot> {
         let (old, exported) = (git.snapshot(self.base.as_ref())?, git.snapshot(self.version.as_ref())?);
         let (Some(old), Some(imported), Some((entry, bytes))) = (old, imported, &exported) else {
             return Ok(exported);
         };
         let path = pick(&old.0.path, &imported.0.path, &entry.path).unwrap_or(&entry.path).clone();
         let mode = *pick(&old.0.mode, &imported.0.mode, &entry.mode).unwrap_or(&entry.mode);
-        let merged =
-            merge(&old.1, &imported.1, bytes, Grain::Apart).map_or_else(|| bytes.clone(), Into::into);
-        Ok(Some((ogv_core::Entry { path, mode }, merged)))
+        let merged = merge(&old.1, &imported.1, bytes, Grain::Apart)
+            .unwrap_or_else(|| despite_clashes(&old.1, &imported.1, bytes, standing));
+        Ok(Some((ogv_core::Entry { path, mode }, merged.into())))
     }
+}
+
+/// The export with the imported changes that do not clash with it. Where they do, it has the export's lines, and those
+/// imported ones that a decision has put beside them in the `standing` file.
+fn despite_clashes(base: &[u8], imported: &[u8], exported: &[u8], standing: &[u8]) -> Vec<u8> {
+    if [base, imported, exported].into_iter().any(is_binary) {
+        return exported.to_vec();
+    }
+    let [gits, own, now] = [imported, exported, standing].map(|text| Vec::from_iter(split_lines(text)));
+    let (changes, mut splices, mut clashes) = (diff_lines(base, exported), Vec::new(), Vec::new());
+    for ogv_edit::Change { before, after } in diff_lines(base, imported) {
+        let earlier = changes.partition_point(|it| it.before.end < before.start);
+        match &changes[earlier..changes.partition_point(|it| it.before.start <= before.end)] {
+            [] => {
+                let (from, to) = changes[..earlier].last().map_or((0, 0), |it| (it.before.end, it.after.end));
+                splices.push((before.start - from + to..before.end - from + to, gits[after].to_vec()));
+            }
+            met => clashes.push((met[0].after.start..=met[met.len() - 1].after.end, &gits[after])),
+        }
+    }
+    for added in diff_lines(exported, standing).into_iter().filter(|it| it.before.is_empty()) {
+        let beside = clashes.iter().filter(|(stretch, _)| stretch.contains(&added.before.start));
+        let kept = BTreeSet::from_iter(beside.flat_map(|(_, lines)| *lines));
+        let lines = Vec::from_iter(now[added.after].iter().filter(|line| kept.contains(line)).copied());
+        splices.extend((!lines.is_empty()).then_some((added.before, lines)));
+    }
+    splices.sort_by_key(|(at, _)| at.start);
+    let (mut lines, mut done) = (Vec::new(), 0);
+    for (at, new) in splices {
+        lines.extend(own[done..at.start].iter().copied().chain(new));
+        done = at.end;
+    }
+    lines.extend(&own[done..]);
+    lines.concat()
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use gix::ObjectId;
 use ogv_client::Client;
 use ogv_core::api::{Filter, Target};
-use ogv_core::{Code, Edit, EditId, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted};
+use ogv_core::{Code, Edit, EditId, Fate, FileId, FileView, OpId, RepoPath, Result, Signed, Token, Wanted};
 use rustc_hash::FxHashSet;
 
 use super::Importer;
@@ -182,7 +182,10 @@ impl Importer<'_> {
             view => (view?, self.git.blob(gits.blob)?),
         };
         Ok(match standing {
-            _ if view.gaps.is_empty() && view.open_conflicts == 0 => self.files.occupant(&gits.entry.path),
+            _ if view.gaps.is_empty() && view.open_conflicts == 0 => {
+                let occupant = self.files.occupant(&gits.entry.path);
+                if self.is_dropped(&view, occupant, &bytes).await? { Some(file) } else { occupant }
+            }
             Some(standing)
                 if !view.gaps.is_empty()
                     && !holds(&view, &bytes)
@@ -192,6 +195,22 @@ impl Importer<'_> {
             }
             _ => Some(file),
         })
+    }
+
+    /// Whether the decision on a held new file with these bytes has left the `occupant` of its path without them.
+    async fn is_dropped(&self, held: &FileView, occupant: Option<FileId>, bytes: &[u8]) -> Result<bool> {
+        let Some(occupant) = occupant else { return Ok(false) };
+        let (creation, view) = (held.file.0, remote::view(self.client, occupant).await?);
+        if holds(&view, bytes) || view.authors(&view.lines).any(|writer| writer.vouched.is_some()) {
+            return Ok(false);
+        }
+        let wanted = Wanted { lines: Some(0..0), fates: vec![creation.op], ..Wanted::default() };
+        let fates = self.client.read(Target::File(held.file), wanted).await?.fates;
+        let Some(&(_, Fate::Settled(decision))) = fates.iter().find(|(edit, _)| *edit == creation) else {
+            return Ok(false);
+        };
+        let decision = self.client.operation(decision.op).await?;
+        Ok(!decision.op.files(decision.id).contains(&occupant))
     }
 
     /// Whether another of Git's paths is known to mean this file.

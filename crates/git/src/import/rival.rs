@@ -3,31 +3,33 @@
 use std::collections::BTreeSet;
 
 use ogv_client::Client;
-use ogv_core::api::Target;
+use ogv_core::api::{Summary, Target};
 use ogv_core::{
-    Body, Code, Cut, EditId, FileId, FileView, Level, Result, Signed, Step, Wanted, WantedConflicts,
+    Body, Code, Cut, EditId, Fate, FileId, FileView, Level, Result, Signed, Step, Wanted, WantedConflicts,
 };
 use ogv_edit::{About, Draft, Sealed, Signer, apply_signed};
 
 use super::blame::{has_text, is_text};
-use super::combine::{Outcome, Snapshot, combine, has_part};
+use super::combine::{Outcome, Snapshot, combine, converted_like, has_part};
 use super::transplant;
 use crate::{record, remote};
 
 /// How many of a file's newest views are all tried, and how many of those that imports have left. Further back, the
 /// steps grow.
 const RECENT: usize = 16;
+/// How many imported operations are made again on an old view.
+const LATER: usize = 256;
 
-/// A draft that reduction will set against the edits that Git's author had not seen. It must travel as an
+/// Drafts that reduction will set against the edits that Git's author had not seen. Each must travel as an
 /// operation of its own: any newer parent would lend it the depth to displace them. `export` is the cut of the
 /// newest export that Git has.
-pub(super) async fn draft(
+pub(super) async fn drafts(
     client: &Client,
     file: FileId,
     export: Option<&Cut>,
     before: &Snapshot,
     after: &Snapshot,
-) -> Result<Draft> {
+) -> Result<Vec<Draft>> {
     let history = remote::history(client, file).await?;
     let packs = Vec::from_iter(history.chunk_by(|a, b| a.position == b.position));
     // Git has had each of these versions, or what it brought to them.
@@ -58,7 +60,7 @@ pub(super) async fn draft(
                 && (shared.first().is_none_or(|last| age <= *last) || !has_part(view, before, after))
             {
                 outcome.draft(&mut draft, view)?;
-                return Ok(draft);
+                return Ok(vec![draft]);
             }
         }
         let is_gits = view.entry.is_some() && view.sources.iter().all(|edit| edit.vouched.is_some());
@@ -71,24 +73,41 @@ pub(super) async fn draft(
             oldest = Some(view);
         }
     }
+    // Git's later commits may have come in beside people's edits, so that no cut has them without those.
+    let may_wait = client.level() >= Level::FORMAT_2;
+    if let Some(view) = untouched.as_ref().or(oldest.as_ref()).filter(|_| may_wait && after.is_some())
+        && let Some(view) = with_held(view, &later_imports(client, view, &history).await?)
+        && let Some(outcome) = combine(&view, before, after)
+        && !has_part(&view, before, after)
+    {
+        outcome.draft(&mut draft, &view)?;
+        return Ok(vec![draft]);
+    }
     // No view fits, as when the change builds on one that people have decided.
     if now.gaps.is_empty() && before.is_some() {
         // Git's version of a new file takes the place of its earlier one, which is held too.
         draft.give_up(&now, file.0)?;
     }
-    let may_wait = client.level() >= Level::FORMAT_2;
+    let mut rest = Draft::new();
     match (untouched.or(oldest.filter(|_| after.is_some())), before, after) {
         (Some(view), Some((was, old)), Some((entry, new)))
             if has_text(&view) && is_text(old) && is_text(new) =>
         {
+            let [old, new] = &converted_like(&view.lines.text, [old, new]);
             let present = with_held(&now, &held).unwrap_or(now);
             let known = transplant::known_to_git(&present, export);
             let is_plain = was == entry && present.entry.is_some() && has_text(&present);
-            if let Some(text) = is_plain
-                .then(|| transplant::beside([&present.lines.text, &known], &view.lines.text, old, new))
-                .flatten()
+            // Only an edit of the old view contends with what people have put in the place of Git's lines.
+            let parts = transplant::split(&known, &view.lines.text, old, new);
+            let beside = |new| transplant::beside([&present.lines.text, &known], &view.lines.text, old, new);
+            if is_plain
+                && beside(new).is_some()
+                && let Some(text) = beside(parts.as_ref().map_or(new, |[fitting, _]| fitting))
             {
                 draft.write(&present, text)?;
+                if let Some([_, clashing]) = &parts {
+                    transplant::onto(&mut rest, &view, (&present, &known), [old, clashing], may_wait)?;
+                }
             } else {
                 if was != entry {
                     draft.restore(&view, entry.clone())?;
@@ -100,7 +119,29 @@ pub(super) async fn draft(
         (.., Some((entry, bytes))) => draft.create(entry.clone(), bytes.clone())?,
         (.., None) => {}
     }
-    Ok(draft)
+    Ok(vec![draft, rest])
+}
+
+/// The edits of a file's lines that imports have made since `view`, and that no decision has settled, in Git's order.
+async fn later_imports(
+    client: &Client,
+    view: &FileView,
+    history: &[Summary],
+) -> Result<Vec<(EditId, Signed)>> {
+    let known = BTreeSet::from_iter(view.sources.iter().map(|it| it.edit.op));
+    let later = history.iter().take_while(|op| !known.contains(&op.id)).filter(|op| op.vouched.is_some());
+    let ops = Vec::from_iter(BTreeSet::from_iter(later.take(LATER).map(|op| op.id)));
+    let wanted = Wanted { lines: Some(0..0), fates: ops.clone(), ..Wanted::default() };
+    let mut fates = client.read(Target::File(view.file), wanted).await?.fates;
+    fates.retain(|(_, fate)| matches!(fate, Fate::Applied | Fate::Open(_)));
+    let mut edits = Vec::new();
+    for (signed, _) in client.operations(&ops).await?.into_iter().filter(|(it, _)| !it.op.is_claimed()) {
+        let own =
+            fates.iter().map(|(edit, _)| *edit).filter(|edit| edit.op == signed.id && *edit != view.file.0);
+        edits.extend(own.map(|edit| (edit, signed.clone())));
+    }
+    edits.sort_by_key(|(edit, signed)| (record::commit_of(&signed.op.labels), edit.index));
+    Ok(edits)
 }
 
 /// A file that becomes a link, or stops being one, needs its mode and its lines together. So those are held as one change.

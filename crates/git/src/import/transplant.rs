@@ -34,6 +34,30 @@ pub(super) fn known_to_git(view: &FileView, export: Option<&Cut>) -> Vec<u8> {
     lines.flat_map(|(line, writer)| if is_known(writer) { line } else { b"\0\n" }).copied().collect()
 }
 
+/// The change from `before` to `after` in two parts, each as the text that it leaves: the stretches that the `known`
+/// file can take, and those whose lines people have all replaced since `view`. `None` unless it has both.
+pub(super) fn split(known: &[u8], view: &[u8], before: &[u8], after: &[u8]) -> Option<[Vec<u8>; 2]> {
+    let (in_view, places) = (places(before, view), places(before, known));
+    let [old, new] = [before, after].map(|text| Vec::from_iter(split_lines(text)));
+    let clashes = |Change { before: Range { start, end }, after }: &Change| {
+        let above = start.checked_sub(1).map_or(Some(0), |line| Some(places[line]? + 1));
+        let below = places.get(*end).copied().unwrap_or(Some(split_lines(known).count()));
+        places[*start..*end].iter().all(Option::is_none)
+            && in_view[*start..*end].iter().any(Option::is_some)
+            && (!after.is_empty() || above != below)
+    };
+    let (clashing, fitting): (Vec<_>, Vec<_>) = diff_lines(before, after).into_iter().partition(clashes);
+    let with = |changes: Vec<Change>| {
+        let (mut lines, mut done) = (Vec::new(), 0);
+        for Change { before, after } in changes {
+            lines.extend(old[done..before.start].iter().chain(&new[after]).copied());
+            done = before.end;
+        }
+        [lines.concat(), old[done..].concat()].concat()
+    };
+    (!clashing.is_empty() && !fitting.is_empty()).then(|| [fitting, clashing].map(with))
+}
+
 /// `text` with the change, if that only removes lines which it has, and adds others next to one. Some may be gone
 /// if `view`, the old version that [`onto`] would edit, lacks others that are still there.
 pub(super) fn beside([text, known]: [&[u8]; 2], view: &[u8], before: &[u8], after: &[u8]) -> Option<Vec<u8>> {
@@ -88,21 +112,23 @@ pub(super) fn onto(
     let (in_present, from) = (places(before, known), places(after, before));
     // The lines that all three have part the stretches.
     let fixed = (0..in_view.len()).filter_map(|line| Some((line, in_view[line]?, in_after[line]?)));
+    // A last line must be written again to gain or lose its newline.
+    let [old, had] = [&view.lines.text[..], before].map(|text| Vec::from_iter(split_lines(text)));
+    let fixed = fixed.filter(|&(_, own, gits)| old[own] == new[gits]);
     let end = (in_view.len(), view.total_lines as usize, new.len());
     let (mut lines, mut changes, mut start) = (Vec::new(), Vec::new(), (0, 0, 0));
     for stop in fixed.chain([end]) {
-        if in_after[start.0..stop.0].contains(&None) || from[start.2..stop.2].contains(&None) {
+        if had[start.0..stop.0] != new[start.2..stop.2] {
             // Where it would also make the removals of a dropped change, it must have that change's lines too.
             let redoes = stop.1 - start.1 > in_view[start.0..stop.0].iter().flatten().count();
             let first = lines.len();
-            lines.extend((start.2..stop.2).filter_map(|at| {
-                match from[at] {
-                    Some(old) if redoes && in_present[old].is_none() => Some((new[at], Line::Lost)),
-                    Some(old) => in_present[old].map(|place| {
-                        (new[at], if may_copy { standing[place].1.clone() } else { Line::Lost })
-                    }),
-                    None => Some((new[at], Line::Lost)),
-                }
+            lines.extend((start.2..stop.2).filter_map(|at| match from[at] {
+                Some(old) if redoes && in_present[old].is_none() => Some((new[at], Line::Lost)),
+                Some(old) => in_present[old].map(|place| {
+                    let (text, line) = &standing[place];
+                    (new[at], if may_copy && *text == new[at] { line.clone() } else { Line::Lost })
+                }),
+                None => Some((new[at], Line::Lost)),
             }));
             let change = Change { before: start.1..stop.1, after: first..lines.len() };
             changes.extend((!change.before.is_empty() || !change.after.is_empty()).then_some(change));

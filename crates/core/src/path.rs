@@ -52,6 +52,11 @@ impl RepoPath {
         self.is_within(other) || other.is_within(self)
     }
 
+    /// Where this path is once `from`, which it lies within, has been moved to `to`. Neither is the root.
+    pub fn moved(&self, from: &RepoPath, to: &RepoPath) -> RepoPath {
+        Self::new([to.as_bytes(), &self.0[from.0.len()..]].concat())
+    }
+
     /// The directories above this path, outermost first, without the root.
     pub fn directories(&self) -> impl Iterator<Item = RepoPath> {
         memchr::memchr_iter(b'/', &self.0).map(|end| Self(self.0.slice(..end)))

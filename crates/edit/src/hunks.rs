@@ -33,6 +33,10 @@ pub(crate) struct FileDraft {
     pub keeps_name: Option<Edit>,
     /// A claim keeps its name even if it does nothing else to it.
     pub is_occupant: bool,
+    /// If its new name leaves it at its path in the tree, the stamp of the name that it has.
+    pub stays_since: Option<u64>,
+    /// Another file waits for that path, and would have it if the new name had a later stamp.
+    pub is_awaited: bool,
     /// Its insertions need not apply for its claim to be published.
     pub is_loose: bool,
     /// It only adds to a list, and so can be made again. It may also end the last line, and then cannot be loose.
@@ -186,6 +190,8 @@ impl FileDraft {
     pub fn name(&mut self, view: &FileView, entry: Option<Entry>, settles: &[SourceIx]) -> Result<()> {
         let is_link = |entry: &Entry| entry.mode == Mode::Symlink;
         self.is_retyped = entry.as_ref().is_some_and(|entry| is_link(entry) != is_link(&view.last_entry));
+        let stays = view.in_tree && entry.as_ref().is_some_and(|entry| entry.path == view.last_entry.path);
+        self.stays_since = stays.then(|| view.source(view.named_by).stamp);
         let mut seen = BTreeSet::new();
         match &entry {
             Some(entry) => entry.path.check()?,

@@ -34,6 +34,7 @@ mod restore;
 mod rewrite;
 mod routine;
 mod seal;
+mod seniority;
 mod split;
 mod swaps;
 mod targets;

@@ -151,6 +151,9 @@ impl Draft {
         }
         let about = &*about;
         stages.extend(self.reopen(signer, about, is_claimed)?);
+        if is_claimed {
+            stages.extend(self.sign_senior_names(signer, about)?);
+        }
         let Claiming { by_node, first, mut listed, moves, read, .. } = std::mem::take(&mut self.claiming);
         if let Some(first) = self.take_edits_of_deleted() {
             // Nothing can build on a staged part.

@@ -155,7 +155,7 @@ fn follow(
     let Some(moved) = moves.filter(|it| path.is_within(&it.from)).max_by_key(|it| it.from.0.len()) else {
         return Ok(false);
     };
-    let to = RepoPath::new([moved.to.as_bytes(), &path.as_bytes()[moved.from.0.len()..]].concat());
+    let to = path.moved(&moved.from, &moved.to);
     let reason = format!("it was added to {:?} meanwhile, and has moved with it", moved.from);
     left.push(Left { path: to.clone(), line: None, reason });
     draft.rename(view, to).map(|()| true)

@@ -139,27 +139,11 @@ impl Client {
             Vec::from_iter(paths.filter(|path| path.check().is_ok() && path.directories().next().is_some()));
         let moved =
             self.live().moved(paths.iter().map(|path| RepoPath::clone(path)).collect(), self.token()).await?;
+        plan.seen = (!paths.is_empty()).then(|| self.live().token());
         for (path, to) in paths.into_iter().zip(moved).filter_map(|(path, to)| Some((path, to?))) {
             let reason = format!("its directory has been moved, so it is here and not at {path:?}");
             plan.draft.account.left.push((Left { path: to.clone(), line: None, reason }, None));
             *path = to;
-        }
-        Ok(())
-    }
-
-    /// Has an undo record that it moves a directory back, if it takes all that is there now.
-    pub(crate) async fn move_back(&self, moved: &DirectoryMove, draft: &mut Draft) -> Result<()> {
-        let DirectoryMove { from: to, to: from } = moved.clone();
-        let returns = draft.edits().filter(|edit| edit.entry().is_some_and(|it| it.path.is_within(&to)));
-        let returns = BTreeSet::from_iter(returns.map(|edit| edit.file(Default::default())));
-        if returns.is_empty() || from.0.is_empty() || to.is_within(&from) {
-            return Ok(());
-        }
-        let listed: Vec<Listed> = self.snapshot().await?.list(from.clone(), true).try_collect().await?;
-        if !listed.is_empty()
-            && listed.iter().filter_map(|it| it.file).all(|(file, _)| returns.contains(&file))
-        {
-            draft.claiming.moves.push(DirectoryMove { from, to });
         }
         Ok(())
     }
@@ -178,8 +162,7 @@ impl Client {
         let no_lines = Wanted { lines: Some(0..0), ..Wanted::default() };
         let reads = listed.iter().filter_map(|it| Some((Target::File(it.file?.0), no_lines.clone())));
         let moved = |view: FileView| {
-            let path =
-                RepoPath::new([to.as_bytes(), &view.last_entry.path.as_bytes()[from.0.len()..]].concat());
+            let path = view.last_entry.path.moved(from, to);
             (view, path)
         };
         Ok(exact.read_all(reads.collect()).await?.into_iter().map(moved).collect())

@@ -91,7 +91,8 @@ impl Client {
             let is_taken = above.contains(&path)
                 || taken.contains(&path)
                 || path.directories().any(|it| taken.contains(&it));
-            let has_moved = moved.get(place).is_some_and(Option::is_some);
+            let has_moved = moved.get(place).is_some_and(Option::is_some)
+                && path.directories().last().is_none_or(|it| !plan.stays.contains(&it));
             let why = is_taken.then_some(Why::PathTaken).or(has_moved.then_some(Why::DirectoryMoved))?;
             Some((file, path, why))
         });
@@ -168,8 +169,7 @@ impl Client {
     pub(crate) async fn claim_if_moved(&self, plan: &mut Plan) -> Result<()> {
         plan.claim_if_lone();
         if let Some(seen) = plan.seen.clone().filter(|_| !plan.draft.is_claimed(self.level())) {
-            let paths = plan.draft.edits().filter_map(|edit| Some(edit.entry()?.path.clone()));
-            let paths = Vec::from_iter(paths.filter(|path| path.directories().next().is_some()));
+            let paths = plan.placed().cloned().collect();
             plan.draft.claiming.always = self.live().moved(paths, seen).await?.iter().any(Option::is_some);
         }
         Ok(())

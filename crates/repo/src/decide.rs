@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ogv_core::api::Target;
+use futures::TryStreamExt;
+use ogv_core::api::{ConflictFilter, Target};
 use ogv_core::{
-    Code, Conflict, ConflictId, Edit, EditId, FileId, FileView, Proposal, RepoPath, Result, Source, Wanted,
-    fail,
+    Code, Conflict, ConflictId, Edit, EditId, FileId, FileView, Level, Proposal, RepoPath, Result, Source,
+    Wanted, fail,
 };
 use ogv_edit::predict::items;
 use ogv_edit::{Case, Decision, Draft, Grain, Versions, Why, edits_to_merge, held_name, kept_with, versions};
 
+use crate::landed::lacks_its_path;
 use crate::outcome::files_of;
 use crate::reading::{HOLDERS, Reading, open};
 use crate::unseen::parties;
@@ -86,12 +88,19 @@ impl Client {
             self.refuse_stale_merge(&reading, &decision, &seen.starts).await?;
         }
         let before = plan.draft.account.removed.len();
-        plan.decide(reading.clone(), decision)?;
+        self.decide_in(plan, reading.clone(), decision).await?;
         self.refuse_doubling(&reading, &plan.draft).await?;
         if seen.sight == Sight::Outline {
             self.refuse_unseen_lines(&reading, &plan.draft.account.removed[before..]).await?;
         }
         self.spare_occupants(plan).await
+    }
+
+    async fn decide_in(&self, plan: &mut Plan, reading: Arc<Reading>, decision: Decision) -> Result<()> {
+        plan.decide(reading.clone(), decision)?;
+        self.carry_moves(&mut plan.draft, &reading).await?;
+        plan.decides.last_mut().expect("it has been added").edits = plan.draft.edits().count();
+        Ok(())
     }
 
     /// A deleted file's lines may live on in another, as when two at one path were joined. It cannot then come back.
@@ -127,8 +136,31 @@ impl Client {
         Ok(())
     }
 
+    /// A file that is only given another mode keeps its path, although another waits for that.
+    pub(crate) async fn keep_paths(&self, draft: &mut Draft) -> Result<()> {
+        let restated = Vec::from_iter(draft.restated().map(|(file, path)| (file, path.clone())));
+        let Some((_, first)) = restated.first().filter(|_| self.level() >= Level::CLAIMS) else {
+            return Ok(());
+        };
+        let has_all = |scope: &RepoPath| restated.iter().all(|(_, path)| path.is_within(scope));
+        let scope = first.directories().chain([first.clone()]).filter(has_all).last().unwrap_or_default();
+        let mut conflicts = self.live().open_conflicts(ConflictFilter { scope, ..ConflictFilter::default() });
+        let mut awaited = BTreeSet::new();
+        while let Some(open) = conflicts.try_next().await? {
+            let waiting =
+                open.files.into_iter().filter(|view| lacks_its_path(view) && !draft.changes(view.file));
+            awaited.extend(waiting.map(|view| view.last_entry.path));
+        }
+        restated
+            .iter()
+            .filter(|(_, path)| awaited.contains(path))
+            .for_each(|(file, _)| draft.keep_ahead(*file));
+        Ok(())
+    }
+
     /// A decision or an undo may bring a file back to a path that another has taken. It is then the one that waits.
     pub(crate) async fn spare_occupants(&self, plan: &mut Plan) -> Result<()> {
+        self.keep_paths(&mut plan.draft).await?;
         if plan.draft.tolerant.is_empty() || plan.decides.is_empty() && !plan.is_undo {
             return Ok(());
         }
@@ -139,6 +171,7 @@ impl Client {
         let occupants = live.occupants(paths, &named, HOLDERS).await?.into_iter();
         let reads = occupants.map(|(file, _)| (Target::File(file), outline())).collect();
         for occupant in live.read_all(reads).await?.iter().filter(|view| view.in_tree) {
+            plan.refuse_restoring_at(&occupant.last_entry.path)?;
             plan.draft.yield_to(occupant);
         }
         Ok(())
@@ -227,6 +260,7 @@ impl Client {
             return Ok(false);
         }
         revert_type(&mut draft, &now, decision)?;
+        self.carry_moves(&mut draft, &now).await?;
         plan.decides[0].is_partial = is_partial(&now, &plan.decides[0].decision);
         plan.decides[0].edits = draft.edits().count();
         plan.draft = draft;
@@ -298,7 +332,7 @@ impl Client {
         self.refuse_half_a_change(&reading).await?;
         let mut plan = Plan::default();
         let reading = Arc::new(reading);
-        plan.decide(reading.clone(), decision.clone())?;
+        self.decide_in(&mut plan, reading.clone(), decision.clone()).await?;
         self.refuse_doubling(&reading, &plan.draft).await?;
         self.land(plan, message).await
     }
@@ -374,6 +408,27 @@ impl Client {
 }
 
 impl Plan {
+    /// A file that a decision brings back cannot wait for a path that is `taken` if the rest of its change would land
+    /// without it, or if it needs a directory there, which would win.
+    fn refuse_restoring_at(&self, taken: &RepoPath) -> Result<()> {
+        let named = self.draft.edits().filter_map(|it| Some((it.file(EditId::default()), &it.entry()?.path)));
+        let clashing = BTreeMap::from_iter(named.filter(|(_, path)| path.clashes_with(taken)));
+        for Deciding { reading, .. } in &self.decides {
+            let is_among_others = reading.case().files().nth(1).is_some();
+            for (view, _) in reading.case().files().filter(|(view, _)| view.entry.is_none()) {
+                if let Some(path) = clashing.get(&view.file)
+                    && (is_among_others || !taken.is_within(path))
+                {
+                    fail!(
+                        Ambiguous, "this would bring back {path:?}, and another file is at {taken:?} now";
+                        "move or delete that file and decide again, or drop what is held"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn decide(&mut self, reading: Arc<Reading>, decision: Decision) -> Result<()> {
         self.is_mixed |= !self.draft.is_empty();
         self.draft.close(&reading.case(), &decision)?;

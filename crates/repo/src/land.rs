@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::outbox::Unconfirmed;
 use crate::outcome::{ReadBack, files_of};
 use crate::plan::Notes;
+use crate::strays::label_staying;
 use crate::{Client, Landed, Parcel, Plan, Staged, wrong_reply};
 
 /// How often a plan is made again before it is left to be held.
@@ -142,11 +143,13 @@ impl Client {
             is_routine,
             windows,
             seen,
+            stays,
             ..
         } = plan;
         let mut about = self.about(if message.is_empty() { &summary } else { message });
         about.stamp = about.stamp.max(draft.not_before);
         about.nonce = Some(self.cluster().nonce());
+        about.labels.extend(label_staying(&stays));
         // In format 1, if both change one file, the draft's view may be the older and must not borrow its depth.
         if let Some((ack, files)) = &*self.session.previous.lock() {
             let lends_depth = about.level == Level::FORMAT_1 && files.iter().any(|&file| draft.changes(file));
@@ -159,6 +162,10 @@ impl Client {
         draft.claiming.each_file |= each_file && staged.iter().all(|part| !part.is_claimed);
         draft.claiming.by_node = self.session.is_proxy;
         self.loosen(&mut draft);
+        // The node that drives it has no other way to learn which moves of directories its author has seen.
+        if let Some(seen) = seen.as_ref().filter(|_| self.session.is_proxy && draft.is_claimed(about.level)) {
+            about.rests_on.join(&seen.packs);
+        }
         let notes = Notes {
             account: std::mem::take(&mut draft.account),
             tolerant: std::mem::take(&mut draft.tolerant),
@@ -249,7 +256,11 @@ impl Client {
             };
         let files = sealed.operations().last().map(|last| last.op.files(last.id)).unwrap_or_default();
         *self.session.previous.lock() = acks.last().map(|&ack| (ack, files));
-        Ok(Sent::Landed(Box::new(client.read_back(read_back, reads.zip(replies.pop())).await)))
+        let mut landed = client.read_back(read_back, reads.zip(replies.pop())).await;
+        if let Some(seen) = &notes.seen {
+            Box::pin(client.follow_late_moves(sealed, seen, &mut landed)).await;
+        }
+        Ok(Sent::Landed(Box::new(landed)))
     }
 
     /// Saves operations and makes some calls after that, all in one round trip. Or it names the stale files.

@@ -43,6 +43,7 @@ mod search;
 mod seen;
 mod signing;
 mod splits;
+mod strays;
 mod tags;
 mod told;
 mod trace;
@@ -75,6 +76,8 @@ pub use rules::{RULES_PATH, Rules};
 pub use search::{Found, by_name};
 pub use seen::{Seen, Sight, Sightings};
 pub use splits::splitting;
+#[doc(hidden)]
+pub use strays::Stray;
 pub use told::{Telling, Told, ToldEdit};
 pub use trace::{TracedHunk, Tracer};
 pub use undo::{Undo, Undone};

@@ -139,7 +139,9 @@ impl Client {
     /// The same at this client's cut, if it reads exactly at one.
     pub async fn outcome_then(&self, op: OpId) -> Result<Landed> {
         let (change, notes) = (self.change_of(op).await?, Notes::default());
-        self.outcome_now(ReadBack::new(change.id, &change.operations, &notes)).await
+        let mut landed = self.outcome_now(ReadBack::new(change.id, &change.operations, &notes)).await?;
+        landed.left.extend(Box::pin(self.left_behind(&change)).await?);
+        Ok(landed)
     }
 
     /// Waits until no open conflict names a saved change, and gives its outcome then.

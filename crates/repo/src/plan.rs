@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use ogv_core::api::Submission;
-use ogv_core::{Edit, FileId, FileView, OpId, Result, Token, codec, fail};
+use ogv_core::{Edit, FileId, FileView, OpId, RepoPath, Result, Token, codec, fail};
 use ogv_edit::{Account, Draft, Sealed};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ pub struct Plan {
     pub staged: Vec<Staged>,
     /// The cut that its author worked on. A new path in a directory that has been moved since is then held.
     pub seen: Option<Token>,
+    /// Directories in which it means its files to be, though they have been moved since `seen`: its author knows that.
+    pub stays: BTreeSet<RepoPath>,
     pub(crate) decides: Vec<crate::decide::Deciding>,
     /// It has something besides one decision, and so cannot be made again.
     pub(crate) is_mixed: bool,

@@ -16,6 +16,7 @@ use ogv_edit::{Case, held_name};
 use crate::Client;
 use crate::claim::MOVED_LABEL;
 use crate::outcome::files_of;
+use crate::strays::stays;
 
 /// Of a wider change, a file that is only moved is read without its lines.
 pub(crate) const WHOLE_FILES: usize = 64;
@@ -221,7 +222,9 @@ impl Client {
             reading.operations.values().filter_map(|it| it.op.claim()).flat_map(|it| &it.moves),
         );
         let may_follow = |path: &RepoPath| {
-            path.directories().next().is_some() && !own.iter().any(|it| path.is_within(&it.to))
+            path.directories().next().is_some()
+                && !own.iter().any(|it| path.is_within(&it.to))
+                && !reading.operations.values().any(|it| stays(&it.op.labels, path))
         };
         let paths = Vec::from_iter(views.iter().filter_map(path_of).filter(may_follow));
         if paths.is_empty() {
@@ -250,10 +253,20 @@ impl Client {
             );
         }
         let found = self.operations(&ops).await?;
-        let has_missed =
-            change.attempts.is_empty() || found.iter().any(|(it, _)| it.op.labels.contains_key(MOVED_LABEL));
-        let packs = found.first().map(|(_, receipt)| receipt.position).into_iter().collect();
-        Ok(if has_missed { Token::default() } else { Token { packs, ..self.token() } })
+        let Some((missed, _)) = found.iter().find(|(it, _)| it.op.labels.contains_key(MOVED_LABEL)) else {
+            let first = found.first().filter(|_| !change.attempts.is_empty());
+            return Ok(first.map_or_else(Token::default, |(_, receipt)| Token {
+                packs: [receipt.position].into_iter().collect(),
+                ..self.token()
+            }));
+        };
+        // If it came in a bundle, those packs are another cluster's.
+        let packs = missed.op.rests_on.clone();
+        Ok(if self.cut().await?.0.covers(&packs) {
+            Token { packs, ..self.token() }
+        } else {
+            Token::default()
+        })
     }
 
     /// The file that a decision has made of a held new one, which it has settled.

@@ -1,6 +1,6 @@
 //! Planning and signing for a caller whose reads, or whose sending, are apart in time from the call.
 
-use ogv_core::{Edit, Entry, FileId, Result, Token};
+use ogv_core::{FileId, Result, Token};
 
 use crate::{Change, Client, Parcel, Plan};
 
@@ -15,17 +15,18 @@ impl Client {
     /// As [`Client::sign`], having read the repository's rules, so that an entry in a list cannot hold the whole change.
     pub async fn sign_under_rules(&self, mut plan: Plan, message: &str) -> Result<Parcel> {
         plan.claim_if_lone();
-        // A directory may move before this is sent, and only a claim's look sees that.
-        let is_in_directory = |entry: &Entry| entry.path.directories().next().is_some();
-        if !self.session.is_proxy
-            && !plan.each_file
-            && !plan.is_undo
-            && plan.decides.is_empty()
-            && plan.draft.edits().filter_map(Edit::entry).any(is_in_directory)
-        {
-            plan.seen.get_or_insert_with(|| self.live().token());
-            plan.draft.claiming.always = true;
+        // A directory may move before this is sent. A claim is then held, and anything else follows it afterwards.
+        plan.stays.extend(self.session.claims.vacated_by_unsent(plan.placed()));
+        if plan.placed().next().is_some() {
+            let is_edit = !plan.is_undo && plan.decides.is_empty();
+            if plan.seen.is_none() && self.session.is_proxy {
+                plan.seen = Some(self.live().snapshot().await?.token());
+            } else if is_edit {
+                plan.seen.get_or_insert_with(|| self.live().token());
+            }
+            plan.draft.claiming.always |= is_edit && !plan.each_file;
         }
+        Box::pin(self.keep_paths(&mut plan.draft)).await?;
         if plan.draft.edits().nth(1).is_some() {
             let rules = Box::pin(self.rules()).await?;
             // Once its caller has signed this, nobody can make a stale entry again. So that is done now.
@@ -38,6 +39,9 @@ impl Client {
                 Box::pin(self.remake(&mut plan, &entries)).await?;
             }
         }
-        self.sign(plan, message)
+        let moves = plan.draft.claiming.moves.clone();
+        let parcel = self.sign(plan, message)?;
+        self.session.claims.signed_moves(parcel.op(), moves);
+        Ok(parcel)
     }
 }

@@ -51,6 +51,10 @@ struct Chosen {
     only_moved: BTreeMap<FileId, bool>,
     /// The files that the decisions among them give each path.
     named: BTreeMap<RepoPath, BTreeSet<FileId>>,
+    /// The directories that they move.
+    moves: Vec<ogv_core::DirectoryMove>,
+    /// Those that are known only by their summaries.
+    unread: BTreeSet<OpId>,
     /// The earliest of their stamps.
     since: Option<u64>,
 }
@@ -61,6 +65,7 @@ impl Chosen {
             return;
         }
         self.add_stamp(signed.op.stamp);
+        self.moves.extend(signed.op.claim().into_iter().flat_map(|claim| claim.moves.clone()));
         let is_decision = signed.op.edits().iter().any(|edit| !edit.settles().is_empty());
         for (file, edit) in files_of(signed).zip(signed.op.edits()) {
             self.add_file(file, signed.id, matches!(edit, Edit::Name { .. }) && edit.entry().is_some());
@@ -118,12 +123,7 @@ impl Client {
         let change = self.change_of(op).await?;
         let with = async |mut chosen: Chosen| {
             change.operations.iter().for_each(|signed| chosen.add(signed, change.id));
-            let mut plan = self.undoing(chosen, paths, &change.id.short()).await?;
-            let claim = change.operations.iter().find_map(|signed| signed.op.claim());
-            for moved in claim.iter().flat_map(|claim| &claim.moves) {
-                self.move_back(moved, &mut plan.draft).await?;
-            }
-            Result::<Plan>::Ok(plan)
+            self.undoing(chosen, paths, &change.id.short()).await
         };
         if let Some(first) = change.operations.first()
             && let Some(mark) = first.op.labels.get(UNDO_LABEL)
@@ -167,6 +167,7 @@ impl Client {
             chosen.add_stamp(stamp);
             if chosen.ops.insert(id, id).is_none() {
                 chosen.add_file(files[0].0, id, false);
+                chosen.unread.insert(id);
             }
         }
         Ok(chosen)
@@ -297,6 +298,16 @@ impl Client {
             draft.reopens.extend(later.map(|((_, edit), file)| conflict_id(file, Tag::PathTaken, *edit, 0)));
         }
         client.leave_the_blocked(&mut draft, &in_place).await?;
+        // One that moves a directory of one file has not been read yet.
+        let moved = draft.edits().filter(|it| it.entry().is_some()).map(|it| it.file(Default::default()));
+        let unread = moved
+            .filter_map(|file| chosen.files.get(&file))
+            .flatten()
+            .filter(|op| chosen.unread.contains(op));
+        for signed in client.by_id(unread.copied().collect()).await?.values() {
+            chosen.moves.extend(signed.op.claim().into_iter().flat_map(|claim| claim.moves.clone()));
+        }
+        client.move_back(&chosen.moves, &mut draft).await?;
         removed.retain(|&file, _| draft.changes(file));
         draft.account.removed = removed.into_values().flatten().collect();
         if draft.is_empty() {

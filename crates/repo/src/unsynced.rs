@@ -167,6 +167,7 @@ impl Client {
     /// What signing a plan needs to know of the tree: whether a directory has moved, and which files are lists.
     async fn get_ready(&self, plan: &mut Plan) -> Result<()> {
         self.claim_if_moved(plan).await?;
+        self.keep_paths(&mut plan.draft).await?;
         if plan.draft.is_claimed(self.level()) && plan.draft.files().any(|file| plan.draft.only_inserts(file))
         {
             self.rules().await?;

@@ -15,7 +15,7 @@ use crate::{Snapshot, View};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Checking {
     pub file: FileId,
-    op: OpId,
+    pub op: OpId,
     is_claimed: bool,
     edits: Vec<(u32, Edit)>,
     /// An operation that comes with it has edits of the file's name, or of its content.
@@ -168,7 +168,28 @@ fn check_tracks(seen: Option<&Seen>, checking: &Checking) -> Result<Checked> {
             checked.settles_claimed |= !checking.is_claimed && track.is_claimed(settled, archive)?;
         }
     }
+    if !checked.stale.is_empty() && !checking.is_claimed {
+        checked.stale.extend(held_with(checking, &checked.stale));
+    }
     Ok(checked)
+}
+
+/// A file's new name and its new lines apply together, or not at all.
+fn held_with(checking: &Checking, stale: &[Held]) -> Vec<Held> {
+    let edits = checking
+        .edits
+        .iter()
+        .filter(|(_, edit)| edit.terms().manner == Manner::Plain && edit.settles().is_empty());
+    let others = edits.filter_map(|(index, edit)| {
+        let track = match edit {
+            Edit::Name { change: Some(_), .. } => TrackKind::Name,
+            Edit::Content { .. } => TrackKind::Content,
+            _ => return None,
+        };
+        let held = Held { file: checking.file, track, edit: EditId { op: checking.op, index: *index } };
+        stale.iter().all(|it| it.track != track).then_some(held)
+    });
+    others.collect()
 }
 
 fn meets_unseen(seen: &Seen, checking: &Checking, track: TrackKind, edit: &Edit) -> Result<bool> {
@@ -186,6 +207,10 @@ fn meets_unseen(seen: &Seen, checking: &Checking, track: TrackKind, edit: &Edit)
         Edit::Name { change: Some(Rename { entry: None, seen: long, seen_short: short, .. }), .. } => {
             if checking.is_written_too || checking.edits.iter().any(|(_, edit)| !edit.hunks().is_empty()) {
                 return Ok(false);
+            }
+            // It would take one file's share of that change out of the tree.
+            if !checking.is_claimed && seen.state().content.pending_claims().next().is_some() {
+                return Ok(true);
             }
             let (view, long, short) = (
                 seen.state().view(&Wanted::default())?,

@@ -93,6 +93,35 @@ impl View {
 
     /// Where `path` would be now, if a directory above it has been moved after `since`. It follows later moves too.
     pub fn moved(&self, path: &RepoPath, since: &Snapshot, snapshot: &Snapshot) -> Result<Option<RepoPath>> {
+        let Some(directory) = path.directories().last() else { return Ok(None) };
+        // However the files have come back, the move no longer counts.
+        match self.moved_by_claims(path, since, snapshot)? {
+            Some(moved) => Ok((!self.namespace.has_stayed(&directory, since, snapshot)?).then_some(moved)),
+            None if since.cut.covers(&snapshot.cut) => Ok(None),
+            None => Ok(self
+                .namespace
+                .moved_by_import(&directory, since, snapshot)?
+                .map(|to| path.moved(&directory, &to))),
+        }
+    }
+
+    /// The pending claims that move a directory above any of `paths`.
+    pub fn moving(&self, paths: &[RepoPath], snapshot: &Snapshot) -> Result<Vec<OpId>> {
+        let mut claims = BTreeSet::new();
+        for path in paths {
+            let moves = self.moves_above(path, snapshot)?.into_iter();
+            claims
+                .extend(moves.filter(|(_, it)| it.steps(snapshot).next().is_none()).map(|(_, it)| it.claim));
+        }
+        Ok(Vec::from_iter(claims))
+    }
+
+    fn moved_by_claims(
+        &self,
+        path: &RepoPath,
+        since: &Snapshot,
+        snapshot: &Snapshot,
+    ) -> Result<Option<RepoPath>> {
         let (mut now, mut followed) = (path.clone(), BTreeSet::new());
         loop {
             let mut moves = self.moves_above(&now, snapshot)?;

@@ -11,7 +11,7 @@ use crate::changes::{Change, Changes, Now, hash_of};
 use crate::index::Tracked;
 use crate::pending::{Outcome, Pending};
 use crate::stamp::DiskTime;
-use crate::strays::take_strays;
+use crate::strays::{MovesSeen, take_strays};
 use crate::upload::{self, unsent};
 use crate::{Progress, Skipped, WorkingCopy};
 
@@ -170,9 +170,9 @@ impl WorkingCopy {
         Ok(Ok(Landing { added, missed: missed.cloned().collect(), ..landing }))
     }
 
-    fn succession(&self, how: &Land<'_>, seen: &Token) -> Succession {
+    fn succession(&self, how: &Land<'_>, seen: &MovesSeen) -> Succession {
         let mut land = Succession { previous: self.state.previous, ..Succession::new(how.each_file) };
-        land.plan.seen = Some(seen.clone());
+        (land.plan.seen, land.plan.stays) = (Some(seen.cut.clone()), seen.stays.clone());
         land
     }
 
@@ -181,7 +181,7 @@ impl WorkingCopy {
         client: &Client,
         how: &Land<'_>,
         change: &Change,
-        seen: &Token,
+        seen: &MovesSeen,
         replaces_recalled: bool,
     ) -> Result<Option<Landed>> {
         let (mut land, current) = (self.succession(how, seen), client.token());

@@ -1,4 +1,3 @@
-# Known issue: A held edit of a link cannot be kept while another file waits for its path. Decide the path first. [broken promise]
 """`f` is turned into a link, and an edit of its lines is held. An older file is restored, and waits for the path `f`.
 Happens: keeping the held edit saves nothing, however often it is tried. Right: it is kept, and `f` is a regular file again."""
 

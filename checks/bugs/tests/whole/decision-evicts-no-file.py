@@ -1,4 +1,3 @@
-# Known issue: A decision that brings a file back can push out someone's landed file at that path. Free the path first. [wrong answer]
 """A decision that brings a file back takes someone else's landed file out of the tree.
 
 Input: one node, no race. Cy deletes `conf/main`, and Ann's edit of it is held. Bob then lands a change that makes a FILE

@@ -1,4 +1,3 @@
-# Known issue: Keeping a change whose path has been taken lands only part of it. Free the path first. [wrong answer]
 """Input: Ada's change to `util` and `main` is held whole, because Bob has deleted `util`. Bob creates another `util`. Someone
 decides to keep Ada's change.
 Happens: her edit of `main` enters the tree, and her `util` does not: it waits in a new conflict over its path.

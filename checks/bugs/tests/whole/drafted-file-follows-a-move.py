@@ -1,4 +1,3 @@
-# Known issue: A new file in an HTTP draft stays behind if its directory moves before the post. Move it by hand. [wrong answer]
 """Over HTTP, Bob drafts a change that adds `src/new.py` and edits `src/app.py`. Ann moves `src` to `lib`. A second later Bob signs his draft and posts it.
 Got: it lands, with no conflict and nothing in `left`. The tree has `src/new.py` alone in the old directory, and the edited file in `lib`.
 Right: docs/conflicts.md says that a file added to the old directory by someone who had not seen the move is held. Following the move is right too."""

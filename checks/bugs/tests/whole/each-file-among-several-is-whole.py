@@ -1,4 +1,3 @@
-# Known issue: With `each_file` and several files, an edit and a move of one can apply by half, and a delete can split someone's change. Land that file by itself. [wrong answer]
 # Input: with each_file=True, Ada edits and moves one file, and edits another. Bob has just changed the same line of the first.
 # Happens: the first file's fate is `held`, yet it has moved, with Bob's text.
 # Right: "Each file applies or is held alone" (python.md): the first file has none of her change, and the other has all.

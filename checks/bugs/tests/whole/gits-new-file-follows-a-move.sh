@@ -1,4 +1,3 @@
-# Known issue: A file that Git adds stays behind in a directory that ogv has moved. Move it by hand. [broken promise]
 # Input: a Git history is imported. In ogv, Ada moves the directory `old` to `new`. In Git, a commit edits old/a and adds old/c. Import again.
 # Happens: the edit follows to new/a, but old/c is made in the old directory, with no conflict and no word of it.
 # Right: a file that is added under a directory that was moved meanwhile follows it or is held (conflicts.md). CONTROL=1 adds it from a working copy.

@@ -1,4 +1,3 @@
-# Known issue: A directory move over HTTP is held with no rival if a file is added meanwhile, and leaves it behind. Draft it again. [broken promise]
 # Input: a program drafts the move of src to lib over HTTP. Bob adds src/new before it is posted. If the move is held, the program keeps it.
 # Happens: it is held in a conflict that shows no rival and does not name src/new. Keeping it leaves src/new behind, and no result says so.
 # Right: "A directory move takes along any file that is added" while it lands (conflicts.md), as from Python, or a result names that file. CONTROL=1 adds it before the draft.

@@ -1,4 +1,3 @@
-# Known issue: An undo of a directory move over HTTP is held with no rival if a file is added there meanwhile. Draft it again. [broken promise]
 # Ada moves src to lib, and drafts the undo over HTTP. Before she posts it, lib/late is created.
 # Wrong: the undo is held. Right: it lands, as it does if the file comes before the draft (CONTROL=1).
 from desk import *

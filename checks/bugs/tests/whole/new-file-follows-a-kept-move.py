@@ -1,4 +1,3 @@
-# Known issue: A new file stays behind in a directory that a decision has moved. Sync first. [broken promise]
 # Input: Ann's change moves `src` to `lib` and edits a contested file, so it is held. It is kept. Bob, whose working copy has seen none of this, lands `src/new.py`.
 # Happens: "Landed". `src/new.py` is alone in the old directory, with no conflict. The same if he lands it while the move is held, or with `--each-file` after a plain move.
 # Right: conflicts.md: the file follows the move or is held, as when the move lands without a decision (CONTROL=1).

@@ -1,4 +1,3 @@
-# Known issue: A new file stays behind in a directory whose move is landing at that moment. Move it by hand. [broken promise, race]
 # Input: Ann moves `src` to `lib`. While that is landing, Bob runs `ogv land` in a working copy with one new file, `src/new.py`. No fault.
 # Happens: both are told "Landed". The tree has `src/new.py` alone in the old directory, with no conflict and nothing in `left`.
 # Right: conflicts.md: a file that is added while the move is landing is taken along, and one that is added afterwards is held.

@@ -1,4 +1,3 @@
-# Known issue: A new file stays behind in a directory that Git has moved. Sync first. [broken promise]
 # Input: Git moves src to lib, and that is imported. Bob, who has not synced, adds src/new.txt and lands.
 # Happens: "Landed". The file stays alone in src, in no conflict.
 # Right: it follows the directory, or is held.

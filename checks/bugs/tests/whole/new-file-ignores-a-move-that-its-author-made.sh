@@ -1,4 +1,3 @@
-# Known issue: If one new file of a land has missed a directory move, another follows a move that its author had made. Sync first. [wrong answer]
 # Ada moves src to lib. Bob, who has not synced, moves docs to manual and lands. Then he adds docs/README, which points there, and src/x. What is held is kept.
 # Wrong: the README is in manual. Right: it is in docs. CONTROL=1: he adds only the README.
 . "$(dirname "$0")/../helpers/team.sh"

@@ -1,4 +1,3 @@
-# Known issue: A new file follows a directory move that an undo by author or label has taken back. Undo the move by its id. [wrong answer]
 # Bob moves src to lib, and all of his work is undone. Ada creates src/new.py beside an older read.
 # Wrong: it lands in lib/, which had ceased to exist. Right: it is in src, as when the move is undone by its id (CONTROL=1).
 from desk import *

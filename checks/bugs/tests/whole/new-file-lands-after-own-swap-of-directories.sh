@@ -1,4 +1,3 @@
-# Known issue: After a copy has put one directory in another's place, its new files there are held if it lacks someone's edit of a neighbour. Sync first. [broken promise]
 # Ada edits next/n. Bob, who has not synced, moves src to old and next to src, and lands each. Then he adds src/new.
 # Wrong: it is held, as "its directory has been moved". Right: it lands, as he made those moves himself. CONTROL=1: Ada edits nothing.
 . "$(dirname "$0")/../helpers/team.sh"

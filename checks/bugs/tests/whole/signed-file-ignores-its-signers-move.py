@@ -1,4 +1,3 @@
-# Known issue: A signed new file is held by a directory move that the same client signed before it. Send the move before you sign the file. [broken promise]
 # Ada signs a move of src to lib, then a src/README that points there, and sends them in that order.
 # Wrong: the README is held, as if she had not seen the move. Right: it lands in src. CONTROL=1: she sends the move before she signs the README.
 from desk import *

@@ -17,6 +17,7 @@ mod owners;
 mod resume;
 mod rival;
 mod side;
+mod strays;
 mod stretch;
 mod tags;
 mod transplant;
@@ -148,6 +149,7 @@ pub async fn import(
 
     let mut importer = Importer::new(client, git, what.tip, last, outbox).await?;
     importer.report.not_tagged = not_tagged;
+    let start = importer.tree;
     importer.number = unfinished.iter().map(|record| record.number).fold(importer.number, u64::max);
     let visits = importer.visits(&tags, &steps).await?;
     if !steps.is_empty() {
@@ -158,6 +160,7 @@ pub async fn import(
         importer.outbox.settle().await.ok();
         return Err(error);
     }
+    importer.move_strays(start).await?;
     let mut report = importer.finish().await?;
     if !tags.is_empty() {
         tags::make(client, git, tags, &mut report).await?;

@@ -98,6 +98,10 @@ impl Query {
             Keys { whose, after } => Answer::Keys(
                 live.slowly(move |view| view.catalog().keys(&whose, after, KEYS_PER_PAGE)).await?,
             ),
+            Moving(paths) => Answer::Moving(
+                live.slowly(move |view| view.moving(&paths[..paths.len().min(FILES_PER_READ)], &snapshot))
+                    .await?,
+            ),
             Moved { paths, since } => {
                 self.check_token(&since)?;
                 let since = live.snapshot(&since, true).await?;

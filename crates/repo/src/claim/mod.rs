@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use lease::Lease;
 use ogv_core::api::{Ack, Answer, Call, Hindrance, Query, Reply, Saving, Verdict};
-use ogv_core::{Age, Body, Code, FileId, OpId, Placement, Result, Signed, Step, Token, fail};
+use ogv_core::{
+    Age, Body, Code, DirectoryMove, FileId, OpId, Placement, RepoPath, Result, Signed, Step, Token, fail,
+};
 use ogv_edit::{About, Outgoing, Sealed};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -18,9 +20,12 @@ use tokio::time::{Instant, sleep};
 use crate::attempt::{Attempts, is_stale};
 use crate::land::{Sent, with_receipts};
 use crate::outcome::ReadBack;
+use crate::plan::Notes;
+use crate::strays::{directory_of, placed};
 use crate::{Client, Landed, Plan, wrong_reply};
 
 /// On the step that holds a change because it has a path in a directory whose move its author had not seen.
+/// That step rests on the cut that its author had seen.
 pub(crate) const MOVED_LABEL: &str = "ogv.moved";
 /// A claim may push an ordinary edit out of the tree only if it has read that file so lately.
 const FRESH_CHECK: Duration = Duration::from_millis(500);
@@ -33,9 +38,9 @@ const OTHER_DRIVER_POLL: Duration = Duration::from_millis(10);
 /// Claims that were signed and never sent are forgotten, past this many.
 const UNSENT: usize = 4096;
 
-/// What a session knows of the claims that it has signed.
+/// What a session knows of the claims that it has signed, and the moves of those that it has yet to send.
 #[derive(Default)]
-pub(crate) struct Claims(Mutex<BTreeMap<OpId, Known>>);
+pub(crate) struct Claims(Mutex<BTreeMap<OpId, Known>>, Mutex<BTreeMap<OpId, Vec<DirectoryMove>>>);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Known {
@@ -53,8 +58,24 @@ impl Claims {
         claims.entry(claim).or_insert(Known::Unpublished);
     }
 
+    pub fn signed_moves(&self, claim: OpId, moves: Vec<DirectoryMove>) {
+        let mut unsent = self.1.lock();
+        if unsent.len() > UNSENT {
+            unsent.clear();
+        }
+        unsent.extend((!moves.is_empty()).then_some((claim, moves)));
+    }
+
+    /// The directories of those paths that a claim which is still to be sent moves.
+    pub fn vacated_by_unsent<'a>(&self, paths: impl Iterator<Item = &'a RepoPath>) -> Vec<RepoPath> {
+        let unsent = self.1.lock();
+        let is_vacated = |path: &&RepoPath| unsent.values().flatten().any(|it| path.is_within(&it.from));
+        paths.filter(is_vacated).filter_map(directory_of).collect()
+    }
+
     /// Makes the caller the claim's driver, once no other task is, and says what was known of it.
     async fn take(&self, claim: OpId, deadline: Option<Instant>) -> Result<Option<Known>> {
+        self.1.lock().remove(&claim);
         loop {
             let known = self.0.lock().insert(claim, Known::BeingDriven);
             if known != Some(Known::BeingDriven) {
@@ -94,6 +115,12 @@ struct Driver<'a> {
     tolerant: &'a BTreeSet<FileId>,
     /// The cut that its author worked on.
     seen: &'a Option<Token>,
+    /// Files that it knowingly puts in a directory that has moved since.
+    staying: BTreeSet<FileId>,
+    /// The files that it may leave without their paths. `None` stands for any.
+    contending: Option<BTreeSet<FileId>>,
+    /// What its last look found in the directories that it moves, and no attempt of its own can take along.
+    left_behind: Vec<(FileId, RepoPath)>,
     /// It leaves no conflict if it cannot land.
     withdraws: bool,
     /// `None` for a node, which cannot list another's edits.
@@ -126,6 +153,8 @@ impl Client {
         let Some(body) = claim.op.claim() else { fail!(Invalid, "{} is not a claim", claim.id.short()) };
         let (client, tolerant) = (self.live(), BTreeSet::new());
         let lease = Lease::new(claim.id);
+        let packs = Some(claim.op.rests_on.clone()).filter(|cut| !cut.is_empty());
+        let seen = packs.map(|packs| Token { cluster: self.cluster().layout().layout.cluster, packs });
         let mut driver = Driver {
             client: &client,
             first: claim.id,
@@ -136,7 +165,10 @@ impl Client {
             is_conditional: body.read.is_some(),
             beyond_cut: BTreeSet::new(),
             tolerant: &tolerant,
-            seen: &None,
+            seen: &seen,
+            staying: BTreeSet::new(),
+            contending: Some(BTreeSet::new()),
+            left_behind: Vec::new(),
             withdraws: body.read.is_some(),
             attempts: None,
             sent: Instant::now(),
@@ -168,6 +200,9 @@ impl Client {
             beyond_cut: BTreeSet::new(),
             tolerant: &notes.tolerant,
             seen: &notes.seen,
+            staying: placed(sealed).filter(|(.., stays)| *stays).map(|(_, file, ..)| file).collect(),
+            contending: contending(sealed, notes),
+            left_behind: Vec::new(),
             withdraws: notes.is_decision || body.read.is_some(),
             attempts: Some(Attempts::new(sealed, notes, plan)),
             sent: Instant::now(),
@@ -217,9 +252,12 @@ impl Client {
         let attempts = driver.attempts.take().expect("an author has them");
         let is_remade = read_back.add(&attempts);
         read_back.obstacles = end.obstacles.into_iter().collect();
-        Ok(Sent::Landed(Box::new(
-            self.read_back(read_back, reads.zip(end.reply).filter(|_| !is_remade)).await,
-        )))
+        let mut landed = self.read_back(read_back, reads.zip(end.reply).filter(|_| !is_remade)).await;
+        if end.step == Step::Publish && !driver.left_behind.is_empty() {
+            landed.left.extend(self.take_along(&body.moves, std::mem::take(&mut driver.left_behind)).await);
+            landed.token = self.token();
+        }
+        Ok(Sent::Landed(Box::new(landed)))
     }
 
     async fn is_unsaved(&self, op: OpId) -> Result<bool> {
@@ -257,17 +295,20 @@ impl Client {
     }
 
     fn sign_step(&self, claim: Ack, step: Step, after: Option<Ack>) -> Result<Outgoing> {
-        self.sign_labelled_step(claim, step, after, BTreeMap::new())
+        self.sign_step_after(claim, step, after, None)
     }
 
-    fn sign_labelled_step(
+    /// `missed_since` is the cut that its author had seen, if a later move of a directory holds it.
+    fn sign_step_after(
         &self,
         claim: Ack,
         step: Step,
         after: Option<Ack>,
-        labels: BTreeMap<String, String>,
+        missed_since: Option<&Token>,
     ) -> Result<Outgoing> {
-        let rests_on = if step == Step::Publish { self.token().packs } else { Default::default() };
+        let labels = missed_since.map(|_| (MOVED_LABEL.into(), "true".into())).into_iter().collect();
+        let cut = if step == Step::Publish { Some(self.token()) } else { missed_since.cloned() };
+        let rests_on = cut.map(|cut| cut.packs).unwrap_or_default();
         let about =
             About { after: [claim].into_iter().chain(after).collect(), rests_on, labels, ..self.about("") };
         self.signer().sign(Body::Step { claim: claim.op, step }, &about)
@@ -319,7 +360,10 @@ impl Driver<'_> {
                 verdict.rivals.iter().filter(|(age, _)| *age < self.age).map(|(_, claim)| *claim),
             );
             let mut obstacles = std::mem::take(&mut verdict.obstacles);
-            obstacles.retain(|(file, hindrance)| !self.allows(*file, hindrance));
+            let allowed = obstacles.extract_if(.., |(file, hindrance)| self.allows(*file, hindrance));
+            let behind =
+                |(file, it)| if let Hindrance::LeftBehind(path) = it { Some((file, path)) } else { None };
+            self.left_behind = allowed.filter_map(behind).collect();
             // Of those that are left, each file's last is its gravest.
             let obstacles = Vec::from_iter(BTreeMap::from_iter(obstacles));
             if is_published || is_voided && self.rights != Rights::All {
@@ -387,9 +431,10 @@ impl Driver<'_> {
 
     fn allows(&self, file: FileId, hindrance: &Hindrance) -> bool {
         match hindrance {
-            // Either of two files at one path may be the one that loses it.
-            Hindrance::PathTaken => !self.tolerant.is_empty(),
-            Hindrance::Unseen | Hindrance::Moved(_) => self.tolerant.contains(&file),
+            Hindrance::PathTaken => self.contending.as_ref().is_none_or(|it| it.contains(&file)),
+            Hindrance::Unseen => self.tolerant.contains(&file),
+            Hindrance::Moved(_) => self.tolerant.contains(&file) || self.staying.contains(&file),
+            Hindrance::LeftBehind(_) => !self.is_conditional && (self.withdraws || self.attempts.is_none()),
             Hindrance::Displaces => self.attempts.as_ref().is_some_and(|attempts| {
                 attempts.read_at(file).is_some_and(|read| read.elapsed() < FRESH_CHECK)
             }),
@@ -517,8 +562,9 @@ impl Driver<'_> {
         then: Option<Call>,
     ) -> Result<Result<Option<Result<Reply>>, Vec<FileId>>> {
         let has_moved = obstacles.iter().any(|(_, it)| matches!(it, Hindrance::Moved(_)));
-        let labels = has_moved.then(|| (MOVED_LABEL.into(), "true".into())).into_iter().collect();
-        let ops = vec![self.client.sign_labelled_step(self.lease.claim(), step, None, labels)?.submission()];
+        let missed_since = self.seen.as_ref().filter(|_| has_moved);
+        let ops =
+            vec![self.client.sign_step_after(self.lease.claim(), step, None, missed_since)?.submission()];
         // To say how old its test of the condition is asks the node for another.
         let checked_ms_ago = self.is_conditional.then(|| self.sent.elapsed().as_millis() as u32);
         let saving = Saving { ops, checked_ms_ago, ..Saving::default() };
@@ -528,6 +574,15 @@ impl Driver<'_> {
             replies.pop()
         }))
     }
+}
+
+/// Either of two files at one path may be the one that loses it. Only an undo, which sets them against each other
+/// again, may cost a file its path that it does not change.
+fn contending(sealed: &Sealed, Notes { tolerant, is_undo, .. }: &Notes) -> Option<BTreeSet<FileId>> {
+    let edits = sealed.edits().filter(|_| !tolerant.is_empty());
+    let changed = edits.filter(|(_, edit)| edit.entry().is_some() || !edit.hunks().is_empty());
+    let files = changed.map(|(id, edit)| edit.file(id)).chain(tolerant.iter().copied());
+    (!is_undo || tolerant.is_empty()).then(|| files.collect())
 }
 
 /// Whether it has been revoked, or has expired.

@@ -4,6 +4,7 @@
 //! files then remembers the outcome.
 
 mod list;
+mod neighbours;
 mod paths;
 mod tree;
 mod walk;

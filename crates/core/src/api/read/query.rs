@@ -47,6 +47,8 @@ pub enum Query {
     Happened { subject: Subject, since: Token, shards: ShardSet, after: Option<FileId> },
     /// For each of these operations, whether it counts at this cut. It answers for at most [`FILES_PER_READ`].
     Counts(#[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")] Vec<OpId>),
+    /// The pending claims that move a directory above any of these paths, of which it takes [`FILES_PER_READ`].
+    Moving(#[serde(deserialize_with = "codec::cut_short::<{ FILES_PER_READ }, _, _, _>")] Vec<RepoPath>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,6 +66,7 @@ pub enum Answer {
     Keys(Page<KeyFacts>),
     Happened(Page<FileNotices>),
     Counts(Vec<bool>),
+    Moving(Vec<OpId>),
 }
 
 impl Query {
@@ -82,7 +85,7 @@ impl Query {
             Query::FileLog { target, .. } => (target.aim(), Pace::Sweep),
             Query::Conflicts { .. } | Query::Log { .. } | Query::Changes { .. } => (Aim::Any, Pace::Sweep),
             Query::Search { .. } | Query::Keys { .. } | Query::Happened { .. } => (Aim::Any, Pace::Sweep),
-            Query::Moved { .. } | Query::Counts(_) => (Aim::Any, Pace::Quick),
+            Query::Moved { .. } | Query::Counts(_) | Query::Moving(_) => (Aim::Any, Pace::Quick),
         }
     }
 

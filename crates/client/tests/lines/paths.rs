@@ -1,0 +1,171 @@
+//! New files go where their directories have gone, and no decision costs a file its path.
+
+use ogv_client::{Change, Wish};
+use ogv_core::*;
+
+use crate::story::*;
+use crate::world::{World, create};
+
+fn moving(from: &str, to: &str) -> Change {
+    Change::MoveDirectory { from: from.into(), to: to.into() }
+}
+
+/// B adds a file, having looked at `seen`.
+async fn add_as_of(world: &World, seen: Token, path: &str) {
+    world.now().await;
+    let plan = world.by('B').plan_as_of(Some(seen), vec![create(path, "b\n")]).await.unwrap();
+    assert!(!world.by('B').land(plan, "").await.unwrap().held);
+}
+
+#[test]
+fn a_kept_move_takes_files_along_from_before_and_after() {
+    run(async |world| {
+        let [_, build] = world.start_with([("old/f", "1"), ("build", "old")]).await;
+        let seen = world.now().await;
+        world.land('C', [put(&build, "c")]).await;
+        assert!(world.land('A', [moving("old", "new"), put(&build, "new")]).await.held);
+        world.land('B', [create("old/early", "b\n")]).await;
+        assert!(world.decide('D', keep("A")).await.files.iter().any(|it| it.path == "new/early".into()));
+        add_as_of(&world, seen, "old/late").await;
+        assert_eq!(world.tree().await, "build: new@A | new/early: b@B | new/f: 1 | new/late: b@B");
+    })
+}
+
+#[test]
+fn an_undo_by_author_moves_a_directory_back() {
+    run(async |world| {
+        world.start_with([("one/f", "1")]).await;
+        let first = world.now().await;
+        world.land('A', [moving("one", "two")]).await;
+        world.land('A', [moving("two", "three")]).await;
+        let last = world.now().await;
+        world.undo_author("A").await.unwrap();
+        add_as_of(&world, first, "one/g").await;
+        add_as_of(&world, last, "three/h").await;
+        assert_eq!(world.tree().await, "one/f: 1 | one/g: b@B | one/h: b@B");
+    })
+}
+
+#[test]
+fn a_move_does_not_count_once_its_files_are_back() {
+    run(async |world| {
+        world.start_with([("old/f", "1")]).await;
+        let seen = world.now().await;
+        world.land('A', [moving("old", "new")]).await;
+        world.land('A', [to(&world.read("new/f").await, Wish::Move("old/f".into()))]).await;
+        add_as_of(&world, seen, "old/g").await;
+        assert_eq!(world.tree().await, "old/f: 1 | old/g: b@B");
+    })
+}
+
+#[test]
+fn moving_the_last_file_of_a_directory_does_not_move_the_directory() {
+    run(async |world| {
+        let [job] = world.start_with([("todo/1", "1")]).await;
+        let seen = world.now().await;
+        world.land('A', [to(&job, Wish::Move("done/1".into()))]).await;
+        add_as_of(&world, seen, "todo/2").await;
+        assert_eq!(world.tree().await, "done/1: 1 | todo/2: b@B");
+    })
+}
+
+#[test]
+fn a_file_with_no_claim_follows_a_move_that_its_check_missed() {
+    run(async |world| {
+        world.start_with([("old/f", "1")]).await;
+        let signed = world.by('B').sign(world.plan('B', [create("old/g", "b\n")]).await, "").unwrap();
+        world.land('A', [moving("old", "new")]).await;
+        assert_eq!(world.by('B').deliver(&signed).await.unwrap().left[0].path, "new/g".into());
+        assert_eq!(world.tree().await, "new/f: 1 | new/g: b@B");
+
+        // Sending it again leaves it where somebody has put it since.
+        world.land('C', [to(&world.read("new/g").await, Wish::Move("old/g".into()))]).await;
+        world.by('B').deliver(&signed).await.unwrap();
+        assert_eq!(world.tree().await, "new/f: 1 | old/g: b@B");
+    })
+}
+
+#[test]
+fn keeping_a_file_that_missed_one_move_does_not_apply_an_earlier_one() {
+    run(async |world| {
+        world.start_with([("docs/f", "1"), ("src/f", "2")]).await;
+        world.land('B', [moving("docs", "manual")]).await;
+        let plan = world.plan('B', [create("docs/g", "b\n"), create("src/g", "b\n")]).await;
+        world.land('A', [moving("src", "lib")]).await;
+        assert!(world.by('B').land(plan, "").await.unwrap().held);
+        world.decide('B', keep("B")).await;
+        assert_eq!(world.tree().await, "docs/g: b@B | lib/f: 2 | lib/g: b@B | manual/f: 1");
+    })
+}
+
+#[test]
+fn a_decision_does_not_bring_a_file_back_beneath_another() {
+    for is_late in [false, true] {
+        run(async |world| {
+            let [f] = world.start_with([("conf/main", "1")]).await;
+            world.land('C', [to(&f, Wish::Delete)]).await;
+            world.land('A', [put(&f, "a")]).await;
+            let (seen, decider) = (world.only_conflict().await.seen, world.by('D'));
+            let early = decider.plan_decision(&seen, keep("A")).await.unwrap();
+            world.land('B', [create("conf", "b\n")]).await;
+            world.now().await;
+            let decided = if is_late {
+                decider.land(early, "").await
+            } else {
+                decider.choose(&seen, keep("A"), "").await
+            };
+            assert_eq!((decided.unwrap_err().code, &*world.tree().await), (Code::Ambiguous, "conf: b@B"));
+        })
+    }
+}
+
+#[test]
+fn a_change_is_kept_only_once_its_deleted_file_can_have_its_path() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
+        world.land('C', [to(&f, Wish::Delete)]).await;
+        world.land('A', [put(&f, "a"), put(&g, "a")]).await;
+        world.land('B', [create("f", "b\n")]).await;
+        let refusal =
+            world.by('D').choose(&world.only_conflict().await.seen, keep("A"), "").await.unwrap_err();
+        assert_eq!((refusal.code, &*world.tree().await), (Code::Ambiguous, "f: b@B | g: 1"));
+        world.land('B', [to(&world.read("f").await, Wish::Move("h".into()))]).await;
+        world.decide('D', keep("A")).await;
+        assert_eq!(world.tree().await, "f: a@A | g: a@A | h: b@B");
+    })
+}
+
+#[test]
+fn a_file_keeps_its_path_through_a_change_of_mode_while_another_waits() {
+    run(async |world| {
+        let [f] = world.start_with([("f", "1")]).await;
+        world.land('C', [to(&f, Wish::Delete)]).await;
+        world.land('A', [put(&f, "a")]).await;
+        world.land('B', [create("f", "b\n")]).await;
+        world.decide('D', keep("A")).await;
+        let chmod = world.land('B', [to(&world.read("f").await, Wish::Chmod(Mode::Executable))]).await;
+        assert_eq!((chmod.held, world.read("f").await.last_entry.mode), (false, Mode::Executable));
+        assert_eq!(
+            (&*world.tree().await, world.only_conflict().await.kind),
+            ("f: b@B", ConflictKind::PathTaken)
+        );
+        world.undo(chmod.op).await;
+        assert_eq!((&*world.tree().await, world.read("f").await.last_entry.mode), ("f: b@B", Mode::File));
+    })
+}
+
+#[test]
+fn with_each_file_a_move_is_held_with_the_edit_of_its_file() {
+    run(async |world| {
+        let [f, g] = world.start_with([("f", "1"), ("g", "1")]).await;
+        let mut plan = world.plan('A', [put(&f, "a"), to(&f, Wish::Move("h".into())), put(&g, "a")]).await;
+        plan.each_file = true;
+        world.land('B', [put(&f, "b")]).await;
+        assert!(world.by('A').land(plan, "").await.unwrap().held);
+        assert_eq!(world.tree().await, "f: b@B | g: a@A");
+        while let Some(conflict) = world.open().await.pop() {
+            assert!(!world.by('D').choose(&conflict.seen, keep("A"), "").await.unwrap().held);
+        }
+        assert_eq!(world.tree().await, "g: a@A | h: a@A");
+    })
+}

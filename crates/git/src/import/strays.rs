@@ -1,0 +1,122 @@
+//! Files that one side has added to a directory which the other has moved. Once the commits are in, they follow it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::TryStreamExt;
+use gix::ObjectId;
+use ogv_client::Stray;
+use ogv_core::api::{Listed, Target};
+use ogv_core::{Code, FileView, Level, RepoPath, Result, Wanted};
+
+use super::Importer;
+use super::stretch::path_of;
+use crate::source::Change;
+
+/// So many of Git's older files in a directory are looked for in ogv.
+const WITNESSES: usize = 8;
+
+impl Importer<'_> {
+    /// `start` is the tree of the last commit of earlier imports.
+    pub(super) async fn move_strays(&mut self, start: ObjectId) -> Result<()> {
+        if !self.files.is_resumed || self.outbox.level < Level::CLAIMS {
+            return Ok(());
+        }
+        let changes = self.git.changes(start, self.tree)?.files;
+        let mut strays = self.added_by_git(start, &changes).await?;
+        strays.extend(self.left_by_git(start, changes).await?);
+        self.client.move_strays(strays).await;
+        Ok(())
+    }
+
+    /// Git's new files in directories that people have moved, and that Git still has.
+    async fn added_by_git(&mut self, start: ObjectId, changes: &[Change]) -> Result<Vec<Stray>> {
+        let added = changes.iter().filter(|it| it.before.is_none()).flat_map(|it| &it.after);
+        let (added, mut groups) = (BTreeSet::from_iter(added.map(path_of)), BTreeMap::<_, Vec<_>>::new());
+        for path in &added {
+            for directory in Vec::from_iter(path.directories()).into_iter().rev() {
+                if groups.contains_key(&directory) || self.git.has_path(start, &directory)? {
+                    groups.entry(directory).or_default().push(path.clone());
+                    break;
+                }
+            }
+        }
+        if groups.is_empty() {
+            return Ok(Vec::new());
+        }
+        let within = groups.keys().map(|it| RepoPath::new([it.as_bytes(), b"/-"].concat())).collect();
+        let moved = self.client.moved(within, self.newest_export()?.unwrap_or_default()).await?;
+        let moved =
+            groups.into_iter().zip(moved).filter_map(|(group, to)| Some((group, to?.directories().last()?)));
+        let (mut strays, mut older) = (Vec::new(), None::<Vec<RepoPath>>);
+        for ((from, paths), to) in moved {
+            let older = match &mut older {
+                Some(older) => older,
+                unread => {
+                    let all = self.git.changes(self.git.tree(None)?, self.tree)?.files;
+                    let all = all.iter().flat_map(|it| &it.after).map(path_of);
+                    unread.insert(all.filter(|path| !added.contains(path)).collect())
+                }
+            };
+            // Git may have made the same move, and then another directory of that name.
+            let mut has_missed = false;
+            for old in older.iter().filter(|path| path.is_within(&from)).take(WITNESSES) {
+                has_missed = has_missed
+                    || self.outline(old).await?.is_none()
+                        && self.outline(&old.moved(&from, &to)).await?.is_some();
+            }
+            for at in paths.into_iter().filter(|_| has_missed) {
+                let Some(view) = self.outline(&at).await? else { continue };
+                if view.source(view.named_by).vouched.is_some() {
+                    strays.push(Stray { file: view.file, named_by: None, to: at.moved(&from, &to), at });
+                }
+            }
+        }
+        Ok(strays)
+    }
+
+    /// People's files in directories that Git has moved whole, each to a new one.
+    async fn left_by_git(&self, start: ObjectId, changes: Vec<Change>) -> Result<Vec<Stray>> {
+        let removed = changes.iter().filter(|it| it.after.is_none()).flat_map(|it| &it.before);
+        let mut gone = BTreeSet::new();
+        for directory in BTreeSet::from_iter(removed.flat_map(|it| it.entry.path.directories())) {
+            if !directory.directories().any(|above| gone.contains(&above))
+                && !self.files.is_free(&directory)
+                && !self.git.has_path(self.tree, &directory)?
+            {
+                gone.insert(directory);
+            }
+        }
+        if gone.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (changes, mut strays) = (self.git.with_moves(changes)?, Vec::new());
+        for from in gone {
+            let moves = changes
+                .iter()
+                .filter_map(|it| Some([&it.before.as_ref()?.entry.path, &it.after.as_ref()?.entry.path]));
+            let places = moves.filter(|[old, _]| old.is_within(&from));
+            let places = places
+                .filter_map(|[old, new]| Some(RepoPath::new(new.0.strip_suffix(&old.0[from.0.len()..])?)));
+            let [to] = &Vec::from_iter(BTreeSet::from_iter(places))[..] else { continue };
+            if self.git.has_path(start, to)? {
+                continue;
+            }
+            let listed: Vec<Listed> = self.client.list(from.clone(), true).try_collect().await?;
+            for Listed { path: at, file } in listed.into_iter().filter(|it| it.path != from) {
+                // One that Git has had is in a conflict, or has been kept from Git's delete.
+                if let (Some((file, _)), false) = (file, self.git.has_path(start, &at)?) {
+                    strays.push(Stray { file, named_by: None, to: at.moved(&from, to), at });
+                }
+            }
+        }
+        Ok(strays)
+    }
+
+    async fn outline(&self, path: &RepoPath) -> Result<Option<FileView>> {
+        let wanted = Wanted { lines: Some(0..0), ..Wanted::default() };
+        match self.client.read(Target::Path(path.clone()), wanted).await {
+            Err(error) if error.code == Code::NotFound => Ok(None),
+            view => view.map(Some),
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! Strays: files that are put in a directory while it moves, or by someone who has not seen it move.
+//!
+//! A claim's look finds them. The move then takes them along, or the change that has missed the move is held. Where
+//! that cannot be, because the stray has no claim or the move can make no second attempt, a further change moves them.
+//! A node cannot sign one, so there the result names them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use ogv_core::api::{Answer, Call, FILES_PER_READ, Listed, Query, Reply, Target};
+use ogv_core::{
+    DirectoryMove, Driver, EditId, FileId, Hash, Level, RepoPath, Result, Step, Token, Wanted, limits,
+};
+use ogv_edit::{Draft, Left, Sealed};
+use tokio::time::timeout;
+
+use crate::outcome::files_of;
+use crate::reading::Reading;
+use crate::whole::Whole;
+use crate::{Client, Landed, Plan, wrong_reply};
+
+/// On a change that knowingly has new paths in directories that have moved: a short hash of each.
+const STAYS_LABEL: &str = "ogv.stays";
+/// A saved change waits so long to hear of moves in other regions.
+const LOOK: Duration = Duration::from_secs(2);
+
+/// The directory of a path, unless that is the root.
+pub(crate) fn directory_of(path: &RepoPath) -> Option<RepoPath> {
+    path.directories().last()
+}
+
+fn outline(file: FileId) -> (Target, Wanted) {
+    (Target::File(file), Wanted { lines: Some(0..0), ..Wanted::default() })
+}
+
+fn mark(directory: &RepoPath) -> String {
+    Hash::of(directory.as_bytes()).to_string()[..12].into()
+}
+
+/// The label for [`Plan::stays`].
+pub(crate) fn label_staying(directories: &BTreeSet<RepoPath>) -> Option<(String, String)> {
+    let marks = Vec::from_iter(directories.iter().map(mark).take(limits::NAME_BYTES / 13));
+    (!marks.is_empty()).then(|| (STAYS_LABEL.into(), marks.join(" ")))
+}
+
+/// Whether a change with these labels means a file to be at `path`, wherever its directory has gone.
+pub(crate) fn stays(labels: &BTreeMap<String, String>, path: &RepoPath) -> bool {
+    labels.get(STAYS_LABEL).zip(directory_of(path)).is_some_and(|(marks, it)| marks.contains(&mark(&it)))
+}
+
+/// The edits of a change that give a path in a directory, each with its file and whether that path [`stays`].
+pub(crate) fn placed(sealed: &Sealed) -> impl Iterator<Item = (EditId, FileId, &RepoPath, bool)> {
+    let labels = sealed.operations().last().map(|last| &last.op.labels);
+    sealed.edits().filter_map(move |(id, edit)| {
+        let path = &edit.entry().filter(|it| directory_of(&it.path).is_some())?.path;
+        Some((id, edit.file(id), path, stays(labels?, path)))
+    })
+}
+
+/// The new path that a draft gives each file which exists, or `None` if it deletes that.
+fn renames(draft: &Draft) -> BTreeMap<FileId, Option<RepoPath>> {
+    let names = draft.edits().filter(|edit| matches!(edit, ogv_core::Edit::Name { change: Some(_), .. }));
+    names.map(|edit| (edit.file(EditId::default()), edit.entry().map(|it| it.path.clone()))).collect()
+}
+
+impl Plan {
+    /// The paths in directories that it gives files, but for those that [stay](Plan::stays).
+    pub(crate) fn placed(&self) -> impl Iterator<Item = &RepoPath> {
+        let paths = self.draft.edits().filter_map(|edit| Some(&edit.entry()?.path));
+        paths.filter(|path| directory_of(path).is_some_and(|it| !self.stays.contains(&it)))
+    }
+}
+
+impl Client {
+    /// Has a decision that takes a held change make that change's directory moves, with all that is there by now.
+    pub(crate) async fn carry_moves(&self, draft: &mut Draft, reading: &Reading) -> Result<()> {
+        let (renames, live) = (renames(draft), self.live());
+        for moved in reading.operations.values().filter_map(|it| it.op.claim()).flat_map(|it| &it.moves) {
+            let DirectoryMove { from, to } = moved;
+            let is_made = reading.case().files().any(|(view, _)| {
+                let path = &view.last_entry.path;
+                path.is_within(from) && renames.get(&view.file) == Some(&Some(path.moved(from, to)))
+            });
+            if !is_made || draft.claiming.moves.iter().any(|it| it.from == *from) {
+                continue;
+            }
+            draft.claiming.moves.push(moved.clone());
+            let listed: Vec<Listed> = live.list(from.clone(), true).try_collect().await?;
+            let added = listed.iter().filter_map(|it| it.file).filter(|(file, _)| !draft.changes(*file));
+            let mut added = live.read_all(added.map(|(file, _)| outline(file)).collect()).await?;
+            added.retain(|view| view.in_tree && view.last_entry.path.is_within(from));
+            let paths = Vec::from_iter(added.iter().map(|view| view.last_entry.path.moved(from, to)));
+            let mut taken = Vec::from_iter(draft.edits().filter_map(|edit| Some(edit.entry()?.path.clone())));
+            let occupants = live.occupants(paths.iter().cloned().collect(), &BTreeSet::new(), 1).await?;
+            taken.extend(occupants.into_iter().map(|(_, path)| path));
+            for (view, path) in added.iter().zip(paths) {
+                if !taken.iter().any(|it| it.clashes_with(&path)) {
+                    draft.rename(view, path)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The files that are still in the directories which a node has moved for a program. They came after its draft,
+    /// and a node may not move them.
+    pub(crate) async fn left_behind(&self, change: &Whole) -> Result<Vec<Left>> {
+        let claim = change.operations.iter().find_map(|it| it.op.claim());
+        let Some(claim) = claim.filter(|it| it.driver == Driver::Node && !it.moves.is_empty()) else {
+            return Ok(Vec::new());
+        };
+        let steps = self.set(change.id).await?.map(|set| set.steps).unwrap_or_default();
+        let [(Step::Publish, publish), ..] = steps[..] else { return Ok(Vec::new()) };
+        let packs = self.operation(publish).await?.op.rests_on.meet(&self.cut().await?.0);
+        let (then, mut left) = (self.at(Token { packs, ..self.token() }), Vec::new());
+        let own = BTreeSet::from_iter(change.operations.iter().flat_map(files_of));
+        for DirectoryMove { from, to } in &claim.moves {
+            let listed: Vec<Listed> = then.list(from.clone(), true).try_collect().await?;
+            let others = listed.iter().filter_map(|it| it.file).filter(|(file, _)| !own.contains(file));
+            for view in self.read_all(others.map(|(file, _)| outline(file)).collect()).await? {
+                let (path, reason) = (
+                    view.last_entry.path,
+                    format!("it was added after the draft, and has not moved to {to:?}"),
+                );
+                left.extend((view.in_tree && path.is_within(from)).then_some(Left {
+                    path,
+                    line: None,
+                    reason,
+                }));
+            }
+        }
+        Ok(left)
+    }
+
+    /// Has an undo of these moves record each directory that it empties by moving files back.
+    pub(crate) async fn move_back(&self, undone: &[DirectoryMove], draft: &mut Draft) -> Result<()> {
+        let (renames, origins) = (renames(draft), BTreeSet::from_iter(undone.iter().map(|it| &it.from)));
+        for from in BTreeSet::from_iter(undone.iter().map(|it| &it.to)).into_iter().take(limits::CLAIM_PATHS)
+        {
+            let listed: Vec<Listed> = self.list(from.clone(), true).try_collect().await?;
+            let files = listed.iter().filter_map(|it| Some((&it.path, renames.get(&it.file?.0)?)));
+            let files = Vec::from_iter(files);
+            let to = files.iter().find_map(|(path, back)| {
+                let to = RepoPath::new(back.as_ref()?.0.strip_suffix(&path.0[from.0.len()..])?);
+                (origins.contains(&to) && !to.is_within(from)).then_some(to)
+            });
+            let to = to.filter(|_| files.len() == listed.len());
+            draft.claiming.moves.extend(to.map(|to| DirectoryMove { from: from.clone(), to }));
+        }
+        Ok(())
+    }
+
+    /// After a change with no claim is saved, has its files follow the directories that have moved meanwhile. A move
+    /// that this does not hear of looks later, and takes them along.
+    pub(crate) async fn follow_late_moves(&self, sealed: &Sealed, seen: &Token, landed: &mut Landed) {
+        let placed = Vec::from_iter(placed(sealed).filter(|(.., stays)| !stays));
+        if placed.is_empty() || self.level() < Level::CLAIMS {
+            return;
+        }
+        let mut paths = BTreeMap::new();
+        paths.extend(placed.iter().map(|&(_, _, path, _)| (directory_of(path), path.clone())));
+        // The change has landed, whatever this comes to.
+        let Ok(moved) = self.moved_at_last(paths.values().cloned().collect(), seen).await else { return };
+        let moves =
+            paths.into_iter().zip(moved).filter_map(|((from, _), to)| Some((from?, directory_of(&to?)?)));
+        let moves = BTreeMap::from_iter(moves);
+        let strays = placed.into_iter().filter_map(|(edit, file, path, _)| {
+            let (from, to) = moves.get_key_value(&directory_of(path)?)?;
+            Some(Stray { file, named_by: Some(edit), at: path.clone(), to: path.moved(from, to) })
+        });
+        let left = self.move_strays(strays.collect()).await;
+        landed.left.extend(left);
+        landed.token = self.token();
+    }
+
+    /// As `moved`, once the moves that are landing anywhere have ended.
+    async fn moved_at_last(&self, paths: Vec<RepoPath>, since: &Token) -> Result<Vec<Option<RepoPath>>> {
+        let mut calls = vec![Call::Latest];
+        for paths in paths.chunks(FILES_PER_READ) {
+            loop {
+                calls.push(Call::Query(Query::Moving(paths.to_vec())));
+                let look = self.without_retries().with_timeout(LOOK);
+                let replies = timeout(LOOK, look.chain(std::mem::take(&mut calls))).await;
+                let Some(Reply::Answer(Answer::Moving(claims))) =
+                    replies.map_err(|_| wrong_reply())??.pop().transpose()?
+                else {
+                    return Err(wrong_reply());
+                };
+                let Some(&claim) = claims.first() else { break };
+                timeout(self.timeout(), self.await_end(claim)).await.map_err(|_| wrong_reply())??;
+            }
+        }
+        self.moved(paths, since.clone()).await
+    }
+
+    async fn await_end(&self, claim: ogv_core::OpId) -> Result<()> {
+        while self.trial(claim, vec![claim], None).await?.0.steps.is_empty() {}
+        Ok(())
+    }
+
+    /// Moves the files that a published claim has left in the directories that it moves.
+    pub(crate) async fn take_along(
+        &self,
+        moves: &[DirectoryMove],
+        files: Vec<(FileId, RepoPath)>,
+    ) -> Vec<Left> {
+        let strays = files.into_iter().filter_map(|(file, at)| {
+            let moved = moves.iter().filter(|it| at.is_within(&it.from)).max_by_key(|it| it.from.0.len())?;
+            Some(Stray { file, named_by: None, to: at.moved(&moved.from, &moved.to), at })
+        });
+        self.move_strays(strays.collect()).await
+    }
+
+    /// Lands one change that moves those which are still where they were found. It leaves no conflict if it cannot
+    /// land, as when another has just done the same. Says where each has ended up.
+    #[doc(hidden)]
+    pub async fn move_strays(&self, mut strays: Vec<Stray>) -> Vec<Left> {
+        if strays.is_empty() {
+            return Vec::new();
+        }
+        let has_moved = self.apart().live().try_moving(&mut strays).await;
+        let left = |Stray { file, at, to, .. }| match &has_moved {
+            Ok(moved) if moved.contains(&file) => Left {
+                path: to,
+                line: None,
+                reason: format!("its directory has been moved, so it is here and not at {at:?}"),
+            },
+            _ => Left {
+                path: at,
+                line: None,
+                reason: format!("its directory has been moved, and it could not follow to {to:?}"),
+            },
+        };
+        strays.into_iter().map(left).collect()
+    }
+
+    /// Forgets those that are no strays, and gives those that are at their new paths.
+    async fn try_moving(&self, strays: &mut Vec<Stray>) -> Result<BTreeSet<FileId>> {
+        let reads = |strays: &[Stray]| strays.iter().map(|it| outline(it.file)).collect();
+        let mut views = self.read_all(reads(strays)).await?.into_iter();
+        let mut found = Vec::new();
+        strays.retain(|stray| {
+            let view = views.next().expect("each was read");
+            let (path, namer) = (&view.last_entry.path, view.source(view.named_by).edit);
+            let is_there = view.in_tree && *path == stray.at && stray.named_by.is_none_or(|it| it == namer);
+            let has_followed = view.in_tree && *path == stray.to;
+            found.extend(is_there.then(|| (view, stray.to.clone())));
+            is_there || has_followed
+        });
+        let mut plan = Plan { is_routine: true, ..Plan::default() };
+        found.into_iter().try_for_each(|(view, to)| plan.draft.rename(&view, to))?;
+        if !plan.is_empty() {
+            self.land_plan(plan, "Follow a directory that has been moved", None).await?;
+        }
+        let views = self.read_all(reads(strays)).await?.into_iter().zip(&*strays);
+        Ok(views.filter(|(view, it)| view.last_entry.path == it.to).map(|(view, _)| view.file).collect())
+    }
+}
+
+/// A file that is to follow its directory.
+#[doc(hidden)]
+pub struct Stray {
+    pub file: FileId,
+    /// If another edit has named it since this one, it is where somebody wants it.
+    pub named_by: Option<EditId>,
+    pub at: RepoPath,
+    pub to: RepoPath,
+}

@@ -1,6 +1,5 @@
-# Known issue: Hundreds of forged edits that each copy a million lines make `verify` and a restore run out of memory. Revoke such a key early, and give them more. [crash or hang]
 """Input: a key creates a file of a million empty lines, and sends 120 tiny edits that each copy those lines once. They never enter the tree.
-What happens: the plain replay spells out every copied line, at 36 bytes each, and aborts within 3 GiB.
+Without the fix: the plain replay spells out every copied line, at 36 bytes each, and aborts within 3 GiB.
 Right: the edits are refused, or the backup is replayed within that memory."""
 
 from guards import *

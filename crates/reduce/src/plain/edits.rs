@@ -1,6 +1,7 @@
-//! The edits of one track, spelled out gap by gap and line by line: their depth, and whether they are well formed.
+//! The edits of one track, with a number for each gap and line: their depth, and whether they are well formed.
 //!
 //! All that the edits have lies end to end in a few lists, so that a file with millions of them fits in memory.
+//! A few bytes can copy or spend a million lines, so those are kept as ranges.
 
 use alloc::{boxed::Box, vec::Vec};
 use core::ops::Range;
@@ -11,22 +12,31 @@ use ogv_core::{
     TrackKind, split_lines,
 };
 
-use crate::{Set, copy_bytes};
+use crate::copy_bytes;
 
 /// An index into [`Edits::all`], where parents come first.
 pub type Ix = u32;
-/// An index into [`Edits::gaps`].
-pub type GapIx = u32;
-/// An index into [`Edits::lines`].
-pub type LineIx = u32;
+/// Gaps are numbered through all the edits, and so are lines.
+pub type GapIx = u64;
+pub type LineIx = u64;
 
+/// A line that is no copy.
 #[derive(Clone, Copy)]
 enum Line {
     /// Where it starts in `Edits::text`, and its length.
     Text(usize, u32),
     /// An index into `Edits::blobs`.
     Blob(usize),
-    Copy(LineIx),
+}
+
+/// Lines in a row, up to where the next run starts.
+#[derive(Clone, Copy)]
+struct Run {
+    first: LineIx,
+    /// The line that the first is a copy of, or else itself.
+    original: LineIx,
+    /// Where their bytes start in `Edits::written`.
+    written: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -36,10 +46,28 @@ pub enum Bytes<'a> {
     Blob(u64, Hash),
 }
 
-#[derive(Clone, Copy)]
-pub struct Gap {
+/// A hunk. It makes a gap before each of its lines, and one after the last.
+struct Row {
+    maker: Ix,
+    spent: u64,
+    first_gap: GapIx,
+    lines: Range<LineIx>,
+    /// The lines around it.
+    before: Option<LineIx>,
+    after: Option<LineIx>,
+}
+
+impl Row {
+    fn gaps(&self) -> Range<GapIx> {
+        self.first_gap..self.first_gap + self.lines.end - self.lines.start + 1
+    }
+}
+
+/// Some gaps in a row of one hunk, by the lines around and between them.
+pub struct Stretch {
     pub maker: Ix,
     pub before: Option<LineIx>,
+    pub lines: Range<LineIx>,
     pub after: Option<LineIx>,
 }
 
@@ -90,13 +118,15 @@ pub struct Edits {
     pub all: Vec<Node>,
     /// The first edit of each operation. The others follow it, by ascending index.
     firsts: HashTable<Ix>,
-    pub gaps: Vec<Gap>,
-    lines: Vec<Line>,
+    lines: LineIx,
+    runs: Vec<Run>,
+    written: Vec<Line>,
     text: Vec<u8>,
     blobs: Vec<(u64, Hash)>,
-    /// How many gaps each hunk spends, and how many lines it has. A rename is a hunk with no lines.
-    hunks: Vec<(u32, u32)>,
-    spends: Vec<GapIx>,
+    /// A rename is a hunk with no lines.
+    hunks: Vec<Row>,
+    /// None is empty, and each is within one hunk.
+    spends: Vec<Range<GapIx>>,
     /// What edits settle and keep. What one settles ascends.
     named: Vec<Ix>,
 }
@@ -111,21 +141,55 @@ fn part<'a, T>(list: &'a [T], range: &Range<u32>) -> &'a [T] {
 
 impl Edits {
     pub fn new(file: FileId, track: TrackKind) -> Self {
-        let (all, firsts, gaps, lines, text, blobs, hunks, spends, named) = Default::default();
-        Self { file, track, all, firsts, gaps, lines, text, blobs, hunks, spends, named }
+        let (all, firsts, lines, runs, written, text, blobs, hunks, spends, named) = Default::default();
+        Self { file, track, all, firsts, lines, runs, written, text, blobs, hunks, spends, named }
     }
 
     pub fn node(&self, edit: Ix) -> &Node {
         &self.all[edit as usize]
     }
 
-    pub fn hunks(&self, edit: Ix) -> &[(u32, u32)] {
+    /// How many gaps each spends, and how many lines it has.
+    pub fn hunks(&self, edit: Ix) -> impl ExactSizeIterator<Item = (u64, u64)> {
         part(&self.hunks, &self.node(edit).hunks)
+            .iter()
+            .map(|row| (row.spent, row.lines.end - row.lines.start))
     }
 
     /// Hunk by hunk.
-    pub fn spends(&self, edit: Ix) -> &[GapIx] {
+    pub fn spends(&self, edit: Ix) -> &[Range<GapIx>] {
         part(&self.spends, &self.node(edit).spends)
+    }
+
+    fn gap_count(&self) -> GapIx {
+        self.hunks.last().map_or(0, |row| row.gaps().end)
+    }
+
+    fn row_of(&self, gap: GapIx) -> usize {
+        self.hunks.partition_point(|row| row.first_gap <= gap) - 1
+    }
+
+    pub fn maker(&self, gap: GapIx) -> Ix {
+        self.hunks[self.row_of(gap)].maker
+    }
+
+    /// `gaps`, cut where hunks end.
+    pub fn by_hunk(&self, gaps: Range<GapIx>) -> impl Iterator<Item = Range<GapIx>> {
+        let rows = if gaps.is_empty() { &[] } else { &self.hunks[self.row_of(gaps.start)..] };
+        let within = move |own: Range<GapIx>| own.start.max(gaps.start)..own.end.min(gaps.end);
+        rows.iter().map(Row::gaps).map(within).take_while(|gaps| !gaps.is_empty())
+    }
+
+    /// Of some gaps of one hunk.
+    pub fn stretch(&self, gaps: &Range<GapIx>) -> Stretch {
+        let row = &self.hunks[self.row_of(gaps.start)];
+        let [first, last] = [gaps.start, gaps.end - 1].map(|gap| row.lines.start + (gap - row.first_gap));
+        Stretch {
+            maker: row.maker,
+            before: if first == row.lines.start { row.before } else { Some(first - 1) },
+            lines: first..last,
+            after: if last == row.lines.end { row.after } else { Some(last) },
+        }
     }
 
     pub fn settles(&self, edit: Ix) -> &[Ix] {
@@ -138,30 +202,36 @@ impl Edits {
 
     /// With repeats.
     pub fn needs(&self, edit: Ix) -> impl Iterator<Item = Ix> {
-        self.spends(edit)
-            .iter()
-            .map(|&gap| self.gaps[gap as usize].maker)
-            .chain(self.keeps(edit).iter().copied())
+        self.spends(edit).iter().map(|gaps| self.maker(gaps.start)).chain(self.keeps(edit).iter().copied())
     }
 
-    /// The line that has this one's bytes.
-    fn original(&self, line: LineIx) -> LineIx {
-        if let Line::Copy(original) = self.lines[line as usize] { original } else { line }
+    /// The rest of the run that has `line`, and where it ends.
+    fn run_from(&self, line: LineIx) -> (Run, LineIx) {
+        let next = self.runs.partition_point(|run| run.first <= line);
+        let (Run { first, original, written }, end) =
+            (self.runs[next - 1], self.runs.get(next).map_or(self.lines, |run| run.first));
+        (
+            Run {
+                first: line,
+                original: original + (line - first),
+                written: written + (line - first) as usize,
+            },
+            end,
+        )
     }
 
     pub fn bytes(&self, line: LineIx) -> Bytes<'_> {
-        match self.lines[line as usize] {
+        match self.written[self.run_from(line).0.written] {
             Line::Text(start, length) => Bytes::Text(&self.text[start..][..length as usize]),
             Line::Blob(blob) => Bytes::Blob(self.blobs[blob].0, self.blobs[blob].1),
-            Line::Copy(original) => self.bytes(original),
         }
     }
 
     /// The operation that gets the credit for a line.
     pub fn writer(&self, line: LineIx) -> OpId {
-        let line = self.original(line);
+        let line = self.run_from(line).0.original;
         let node = &self.all[self.all.partition_point(|node| node.lines.end <= line)];
-        let (number, credits) = (line - node.lines.start, node.credits());
+        let (number, credits) = ((line - node.lines.start) as u32, node.credits());
         let credit = credits[..credits.partition_point(|credit| credit.first <= number)].last();
         credit.filter(|it| number - it.first < it.lines.count).map_or(node.id.op, |it| it.lines.edit.op)
     }
@@ -208,8 +278,9 @@ impl Edits {
     }
 
     fn add_edit(&mut self, patch: &Patch, (id, edit): (EditId, &Edit), depth: u32, may_copy: u64) {
-        let lengths = |it: &Self| [it.gaps.len(), it.lines.len(), it.hunks.len(), it.spends.len()];
+        let lengths = |it: &Self| [it.hunks.len(), it.spends.len(), it.runs.len(), it.written.len()];
         let (starts, manner) = (lengths(self), edit.terms().manner);
+        let (first_gap, first_line) = (self.gap_count(), self.lines);
         let may_settle = |it: &Self, settled: Ix| {
             let is_claimed = patch.is_claimed() && manner != Manner::Loose;
             (settled != 0 || patch.format == Format::Two) && (is_claimed || !it.node(settled).is_claimed())
@@ -218,13 +289,15 @@ impl Edits {
             .spell_out(edit, may_copy)
             .filter(|[settles, _]| settles.iter().all(|&it| may_settle(self, it)));
         if named.is_none() {
-            self.gaps.truncate(starts[0]);
-            self.lines.truncate(starts[1]);
-            self.hunks.truncate(starts[2]);
-            self.spends.truncate(starts[3]);
+            self.hunks.truncate(starts[0]);
+            self.spends.truncate(starts[1]);
+            self.runs.truncate(starts[2]);
+            self.written.truncate(starts[3]);
+            self.lines = first_line;
         }
         let (ends, well_formed) = (lengths(self), named.is_some());
-        let [gaps, lines, hunks, spends] = [0, 1, 2, 3].map(|list| starts[list] as u32..ends[list] as u32);
+        let [hunks, spends] = [0, 1].map(|list| starts[list] as u32..ends[list] as u32);
+        let (gaps, lines) = (first_gap..self.gap_count(), first_line..self.lines);
         let [settles, keeps] = named.unwrap_or_default().map(|edits| {
             self.named.extend(&edits);
             (self.named.len() - edits.len()) as u32..self.named.len() as u32
@@ -272,78 +345,92 @@ impl Edits {
             Edit::Name { change: None, .. } => {}
         }
         let find = |ids: &[EditId]| ids.iter().map(|&id| self.find(id)).collect::<Option<Vec<Ix>>>();
-        let (mut settles, keeps, spent) =
-            (find(edit.settles())?, find(edit.keeps())?, &self.spends[first_spent..]);
+        let (mut settles, keeps, mut spent) =
+            (find(edit.settles())?, find(edit.keeps())?, self.spends[first_spent..].to_vec());
         settles.sort_unstable();
-        let sound = spent.iter().collect::<Set<_>>().len() == spent.len()
+        spent.sort_unstable_by_key(|gaps| gaps.start);
+        let sound = spent.is_sorted_by(|a, b| a.end <= b.start)
             && settles.is_sorted_by(|a, b| a < b)
             && keeps.iter().all(|&kept| self.node(kept).well_formed);
         sound.then_some([settles, keeps])
     }
 
     /// The gaps of these spans, if there are any, they all exist, and each shares a line with the next.
-    fn run_of_gaps(&self, spans: &[Span]) -> Option<Vec<GapIx>> {
-        let mut gaps: Vec<GapIx> = Vec::new();
+    fn run_of_gaps(&self, spans: &[Span]) -> Option<Vec<Range<GapIx>>> {
+        let mut run: Vec<Range<GapIx>> = Vec::new();
         for span in spans {
-            for gap in among(&self.node(self.find(span.edit)?).gaps, span)? {
-                let before = self.gaps[gap as usize].before;
-                if gaps
-                    .last()
-                    .is_some_and(|&last| before.is_none() || self.gaps[last as usize].after != before)
-                {
+            for gaps in self.by_hunk(among(&self.node(self.find(span.edit)?).gaps, span)?) {
+                let before = self.stretch(&gaps).before;
+                if run.last().is_some_and(|last| before.is_none() || self.stretch(last).after != before) {
                     return None;
                 }
-                gaps.push(gap);
+                run.push(gaps);
             }
         }
-        (!gaps.is_empty()).then_some(gaps)
+        (!run.is_empty()).then_some(run)
     }
 
-    fn add_hunk(&mut self, spends: Vec<GapIx>, pieces: &[Piece], may_copy: &mut u64) -> Option<()> {
-        let first = self.lines.len() as LineIx;
+    fn add_hunk(&mut self, spends: Vec<Range<GapIx>>, pieces: &[Piece], may_copy: &mut u64) -> Option<()> {
+        let first = self.lines;
         for piece in pieces {
             match piece {
                 Piece::Text(text) => split_lines(text).for_each(|line| {
-                    self.lines.push(Line::Text(self.text.len(), line.len() as u32));
+                    self.write(Line::Text(self.text.len(), line.len() as u32));
                     self.text.extend_from_slice(line);
                 }),
                 Piece::Blob(blob) => {
-                    self.lines.push(Line::Blob(self.blobs.len()));
+                    self.write(Line::Blob(self.blobs.len()));
                     self.blobs.push((blob.size, blob.hash));
                 }
                 Piece::Copy(span) => {
-                    for line in among(&self.node(self.find(span.edit)?).lines, span)? {
-                        match self.lines[line as usize] {
-                            Line::Text(_, length) => *may_copy = may_copy.checked_sub(length.into())?,
-                            Line::Blob(_) => {}
-                            Line::Copy(_) => return None,
-                        }
-                        self.lines.push(Line::Copy(line));
-                    }
+                    self.copy(among(&self.node(self.find(span.edit)?).lines, span)?, may_copy)?
                 }
             }
         }
-        let (maker, lines) = (self.all.len() as Ix, first..self.lines.len() as LineIx);
-        let before = spends.first().and_then(|&gap| self.gaps[gap as usize].before);
-        let after = spends.last().and_then(|&gap| self.gaps[gap as usize].after);
-        let row = Vec::from_iter([before].into_iter().chain(lines.clone().map(Some)).chain([after]));
-        for pair in row.windows(2) {
-            if let [Some(upper), Some(lower)] = *pair
-                && (!matches!(self.bytes(upper), Bytes::Text([.., b'\n']))
-                    || matches!(self.bytes(lower), Bytes::Blob(..)))
-            {
-                return None;
+        let (maker, lines) = (self.all.len() as Ix, first..self.lines);
+        let before = spends.first().and_then(|gaps| self.stretch(gaps).before);
+        let after = spends.last().and_then(|gaps| self.stretch(gaps).after);
+        let row = || before.into_iter().chain(lines.clone()).chain(after).map(|line| self.bytes(line));
+        if row().zip(row().skip(1)).any(|pair| !matches!(pair, (Bytes::Text([.., b'\n']), Bytes::Text(_)))) {
+            return None;
+        }
+        let (spent, first_gap) = (spends.iter().map(|gaps| gaps.end - gaps.start).sum(), self.gap_count());
+        self.hunks.push(Row { maker, spent, first_gap, lines, before, after });
+        self.spends.extend(spends);
+        Some(())
+    }
+
+    fn write(&mut self, line: Line) {
+        // Each line that is written goes on the end of a run that is no copy.
+        if self.runs.last().is_none_or(|run| run.original != run.first) {
+            self.runs.push(Run { first: self.lines, original: self.lines, written: self.written.len() });
+        }
+        self.written.push(line);
+        self.lines += 1;
+    }
+
+    /// `None` if any of the lines is a copy itself, or they have too many bytes.
+    fn copy(&mut self, lines: Range<LineIx>, may_copy: &mut u64) -> Option<()> {
+        if lines.is_empty() {
+            return Some(());
+        }
+        let ((run, end), count) = (self.run_from(lines.start), lines.end - lines.start);
+        if run.original != run.first || end < lines.end {
+            return None;
+        }
+        for line in &self.written[run.written..][..count as usize] {
+            if let Line::Text(_, length) = *line {
+                *may_copy = may_copy.checked_sub(length.into())?;
             }
         }
-        self.gaps.extend(row.windows(2).map(|pair| Gap { maker, before: pair[0], after: pair[1] }));
-        self.hunks.push((spends.len() as u32, lines.len() as u32));
-        self.spends.extend(spends);
+        self.runs.push(Run { first: self.lines, ..run });
+        self.lines += count;
         Some(())
     }
 }
 
 /// The span's part of an edit's gaps or lines, if the edit has them all.
-fn among(own: &Range<u32>, span: &Span) -> Option<Range<u32>> {
-    let end = span.start.checked_add(span.count).filter(|&end| end as usize <= own.len())?;
-    Some(own.start + span.start..own.start + end)
+fn among(own: &Range<u64>, span: &Span) -> Option<Range<u64>> {
+    let end = own.start + u64::from(span.start.checked_add(span.count)?);
+    (end <= own.end).then_some(own.start + u64::from(span.start)..end)
 }

@@ -100,11 +100,15 @@ impl History {
             }
         }
 
-        let lines = content.lines();
-        let writers = Vec::from_iter(lines.iter().map(|&line| content.edits.writer(line)));
-        let authors =
-            writers.chunk_by(|a, b| a == b).map(|stretch| (stretch[0], stretch.len() as u64)).collect();
-        let content = hash_of_lines(lines.iter().map(|&line| content.edits.bytes(line)));
+        let (stretches, mut authors) = (content.lines(), Vec::<(OpId, u64)>::new());
+        let lines = || stretches.iter().cloned().flatten();
+        for writer in lines().map(|line| content.edits.writer(line)) {
+            match authors.last_mut() {
+                Some((last, count)) if *last == writer => *count += 1,
+                _ => authors.push((writer, 1)),
+            }
+        }
+        let content = hash_of_lines(lines().map(|line| content.edits.bytes(line)));
         Replay { file, claim, content, authors, conflicts }
     }
 }

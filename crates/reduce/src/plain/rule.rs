@@ -3,10 +3,11 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{vec, vec::Vec};
 use core::cmp::Reverse;
+use core::ops::Range;
 
 use ogv_core::{Age, EditId, Format, TrackKind};
 
-use super::edits::{Edits, GapIx, Ix, LineIx};
+use super::edits::{Edits, GapIx, Ix, LineIx, Stretch};
 use super::marks::Marks;
 use crate::{Map, Set};
 
@@ -20,8 +21,9 @@ enum Slot {
 pub struct Outcome {
     pub edits: Edits,
     marks: Marks,
-    /// For each gap, and for each edit's right, the applied edit that spends it.
-    gap_spenders: Vec<Option<Ix>>,
+    /// By their first: the gaps in a row that an applied edit spends, with where they end.
+    gap_spenders: BTreeMap<GapIx, (GapIx, Ix)>,
+    /// For each edit's right, the applied edit that spends it.
     right_spenders: Vec<Option<Ix>>,
 }
 
@@ -49,20 +51,21 @@ impl Outcome {
             let goes_first = decides && (node.format == Format::One || edits.track == TrackKind::Name);
             (Reverse((edit == 0, node.is_claimed(), node.depth, goes_first)), node.stamp, &node.id)
         });
-        let (gap_spenders, right_spenders) = (vec![None; edits.gaps.len()], vec![None; edits.all.len()]);
+        let (gap_spenders, right_spenders) = (BTreeMap::new(), vec![None; edits.all.len()]);
         let mut shut_out = Vec::from_iter(edits.all.iter().map(|node| marks.is_barred(node)));
         let mut outcome = Self { edits, marks, gap_spenders, right_spenders };
         for edit in ranking {
             let Some(missing) = outcome.missing(edit, &mut shut_out) else { continue };
             // No slot of theirs was spent before, so one that is now has been spent by another of them.
-            let mut spent = Vec::new();
-            let all_fit = missing.into_iter().all(|each| {
-                Vec::from_iter(outcome.slots(each)).into_iter().all(|slot| {
-                    spent.push(slot);
-                    outcome.spender_mut(slot).replace(each).is_none()
-                })
-            });
-            spent.into_iter().filter(|_| !all_fit).for_each(|slot| *outcome.spender_mut(slot) = None);
+            let mut applied = Vec::new();
+            for &each in &missing {
+                if outcome.spent_slots(each).next().is_some() {
+                    applied.into_iter().for_each(|edit| outcome.set_applied(edit, false));
+                    break;
+                }
+                outcome.set_applied(each, true);
+                applied.push(each);
+            }
         }
         outcome
     }
@@ -75,7 +78,7 @@ impl Outcome {
         found.retain(|&(edit, _)| !self.is_applied(edit));
         let mut next = 0;
         while let Some(&(each, _)) = found.get(next as usize) {
-            if shut_out[each as usize] || self.slots(each).any(|slot| self.spender(slot).is_some()) {
+            if shut_out[each as usize] || self.spent_slots(each).next().is_some() {
                 let needing = core::iter::successors(Some(next), |&at| found[at as usize].1);
                 needing.for_each(|at| shut_out[found[at as usize].0 as usize] = true);
                 return None;
@@ -89,15 +92,29 @@ impl Outcome {
 
     fn spender(&self, slot: Slot) -> Option<Ix> {
         match slot {
-            Slot::Gap(gap) => self.gap_spenders[gap as usize],
+            Slot::Gap(gap) => self.spent_among(gap..gap + 1).next().map(|(_, spender)| spender),
             Slot::Right(edit) => self.right_spenders[edit as usize],
         }
     }
 
-    fn spender_mut(&mut self, slot: Slot) -> &mut Option<Ix> {
-        match slot {
-            Slot::Gap(gap) => &mut self.gap_spenders[gap as usize],
-            Slot::Right(edit) => &mut self.right_spenders[edit as usize],
+    /// The spent parts of `gaps`, in order, each with its spender.
+    fn spent_among(&self, gaps: Range<GapIx>) -> impl Iterator<Item = (Range<GapIx>, Ix)> {
+        let near = self.gap_spenders.range(..gaps.start).next_back().into_iter();
+        let near = near.chain(self.gap_spenders.range(gaps.clone()));
+        near.map(move |(&first, &(end, spender))| (first.max(gaps.start)..end.min(gaps.end), spender))
+            .filter(|(part, _)| !part.is_empty())
+    }
+
+    /// Spends all the edit's slots, or frees them.
+    fn set_applied(&mut self, edit: Ix, is_applied: bool) {
+        for gaps in self.edits.spends(edit) {
+            match is_applied {
+                true => self.gap_spenders.insert(gaps.start, (gaps.end, edit)),
+                false => self.gap_spenders.remove(&gaps.start),
+            };
+        }
+        for &right in self.edits.settles(edit).iter().chain([&edit]) {
+            self.right_spenders[right as usize] = is_applied.then_some(edit);
         }
     }
 
@@ -105,26 +122,34 @@ impl Outcome {
         self.spender(Slot::Right(edit)) == Some(edit)
     }
 
-    fn slots(&self, edit: Ix) -> impl Iterator<Item = Slot> {
+    /// The edit's slots that are spent, with their spenders. Of gaps in a row that one edit spends, only the first.
+    fn spent_slots(&self, edit: Ix) -> impl Iterator<Item = (Slot, Ix)> {
+        let gaps = self.edits.spends(edit).iter().flat_map(|gaps| self.spent_among(gaps.clone()));
         let rights = self.edits.settles(edit).iter().copied().chain([edit]).map(Slot::Right);
-        self.edits.spends(edit).iter().copied().map(Slot::Gap).chain(rights)
+        gaps.map(|(gaps, spender)| (Slot::Gap(gaps.start), spender))
+            .chain(rights.filter_map(|slot| Some((slot, self.spender(slot)?))))
     }
 
     /// A slot's edit, and its number there.
     fn name_of(&self, slot: Slot) -> (EditId, u32) {
         match slot {
             Slot::Gap(gap) => {
-                let maker = self.edits.node(self.edits.gaps[gap as usize].maker);
-                (maker.id, gap - maker.gaps.start)
+                let maker = self.edits.node(self.edits.maker(gap));
+                (maker.id, (gap - maker.gaps.start) as u32)
             }
             Slot::Right(edit) => (self.edits.node(edit).id, u32::MAX),
         }
     }
 
     /// The gaps that an applied edit made and none spends.
-    fn live_gaps(&self) -> impl Iterator<Item = &super::edits::Gap> {
-        let gaps = self.edits.gaps.iter().zip(&self.gap_spenders);
-        gaps.filter(|(gap, spender)| self.is_applied(gap.maker) && spender.is_none()).map(|(gap, _)| gap)
+    fn live_gaps(&self) -> impl Iterator<Item = Stretch> {
+        let applied = (0..self.edits.all.len() as Ix).filter(|&edit| self.is_applied(edit));
+        let unspent = applied.flat_map(|edit| {
+            let Range { start: mut next, end } = self.edits.node(edit).gaps.clone();
+            let spent = self.spent_among(next..end).map(|(gaps, _)| gaps).chain(core::iter::once(end..end));
+            spent.map(move |gaps| core::mem::replace(&mut next, gaps.end)..gaps.start)
+        });
+        unspent.flat_map(|gaps| self.edits.by_hunk(gaps)).map(|gaps| self.edits.stretch(&gaps))
     }
 
     /// With repeats.
@@ -133,9 +158,10 @@ impl Outcome {
     }
 
     /// The file: each live gap leads from the line before it to the line after it.
-    pub fn lines(&self) -> Vec<LineIx> {
-        let next = Map::from_iter(self.live_gaps().map(|gap| (gap.before, gap.after)));
-        core::iter::successors(next.get(&None).copied().flatten(), |&line| next[&Some(line)]).collect()
+    pub fn lines(&self) -> Vec<Range<LineIx>> {
+        let from = Map::from_iter(self.live_gaps().map(|gaps| (gaps.before, gaps)));
+        let chain = core::iter::successors(from.get(&None), |gaps| gaps.after.map(|line| &from[&Some(line)]));
+        chain.flat_map(|gaps| [gaps.lines.clone(), gaps.after.map_or(0..0, |line| line..line + 1)]).collect()
     }
 
     /// Whether this applied edit is firm, or a firm one that is applied keeps it.
@@ -152,7 +178,7 @@ impl Outcome {
             (Map::<Ix, Place<Slot>>::default(), BTreeMap::<_, Contenders>::new());
         for edit in (0..self.edits.all.len() as Ix).filter(|&edit| !self.is_applied(edit)) {
             let node = self.edits.node(edit);
-            let spent = self.slots(edit).filter(|&slot| self.spender(slot).is_some());
+            let spent = self.spent_slots(edit).map(|(slot, _)| slot);
             let lowest = spent.min_by_key(|&slot| (matches!(slot, Slot::Right(_)), self.name_of(slot)));
             let held_needs = self.edits.needs(edit).filter(|&need| !self.is_applied(need));
             let place = (self.marks.change(node, edit == 0).map(Place::Change))
@@ -169,9 +195,8 @@ impl Outcome {
                     Place::Change(age) => (Place::Change(age), None),
                 };
                 let conflict = conflicts.entry(key).or_default();
-                conflict
-                    .in_tree
-                    .extend(self.slots(edit).chain(slot).filter_map(|slot| self.spender(slot)).map(id));
+                let spenders = self.spent_slots(edit).map(|(_, spender)| spender);
+                conflict.in_tree.extend(spenders.chain(slot.and_then(|slot| self.spender(slot))).map(id));
                 conflict.waiting.insert(id(edit));
             }
         }
@@ -181,19 +206,18 @@ impl Outcome {
     fn is_quiet(&self, held: Ix) -> bool {
         let (edits, node) = (&self.edits, self.edits.node(held));
         let (is_new, settles) = (node.format == Format::Two, edits.settles(held));
-        if edits.hunks(held).is_empty() {
+        if edits.hunks(held).len() == 0 {
             let is_taken =
-                |&edit: &Ix| self.spender(Slot::Right(edit)).is_some_and(|by| !edits.hunks(by).is_empty());
+                |&edit: &Ix| self.spender(Slot::Right(edit)).is_some_and(|by| edits.hunks(by).len() > 0);
             let could_stand = edits.keeps(held).iter().all(|&kept| self.is_applied(kept));
             let is_overruled = settles.iter().any(|&dropped| self.is_applied(dropped))
                 || is_new && could_stand && settles.iter().any(is_taken);
             return node.well_formed && !is_overruled;
         }
         // An applied edit with the same hunks can only be the one that has the first gap.
-        let rival = edits.spends(held).first().and_then(|&gap| self.spender(Slot::Gap(gap)));
+        let rival = edits.spends(held).first().and_then(|gaps| self.spender(Slot::Gap(gaps.start)));
         rival.filter(|&twin| self.same_change(held, twin)).is_some_and(|twin| {
-            let is_untouched =
-                edits.node(twin).gaps.clone().all(|gap| self.spender(Slot::Gap(gap)).is_none());
+            let is_untouched = self.spent_among(edits.node(twin).gaps.clone()).next().is_none();
             match (is_new, settles.is_empty()) {
                 (true, is_ordinary) => !is_ordinary,
                 (false, true) => is_untouched && edits.node(twin).format == Format::One,
@@ -204,10 +228,10 @@ impl Outcome {
 
     fn same_change(&self, a: Ix, b: Ix) -> bool {
         let edits = &self.edits;
-        let [x, y] =
-            [a, b].map(|it| (edits.hunks(it), edits.spends(it), edits.settles(it), edits.node(it).entry()));
+        let [x, y] = [a, b].map(|it| (edits.settles(it), edits.node(it).entry()));
+        let [gaps, other_gaps] = [a, b].map(|it| edits.spends(it).iter().cloned().flatten());
         let [lines, other_lines] =
             [a, b].map(|it| edits.node(it).lines.clone().map(|line| edits.bytes(line)));
-        x == y && lines.eq(other_lines)
+        x == y && edits.hunks(a).eq(edits.hunks(b)) && gaps.eq(other_gaps) && lines.eq(other_lines)
     }
 }

@@ -128,7 +128,7 @@ fn answer(
 
 impl Guard {
     pub fn new(node: Arc<Node>, id: NodeId, pin: Pin) -> Result<Self> {
-        let clients = Embedded::new((*node.layout()).clone(), id)?;
+        let clients = Embedded::new((*node.layout()).clone(), id)?.within(node.budget());
         Ok(Self {
             node,
             pin,

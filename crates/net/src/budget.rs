@@ -32,6 +32,8 @@ pub enum Need {
     Part,
     /// A large answer that has not been sent yet.
     Answer,
+    /// A large file that is being put together from ranges.
+    Joined,
     /// A small request.
     Small,
 }
@@ -40,7 +42,7 @@ impl Need {
     /// How much of the budget it may fill. Each leaves room for those that it waits for.
     fn quarters(self) -> usize {
         match self {
-            Need::Bulk => 2,
+            Need::Bulk | Need::Joined => 2,
             Need::Decoded | Need::Part | Need::Answer => 3,
             Need::Small => 4,
         }

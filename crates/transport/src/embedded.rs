@@ -3,17 +3,30 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use ogv_core::api::{Answers, Call, Chain, News, Reply, Request, Response};
 use ogv_core::{NodeId, OpId, Result, SecretKey, SignedLayout};
+use ogv_net::{Budget, Lease, Need};
+use tokio::time::timeout;
 
-use crate::retry::Retry;
+use crate::retry::{Retry, overloaded};
 use crate::{Client, Cluster, Options};
 
+const ROOM_WAIT: Duration = Duration::from_secs(5);
+
 #[derive(Clone)]
-pub(crate) struct Answerer(Arc<dyn Fn(Request) -> BoxFuture<'static, Result<Response>> + Send + Sync>);
+pub(crate) struct Answerer {
+    answer: Arc<dyn Fn(Request) -> BoxFuture<'static, Result<Response>> + Send + Sync>,
+    budget: Option<Arc<Budget>>,
+}
 
 impl Answerer {
+    /// Waits a while for the node to have room for a file of so many `bytes` to be put together.
+    pub(crate) async fn room_to_join(&self, bytes: usize) -> Result<Option<Lease>> {
+        let lease = OptionFuture::from(self.budget.as_ref().map(|budget| budget.lease(Need::Joined, bytes)));
+        timeout(ROOM_WAIT, lease).await.map_err(|_| overloaded())
+    }
+
     /// Answers `chain` as a node would.
     pub(crate) async fn answer(&self, chain: &Chain, retry: &Retry) -> Result<Answers> {
         let (mut token, mut replies) = (chain.token.clone(), Vec::new());
@@ -22,7 +35,8 @@ impl Answerer {
             if let Call::Save(saving) = &mut call {
                 saving.note_attempt(is_repeat, retry.began.elapsed().as_millis() as u32);
             }
-            let reply = match self.0(Request { token: token.clone(), exact: chain.exact, call }).await {
+            let reply = match (self.answer)(Request { token: token.clone(), exact: chain.exact, call }).await
+            {
                 Err(error) if replies.is_empty() => return Err(error),
                 answer => answer.map(|response| {
                     token = response.token;
@@ -43,6 +57,7 @@ impl Answerer {
 pub struct Embedded {
     cluster: Cluster,
     ungranted: SecretKey,
+    budget: Option<Arc<Budget>>,
 }
 
 impl Embedded {
@@ -52,7 +67,12 @@ impl Embedded {
 
     pub fn with_options(layout: SignedLayout, node: NodeId, options: Options) -> Result<Self> {
         let cluster = Cluster::new(None, layout, Vec::new(), node, options)?;
-        Ok(Self { cluster, ungranted: SecretKey::from_seed([0; 32]) })
+        Ok(Self { cluster, ungranted: SecretKey::from_seed([0; 32]), budget: None })
+    }
+
+    /// Has its clients count the large files that they read in the node's `budget`.
+    pub fn within(self, budget: Arc<Budget>) -> Self {
+        Self { budget: Some(budget), ..self }
     }
 
     /// Tells its clients the node's clock and feature level. Call it before making one.
@@ -79,7 +99,10 @@ impl Embedded {
     where
         F: Future<Output = Result<Response>> + Send + 'static,
     {
-        let answerer = Answerer(Arc::new(move |request| Box::pin(answer(request))));
+        let answerer = Answerer {
+            answer: Arc::new(move |request| Box::pin(answer(request))),
+            budget: self.budget.clone(),
+        };
         Client { answerer: Some(answerer), ..self.cluster.client_for(key, grant) }
     }
 }

@@ -18,6 +18,10 @@ impl Client {
         let (exact, lines) = (self.snapshot().await?, wanted.lines.clone().unwrap_or(0..u32::MAX));
         let head = exact.read_range(target, lines.start..lines.start, wanted).await?;
         let (file, mut next, end) = (head.file, head.first_line, lines.end.min(head.total_lines));
+        let _room = match &self.answerer {
+            Some(answerer) => answerer.room_to_join(EMBEDDED_BYTES).await?,
+            None => None,
+        };
         let (mut whole, mut step) = (Whole::new(head), end.saturating_sub(next).div_ceil(FIRST_PIECES));
         while next < end {
             let past = end.min(next.saturating_add(step));

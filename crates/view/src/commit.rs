@@ -167,6 +167,12 @@ impl View {
         self.storage.compact().await
     }
 
+    /// Tells whether its files are still in use. A commit or a compaction that is given up still ends its step, which
+    /// can outlast the view, and would spoil another in the same directory.
+    pub fn watch_use(&self) -> impl Fn() -> bool + use<> {
+        self.storage.watch_use()
+    }
+
     pub fn log_bytes(&self) -> u64 {
         self.storage.logs.bytes()
     }

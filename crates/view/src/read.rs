@@ -11,7 +11,7 @@ use ogv_core::{
 use ogv_reduce::ImageState;
 
 use crate::chain::{Link, plain_create};
-use crate::content::{Effort, Looked, Seen};
+use crate::content::{Effort, Looked, Seen, is_much};
 use crate::storage::FileIx;
 use crate::{Snapshot, View};
 
@@ -127,7 +127,8 @@ impl View {
                     None => state.view(wanted),
                 }
             };
-            let (at, view) = match self.contents.look(ix, snapshot, effort, by_image)? {
+            let load = self.contents.begin_load(ix, effort);
+            let (at, view) = match self.contents.look_under_load(ix, snapshot, effort, by_image)? {
                 None => return Ok(None),
                 Some(Looked::Image(view, at)) => (at, view),
                 Some(Looked::Track(seen)) => {
@@ -141,18 +142,19 @@ impl View {
                     }
                     let head = update.is_some().then(|| Wanted { lines: Some(0..0), ..wanted.clone() });
                     let wanted = head.as_ref().unwrap_or(wanted);
-                    if wanted.lines.is_none() && seen.state().content.text_size() > LARGEST_TEXT {
+                    let (content, slack) = (seen.state().content, 2 * limits::OPERATION_BYTES as u64);
+                    let (size, most) = match &wanted.lines {
+                        None => (content.text_size(), LARGEST_TEXT),
+                        Some(lines) if lines.is_empty() => (0, 0),
+                        // A run has no more bytes than an operation.
+                        Some(lines) => (content.size_around(lines), LARGEST_TEXT + slack),
+                    };
+                    if size > most {
                         return too_large(self.files.get(ix).id);
+                    } else if effort == Effort::Quick && is_much(size) {
+                        return Ok(None);
                     }
-                    // A run has no more bytes than an operation.
-                    let most = LARGEST_TEXT + 2 * limits::OPERATION_BYTES as u64;
-                    if wanted
-                        .lines
-                        .as_ref()
-                        .is_some_and(|it| !it.is_empty() && seen.state().content.size_around(it) > most)
-                    {
-                        return too_large(self.files.get(ix).id);
-                    }
+                    let _load = load.or_else(|| self.contents.begin_copy(size));
                     let view = seen.state().view(wanted)?;
                     if view.lines.text.len() as u64 > LARGEST_TEXT {
                         return too_large(view.file);
@@ -192,13 +194,13 @@ impl View {
             content if content.text_size() > LARGEST_TEXT => too_large(id),
             content => Ok(content.content()),
         };
-        let content = self.contents.ask(
-            ix,
-            (Some(snapshot), Effort::Sweep),
-            |state| Ok(state.image.content()),
-            by_tracks,
-        )?;
-        Ok(content.expect("only a quick look gives up"))
+        let (_load, by_image) =
+            (self.contents.begin_load(ix, Effort::Sweep), |state: ImageState| Ok(state.image.content()));
+        match self.contents.look_under_load(ix, Some(snapshot), Effort::Sweep, by_image)? {
+            Some(Looked::Image(content, _)) => Ok(content),
+            Some(Looked::Track(seen)) => by_tracks(&seen),
+            None => unreachable!("only a quick look gives up"),
+        }
     }
 
     /// The files within `scope`, then or now, that may differ between `since` and `snapshot`, by ascending id.

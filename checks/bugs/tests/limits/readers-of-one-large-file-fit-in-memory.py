@@ -1,6 +1,5 @@
-# Known issue: Dozens who read one whole text file of tens of MiB at once can exhaust a node's memory. Read it in ranges, or give the node more. [crash or hang, race]
 # Input: a node that may use 2 GiB has one text file of 60 MB. 200 connected HTTP clients ask for it at once, and read their answers.
-# Happens: the node aborts: "memory allocation of … bytes failed". CONTROL=1 reads two at a time.
+# Without the fix: the node aborts: "memory allocation of … bytes failed". CONTROL=1 reads two at a time.
 # Right: each is answered or refused retryably, and the node keeps to its memory.
 import collections
 from concurrent.futures import ThreadPoolExecutor

@@ -110,11 +110,11 @@ impl ViewManager {
         View::open(self.disk.clone(), &format!("{DIRECTORY}/{}", name()), config)
     }
 
-    /// Returns why the view failed, once its last reader has let go of it.
+    /// Returns why the view failed, once its last reader or writer has let go of it.
     async fn serve_view(&self, view: View) -> Error {
         let (view, scheduler, vitals) = (Arc::new(view), self.scheduler.clone(), self.vitals.clone());
-        let (live, weak) =
-            (LiveView::new(view.clone(), scheduler.clone(), self.random()), Arc::downgrade(&view));
+        let (live, is_in_use) =
+            (LiveView::new(view.clone(), scheduler.clone(), self.random()), view.watch_use());
         let (is_new, commit_interval) = (view.cut().is_empty(), self.tuning.commit_interval);
         let mut upkeep = Upkeep { view, scheduler, commit_interval, vitals, committed: Default::default() }
             .start(self.random());
@@ -125,7 +125,7 @@ impl ViewManager {
         error = first_failure(&mut upkeep) => error,
         };
         drop((listed, upkeep));
-        while weak.strong_count() > 0 {
+        while is_in_use() {
             sleep(TICK).await;
         }
         error

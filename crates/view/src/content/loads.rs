@@ -5,12 +5,16 @@ use parking_lot::{Condvar, Mutex};
 use crate::files::File;
 
 /// A smaller file is bounded well enough by the number of threads.
-const LARGE_BYTES: u32 = 4 << 20;
+const LARGE_BYTES: u64 = 4 << 20;
 /// Reducing a file takes about so many times its bytes.
 const OVERHEAD: u64 = 4;
 
 pub fn is_large(file: &File) -> bool {
-    file.logged_bytes > LARGE_BYTES
+    is_much(file.logged_bytes.into())
+}
+
+pub fn is_much(bytes: u64) -> bool {
+    bytes > LARGE_BYTES
 }
 
 pub struct Loads {
@@ -29,9 +33,9 @@ impl Loads {
         Self { room, queue, used, freed }
     }
 
-    /// Waits for room, if the file needs any. One that needs more than all of it goes alone.
-    pub fn begin(&self, file: &File) -> Option<Load<'_>> {
-        let bytes = is_large(file).then(|| self.room.min(OVERHEAD * u64::from(file.logged_bytes)))?;
+    /// Waits for room, if so many `bytes` of a file need any. One that needs more than all of it goes alone.
+    pub fn begin(&self, bytes: u64) -> Option<Load<'_>> {
+        let bytes = is_much(bytes).then(|| self.room.min(OVERHEAD * bytes))?;
         let (_next, mut used) = (self.queue.lock(), self.used.lock());
         self.freed.wait_while(&mut used, |used| *used + bytes > self.room);
         *used += bytes;

@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cache::{ByFile, Cached, Loaded, Tracked};
-use loads::{Loads, is_large};
+pub use loads::is_much;
+use loads::{Load, Loads, is_large};
 use ogv_core::{Result, Source, TrackKind};
 use ogv_reduce::{Archive, FileState, Image, ImageState, PathClaim, Track};
 use parking_lot::Mutex;
@@ -182,11 +183,31 @@ impl Contents {
         effort: Effort,
         ask: impl FnOnce(ImageState) -> Result<Option<T>>,
     ) -> Result<Option<Looked<'_, T>>> {
-        let _load = match (effort, self.files.get(ix)) {
-            (Effort::Quick, file) if is_large(&file) && !self.is_loaded(ix) => return Ok(None),
-            (Effort::Quick, _) => None,
-            (_, file) => self.loads.begin(&file),
-        };
+        let _load = self.begin_load(ix, effort);
+        self.look_under_load(ix, snapshot, effort, ask)
+    }
+
+    /// Waits for room to look at a file, if it is large.
+    pub fn begin_load(&self, ix: FileIx, effort: Effort) -> Option<Load<'_>> {
+        (effort != Effort::Quick).then(|| self.loads.begin(self.files.get(ix).logged_bytes.into()))?
+    }
+
+    /// Waits for room to copy much text of a file whose log is small.
+    pub fn begin_copy(&self, bytes: u64) -> Option<Load<'_>> {
+        self.loads.begin(bytes)
+    }
+
+    /// As [`Contents::look`], for a caller that has [begun the load](Contents::begin_load), and keeps it for longer.
+    pub fn look_under_load<T>(
+        &self,
+        ix: FileIx,
+        snapshot: Option<&Snapshot>,
+        effort: Effort,
+        ask: impl FnOnce(ImageState) -> Result<Option<T>>,
+    ) -> Result<Option<Looked<'_, T>>> {
+        if effort == Effort::Quick && is_large(&self.files.get(ix)) && !self.is_loaded(ix) {
+            return Ok(None);
+        }
         let cached = self.cached(ix, effort);
         let loaded = if effort == Effort::Quick {
             cached.loaded.try_lock_for(QUICK_WAIT)

@@ -150,6 +150,11 @@ impl Storage {
         Ok(())
     }
 
+    pub fn watch_use(&self) -> impl Fn() -> bool + use<> {
+        let table = Arc::downgrade(&self.rows.0);
+        move || table.strong_count() > 0
+    }
+
     pub fn rows_in_memory(&self) -> usize {
         self.rows.0.rows_in_memory()
     }

@@ -1,6 +1,7 @@
 //! Views against a repository in memory, at past cuts and across power losses.
 
 mod busy;
+mod closing;
 mod crowd;
 mod indexes;
 mod moves;
@@ -26,16 +27,19 @@ fn seeds(usual: u64) -> u64 {
     std::env::var("OGV_SEEDS").map_or(usual, |seeds| seeds.parse().unwrap())
 }
 
-fn open(disk: &MemoryDisk, world: &World, half: u8) -> Result<Arc<View>> {
-    let config = Config {
+fn config(world: &World, half: u8) -> Config {
+    Config {
         cluster: ClusterId(1),
         genesis: world.genesis.clone(),
         shards: Shard::all().filter(|shard| shard.0 % 2 == half).collect(),
         receipts: ReceiptKey([0; 32]),
         cache_bytes: 100_000,
         checkpoint_patches: 2,
-    };
-    View::open(Arc::new(disk.clone()), &format!("half-{half}"), config).map(Arc::new)
+    }
+}
+
+fn open(disk: &MemoryDisk, world: &World, half: u8) -> Result<Arc<View>> {
+    View::open(Arc::new(disk.clone()), &format!("half-{half}"), config(world, half)).map(Arc::new)
 }
 
 /// Applies those of the first `count` packs that the view lacks.

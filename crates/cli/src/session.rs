@@ -158,8 +158,12 @@ impl Context {
         request: &impl serde::Serialize,
         work: impl AsyncFnOnce(&Client) -> ogv_core::Result<T>,
     ) -> Result<T> {
-        let request = (client.signer().author, client.cluster().layout().layout.cluster, request);
-        let directory = Home::locate()?.0.join("repeatable").join(Hash::of(&codec::encode(&request)).short());
+        let (all, cluster) = (Home::locate()?.0.join("repeatable"), client.cluster().layout().layout.cluster);
+        let named =
+            |holder: [u8; 32]| all.join(Hash::of(&codec::encode(&(Hash(holder), cluster, request))).short());
+        // Version 0.2 named it for the grant, which a renewal changes.
+        let former = Some(named(client.signer().author.0)).filter(|it| it.exists());
+        let directory = former.unwrap_or_else(|| named(client.signer().key.public().0));
         let done = work(&client.with_outbox(&directory)).await;
         if !done.as_ref().is_err_and(ogv_core::Error::retryable) {
             std::fs::remove_dir_all(directory).ok();

@@ -14,6 +14,7 @@ mod writing;
 
 use std::collections::BTreeMap;
 use std::sync::mpsc;
+use std::time::Duration;
 
 use ogv_client::reader::Reader;
 use ogv_client::{Client, Home, Options};
@@ -23,6 +24,9 @@ use rmcp::model::RequestId;
 use rmcp::transport::async_rw::AsyncRwTransport;
 use tokio::net::UnixStream;
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, OnceCell};
+
+/// For each step of passing a person's new grant on to their agent.
+const RENEWAL_WAIT: Duration = Duration::from_secs(1);
 
 /// Refuses a repository that is not the one meant, before any tool uses it.
 pub type Vet = Box<dyn Fn(&Client) -> Result<()> + Send + Sync>;
@@ -57,7 +61,8 @@ struct Memory {
 
 struct Agent {
     config: Config,
-    client: OnceCell<Client>,
+    /// That of the given key, and the one that acts.
+    clients: OnceCell<(Client, Client)>,
     /// Held for the whole of a call that uses it, so that calls made at once take effect one by one.
     /// With it are the calls that the host has cancelled since it was last used.
     memory: Mutex<(Memory, mpsc::Receiver<RequestId>)>,
@@ -78,15 +83,20 @@ impl Agent {
             let client = home.connect(url, key.clone(), options.clone()).await?;
             vet(&client)?;
             if *signs_as_given {
-                return Ok(client);
+                return Ok((client.clone(), client));
             }
             let agent = client.own_agent(|person| agent.clone().unwrap_or(format!("{person}-mcp"))).await;
-            agent.map_err(|error| match error.code {
+            agent.map(|agent| (client, agent)).map_err(|error| match error.code {
                 Code::RevokedKey => error.with_hint("the user can start this server with another --name"),
                 _ => error,
             })
         };
-        self.client.get_or_try_init(connect).await
+        let (given, acting) = self.clients.get_or_try_init(connect).await?;
+        if given.signer().key.public() != acting.signer().key.public() {
+            // If this fails, the call goes on under the grant that it has, and meets any outage itself.
+            given.without_retries().with_timeout(RENEWAL_WAIT).pass_on_renewal(acting).await.ok();
+        }
+        Ok(acting)
     }
 
     /// A client that sees all that has been acknowledged, since an agent has no token to pass.
@@ -101,7 +111,7 @@ impl Agent {
 pub async fn serve(config: Config, host: UnixStream) -> Result<()> {
     let failed = |cause: String| Error::new(Code::Io, format!("the talk with the MCP host failed: {cause}"));
     let ((cancelled, heard), (input, output)) = (mpsc::channel(), host.into_split());
-    let agent = Agent { config, client: OnceCell::new(), memory: Mutex::new((Memory::default(), heard)) };
+    let agent = Agent { config, clients: OnceCell::new(), memory: Mutex::new((Memory::default(), heard)) };
     let host = host::Host { messages: AsyncRwTransport::new_server(input, output), cancelled };
     let running = agent.serve(host).await.map_err(|cause| failed(cause.to_string()))?;
     running.waiting().await.map(drop).map_err(|cause| failed(cause.to_string()))

@@ -16,7 +16,7 @@ type Answer = Result<String, String>;
 
 impl Agent {
     fn answer(&self, result: Result<String>) -> Answer {
-        let noted = |text| match self.client.get().is_none_or(|client| client.is_complete()) {
+        let noted = |text| match self.clients.get().is_none_or(|(_, client)| client.is_complete()) {
             true => text,
             false => format!("[incomplete: {INCOMPLETE}]\n{text}"),
         };

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{TryStreamExt, future};
 use ogv_core::api::{Changed, FileChanges, Filter, OpKind, SetFacts, Subject, Summary, Target};
 use ogv_core::{
-    Code, ConflictKind, Fate, FileId, FileView, OpId, RepoPath, Result, Shard, Step, Wanted, WantedConflicts,
+    Code, ConflictKind, Entry, Fate, FileId, FileView, OpId, RepoPath, Result, Shard, Step, Wanted,
+    WantedConflicts,
 };
 
 use crate::report::Credit;
@@ -49,11 +50,19 @@ impl Client {
         let older =
             edited.iter().map(|(file, ops)| (*file, ops.iter().copied().filter(|op| !log.contains_key(op))));
         let older = ByFile::from_iter(older.map(|(file, ops)| (file, ops.collect())));
-        let (views, earlier, credits) = futures::try_join!(
+        let (mut views, earlier, credits) = futures::try_join!(
             self.with_fates(&touched, WantedConflicts::Naming),
             then.with_fates(&older, |_| WantedConflicts::None),
             self.credits(edited.values().flatten().copied().collect(), &log),
         )?;
+        // All the conflicts of a file that has moved into the scope are new there.
+        let is_within = |place: &Option<Entry>| place.as_ref().map(|it| it.path.is_within(scope));
+        let has_come =
+            |it: &&Changed| (is_within(&it.before), is_within(&it.after)) == (Some(false), Some(true));
+        let arrived = changes.iter().map(|it| &it.changed).filter(has_come);
+        let arrived = arrived.filter(|it| views.get(&it.file).is_some_and(|view| view.open_conflicts > 0));
+        let arrived = ByFile::from_iter(arrived.map(|it| (it.file, touched[&it.file].clone())));
+        views.extend(self.with_fates(&arrived, |_| WantedConflicts::Outline).await?);
         let unpublished = self.unpublished(&edited, &views).await?;
         for FileChanges { changed, .. } in changes {
             let (all, view) = (&edited[&changed.file], views.get(&changed.file));
@@ -84,7 +93,8 @@ impl Client {
                 let mut ops = conflict.contenders.iter().map(|each| view.source(each.source).edit.op);
                 let is_new =
                     |op| touched[&view.file].contains(&op) && !retried.iter().any(|it| it.contains(&op));
-                conflict.kind != ConflictKind::PendingChange && (ops.any(is_new) || waits(conflict.id))
+                conflict.kind != ConflictKind::PendingChange
+                    && (ops.any(is_new) || waits(conflict.id) || arrived.contains_key(&view.file))
             };
             view.conflicts.iter().filter(is_news).for_each(|it| opened.entry(it.id).or_default().push(view));
         }

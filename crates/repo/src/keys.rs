@@ -230,7 +230,14 @@ impl Client {
                 let grant = Grant { key: key.public(), name, kind: Kind::Agent, admin: false, vouch: false };
                 self.cluster().client_for(key, self.grant_within(grant, Limits::default()).await?.op)
             }
-            known => known?,
+            known => {
+                let agent = known?;
+                match self.share_limits(&agent).await {
+                    // An admin has given it more than the person has.
+                    Err(error) if matches!(error.code, Code::Invalid | Code::Forbidden) => agent,
+                    shared => shared.map(|()| agent)?,
+                }
+            }
         };
         agent.observe(&self.token())?;
         Ok(agent)

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -68,21 +69,40 @@ impl Client {
     /// share it may each send one that its own program has stopped sending, which does no harm.
     pub fn with_outbox(&self, directory: &Path) -> Client {
         let mut client = self.clone();
-        client.outbox = Some(directory.join("unconfirmed").join(self.owner()).into());
+        client.outbox = Some(self.outbox_in(&directory.join("unconfirmed"), ""));
         client
+    }
+
+    /// Version 0.2 named it for the grant, and so lost sight of it when the key was renewed. What it left is moved in.
+    fn outbox_in(&self, directory: &Path, ending: &str) -> Arc<Path> {
+        let [own, former] =
+            [self.owner(), self.named_for(self.signer().author)].map(|name| directory.join(name + ending));
+        for entry in fs::read_dir(former).into_iter().flatten().flatten() {
+            fs::DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(&own)
+                .and_then(|()| fs::rename(entry.path(), own.join(entry.file_name())))
+                .ok();
+        }
+        own.into()
     }
 
     /// A client for `request` alone, which never sends what was kept for another. Use it if an unconfirmed change
     /// must not land once its caller has asked for something else.
     pub fn apart_for(&self, request: &impl Serialize) -> Client {
-        let (mut client, name) = (self.apart(), format!("{}-{}", self.owner(), name_of(request).short()));
-        client.outbox = self.outbox.as_ref().map(|directory| directory.with_file_name(name).into());
+        let (mut client, ending) = (self.apart(), format!("-{}", name_of(request).short()));
+        client.outbox = self.outbox.as_deref().and_then(Path::parent).map(|all| self.outbox_in(all, &ending));
         client
     }
 
     /// A file name for this client's cluster and key.
     pub(crate) fn owner(&self) -> String {
-        format!("{:016x}-{}", self.cluster().layout().layout.cluster.0, self.session.signers.first.author)
+        self.named_for(self.signer().key.public())
+    }
+
+    fn named_for(&self, holder: impl std::fmt::Display) -> String {
+        format!("{:016x}-{holder}", self.cluster().layout().layout.cluster.0)
     }
 
     /// Lands what `plan` gives. If the same `request` was sent before and never confirmed, it sends that
@@ -105,15 +125,8 @@ impl Client {
         signed: impl Future<Output = Result<Sealed>>,
     ) -> Result<Landed> {
         let request = Some(name_of(request));
-        let landing = async {
-            let grant = self.signer().author;
-            let sent = self.send_kept(Unconfirmed { parcel: Arc::new(signed.await?.into()), request }).await;
-            if let Err(refusal) = &sent {
-                // So that a repeat works.
-                self.is_renewed(grant, refusal).await;
-            }
-            sent
-        };
+        let landing =
+            async { self.send_kept(Unconfirmed { parcel: Arc::new(signed.await?.into()), request }).await };
         self.unless_sent(request, landing).await
     }
 

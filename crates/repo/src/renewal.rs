@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
-use ogv_core::{Code, Error, OpId, Result};
+use ogv_core::api::Whose;
+use ogv_core::{Code, Error, Level, Limits, OpId, Result};
 use ogv_edit::Signer;
 
-use crate::Client;
+use crate::{Client, wrong_reply};
 
 /// A session's signer, and those that have taken its place.
 pub(crate) struct Signers {
@@ -27,17 +28,60 @@ impl Signers {
 impl Client {
     /// After the `refusal` of what was signed under `grant`: whether the key has another by now, which signs from here on.
     pub(crate) async fn is_renewed(&self, grant: OpId, refusal: &Error) -> bool {
-        let signers = self.session.signers.last();
         if refusal.code == Code::Forbidden
-            && signers.first.author == grant
+            && self.signer().author == grant
             && let Ok(welcome) = Box::pin(self.live().welcome()).await
             && welcome.caller.id != grant
-            && welcome.caller.grant.key == signers.first.key.public()
+            && welcome.caller.grant.key == self.signer().key.public()
         {
-            let next = Signer { author: welcome.caller.id, ..signers.first.clone() };
-            signers.next.set(Box::new(Signers::new(next))).ok();
+            self.go_on_under(welcome.caller.id);
         }
         refusal.code == Code::Forbidden && self.signer().author != grant
+    }
+
+    /// If what is signed already is refused, what is signed next may have a new grant.
+    pub(crate) async fn noting_renewal<T>(&self, sending: impl Future<Output = Result<T>>) -> Result<T> {
+        let (grant, sent) = (self.signer().author, sending.await);
+        if let Err(refusal) = &sent {
+            self.is_renewed(grant, refusal).await;
+        }
+        sent
+    }
+
+    fn go_on_under(&self, grant: OpId) {
+        let signers = self.session.signers.last();
+        if signers.first.author != grant {
+            signers.next.set(Box::new(Signers::new(Signer { author: grant, ..signers.first.clone() }))).ok();
+        }
+    }
+
+    /// If this key has been renewed or widened, does the same for `agent`, which is from [`Client::own_agent`].
+    /// Both then go on under their new grants.
+    pub async fn pass_on_renewal(&self, agent: &Client) -> Result<()> {
+        let newest = self.live().welcome().await?.caller.id;
+        if newest != self.signer().author && agent.signer().key.public() != self.signer().key.public() {
+            self.cluster().client_for(self.signer().key.clone(), newest).share_limits(agent).await?;
+            self.go_on_under(newest);
+        }
+        Ok(())
+    }
+
+    /// Grants `agent` again, unless it has this key's paths and time.
+    pub(crate) async fn share_limits(&self, agent: &Client) -> Result<()> {
+        if self.level() < Level::LIMITED_KEYS {
+            return Ok(());
+        }
+        let facts_of = async |client: &Client| {
+            self.observe(&client.token())?;
+            self.live().keys(Whose::Grant(client.signer().author)).await?.pop().ok_or_else(wrong_reply)
+        };
+        let (own, theirs) = futures::try_join!(facts_of(self), facts_of(agent))?;
+        if (own.limits.write, own.limits.expires) != (theirs.limits.write, theirs.limits.expires) {
+            let grant = self.grant_within(theirs.author.grant, Limits::default()).await?.op;
+            agent.observe(&self.token())?;
+            agent.go_on_under(grant);
+        }
+        Ok(())
     }
 
     /// Whether no node has this operation.

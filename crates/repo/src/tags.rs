@@ -7,12 +7,14 @@ use ogv_core::api::{Ack, Call, Tagged};
 use ogv_core::{Body, OpId, Position, Result, Signed, Tag, Token, fail};
 use ogv_edit::Sealed;
 use serde::Serialize;
+use tokio::time::Instant;
 
 use crate::{Client, reply, wrong_reply};
 
 /// A shorter start of an id is more likely a misspelt tag.
 const OP_DIGITS: usize = 6;
-const FIRST_NODE_WAIT: Duration = Duration::from_secs(2);
+/// A node that says nothing for this long is passed over.
+const SILENCE: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Names the operations in this client's cut. Gives the tag's operation, and the token that it names.
@@ -38,18 +40,36 @@ impl Client {
         {
             self.give_up(op);
         }
-        // A node takes tags one at a time, so those of one region meet at its first, while that answers.
-        let first =
-            self.cluster().layout().layout.in_region(&self.region()).next().ok_or_else(wrong_reply)?;
-        let there = self.on_node(first).without_retries().with_timeout(FIRST_NODE_WAIT.min(self.timeout()));
-        let signed = match there.write_once(&request, body()).await {
-            Err(error) if error.retryable() => self.write_once(&request, body()).await?,
-            signed => signed?,
+        let signed = match self.tag_at_first_node(&request, body).await? {
+            Some(signed) => signed,
+            None => self.write_once(&request, body()).await?,
         };
         let Body::Tag(tag) = signed.op.body else { return Err(wrong_reply()) };
         // It is saved, so nothing may fail now.
         let receipt = self.live().operations(&[signed.id]).await.map(|found| found[0].1).unwrap_or_default();
         Ok((Ack { op: signed.id, receipt }, Token { cluster: self.token().cluster, packs: tag.cut }))
+    }
+
+    /// A node takes tags one at a time, so those of one region meet at the first of its nodes that can save them.
+    async fn tag_at_first_node<F: Future<Output = Result<Body>>>(
+        &self,
+        request: &impl Serialize,
+        body: impl Fn() -> F,
+    ) -> Result<Option<Signed>> {
+        let (layout, region, began) = (self.cluster().layout(), self.region(), Instant::now());
+        for node in layout.layout.in_region(&region) {
+            let left = self.timeout().saturating_sub(began.elapsed());
+            let there = self.on_node(node).without_retries();
+            // One that is only slow may yet save the tag, so it gets more time than one that is silent.
+            if left.is_zero() || there.with_timeout(SILENCE.min(left)).welcome().await.is_err() {
+                continue;
+            }
+            match there.with_timeout(left).write_once(request, body()).await {
+                Err(error) if error.retryable() => {}
+                signed => return signed.map(Some),
+            }
+        }
+        Ok(None)
     }
 
     /// Whether the unconfirmed tag of `request` has all that this client has seen.

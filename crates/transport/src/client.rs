@@ -121,7 +121,7 @@ impl Client {
         Client { node: Some(node), ..self.clone() }
     }
 
-    /// Returns a retryable error as it is, once each suitable node has been tried.
+    /// Returns a retryable error as it is, once each suitable node has been tried. It still waits its turn at a busy node.
     pub fn without_retries(&self) -> Client {
         Client { retries: false, ..self.clone() }
     }

@@ -12,6 +12,9 @@ use ogv_core::api::{Call, FILES_PER_READ, Reply, Request};
 use crate::Client;
 use crate::tuning::{NEAR, SHORT_LIFE};
 
+/// A longer admission delay is not waited out, as the read will have its own.
+const PATIENCE: std::time::Duration = std::time::Duration::from_secs(1);
+
 impl Client {
     /// Learns the shards of those `paths` that this process does not know, if that is worth a call.
     pub(crate) async fn locate<'a>(&self, paths: impl Iterator<Item = &'a RepoPath>) {
@@ -30,7 +33,9 @@ impl Client {
             Request { token: Default::default(), exact: false, call: Call::Shards(unknown.clone()) };
         // Without an answer the read is only passed on.
         if let Ok(Reply::Shards(shards)) =
-            Box::pin(self.without_retries().request(request)).await.map(|it| it.reply)
+            Box::pin(self.without_retries().with_timeout(PATIENCE.min(self.timeout)).request(request))
+                .await
+                .map(|it| it.reply)
         {
             let found = unknown.iter().zip(shards).filter_map(|(path, shard)| Some((path, shard?)));
             found.for_each(|(path, shard)| self.cluster.remember_shard(path, shard));

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::overdue::Watch;
 use crate::peer::{Attempt, Peer, bytes_saved, patience_for_poll};
-use crate::retry::{Retry, overloaded};
+use crate::retry::Retry;
 use crate::routes::{Route, Routes, Turn};
 use crate::tuning::{FRESH_DELAY, LAYOUT_AGE, MEMORY, SMALL_WRITE, WATCH, WORTH_A_DETOUR};
 use crate::{Client, wrong_reply};
@@ -94,8 +94,8 @@ impl Client {
                 None => self.round(chain, retry).await,
             };
             match (outcome.as_ref().ok().and_then(admission_delay), outcome) {
-                (Some(delay), _) if self.retries => retry.wait_out(delay).await?,
-                (Some(_), _) => return Err(overloaded()),
+                // A caller who asked again itself would never have waited, and so would never get in.
+                (Some(delay), _) => retry.wait_out(delay).await?,
                 (None, Err(error)) if self.retries => retry.pause(error, self.chance()).await?,
                 (None, outcome) => return outcome,
             }
@@ -215,7 +215,7 @@ impl Client {
         let has_room = |peer: &Peer| peer.delay(3 * MEMORY).is_none() && !peer.reads.is_suspect();
         match nodes.iter().position(|&node| has_room(routes.peer(node))) {
             Some(other) if delay > patience && retry.last.is_none() => nodes[..=other].rotate_right(1),
-            _ => return Some(delay).filter(|_| self.retries),
+            _ => return Some(delay),
         }
         None
     }
@@ -235,7 +235,7 @@ impl Client {
             sent = Instant::now();
             let attempt = Attempt { is_repeat: retry.copies.begin(), ..attempt };
             let outcome = line.call(&rpc, &self.session.bearer, attempt, chain, member.spacing()).await;
-            retry.copies.end(outcome)
+            retry.copies.end(outcome, plan.bytes_saved.is_some())
         };
         let outcome = outcome.await.and_then(unless_all_must_retry);
         let health = if plan.bytes_saved.is_some() { &peer.writes } else { &peer.reads };

@@ -34,15 +34,30 @@ impl Copies {
         self.0.fetch_add(1, Relaxed) > 0
     }
 
-    /// One node's word that it saved nothing is passed on only if no other may have.
-    pub(crate) fn end(&self, outcome: Result<Answers>) -> Result<Answers> {
+    /// One node's word that it saved nothing is passed on only if no other may have. A key that has expired or been
+    /// revoked was still in force for an earlier copy.
+    pub(crate) fn end(&self, outcome: Result<Answers>, saves: bool) -> Result<Answers> {
         let is_stale = |saved: &Result<Saved>| matches!(saved, Ok(Saved::Stale(_)));
-        match outcome.as_ref().map(|answers| answers.replies.first()) {
-            Ok(Some(Ok(Reply::Later { .. }))) => _ = self.0.fetch_sub(1, Relaxed),
+        let lacks_right = |error: &Error| matches!(error.code, Code::Forbidden | Code::RevokedKey);
+        let is_refused = match outcome.as_ref().map(|answers| answers.replies.first()) {
+            Ok(Some(Ok(Reply::Later { .. }))) => {
+                self.0.fetch_sub(1, Relaxed);
+                false
+            }
             Ok(Some(Ok(Reply::Save(all)))) if all.iter().any(is_stale) && self.0.load(Relaxed) > 1 => {
                 fail!(NotConfirmed, "one node found the write stale, and another has not answered")
             }
-            _ => {}
+            Ok(Some(Ok(Reply::Save(all)))) => {
+                !all.is_empty() && all.iter().all(|it| it.as_ref().is_err_and(lacks_right))
+            }
+            Ok(Some(Err(error))) | Err(error) => saves && lacks_right(error),
+            _ => false,
+        };
+        if is_refused && self.0.fetch_sub(1, Relaxed) > 1 {
+            fail!(
+                NotConfirmed,
+                "one node has refused the key this write, and another may have taken it before"
+            )
         }
         outcome
     }

@@ -1,6 +1,5 @@
-# Known issue: `ogv mcp` keeps its first paths after a person's key is widened. Give it an agent's key of its own. [broken promise]
 # Input: a person whose key may write docs has used `ogv mcp`. An admin widens her key to src, and she starts MCP again.
-# Happens: MCP is refused in src for good: "ask for a wider one". CONTROL=1 does not use MCP before the widening.
+# Without the fix: MCP is refused in src for good: "ask for a wider one". CONTROL=1 does not use MCP before the widening.
 # Right: it writes there, as her own key does.
 from desk import Mcp
 from oplab import *

@@ -1,6 +1,5 @@
-# Known issue: While a region's first node is down, two jobs there can make one tag name at once, and then it cannot be read. Use the tags' tokens. [broken promise, race]
 # Input: three regions of three nodes, and east-1 is killed. Two jobs in the east tag different cuts with one name at once.
-# Happens: both exit 0, and nobody can ever read at that name. CONTROL=1 kills west-1 instead.
+# Without the fix: both exit 0, and nobody can ever read at that name. CONTROL=1 kills west-1 instead.
 # Right: one is refused. docs/concepts.md excuses only two regions.
 from oplab import *
 

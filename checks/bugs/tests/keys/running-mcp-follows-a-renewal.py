@@ -1,6 +1,5 @@
-# Known issue: A running `ogv mcp` stops at a key's old expiry, though the key was renewed. Start it again. [broken promise]
 # Input: `ogv mcp` runs for a person whose key expires. Before it does, an admin renews her key.
-# Happens: at the old expiry every call of that server fails, reads too. CONTROL=1 starts it again.
+# Without the fix: at the old expiry every call of that server fails, reads too. CONTROL=1 starts it again.
 # Right: it goes on under the new grant.
 from desk import Mcp
 from oplab import *

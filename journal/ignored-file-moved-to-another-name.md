@@ -1,0 +1,21 @@
+# An ignored file that is renamed before any command sees it
+
+Area: Working copies
+
+**Found by** a tester of working copies. A password was written to an ignored file, which a plain `mv` then gave an unrelated name. The next `land` took it as a new file.
+
+**Cause.** No command ran while the file had its ignored name, and a disk does not record former names.
+
+**No fix is sound.** These two leave the same names, bytes and order of times, on the file and on its directory:
+
+```sh
+echo text > config/local.yml; mv config/local.yml config/new.yml   # ignored, and must stay out
+echo text > config/new.tmp;   mv config/new.tmp config/new.yml     # how editors and tools save, and must land
+```
+
+So any rule that withholds the first withholds the second. The only trace of a rename is a time of change later than the time of writing, which `chmod`, `cp -p` and
+unpacking an archive leave too. Only a process that watches the disk all the time could know, and a working copy has none. Git takes such a file as well.
+
+**Test.** `checks/bugs/tests/copies/ignored-file-moved-to-another-name-stays-out.sh`, which is expected to fail.
+
+**Cost.** None.

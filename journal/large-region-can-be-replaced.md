@@ -11,4 +11,4 @@ Area: The feed and the layout
 **Test.** `checks/bugs/tests/feed/large-region-can-be-replaced.py`.
 
 **Cost.** Where regions have unequal numbers of groups, an old and a new quorum need not meet. So during this upgrade, two changes on the two sides of a cut could both be
-chosen. The manual already says to leave the layout alone then, but nodes also move shards unasked.
+chosen. The manual already says to leave the layout alone then, and nodes that move shards unasked [now need both](unasked-layouts-meet-an-older-quorum.md).

@@ -10,4 +10,4 @@ Area: Backups
 
 **Test.** `checks/bugs/tests/backups/rescue-keeps-a-void.py`.
 
-**Cost.** None of its own. By reading, a `Void` is still given up if its lost grant was made by `cluster upgrade`.
+**Cost.** None of its own.

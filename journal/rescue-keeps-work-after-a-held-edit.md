@@ -10,4 +10,4 @@ Area: Backups
 
 **Test.** `checks/bugs/tests/backups/rescue-keeps-work-after-a-held-edit.py`.
 
-**Cost.** While the nodes have no grant, a node decodes those packs; not measured. A lost grant that `cluster upgrade` made is not brought back this way.
+**Cost.** While the nodes have no grant, a node decodes those packs; not measured. A lost grant that `cluster upgrade` made was not brought back this way, so [another](rescue-keeps-work-when-an-upgrades-grant-is-lost.md) has replaced it.

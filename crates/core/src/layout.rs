@@ -12,6 +12,8 @@ use crate::{codec, fail};
 const REMOVED: &str = "removed";
 /// Starts the name of an entry among the nodes that stands for an accepted loss. No node's name has a space.
 const LOST: &str = "lost ";
+/// The same for the beginning or the end of a rescue.
+const RESCUE: &str = "rescue ";
 
 /// An index into [`Layout::nodes`]. Permanent: a replaced machine keeps it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -99,6 +101,14 @@ impl NodeInfo {
     pub fn is_removed(&self) -> bool {
         self.address == REMOVED
     }
+
+    fn loss(&self) -> Option<Position> {
+        let (stream, number) = self.name.strip_prefix(LOST)?.split_once(' ')?;
+        Some(Position {
+            stream: StreamId(u64::from_str_radix(stream, 16).ok()?),
+            number: number.parse().ok()?,
+        })
+    }
 }
 
 /// A replica group. A node has a seat in one group at most, for good.
@@ -148,20 +158,33 @@ impl Layout {
     /// Gives up `first` and the rest of its stream, for good, and with them every pack that rests on one.
     /// It is written as a removed node, so that programs which know nothing of losses still read the layout.
     pub fn accept_loss(&mut self, first: Position) {
-        let (name, region) =
-            (format!("{LOST}{:?} {}", first.stream, first.number), self.nodes[0].region.clone());
+        self.note(format!("{LOST}{:?} {}", first.stream, first.number));
+    }
+
+    /// Closes the cluster to all but this key, which saves again what is given up with the losses that follow. `None` opens it.
+    pub fn set_rescuer(&mut self, key: Option<PublicKey>) {
+        if self.rescuer() != key {
+            self.note(format!("{RESCUE}{}", key.map_or("ended".into(), |key| key.to_string())));
+        }
+    }
+
+    pub fn rescuer(&self) -> Option<PublicKey> {
+        self.nodes.iter().rev().find_map(|node| node.name.strip_prefix(RESCUE))?.parse().ok()
+    }
+
+    fn note(&mut self, name: String) {
+        let region = self.nodes[0].region.clone();
         self.nodes.push(NodeInfo { name, region, address: REMOVED.into(), shards: ShardSet::default() });
     }
 
     /// The first pack of each accepted loss.
     pub fn losses(&self) -> impl Iterator<Item = Position> + '_ {
-        self.nodes.iter().filter_map(|node| {
-            let (stream, number) = node.name.strip_prefix(LOST)?.split_once(' ')?;
-            Some(Position {
-                stream: StreamId(u64::from_str_radix(stream, 16).ok()?),
-                number: number.parse().ok()?,
-            })
-        })
+        self.nodes.iter().filter_map(NodeInfo::loss)
+    }
+
+    /// Those from before the first rescue. Version 0.2 gave up all later work with them, and users have gone on without it.
+    pub fn final_losses(&self) -> impl Iterator<Item = Position> + '_ {
+        self.nodes.iter().take_while(|node| !node.name.starts_with(RESCUE)).filter_map(NodeInfo::loss)
     }
 
     pub fn node(&self, id: NodeId) -> &NodeInfo {

@@ -109,7 +109,14 @@ impl Node {
         let keys = Arc::new(Keys::new(feeds.clone(), clock.clone(), signer.keys.clone()));
         let admission =
             Admission::new(signer.clone(), keys.clone(), query.clone(), feeds.clone(), scheduler.clone());
-        let duties = Duties::start(signer, query.clone(), feeds.clone(), scheduler.clone(), fork().r#gen())?;
+        let duties = Duties::start(
+            signer,
+            query.clone(),
+            feeds.clone(),
+            scheduler.clone(),
+            disk.clone(),
+            fork().r#gen(),
+        )?;
 
         tokio::spawn(keep_comparing_clocks(clock.clone(), peers.clone(), vitals.clone()));
         let auditor =

@@ -1,6 +1,6 @@
-# Known issue: With one node down in each region, some files cannot be read for ten minutes. Start a node, or run `ogv cluster rebalance`. [crash or hang]
+# Known issue: With `global` placement, if the three nodes of one replica group are down and have the same shards, those files cannot be read. Start one of them. [crash or hang]
 """Input: nine nodes in three regions. In each region one node is killed, and those three have the same shards.
-Happens: no view has those shards until they are moved, ten minutes later.
+Happens: no view has those shards. The three are also one group, so no other node has the packs to build them from.
 Right: within a minute, every file can be read."""
 
 from clusterlab import *

@@ -131,6 +131,8 @@ pub enum Call {
         stream: StreamId,
         packs: Range<u64>,
     },
+    /// `Operations`, with no receipts: this node's copies of the nodes' grants, and of what those need. For admins.
+    KeptGrants,
 }
 
 /// Which node answers a call without passing it on.
@@ -191,7 +193,9 @@ impl Call {
             | Packs { stream, .. }
             | StrandedPacks { stream, .. } => (Aim::Stream(*stream), Pace::Sweep),
             List { .. } | Changed { .. } | Conflicts { .. } | Contested { .. } => (Aim::Any, Pace::Sweep),
-            Grants { .. } | Tags { .. } | Status | SetLayout(_) | Stranded => (Aim::Any, Pace::Sweep),
+            Grants { .. } | Tags { .. } | Status | SetLayout(_) | Stranded | KeptGrants => {
+                (Aim::Any, Pace::Sweep)
+            }
             Digest | OwnDigest => (Aim::Home, Pace::Survey),
             Wait => (Aim::Any, Pace::Poll),
             Query(query) => query.aim(),

@@ -149,3 +149,18 @@ fn a_hot_shard_goes_to_a_node_without_a_seat_and_counts_as_many() {
         assert!(Shard::all().all(|shard| layout.serving(shard).count() == 3));
     }
 }
+
+#[test]
+fn only_losses_from_before_the_first_rescue_are_final() {
+    let nodes = [("a".to_string(), "r".to_string(), "a".to_string())];
+    let mut layout = Layout::plan(ClusterId(1), Default::default(), Placement::Global, nodes);
+    let ([old, new], key) =
+        ([1, 2].map(|it| Position { stream: StreamId(it), number: 5 }), PublicKey([7; 32]));
+    layout.accept_loss(old);
+    layout.set_rescuer(Some(key));
+    layout.accept_loss(new);
+    assert_eq!(layout.rescuer(), Some(key));
+    layout.set_rescuer(None);
+    layout.check().unwrap();
+    assert!(layout.rescuer().is_none() && layout.losses().eq([old, new]) && layout.final_losses().eq([old]));
+}

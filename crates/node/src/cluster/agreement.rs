@@ -10,7 +10,7 @@ use ogv_core::{Code, Layout, NodeId, Result, SignedLayout, codec, fail};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use crate::cluster::ballot::{Ballot, Motion, Pledge, Vote, is_quorum};
+use crate::cluster::ballot::{Ballot, Motion, Mover, Pledge, Vote, is_quorum};
 use crate::cluster::kept;
 use crate::cluster::membership::Membership;
 use crate::cluster::message::PeerCall;
@@ -57,8 +57,8 @@ impl Agreement {
         agreement
     }
 
-    /// Makes an admin's layout the cluster's, unless another has been chosen to follow the present one.
-    pub async fn set_layout(&self, layout: SignedLayout) -> Result<()> {
+    /// Makes a layout the cluster's, unless another has been chosen to follow the present one.
+    pub async fn set_layout(&self, layout: SignedLayout, mover: Mover) -> Result<()> {
         let own = self.membership.layout();
         let is_new = layout.layout.version > own.layout.version;
         if is_new && !layout.layout.is_forced_on(&own.layout) {
@@ -66,7 +66,7 @@ impl Agreement {
                 fail!(Behind, "this node does not have the layout before that one yet"; "try again");
             }
             Membership::check(&layout, &own.layout)?;
-            let chosen = self.choose(&own, &layout).await?;
+            let chosen = self.choose(&own, &layout, mover).await?;
             self.membership.spread(chosen).await?;
         } else if is_new || layout == *own {
             self.membership.spread(layout.clone()).await?;
@@ -81,18 +81,23 @@ impl Agreement {
     }
 
     /// The successor of `present`, or a later layout.
-    async fn choose(&self, present: &SignedLayout, wanted: &SignedLayout) -> Result<SignedLayout> {
+    async fn choose(
+        &self,
+        present: &SignedLayout,
+        wanted: &SignedLayout,
+        mover: Mover,
+    ) -> Result<SignedLayout> {
         let mut last_ballot = self.last_ballot.lock().await;
         for _attempt in 0..2 {
             *last_ballot += 1;
             let ballot = Ballot { number: *last_ballot, process: self.process };
             let mut motion = Motion { after: present.layout.version, ballot, layout: None };
-            if let Some(promises) = self.carry(&present.layout, &motion, &mut last_ballot).await {
+            if let Some(promises) = self.carry(&present.layout, mover, &motion, &mut last_ballot).await {
                 let earlier =
                     promises.into_iter().filter_map(|it| it.accepted).max_by_key(|(ballot, _)| *ballot);
                 let layout = earlier.map_or_else(|| wanted.clone(), |(_, layout)| *layout);
                 motion.layout = Some(Box::new(layout.clone()));
-                if self.carry(&present.layout, &motion, &mut last_ballot).await.is_some() {
+                if self.carry(&present.layout, mover, &motion, &mut last_ballot).await.is_some() {
                     return Ok(layout);
                 }
             }
@@ -114,7 +119,13 @@ impl Agreement {
 
     /// The pledges of a quorum that has taken `motion`. It is put twice, and only processes that took it both times
     /// count: one that lost its disk in between could have recovered from seats that had not yet heard of it.
-    async fn carry(&self, layout: &Layout, motion: &Motion, last_ballot: &mut u64) -> Option<Vec<Pledge>> {
+    async fn carry(
+        &self,
+        layout: &Layout,
+        mover: Mover,
+        motion: &Motion,
+        last_ballot: &mut u64,
+    ) -> Option<Vec<Pledge>> {
         let (peers, call) = (&self.membership.peers, PeerCall::Motion(motion.clone()));
         let ask = async |seat: NodeId| {
             let vote: Vote = peers.call_within(PATIENCE, seat, &call).await.ok()?;
@@ -128,7 +139,7 @@ impl Agreement {
             let processes = BTreeMap::from_iter(seats);
             let mut votes: FuturesUnordered<_> = processes.keys().copied().map(ask).collect();
             taken.clear();
-            while !is_quorum(layout, |seat| taken.contains_key(&seat)) {
+            while !is_quorum(layout, mover, |seat| taken.contains_key(&seat)) {
                 let Some((seat, vote)) = votes.next().await? else { continue };
                 let Pledge { after, promised, .. } = vote.pledge;
                 if after == motion.after && promised > motion.ballot {

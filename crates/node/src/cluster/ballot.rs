@@ -65,13 +65,23 @@ impl Pledge {
     }
 }
 
+/// Who wants a layout.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mover {
+    Admin,
+    /// It acts unasked, so also beside nodes of version 0.2, for which any quorum is most groups.
+    Node,
+}
+
 /// Whether the seats that `agree` can choose a layout: most groups, each by most of its seats. With regional placement
-/// it takes most regions, each by most of its groups. So a lost region of three blocks nothing, whatever its size.
-pub fn is_quorum(layout: &Layout, agree: impl Fn(NodeId) -> bool) -> bool {
+/// it takes most regions, each by most of its groups. So a lost region of three blocks no admin, whatever its size.
+/// A node needs both kinds of quorum.
+pub fn is_quorum(layout: &Layout, mover: Mover, agree: impl Fn(NodeId) -> bool) -> bool {
     let has_majority =
         |group: &Group| group.seats.iter().filter(|&&id| agree(id)).count() >= group.majority();
-    if layout.placement == Placement::Global {
-        return are_most(layout.groups.iter().map(has_majority).collect());
+    let are_most_groups = are_most(layout.groups.iter().map(has_majority).collect());
+    if layout.placement == Placement::Global || mover == Mover::Node && !are_most_groups {
+        return are_most_groups;
     }
     let votes_in = |region: String| {
         let own = layout.groups.iter().filter(|group| layout.node(group.seats[0]).region == region);
@@ -87,4 +97,14 @@ pub fn is_quorum(layout: &Layout, agree: impl Fn(NodeId) -> bool) -> bool {
 /// Half will do if they include the first.
 fn are_most(votes: Vec<bool>) -> bool {
     2 * votes.iter().filter(|&&vote| vote).count() + usize::from(votes[0]) > votes.len()
+}
+
+#[test]
+fn two_small_regions_are_a_quorum_only_for_an_admin() {
+    let regions = ["large"; 6].into_iter().chain(["west"; 3]).chain(["north"; 3]);
+    let nodes = regions.enumerate().map(|(node, region)| (node.to_string(), region.into(), node.to_string()));
+    let layout = Layout::plan(ogv_core::ClusterId(1), Default::default(), Placement::Regional, nodes);
+    let without = |lost: &str, mover| is_quorum(&layout, mover, |id| layout.node(id).region != lost);
+    assert!(without("large", Mover::Admin) && !without("large", Mover::Node));
+    assert!(without("west", Mover::Admin) && without("west", Mover::Node));
 }

@@ -14,7 +14,7 @@ mod topology;
 
 pub use agreement::Agreement;
 pub use ask::{Ask, SearchPart};
-pub use ballot::Vote;
+pub use ballot::{Mover, Vote};
 pub use membership::Membership;
 pub use message::{FeedRequest, PeerCall, Question, reply};
 pub use outside::{give_layout, layout_at};

@@ -168,6 +168,11 @@ impl Peers {
         link.is_silent() || !unanswered.is_zero() && unanswered >= PING_WAIT + self.distance(node)
     }
 
+    /// The same, or it has been called and has given no connection.
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.has_stopped(node) || self.link_to(node).is_some_and(|link| link.current().is_none())
+    }
+
     /// Whether part of a large message has just passed between this node and that.
     pub fn is_transferring(&self, node: NodeId, lane: Lane) -> bool {
         let rpc = self.links.lock().get(&(node, lane)).and_then(|(link, _)| link.current());

@@ -20,6 +20,8 @@ pub type Route = Arc<[NodeId]>;
 pub struct Topology {
     me: NodeId,
     pub signed: Arc<SignedLayout>,
+    /// The layout's, which every call is checked against.
+    pub rescuer: Option<ogv_core::PublicKey>,
     /// Tells apart two layouts with one version, which the first release could make.
     pub hash: u32,
     /// Each node's shards before shards were last moved. It serves those until their new nodes are ready.
@@ -60,6 +62,7 @@ impl Topology {
             nearest: nearest.into(),
             shards: Vec::new(),
             groups,
+            rescuer: signed.layout.rescuer(),
             signed: Arc::new(signed),
         };
         topology.shards = Shard::all().map(|shard| topology.route(|set| set.contains(shard))).collect();

@@ -2,6 +2,7 @@
 //! entries of lists.
 
 mod claims;
+mod grants;
 mod history;
 mod lists;
 mod splits;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 
 use ogv_core::api::{News, Request};
 use ogv_core::{OpId, Placement, Result};
+use ogv_disk::Disk;
 use ogv_repo::Client;
 use ogv_transport::{Embedded, Options};
 use parking_lot::Mutex;
@@ -25,12 +27,13 @@ use crate::scheduler::Scheduler;
 use crate::views::{LiveView, Views};
 
 pub struct Duties {
-    pub signer: Arc<Signer>,
+    signer: Arc<Signer>,
     query: Arc<Query>,
     views: Arc<Views>,
     peers: Arc<Peers>,
     feeds: Arc<Feeds>,
     scheduler: Arc<Scheduler>,
+    disk: Arc<dyn Disk>,
     clients: Embedded,
     /// The claims that this node is driving.
     driven: Mutex<BTreeSet<OpId>>,
@@ -46,6 +49,7 @@ impl Duties {
         query: Arc<Query>,
         feeds: Arc<Feeds>,
         scheduler: Arc<Scheduler>,
+        disk: Arc<dyn Disk>,
         seed: u64,
     ) -> Result<Arc<Self>> {
         let (views, peers, clock) = (query.views.clone(), query.peers.clone(), signer.clock.clone());
@@ -58,6 +62,7 @@ impl Duties {
             peers,
             feeds,
             scheduler,
+            disk,
             clients,
             query,
             lists: Default::default(),
@@ -66,6 +71,7 @@ impl Duties {
             awaited: Mutex::default(),
         });
         tokio::spawn(duties.clone().keep_voiding());
+        tokio::spawn(duties.clone().keep_grants());
         tokio::spawn(duties.clone().keep_lists());
         if duties.peers.topology().layout().placement == Placement::Regional {
             tokio::spawn(duties.clone().keep_changes_whole());

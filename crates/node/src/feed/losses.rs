@@ -127,6 +127,11 @@ impl Feeds {
             alarms
                 .push("this node's newest packs rest on lost work, so it takes no writes; restart it".into());
         }
+        if self.peers.topology().rescuer.is_some() {
+            alarms.push(
+                "the cluster is closed until `ogv cluster accept-loss --yes` has run to its end".into(),
+            );
+        }
         (alarms, missing)
     }
 

@@ -93,6 +93,21 @@ pub fn replace(layout: &mut Layout, gone: &BTreeSet<NodeId>, loads: &BTreeMap<No
     }
 }
 
+/// Where all of a shard's several nodes are `silent`, replaces one of them. Its shards can be built elsewhere only if
+/// each group's packs are within reach.
+pub fn replace_last(layout: &mut Layout, silent: &BTreeSet<NodeId>, loads: &BTreeMap<NodeId, Load>) {
+    if !layout.groups.iter().all(|group| group.holders().any(|id| loads.contains_key(&id))) {
+        return;
+    }
+    for &node in silent {
+        let is_orphaned =
+            |shard| layout.serving(shard).count() > 1 && layout.serving(shard).all(|id| silent.contains(&id));
+        if layout.node(node).shards.iter().any(is_orphaned) {
+            replace(layout, &[node].into(), loads);
+        }
+    }
+}
+
 /// Retires the group with the fullest seat, if that is filling and another group has twice its room.
 pub fn retire_filling(layout: &mut Layout, loads: &BTreeMap<NodeId, Load>) {
     let fullest = |(index, group): (usize, &Group)| {
@@ -187,6 +202,27 @@ mod tests {
             layout.check_follows(&before).unwrap();
             let retired = Vec::from_iter(layout.groups.iter().map(|group| group.retired));
             assert_eq!(retired, if is_retired { &[false, true, false, false][..] } else { &[false; 3] });
+        }
+    }
+
+    #[test]
+    fn shards_that_have_lost_every_node_move_in_one_region_if_their_packs_are_in_reach() {
+        for (placement, down, emptied) in [
+            (Placement::Regional, &[2, 5, 8][..], 1),
+            (Placement::Regional, &[2, 5], 0),
+            (Placement::Global, &[2, 5, 8], 0),
+        ] {
+            let nodes = (0..9).map(|node| (node.to_string(), (node / 3).to_string(), node.to_string()));
+            let mut layout = Layout::plan(ClusterId(1), Default::default(), placement, nodes);
+            let (mut loads, silent) =
+                (loads(&layout, 0.0, 0.0), BTreeSet::from_iter(down.iter().map(|&id| NodeId(id))));
+            loads.retain(|id, _| !silent.contains(id));
+            replace_last(&mut layout, &silent, &loads);
+            layout.check().unwrap();
+            assert_eq!(
+                layout.nodes.iter().filter(|node| node.shards == ShardSet::default()).count(),
+                emptied
+            );
         }
     }
 

@@ -14,12 +14,14 @@ use ogv_core::{Code, NodeId, Result, SecretKey, ShardSet, fail};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Agreement, PeerCall, Vote};
+use crate::cluster::{Agreement, Mover, PeerCall, Vote};
 use crate::health::Status;
-use crate::health::balance::{Load, crowded, relieve, replace, retire_filling};
+use crate::health::balance::{Load, crowded, relieve, replace, replace_last, retire_filling};
 
 const PERIOD: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(2);
+/// Shards that have lost all their nodes wait only this long for one to come back.
+const ORPHANED: Duration = Duration::from_secs(20);
 const WATCHERS: usize = 3;
 const ASKED_AT_ONCE: usize = 128;
 /// A node must be crowded at so many looks in a row, and at one more for each so many bytes of a region's packs. A
@@ -125,8 +127,16 @@ impl Balancer {
             }
         }
         let mut layout = present.clone();
-        let is_gone = |(node, since): (&NodeId, &Instant)| (since.elapsed() >= absence).then_some(*node);
-        replace(&mut layout, &watch.silent_since.iter().filter_map(is_gone).collect(), &loads);
+        let silent_for = |time| {
+            watch
+                .silent_since
+                .iter()
+                .filter(|(_, since)| since.elapsed() >= time)
+                .map(|(node, _)| *node)
+                .collect()
+        };
+        replace(&mut layout, &silent_for(absence), &loads);
+        replace_last(&mut layout, &silent_for(ORPHANED), &loads);
 
         if let Some(since) = watch.moving_since.take_if(|_| is_settled) {
             watch.rests_until = Some(Instant::now() + REST * since.elapsed());
@@ -154,7 +164,7 @@ impl Balancer {
             let retired = layout.groups.iter().zip(&present.groups).position(|(a, b)| a.retired != b.retired);
             tracing::info!(nodes = ?moved, retired, "moving shards, or retiring a group");
             layout.version += 1;
-            agreement.set_layout(layout.sign(key)).await?;
+            agreement.set_layout(layout.sign(key), Mover::Node).await?;
             watch.moving_since = Some(Instant::now());
         }
         Ok(())

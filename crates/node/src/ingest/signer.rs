@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ogv_core::{Body, Cut, Format, Kind, OpId, Operation, Pack, Position, Result, SecretKey, Signed, error};
+use ogv_core::{Body, Cut, Format, Kind, OpId, Operation, Position, Result, SecretKey, Signed, error};
 use tokio::sync::Mutex;
 use tokio::time::{Duration, timeout};
 
@@ -63,18 +63,6 @@ impl Signer {
         };
         if is_wanted {
             self.save(live, signed, Cut::default()).await?;
-        }
-        Ok(())
-    }
-
-    /// Saves that grant again if it was lost, and `packs` have operations that need it.
-    pub async fn save_spare_grant_for(&self, live: &LiveView, packs: &[Pack]) -> Result<()> {
-        let spare = self.spare_grant.lock().await.clone().filter(|_| self.granted(live).is_none());
-        let Some(grant) = spare.map(Signed::decode).transpose()? else { return Ok(()) };
-        for op in packs.iter().flat_map(|pack| &pack.ops) {
-            if Signed::decode(op.clone())?.op.author == grant.id {
-                return Box::pin(self.save_spare_grant(live)).await;
-            }
         }
         Ok(())
     }

@@ -138,6 +138,7 @@ impl Query {
             | Call::Status
             | Call::Welcome
             | Call::Stranded
+            | Call::KeptGrants
             | Call::StrandedPacks { .. }
             | Call::SetLayout(_) => {
                 unreachable!("`rpc` gives these to other parts")

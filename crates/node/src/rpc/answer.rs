@@ -10,6 +10,7 @@ use ogv_core::{Code, NodeId, OpId, PublicKey, Result, Shard, SignedLayout, Token
 use ogv_net::Need;
 use tokio::time::timeout;
 
+use crate::cluster::Mover;
 use crate::feed::Wait;
 use crate::rpc::{Service, v1};
 use crate::scheduler::{Permit, Start};
@@ -82,7 +83,8 @@ impl Service {
 
     async fn answer_here(&self, key: PublicKey, request: &Request) -> Result<Response> {
         let live = self.views.any()?;
-        let caller = self.keys.authenticate(&live, key).await;
+        self.check_not_closed(&live, key, &request.call)?;
+        let caller = self.as_rescuer(&live, key, self.keys.authenticate(&live, key).await);
         // A key that has stopped working may still ask whether its last writes were saved.
         let has_stopped =
             caller.as_ref().is_err_and(|error| matches!(error.code, Code::RevokedKey | Code::Forbidden));
@@ -151,7 +153,7 @@ impl Service {
         if matches!(request.call, Call::Latest | Call::Everything) {
             return self.answer_latest(&live, request).await;
         }
-        if matches!(request.call, Call::Stranded | Call::StrandedPacks { .. }) {
+        if matches!(request.call, Call::Stranded | Call::StrandedPacks { .. } | Call::KeptGrants) {
             return self.answer_about_losses(&live, caller, request).await;
         }
         let is_wait = matches!(request.call, Call::Wait);
@@ -183,6 +185,7 @@ impl Service {
 
     async fn answer_latest(&self, live: &Arc<LiveView>, request: &Request) -> Result<Response> {
         let (latest, mut token) = (self.feeds.latest(Wait::WhileAlive).await, request.token.clone());
+        let is_rescuing = self.peers.topology().rescuer.is_some();
         if matches!(request.call, Call::Everything) {
             latest.require_complete()?;
         }
@@ -198,17 +201,21 @@ impl Service {
             Err(behind) if self.peers.topology().layout().losses().next().is_some() => return Err(behind),
             Err(_) => {}
         }
-        Ok(Response { token, reply: if latest.is_complete { Reply::Done } else { Reply::Incomplete } })
+        Ok(Response {
+            token,
+            reply: if latest.is_complete && !is_rescuing { Reply::Done } else { Reply::Incomplete },
+        })
     }
 
     async fn set_layout(&self, live: &LiveView, caller: OpId, layout: &SignedLayout) -> Result<()> {
-        let signer = live.view.catalog().caller(layout.key)?;
+        let signer = live.view.catalog().caller(layout.key);
+        let signer = self.as_rescuer(live, layout.key, signer)?;
         let is_admin = |id| live.view.catalog().author(id).is_some_and(|it| it.grant.admin);
         if !is_admin(caller) || !is_admin(signer) {
             fail!(Forbidden, "only an admin may change the layout");
         }
         self.feeds.latest(Wait::Briefly).await;
         self.check_losses(&layout.layout).await?;
-        self.agreement.set_layout(layout.clone()).await
+        self.agreement.set_layout(layout.clone(), Mover::Admin).await
     }
 }

@@ -15,6 +15,9 @@ const FORWARDS: usize = 3;
 
 impl Service {
     pub(super) async fn forward(&self, caller: Caller, mut request: Request, own: Error) -> Result<Response> {
+        if own.code == Code::Unavailable && self.would_fail_anywhere(&request.call) {
+            return Err(own);
+        }
         let Caller { key, hops, avoid } = caller;
         let ((mut route, is_aimed), topology) = (self.route_for(&request), self.peers.topology());
         let mut tried = BTreeMap::new();
@@ -41,6 +44,15 @@ impl Service {
             _ => {}
         }
         answer
+    }
+
+    /// Whether it is a call about all shards, of which one has no node left. Each other node would ask those in vain too.
+    fn would_fail_anywhere(&self, call: &Call) -> bool {
+        let topology = self.peers.topology();
+        let is_down = |&id: &NodeId| id != self.peers.me && self.peers.is_down(id);
+        matches!(call.aim(), (Aim::Any, Pace::Sweep))
+            && self.views.any().is_ok()
+            && Shard::all().any(|shard| topology.serving(shard).iter().all(is_down))
     }
 
     /// Who else may answer, and whether they can do so without passing it on.

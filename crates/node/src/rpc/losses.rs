@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use ogv_core::api::{Call, Reply, Request, Response};
-use ogv_core::{Cut, Layout, OpId, Pack, Position, Result, StreamId, Token, fail};
+use ogv_core::api::{Call, IfStale, Reply, Request, Response, Stored};
+use ogv_core::{Cut, Layout, OpId, Pack, Position, PublicKey, Receipt, Result, StreamId, Token, fail};
 
 use crate::feed::Wait;
 use crate::rpc::Service;
@@ -32,6 +32,39 @@ impl Service {
         Ok(())
     }
 
+    /// Until a rescue has ended, the view lacks work that is not lost, and revocations with it. So only its admin may read
+    /// and save history. Another may take over, by a change of layout.
+    pub(super) fn check_not_closed(&self, live: &LiveView, key: PublicKey, call: &Call) -> Result<()> {
+        let Some(rescuer) = self.peers.topology().rescuer else { return Ok(()) };
+        let is_allowed = match call {
+            Call::Welcome | Call::Status | Call::SetLayout(_) if key != rescuer => {
+                let catalog = live.view.catalog();
+                catalog.caller(key).ok().and_then(|id| catalog.author(id)).is_some_and(|it| it.grant.admin)
+            }
+            Call::Save(saving) => key == rescuer && saving.if_stale == IfStale::Ignore,
+            Call::Submit(_) | Call::Everything => false,
+            _ => key == rescuer,
+        };
+        if !is_allowed {
+            fail!(
+                Unavailable,
+                "the cluster is closed while the work after a loss is saved again";
+                "wait, or have an admin run `ogv cluster accept-loss --yes` to its end"
+            );
+        }
+        Ok(())
+    }
+
+    /// The rescuer was an admin at the vote, but that grant may be among what it has to save again. Until then it has
+    /// the rights of the first admin.
+    pub(super) fn as_rescuer(&self, live: &LiveView, key: PublicKey, found: Result<OpId>) -> Result<OpId> {
+        let is_admin = |&id: &OpId| live.view.catalog().author(id).is_some_and(|it| it.grant.admin);
+        match self.peers.topology().rescuer == Some(key) && !found.as_ref().is_ok_and(is_admin) {
+            true => Ok(self.query.genesis.id),
+            false => found,
+        }
+    }
+
     pub(super) async fn answer_about_losses(
         &self,
         live: &LiveView,
@@ -43,9 +76,11 @@ impl Service {
         }
         let reply = match &request.call {
             Call::StrandedPacks { stream, packs } => {
-                let packs = self.stranded_packs(*stream, packs.clone()).await?;
-                self.duties.signer.save_spare_grant_for(live, &packs).await?;
-                Reply::Packs(packs)
+                Reply::Packs(self.stranded_packs(*stream, packs.clone()).await?)
+            }
+            Call::KeptGrants => {
+                let stored = |op| Stored { op, receipt: Receipt::default() };
+                Reply::Operations(self.duties.kept_grants().await?.into_iter().map(stored).collect())
             }
             _ => Reply::Cut(self.stranded(live).await?),
         };

@@ -13,6 +13,9 @@ use crate::record::Mark;
 /// How long a node stays fenced before a peer that once knew it can call it back.
 const RETAKE: Duration = Duration::from_secs(2);
 
+/// A copy on a slow link may be silent for a while. After this long, what it had is no longer waited for.
+const COPY_GONE: Duration = Duration::from_secs(30);
+
 /// How far this incarnation has come.
 #[derive(Default)]
 pub struct Standing {
@@ -42,12 +45,12 @@ impl Replica {
         }
     }
 
-    /// Whether a copy within reach had packs at its greeting that this seat has yet to get, or has not been greeted.
+    /// Whether a copy had packs at its greeting that this seat has yet to get, or is within reach and has not been greeted.
     pub fn lacks_from_copies(&self, now: Duration) -> bool {
         let lacks = |&last: &Position| self.held(last.stream) < needed(&self.given_up, last).number;
-        let mut copies = self.links.iter().filter(|link| !link.seated && link.is_reachable(now));
-        copies.any(|link| {
-            link.session.to_copy.as_ref().map_or(link.distance == Duration::MAX, |all| all.iter().any(lacks))
+        self.links.iter().filter(|link| !link.seated).any(|link| match &link.greeted_with {
+            Some(held) => now < link.answered_at + COPY_GONE && held.iter().any(lacks),
+            None => link.is_reachable(now) && link.distance == Duration::MAX,
         })
     }
 

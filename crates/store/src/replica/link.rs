@@ -33,6 +33,8 @@ pub struct Link {
     pub last_unpushed: u64,
     pub called_at: Duration,
     pub answered_at: Duration,
+    /// What the first report of its latest session listed.
+    pub greeted_with: Option<Vec<Position>>,
     failed: bool,
     report_at: Duration,
     calls_in_flight: usize,
@@ -77,6 +79,7 @@ impl Link {
             last_unpushed: 0,
             called_at: now,
             answered_at: now,
+            greeted_with: None,
             failed: false,
             report_at: now,
             calls_in_flight: 0,
@@ -130,7 +133,9 @@ impl Link {
     pub fn hear(&mut self, report: &Report) -> bool {
         let session = &mut self.session;
         session.to_copy.get_or_insert_with(|| {
-            report.claims.iter().map(|claim| Position { stream: claim.stream, number: claim.held }).collect()
+            let held =
+                report.claims.iter().map(|claim| Position { stream: claim.stream, number: claim.held });
+            self.greeted_with.insert(held.collect()).clone()
         });
         session.heard = session.heard.max(report.clock);
         session.told = session.told.max(report.heard);

@@ -55,6 +55,8 @@ impl Event {
 pub struct Catalog {
     grants: Grants,
     features: Features,
+    /// The operations that have changed those.
+    raises: BTreeSet<OpId>,
     /// By stamp and id, with the author and every copy's position.
     tags: BTreeMap<(u64, OpId), (Tag, OpId, Vec<Position>)>,
     tags_by_name: BTreeMap<String, BTreeSet<(u64, OpId)>>,
@@ -65,7 +67,8 @@ impl Catalog {
     pub(crate) fn load(genesis: &Signed, rows: &Rows) -> Result<Catalog> {
         let (grants, features, (tags, tags_by_name)) =
             (Grants::load(rows.clone())?, Features::of(genesis), Default::default());
-        let mut catalog = Catalog { grants, features, tags, tags_by_name, events: 0 };
+        let mut catalog =
+            Catalog { grants, features, raises: BTreeSet::new(), tags, tags_by_name, events: 0 };
         catalog.add(Event::of(genesis, Position::default()).expect("a genesis grants a key"));
         rows.each(&Key::Event(0).kind(), |_, event| {
             catalog.events += 1;
@@ -92,7 +95,10 @@ impl Catalog {
             Change::Grant(grant, limits) => {
                 self.grants.add(op, Granted { grant, limits, by: author, stamp, position })
             }
-            Change::Level(features) => self.features.merge(features),
+            Change::Level(features) => {
+                self.features.merge(features);
+                self.raises.insert(op);
+            }
             Change::Revoke(key) => self.grants.revoke(key),
             Change::Tag(tag) => {
                 self.tags_by_name.entry(tag.name.clone()).or_default().insert((stamp, op));
@@ -103,6 +109,10 @@ impl Catalog {
 
     pub fn features(&self) -> Features {
         self.features
+    }
+
+    pub fn raises(&self) -> &BTreeSet<OpId> {
+        &self.raises
     }
 
     /// What is no grant may change nothing.

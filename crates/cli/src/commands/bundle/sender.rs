@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use anyhow::{Context as _, Result};
 use ogv_client::Client;
 use ogv_core::api::{IfStale, Saving, Submission};
-use ogv_core::{Body, Code, OpId, Signed, fail};
+use ogv_core::{Body, Code, Grant, OpId, Signed, fail};
 
 use crate::output;
 
@@ -44,8 +44,10 @@ impl<'a> Sender<'a> {
             self.orphans.insert(signed.id);
             return Ok(());
         }
-        // A key counts only once its grant is saved.
-        let awaits_grant = self.batch.iter().any(|earlier| earlier.id == signed.op.author);
+        // A key can act, or be revoked, only once its grant is saved.
+        let is_revoked = |grant: &Grant| signed.op.body == Body::Revoke(grant.key);
+        let awaits_grant =
+            self.batch.iter().any(|it| it.id == signed.op.author || it.op.grant().is_some_and(is_revoked));
         if awaits_grant || self.batch.len() >= BATCH_OPERATIONS || self.bytes >= BATCH_BYTES {
             self.flush().await?;
         }
@@ -56,7 +58,7 @@ impl<'a> Sender<'a> {
         if ends_batch { self.flush().await } else { Ok(()) }
     }
 
-    /// Call it at the end of each of the bundle's packs. A commit from Git keeps a cut of its own, against which the
+    /// Call it at the end of each pack. A commit from Git keeps a cut of its own, against which the
     /// next import of Git's history tells what people have done since.
     pub fn end_pack(&mut self) {
         if self.batch.last().is_some_and(|last| last.op.vouched.is_some()) {

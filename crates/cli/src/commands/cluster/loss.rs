@@ -18,13 +18,14 @@ use crate::context::Context;
 use crate::output;
 
 const UNFINISHED: &str = "the loss is accepted, but later work is not saved again yet; \
-    restart any node whose alarm says so, and run this again";
+    restart any node whose alarm says so, and run this again; the cluster is closed until then, or until --reopen";
+const STILL_CLOSED: &str = "the cluster is not open again yet; run this again";
 
 /// Give up packs that no node has any more, so that the cluster can go on
 ///
 /// Without --yes it only lists them. Later packs that rest on them are given up too, and each of their operations that
 /// needs no lost one is saved again. Tokens that name any of those packs are then refused, and nodes whose views have
-/// them rebuild those. It cannot be undone, even if the packs turn up. If it is interrupted, run it again.
+/// them rebuild those. It cannot be undone, even if the packs turn up. Clients wait until it has ended, so if it is interrupted, run it again.
 #[derive(clap::Args)]
 pub struct Args {
     /// A cluster's directory [default: the cluster at --url]
@@ -32,6 +33,9 @@ pub struct Args {
     /// Give them up
     #[arg(long)]
     yes: bool,
+    /// Let clients in although later work is not saved again yet, if that needs another command first
+    #[arg(long, conflicts_with = "yes")]
+    reopen: bool,
     #[command(flatten)]
     force: Force,
 }
@@ -59,25 +63,35 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         fail!(Unavailable, "{name} does not answer, and may have the packs"; "start it, on an empty disk if its own is gone");
     }
     let is_accepted = args.yes && !firsts.is_empty();
-    if is_accepted {
+    let is_closed = is_accepted || args.yes && layout.layout.rescuer().is_some();
+    if is_closed {
         change(&client, args.force, |layout| {
+            layout.set_rescuer(Some(client.signer().key.public()));
             firsts.iter().for_each(|(&stream, &number)| layout.accept_loss(Position { stream, number }));
             Ok(())
         })
         .await?;
     }
     let rescue = match args.yes && client.cluster().layout().layout.losses().next().is_some() {
-        true => rescue(&client).await.context(UNFINISHED)?,
-        false => Rescue::default(),
+        true => rescue(&client).await,
+        false => Ok(Rescue::default()),
     };
+    let rescue = rescue.context(UNFINISHED)?;
+    if is_closed || args.reopen {
+        reopen(&client, args.force).await.context(STILL_CLOSED)?;
+    }
     let lost =
         firsts.iter().map(|(stream, first)| json!({"stream": format!("{stream:?}"), "from_pack": first}));
     let left = rescue
         .left
         .iter()
         .map(|(op, (author, message))| json!({"op": op, "grant": author, "message": message}));
+    let unreadable = rescue.unreadable.iter().map(|(stream, packs)| {
+        json!({"stream": format!("{stream:?}"), "from_pack": packs.start, "to_pack": packs.end - 1})
+    });
     let value = json!({
         "lost": Vec::from_iter(lost), "accepted": is_accepted, "saved_again": rescue.sent, "given_up": Vec::from_iter(left),
+        "unreadable": Vec::from_iter(unreadable),
     });
     cx.print(&value, |out| {
         for (stream, first) in &firsts {
@@ -91,26 +105,49 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             )?,
             _ => output::hint("if no disk or snapshot has those packs, run this again with --yes; later work that needs none of their operations is kept"),
         }
+        if !args.yes && !args.reopen && layout.layout.rescuer().is_some() {
+            output::hint("the cluster is closed until this has run to its end with --yes");
+        }
         if rescue.sent > 0 {
             writeln!(out, "{} later operations are saved again.", rescue.sent)?;
         }
+        for (stream, packs) in &rescue.unreadable {
+            let (first, last) = (packs.start, packs.end - 1);
+            writeln!(out, "Packs {first} to {last} of stream {stream:?} cannot be read, so their operations are given up unlisted.")?;
+        }
         for (op, (_, message)) in &rescue.left {
-            writeln!(out, "Operation {} needs a lost one, and is given up: {message:?}", op.short())?;
+            writeln!(out, "Operation {} needs lost work, and is given up: {message:?}", op.short())?;
         }
         Ok(())
     })
+}
+
+/// A session that has seen nothing.
+fn fresh(admin: &Client) -> Client {
+    admin.cluster().client_for(admin.signer().key.clone(), admin.signer().author)
+}
+
+fn code_of(failure: &anyhow::Error) -> Option<Code> {
+    failure.downcast_ref().map(|error: &ogv_core::Error| error.code)
+}
+
+async fn reopen(admin: &Client, force: Force) -> Result<()> {
+    // The nodes may have changed the layout meanwhile.
+    let admin = fresh(admin);
+    admin.welcome().await?;
+    let opened = change(&admin, force, |layout| {
+        layout.set_rescuer(None);
+        Ok(())
+    });
+    opened.await.map(drop)
 }
 
 /// Until every view has dropped what is given up, a token may name some of it. Such a session is begun again.
 async fn rescue(admin: &Client) -> Result<Rescue> {
     let deadline = Instant::now() + admin.timeout();
     loop {
-        let fresh = admin.cluster().client_for(admin.signer().key.clone(), admin.signer().author);
-        let is_foreign = |failure: &anyhow::Error| {
-            failure.downcast_ref().is_some_and(|error: &ogv_core::Error| error.code == Code::ForeignToken)
-        };
-        match rescue::run(&fresh).await {
-            Err(failure) if is_foreign(&failure) && Instant::now() < deadline => {
+        match rescue::run(&fresh(admin)).await {
+            Err(failure) if code_of(&failure) == Some(Code::ForeignToken) && Instant::now() < deadline => {
                 sleep(Duration::from_millis(250)).await
             }
             outcome => return outcome,

@@ -5,19 +5,26 @@
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::join_all;
 use ogv_client::Client;
 use ogv_core::api::{Call, Reply};
 use ogv_core::{Body, Code, Cut, OpId, Pack, Position, Signed, StreamId, fail};
 
 use crate::commands::bundle::Sender;
 
+/// For a node's copies of the grants.
+const PATIENCE: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub struct Rescue {
     pub sent: usize,
-    /// Those that need a lost operation, each with its author's grant and its message.
+    /// Those that need a lost operation, each with its author's grant and its message, or a tag's name.
     pub left: BTreeMap<OpId, (OpId, String)>,
+    /// The packs that stores hold and cannot read. Nothing is known of their operations.
+    pub unreadable: Vec<(StreamId, Range<u64>)>,
 }
 
 /// `client` must have seen nothing that is given up.
@@ -26,20 +33,65 @@ pub async fn run(client: &Client) -> Result<Rescue> {
         fail!(Malformed, "the node gave a wrong reply")
     };
     let ((cut, _), sender) = (client.cut().await?, Sender::new(client).await?);
-    let (sent, left, unreadable_tags) = Default::default();
-    let mut rescuer = Rescuer { client, cut: &cut, sender, sent, left, unreadable_tags };
+    let ((sent, left), reserve) = (Default::default(), kept_grants(client).await?);
+    let mut rescuer = Rescuer { client, cut: &cut, sender, sent, left, reserve };
+    // Operations need the feature level without naming what raised it.
+    let raises = rescuer.reserve.values().filter(|it| matches!(it.op.body, Body::Level(_)));
+    for raise in Vec::from_iter(raises.cloned()) {
+        if rescuer.has_parents(&raise).await? {
+            rescuer.send(raise).await?;
+        }
+    }
     loop {
         let (before, mut packs) = (rescuer.sent.len(), Stranded::between(&cut, &held));
+        let mut gone = Vec::from_iter(client.cluster().layout().layout.final_losses());
         rescuer.left.clear();
         while let Some(pack) = packs.next(client).await? {
-            rescuer.take(pack).await?;
+            // Each is the first of its stream that was given up for good.
+            let is_after = |first: &Position| {
+                first.stream == pack.position.stream && first.number <= pack.position.number
+            };
+            if gone.iter().any(is_after) {
+                continue;
+            } else if gone.iter().any(|&first| pack.rests_on.contains(first)) {
+                gone.push(pack.position);
+            } else {
+                rescuer.take(pack).await?;
+            }
         }
         rescuer.sender.flush().await?;
         // What a damaged pack rested on is unknown, so a child may have come before its parent.
         if rescuer.sent.len() == before || rescuer.left.is_empty() {
-            return Ok(Rescue { sent: rescuer.sent.len(), left: rescuer.left });
+            return Ok(Rescue { sent: rescuer.sent.len(), left: rescuer.left, unreadable: packs.unreadable });
         }
     }
+}
+
+/// From every node that answers, as a new disk has none.
+async fn kept_grants(client: &Client) -> Result<BTreeMap<OpId, Signed>> {
+    let (layout, mut kept) = (client.cluster().layout(), BTreeMap::new());
+    let ask = async |node| {
+        client.on_node(node).without_retries().with_timeout(PATIENCE).call(Call::KeptGrants).await
+    };
+    let answers = join_all(layout.layout.members().map(ask)).await;
+    if let [Err(error), ..] = &answers[..]
+        && answers.iter().all(Result::is_err)
+    {
+        return Err(error.clone().into());
+    }
+    for answer in answers.into_iter().flatten() {
+        let Reply::Operations(ops) = answer.reply else { fail!(Malformed, "the node gave a wrong reply") };
+        for stored in ops {
+            let signed = Signed::decode(stored.op)?;
+            kept.insert(signed.id, signed);
+        }
+    }
+    for op in Vec::from_iter(kept.keys().copied()) {
+        if is_saved(client, op).await? {
+            kept.remove(&op);
+        }
+    }
+    Ok(kept)
 }
 
 struct Rescuer<'a> {
@@ -49,8 +101,9 @@ struct Rescuer<'a> {
     sender: Sender<'a>,
     sent: HashSet<OpId>,
     left: BTreeMap<OpId, (OpId, String)>,
-    /// They name packs that are given up. One would only take its name for good, so it is saved only for a child.
-    unreadable_tags: BTreeMap<OpId, Signed>,
+    /// What is saved only for a child: the nodes' lost grants with what they need, and the tags that name packs which are
+    /// given up. Such a tag would only take its name for good.
+    reserve: BTreeMap<OpId, Signed>,
 }
 
 impl Rescuer<'_> {
@@ -59,7 +112,7 @@ impl Rescuer<'_> {
         // A stale edit would displace other work without its `Hold`, which is in the same pack.
         let mut unheld = HashSet::new();
         for hold in ops.iter().filter(|it| matches!(it.op.body, Body::Hold(_))) {
-            if !self.exists(hold.op.author).await? {
+            if !self.is_at_hand(hold.op.author).await? {
                 unheld.extend(hold.op.parents.iter().copied());
             }
         }
@@ -67,36 +120,49 @@ impl Rescuer<'_> {
             if self.sent.contains(&signed.id) || is_saved(self.client, signed.id).await? {
                 continue;
             }
-            self.left.insert(signed.id, (signed.op.author, signed.op.message.clone()));
+            let about = match &signed.op.body {
+                Body::Tag(tag) => format!("the tag {}", tag.name),
+                _ => signed.op.message.clone(),
+            };
+            self.left.insert(signed.id, (signed.op.author, about));
             if unheld.contains(&signed.id) || !self.has_parents(&signed).await? {
                 continue;
             }
             if matches!(&signed.op.body, Body::Tag(tag) if !self.cut.covers(&tag.cut)) {
-                self.unreadable_tags.insert(signed.id, signed);
+                self.reserve.insert(signed.id, signed);
             } else {
                 self.send(signed).await?;
             }
         }
+        self.sender.end_pack();
         Ok(())
     }
 
     async fn has_parents(&self, signed: &Signed) -> Result<bool> {
         for &parent in signed.op.parents.iter().chain([&signed.op.author]) {
-            if !self.unreadable_tags.contains_key(&parent) && !self.exists(parent).await? {
+            if !self.is_at_hand(parent).await? {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    async fn exists(&self, op: OpId) -> Result<bool> {
-        Ok(self.sent.contains(&op) || !self.left.contains_key(&op) && is_saved(self.client, op).await?)
+    /// Whether it is saved, or can be.
+    async fn is_at_hand(&self, op: OpId) -> Result<bool> {
+        match self.reserve.get(&op) {
+            Some(signed) => Box::pin(self.has_parents(signed)).await,
+            None => {
+                Ok(self.sent.contains(&op)
+                    || !self.left.contains_key(&op) && is_saved(self.client, op).await?)
+            }
+        }
     }
 
     async fn send(&mut self, signed: Signed) -> Result<()> {
-        for parent in &signed.op.parents {
-            if let Some(tag) = self.unreadable_tags.remove(parent) {
-                Box::pin(self.send(tag)).await?;
+        self.reserve.remove(&signed.id);
+        for parent in signed.op.parents.iter().chain([&signed.op.author]) {
+            if let Some(reserved) = self.reserve.remove(parent) {
+                Box::pin(self.send(reserved)).await?;
             }
         }
         let id = signed.id;
@@ -116,35 +182,40 @@ async fn is_saved(client: &Client, op: OpId) -> Result<bool> {
     }
 }
 
-/// By stream: the packs that have been read, and the numbers of the rest.
-struct Stranded(BTreeMap<StreamId, (VecDeque<Pack>, Range<u64>)>);
+struct Stranded {
+    /// By stream: the packs that have been read, and the numbers of the rest.
+    streams: BTreeMap<StreamId, (VecDeque<Pack>, Range<u64>)>,
+    unreadable: Vec<(StreamId, Range<u64>)>,
+}
 
 impl Stranded {
     fn between(cut: &Cut, held: &Cut) -> Self {
         let rest = |Position { stream, number }| (stream, (VecDeque::new(), cut.get(stream) + 1..number + 1));
-        Self(held.beyond(cut).iter().map(rest).collect())
+        Self { streams: held.beyond(cut).iter().map(rest).collect(), unreadable: Vec::new() }
     }
 
     /// Each comes after those that it rests on.
     async fn next(&mut self, client: &Client) -> Result<Option<Pack>> {
         for (&stream, (read, rest)) in
-            self.0.iter_mut().filter(|(_, (read, rest))| read.is_empty() && !rest.is_empty())
+            self.streams.iter_mut().filter(|(_, (read, rest))| read.is_empty() && !rest.is_empty())
         {
             let call = Call::StrandedPacks { stream, packs: rest.clone() };
             let Reply::Packs(packs) = client.call(call).await?.reply else {
                 fail!(Malformed, "the node gave a wrong reply")
             };
+            let skipped = rest.start..packs.first().map_or(rest.end, |first| first.position.number);
+            self.unreadable.extend((!skipped.is_empty()).then_some((stream, skipped)));
             rest.start = packs.last().map_or(rest.end, |last| last.position.number + 1);
             read.extend(packs);
         }
-        let head = |stream: StreamId| self.0.get(&stream)?.0.front();
+        let head = |stream: StreamId| self.streams.get(&stream)?.0.front();
         let is_given =
             |last: Position| head(last.stream).is_none_or(|next| last.number < next.position.number);
         let ready = self
-            .0
+            .streams
             .keys()
             .copied()
             .find(|&it| head(it).is_some_and(|pack| pack.rests_on.iter().all(is_given)));
-        Ok(ready.and_then(|stream| self.0.get_mut(&stream)?.0.pop_front()))
+        Ok(ready.and_then(|stream| self.streams.get_mut(&stream)?.0.pop_front()))
     }
 }

@@ -35,6 +35,13 @@ impl Catalog {
                     "revoke it, and make a new key"
                 );
             }
+            // A second sponsor would keep the agent going after the first had stopped it.
+            if let Some(sponsor) = self.grants.sponsors(&old).last().map(|it| it.grant.name.clone())
+                && let Some(author) = self.author(op.author).filter(|_| new.kind == Kind::Agent)
+                && author.sponsor.unwrap_or(author.grant.name) != sponsor
+            {
+                fail!(Invalid, "{name:?} is an agent of {sponsor:?}"; "have {sponsor} renew it, or make a new key");
+            }
         }
         Ok(())
     }

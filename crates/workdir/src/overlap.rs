@@ -6,10 +6,16 @@ use ogv_edit::{Grain, Versions, diff_lines, merge};
 use rustc_hash::FxHashMap;
 
 /// Whether taking their changes out of the merge again would take some of ours too. `merged` is `None` if they clash.
-pub fn absorbs_ours(Versions { base, ours, theirs }: &Versions, merged: Option<&[u8]>) -> bool {
-    if let Some(merged) = merged {
-        return merge(theirs, merged, base, Grain::Apart).is_none_or(|back| back != *ours);
+pub fn absorbs_ours(versions: &Versions, merged: Option<&[u8]>) -> bool {
+    let Versions { base, ours, theirs } = versions;
+    match merged {
+        Some(merged) => merge(theirs, merged, base, Grain::Apart).is_none_or(|back| back != *ours),
+        None => has_equal_change(versions),
     }
+}
+
+/// Whether both sides have made the very same change somewhere.
+pub fn has_equal_change(Versions { base, ours, theirs }: &Versions) -> bool {
     let [ours, theirs] = [ours, theirs].map(|text| {
         let lines = Vec::from_iter(split_lines(text));
         let changes = diff_lines(base, text).into_iter();

@@ -21,6 +21,7 @@ use crate::upload::is_large;
 use crate::{SyncTo, WorkingCopy, overlap, tree};
 
 const CLASH: &str = "your changes clash with newer ones; `ogv sync --merge` merges them here, and a land records the conflict";
+const EQUAL: &str = "a change of yours equals a newer one; `ogv sync --merge` counts the two as one, and a land records the conflict";
 const GONE_THERE: &str = "you changed it, and it is gone from the tree; land it to record the conflict";
 const GONE_HERE: &str =
     "you deleted or moved it, and others changed it; land that, or sync with --discard or --merge";
@@ -239,6 +240,11 @@ impl WorkingCopy {
             candidate.trouble = Some(Trouble::GivesWay);
             return Ok((verdict, Some((Source::Theirs, mode))));
         };
+        // If both raised a counter from 41 to 42, it should now be 43.
+        if leaves_clashes && !candidate.was_decided && old.edited && old.hash == hash && hash != tracked.hash
+        {
+            return leave(EQUAL);
+        }
         let on_disk = if old.mode == tracked.mode { mode } else { old.mode };
         let same_bytes = matches!(source, Source::Ours) || old.hash == hash;
         if same_bytes && (&old.path, old.mode) == (&path, on_disk) {
@@ -314,6 +320,12 @@ impl Judged {
             (self.verdict, self.source) = (Verdict::Leave(PARTLY_THERE.into()), None);
         } else if self.candidate.was_decided && overlap::may_double(&versions, merged.as_deref()) {
             self.overcome(Some(overlap::as_one_clash(versions)), &to.merging);
+        } else if matches!(to.merging, Merging::Never)
+            && !self.candidate.was_decided
+            && merged.is_some()
+            && overlap::has_equal_change(&versions)
+        {
+            (self.verdict, self.source) = (Verdict::Leave(EQUAL.into()), None);
         } else if let Some(merged) = merged {
             self.merged(&versions, merged.into());
         } else {

@@ -10,7 +10,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::contest::{copied_lines, ends, is_decision, require_sides, sides};
 use crate::decide::lines_by;
 use crate::hunks::require_whole;
-use crate::line::{Line, LineId, ids, is_opaque, is_same_text, lines_of, own_lines};
+use crate::line::{
+    BYTE_ORDER_MARK, Line, LineId, ids, is_opaque, is_same_text, lines_of, own_lines, unmarked,
+};
 use crate::merge::{merge_identified, overlay};
 use crate::pool::Pool;
 use crate::rewrite::Rewrite;
@@ -86,8 +88,9 @@ impl<'a> Blend<'a> {
             lines.extend_from_slice(self.rewrite.now(&(first.at.end..end))?);
             // A decision or an undo may have put one of its lines somewhere else by now.
             lines.retain(|line| line.id().is_none_or(|id| self.present.insert(id)));
-            let others = group[1..].iter().map(|version| (0..lines.len(), version));
-            let lines = keep_blocks(&lines, others, false, &mut |id| self.present.insert(id));
+            // The first may lack a line too, if a rival had put that elsewhere in the stretch.
+            let all = group.iter().map(|version| (0..lines.len(), version));
+            let lines = keep_blocks(&lines, all, false, &mut |id| self.present.insert(id));
             self.set(&at, &lines)?;
         }
         Ok(())
@@ -200,11 +203,21 @@ impl<'a> Blend<'a> {
                     merged
                 }
                 None => {
+                    for version in &cluster {
+                        self.present.extend(said_again(version, now, &self.settled));
+                    }
                     let within =
                         |it: &Version| (it.at.start - at.start) as usize..(it.at.end - at.start) as usize;
                     let (versions, ends_file) =
                         (cluster.iter().map(|it| (within(it), it)), at.end == view.total_lines);
-                    keep_blocks(now, versions, ends_file, &mut |id| is_open(id) && self.present.insert(id))
+                    let mut kept = keep_blocks(now, versions, ends_file, &mut |id| {
+                        is_open(id) && self.present.insert(id)
+                    });
+                    let starting = cluster.iter().filter(|it| it.at.start == 0).map(|it| &it.lines[..]);
+                    let firsts =
+                        starting.chain((at.start == 0).then_some(now)).filter_map(|it| it.first()?.id());
+                    mark_once(&mut kept, &firsts.collect());
+                    kept
                 }
             };
             self.set(&at, &lines)?;
@@ -391,6 +404,52 @@ fn merge_cluster<'a>(
     Some(merged)
 }
 
+/// A working copy withdraws held lines once it has landed them again. If a late decision or an undo brings back such a
+/// block, and all of it stands there `now` in its author's later words: its lines. Those of `open` edits are new.
+fn said_again(version: &Version, now: &[Line], open: &FxHashSet<EditId>) -> Vec<LineId> {
+    let [old, standing] = [&version.base[..], now].map(|lines| FxHashSet::from_iter(ids(lines)));
+    let returns = |id: LineId| !old.contains(&id) && !standing.contains(&id) && !open.contains(&id.0);
+    let block = Vec::from_iter(version.lines.iter().filter(|line| line.id().is_some_and(returns)));
+    let mut since = now.iter().filter(|line| line.id().is_some_and(|id| !old.contains(&id)));
+    let is_there = |line: &&Line| {
+        since.any(|later| {
+            let writers = line.origin.zip(later.origin);
+            writers.is_some_and(|((first, _), (next, _))| {
+                first.author == next.author && first.stamp < next.stamp
+            }) && is_same_text(&line.text, &later.text)
+        })
+    };
+    if block.iter().all(is_there) { block.iter().filter_map(|line| line.id()).collect() } else { Vec::new() }
+}
+
+/// To add below a last line that lacks its newline, or above a first one with a byte-order mark, is to write that line
+/// again, with no credit. If `lines` has done so to `old`: `old`, what it has become there, and its place in `now`.
+fn stand_in<'a, 'v>(
+    old: &'v Line<'a>,
+    lines: &'v [Line<'a>],
+    now: &[Line],
+) -> Option<(&'v Line<'a>, &'v Line<'a>, usize)> {
+    let bare = unmarked(&old.text).or(old.is_unfinished().then_some(&old.text))?;
+    let is_alike = |line: &Line| is_same_text(bare, &line.text);
+    let own =
+        lines.iter().find(|line| is_alike(line)).filter(|_| ids(lines).all(|id| Some(id) != old.id()))?;
+    Some((old, own, now.iter().position(is_alike)?))
+}
+
+/// Of the lines that came first in some version of a file, only the one that does so now keeps a byte-order mark.
+/// No credit may cover a line that gains or loses one, so that is the decider's.
+fn mark_once(lines: &mut [Line], firsts: &FxHashSet<LineId>) {
+    let Some((first, rest)) = lines.split_first_mut() else { return };
+    for line in rest.iter_mut().filter(|line| line.id().is_some_and(|id| firsts.contains(&id))) {
+        if let Some(text) = unmarked(&line.text).filter(|text| !text.is_empty()) {
+            *line = Line::new(text.to_vec());
+            if unmarked(&first.text).is_none() {
+                *first = Line::new([BYTE_ORDER_MARK.as_bytes(), &first.text].concat());
+            }
+        }
+    }
+}
+
 /// `now`, without the lines that the versions remove, and with each of their new lines that `place` allows.
 /// Each version comes with the part of `now` that it is a version of.
 fn keep_blocks<'a: 'v, 'v>(
@@ -403,22 +462,17 @@ fn keep_blocks<'a: 'v, 'v>(
     let (mut blocks, mut removed) = (BTreeMap::<usize, Vec<Line>>::new(), FxHashSet::default());
     for (within, Version { base, lines, removes, .. }) in versions {
         let (old, new) = (FxHashSet::from_iter(ids(base)), FxHashSet::from_iter(ids(lines)));
-        // Without credit, each appender has rewritten a last line that lacked its newline.
-        let ended =
-            base.last().filter(|last| last.is_unfinished() && last.id().is_some_and(|id| !new.contains(&id)));
-        let is_ended = |line: &Line| ended.is_some_and(|last| is_same_text(&last.text, &line.text));
-        let mut stand_in =
-            ended.and_then(|_| now.iter().position(is_ended)).filter(|_| lines.iter().any(is_ended));
-        let mut lacks =
-            base.iter().filter(|line| !(stand_in.is_some() && is_ended(line))).filter_map(Line::id);
-        let lacks = Vec::from_iter(lacks.by_ref().filter(|id| !new.contains(id)));
+        let mut stand_ins = Vec::from_iter(base.iter().filter_map(|line| stand_in(line, lines, now)));
+        let lacks = base.iter().filter(|line| stand_ins.iter().all(|(retyped, ..)| retyped != line));
+        let lacks = Vec::from_iter(lacks.filter_map(Line::id).filter(|id| !new.contains(id)));
         // Appenders keep contending for a file's last gap, but none wants the gap above the winner's lines.
         let goes_first = ends_file && within.end == now.len() && lacks.is_empty();
         removed.extend(lacks.into_iter().filter(|_| *removes));
         let (mut block, mut after) = (Vec::new(), within.start);
         for line in lines {
             let Some(id) = line.id() else { continue };
-            match places.get(&id).copied().or_else(|| stand_in.take_if(|_| is_ended(line))) {
+            let stand_in = stand_ins.extract_if(.., |(_, own, _)| *own == line).last();
+            match places.get(&id).copied().or(stand_in.map(|(.., standing)| standing)) {
                 Some(standing) => {
                     blocks.entry(standing).or_default().append(&mut block);
                     after = standing + 1;

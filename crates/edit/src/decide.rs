@@ -432,6 +432,8 @@ impl Draft {
             return Ok(());
         }
         self.revive(view)?;
+        // It stays where it is, and may have a rival for that path already.
+        self.tolerant.insert(view.file);
         self.chmod(view, Mode::File)
     }
 

@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 
 use crate::blend::Blend;
 use crate::case::{Implied, held_name};
-use crate::contest::{Contest, ends, has_hunks, has_rivals, in_tree};
+use crate::contest::{Contest, ends, has_hunks, has_rivals, in_tree, is_decision};
 use crate::decide::{Treatment, find_contender, lines_by};
 use crate::draft::has_lines;
 use crate::hunks::{FileDraft, require_whole};
@@ -325,7 +325,10 @@ impl Draft {
         let treatment = match (merged, decision) {
             (Some(treatment), _) => treatment,
             _ if current.is_empty() => return if name.is_some() { self.fit_link(view) } else { Ok(()) },
-            (_, Decision::All) if has_rivals(view, conflict) => {
+            // What a lost decision removed, it chose against, and that is not to keep all.
+            (_, Decision::All)
+                if has_rivals(view, conflict) || current.iter().any(|it| is_decision(view, it)) =>
+            {
                 Treatment::Combine { grain: None, revives: true }
             }
             (_, Decision::Merge(grain)) if has_rivals(view, conflict) => {

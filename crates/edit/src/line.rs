@@ -70,6 +70,14 @@ pub(crate) fn is_same_text(a: &[u8], b: &[u8]) -> bool {
     a == b || ends(a, b) || ends(b, a)
 }
 
+/// An editor keeps this at the start of a file, whichever line comes first.
+pub const BYTE_ORDER_MARK: &str = "\u{feff}";
+
+/// A line's text after its byte-order mark, if it has one.
+pub(crate) fn unmarked(line: &[u8]) -> Option<&[u8]> {
+    line.strip_prefix(BYTE_ORDER_MARK.as_bytes())
+}
+
 /// The ending of a line that has one.
 pub(crate) fn ending(line: &[u8]) -> Option<&'static [u8]> {
     [&b"\r\n"[..], b"\n"].into_iter().find(|ending| line.ends_with(ending))

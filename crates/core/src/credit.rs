@@ -87,6 +87,29 @@ fn is_same(a: &Line, b: &Line) -> bool {
 }
 
 impl Edit {
+    /// If its own lines are just those that edit number `index` of `first` wrote, they go to that edit.
+    pub fn credit_repeat(&mut self, first: &Signed, index: u32) {
+        let own_lines = |edit: &Edit| {
+            Vec::from_iter(written(edit).into_iter().filter(|(number, _)| !edit.credits_any(*number, 1)))
+        };
+        let (new, old) = (own_lines(self), own_lines(&first.op.edits()[index as usize]));
+        if new.len() != old.len() || !new.iter().zip(&old).all(|((_, a), (_, b))| is_same(a, b)) {
+            return;
+        }
+        let (edit, op) = (EditId { op: first.id, index }, &first.op);
+        let pairs = Vec::from_iter(new.iter().zip(&old).map(|(new, old)| (new.0, old.0)));
+        let credit = |run: &[(u32, u32)]| Credit {
+            first: run[0].0,
+            lines: Span { edit, start: run[0].1, count: run.len() as u32 },
+            author: op.author,
+            vouched: op.vouched.clone(),
+            stamp: op.stamp,
+        };
+        let credits = &mut self.terms_mut().credits;
+        credits.extend(pairs.chunk_by(|a, b| (a.0 + 1, a.1 + 1) == *b).map(credit));
+        credits.sort_by_key(|it| it.first);
+    }
+
     /// Whether its credits ascend, are apart, and each covers only lines whose bytes it has.
     pub(crate) fn has_sound_credits(&self) -> bool {
         let credits = &self.terms().credits;

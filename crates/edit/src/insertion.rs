@@ -1,7 +1,7 @@
 //! An insertion that can be made again, in a list that others have added to meanwhile.
 
 use bytes::Bytes;
-use ogv_core::{FileId, FileView, Piece};
+use ogv_core::{Edit, FileId, FileView, Piece, Signed};
 
 use crate::Draft;
 use crate::line::LineId;
@@ -98,6 +98,15 @@ impl Draft {
     /// If all that it does is to append, how many lines the file had.
     pub fn appends_at(&self, file: FileId) -> Option<u32> {
         if let [only] = self.insertions(file) { only.end } else { None }
+    }
+
+    /// Where it repeats what `first` inserts in a file, those are the same lines. So a decision cannot keep both.
+    pub fn credit_repeat(&mut self, file: FileId, first: &Signed) {
+        let is_it = |it: &Edit| matches!(it, Edit::Content { file: of, .. } if *of == file.0);
+        let own = self.changed.get_mut(&file).and_then(|it| it.edits.iter_mut().find(|it| is_it(it)));
+        if let Some((own, index)) = own.zip(first.op.edits().iter().position(is_it)) {
+            own.credit_repeat(first, index as u32);
+        }
     }
 
     /// Makes its insertions again, in the file as it is `now`, and adds them to `again`. Returns false if it does

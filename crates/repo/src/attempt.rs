@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ogv_core::api::{Hindrance, Target};
-use ogv_core::{Age, Edit, EditId, FileId, FileView, OpId, RepoPath, Result, Signed, TrackKind, Wanted};
+use ogv_core::{
+    Age, Edit, EditId, Fate, FileId, FileView, OpId, RepoPath, Result, Signed, TrackKind, Wanted,
+};
 use ogv_edit::{About, Draft, Left, Sealed};
 use tokio::time::Instant;
 
@@ -74,9 +76,18 @@ impl<'a> Attempts<'a> {
         if self.listed.is_empty() {
             self.list_first(client).await?;
         }
-        let reads = obstacles.iter().map(|(file, _)| (Target::File(*file), Wanted::default()));
+        let wanted = |file| {
+            let edits =
+                self.listed.get(file).into_iter().flatten().flat_map(|it| it.settles.iter().chain([&it.id]));
+            Wanted { fates: Vec::from_iter(BTreeSet::from_iter(edits.map(|it| it.op))), ..Wanted::default() }
+        };
+        let reads = Vec::from_iter(obstacles.iter().map(|(file, _)| (Target::File(*file), wanted(file))));
         let (began, mut draft, mut left) = (Instant::now(), Draft::new(), Vec::new());
-        for (view, (file, hindrance)) in client.read_all(reads.collect()).await?.into_iter().zip(obstacles) {
+        for (view, (file, hindrance)) in client.read_all(reads).await?.into_iter().zip(obstacles) {
+            // Someone has kept or dropped the change while it was held, so no attempt could land now.
+            if view.fates.iter().any(|(_, fate)| matches!(fate, Fate::Settled(_))) {
+                return Ok(None);
+            }
             let is_made = match (hindrance, self.plan) {
                 (Hindrance::LeftBehind(path), _) => follow(first, &view, path, &mut draft, &mut left)?,
                 (_, Some(plan)) => client.remake_file(plan, Arc::new(view), &mut draft).await?,
@@ -84,6 +95,9 @@ impl<'a> Attempts<'a> {
             };
             if !is_made {
                 return Ok(None);
+            }
+            if self.plan.is_some_and(|plan| plan.draft.only_inserts(*file)) {
+                self.first.operations().for_each(|signed| draft.credit_repeat(*file, signed));
             }
             let old = self.listed.entry(*file).or_default();
             for track in

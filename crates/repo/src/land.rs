@@ -74,6 +74,11 @@ impl Client {
             self.live().without_retries().call(Call::Authors { grants: Vec::new() }).await.ok();
         }
         self.claim_if_moved(&mut plan).await?;
+        // An entry in a list must not hold its change up, now or at a heal.
+        if plan.draft.is_claimed(self.level()) && plan.draft.files().any(|file| plan.draft.only_inserts(file))
+        {
+            Box::pin(self.rules()).await?;
+        }
         loop {
             // A wide claim is made again by later attempts, which need not send its other files.
             let is_wide = plan.draft.files().nth(64).is_some() || !plan.staged.is_empty();
@@ -98,7 +103,10 @@ impl Client {
                 continue;
             }
             let stale = match sent? {
-                Sent::Landed(landed) if notes.entries.is_some() && !notes.is_decision => {
+                // At level 0 nothing is claimed, so it has not read the rules.
+                Sent::Landed(landed)
+                    if (notes.entries.is_some() || self.level() == Level::FORMAT_1) && !notes.is_decision =>
+                {
                     return Ok(self.once_listed(*landed, notes).await);
                 }
                 Sent::Landed(landed) => return self.decide_the_rest(*landed, kept, message).await,

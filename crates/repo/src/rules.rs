@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ogv_core::api::Target;
-use ogv_core::{Code, Error, RepoPath, Result, Wanted};
+use ogv_core::{Code, Error, Level, RepoPath, Result, Wanted};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -102,16 +102,24 @@ impl Client {
     }
 
     /// If all that is held of a change is entries in lists, a node is about to keep them. Waits for that, so
-    /// that the author is not asked to decide.
+    /// that the author is not asked to decide. At level 0 nodes cannot sign, so it keeps them itself, and any that the
+    /// change has displaced.
     pub(crate) async fn once_listed(&self, landed: Landed, notes: &Notes) -> Landed {
         let only_adds = |it: &Conflict| it.suggested == Suggested::All && it.kind.track().is_some();
-        if !landed.held || landed.met.is_empty() || !landed.met.iter().all(only_adds) {
+        let is_left_to_clients = self.level() < Level::FORMAT_2;
+        if !landed.held && !is_left_to_clients || landed.met.is_empty() || !landed.met.iter().all(only_adds) {
             return landed;
         }
         let kept = async {
             let rules = self.rules().await.ok()?;
             landed.met.iter().all(|it| rules.keeps_all(&it.path)).then_some(())?;
-            timeout(KEEPING, self.wait_with(landed.op, notes)).await.ok()?.ok()
+            let keeping = async {
+                for view in landed.files.iter().map(|it| &it.view).filter(|_| is_left_to_clients) {
+                    while self.decide_by_rules(view.file, &view.last_entry.path).await?.is_some() {}
+                }
+                self.wait_with(landed.op, notes).await
+            };
+            timeout(KEEPING, keeping).await.ok()?.ok()
         };
         match Box::pin(kept).await {
             Some(kept) => Landed { left: landed.left, ..kept },

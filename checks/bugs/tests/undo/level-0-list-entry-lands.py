@@ -1,7 +1,6 @@
-# Known issue: At level 0, an entry of an `.ogvrules` list can stay held. Run `ogv cluster upgrade`. [broken promise]
 # Needs version 0.1.
 """In a repository of version 0.1, `.ogvrules` names a list. An append is signed, another lands, and the first is sent.
-Happens: one of the two stays held. Right: "a node keeps any that are held all the same. No bot is needed", or else the manual says that level 0 cannot."""
+Without the fix: one of the two stays held. Right: "a node keeps any that are held all the same. No bot is needed", or else the manual says that level 0 cannot."""
 
 from story import *
 

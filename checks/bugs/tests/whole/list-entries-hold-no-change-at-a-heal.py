@@ -1,0 +1,30 @@
+"""Input: regional placement, `CHANGELOG=all`, and a cut. Ada (east) and Bob (west) each `land` a change to a file of their own, with an entry in the list.
+Without the fix: at the heal Bob's or Ada's whole change leaves the tree, with every later change that added an entry on that side.
+Right: "Such an insertion does not hold up a change to several files", and every entry is kept with no bot.
+CONTROL=1: they call `sign` and `send`, which read the rules."""
+
+from clusterlab import *
+
+c = Cluster("--nodes", "2", "--regions", "2", "--placement", "regional")
+names = ["ada1", "bob1", "ada2", "bob2"]
+c.fill({".ogvrules": "CHANGELOG=all\n", "CHANGELOG": "old\n"} | dict.fromkeys(names, "old\n"))
+ada, bob = c.client("ada"), c.client("bob", "west-1")
+ada.latest(), bob.latest()
+c.admin("cut", "west")
+if not until(lambda: all(it.latest() and not it.complete for it in (ada, bob)), 30):
+    unset("the regions still hear each other")
+for repo, name in zip([ada, bob] * 2, names):
+    edits = repo.read(name).write("new\n"), repo.read("CHANGELOG").append(f"{name}\n")
+    if (repo.send(repo.sign(*edits, message=name)) if CONTROL else repo.land(*edits, message=name)).held:
+        unset("a change was held during the cut")
+c.admin("heal")
+if not until(lambda: ada.latest() and ada.complete, 30):
+    unset("the cut did not heal")
+
+
+def is_all_there():
+    now = tree(ada)
+    return all(now[name] == "new\n" and name in now["CHANGELOG"].split() for name in names)
+
+
+verdict(until(is_all_there, 20, 0.5), f"{tree(ada)}, conflicts {listed(ada)}")

@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tokio::task::JoinHandle;
 
-use crate::process::Pid;
+use crate::process::{Pid, Time};
 use crate::world::{Harm, World, describe};
 
 const MOST_NODES: usize = 7;
@@ -74,6 +74,10 @@ impl World {
         self.block(other, one);
     }
 
+    pub fn begin_fault(&mut self) {
+        self.faulty.push(self.now..Time::MAX);
+    }
+
     fn partition(&mut self) {
         let (regions, node) = (self.network.regions.clone(), self.any_node());
         let (site, kind) = (self.machine(node).site, self.rng.gen_range(0..5));
@@ -91,6 +95,24 @@ impl World {
         self.tell(what.map_or(format!("links are cut: {:?}", self.network.blocked), |it| {
             format!("node {}{it}", node.0)
         }));
+    }
+
+    /// Long enough for the sides to give up on each other, and to land rival changes if they may.
+    fn long_cut(&mut self) -> Result<()> {
+        if self.rng.gen_bool(0.7) {
+            self.mend()?;
+            self.run_for(1500);
+        }
+        let (regions, node) = (self.network.regions.clone(), self.any_node());
+        let (alone, time) = (regions[self.machine(node).site], self.rng.gen_range(7000..14_000));
+        let pairs = (0..regions.len()).flat_map(|from| (0..regions.len()).map(move |to| (from, to)));
+        self.network.blocked =
+            pairs.filter(|&(from, to)| (regions[from] == alone) != (regions[to] == alone)).collect();
+        self.tell(format!("node {}'s region is cut off for {time} ms", node.0));
+        self.begin_fault();
+        self.history.lock().count("long cuts");
+        self.run_for(time);
+        Ok(())
     }
 
     fn harm_disk(&mut self, node: NodeId) {
@@ -131,6 +153,7 @@ impl World {
     /// Starts and wakes every node, and mends the disks and the network.
     pub fn mend(&mut self) -> Result<()> {
         self.tell("all is mended");
+        self.faulty.iter_mut().for_each(|fault| fault.end = fault.end.min(self.now));
         self.network.blocked.clear();
         self.network.stragglers = 0.0;
         self.machines.iter().for_each(|machine| machine.disk.set_faults(self.sound_disk));
@@ -160,11 +183,16 @@ impl Nemesis {
         }
         let calm = world.rng.gen_range(0..1500);
         world.run_for(calm);
+        let is_regional = world.layout().placement == Placement::Regional;
+        if world.layout().regions().len() > 1 && world.rng.gen_bool(if is_regional { 0.6 } else { 0.2 }) {
+            world.long_cut()?;
+        }
         Ok(())
     }
 
     fn any_fault(&mut self, world: &mut World) -> Result<()> {
         let node = world.any_node();
+        world.begin_fault();
         match world.rng.gen_range(0..26) {
             0 | 1 => {
                 world.tell(format!("node {} is killed", node.0));

@@ -1,6 +1,7 @@
 //! A cluster's machines and their clients, moved through time in step.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,6 +57,8 @@ pub struct World {
     pub sound_disk: DiskFaults,
     pub history: Arc<Mutex<History>>,
     pub story: Vec<String>,
+    /// From each fault until all was mended.
+    pub faulty: Vec<Range<Time>>,
 }
 
 pub struct Machine {
@@ -154,6 +157,7 @@ impl World {
             },
             history,
             story,
+            faulty: Vec::new(),
         }
     }
 

@@ -1,31 +1,28 @@
 //! An edit that has landed is not displaced by one that was first sent 2 s or more later.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use ogv_core::api::Target;
-use ogv_core::{Body, Edit, EditId, Fate, FileId, OpId, Signed, Step, Wanted};
+use ogv_core::{Body, Edit, EditId, Fate, FileId, OpId, Placement, Signed, Step, Wanted};
 use ogv_reduce::Repository;
 
 use super::{Truth, is_decision_or_undo};
 use crate::history::{Counts, History};
 use crate::process::Time;
+use crate::world::World;
 
 const LATE: Time = 2000;
 const SIGNATURE_BYTES: usize = 64;
 
-/// Reduces the operations in the order in which they were first sent. `messages` are all that clients sent.
-pub fn check(
-    truth: &Truth,
-    history: &History,
-    messages: &[(Time, Bytes)],
-    counts: &mut Counts,
-) -> Result<()> {
+/// Reduces the operations in the order in which they were first sent.
+pub fn check(truth: &Truth, history: &History, world: &World, counts: &mut Counts) -> Result<()> {
     let mut landings = Vec::from_iter(&history.landings);
     landings.sort_by_key(|landing| std::cmp::Reverse(landing.at));
     let (mut repository, mut standing) = (Repository::default(), Vec::<(FileId, EditId, Time)>::new());
-    for (sent, ops) in by_first_sending(truth, messages) {
+    for (sent, ops) in by_first_sending(truth, &world.network.from_clients) {
         while let Some(landing) = landings.pop_if(|landing| landing.at + LATE <= sent) {
             let edits = landing.applied.iter().map(|&(file, edit)| (file, edit, landing.at));
             let before = standing.len();
@@ -38,8 +35,10 @@ pub fn check(
         let is_displaced =
             |&mut (file, edit, _): &mut _| fate(&repository, file, edit) != Some(Fate::Applied);
         for (file, edit, landed) in standing.extract_if(.., is_displaced) {
+            let is_apart = |signed: &&Signed| were_apart(truth, world, edit.op, signed, landed..sent);
             let (kind, fate) = (
-                ops.iter().find_map(|signed| exception(truth, &repository, signed, file)),
+                (ops.iter().any(is_apart).then_some("displaced from the other side of a cut"))
+                    .or_else(|| ops.iter().find_map(|signed| exception(truth, &repository, signed, file))),
                 fate(&repository, file, edit),
             );
             let followed = |signed: &Signed| match signed.op.body {
@@ -58,11 +57,27 @@ pub fn check(
     Ok(())
 }
 
+/// With `regional` placement, whether `cause` may come of regions that wrote apart. A node's `Void` follows their meeting.
+fn were_apart(truth: &Truth, world: &World, landed: OpId, cause: &Signed, between: Range<Time>) -> bool {
+    let layout = world.layout();
+    let regions = |op| truth.places[&op].iter().map(|at| &layout.node(at.stream.writer()).region);
+    let has_fault = |times: Range<Time>| {
+        world
+            .faulty
+            .iter()
+            .any(|fault| fault.start <= times.end && times.start <= fault.end.saturating_add(LATE))
+    };
+    layout.placement == Placement::Regional
+        && match cause.op.body {
+            Body::Step { step: Step::Void, .. } => has_fault(0..between.end),
+            _ => regions(landed).any(|one| regions(cause.id).any(|other| one != other)) && has_fault(between),
+        }
+}
+
 /// Which of the rule's exceptions lets this operation take out an edit that landed long ago.
 fn exception(truth: &Truth, repository: &Repository, signed: &Signed, file: FileId) -> Option<&'static str> {
     let has_name_edit = signed.op.edits().iter().any(|edit| matches!(edit, Edit::Name { .. }));
     match signed.op.body {
-        Body::Step { step: Step::Void | Step::Withdraw, .. } => Some("displaced by a late Void"),
         Body::Step { step: Step::Publish, claim } => {
             let claim = truth.signed(claim)?;
             let edits = || {

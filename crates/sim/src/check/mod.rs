@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use ogv_core::api::{Content, Target};
 use ogv_core::{
     Body, Cut, Digests, Edit, EditId, Fate, Features, FileId, FileView, Format, Level, Manner, OpId, Pack,
-    Placement, Position, Receipt, RepoPath, Signed, Source, Token, Wanted, split_lines,
+    Position, Receipt, RepoPath, Signed, Source, Token, Wanted, split_lines,
 };
 use ogv_reduce::Repository;
 use ogv_reduce::plain::{Replay, comparable};
@@ -76,8 +76,8 @@ pub fn promises(world: &World, packs: Vec<Pack>) -> Result<Counts> {
     counts.add("landings", history.landings.len());
     whole::check(&mut truth, history, placement, &mut counts)?;
     unchanged::check(&mut truth, &mut counts)?;
-    if level >= Level::FORMAT_2 && placement == Placement::Global {
-        kept::check(&truth, history, &world.network.from_clients, &mut counts)?;
+    if level >= Level::FORMAT_2 {
+        kept::check(&truth, history, world, &mut counts)?;
     }
     Ok(counts)
 }

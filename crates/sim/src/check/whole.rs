@@ -42,6 +42,7 @@ fn is_drop(edit: &Edit) -> bool {
 
 /// What one cut holds.
 struct Scene<'a> {
+    placement: Placement,
     ops: BTreeMap<OpId, &'a Signed>,
     attempts: BTreeMap<OpId, Attempt<'a>>,
     fates: BTreeMap<EditId, Fate>,
@@ -62,11 +63,11 @@ pub fn check(truth: &mut Truth, history: &History, placement: Placement, counts:
     let all: Cut = truth.closures.keys().copied().collect();
     let mut exceptions = BTreeSet::new();
     for cut in &cuts {
-        let scene = Scene::at(truth, cut)?;
+        let scene = Scene::at(truth, cut, placement)?;
         let may_split = placement == Placement::Regional && *cut != all;
         scene.check(may_split, &mut exceptions).with_context(|| format!("at {cut:?}"))?;
     }
-    let scene = Scene::at(truth, &all)?;
+    let scene = Scene::at(truth, &all, placement)?;
     scene.check(false, &mut exceptions).context("at the end")?;
     for (id, attempt) in &scene.attempts {
         ensure!(
@@ -81,7 +82,7 @@ pub fn check(truth: &mut Truth, history: &History, placement: Placement, counts:
 }
 
 impl<'a> Scene<'a> {
-    fn at(truth: &mut Truth<'a>, cut: &Cut) -> Result<Self> {
+    fn at(truth: &mut Truth<'a>, cut: &Cut, placement: Placement) -> Result<Self> {
         let packs = truth.packs.iter().filter(|(at, _)| cut.contains(*at));
         let ops = BTreeMap::from_iter(packs.flat_map(|(_, ops)| ops).map(|&signed| (signed.id, signed)));
         let mut attempts = BTreeMap::<OpId, Attempt>::new();
@@ -115,7 +116,7 @@ impl<'a> Scene<'a> {
             }
             fates.extend(view.fates);
         }
-        Ok(Self { ops, attempts, fates, pathless })
+        Ok(Self { placement, ops, attempts, fates, pathless })
     }
 
     /// `may_split` is whether rival claims from two sides of a cut may still stand against each other.
@@ -134,9 +135,13 @@ impl<'a> Scene<'a> {
                         "Nothing dropped: nobody withdrew {id:?}"
                     );
                 }
-                let is_out = fate != Fate::Applied && edit.terms().manner != Manner::Loose;
+                // Both sides of a cut may drop the same edit, and either drop does all that the other would.
+                let is_done = is_drop(edit) && !edit.settles().is_empty() && matches!(fate, Fate::Quiet(_));
+                let is_out = fate != Fate::Applied
+                    && edit.terms().manner != Manner::Loose
+                    && !(is_done && self.placement == Placement::Regional);
                 if attempt.is_firm() && (is_out || self.pathless.contains_key(&edit.file(id))) {
-                    let Some(kind) = self.exception(claim, edit.file(id), fate, may_split) else {
+                    let Some(kind) = self.exception(edit.file(id), fate, may_split) else {
                         bail!(
                             "Whole: the claim {claim:?} is firm, and {id:?} is {fate:?} or its file has no path{}",
                             self.story_of(edit.file(id))
@@ -152,19 +157,19 @@ impl<'a> Scene<'a> {
     }
 
     /// Which of the rule's exceptions could have split a firm claim.
-    fn exception(&self, claim: OpId, file: FileId, fate: Fate, may_split: bool) -> Option<&'static str> {
-        let mut crossed = self.attempts.iter().filter(|(_, attempt)| attempt.is_crossed()).map(|(id, _)| *id);
+    fn exception(&self, file: FileId, fate: Fate, may_split: bool) -> Option<&'static str> {
         let unclaimed = self.ops.values().filter(|signed| !signed.op.is_claimed());
         let mut unclaimed_names =
-            unclaimed.flat_map(|signed| signed.op.edits()).filter(|it| matches!(it, Edit::Name { .. }));
-        let ancestors = self.ancestors(claim);
+            unclaimed.flat_map(|signed| signed.op.edits()).filter_map(|edit| match edit {
+                Edit::Name { file, .. } => Some(FileId(*file)),
+                _ => None,
+            });
+        let is_party =
+            |other| other == file || self.pathless.get(&file).is_some_and(|it| it.contains(&other));
         // A file can lose its path, or be deleted unseen, through a change that this one knew nothing of.
         let is_about_name = matches!(fate, Fate::Applied | Fate::Open(_));
         match () {
-            () if crossed.any(|other| is_about_name || ancestors.contains(&other)) => {
-                Some("split by a late Void")
-            }
-            () if unclaimed_names.next().is_some() => Some("split by an unclaimed Name edit"),
+            () if unclaimed_names.any(is_party) => Some("split by an unclaimed Name edit"),
             () if is_about_name && self.pathless.contains_key(&file) && self.contends_on_purpose(file) => {
                 Some("put in a path conflict by a decision or undo")
             }
@@ -200,14 +205,5 @@ impl<'a> Scene<'a> {
             }
         }
         story
-    }
-
-    fn ancestors(&self, op: OpId) -> BTreeSet<OpId> {
-        let (mut found, mut next) = (BTreeSet::new(), vec![op]);
-        while let Some(op) = next.pop() {
-            let parents = self.ops.get(&op).into_iter().flat_map(|signed| &signed.op.parents);
-            next.extend(parents.filter(|parent| found.insert(**parent)));
-        }
-        found
     }
 }
